@@ -1,0 +1,13 @@
+# tests/unit/<module>/*.cc becomes the executable <module>_test, linked with pagepool_<module>.
+file(GLOB entries CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
+foreach(module ${entries})
+  if(IS_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/${module})
+    file(GLOB sources CONFIGURE_DEPENDS ${module}/*.cc)
+    add_executable(${module}_test ${sources})
+    target_compile_options(${module}_test PRIVATE -O0)  # Halves the compile time of matchers.
+    target_include_directories(${module}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${module}_test PRIVATE pagepool_${module} GTest::gmock_main rapidcheck)
+    add_test(NAME ${module}_test COMMAND ${module}_test)
+    set_tests_properties(${module}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+  endif()
+endforeach()
