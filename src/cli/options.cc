@@ -1,0 +1,79 @@
+#include "cli/options.h"
+
+#include <CLI/CLI.hpp>
+
+#include "base/log.h"
+#include "platform/text_file.h"
+
+namespace pagepool {
+namespace {
+
+// `parse` maps the option's text to a Result<Value>.
+template <typename Value, typename Parser>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& value,
+                               const std::string& description, Parser parse) {
+  const auto store_value = [name, &value, parse](const std::string& text) {
+    Result<Value> parsed = parse(text);
+    if (!parsed)
+      throw CLI::ValidationError(name, escape_control_characters(parsed.error().message));
+    value = std::move(*parsed);
+  };
+  return command.add_option_function<std::string>(name, store_value, description);
+}
+
+}  // namespace
+
+CLI::Option* add_flag(CLI::App& command, const std::string& name, bool& value,
+                      const std::string& description) {
+  return command.add_flag(name, value, description);
+}
+
+CLI::Option* add_text_option(CLI::App& command, const std::string& name, std::string& value,
+                             const std::string& description) {
+  return command.add_option(name, value, description)->default_str(value);
+}
+
+CLI::Option* add_count_option(CLI::App& command, const std::string& name, std::uint64_t& value,
+                              const std::string& description) {
+  return add_parsed_option(command, name, value, description, parse_unsigned)
+      ->type_name("N")
+      ->default_str(value == 0 ? "" : std::to_string(value));
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
+                             const std::string& description) {
+  return add_parsed_option(command, name, value, description, parse_size)
+      ->type_name("SIZE")
+      ->default_str(value == 0 ? "" : format_size(value));
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, value, description, parse_duration)
+      ->type_name("DURATION")
+      ->default_str(value == Duration::zero() ? "" : format_duration(value));
+}
+
+CLI::Option* add_address_option(CLI::App& command, const std::string& name, SocketAddress& value,
+                                const std::string& description) {
+  return add_parsed_option(command, name, value, description, parse_socket_address)
+      ->type_name("ADDRESS")
+      ->default_str(value == SocketAddress{} ? "" : format_socket_address(value));
+}
+
+CLI::Option* add_password_file_option(CLI::App& command, const std::string& name,
+                                      std::string& password, const std::string& description) {
+  return add_parsed_option(command, name, password, description, read_password_file)
+      ->type_name("FILE");
+}
+
+void add_client_options(CLI::App& command, ClientOptions& options) {
+  add_address_option(command, "--server", options.address,
+                     "HOST:PORT or socket path of the server");
+  add_password_file_option(command, "--password-file", options.password,
+                           "File that contains the password");
+}
+
+void require_option(CLI::Option* option) { option->required(); }
+
+}  // namespace pagepool

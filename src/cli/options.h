@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+#include "cli/command.h"
+#include "client/client.h"
+#include "platform/socket.h"
+
+// Typed options. A subcommand that needs no others does not have to include CLI11.
+//
+// A `name` without dashes declares a positional argument. An invalid value is a usage error. The
+// help shows the initial `value` as the default, unless it is zero or empty.
+
+namespace pagepool {
+
+CLI::Option* add_flag(CLI::App& command, const std::string& name, bool& value,
+                      const std::string& description);
+CLI::Option* add_text_option(CLI::App& command, const std::string& name, std::string& value,
+                             const std::string& description);
+CLI::Option* add_count_option(CLI::App& command, const std::string& name, std::uint64_t& value,
+                              const std::string& description);
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
+                             const std::string& description);
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
+                                 const std::string& description);
+CLI::Option* add_address_option(CLI::App& command, const std::string& name, SocketAddress& value,
+                                const std::string& description);
+
+// The option takes the path of a password file; `password` receives its contents.
+CLI::Option* add_password_file_option(CLI::App& command, const std::string& name,
+                                      std::string& password, const std::string& description);
+
+// Adds --server and --password-file.
+void add_client_options(CLI::App& command, ClientOptions& options);
+
+void require_option(CLI::Option* option);
+
+}  // namespace pagepool

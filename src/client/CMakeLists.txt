@@ -1,0 +1,1 @@
+pagepool_add_module(client pagepool_platform pagepool_protocol)

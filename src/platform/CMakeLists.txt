@@ -1,0 +1,1 @@
+pagepool_add_module(platform pagepool_base uring aio)
