@@ -1,0 +1,40 @@
+# shellcheck shell=bash
+# Set-up shared by ./run and ./test, which source this file from the repository root.
+
+fail() {
+  echo "error: $*" >&2
+  exit 1
+}
+
+# Installs the missing packages from the given sections of tools/packages.txt.
+install_packages() {
+  local package missing_packages=() sudo_command=()
+  command -v dpkg-query >/dev/null ||
+    fail "this script needs Debian; install the equivalents of tools/packages.txt and use cmake"
+  while read -r package; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+      missing_packages+=("$package")
+    fi
+  done < <(awk -v sections="$*" '
+    /^\[/ { selected = index(sections, substr($1, 2, length($1) - 2)); next }
+    selected && /^[a-z0-9]/ { print $1 }' tools/packages.txt)
+  ((${#missing_packages[@]} > 0)) || return 0
+  if ((EUID != 0)); then
+    command -v sudo >/dev/null ||
+      fail "packages are missing; run as root: apt-get install ${missing_packages[*]}"
+    sudo_command=(sudo)
+  fi
+  echo "Installing ${missing_packages[*]}"
+  "${sudo_command[@]}" apt-get update -qq
+  "${sudo_command[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -qq --no-install-recommends "${missing_packages[@]}"
+}
+
+# Usage: build_target BUILD_DIRECTORY TARGET [CMAKE_OPTION]...
+build_target() {
+  # The variable, unlike -G, leaves the generator of an existing build directory unchanged.
+  CMAKE_GENERATOR=Ninja cmake -B "$1" --log-level=WARNING "${@:3}"
+  cmake --build "$1" --target "$2" --parallel "$job_count"
+}
+
+job_count=${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}
