@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 
 #include "base/result.h"
 
@@ -13,6 +14,9 @@ class Option;
 namespace pagepool {
 
 enum class ExitCode { kSuccess = 0, kError = 1, kUsage = 2, kRefused = 3 };
+
+// Prints `message` to stderr and returns ExitCode::kUsage.
+ExitCode report_usage_error(const std::string& message);
 
 // Runs a subcommand after its arguments have been parsed. An error is printed to stderr and gives
 // ExitCode::kRefused if its code is kBusy, otherwise ExitCode::kError.

@@ -4,7 +4,21 @@
 
 namespace pagepool {
 
+CommandDefinition define_status_command;
+CommandDefinition define_processes_command;
+CommandDefinition define_history_command;
+CommandDefinition define_resize_command;
+CommandDefinition define_workers_command;
 CommandDefinition define_checkpoint_command;
+CommandDefinition define_volume_create_command;
+CommandDefinition define_volume_list_command;
+CommandDefinition define_volume_resize_command;
+CommandDefinition define_volume_rename_command;
+CommandDefinition define_volume_delete_command;
+CommandDefinition define_fleet_up_command;
+CommandDefinition define_fleet_status_command;
+CommandDefinition define_fleet_resize_command;
+CommandDefinition define_fleet_autoscale_command;
 
 struct CommandEntry {
   const char* group;  // The name of an earlier entry, or "" for a top-level subcommand.
@@ -15,8 +29,26 @@ struct CommandEntry {
 
 // In the order of --help.
 inline constexpr CommandEntry kCommandTable[] = {
+    {"", "status", define_status_command, "Show the generation, size and counters of a server"},
+    {"", "processes", define_processes_command, "List the processes that map the pool"},
+    {"", "history", define_history_command, "List past resizes and kills with their causes"},
+    {"", "resize", define_resize_command, "Grow or shrink the pool"},
+    {"", "workers", define_workers_command, "Change the number of worker processes"},
     {"", "checkpoint", define_checkpoint_command, "Copy every dirty page to its volume file"},
     {"", "volume", nullptr, "Manage volumes"},
+    {"volume", "create", define_volume_create_command, "Create a volume whose pages are all zeros"},
+    {"volume", "list", define_volume_list_command, "List the volumes"},
+    {"volume", "resize", define_volume_resize_command,
+     "Extend a volume, or discard its last pages"},
+    {"volume", "rename", define_volume_rename_command, "Rename a volume"},
+    {"volume", "delete", define_volume_delete_command, "Delete a volume and its pages"},
+    {"", "fleet", nullptr, "Control many servers at once"},
+    {"fleet", "up", define_fleet_up_command,
+     "Run several instances on this machine and write their hosts file"},
+    {"fleet", "status", define_fleet_status_command, "Show the status of every host"},
+    {"fleet", "resize", define_fleet_resize_command, "Resize the pool of every host"},
+    {"fleet", "autoscale", define_fleet_autoscale_command,
+     "Keep each pool at the size that gives a target miss ratio"},
 };
 
 }  // namespace pagepool

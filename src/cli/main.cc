@@ -42,6 +42,12 @@ ExitCode run_command_line(int argument_count, char** arguments) {
 }
 
 }  // namespace
+
+ExitCode report_usage_error(const std::string& message) {
+  std::fprintf(stderr, "%s\nRun with --help for more information.\n", message.c_str());
+  return ExitCode::kUsage;
+}
+
 }  // namespace pagepool
 
 int main(int argument_count, char** arguments) {

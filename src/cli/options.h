@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 #include "cli/command.h"
@@ -28,11 +30,30 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, SocketAddress& value,
                                 const std::string& description);
 
+CLI::Option* add_text_list_option(CLI::App& command, const std::string& name,
+                                  std::vector<std::string>& values, const std::string& description);
+// Accepts a number from 0 to 1, or a percentage such as "5%".
+CLI::Option* add_ratio_option(CLI::App& command, const std::string& name, double& value,
+                              const std::string& description);
+
+// These leave `value` empty when the option is absent.
+CLI::Option* add_count_option(CLI::App& command, const std::string& name,
+                              std::optional<std::uint64_t>& value, const std::string& description);
+CLI::Option* add_size_option(CLI::App& command, const std::string& name,
+                             std::optional<std::uint64_t>& value, const std::string& description);
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
+                                 std::optional<Duration>& value, const std::string& description);
+
 // The option takes the path of a password file; `password` receives its contents.
 CLI::Option* add_password_file_option(CLI::App& command, const std::string& name,
                                       std::string& password, const std::string& description);
 
-// Adds --server and --password-file.
+void add_json_flag(CLI::App& command, bool& is_json);
+
+// Adds --password-file and --tls-ca-file.
+void add_credential_options(CLI::App& command, ClientOptions& options);
+
+// Adds --server and the credential options.
 void add_client_options(CLI::App& command, ClientOptions& options);
 
 void require_option(CLI::Option* option);

@@ -1,1 +1,2 @@
-pagepool_add_module(client pagepool_platform pagepool_protocol)
+find_package(OpenSSL REQUIRED)
+pagepool_add_module(client pagepool_platform pagepool_protocol OpenSSL::SSL)

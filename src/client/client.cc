@@ -1,10 +1,6 @@
 #include "client/client.h"
 
-#include <poll.h>
-#include <sys/socket.h>
-
 #include <array>
-#include <cerrno>
 
 #include "protocol/encoder.h"
 
@@ -18,15 +14,23 @@ constexpr std::size_t kMaxReplyBytes = 128 * kMiB;
 
 }  // namespace
 
-Client::Client(FileDescriptor socket, const ClientOptions& options)
-    : socket_(std::move(socket)),
+Client::Client(Stream stream, const ClientOptions& options)
+    : stream_(std::move(stream)),
       address_text_(format_socket_address(options.address)),
       default_timeout_(options.timeout) {}
 
 Result<Client> Client::connect(const ClientOptions& options) {
-  const TimePoint deadline = Clock::now() + options.timeout;
+  const Clock::time_point deadline = Clock::now() + options.timeout;
   PAGEPOOL_ASSIGN(FileDescriptor socket, connect_to_address(options.address, options.timeout));
-  Client client(std::move(socket), options);
+  Client client(Stream(std::move(socket)), options);
+  if (options.tls_context && !options.address.is_unix()) {
+    const Status handshake =
+        client.stream_.start_tls(options.tls_context, options.address.host, deadline);
+    if (!handshake) {
+      return make_error(handshake.error().code, "the TLS handshake with {} failed: {}",
+                        client.address_text_, handshake.error().message);
+    }
+  }
   if (options.password.empty()) return client;
   PAGEPOOL_ASSIGN(const Reply reply,
                   client.send_command({"AUTH", options.password}, deadline - Clock::now()));
@@ -39,19 +43,8 @@ Result<Client> Client::connect(const ClientOptions& options) {
 
 Result<Reply> Client::send_command(const std::vector<std::string>& arguments,
                                    std::optional<Duration> timeout) {
-  const Duration effective_timeout = timeout.value_or(default_timeout_);
-  Result<Reply> reply = exchange_command(arguments, Clock::now() + effective_timeout);
-  if (reply) return reply;
-  socket_.reset();  // A late reply must not be taken for that of the next command.
-  Error& error = reply.error();
-  if (error.code == ErrorCode::kTimeout) {
-    error.message = fmt::format("timeout={} expired", format_duration(effective_timeout));
-  } else if (error.code != ErrorCode::kProtocol) {
-    error.code = ErrorCode::kUnavailable;
-  }
-  error.message =
-      fmt::format("no reply to {} from {}: {}", arguments.front(), address_text_, error.message);
-  return reply;
+  PAGEPOOL_TRY(start_command(arguments));
+  return finish_command(timeout);
 }
 
 Result<Reply> Client::run_command(const std::vector<std::string>& arguments,
@@ -61,33 +54,48 @@ Result<Reply> Client::run_command(const std::vector<std::string>& arguments,
   return reply;
 }
 
-Result<Reply> Client::exchange_command(const std::vector<std::string>& arguments,
-                                       TimePoint deadline) {
-  if (!socket_.is_valid()) return make_error(ErrorCode::kUnavailable, "the connection is closed");
+Status Client::start_command(const std::vector<std::string>& arguments) {
+  command_name_ = arguments.front();
+  input_.erase(0, std::exchange(input_offset_, 0));
   std::string request;
   append_request(request, std::vector<std::string_view>(arguments.begin(), arguments.end()));
-  for (std::string_view unsent = request; !unsent.empty();) {
-    PAGEPOOL_TRY(wait_for_descriptor(socket_.get(), POLLOUT, deadline));
-    const ssize_t sent_bytes = ::send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
-    if (sent_bytes < 0 && errno != EAGAIN) return make_system_error(errno, "send");
-    if (sent_bytes > 0) unsent.remove_prefix(static_cast<std::size_t>(sent_bytes));
-  }
-  input_.erase(0, std::exchange(input_offset_, 0));
-  return receive_reply(deadline, /*depth=*/0);
-}
-
-Status Client::receive_bytes(TimePoint deadline) {
-  PAGEPOOL_TRY(wait_for_descriptor(socket_.get(), POLLIN, deadline));
-  std::array<char, 64 * kKiB> buffer;
-  const ssize_t size_bytes = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
-  if (size_bytes == 0)
-    return make_error(ErrorCode::kUnavailable, "the server closed the connection");
-  if (size_bytes < 0 && errno != EAGAIN) return make_system_error(errno, "recv");
-  if (size_bytes > 0) input_.append(buffer.data(), static_cast<std::size_t>(size_bytes));
+  const Status sent = stream_.send_bytes(request, Clock::now() + default_timeout_);
+  if (!sent) return fail_command(sent.error(), default_timeout_);
   return {};
 }
 
-Result<Reply> Client::receive_reply(TimePoint deadline, int depth) {
+Result<bool> Client::wait_for_reply(Duration timeout) {
+  if (!input_.empty()) return true;
+  const Status received = receive_bytes(Clock::now() + timeout);
+  if (received || received.error().code == ErrorCode::kTimeout) return received.has_value();
+  return fail_command(received.error(), timeout);
+}
+
+Result<Reply> Client::finish_command(std::optional<Duration> timeout) {
+  const Duration effective_timeout = timeout.value_or(default_timeout_);
+  Result<Reply> reply = receive_reply(Clock::now() + effective_timeout, /*depth=*/0);
+  if (!reply) return fail_command(reply.error(), effective_timeout);
+  return reply;
+}
+
+Failure Client::fail_command(const Error& cause, Duration timeout) {
+  stream_ = Stream(FileDescriptor());
+  const std::string context = fmt::format("no reply to {} from {}", command_name_, address_text_);
+  if (cause.code == ErrorCode::kTimeout) {
+    return make_error(cause.code, "{}: timeout={} expired", context, format_duration(timeout));
+  }
+  return make_error(cause.code == ErrorCode::kProtocol ? cause.code : ErrorCode::kUnavailable,
+                    "{}: {}", context, cause.message);
+}
+
+Status Client::receive_bytes(Clock::time_point deadline) {
+  std::array<char, 64 * kKiB> buffer;
+  PAGEPOOL_ASSIGN(const std::size_t size_bytes, stream_.receive_bytes(buffer, deadline));
+  input_.append(buffer.data(), size_bytes);
+  return {};
+}
+
+Result<Reply> Client::receive_reply(Clock::time_point deadline, int depth) {
   ParsedReply parsed;
   while (!(parsed = parse_reply(std::string_view(input_).substr(input_offset_))).is_complete()) {
     if (parsed.status != ParseStatus::kIncomplete) {

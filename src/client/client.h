@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "client/stream.h"
 #include "platform/file_descriptor.h"
 #include "platform/socket.h"
 #include "protocol/reply_parser.h"
@@ -20,6 +21,7 @@ struct ClientOptions {
   SocketAddress address{.host = "127.0.0.1", .port = kDefaultPort};
   std::string password;                         // Sent with AUTH unless it is empty.
   Duration timeout = std::chrono::seconds(10);  // For connecting, and for each command.
+  TlsContext tls_context;                       // If set, a TCP connection uses TLS.
 };
 
 struct Reply {
@@ -44,18 +46,24 @@ class Client {
   Result<Reply> run_command(const std::vector<std::string>& arguments,
                             std::optional<Duration> timeout = std::nullopt);
 
-  // Transfers the authenticated, non-blocking socket to the caller's event loop.
-  [[nodiscard]] FileDescriptor release_socket() && { return std::move(socket_); }
+  // send_command() in steps, for a caller that has other work to do while a command runs.
+  // wait_for_reply() returns false if no byte of the reply arrives within `timeout`.
+  Status start_command(const std::vector<std::string>& arguments);
+  Result<bool> wait_for_reply(Duration timeout);
+  Result<Reply> finish_command(std::optional<Duration> timeout = std::nullopt);
+
+  // Transfers the authenticated, non-blocking socket to the caller's event loop. Not with TLS.
+  [[nodiscard]] FileDescriptor release_socket() && { return std::move(stream_).release_socket(); }
 
  private:
-  using TimePoint = std::chrono::steady_clock::time_point;
+  Client(Stream stream, const ClientOptions& options);
+  Status receive_bytes(Stream::TimePoint deadline);
+  Result<Reply> receive_reply(Stream::TimePoint deadline, int depth);
+  // Closes the connection, so that a late reply is never taken for that of the next command.
+  Failure fail_command(const Error& cause, Duration timeout);
 
-  Client(FileDescriptor socket, const ClientOptions& options);
-  Result<Reply> exchange_command(const std::vector<std::string>& arguments, TimePoint deadline);
-  Status receive_bytes(TimePoint deadline);
-  Result<Reply> receive_reply(TimePoint deadline, int depth);
-
-  FileDescriptor socket_;
+  Stream stream_;
+  std::string command_name_;
   std::string address_text_;
   Duration default_timeout_;
   std::string input_;

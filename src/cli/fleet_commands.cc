@@ -1,0 +1,223 @@
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "cli/command_table.h"
+#include "cli/output.h"
+#include "cli/progress_line.h"
+#include "cli/resize_options.h"
+#include "fleet/autoscaler.h"
+#include "fleet/fleet_control.h"
+#include "fleet/hosts_file.h"
+#include "fleet/local_fleet.h"
+#include "fleet/signal_waiter.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::ordered_json;
+
+// Adds the options that select and reach the hosts, and passes the hosts to `run`.
+CommandAction define_fleet_action(CLI::App& command, std::uint64_t& concurrency_limit,
+                                  const std::function<Result<ExitCode>(const Fleet&)>& run) {
+  auto hosts_path = std::make_shared<std::string>();
+  auto client = std::make_shared<ClientOptions>();
+  client->timeout = std::chrono::seconds(3);  // A healthy host answers within 2 s.
+  require_option(
+      add_text_option(command, "--hosts", *hosts_path, "File with one HOST:PORT per line"));
+  add_count_option(command, "--concurrency", concurrency_limit,
+                   "Hosts to work on at the same time");
+  add_duration_option(command, "--timeout", client->timeout,
+                      "A host that does not answer for this long is unreachable");
+  add_credential_options(command, *client);
+  return [=, &concurrency_limit]() -> Result<ExitCode> {
+    if (concurrency_limit == 0) return report_usage_error("--concurrency must be at least 1");
+    PAGEPOOL_ASSIGN(const Fleet fleet, load_fleet(*hosts_path, *client));
+    return run(fleet);
+  };
+}
+
+std::string format_fleet_status(const ordered_json& report) {
+  ordered_json rows = report.at("hosts");
+  std::uint64_t total_pool_bytes = 0;
+  std::size_t answered_count = 0;
+  for (ordered_json& row : rows) {
+    if (!row.contains("status")) continue;
+    const HostStatus status = parse_host_status(row.at("status")).value();
+    const std::uint64_t read_count = status.hit_count + status.miss_count;
+    row.erase("status");
+    row["generation"] = status.generation;
+    row["pool_bytes"] = status.pool_bytes;
+    row["dirty_bytes"] = status.dirty_bytes;
+    row["process_count"] = status.process_count;
+    if (read_count > 0) row["miss_ratio"] = static_cast<double>(status.miss_count) / read_count;
+    if (status.resize_target_bytes) row["resize_target_bytes"] = *status.resize_target_bytes;
+    total_pool_bytes += status.pool_bytes;
+    ++answered_count;
+  }
+  return fmt::format("{}{} of {} hosts answered; their pools total {}\n", format_table(rows),
+                     answered_count, rows.size(), format_size(total_pool_bytes));
+}
+
+std::string format_fleet_resize(const ordered_json& report) {
+  ordered_json rows = ordered_json::array();
+  for (const ordered_json& host : report.at("hosts")) {
+    ordered_json& row = rows.emplace_back();
+    for (const char* name : {"address", "outcome", "generation", "pool_bytes", "duration_ms",
+                             "estimated_duration_ms", "message"}) {
+      if (host.contains(name)) row[name] = host.at(name);
+    }
+  }
+  return fmt::format("{}{} of {} hosts succeeded\n", format_table(rows),
+                     rows.size() - report.at("failed_count").get<std::size_t>(), rows.size());
+}
+
+ExitCode get_exit_code(const ordered_json& report) {
+  const ordered_json& failed_count = report.at("failed_count");
+  if (failed_count == 0) return ExitCode::kSuccess;
+  return failed_count == report.at("refused_count") ? ExitCode::kRefused : ExitCode::kError;
+}
+
+std::string format_event(const AutoscaleEvent& event, bool is_json) {
+  const std::int64_t time_unix_ms =
+      to_milliseconds(std::chrono::system_clock::now().time_since_epoch());
+  if (is_json) {
+    return format_json({{"time_unix_ms", time_unix_ms},
+                        {"address", event.address},
+                        {"event", event.type},
+                        {"reason_code", event.reason_code},
+                        {"pool_bytes", event.pool_bytes},
+                        {"target_bytes", event.target_bytes},
+                        {"message", event.message}});
+  }
+  std::string text = fmt::format("{} {} {}", format_field("time_unix_ms", time_unix_ms),
+                                 event.address, event.type);
+  if (event.pool_bytes != 0) text += ' ' + format_size(event.pool_bytes);
+  if (event.target_bytes != event.pool_bytes) text += " -> " + format_size(event.target_bytes);
+  if (!event.reason_code.empty()) text += " (" + event.reason_code + ')';
+  return escape_control_characters(text + ": " + event.message) + '\n';
+}
+
+void add_autoscale_settings(CLI::App& command, AutoscaleSettings& settings) {
+  add_ratio_option(command, "--target-miss-ratio", settings.target_miss_ratio,
+                   "Fraction of reads that may miss");
+  add_size_option(command, "--min-pool-size", settings.min_pool_bytes, "Smallest size of a pool");
+  add_size_option(command, "--max-pool-size", settings.max_pool_bytes, "Largest size of a pool");
+  add_size_option(command, "--memory-budget", settings.budget_bytes,
+                  "Limit on the sum of all pools");
+  add_size_option(command, "--memory-reserve", settings.memory_reserve_bytes,
+                  "Shrink when a host has less available memory than this");
+  add_ratio_option(command, "--pressure-threshold", settings.pressure_threshold,
+                   "Shrink when a host stalls on memory for more than this fraction of the time");
+  add_duration_option(command, "--pressure-hold", settings.pressure_hold,
+                      "Time after memory pressure without a grow");
+  add_duration_option(command, "--cooldown", settings.cooldown,
+                      "Time between two resizes of a host");
+  add_duration_option(command, "--shrink-delay", settings.shrink_delay,
+                      "Time for which demand must stay low before a shrink");
+}
+
+}  // namespace
+
+CommandAction define_fleet_up_command(CLI::App& command) {
+  auto options = std::make_shared<LocalFleetOptions>();
+  require_option(
+      add_count_option(command, "--count", options->instance_count, "Number of instances"));
+  add_text_option(command, "--data-dir", options->directory,
+                  "Directory for the data and logs of all instances");
+  add_text_option(command, "--hosts", options->hosts_path,
+                  "Hosts file to write; by default hosts.txt in --data-dir");
+  add_count_option(command, "--first-port", options->first_port,
+                   "Use consecutive ports from this one; by default any free ports");
+  add_size_option(command, "--pool-size", options->pool_bytes, "Initial size of each pool");
+  add_size_option(command, "--volume-size", options->volume_bytes, "Size of each volume \"main\"");
+  add_size_option(command, "--wal-size", options->wal_bytes, "Size of each write-ahead log");
+  add_count_option(command, "--workers", options->worker_count, "Worker processes per instance");
+  add_text_list_option(command, "serve_options", options->serve_arguments,
+                       "After --, more options for each `pagepool serve`");
+  return [options]() -> Result<ExitCode> {
+    if (options->instance_count == 0 || options->instance_count > kMaxHostCount) {
+      return report_usage_error(fmt::format("--count must be from 1 to {}", kMaxHostCount));
+    }
+    if (options->first_port > UINT16_MAX + 1 - options->instance_count) {
+      return report_usage_error("--first-port and --count give a port above 65535");
+    }
+    PAGEPOOL_TRY(run_local_fleet(*options));
+    return ExitCode::kSuccess;
+  };
+}
+
+CommandAction define_fleet_status_command(CLI::App& command) {
+  auto view = std::make_shared<ViewOptions>();
+  auto concurrency_limit = std::make_shared<std::uint64_t>(512);
+  add_view_options(command, *view);
+  return define_fleet_action(
+      command, *concurrency_limit, [=](const Fleet& fleet) -> Result<ExitCode> {
+        ordered_json report;
+        PAGEPOOL_TRY(print_view(*view, [&] {
+          report = collect_fleet_status(fleet, *concurrency_limit);
+          return view->is_json ? format_json(report) : format_fleet_status(report);
+        }));
+        return get_exit_code(report);
+      });
+}
+
+CommandAction define_fleet_resize_command(CLI::App& command) {
+  struct Options {
+    ResizeArguments arguments;
+    std::uint64_t concurrency_limit = 512;
+    bool is_json = false;
+  };
+  auto options = std::make_shared<Options>();
+  require_option(
+      add_size_option(command, "size", options->arguments.target_bytes, "New size of each pool"));
+  add_resize_options(command, "--resize-timeout", options->arguments);
+  add_json_flag(command, options->is_json);
+  const auto run = [options](const Fleet& fleet) -> Result<ExitCode> {
+    std::optional<ProgressLine> progress(std::in_place);
+    const ordered_json report = resize_fleet(
+        fleet, options->concurrency_limit, options->arguments, [&](std::size_t finished_count) {
+          progress->show_text(fmt::format("{} of {} hosts finished", finished_count, fleet.size()));
+        });
+    progress.reset();
+    PAGEPOOL_TRY(print_text(options->is_json ? format_json(report) : format_fleet_resize(report)));
+    return get_exit_code(report);
+  };
+  return define_fleet_action(command, options->concurrency_limit, run);
+}
+
+CommandAction define_fleet_autoscale_command(CLI::App& command) {
+  struct Options : AutoscalerOptions {
+    std::optional<Duration> duration;
+    bool is_json = false;
+  };
+  auto options = std::make_shared<Options>();
+  add_autoscale_settings(command, options->settings);
+  add_duration_option(command, "--interval", options->poll_interval,
+                      "Time between status requests to a host");
+  add_duration_option(command, "--duration", options->duration, "Exit after this time");
+  add_flag(command, "--dry-run", options->is_dry_run, "Print the decisions, but resize nothing");
+  add_json_flag(command, options->is_json);
+  const auto run = [options](const Fleet& fleet) -> Result<ExitCode> {
+    if (options->settings.min_pool_bytes > options->settings.max_pool_bytes) {
+      return report_usage_error("--min-pool-size exceeds --max-pool-size");
+    }
+    if (options->poll_interval == Duration::zero())
+      return report_usage_error("--interval must be positive");
+    const std::optional<std::uint64_t> budget_bytes = options->settings.budget_bytes;
+    if (budget_bytes && *budget_bytes / fleet.size() < options->settings.min_pool_bytes) {
+      return report_usage_error(
+          fmt::format("--memory-budget is below --min-pool-size times {} hosts", fleet.size()));
+    }
+    const SignalWaiter signals{SIGINT, SIGTERM};
+    const Autoscaler autoscaler(fleet, *options, [&](const AutoscaleEvent& event) {
+      // A closed or full stdout is no reason to stop resizing.
+      std::ignore = print_text(format_event(event, options->is_json));
+    });
+    signals.wait_for_signal(options->duration);
+    return ExitCode::kSuccess;
+  };
+  return define_fleet_action(command, options->settings.max_concurrent_resizes, run);
+}
+
+}  // namespace pagepool

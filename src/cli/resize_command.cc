@@ -1,0 +1,71 @@
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/command_table.h"
+#include "cli/output.h"
+#include "cli/progress_line.h"
+#include "cli/resize_options.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::ordered_json;
+
+struct ResizeCommandOptions {
+  ClientOptions client;
+  ResizeArguments arguments;
+  std::optional<std::uint64_t> size_bytes;
+  bool is_cancellation = false;
+  bool is_json = false;
+};
+
+std::vector<std::string> make_command(const ResizeCommandOptions& options) {
+  ResizeArguments arguments = options.arguments;
+  if (options.size_bytes) {
+    arguments.target_bytes = *options.size_bytes;
+    return make_resize_command(arguments);
+  }
+  if (arguments.request_id.empty()) return {"POOL.CANCEL"};
+  return {"POOL.CANCEL", "ID", arguments.request_id};
+}
+
+Result<ordered_json> run_with_progress(const ResizeCommandOptions& options) {
+  ProgressLine progress;
+  const auto show_progress = [&progress](const ordered_json& status) {
+    const ordered_json& resize = status.at("resize");
+    if (!resize.is_null()) progress.show_text(format_field("resize", resize));
+    return true;
+  };
+  return run_long_command(options.client, make_command(options), std::chrono::milliseconds(200),
+                          show_progress);
+}
+
+Result<ExitCode> run_resize_command(const ResizeCommandOptions& options) {
+  if (options.size_bytes.has_value() == options.is_cancellation) {
+    return report_usage_error("resize requires either a size or --cancel");
+  }
+  const ResizeArguments& arguments = options.arguments;
+  if (options.is_cancellation && (arguments.is_dry_run || arguments.expected_generation)) {
+    return report_usage_error("--cancel excludes --dry-run and --if-generation");
+  }
+  PAGEPOOL_ASSIGN(const ordered_json reply, run_with_progress(options));
+  PAGEPOOL_TRY(print_text(options.is_json ? format_json(reply) : format_record(reply)));
+  return ExitCode::kSuccess;
+}
+
+}  // namespace
+
+CommandAction define_resize_command(CLI::App& command) {
+  auto options = std::make_shared<ResizeCommandOptions>();
+  add_size_option(command, "size", options->size_bytes,
+                  "New size of the pool, such as 64GB; rounded down to a multiple of 64 MiB");
+  add_resize_options(command, "--timeout", options->arguments);
+  add_count_option(command, "--if-generation", options->arguments.expected_generation,
+                   "Refuse unless this is the committed generation");
+  add_flag(command, "--cancel", options->is_cancellation, "Roll back the resize in progress");
+  add_json_flag(command, options->is_json);
+  add_client_options(command, options->client);
+  return [options] { return run_resize_command(*options); };
+}
+
+}  // namespace pagepool

@@ -1,0 +1,233 @@
+#include "fleet/autoscale_policy.h"
+
+#include <algorithm>
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint64_t kPressureShrinkDivisor = 4;
+constexpr Duration kMinBackoff = std::chrono::seconds(1);
+constexpr Duration kMaxBackoff = std::chrono::minutes(10);
+
+std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+// With the padding of PoolDemand, this is the hysteresis: demand has to move by 10% in either
+// direction before a resize is followed by another.
+bool is_significant_shrink(std::uint64_t pool_bytes, std::uint64_t target_bytes) {
+  return target_bytes < pool_bytes - pool_bytes / 10;
+}
+
+}  // namespace
+
+AutoscalePolicy::AutoscalePolicy(const AutoscaleSettings& settings, std::size_t host_count)
+    : settings_(settings), hosts_(host_count) {}
+
+std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index,
+                                                          const HostStatus& status, TimePoint now) {
+  Host& host = hosts_[host_index];
+  std::optional<std::string> regression;
+  if (host.status) regression = detect_regression(*host.status, status);
+  if (regression) host = Host();
+
+  const auto clamp_to_host_limits = [&status](std::uint64_t size_bytes) {
+    size_bytes = round_down(std::min(size_bytes, status.max_pool_bytes), kPoolSizeStepBytes);
+    return std::max(size_bytes, round_up(status.min_pool_bytes, kPoolSizeStepBytes));
+  };
+  host.max_bytes = clamp_to_host_limits(settings_.max_pool_bytes);
+  host.min_bytes = std::min(
+      host.max_bytes, clamp_to_host_limits(round_up(settings_.min_pool_bytes, kPoolSizeStepBytes)));
+
+  const bool is_idle = host.status && host.status->hit_count == status.hit_count &&
+                       host.status->miss_count == status.miss_count;
+  host.demand =
+      estimate_demand(status, is_idle, settings_.target_miss_ratio, host.min_bytes, host.max_bytes);
+  // An operator or a second autoscaler may have resized the pool. Their decision, and the time in
+  // which this process saw nothing, count as demand for the current size.
+  const bool was_resized = host.status && host.status->generation != status.generation;
+  const bool was_grown_by_another = was_resized && status.pool_bytes > host.status->pool_bytes &&
+                                    status.pool_bytes != host.requested_bytes;
+  if (!host.is_reachable || was_grown_by_another) {
+    host.demand_window.add_sample(now, status.pool_bytes, settings_.shrink_delay);
+  }
+  host.demand_window.add_sample(now, host.demand.padded_bytes, settings_.shrink_delay);
+  if (was_resized) host.cooldown_end = now + settings_.cooldown;
+  if (is_under_pressure(status)) host.pressure_hold_end = now + settings_.pressure_hold;
+  host.status = status;
+  host.was_polled = true;
+  host.is_reachable = true;
+  host.requested_bytes = 0;
+  return regression;
+}
+
+void AutoscalePolicy::record_unreachable(std::size_t host_index) {
+  hosts_[host_index].was_polled = true;
+  hosts_[host_index].is_reachable = false;
+}
+
+AutoscaleDecision AutoscalePolicy::decide_size(std::size_t host_index, TimePoint now) {
+  Host& host = hosts_[host_index];
+  const std::uint64_t pool_bytes = host.status->pool_bytes;
+  AutoscaleDecision decision =
+      is_under_pressure(*host.status) ? relieve_pressure(host) : follow_demand(host, now);
+  if (settings_.budget_bytes) decision = apply_budget(host, std::move(decision), now);
+  if (decision.target_bytes == pool_bytes) return decision;
+  if (const char* delay_reason = find_delay_reason(host, now)) {
+    return {pool_bytes, delay_reason,
+            fmt::format("the resize to {} is delayed; {}", format_size(decision.target_bytes),
+                        decision.explanation)};
+  }
+  host.has_request_in_flight = true;
+  host.requested_bytes = decision.target_bytes;
+  return decision;
+}
+
+void AutoscalePolicy::record_commit(std::size_t host_index, TimePoint now) {
+  Host& host = hosts_[host_index];
+  host.has_request_in_flight = false;
+  host.backoff = Duration::zero();
+  host.cooldown_end = now + settings_.cooldown;
+}
+
+Duration AutoscalePolicy::record_failure(std::size_t host_index, Duration retry_after,
+                                         TimePoint now) {
+  Host& host = hosts_[host_index];
+  host.has_request_in_flight = false;
+  host.backoff =
+      std::min(std::max({2 * host.backoff, settings_.cooldown, kMinBackoff}), kMaxBackoff);
+  host.backoff_end = now + std::max(host.backoff, retry_after);
+  return host.backoff_end - now;
+}
+
+bool AutoscalePolicy::is_under_pressure(const HostStatus& status) const {
+  return status.memory_pressure_percent > settings_.pressure_threshold * 100 ||
+         status.available_memory_bytes < settings_.memory_reserve_bytes;
+}
+
+std::uint64_t AutoscalePolicy::get_growth_limit(const Host& host, TimePoint now) const {
+  if (now < host.pressure_hold_end) return host.status->pool_bytes;
+  // Leaves twice the reserve, and 1/16 of the rest for page tables and descriptors, so that a grow
+  // does not itself cause a shrink.
+  const std::uint64_t spare_bytes =
+      subtract_saturating(host.status->available_memory_bytes, 2 * settings_.memory_reserve_bytes);
+  return host.status->pool_bytes + round_down(spare_bytes - spare_bytes / 16, kPoolSizeStepBytes);
+}
+
+std::uint64_t AutoscalePolicy::get_desired_bytes(const Host& host, TimePoint now) const {
+  const std::uint64_t peak_bytes = host.demand_window.get_peak_bytes();
+  return std::min(std::clamp(peak_bytes, host.min_bytes, host.max_bytes),
+                  get_growth_limit(host, now));
+}
+
+AutoscaleDecision AutoscalePolicy::relieve_pressure(const Host& host) const {
+  const HostStatus& status = *host.status;
+  const std::uint64_t released_bytes =
+      std::max(status.pool_bytes / kPressureShrinkDivisor,
+               subtract_saturating(settings_.memory_reserve_bytes, status.available_memory_bytes));
+  const std::uint64_t target_bytes =
+      round_down(subtract_saturating(status.pool_bytes, released_bytes), kPoolSizeStepBytes);
+  return {std::min(std::max(target_bytes, host.min_bytes), status.pool_bytes), "memory_pressure",
+          fmt::format("the host has {} available (reserve {}) and {:.1f}% memory pressure "
+                      "(threshold {:.1f}%)",
+                      format_size(status.available_memory_bytes),
+                      format_size(settings_.memory_reserve_bytes), status.memory_pressure_percent,
+                      settings_.pressure_threshold * 100)};
+}
+
+AutoscaleDecision AutoscalePolicy::follow_demand(const Host& host, TimePoint now) const {
+  const std::uint64_t pool_bytes = host.status->pool_bytes;
+  const std::uint64_t desired_bytes = get_desired_bytes(host, now);
+  const bool is_within_limits = pool_bytes >= host.min_bytes && pool_bytes <= host.max_bytes;
+  if (!is_within_limits && desired_bytes != pool_bytes) {
+    return {desired_bytes, "size_limit",
+            fmt::format("the size must be from {} to {}", format_size(host.min_bytes),
+                        format_size(host.max_bytes))};
+  }
+  const auto decide = [&](std::uint64_t target_bytes, const char* reason_code,
+                          const std::string& detail = "") {
+    return AutoscaleDecision{target_bytes, reason_code, host.demand.explanation + detail};
+  };
+  if (host.demand.required_bytes > pool_bytes) {
+    if (desired_bytes > pool_bytes) return decide(desired_bytes, "above_target");
+    if (now < host.pressure_hold_end) {
+      return decide(pool_bytes, "pressure_hold",
+                    ", but the host was under memory pressure recently");
+    }
+    return decide(
+        pool_bytes, "host_memory",
+        ", but the available memory is " + format_size(host.status->available_memory_bytes));
+  }
+  const std::string window_text = format_duration(settings_.shrink_delay);
+  if (is_significant_shrink(pool_bytes, desired_bytes)) {
+    return decide(
+        desired_bytes, "below_target",
+        fmt::format("; {} sufficed for the last {}", format_size(desired_bytes), window_text));
+  }
+  if (is_significant_shrink(pool_bytes, host.demand.padded_bytes)) {
+    return decide(pool_bytes, "shrink_delay", "; a shrink requires low demand for " + window_text);
+  }
+  return decide(pool_bytes, "steady");
+}
+
+std::uint64_t AutoscalePolicy::get_charged_bytes(const Host& host) const {
+  if (!host.status) return *settings_.budget_bytes / hosts_.size();
+  return std::max({host.status->pool_bytes, host.status->resize_target_bytes.value_or(0),
+                   host.requested_bytes});
+}
+
+// Unreachable hosts keep what they have. The others get their minimum, and divide the rest in
+// proportion to what they desire above it.
+std::uint64_t AutoscalePolicy::get_budget_share(const Host& host, TimePoint now) const {
+  const auto get_claim_bytes = [&](const Host& claimant) {
+    return subtract_saturating(get_desired_bytes(claimant, now), claimant.min_bytes);
+  };
+  std::uint64_t divisible_bytes = *settings_.budget_bytes;
+  std::uint64_t claimed_bytes = 0;
+  for (const Host& other : hosts_) {
+    divisible_bytes = subtract_saturating(
+        divisible_bytes, other.is_reachable ? other.min_bytes : get_charged_bytes(other));
+    if (other.is_reachable) claimed_bytes += get_claim_bytes(other);
+  }
+  if (claimed_bytes <= divisible_bytes) return host.min_bytes + get_claim_bytes(host);
+  const std::uint64_t step_count = (get_claim_bytes(host) / kPoolSizeStepBytes) *
+                                   (divisible_bytes / kPoolSizeStepBytes) /
+                                   divide_rounding_up(claimed_bytes, kPoolSizeStepBytes);
+  return host.min_bytes + step_count * kPoolSizeStepBytes;
+}
+
+AutoscaleDecision AutoscalePolicy::apply_budget(const Host& host, AutoscaleDecision proposal,
+                                                TimePoint now) const {
+  const std::uint64_t pool_bytes = host.status->pool_bytes;
+  if (!std::ranges::all_of(hosts_, &Host::was_polled)) {
+    if (proposal.target_bytes <= pool_bytes) return proposal;
+    return {pool_bytes, "budget", "the sizes of the other pools are not known yet"};
+  }
+  std::uint64_t charged_bytes = 0;
+  for (const Host& other : hosts_) charged_bytes += get_charged_bytes(other);
+  const std::uint64_t share_bytes = get_budget_share(host, now);
+  std::uint64_t limit_bytes = share_bytes;
+  if (charged_bytes <= *settings_.budget_bytes && !is_significant_shrink(pool_bytes, share_bytes)) {
+    limit_bytes = std::max(share_bytes, pool_bytes);
+  }
+  // Other pools shrink before this one takes their memory.
+  const std::uint64_t free_bytes = subtract_saturating(*settings_.budget_bytes, charged_bytes);
+  limit_bytes = std::min(limit_bytes, pool_bytes + round_down(free_bytes, kPoolSizeStepBytes));
+  if (proposal.target_bytes <= limit_bytes) return proposal;
+  return {limit_bytes, "budget",
+          fmt::format("{}; the fleet uses {} of its {} budget, and this host's share is {}",
+                      host.demand.explanation, format_size(charged_bytes),
+                      format_size(*settings_.budget_bytes), format_size(share_bytes))};
+}
+
+const char* AutoscalePolicy::find_delay_reason(const Host& host, TimePoint now) const {
+  if (host.status->resize_target_bytes) return "resize_in_progress";
+  if (now < host.backoff_end) return "backoff";
+  if (now < host.cooldown_end) return "cooldown";
+  const auto in_flight_count = std::ranges::count_if(hosts_, &Host::has_request_in_flight);
+  return static_cast<std::uint64_t>(in_flight_count) >= settings_.max_concurrent_resizes
+             ? "concurrency_limit"
+             : nullptr;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "fleet/host_status.h"
+#include "fleet/pool_demand.h"
+
+namespace pagepool {
+
+struct AutoscaleSettings {
+  double target_miss_ratio = 0.05;
+  // Each host's own limits apply too, and take precedence.
+  std::uint64_t min_pool_bytes = kPoolSizeStepBytes;
+  std::uint64_t max_pool_bytes = kTiB;
+  std::optional<std::uint64_t> budget_bytes;  // For the sum of all pools.
+  // A host is under memory pressure below this available memory, or above this stall ratio.
+  std::uint64_t memory_reserve_bytes = 512 * kMiB;
+  double pressure_threshold = 0.1;
+  Duration cooldown = std::chrono::seconds(30);
+  Duration shrink_delay = std::chrono::minutes(5);
+  Duration pressure_hold = std::chrono::minutes(30);
+  std::uint64_t max_concurrent_resizes = 32;
+};
+
+struct AutoscaleDecision {
+  std::uint64_t target_bytes = 0;  // The current size means no resize.
+  std::string reason_code;
+  std::string explanation;
+};
+
+// Chooses the size of each pool of a fleet. It performs no I/O, reads no clock and is not
+// thread-safe. All of its state can be rebuilt from status replies, so none is persisted.
+class AutoscalePolicy {
+ public:
+  using TimePoint = DemandWindow::TimePoint;
+
+  AutoscalePolicy(const AutoscaleSettings& settings, std::size_t host_count);
+
+  // Returns the result of detect_regression().
+  std::optional<std::string> record_status(std::size_t host_index, const HostStatus& status,
+                                           TimePoint now);
+  void record_unreachable(std::size_t host_index);
+
+  // Requires a status of the host. A decision to resize reserves its memory in the budget, and the
+  // caller must answer it with record_commit() or record_failure().
+  [[nodiscard]] AutoscaleDecision decide_size(std::size_t host_index, TimePoint now);
+  void record_commit(std::size_t host_index, TimePoint now);
+  // Returns the time until the next attempt.
+  Duration record_failure(std::size_t host_index, Duration retry_after, TimePoint now);
+
+ private:
+  struct Host {
+    std::optional<HostStatus> status;  // The latest reply.
+    bool was_polled = false;
+    bool is_reachable = false;
+    bool has_request_in_flight = false;
+    std::uint64_t min_bytes = 0;
+    std::uint64_t max_bytes = 0;
+    PoolDemand demand;
+    DemandWindow demand_window;
+    // The target of the latest request, which may have committed, until the next status.
+    std::uint64_t requested_bytes = 0;
+    Duration backoff{};
+    TimePoint cooldown_end;
+    TimePoint backoff_end;
+    TimePoint pressure_hold_end;
+  };
+
+  [[nodiscard]] bool is_under_pressure(const HostStatus& status) const;
+  // The largest size that the host's memory and recent pressure permit.
+  [[nodiscard]] std::uint64_t get_growth_limit(const Host& host, TimePoint now) const;
+  [[nodiscard]] std::uint64_t get_desired_bytes(const Host& host, TimePoint now) const;
+  [[nodiscard]] std::uint64_t get_charged_bytes(const Host& host) const;
+  [[nodiscard]] std::uint64_t get_budget_share(const Host& host, TimePoint now) const;
+
+  [[nodiscard]] AutoscaleDecision relieve_pressure(const Host& host) const;
+  [[nodiscard]] AutoscaleDecision follow_demand(const Host& host, TimePoint now) const;
+  [[nodiscard]] AutoscaleDecision apply_budget(const Host& host, AutoscaleDecision proposal,
+                                               TimePoint now) const;
+  // Returns the reason code of what prevents a resize now, or nullptr.
+  [[nodiscard]] const char* find_delay_reason(const Host& host, TimePoint now) const;
+
+  AutoscaleSettings settings_;
+  std::vector<Host> hosts_;
+};
+
+}  // namespace pagepool

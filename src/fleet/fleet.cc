@@ -1,0 +1,35 @@
+#include "fleet/fleet.h"
+
+#include <sys/resource.h>
+
+#include <atomic>
+#include <thread>
+
+#include "fleet/hosts_file.h"
+
+namespace pagepool {
+
+Result<Fleet> load_fleet(const std::string& hosts_path, const ClientOptions& shared_options) {
+  PAGEPOOL_ASSIGN(const std::vector<SocketAddress> addresses, read_hosts_file(hosts_path));
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  Fleet fleet;
+  for (const SocketAddress& address : addresses)
+    fleet.emplace_back(shared_options).address = address;
+  return fleet;
+}
+
+void run_concurrently(std::size_t task_count, std::size_t concurrency_limit,
+                      const std::function<void(std::size_t index)>& task) {
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::jthread> threads(std::min(task_count, concurrency_limit));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next_index++; index < task_count; index = next_index++) task(index);
+    });
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,73 @@
+#include "fleet/fleet_control.h"
+
+#include <atomic>
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "fleet/host_status.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::ordered_json;
+
+ordered_json describe_failure(const Error& error) {
+  const ControlFailure failure = classify_control_error(error);
+  ordered_json fields = {{"outcome", failure.outcome}};
+  if (error.code == ErrorCode::kBusy) {
+    fields["reason_code"] = failure.reason_code;
+    fields["retry_after_ms"] = to_milliseconds(failure.retry_after);
+  }
+  fields["message"] = failure.message;
+  return fields;
+}
+
+ordered_json run_on_each_host(
+    const Fleet& fleet, std::size_t concurrency_limit,
+    const std::function<Result<ordered_json>(const ClientOptions&)>& operation) {
+  std::vector<ordered_json> hosts(fleet.size());
+  std::atomic<std::size_t> failed_count = 0;
+  std::atomic<std::size_t> refused_count = 0;
+  run_concurrently(fleet.size(), concurrency_limit, [&](std::size_t index) {
+    Result<ordered_json> fields = operation(fleet[index]);
+    if (fields && !fields->is_object()) {
+      fields = make_error(ErrorCode::kProtocol, "the reply is not a JSON object");
+    }
+    if (!fields) ++failed_count;
+    if (!fields && fields.error().code == ErrorCode::kBusy) ++refused_count;
+    hosts[index]["address"] = format_socket_address(fleet[index].address);
+    hosts[index].update(fields ? *fields : describe_failure(fields.error()));
+  });
+  return {{"host_count", fleet.size()},
+          {"failed_count", failed_count.load()},
+          {"refused_count", refused_count.load()},
+          {"hosts", hosts}};
+}
+
+Result<ordered_json> request_status(const ClientOptions& host) {
+  PAGEPOOL_ASSIGN(const ordered_json status, run_control_command(host, {"POOL.STATUS"}));
+  PAGEPOOL_TRY(parse_host_status(status));
+  return ordered_json{{"outcome", "ok"}, {"status", status}};
+}
+
+}  // namespace
+
+ordered_json collect_fleet_status(const Fleet& fleet, std::size_t concurrency_limit) {
+  return run_on_each_host(fleet, concurrency_limit, request_status);
+}
+
+ordered_json resize_fleet(const Fleet& fleet, std::size_t concurrency_limit,
+                          const ResizeArguments& arguments,
+                          const std::function<void(std::size_t finished_count)>& report_progress) {
+  std::mutex mutex;
+  std::size_t finished_count = 0;
+  return run_on_each_host(fleet, concurrency_limit, [&](const ClientOptions& host) {
+    Result<ordered_json> reply =
+        run_long_command(host, make_resize_command(arguments), std::chrono::seconds(1));
+    const std::scoped_lock lock(mutex);
+    report_progress(++finished_count);
+    return reply;
+  });
+}
+
+}  // namespace pagepool

@@ -1,0 +1,53 @@
+#include "fleet/host_status.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace pagepool {
+
+Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status) try {
+  HostStatus host{.instance_id = status.at("instance_id"),
+                  .generation = status.at("generation"),
+                  .durable_lsn = status.at("durable_lsn"),
+                  .pool_bytes = status.at("pool_bytes"),
+                  .min_pool_bytes = status.at("min_pool_bytes"),
+                  .max_pool_bytes = status.at("max_pool_bytes"),
+                  .process_count = status.at("process_count"),
+                  .hit_count = status.at("hit_count"),
+                  .miss_count = status.at("miss_count"),
+                  .dirty_bytes = status.at("dirty_bytes"),
+                  .available_memory_bytes = status.at("available_memory_bytes")};
+  // Null on a kernel without pressure stall information.
+  if (const auto& pressure = status.at("memory_pressure_percent"); !pressure.is_null()) {
+    host.memory_pressure_percent = pressure;
+  }
+  if (const auto& resize = status.at("resize"); !resize.is_null()) {
+    host.resize_target_bytes = resize.at("target_bytes").get<std::uint64_t>();
+  }
+  for (const auto& point : status.at("miss_ratio_curve")) {
+    host.miss_ratio_curve.push_back({point.at("pool_bytes"), point.at("miss_ratio")});
+  }
+  std::ranges::sort(host.miss_ratio_curve, {}, &CurvePoint::pool_bytes);
+  return host;
+} catch (const nlohmann::json::exception& exception) {
+  return make_error(ErrorCode::kProtocol, "unexpected reply to POOL.STATUS: {}", exception.what());
+}
+
+std::optional<std::string> detect_regression(const HostStatus& previous,
+                                             const HostStatus& current) {
+  if (current.instance_id != previous.instance_id) {
+    return fmt::format("instance_id changed from {} to {}", previous.instance_id,
+                       current.instance_id);
+  }
+  if (current.generation < previous.generation) {
+    return fmt::format("generation went backwards from {} to {}", previous.generation,
+                       current.generation);
+  }
+  if (current.durable_lsn < previous.durable_lsn) {
+    return fmt::format("durable_lsn went backwards from {} to {}", previous.durable_lsn,
+                       current.durable_lsn);
+  }
+  return std::nullopt;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace pagepool {
+
+struct CurvePoint {
+  std::uint64_t pool_bytes = 0;
+  double miss_ratio = 0;
+};
+
+// The fields of POOL.STATUS that fleet control uses.
+struct HostStatus {
+  std::string instance_id;
+  std::uint64_t generation = 0;
+  std::uint64_t durable_lsn = 0;
+  std::uint64_t pool_bytes = 0;
+  std::uint64_t min_pool_bytes = 0;
+  std::uint64_t max_pool_bytes = 0;
+  std::optional<std::uint64_t> resize_target_bytes;  // Set during a resize.
+  std::uint64_t process_count = 0;
+  std::uint64_t hit_count = 0;
+  std::uint64_t miss_count = 0;
+  std::uint64_t dirty_bytes = 0;
+  std::uint64_t available_memory_bytes = 0;
+  double memory_pressure_percent = 0;
+  std::vector<CurvePoint> miss_ratio_curve;  // In ascending order of pool_bytes; may be empty.
+};
+
+Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status);
+
+// Returns a sentence if the host lost state between two consecutive replies: its instance id
+// changed, or its generation or durable LSN went backwards.
+[[nodiscard]] std::optional<std::string> detect_regression(const HostStatus& previous,
+                                                           const HostStatus& current);
+
+}  // namespace pagepool

@@ -1,0 +1,186 @@
+#include "fleet/local_fleet.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <list>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "client/client.h"
+#include "fleet/child_process.h"
+#include "fleet/hosts_file.h"
+#include "fleet/signal_waiter.h"
+#include "platform/text_file.h"
+
+namespace pagepool {
+namespace {
+
+constexpr Duration kStartTimeout = std::chrono::minutes(5);
+constexpr std::size_t kConcurrentStartCount = 8;
+constexpr std::string_view kHostsFileHeader = "# Written by pagepool fleet up.\n";
+
+struct Instance {
+  SocketAddress address;
+  std::string log_path;
+  ChildProcess process;
+  std::chrono::steady_clock::time_point start_deadline;
+  bool is_ready = false;
+};
+
+Result<SocketAddress> choose_address(const LocalFleetOptions& options, std::size_t index) {
+  SocketAddress address{.host = "127.0.0.1"};
+  if (options.first_port != 0)
+    address.port = static_cast<std::uint16_t>(options.first_port + index);
+  // Also shows that no other server would answer in place of the new instance.
+  PAGEPOOL_ASSIGN(const FileDescriptor socket, listen_on_address(address));
+  PAGEPOOL_ASSIGN(address.port, get_local_port(socket.get()));
+  return address;
+}
+
+Status start_instance(const LocalFleetOptions& options, std::list<Instance>& instances) {
+  SocketAddress address;
+  do {  // The kernel may choose the port of an instance that does not listen yet.
+    PAGEPOOL_ASSIGN(address, choose_address(options, instances.size()));
+  } while (std::ranges::count(instances, address, &Instance::address) > 0);
+  const std::string data_directory = fmt::format("{}/host-{}", options.directory, instances.size());
+  const std::string log_path = data_directory + ".log";
+  const FileDescriptor log(
+      ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!log.is_valid()) return make_system_error(errno, "cannot open {}", log_path);
+  std::vector<std::string> arguments{"serve",
+                                     "--init",
+                                     "--data-dir=" + data_directory,
+                                     "--listen=" + format_socket_address(address),
+                                     fmt::format("--volume=main={}", options.volume_bytes),
+                                     fmt::format("--pool-size={}", options.pool_bytes),
+                                     fmt::format("--wal-size={}", options.wal_bytes),
+                                     fmt::format("--workers={}", options.worker_count)};
+  arguments.insert(arguments.end(), options.serve_arguments.begin(), options.serve_arguments.end());
+  PAGEPOOL_ASSIGN(ChildProcess process, ChildProcess::spawn(arguments, log.get(), log.get()));
+  instances.push_back(
+      {address, log_path, std::move(process), std::chrono::steady_clock::now() + kStartTimeout});
+  return {};
+}
+
+Status check_running(Instance& instance) {
+  const std::optional<int> exit_code = instance.process.poll_exit_code();
+  if (!exit_code) return {};
+  constexpr std::size_t kQuotedBytes = 400;
+  const std::string log = read_text_file(instance.log_path).value_or("");
+  const std::string_view log_end =
+      std::string_view(log).substr(log.size() - std::min(log.size(), kQuotedBytes));
+  return make_error(ErrorCode::kUnavailable, "instance {} exited with code {}; {} ends with: {}",
+                    format_socket_address(instance.address), *exit_code, instance.log_path,
+                    trim_whitespace(log_end));
+}
+
+Result<std::size_t> count_ready_instances(std::list<Instance>& instances) {
+  for (Instance& instance : instances) {
+    PAGEPOOL_TRY(check_running(instance));
+    if (instance.is_ready) continue;
+    Result<Client> client =
+        Client::connect({.address = instance.address, .timeout = std::chrono::milliseconds(200)});
+    instance.is_ready = client && client->send_command({"PING"});  // NOAUTH is an answer too.
+    if (!instance.is_ready && std::chrono::steady_clock::now() > instance.start_deadline) {
+      return make_error(ErrorCode::kTimeout, "instance {} did not answer within {}; see {}",
+                        format_socket_address(instance.address), format_duration(kStartTimeout),
+                        instance.log_path);
+    }
+  }
+  return std::ranges::count_if(instances, &Instance::is_ready);
+}
+
+// The file appears atomically, so a script can wait for it.
+Status write_hosts_file(const std::string& path, const std::list<Instance>& instances) {
+  const std::string temporary_path = fmt::format("{}.{}.tmp", path, ::getpid());
+  std::ofstream file(temporary_path);
+  file << kHostsFileHeader;
+  for (const Instance& instance : instances)
+    file << format_socket_address(instance.address) << '\n';
+  file.close();
+  if (!file || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, "cannot write hosts file {}", path);
+  }
+  return {};
+}
+
+bool is_replaceable_hosts_file(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return false;
+  const Result<std::string> text = read_text_file(path);
+  return text && (text->empty() || text->starts_with(kHostsFileHeader));
+}
+
+// Returns a lock on the directory, after it has removed the hosts file of a previous run.
+Result<FileDescriptor> prepare_directory(const std::string& directory,
+                                         const std::string& hosts_path) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_system_error(error.value(), "cannot create directory {}", directory);
+  FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_valid()) return make_system_error(errno, "cannot open directory {}", directory);
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kBusy, "another fleet runs in {}; choose another --data-dir",
+                      directory);
+  }
+  if (!std::filesystem::exists(hosts_path, error)) return lock;
+  if (!is_replaceable_hosts_file(hosts_path)) {
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "cannot replace {}: fleet up did not write it; remove it or choose another --hosts",
+        hosts_path);
+  }
+  ::unlink(hosts_path.c_str());
+  return lock;
+}
+
+bool is_exit_signal(int signal_number) {
+  return signal_number == SIGINT || signal_number == SIGTERM;
+}
+
+Status supervise_instances(const LocalFleetOptions& options, const std::string& hosts_path,
+                           std::list<Instance>& instances) {
+  const SignalWaiter signals{SIGINT, SIGTERM, SIGCHLD};
+  for (std::size_t ready_count = 0; ready_count < options.instance_count;) {
+    // Each start populates a pool and fills a log with zeros, so only a few run at a time.
+    while (instances.size() <
+           std::min(options.instance_count, ready_count + kConcurrentStartCount)) {
+      PAGEPOOL_TRY(start_instance(options, instances));
+      log_info("started instance {} of {} on {} with pid {}", instances.size(),
+               options.instance_count, format_socket_address(instances.back().address),
+               instances.back().process.get_pid());
+    }
+    if (is_exit_signal(signals.wait_for_signal(std::chrono::milliseconds(20)))) return {};
+    PAGEPOOL_ASSIGN(ready_count, count_ready_instances(instances));
+  }
+  PAGEPOOL_TRY(write_hosts_file(hosts_path, instances));
+  log_info("all instances are ready; try: pagepool fleet status --hosts {}", hosts_path);
+  while (!is_exit_signal(signals.wait_for_signal())) {
+    instances.remove_if([](Instance& instance) {
+      const Status running = check_running(instance);
+      if (!running) log_warning("{}", running.error().message);
+      return !running;
+    });
+    if (instances.empty()) return make_error(ErrorCode::kUnavailable, "every instance has exited");
+  }
+  return {};
+}
+
+}  // namespace
+
+Status run_local_fleet(const LocalFleetOptions& options) {
+  const std::string hosts_path =
+      options.hosts_path.empty() ? options.directory + "/hosts.txt" : options.hosts_path;
+  PAGEPOOL_ASSIGN(const FileDescriptor lock, prepare_directory(options.directory, hosts_path));
+  std::list<Instance> instances;
+  Status result = supervise_instances(options, hosts_path, instances);
+  for (const Instance& instance : instances) instance.process.request_exit();  // Before any wait.
+  return result;
+}
+
+}  // namespace pagepool
