@@ -16,15 +16,26 @@ struct Unit {
   double multiplier;
 };
 
-constexpr auto kSizeUnits = std::to_array<Unit>(
-    {{"", 1}, {"B", 1}, {"K", kKiB}, {"KB", 1e3}, {"KiB", kKiB}, {"M", kMiB}, {"MB", 1e6},
-     {"MiB", kMiB}, {"G", kGiB}, {"GB", 1e9}, {"GiB", kGiB}, {"T", kTiB}, {"TB", 1e12},
-     {"TiB", kTiB}});
+constexpr auto kSizeUnits = std::to_array<Unit>({{"", 1},
+                                                 {"B", 1},
+                                                 {"K", kKiB},
+                                                 {"KB", 1e3},
+                                                 {"KiB", kKiB},
+                                                 {"M", kMiB},
+                                                 {"MB", 1e6},
+                                                 {"MiB", kMiB},
+                                                 {"G", kGiB},
+                                                 {"GB", 1e9},
+                                                 {"GiB", kGiB},
+                                                 {"T", kTiB},
+                                                 {"TB", 1e12},
+                                                 {"TiB", kTiB}});
 constexpr auto kDurationUnits = std::to_array<Unit>(
     {{"", 1e9}, {"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}});
 constexpr auto kDisplayedSizeUnits =
     std::to_array<Unit>({{"TiB", kTiB}, {"GiB", kGiB}, {"MiB", kMiB}, {"KiB", kKiB}, {"B", 1}});
-constexpr auto kDisplayedDurationUnits = std::to_array<Unit>({{"s", 1e9}, {"ms", 1e6}, {"us", 1e3}});
+constexpr auto kDisplayedDurationUnits =
+    std::to_array<Unit>({{"s", 1e9}, {"ms", 1e6}, {"us", 1e3}});
 
 // Every integer up to this value is exact in a double: 8 PiB, or 104 days.
 constexpr double kMaximumQuantity = 0x1p53;
@@ -81,7 +92,8 @@ Result<std::uint64_t> parse_unsigned(std::string_view text) {
   std::uint64_t value = 0;
   const auto [number_end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error == std::errc() && number_end == text.end()) return value;
-  return make_error(ErrorCode::kInvalidArgument, "'{:.64}' is not an unsigned 64-bit integer", text);
+  return make_error(ErrorCode::kInvalidArgument, "'{:.64}' is not an unsigned 64-bit integer",
+                    text);
 }
 
 std::string format_size(std::uint64_t size_bytes) {

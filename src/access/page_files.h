@@ -1,0 +1,14 @@
+#pragma once
+
+#include "platform/file.h"
+
+namespace pagepool {
+
+// What a process needs to read pages from disk. The supervisor opens both, holds no lock on them,
+// and passes them to every process.
+struct PageFiles {
+  File log;               // O_RDONLY | O_DIRECT
+  File volume_directory;  // O_RDONLY | O_DIRECTORY
+};
+
+}  // namespace pagepool

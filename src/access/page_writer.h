@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "pool/frame_allocator.h"
+#include "pool/frame_holder.h"
+#include "registry/participant.h"
+#include "registry/waker.h"
+
+namespace pagepool {
+
+struct PageWrite {
+  PageKey key;
+  const std::byte* data;
+  Lsn expected_version = kAnyVersion;
+};
+
+enum class SubmitStatus : std::uint8_t {
+  kSubmitted,
+  kChannelFull,  // Repeat the call after consuming the result of an earlier write.
+  kNoFrames,     // Repeat the call after kFrameRetryInterval; nobody wakes the caller.
+};
+
+inline constexpr Duration kFrameRetryInterval = std::chrono::milliseconds(2);
+
+// Submits durable writes for one participant, without blocking.
+class PageWriter {
+ public:
+  PageWriter(Participant& participant, const Waker& waker);
+
+  // Copies 1 to kMaxWritePageCount pages and submits them as one atomic write, inside a step. The
+  // wal_writer checks the keys and versions. The write's position is the channel's submitted_count
+  // before the call. Once completed_count exceeds it, the channel's owner is woken and the result
+  // is in Channel::get_write(position). Results from `consumed_count` on are not overwritten.
+  [[nodiscard]] SubmitStatus submit_write(ChannelIndex channel_index, std::uint64_t consumed_count,
+                                          std::span<const PageWrite> pages, std::uint64_t tag);
+
+ private:
+  Participant& participant_;
+  const SharedState& shared_;
+  const Waker& waker_;
+  FrameHolder holder_;
+  FrameAllocator allocator_;
+};
+
+// Returns the cause of a failed write, as a clause that does not name the page.
+[[nodiscard]] std::string describe_write_error(const SharedState& shared,
+                                               const WriteResult& result);
+
+}  // namespace pagepool

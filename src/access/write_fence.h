@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "layout/shared_state.h"
+#include "registry/waker.h"
+
+namespace pagepool {
+
+// Tracks the writes that any process, dead or alive, submitted before its construction. It needs
+// no step. Nobody wakes the caller, which polls.
+class WriteFence {
+ public:
+  WriteFence(const SharedState& shared, const Waker& waker);
+
+  // Whether all of those writes have completed.
+  [[nodiscard]] bool is_complete();
+
+ private:
+  struct PendingChannel {
+    const Channel* channel;
+    std::uint64_t submitted_count;
+  };
+
+  std::vector<PendingChannel> pending_channels_;
+};
+
+// Forces a checkpoint of every write completed so far. It is done once LogState::tail_lsn reaches
+// the returned LSN, and has failed if LogState::failed_checkpoint_count increases first.
+Lsn request_checkpoint(const SharedState& shared, const Waker& waker);
+
+}  // namespace pagepool

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+
+#include "base/fixed_string.h"
+#include "base/page_key.h"
+#include "base/result.h"
+#include "layout/frame.h"
+#include "layout/process_slot.h"
+#include "platform/atomic.h"
+
+namespace pagepool {
+
+using ChannelIndex = std::uint32_t;
+
+// The roles that exactly one process has, and that take requests from channels.
+enum class ServiceId : std::uint8_t { kWalWriter, kCheckpointer, kCoordinator };
+inline constexpr std::size_t kServiceCount = 3;
+
+inline constexpr std::uint32_t kChannelWriteCapacity = 128;
+// The expected version of an unconditional write.
+inline constexpr Lsn kAnyVersion = std::numeric_limits<Lsn>::max();
+
+struct StagedPage {
+  FrameReference frame;  // Its descriptor has the key, and the expected version in `lsn`.
+  std::uint32_t checksum;
+};
+
+struct WriteResult {
+  // kOk, kConflict, kNotFound (volume), kOutOfRange, kResourceExhausted, kIo or kOutcomeUnknown.
+  ErrorCode code;
+  std::uint16_t failed_page_index;  // For kConflict, kNotFound and kOutOfRange.
+  // kOk: the version of the first page; page i has lsn + i * get_blocks_per_page().
+  // kConflict: the current version of the failed page.
+  Lsn lsn;
+};
+
+// One atomic write of one or more pages.
+struct WriteRequest {
+  std::uint64_t tag;  // Lets the submitter's successor recognize the request.
+  std::uint32_t first_page_position;
+  std::uint32_t page_count;
+  WriteResult result;  // Written by the wal_writer.
+};
+
+struct ControlReply {
+  ErrorCode code;
+  std::uint64_t value;
+  FixedString<1535> text;
+};
+
+// Holds one control request at a time. The client fills it and increments `submitted_count`; the
+// service fills `reply` and increments `completed_count`.
+struct Mailbox {
+  Atomic<std::uint64_t> submitted_count;
+  Atomic<std::uint64_t> completed_count;
+  // The tag of request n is in tags[n % 2], so an unfinished submission keeps the last one intact.
+  std::array<std::uint64_t, 2> tags;
+  Atomic<ServiceId> service;
+  alignas(8) std::array<std::byte, 256> request;
+  ControlReply reply;
+};
+
+// The request queues of one connection or library handle. A channel belongs to the client and not
+// to a process: the worker that takes over a connection sees exactly which writes were submitted,
+// and their results. The counts are never reset. The supervisor reuses a channel only when all of
+// its requests have completed.
+struct alignas(64) Channel {
+  [[nodiscard]] WriteRequest& get_write(std::uint64_t position) {
+    return writes[position % writes.size()];
+  }
+  [[nodiscard]] StagedPage& get_page(const WriteRequest& write, std::uint32_t page_index) {
+    return pages[(write.first_page_position + page_index) % pages.size()];
+  }
+
+  // The store that submits a write, after its elements of `writes` and `pages` are filled.
+  Atomic<std::uint64_t> submitted_count;
+  // The slot to wake after a completion. A new owner stores it and then loads the counts.
+  Atomic<SlotIndex> owner_slot_index;
+  // Stored by the wal_writer after the result. Writes complete in order.
+  Atomic<std::uint64_t> completed_count;
+  alignas(64) std::array<WriteRequest, kChannelWriteCapacity> writes;
+  std::array<StagedPage, kMaxWritePageCount> pages;
+  Mailbox mailbox;
+};
+
+}  // namespace pagepool

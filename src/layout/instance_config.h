@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/page_key.h"
+#include "base/units.h"
+#include "platform/aligned_buffer.h"
+#include "platform/io_engine.h"
+#include "platform/shared_memory.h"
+
+namespace pagepool {
+
+// The pool grows and shrinks by whole extents.
+inline constexpr std::uint64_t kExtentSizeBytes = 64 * kMiB;
+inline constexpr std::uint64_t kMaxPoolSizeBytes = 4 * kTiB;
+// A page size is a power of two in this range.
+inline constexpr std::uint32_t kMinPageSizeBytes = 4 * kKiB;
+inline constexpr std::uint32_t kMaxPageSizeBytes = 32 * kKiB;
+// The most pages in one atomic write.
+inline constexpr std::uint32_t kMaxWritePageCount = 1024;
+
+enum class BarrierMode : std::uint8_t { kConcurrent, kBlocking };
+enum class DrainMode : std::uint8_t { kLog, kCheckpoint };
+enum class PinTimeoutAction : std::uint8_t { kKill, kRefuse };
+
+// Written by the supervisor before any other process attaches, and constant afterwards.
+struct InstanceConfig {
+  [[nodiscard]] std::uint32_t get_frame_count(std::uint32_t extent_count) const {
+    return static_cast<std::uint32_t>(extent_count * extent_size_bytes / page_size_bytes);
+  }
+  [[nodiscard]] std::uint32_t get_blocks_per_page() const {
+    return page_size_bytes / kBlockSizeBytes;
+  }
+  [[nodiscard]] std::uint64_t get_log_offset_bytes(Lsn lsn) const {
+    return lsn % log_block_count * kBlockSizeBytes;
+  }
+
+  std::array<std::uint8_t, 16> instance_id{};
+  std::uint64_t start_epoch = 0;  // Increases at each start of the instance.
+  std::uint32_t page_size_bytes = 8 * kKiB;
+  std::uint64_t log_block_count = 0;
+
+  std::uint32_t min_extent_count = 1;
+  std::uint32_t max_extent_count = 0;
+  std::int32_t pool_segment_id = -1;
+  PageBacking pool_backing = PageBacking::kTransparentHugePages;
+  // Backing of the page table and the frame descriptors; never kHugetlb.
+  PageBacking metadata_backing = PageBacking::kTransparentHugePages;
+  std::int32_t supervisor_pid = 0;
+
+  IoBackend io_backend = IoBackend::kAuto;
+  BarrierMode barrier_mode = BarrierMode::kBlocking;
+  DrainMode drain_mode = DrainMode::kCheckpoint;
+  PinTimeoutAction pin_timeout_action = PinTimeoutAction::kKill;
+  Duration stall_timeout = std::chrono::seconds(1);
+  // The checkpointer is idle while less than this share of the log is in use.
+  std::uint32_t checkpoint_start_percent = 30;
+
+  // Only tests change the rest. A capacity costs addresses, and memory only once it is used.
+  std::uint64_t extent_size_bytes = kExtentSizeBytes;
+  std::uint32_t slot_capacity = 16384;
+  std::uint32_t channel_capacity = 65536;
+  std::uint32_t volume_capacity = 1U << kVolumeIndexBitCount;
+  std::uint32_t page_table_node_capacity = 1U << 24;
+  std::uint32_t hint_capacity = 65536;  // Entries in the free frame and access sample rings.
+};
+
+}  // namespace pagepool

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/page_key.h"
+#include "layout/channel.h"
+#include "platform/atomic.h"
+
+namespace pagepool {
+
+inline constexpr std::uint32_t kMaxUnpublishedBatchCount = 16;
+inline constexpr std::uint32_t kMaxBatchWriteCount = 256;
+
+// The log index has one element per log block: the key of the page whose newest image starts
+// there, kBatchStartKey, or zeros.
+inline constexpr PageKey kBatchStartKey = {.volume_id = 0, .page_number = 1};
+// The keys in the log index are also counted per segment of this many blocks.
+inline constexpr std::uint32_t kLogSegmentBlockCount = 1024;
+
+struct BatchedWrite {
+  ChannelIndex channel_index;
+  std::uint64_t position;
+  WriteResult result;
+};
+
+// Everything that a replacement wal_writer needs to write the identical bytes again.
+struct BatchRecord {
+  Lsn lsn;
+  Lsn next_lsn;     // Equal to `lsn` if all writes were rejected, so there is nothing to log.
+  Lsn durable_lsn;  // The published LSN when the batch was formed.
+  std::uint32_t previous_checksum;
+  std::uint32_t header_checksum;
+  std::uint32_t write_count;
+  std::array<BatchedWrite, kMaxBatchWriteCount> writes;
+};
+
+// Recovery initializes this. Invariant: tail_lsn <= published_lsn, both at batch boundaries.
+struct LogState {
+  // Written by the checkpointer. Every page version below it is in its volume file, and the
+  // manifest says so.
+  alignas(64) Atomic<Lsn> tail_lsn;
+  // Any process raises this to force a checkpoint up to it.
+  Atomic<Lsn> requested_tail_lsn;
+  // The errno value of the last checkpoint round; 0 if it succeeded.
+  Atomic<std::int32_t> checkpoint_errno;
+  // Not 0 once the wal_writer has stopped all writes because it cannot write the log.
+  Atomic<std::int32_t> write_errno;
+
+  alignas(64) Atomic<std::uint64_t> checkpointed_page_count;
+  Atomic<std::uint64_t> failed_checkpoint_count;
+  // Pages per second in the last forced checkpoint round; 0 before the first.
+  Atomic<std::uint64_t> forced_checkpoint_rate;
+
+  // Hint: pages submitted and not completed. The wal_writer resets it when it is idle.
+  alignas(64) Atomic<std::int64_t> unpublished_page_count;
+
+  // The wal_writer writes the rest. Everything below this LSN is durable and in the page table.
+  alignas(64) Atomic<Lsn> published_lsn;
+  // No write to the log below this LSN is in flight, in this wal_writer or a predecessor.
+  Atomic<Lsn> oldest_in_flight_lsn;
+  Atomic<std::uint64_t> written_page_count;
+  Atomic<std::uint64_t> reissued_batch_count;
+  // Log blocks written per second, averaged over about one second.
+  Atomic<std::uint64_t> block_rate;
+  // The `previous_checksum` of this start's first batch.
+  std::uint32_t recovered_header_checksum;
+  // published_batch_count <= durable_batch_count <= recorded_batch_count. Batch n is in
+  // batches[n % size], and is complete before recorded_batch_count exceeds n.
+  Atomic<std::uint64_t> recorded_batch_count;
+  Atomic<std::uint64_t> durable_batch_count;
+  Atomic<std::uint64_t> published_batch_count;
+  std::array<BatchRecord, kMaxUnpublishedBatchCount> batches;
+};
+
+}  // namespace pagepool

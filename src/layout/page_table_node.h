@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/page_key.h"
+#include "layout/frame.h"
+#include "platform/atomic.h"
+
+namespace pagepool {
+
+// Where the newest published version of a page is. All-zero bits represent an unwritten page.
+//
+//   resident:      1 | frame index (31 bits)    | frame version (32 bits)
+//   not resident:  0 | eviction stamp (12 bits) | LSN (51 bits)
+class PageEntry {
+ public:
+  static constexpr std::uint32_t kMaxEvictionStamp = (1U << (63 - kLsnBitCount)) - 1;
+
+  PageEntry() = default;
+  static PageEntry make_resident(FrameReference frame) {
+    return PageEntry(kResidentBit | std::uint64_t{frame.index} << 32 | frame.version);
+  }
+  // An `eviction_stamp` of 0 means that the page was not evicted recently.
+  static PageEntry make_stored(Lsn lsn, std::uint32_t eviction_stamp = 0) {
+    return PageEntry(std::uint64_t{eviction_stamp} << kLsnBitCount | lsn);
+  }
+
+  bool operator==(const PageEntry&) const = default;
+
+  [[nodiscard]] bool is_resident() const { return (bits_ & kResidentBit) != 0; }
+  [[nodiscard]] FrameReference get_frame() const {
+    return {static_cast<FrameIndex>((bits_ & ~kResidentBit) >> 32),
+            static_cast<std::uint32_t>(bits_)};
+  }
+  [[nodiscard]] Lsn get_lsn() const { return bits_ & ((Lsn{1} << kLsnBitCount) - 1); }
+  [[nodiscard]] std::uint32_t get_eviction_stamp() const { return bits_ >> kLsnBitCount; }
+  [[nodiscard]] bool is_stored_at(Lsn lsn) const { return !is_resident() && get_lsn() == lsn; }
+
+ private:
+  static constexpr std::uint64_t kResidentBit = std::uint64_t{1} << 63;
+
+  explicit PageEntry(std::uint64_t bits) : bits_(bits) {}
+
+  std::uint64_t bits_ = 0;
+};
+
+// Index into the node array; 0 means that the node does not exist. Only recovery and the
+// wal_writer add nodes. A node keeps its position in the tree until the instance stops, so a
+// pointer to an entry never dangles.
+using NodeIndex = std::uint32_t;
+
+inline constexpr int kLeafBitCount = 9;
+inline constexpr int kBranchBitCount = 10;
+inline constexpr std::uint32_t kPagesPerLeaf = 1U << kLeafBitCount;
+inline constexpr std::uint32_t kRootsPerVolume = 1U << (32 - kLeafBitCount - 2 * kBranchBitCount);
+
+struct PageTableLeaf {
+  std::array<Atomic<PageEntry>, kPagesPerLeaf> entries;
+  // The wal_writer stores a checksum after the entry, while the frame is still held. So a
+  // checksum matches an entry that is the same before and after it and references no held frame.
+  std::array<Atomic<std::uint32_t>, kPagesPerLeaf> checksums;
+};
+
+struct PageTableBranch {
+  std::array<Atomic<NodeIndex>, 1U << kBranchBitCount> children;
+};
+
+union PageTableNode {
+  PageTableLeaf leaf;
+  PageTableBranch branch;
+};
+
+static_assert(sizeof(PageTableNode) == 6144, "increment kLayoutVersion");
+
+}  // namespace pagepool

@@ -1,0 +1,7 @@
+#pragma once
+
+namespace pagepool {
+
+struct ResizeState {};
+
+}  // namespace pagepool

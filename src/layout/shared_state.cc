@@ -1,0 +1,91 @@
+#include "layout/shared_state.h"
+
+namespace pagepool {
+namespace {
+
+// Assigns consecutive ranges of a segment to arrays. With a null base it only adds up the sizes.
+class RegionAllocator {
+ public:
+  explicit RegionAllocator(std::byte* base_address) : base_address_(base_address) {}
+
+  template <typename T>
+  void assign_array(std::span<T>& array, std::uint64_t count, std::uint64_t alignment_bytes = 64) {
+    size_bytes_ = round_up(size_bytes_, alignment_bytes);
+    if (base_address_ != nullptr)
+      array = {reinterpret_cast<T*>(base_address_ + size_bytes_), count};
+    size_bytes_ = round_up(size_bytes_ + count * sizeof(T), alignment_bytes);
+  }
+
+  [[nodiscard]] std::uint64_t get_size() const { return size_bytes_; }
+
+ private:
+  std::byte* base_address_;
+  std::uint64_t size_bytes_ = sizeof(ControlHeader);
+};
+
+// Sets the arrays of `state` relative to its header, and returns the size of the segment.
+std::uint64_t assign_arrays(SharedState& state, const InstanceConfig& config) {
+  const std::uint32_t max_frame_count = config.get_frame_count(config.max_extent_count);
+  RegionAllocator regions(reinterpret_cast<std::byte*>(state.header));
+  regions.assign_array(state.slots, config.slot_capacity);
+  for (auto& bitmap : state.ready_channels) {
+    regions.assign_array(bitmap, divide_rounding_up(config.channel_capacity, 64));
+  }
+  regions.assign_array(state.access_samples, config.hint_capacity);
+  regions.assign_array(state.free_ring, config.hint_capacity);
+  regions.assign_array(state.volume_name_hashes, config.volume_capacity);
+  regions.assign_array(state.volumes, config.volume_capacity);
+  regions.assign_array(state.held_frames, config.slot_capacity);
+  regions.assign_array(state.pin_groups, std::uint64_t{config.slot_capacity} * kPinGroupsPerSlot);
+  regions.assign_array(state.channels, config.channel_capacity);
+  regions.assign_array(state.log_index, config.log_block_count);
+  // The segments of the tail and the head are both partial, and must not share an element.
+  regions.assign_array(state.log_segment_page_counts,
+                       config.log_block_count / kLogSegmentBlockCount + 3);
+  regions.assign_array(state.probation_ring, max_frame_count);
+  regions.assign_array(state.descriptors, max_frame_count, kHugePageSizeBytes);
+  regions.assign_array(state.nodes, config.page_table_node_capacity, kHugePageSizeBytes);
+  return regions.get_size();
+}
+
+}  // namespace
+
+std::uint64_t SharedState::compute_size(const InstanceConfig& config) {
+  SharedState state;
+  return assign_arrays(state, config);
+}
+
+SharedState SharedState::initialize(std::span<std::byte> memory, const InstanceConfig& config) {
+  SharedState state{.header = reinterpret_cast<ControlHeader*>(memory.data())};
+  state.header->magic = kLayoutMagic;
+  state.header->layout_version = kLayoutVersion;
+  state.header->config = config;
+  assign_arrays(state, config);
+  return state;
+}
+
+Result<SharedState> SharedState::open(std::span<std::byte> memory) {
+  SharedState state{.header = reinterpret_cast<ControlHeader*>(memory.data())};
+  if (memory.size() < sizeof(ControlHeader) || state.header->magic != kLayoutMagic) {
+    return make_error(ErrorCode::kInvalidArgument, "the segment is not a pagepool control segment");
+  }
+  if (state.header->layout_version != kLayoutVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the server has shared-memory layout version {}, but this program has "
+                      "version {}; use the same release for both",
+                      state.header->layout_version, kLayoutVersion);
+  }
+  assign_arrays(state, state.header->config);
+  return state;
+}
+
+std::span<std::byte> SharedState::get_descriptor_memory(FrameIndex first_index,
+                                                        FrameIndex end_index) const {
+  const auto get_boundary = [this](FrameIndex index) {
+    return reinterpret_cast<std::byte*>(descriptors.data()) +
+           round_up(index * sizeof(FrameDescriptor), kHugePageSizeBytes);
+  };
+  return {get_boundary(first_index), get_boundary(end_index)};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "layout/barrier_state.h"
+#include "layout/channel.h"
+#include "layout/frame.h"
+#include "layout/instance_config.h"
+#include "layout/log_state.h"
+#include "layout/page_table_node.h"
+#include "layout/process_slot.h"
+#include "layout/resize_state.h"
+#include "layout/volume.h"
+
+namespace pagepool {
+
+inline constexpr std::uint64_t kLayoutMagic = 0x6c6f6f7065676170;  // "pagepool"
+// Increment after any change to a struct in this directory that a release contains.
+inline constexpr std::uint32_t kLayoutVersion = 1;
+
+struct alignas(64) ServiceWaiter : Waiter {};
+
+// Hints from which the miss ratio curve is estimated.
+struct AccessSampling {
+  // An access is sampled if its PageKeyHash is below this. Written by the coordinator.
+  alignas(64) Atomic<std::uint64_t> hash_threshold;
+  alignas(64) Atomic<std::uint64_t> sample_count;
+};
+
+// The start of the control segment.
+struct ControlHeader {
+  std::uint64_t magic;  // These two fields keep their offsets in every layout version.
+  std::uint32_t layout_version;
+  InstanceConfig config;
+
+  alignas(64) LivenessLock supervisor_liveness;
+  // Upper bounds of the indexes that were ever used. They never decrease.
+  alignas(64) Atomic<std::uint32_t> used_slot_count;
+  Atomic<std::uint32_t> used_channel_count;
+  Atomic<std::uint32_t> used_volume_count;
+  Atomic<std::uint32_t> used_pin_group_count;
+  Atomic<NodeIndex> last_node_index;
+
+  BarrierState barrier;
+  AllocatorState allocator;
+  AccessSampling sampling;
+  std::array<ServiceWaiter, kServiceCount> service_waiters;
+  VolumeOperationState volume_operation;
+  ResizeState resize;
+  LogState log;
+};
+
+// This process's view of the control segment, which holds everything shared except the frames.
+struct SharedState {
+  [[nodiscard]] static std::uint64_t compute_size(const InstanceConfig& config);
+  // Writes the header into `memory`, which is compute_size(config) zero bytes.
+  [[nodiscard]] static SharedState initialize(std::span<std::byte> memory,
+                                              const InstanceConfig& config);
+  // Fails if `memory` is not a control segment of this layout version.
+  static Result<SharedState> open(std::span<std::byte> memory);
+
+  [[nodiscard]] const InstanceConfig& get_config() const { return header->config; }
+  [[nodiscard]] std::span<ProcessSlot> get_used_slots() const {
+    return slots.first(header->used_slot_count.load());
+  }
+  [[nodiscard]] Waiter& get_waiter(ServiceId service) const {
+    return header->service_waiters[static_cast<std::size_t>(service)];
+  }
+  // Returns the whole huge pages that only a pool of `end_index` frames needs for its descriptors,
+  // beyond those of a pool of `first_index` frames.
+  [[nodiscard]] std::span<std::byte> get_descriptor_memory(FrameIndex first_index,
+                                                           FrameIndex end_index) const;
+
+  ControlHeader* header = nullptr;
+  std::span<ProcessSlot> slots;
+  std::span<HeldFrames> held_frames;  // By slot index.
+  std::span<PinGroup> pin_groups;     // By group index * slot_capacity + slot index.
+  std::span<Channel> channels;
+  // Hints, per service: one bit for each channel that may have a new request.
+  std::array<std::span<Atomic<std::uint64_t>>, kServiceCount> ready_channels;
+  std::span<VolumeSlot> volumes;
+  std::span<VolumeNameHashes> volume_name_hashes;
+  std::span<Atomic<PageKey>> log_index;
+  std::span<Atomic<std::int32_t>> log_segment_page_counts;
+  std::span<Atomic<PageKey>> access_samples;
+  std::span<Atomic<FrameIndex>> free_ring;
+  std::span<Atomic<std::uint32_t>> probation_ring;  // A frame index plus 1, or 0.
+  std::span<FrameDescriptor> descriptors;
+  std::span<PageTableNode> nodes;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/fixed_string.h"
+#include "base/page_key.h"
+#include "layout/page_table_node.h"
+#include "platform/atomic.h"
+
+namespace pagepool {
+
+using VolumeName = FixedString<kMaxVolumeNameLength>;
+
+struct alignas(8) VolumeStatus {
+  bool operator==(const VolumeStatus&) const = default;
+
+  VolumeId id;  // 0 if no volume has this index.
+  std::uint32_t page_count;
+};
+
+// One element of the volume table. Recovery and then the checkpointer write it, except `roots`.
+struct alignas(64) VolumeSlot {
+  Atomic<VolumeStatus> status;
+  // The tree outlives a deleted volume, with every entry cleared, and serves the next one.
+  std::array<Atomic<NodeIndex>, kRootsPerVolume> roots;
+  // names[name_version % 2] is current. The writer fills the other one and then increments this.
+  Atomic<std::uint32_t> name_version;
+  std::array<VolumeName, 2> names;
+};
+
+// Hashes of VolumeSlot::names, kept in their own array so that a search by name is one dense scan.
+using VolumeNameHashes = std::array<Atomic<std::uint32_t>, 2>;
+
+enum class VolumeOperation : std::uint8_t { kCreate, kResize, kRename, kDelete };
+
+// A control request for ServiceId::kCheckpointer. The reply's value is the volume's id.
+struct VolumeRequest {
+  VolumeOperation operation;
+  VolumeId volume_id;        // For all but kCreate.
+  std::uint64_t page_count;  // For kCreate and kResize.
+  VolumeName name;           // For kCreate and kRename.
+};
+
+// The volume operation in progress. A replacement checkpointer repeats it from the start.
+struct VolumeOperationState {
+  // Stored after the other fields, and cleared after the reply.
+  Atomic<bool> is_active;
+  std::uint32_t channel_index;
+  std::uint64_t request_position;
+  VolumeRequest request;  // With the assigned id, and the resulting size and name.
+  std::uint32_t old_page_count;
+};
+
+}  // namespace pagepool

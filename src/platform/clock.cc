@@ -1,0 +1,11 @@
+#include "platform/clock.h"
+
+#include <thread>
+
+namespace pagepool {
+
+TimePoint get_time() { return std::chrono::steady_clock::now(); }
+
+void sleep_for(Duration duration) { std::this_thread::sleep_for(duration); }
+
+}  // namespace pagepool

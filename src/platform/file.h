@@ -1,0 +1,60 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "platform/file_descriptor.h"
+
+namespace pagepool {
+
+// An open file or directory. Transfers and syncs block, so a server process calls them only in a
+// BackgroundTask. Storage code uses no other file system interface, so that it can be simulated.
+class File {
+ public:
+  File() = default;
+  File(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  // `flags` are those of open(2). A created file gets exactly `permissions`, whatever the umask.
+  static Result<File> open_path(const std::string& path, int flags, unsigned permissions = 0600);
+  // Opens an existing file in this directory.
+  Result<File> open_child(const std::string& name, int flags) const;
+
+  // Fills `buffer`; reaching the end of the file first is kCorruption.
+  Status read_at(std::uint64_t offset_bytes, std::span<std::byte> buffer) const;
+  Status write_at(std::uint64_t offset_bytes, std::span<const std::byte> buffer) const;
+  // Makes the contents and size of a file, or the entries of a directory, durable.
+  Status sync_data() const;
+  // Reserves disk space for the range and extends the file to include it.
+  Status allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const;
+  Status set_size(std::uint64_t size_bytes) const;
+  Result<std::uint64_t> get_size() const;
+
+  // Locks belong to the open file description. The kernel releases them when its last descriptor
+  // is closed and its last asynchronous I/O has ended. Each `lock_index` is an independent lock.
+  enum class LockMode : std::uint8_t { kShared, kExclusive };
+  Result<bool> try_lock(LockMode mode, std::uint32_t lock_index = 0) const;
+  Result<bool> is_locked_by_others(std::uint32_t lock_index = 0) const;
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;  // For error messages.
+};
+
+// Creates the directory, with mode 0700, and its parents. An existing directory is no error.
+Status create_directory(const std::string& path);
+Result<std::vector<std::string>> list_directory(const std::string& path);
+// A missing file is no error.
+Status remove_file(const std::string& path);
+Status rename_file(const std::string& old_path, const std::string& new_path);
+
+}  // namespace pagepool

@@ -1,0 +1,82 @@
+#include <liburing.h>
+#include <unistd.h>
+
+#include "platform/io_engine.h"
+
+namespace pagepool {
+namespace {
+
+void prepare_entry(io_uring_sqe* entry, const IoRequest& request) {
+  const auto size_bytes = static_cast<unsigned>(request.buffer.size());
+  switch (request.operation) {
+    case IoOperation::kRead:
+      ::io_uring_prep_read(entry, request.descriptor, request.buffer.data(), size_bytes,
+                           request.offset_bytes);
+      break;
+    case IoOperation::kWrite:
+    case IoOperation::kDurableWrite:
+      ::io_uring_prep_write(entry, request.descriptor, request.buffer.data(), size_bytes,
+                            request.offset_bytes);
+      if (request.operation == IoOperation::kDurableWrite) entry->rw_flags = RWF_DSYNC;
+      break;
+    case IoOperation::kSyncData:
+      ::io_uring_prep_fsync(entry, request.descriptor, IORING_FSYNC_DATASYNC);
+      break;
+  }
+  entry->user_data = request.tag;
+}
+
+class IoUringEngine final : public IoEngine {
+ public:
+  IoUringEngine(const io_uring& ring, std::uint32_t queue_depth)
+      : ring_(ring), queue_depth_(queue_depth) {}
+  IoUringEngine(const IoUringEngine&) = delete;
+  IoUringEngine& operator=(const IoUringEngine&) = delete;
+
+  ~IoUringEngine() override {
+    // Closing a ring does not wait, and a read in flight would overwrite freed memory.
+    while (::getpid() == creator_pid_ && ::io_uring_cq_ready(&ring_) < in_flight_count_) {
+      const int result = ::io_uring_submit_and_wait(&ring_, in_flight_count_);
+      if (result < 0 && result != -EINTR) break;
+    }
+    ::io_uring_queue_exit(&ring_);
+  }
+
+  void submit_requests() override {
+    for (; !queued_requests_.empty() && in_flight_count_ < queue_depth_; ++in_flight_count_) {
+      prepare_entry(::io_uring_get_sqe(&ring_), queued_requests_.front());
+      queued_requests_.pop_front();
+    }
+    // Entries that the kernel cannot take now stay in the ring for the next call.
+    if (::io_uring_sq_ready(&ring_) != 0) ::io_uring_submit(&ring_);
+  }
+
+  void reap_completions(std::vector<IoCompletion>& completions) override {
+    completions.clear();
+    for (io_uring_cqe* entry = nullptr; ::io_uring_peek_cqe(&ring_, &entry) == 0;) {
+      completions.push_back({.tag = entry->user_data, .result = entry->res});
+      ::io_uring_cqe_seen(&ring_, entry);
+      --in_flight_count_;
+    }
+  }
+
+  [[nodiscard]] int get_descriptor() const override { return ring_.ring_fd; }
+
+ private:
+  io_uring ring_;
+  std::uint32_t queue_depth_;
+  std::uint32_t in_flight_count_ = 0;
+  pid_t creator_pid_ = ::getpid();
+};
+
+}  // namespace
+
+Result<std::unique_ptr<IoEngine>> create_io_uring_engine(std::uint32_t queue_depth) {
+  io_uring ring{};
+  if (const int result = ::io_uring_queue_init(queue_depth, &ring, /*flags=*/0); result < 0) {
+    return make_system_error(-result, "cannot create an io_uring with queue_depth={}", queue_depth);
+  }
+  return std::make_unique<IoUringEngine>(ring, queue_depth);
+}
+
+}  // namespace pagepool

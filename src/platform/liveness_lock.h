@@ -1,0 +1,32 @@
+#pragma once
+
+#include <linux/futex.h>
+#include <pthread.h>
+
+#include "platform/atomic.h"
+
+namespace pagepool {
+
+// A robust mutex in shared memory that one thread holds for as long as it lives. Nobody waits for
+// it. The kernel releases it when that thread exits, calls execve or is killed: after its last
+// system call has returned, but without waiting for its asynchronous I/O. fork() does not pass it
+// to the child. The memory must stay mapped while the lock is held.
+class LivenessLock {
+ public:
+  // Initializes the lock and acquires it. No live thread may hold it.
+  void acquire();
+
+  // Returns false, and changes nothing, if the calling thread is not the holder.
+  bool release();
+
+  [[nodiscard]] bool is_held() const {
+    reach_preemption_point();
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_SEQ_CST) & FUTEX_TID_MASK) != 0;
+  }
+
+ private:
+  pthread_mutex_t mutex_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,60 @@
+#include "pool/free_frames.h"
+
+#include <algorithm>
+
+namespace pagepool {
+
+void free_frame(const SharedState& shared, FrameReference frame, FrameState expected_state) {
+  Atomic<FrameStatus>& status = shared.descriptors[frame.index].status;
+  const FrameStatus observed = status.load();
+  if (observed.state != expected_state || observed.version != frame.version ||
+      !status.compare_and_swap(observed, {FrameState::kFree, 0, frame.version})) {
+    return;
+  }
+  AllocatorState& allocator = shared.header->allocator;
+  const std::uint64_t push_count = allocator.free_push_count.load();
+  if (push_count - allocator.free_pop_count.load() >= shared.free_ring.size()) return;
+  shared.free_ring[push_count % shared.free_ring.size()].store_release(frame.index);
+  allocator.free_push_count.compare_and_swap(push_count, push_count + 1);
+}
+
+std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared,
+                                               std::uint64_t reserved_count) {
+  AllocatorState& allocator = shared.header->allocator;
+  while (true) {
+    const std::uint64_t pop_count = allocator.free_pop_count.load();
+    if (allocator.free_push_count.load() - pop_count <= reserved_count) break;
+    const FrameIndex index = shared.free_ring[pop_count % shared.free_ring.size()].load();
+    if (allocator.free_pop_count.compare_and_swap(pop_count, pop_count + 1)) return index;
+  }
+  while (true) {
+    const FrameIndex index = allocator.first_unused_index.load();
+    if (index >= allocator.allocation_limit.load()) return std::nullopt;
+    if (allocator.first_unused_index.compare_and_swap(index, index + 1)) return index;
+  }
+}
+
+void initialize_frames(const SharedState& shared, FrameIndex first_index, FrameIndex end_index,
+                       std::uint64_t seed) {
+  // Multiples of the golden ratio keep the versions of nearby seeds far apart.
+  const auto version = static_cast<std::uint32_t>(seed * 0x9e3779b9);
+  for (FrameIndex index = first_index; index < end_index; ++index) {
+    FrameDescriptor& descriptor = shared.descriptors[index];
+    descriptor.key.store_release({});
+    descriptor.usage_count.store_release(0);
+    descriptor.may_be_pinned.store_release(false);
+    descriptor.status.store_release({FrameState::kFree, 0, version});
+  }
+}
+
+void set_allocation_limit(const SharedState& shared, FrameIndex frame_count) {
+  AllocatorState& allocator = shared.header->allocator;
+  const FrameIndex old_frame_count = allocator.allocation_limit.load();
+  if (frame_count > old_frame_count) {
+    allocator.first_unused_index.store(
+        std::min(allocator.first_unused_index.load(), old_frame_count));
+  }
+  allocator.allocation_limit.store(frame_count);
+}
+
+}  // namespace pagepool

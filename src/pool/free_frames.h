@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "layout/shared_state.h"
+
+namespace pagepool {
+
+// Frees `frame` if it is still in `expected_state` with that version, so a successor can repeat the
+// call. No entry may reference the frame.
+void free_frame(const SharedState& shared, FrameReference frame, FrameState expected_state);
+
+// Returns a frame that is probably free, unless `reserved_count` or fewer hints are left. A lost
+// hint only delays reuse until the clock hand reaches the frame.
+[[nodiscard]] std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared,
+                                                             std::uint64_t reserved_count);
+
+// Makes frames [first_index, end_index) free and empty, at the start or in a grow. They must be at
+// or above the allocation limit. `seed` must differ for each grow: it selects their first
+// version, so that a reference from before an earlier shrink does not match.
+void initialize_frames(const SharedState& shared, FrameIndex first_index, FrameIndex end_index,
+                       std::uint64_t seed);
+
+// Sets the allocation limit. When it rises, the added frames are allocated before any eviction.
+void set_allocation_limit(const SharedState& shared, FrameIndex frame_count);
+
+}  // namespace pagepool

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "layout/shared_state.h"
+
+namespace pagepool {
+
+// Maps log positions back to pages, so that the checkpointer finds the dirty pages without reading
+// the log. Recovery and then the wal_writer write it, in LSN order.
+class LogIndex {
+ public:
+  explicit LogIndex(const SharedState& shared) : shared_(shared) {}
+
+  // Resets the elements of the batch at [lsn, next_lsn). Call it before add_page() for its pages.
+  void add_batch(Lsn lsn, Lsn next_lsn);
+
+  // Records that the newest image of `key` is at `lsn`. It can be repeated after a kill.
+  void add_page(PageKey key, Lsn lsn);
+
+  // Records that the image at `lsn` is obsolete. It ignores an LSN below LogState::tail_lsn.
+  void remove_page(Lsn lsn);
+
+  // Returns the element for a position in [tail_lsn, published_lsn).
+  [[nodiscard]] PageKey get_key(Lsn lsn) const { return get_element(lsn).load(); }
+
+  // Counts the pages whose newest version is in the log and not in their volume file.
+  [[nodiscard]] std::uint64_t count_dirty_pages() const;
+
+ private:
+  [[nodiscard]] Atomic<PageKey>& get_element(Lsn lsn) const {
+    return shared_.log_index[lsn % shared_.log_index.size()];
+  }
+  [[nodiscard]] Atomic<std::int32_t>& get_segment_page_count(Lsn lsn) const {
+    const auto counts = shared_.log_segment_page_counts;
+    return counts[lsn / kLogSegmentBlockCount % counts.size()];
+  }
+
+  const SharedState& shared_;
+};
+
+}  // namespace pagepool

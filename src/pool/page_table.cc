@@ -1,0 +1,54 @@
+#include "pool/page_table.h"
+
+namespace pagepool {
+
+NodeIndex PageTable::allocate_node() {
+  const NodeIndex index = shared_.header->last_node_index.load() + 1;
+  if (index >= shared_.nodes.size()) return 0;
+  const std::uint64_t populated_bytes =
+      index == 1 ? 0 : round_up(index * sizeof(PageTableNode), kHugePageSizeBytes);
+  if ((index + 1) * sizeof(PageTableNode) > populated_bytes) {
+    std::byte* huge_page = reinterpret_cast<std::byte*>(shared_.nodes.data()) + populated_bytes;
+    if (!populate_memory({huge_page, kHugePageSizeBytes}, shared_.get_config().metadata_backing)) {
+      return 0;
+    }
+  }
+  // A kill before the caller links the node leaves 6 KiB unused until the next start.
+  shared_.header->last_node_index.store(index);
+  return index;
+}
+
+PageRecord PageTable::create_record(PageKey key) {
+  return walk_tree(key, [this](Atomic<NodeIndex>& link) {
+    if (link.load() == 0) link.store(allocate_node());
+    return link.load();
+  });
+}
+
+Status PageTable::restore_version(PageKey key, PageVersion version) {
+  const PageRecord record = create_record(key);
+  if (record.entry == nullptr) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "cannot allocate page table memory for volume_id={} page_number={}",
+                      key.volume_id, key.page_number);
+  }
+  record.checksum->store_release(version.checksum);
+  record.entry->store_release(PageEntry::make_stored(version.lsn));
+  return {};
+}
+
+Lsn PageTable::load_lsn(PageKey key) const { return load_version(key).lsn; }
+
+PageVersion PageTable::load_version(PageKey key) const {
+  const PageRecord record = find_record(key);
+  if (record.entry == nullptr) return {};
+  while (true) {
+    const PageEntry entry = record.entry->load();
+    const Lsn lsn = entry.is_resident() ? shared_.descriptors[entry.get_frame().index].lsn.load()
+                                        : entry.get_lsn();
+    const std::uint32_t checksum = lsn == kUnwrittenLsn ? 0 : record.checksum->load();
+    if (record.entry->load() == entry) return {lsn, checksum};
+  }
+}
+
+}  // namespace pagepool

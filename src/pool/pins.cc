@@ -1,0 +1,37 @@
+#include "pool/pins.h"
+
+#include <algorithm>
+
+namespace pagepool {
+
+std::vector<SlotIndex> find_pinning_slots(const SharedState& shared, FrameIndex first_index,
+                                          FrameIndex end_index) {
+  std::vector<SlotIndex> slot_indexes;
+  const std::uint32_t slot_count = shared.header->used_slot_count.load();
+  const std::uint32_t group_count = shared.header->used_pin_group_count.load();
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (SlotIndex slot_index = 0; slot_index < slot_count; ++slot_index) {
+    std::uint32_t match_count = 0;
+    for (std::uint32_t group_index = 0; group_index < group_count; ++group_index) {
+      // A plain copy lets the compiler compare a whole group with vector instructions. A pin that
+      // matters was stored before this scan and does not change during it.
+      std::array<std::uint32_t, kPinsPerGroup> pins;
+      copy_shared_bytes(pins.data(), &get_pin(shared, slot_index, group_index * kPinsPerGroup),
+                        sizeof(pins));
+      for (const std::uint32_t pin : pins) {
+        match_count += pin - 1 - first_index < end_index - first_index ? 1 : 0;
+      }
+    }
+    if (match_count != 0) slot_indexes.push_back(slot_index);
+  }
+  return slot_indexes;
+}
+
+void clear_pins(const SharedState& shared, SlotIndex slot_index) {
+  const std::uint32_t pin_count = shared.header->used_pin_group_count.load() * kPinsPerGroup;
+  for (std::uint32_t pin_index = 0; pin_index < pin_count; ++pin_index) {
+    get_pin(shared, slot_index, pin_index).store_release(0);
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,87 @@
+#include "pool/volume_table.h"
+
+#include "base/checksum.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::size_t kMaxCachedNameCount = 4096;
+
+std::uint32_t hash_name(std::string_view name) {
+  return compute_crc32c(std::as_bytes(std::span(name)));
+}
+
+}  // namespace
+
+VolumeTable::Snapshot VolumeTable::read_slot(std::uint32_t index) const {
+  const VolumeSlot& slot = shared_.volumes[index];
+  while (true) {
+    const std::uint32_t name_version = slot.name_version.load();
+    const VolumeStatus status = slot.status.load();
+    VolumeName name;
+    copy_shared_bytes(&name, &slot.names[name_version % 2], sizeof(name));
+    if (slot.name_version.load_after_copy() == name_version) {
+      return {{status.id, status.page_count, std::string(name.get_text())}, name_version};
+    }
+  }
+}
+
+std::optional<VolumeStatus> VolumeTable::find_volume(std::string_view name) {
+  if (const auto cached = cached_names_.find(name); cached != cached_names_.end()) {
+    const auto [volume_id, name_version] = cached->second;
+    const VolumeSlot& slot = shared_.volumes[get_volume_index(volume_id)];
+    const VolumeStatus status = slot.status.load();
+    if (status.id == volume_id && slot.name_version.load() == name_version) return status;
+    cached_names_.erase(cached);
+  }
+  const std::uint32_t hash = hash_name(name);
+  const std::uint32_t volume_count = shared_.header->used_volume_count.load();
+  for (std::uint32_t index = 0; index < volume_count; ++index) {
+    const VolumeNameHashes& hashes = shared_.volume_name_hashes[index];
+    if (hashes[0].load() != hash && hashes[1].load() != hash) continue;
+    const auto [volume, name_version] = read_slot(index);
+    if (volume.id == 0 || volume.name != name) continue;
+    if (cached_names_.size() == kMaxCachedNameCount) cached_names_.clear();
+    cached_names_.emplace(name, CachedName{volume.id, name_version});
+    return VolumeStatus{volume.id, volume.page_count};
+  }
+  return std::nullopt;
+}
+
+std::optional<VolumeInfo> VolumeTable::get_volume(VolumeId volume_id) const {
+  const std::uint32_t index = get_volume_index(volume_id);
+  if (volume_id == 0 || index >= shared_.header->used_volume_count.load()) return std::nullopt;
+  VolumeInfo volume = read_slot(index).volume;
+  if (volume.id != volume_id) return std::nullopt;
+  return volume;
+}
+
+std::vector<VolumeInfo> VolumeTable::list_volumes() const {
+  std::vector<VolumeInfo> volumes;
+  const std::uint32_t volume_count = shared_.header->used_volume_count.load();
+  for (std::uint32_t index = 0; index < volume_count; ++index) {
+    VolumeInfo volume = read_slot(index).volume;
+    if (volume.id != 0) volumes.push_back(std::move(volume));
+  }
+  return volumes;
+}
+
+void VolumeTable::publish_volume(const VolumeInfo& volume) {
+  const std::uint32_t index = get_volume_index(volume.id);
+  shared_.header->used_volume_count.store_maximum(index + 1);
+  VolumeSlot& slot = shared_.volumes[index];
+  const std::uint32_t name_version = slot.name_version.load();
+  if (slot.names[name_version % 2].get_text() != volume.name) {
+    const VolumeName name(volume.name);
+    copy_shared_bytes(&slot.names[(name_version + 1) % 2], &name, sizeof(name));
+    shared_.volume_name_hashes[index][(name_version + 1) % 2].store(hash_name(volume.name));
+    slot.name_version.store(name_version + 1);
+  }
+  slot.status.store({volume.id, volume.page_count});
+}
+
+void VolumeTable::remove_volume(VolumeId volume_id) {
+  shared_.volumes[get_volume_index(volume_id)].status.store({});
+}
+
+}  // namespace pagepool

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "layout/shared_state.h"
+
+namespace pagepool {
+
+struct VolumeInfo {
+  VolumeId id = 0;
+  std::uint32_t page_count = 0;
+  std::string name;
+};
+
+// Returns kOk, kNotFound if the volume does not exist, or kOutOfRange.
+[[nodiscard]] inline ErrorCode check_page_key(const SharedState& shared, PageKey key) {
+  const std::uint32_t index = get_volume_index(key.volume_id);
+  if (key.volume_id == 0 || index >= shared.volumes.size()) return ErrorCode::kNotFound;
+  const VolumeStatus status = shared.volumes[index].status.load();
+  if (status.id != key.volume_id) return ErrorCode::kNotFound;
+  return key.page_number < status.page_count ? ErrorCode::kOk : ErrorCode::kOutOfRange;
+}
+
+// The names and sizes of the volumes, for one thread. It needs no slot and no step.
+class VolumeTable {
+ public:
+  explicit VolumeTable(const SharedState& shared) : shared_(shared) {}
+
+  [[nodiscard]] std::optional<VolumeStatus> find_volume(std::string_view name);
+  [[nodiscard]] std::optional<VolumeInfo> get_volume(VolumeId volume_id) const;
+  [[nodiscard]] std::vector<VolumeInfo> list_volumes() const;
+
+  // For recovery and the checkpointer. Both can be repeated after a kill.
+  void publish_volume(const VolumeInfo& volume);
+  void remove_volume(VolumeId volume_id);
+
+ private:
+  struct Snapshot {
+    VolumeInfo volume;
+    std::uint32_t name_version;
+  };
+  struct CachedName {
+    VolumeId volume_id;
+    std::uint32_t name_version;
+  };
+
+  [[nodiscard]] Snapshot read_slot(std::uint32_t index) const;
+
+  const SharedState& shared_;
+  std::map<std::string, CachedName, std::less<>> cached_names_;
+};
+
+}  // namespace pagepool

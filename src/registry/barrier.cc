@@ -1,0 +1,45 @@
+#include "registry/barrier.h"
+
+#include "platform/wait.h"
+
+namespace pagepool {
+
+Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count) {
+  BarrierState& state = shared.header->barrier;
+  const Barrier barrier{
+      .epoch = state.current.load().epoch + 1U, .kind = kind, .extent_count = extent_count};
+  state.current.store(barrier);
+  state.change_count.fetch_add(1);
+  wake_futex(state.change_count);
+  return barrier;
+}
+
+std::vector<SlotIndex> collect_pending_slots(const SharedState& shared, Barrier barrier) {
+  std::vector<SlotIndex> pending_slots;
+  const std::span<ProcessSlot> slots = shared.get_used_slots();
+  for (SlotIndex index = 0; index < slots.size(); ++index) {
+    ProcessSlot& slot = slots[index];
+    if (slot.state.load() != SlotState::kActive || slot.arrived_epoch.load() >= barrier.epoch ||
+        !slot.liveness.is_held()) {
+      continue;
+    }
+    if (slot.role.load() == Role::kAttached && slot.step_count.load() % 2 == 0) {
+      record_arrival(shared, slot, barrier);
+    } else {
+      pending_slots.push_back(index);
+    }
+  }
+  return pending_slots;
+}
+
+std::uint64_t get_barrier_generation(const SharedState& shared, Barrier barrier) {
+  const CommittedSize committed = shared.header->barrier.committed.load();
+  return committed.generation + (barrier.extent_count == committed.extent_count ? 0 : 1);
+}
+
+void record_arrival(const SharedState& shared, ProcessSlot& slot, Barrier barrier) {
+  slot.arrived_generation.store_maximum(get_barrier_generation(shared, barrier));
+  slot.arrived_epoch.store_maximum(barrier.epoch);
+}
+
+}  // namespace pagepool

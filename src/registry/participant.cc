@@ -1,0 +1,79 @@
+#include "registry/participant.h"
+
+#include "base/check.h"
+#include "base/failpoint.h"
+#include "platform/wait.h"
+#include "registry/barrier.h"
+
+namespace pagepool {
+
+Participant::Participant(const SharedState& shared, PoolMapping& mapping, SlotIndex slot_index)
+    : shared_(shared),
+      mapping_(mapping),
+      slot_(shared.slots[slot_index]),
+      slot_index_(slot_index),
+      role_(slot_.role.load()),
+      step_count_(slot_.step_count.load()) {
+  slot_.liveness.acquire();
+  slot_.step_count.store(++step_count_);
+  PAGEPOOL_FAILPOINT("participant.before_join");
+  const bool was_reserved = slot_.state.compare_and_swap(SlotState::kReserved, SlotState::kActive);
+  PAGEPOOL_CHECK(was_reserved, "slot_index={} is not reserved", slot_index);
+  PAGEPOOL_FAILPOINT("participant.after_join");
+  arrive_at_current_barrier();
+  end_step();
+}
+
+bool Participant::leave() {
+  slot_.state.store(SlotState::kLeft);
+  return slot_.liveness.release();
+}
+
+void Participant::follow_resize() {
+  arrive_at_current_barrier();
+  if (shared_.get_config().barrier_mode == BarrierMode::kBlocking &&
+      (role_ == Role::kWorker || role_ == Role::kAttached)) {
+    pause_during_barriers();
+  }
+  if (has_unmap_work()) {
+    mapping_.unmap_removed_extents(slot_.unmap_slice_extent_count.load());
+    slot_.touched_extent_count.store(mapping_.get_touched_extent_count());
+  }
+  has_removed_extents_ = slot_.touched_extent_count.load() > applied_barrier_.extent_count;
+}
+
+void Participant::arrive_at_current_barrier() {
+  const Barrier barrier = shared_.header->barrier.current.load();
+  if (barrier == applied_barrier_) return;
+  mapping_.apply_barrier(/*waits_for_commit=*/role_ == Role::kAttached);
+  applied_barrier_ = barrier;
+  slot_.touched_extent_count.store(mapping_.get_touched_extent_count());
+  slot_.mapped_generation.store(get_barrier_generation(shared_, barrier));
+  if (barrier.kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("participant.before_start_arrival");
+  if (barrier.kind == BarrierKind::kSwitch) PAGEPOOL_FAILPOINT("participant.before_switch_arrival");
+  record_arrival(shared_, slot_, barrier);
+}
+
+void Participant::pause_during_barriers() {
+  if (applied_barrier_.kind == BarrierKind::kNone) return;
+  // A switch barrier directly follows its start barrier.
+  const std::uint64_t start_epoch =
+      applied_barrier_.epoch - (applied_barrier_.kind == BarrierKind::kSwitch ? 1 : 0);
+  if (std::exchange(paused_start_epoch_, start_epoch) == start_epoch) return;
+
+  const Atomic<std::uint32_t>& change_count = shared_.header->barrier.change_count;
+  const TimePoint deadline = get_time() + kMaxBarrierPause;
+  while (true) {
+    const std::uint32_t observed_change_count = change_count.load();
+    arrive_at_current_barrier();
+    const Duration remaining_time = deadline - get_time();
+    if (applied_barrier_.kind == BarrierKind::kNone || remaining_time <= Duration::zero()) return;
+    // The wait is a safe point, in slices short enough for the watchdog to see progress.
+    end_step();
+    wait_on_futex(change_count, observed_change_count,
+                  std::min(remaining_time, shared_.get_config().stall_timeout / 8));
+    slot_.step_count.store(++step_count_);
+  }
+}
+
+}  // namespace pagepool

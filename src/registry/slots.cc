@@ -1,0 +1,37 @@
+#include "registry/slots.h"
+
+namespace pagepool {
+
+std::optional<SlotIndex> reserve_slot(const SharedState& shared, Role role, int pid,
+                                      int wake_pipe_descriptor) {
+  for (SlotIndex index = 0; index < shared.slots.size(); ++index) {
+    ProcessSlot& slot = shared.slots[index];
+    if (slot.state.load() != SlotState::kFree) continue;
+    shared.header->used_slot_count.store_maximum(index + 1);
+    slot.role.store(role);
+    slot.pid.store(pid);
+    slot.wake_pipe_descriptor.store(wake_pipe_descriptor);
+    slot.incarnation.fetch_add(1);
+    slot.state.store(SlotState::kReserved);
+    return index;
+  }
+  return std::nullopt;
+}
+
+bool has_owner_ended(const ProcessSlot& slot) {
+  const SlotState state = slot.state.load();
+  return state != SlotState::kFree && state != SlotState::kReserved && !slot.liveness.is_held();
+}
+
+void free_slot(ProcessSlot& slot) {
+  slot.waiter.mode.store(WaitMode::kAwake);
+  slot.wake_pipe_descriptor.store(-1);
+  slot.incarnation.fetch_add(1);
+  slot.step_count.store(round_up(slot.step_count.load(), 2));
+  slot.touched_extent_count.store(0);
+  slot.unmap_slice_extent_count.store(0);
+  slot.state.store(SlotState::kFree);
+  slot.pid.store(0);
+}
+
+}  // namespace pagepool

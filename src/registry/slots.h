@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+
+#include "layout/shared_state.h"
+
+namespace pagepool {
+
+// The supervisor's side of the process slots.
+
+// Reserves the lowest free slot, if there is one. `pid` may be 0 and stored after fork().
+[[nodiscard]] std::optional<SlotIndex> reserve_slot(const SharedState& shared, Role role, int pid,
+                                                    int wake_pipe_descriptor);
+
+// Whether the owner joined and has since left, exited or been killed. False for a reserved slot,
+// whose owner's death the supervisor learns from waitpid or from its socket.
+[[nodiscard]] bool has_owner_ended(const ProcessSlot& slot);
+
+// Frees a slot whose frames have been reclaimed. Close its wake pipe only afterwards.
+void free_slot(ProcessSlot& slot);
+
+}  // namespace pagepool

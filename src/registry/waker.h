@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "layout/shared_state.h"
+#include "platform/file_descriptor.h"
+
+namespace pagepool {
+
+// One wake event per service, by ServiceId. The supervisor creates them; every process has them.
+using ServiceDescriptors = std::array<int, kServiceCount>;
+
+// Wakes other processes. It makes a system call only if the target sleeps.
+class Waker {
+ public:
+  Waker(const SharedState& shared, const ServiceDescriptors& service_descriptors)
+      : shared_(shared), service_descriptors_(service_descriptors) {}
+
+  // Thread-safe.
+  void wake_service(ServiceId service) const;
+
+  // Only for server processes, which can open the supervisor's wake pipes.
+  void wake_slot(SlotIndex slot_index);
+
+  [[nodiscard]] int get_service_descriptor(ServiceId service) const {
+    return service_descriptors_[static_cast<std::size_t>(service)];
+  }
+
+ private:
+  struct CachedPipe {
+    std::uint32_t incarnation = 0;
+    FileDescriptor descriptor;
+  };
+
+  void signal_pipe(SlotIndex slot_index);
+
+  const SharedState& shared_;
+  ServiceDescriptors service_descriptors_;
+  std::vector<CachedPipe> pipes_;  // By slot index.
+};
+
+// The sleeping side. Construct it before checking for work; a wake-up after that is not lost.
+class WaitTicket {
+ public:
+  explicit WaitTicket(Waiter& waiter) : waiter_(waiter), wake_count_(waiter.wake_count.load()) {}
+
+  // Sleeps until woken, for at most `timeout`.
+  void wait_for_wake(Duration timeout);
+
+  // Makes wakers signal the wake descriptor until disarm_descriptor(). Returns false if a wake-up
+  // has already arrived, in which case the caller must not sleep.
+  [[nodiscard]] bool arm_descriptor() {
+    waiter_.mode.store(WaitMode::kDescriptor);
+    return waiter_.wake_count.load() == wake_count_;
+  }
+  void disarm_descriptor() { waiter_.mode.store_release(WaitMode::kAwake); }
+
+ private:
+  Waiter& waiter_;
+  std::uint32_t wake_count_;
+};
+
+}  // namespace pagepool
