@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace pagepool {
+
+// How much more memory this process can allocate.
+struct MemoryLimits {
+  [[nodiscard]] std::uint64_t get_available_bytes() const {
+    return std::min(host_available_bytes, cgroup_available_bytes.value_or(UINT64_MAX));
+  }
+
+  std::uint64_t host_available_bytes = 0;  // Free or reclaimable without swapping.
+  // The least headroom of this process's cgroup and its ancestors, if any of them has a limit.
+  std::optional<std::uint64_t> cgroup_available_bytes;
+  // 2 MiB hugetlb pages that are allocated and unused; they are not in `host_available_bytes`.
+  std::uint64_t hugetlb_free_bytes = 0;
+  // Those, and the surplus pages that vm.nr_overcommit_hugepages still allows, within the cgroup's
+  // hugetlb limit.
+  std::uint64_t hugetlb_available_bytes = 0;
+  // The share of the last 10 s in which a task waited for memory, if the kernel reports it.
+  std::optional<double> pressure_percent;
+};
+
+// Reads /proc and /sys, for cgroup v1 or v2. Tests pass a `root_directory` that contains both.
+Result<MemoryLimits> read_memory_limits(const std::string& root_directory = "");
+
+// Returns the number of CPUs on which this process may run, which bounds parallel population.
+[[nodiscard]] std::uint32_t count_usable_cpus();
+
+}  // namespace pagepool

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "layout/shared_state.h"
+#include "platform/clock.h"
+
+namespace pagepool {
+
+// The exchange between the coordinator and the supervisor, which alone kills. No call blocks.
+
+// For the supervisor. While the barriers of a resize are in progress, returns the time by which a
+// server process must have arrived at both: --stall-timeout after the first was published. A slot
+// is due while its arrived_epoch is below the epoch of BarrierState::current. Every sleeping
+// server process is woken within a tenth of --stall-timeout after a barrier's publication.
+[[nodiscard]] std::optional<TimePoint> get_barrier_deadline(const SharedState& shared);
+
+// For the supervisor, which polls it. Returns the active slots whose pins have delayed a shrink
+// beyond the pin timeout, each once. Kill their owners, with the cause "pin_timeout".
+[[nodiscard]] std::vector<SlotIndex> take_kill_requests(const SharedState& shared);
+
+// For the supervisor. Reports that it may not kill the slot's owner. A resize that waits for that
+// owner, now or later, rolls back.
+void report_kill_denied(const SharedState& shared, SlotIndex slot_index);
+
+// For the supervisor. Adds a kill or a crash to the history. `cause` is a stable code such as
+// "stall_timeout", of at most 63 characters.
+void record_kill(const SharedState& shared, int pid, Role role, std::string_view cause);
+
+// For the coordinator. Replaces the pending kill requests; an empty list withdraws them.
+void request_kills(const SharedState& shared, const std::vector<SlotOwner>& owners);
+
+// For the coordinator. Whether report_kill_denied() was called for the slot's current owner.
+[[nodiscard]] bool is_kill_denied(const SharedState& shared, SlotIndex slot_index);
+
+}  // namespace pagepool

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "layout/instance_config.h"
+#include "platform/memory_limits.h"
+
+namespace pagepool {
+
+// Returns the memory that `extent_count` extents need: frames, descriptors, and the page tables of
+// `process_count` processes that have touched all of them.
+[[nodiscard]] std::uint64_t estimate_pool_memory(const InstanceConfig& config,
+                                                 std::uint32_t extent_count,
+                                                 std::uint32_t process_count);
+
+// Fails with kResourceExhausted, and names the limit, unless `extent_count` more extents fit into
+// `limits` with a reserve left over.
+Status check_pool_memory(const InstanceConfig& config, const MemoryLimits& limits,
+                         std::uint32_t extent_count, std::uint32_t process_count);
+
+}  // namespace pagepool
