@@ -1,32 +1,14 @@
 #include "layout/shared_state.h"
 
+#include "layout/region_allocator.h"
+
 namespace pagepool {
 namespace {
-
-// Assigns consecutive ranges of a segment to arrays. With a null base it only adds up the sizes.
-class RegionAllocator {
- public:
-  explicit RegionAllocator(std::byte* base_address) : base_address_(base_address) {}
-
-  template <typename T>
-  void assign_array(std::span<T>& array, std::uint64_t count, std::uint64_t alignment_bytes = 64) {
-    size_bytes_ = round_up(size_bytes_, alignment_bytes);
-    if (base_address_ != nullptr)
-      array = {reinterpret_cast<T*>(base_address_ + size_bytes_), count};
-    size_bytes_ = round_up(size_bytes_ + count * sizeof(T), alignment_bytes);
-  }
-
-  [[nodiscard]] std::uint64_t get_size() const { return size_bytes_; }
-
- private:
-  std::byte* base_address_;
-  std::uint64_t size_bytes_ = sizeof(ControlHeader);
-};
 
 // Sets the arrays of `state` relative to its header, and returns the size of the segment.
 std::uint64_t assign_arrays(SharedState& state, const InstanceConfig& config) {
   const std::uint32_t max_frame_count = config.get_frame_count(config.max_extent_count);
-  RegionAllocator regions(reinterpret_cast<std::byte*>(state.header));
+  RegionAllocator regions(reinterpret_cast<std::byte*>(state.header), sizeof(ControlHeader));
   regions.assign_array(state.slots, config.slot_capacity);
   for (auto& bitmap : state.ready_channels) {
     regions.assign_array(bitmap, divide_rounding_up(config.channel_capacity, 64));

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/units.h"
+#include "platform/atomic.h"
+#include "platform/clock.h"
+#include "platform/socket_transfer.h"
+
+namespace pagepool {
+
+// The most unanswered input that one connection buffers while its client reads no replies.
+inline constexpr std::uint32_t kMaxSpillBytes = 256 * kMiB;
+// Twice the limit, so that the input can always move to offset 0 without overlapping itself.
+inline constexpr std::uint32_t kInputCapacityBytes = 2 * kMaxSpillBytes;
+// Holds the largest reply that is not streamed.
+inline constexpr std::uint32_t kOutputCapacityBytes = 32 * kMiB;
+// The prefix of each buffer that is never returned to the kernel.
+inline constexpr std::uint32_t kRetainedBufferBytes = 64 * kKiB;
+
+// Each level includes the lower ones.
+enum class AccessLevel : std::uint8_t {
+  kNone,     // AUTH, HELLO and QUIT.
+  kControl,  // Status, history and resize.
+  kFull,
+};
+
+// What the first unanswered request has done so far. All zeros before it starts.
+struct RequestState {
+  std::uint64_t step_index;  // For a streamed array: the header and the elements written.
+  std::uint64_t operand;     // Fixed by the first step, such as a volume id or an LSN.
+};
+
+// Everything that a worker needs to resume a connection.
+struct ConnectionState {
+  std::uint32_t input_begin;  // Offset of the first unanswered request.
+  std::uint32_t input_end;
+  std::uint32_t output_begin;  // Offset of the first unsent byte.
+  std::uint32_t output_end;
+  std::uint64_t request_sequence;  // Of the first unanswered request. It tags channel requests.
+  // The channel's writes and control requests whose replies are in the output.
+  std::uint64_t consumed_write_count;
+  std::uint64_t consumed_control_count;
+  RequestState request;
+  AccessLevel access_level;
+  bool is_closing;  // No further request runs.
+};
+
+// A committed state, and the socket transfers since: at most one in each direction.
+struct ConnectionCommit {
+  ConnectionState state;
+  TransferRecord received;  // Extends state.input_end.
+  TransferRecord sent;      // Advances state.output_begin.
+};
+
+// One client connection. The supervisor initializes it; then only the owning worker writes it.
+//
+// Invariants, which hold even if the worker receives SIGKILL at any instruction:
+//   1. commits[commit_count % 2] is complete. A commit fills the other element and then
+//      increments commit_count.
+//   2. The buffer ranges that it names are unchanged, and only committed output is sent.
+struct alignas(64) ConnectionRecord {
+  Atomic<std::uint32_t> commit_count;
+  // Set before the worker reports kConnectionClosed. A successor repeats the report.
+  Atomic<bool> is_closed;
+  // The prefixes of the buffers that may occupy memory.
+  Atomic<std::uint32_t> allocated_input_bytes;
+  Atomic<std::uint32_t> allocated_output_bytes;
+  // How many workers in a row a fault signal has ended while they ran one request.
+  Atomic<std::uint64_t> faulted_request_sequence;
+  Atomic<std::uint32_t> fault_count;
+  TimePoint accept_time;
+  std::array<ConnectionCommit, 2> commits;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/fixed_string.h"
+#include "layout/channel.h"
+#include "layout/connection.h"
+#include "layout/instance_config.h"
+
+namespace pagepool {
+
+// Bucket i counts the requests that took less than 2^i microseconds and are in no lower bucket.
+// The last bucket has no upper bound.
+inline constexpr std::size_t kLatencyBucketCount = 27;
+
+// Written by the slot's owner. It accumulates over all owners, so its sums never decrease.
+struct LatencyCounters {
+  void record_requests(std::uint64_t request_count, Duration latency) {
+    const std::size_t bucket_index = std::bit_width<std::uint64_t>(latency.count() / 1000);
+    bucket_counts[std::min(bucket_index, kLatencyBucketCount - 1)].add_as_owner(request_count);
+    total_nanoseconds.add_as_owner(request_count * latency.count());
+  }
+
+  std::array<Atomic<std::uint64_t>, kLatencyBucketCount> bucket_counts;
+  Atomic<std::uint64_t> total_nanoseconds;
+};
+
+// From the receipt of a page request until its reply is passed to the socket.
+struct alignas(64) SlotLatencies {
+  LatencyCounters reads;
+  LatencyCounters writes;
+};
+
+// A server process without a slot. The supervisor writes `role` and then `pid`; 0 means unused.
+struct AuxiliaryProcess {
+  Atomic<std::int32_t> pid;
+  FixedString<27> role;
+};
+
+// Server-wide fields. The supervisor writes them, and a worker also `requested_worker_count`.
+struct ServerState {
+  Atomic<std::uint32_t> requested_worker_count;
+  Atomic<std::uint32_t> max_worker_count;  // POOL.WORKERS refuses a larger count.
+  Atomic<std::uint32_t> connection_count;
+  Atomic<std::uint64_t> accepted_connection_count;
+  Atomic<std::uint64_t> kill_count;     // Processes that the watchdog killed.
+  Atomic<std::uint64_t> restart_count;  // Processes replaced after an unrequested exit.
+  std::array<AuxiliaryProcess, 8> auxiliary_processes;
+};
+
+// This process's view of the connection segment: sparse, with PageBacking::kSmallPages, and valid
+// when all zeros. Only server processes attach it.
+struct ConnectionTable {
+  [[nodiscard]] static std::uint64_t compute_size(const InstanceConfig& config);
+  [[nodiscard]] static ConnectionTable open(std::span<std::byte> memory,
+                                            const InstanceConfig& config);
+
+  // Prepares the record of an accepted connection. `channel` has no incomplete request.
+  void initialize_connection(ChannelIndex index, const Channel& channel,
+                             AccessLevel access_level) const;
+
+  // Returns the buffer memory of a closed connection to the kernel.
+  void release_buffers(ChannelIndex index) const;
+
+  [[nodiscard]] std::span<char> get_input_buffer(ChannelIndex index) const {
+    return buffers.subspan(index * kBufferStrideBytes + kOutputCapacityBytes, kInputCapacityBytes);
+  }
+  [[nodiscard]] std::span<char> get_output_buffer(ChannelIndex index) const {
+    return buffers.subspan(index * kBufferStrideBytes, kOutputCapacityBytes);
+  }
+
+  static constexpr std::uint64_t kBufferStrideBytes = kOutputCapacityBytes + kInputCapacityBytes;
+
+  ServerState* server = nullptr;
+  std::span<SlotLatencies> latencies;   // By slot index.
+  std::span<ConnectionRecord> records;  // By channel index.
+  std::span<char> buffers;
+};
+
+// Frees the memory of `buffer` beyond `size_bytes`, a multiple of kRetainedBufferBytes.
+void trim_buffer(std::span<char> buffer, Atomic<std::uint32_t>& allocated_bytes,
+                 std::uint32_t size_bytes);
+
+}  // namespace pagepool

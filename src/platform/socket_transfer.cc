@@ -1,0 +1,32 @@
+#include "platform/socket_transfer.h"
+
+#include <cerrno>
+
+namespace pagepool {
+namespace {
+
+TransferStatus get_transfer_status(int message_count, const TransferRecord& record) {
+  if (message_count < 0) {
+    return errno == EAGAIN ? TransferStatus::kWouldBlock : TransferStatus::kFailed;
+  }
+  return record.get_size_bytes() == 0 ? TransferStatus::kEndOfStream : TransferStatus::kTransferred;
+}
+
+}  // namespace
+
+TransferStatus receive_bytes(int socket, std::span<char> buffer, TransferRecord& record) {
+  iovec vector{.iov_base = buffer.data(), .iov_len = buffer.size()};
+  record.message.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
+  return get_transfer_status(::recvmmsg(socket, &record.message, 1, MSG_DONTWAIT, nullptr), record);
+}
+
+TransferStatus send_bytes(int socket, std::span<char> bytes, TransferRecord& record) {
+  iovec vector{.iov_base = bytes.data(), .iov_len = bytes.size()};
+  record.message.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
+  return get_transfer_status(::sendmmsg(socket, &record.message, 1, MSG_DONTWAIT | MSG_NOSIGNAL),
+                             record);
+}
+
+void shut_down_output(int socket) { ::shutdown(socket, SHUT_WR); }
+
+}  // namespace pagepool

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace pagepool {
+
+// Where the kernel stores the byte count of one transfer. In shared memory, the count survives a
+// SIGKILL that arrives during the system call, which a return value does not.
+struct TransferRecord {
+  [[nodiscard]] std::uint32_t get_size_bytes() const { return message.msg_len; }
+  void clear_size() { message.msg_len = 0; }
+
+  mmsghdr message;
+};
+
+enum class TransferStatus : std::uint8_t { kTransferred, kWouldBlock, kEndOfStream, kFailed };
+
+// Each makes one non-blocking call. The record's size changes only if the result is kTransferred.
+[[nodiscard]] TransferStatus receive_bytes(int socket, std::span<char> buffer,
+                                           TransferRecord& record);
+[[nodiscard]] TransferStatus send_bytes(int socket, std::span<char> bytes, TransferRecord& record);
+
+// Makes the peer read the end of the stream, even while a duplicate of `socket` is open.
+void shut_down_output(int socket);
+
+}  // namespace pagepool
