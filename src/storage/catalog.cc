@@ -1,0 +1,215 @@
+#include "storage/catalog.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/failpoint.h"
+#include "platform/aligned_buffer.h"
+#include "storage/durable_file.h"
+#include "storage/encoding.h"
+
+namespace pagepool {
+namespace {
+
+struct EncodedEntry {
+  std::uint32_t checksum;  // Of the instance id and this record with its index in this field.
+  std::uint32_t format_version;
+  std::uint64_t sequence;
+  CatalogEntry entry;
+};
+
+static_assert(sizeof(EncodedEntry) == 256, "increment kFormatVersion");
+
+constexpr std::uint32_t kEntriesPerBlock = kBlockSizeBytes / sizeof(EncodedEntry);
+constexpr std::uint64_t kMaxFileSizeBytes = sizeof(EncodedEntry) << kVolumeIndexBitCount;
+
+std::uint32_t compute_entry_checksum(EncodedEntry record, std::uint32_t index, std::uint32_t seed) {
+  record.checksum = index;
+  return compute_crc32c(get_record_bytes(record), seed);
+}
+
+std::optional<EncodedEntry> decode_entry(std::span<const std::byte> contents, std::uint32_t index,
+                                         std::uint32_t seed) {
+  if (contents.size() < (index + 1) * sizeof(EncodedEntry)) return std::nullopt;
+  const auto record = load_record<EncodedEntry>(contents.subspan(index * sizeof(EncodedEntry)));
+  const bool has_valid_id =
+      record.entry.id == 0 ? !record.entry.is_live() : get_volume_index(record.entry.id) == index;
+  if (record.checksum != compute_entry_checksum(record, index, seed) ||
+      record.format_version != kFormatVersion || !has_valid_id) {
+    return std::nullopt;
+  }
+  return record;
+}
+
+Result<AlignedBuffer> read_contents(const File& file) {
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
+  AlignedBuffer buffer(std::min(round_down(size_bytes, kBlockSizeBytes), kMaxFileSizeBytes));
+  PAGEPOOL_TRY(file.read_at(0, buffer.get_bytes()));
+  return buffer;
+}
+
+}  // namespace
+
+bool CatalogEntry::contains_image(PageKey key, Lsn lsn) const {
+  return key.page_number < page_count &&
+         std::ranges::none_of(marks, [&](const TruncationMark& mark) {
+           return lsn < mark.lsn && key.page_number >= mark.page_count;
+         });
+}
+
+Result<Catalog> Catalog::open_files(const DataPaths& paths, const InstanceId& instance_id) {
+  Catalog catalog;
+  catalog.checksum_seed_ = compute_crc32c(get_record_bytes(instance_id));
+  for (const int copy_index : {0, 1}) {
+    const std::string path = paths.get_catalog_path(copy_index);
+    Result<File> file = File::open_path(path, O_RDWR | O_DIRECT);
+    if (!file && file.error().code == ErrorCode::kNotFound) {
+      file = File::open_path(path, O_RDWR | O_DIRECT | O_CREAT);
+      PAGEPOOL_TRY(sync_directory(paths.data_directory));
+    }
+    PAGEPOOL_ASSIGN(catalog.files_[copy_index], std::move(file));
+    PAGEPOOL_TRY(wait_for_lock(catalog.files_[copy_index]));
+  }
+  return catalog;
+}
+
+Status Catalog::create_files(const DataPaths& paths, const InstanceId& instance_id) {
+  PAGEPOOL_ASSIGN(Catalog catalog, open_files(paths, instance_id));
+  for (const File& file : catalog.files_) PAGEPOOL_TRY(file.set_size(0));
+  return catalog.reserve_index(0);
+}
+
+Result<Catalog> Catalog::open(const DataPaths& paths, const InstanceId& instance_id) {
+  PAGEPOOL_ASSIGN(Catalog catalog, open_files(paths, instance_id));
+  PAGEPOOL_TRY(catalog.load_entries());
+  return catalog;
+}
+
+Status Catalog::load_entries() {
+  PAGEPOOL_ASSIGN(const AlignedBuffer first_buffer, read_contents(files_[0]));
+  PAGEPOOL_ASSIGN(const AlignedBuffer second_buffer, read_contents(files_[1]));
+  std::span<const std::byte> first = first_buffer.get_bytes();
+  const std::span<const std::byte> second = second_buffer.get_bytes();
+
+  // An interrupted reserve_index() leaves one more block, possibly torn, in the first file.
+  if (!second.empty() && first.size() == second.size() + kBlockSizeBytes) {
+    bool is_used = false;
+    for (std::uint32_t index = second.size() / sizeof(EncodedEntry);
+         index < first.size() / sizeof(EncodedEntry); ++index) {
+      const auto record = decode_entry(first, index, checksum_seed_);
+      is_used |= record && record->entry.id != 0;
+    }
+    if (!is_used) first = first.first(second.size());
+  }
+  const std::size_t size_bytes = std::max({first.size(), second.size(), kBlockSizeBytes});
+  for (std::uint32_t block_index = 0; block_index < size_bytes / kBlockSizeBytes; ++block_index) {
+    PAGEPOOL_TRY(load_block(block_index, {first, second}));
+  }
+  return {};
+}
+
+Status Catalog::load_block(std::uint32_t block_index,
+                           const std::array<std::span<const std::byte>, 2>& contents) {
+  std::array<bool, 2> is_stale{};
+  for (std::uint32_t offset = 0; offset < kEntriesPerBlock; ++offset) {
+    const std::uint32_t index = block_index * kEntriesPerBlock + offset;
+    const auto first = decode_entry(contents[0], index, checksum_seed_);
+    const auto second = decode_entry(contents[1], index, checksum_seed_);
+    if (!first && !second) {
+      return make_error(ErrorCode::kCorruption,
+                        "the entry for volume_index={} is missing, damaged or from another "
+                        "instance in both '{}' and '{}'; restore a backup",
+                        index, files_[0].get_path(), files_[1].get_path());
+    }
+    const EncodedEntry& newest =
+        !second || (first && first->sequence >= second->sequence) ? *first : *second;
+    is_stale[0] |= !first || first->checksum != newest.checksum;
+    is_stale[1] |= !second || second->checksum != newest.checksum;
+    entries_.push_back(newest.entry);
+    sequences_.push_back(newest.sequence);
+  }
+  for (const int copy_index : {0, 1}) {
+    if (is_stale[copy_index]) stale_blocks_.push_back({block_index, copy_index});
+  }
+  return {};
+}
+
+std::vector<CatalogEntry> Catalog::list_volumes() const {
+  std::vector<CatalogEntry> volumes;
+  std::ranges::copy_if(entries_, std::back_inserter(volumes), &CatalogEntry::is_live);
+  return volumes;
+}
+
+const CatalogEntry* Catalog::find_volume(VolumeId volume_id) const {
+  const std::uint32_t index = get_volume_index(volume_id);
+  if (index >= entries_.size()) return nullptr;
+  const CatalogEntry& entry = entries_[index];
+  return entry.is_live() && entry.id == volume_id ? &entry : nullptr;
+}
+
+const CatalogEntry* Catalog::find_volume(std::string_view name) const {
+  const auto match = std::ranges::find_if(entries_, [&](const CatalogEntry& entry) {
+    return entry.is_live() && entry.name.get_text() == name;
+  });
+  return match == entries_.end() ? nullptr : &*match;
+}
+
+Status Catalog::write_block(BlockCopy block) const {
+  const AlignedBuffer buffer(kBlockSizeBytes);
+  for (std::uint32_t offset = 0; offset < kEntriesPerBlock; ++offset) {
+    const std::uint32_t index = block.block_index * kEntriesPerBlock + offset;
+    EncodedEntry record{.format_version = kFormatVersion};
+    if (index < entries_.size()) {
+      record.sequence = sequences_[index];
+      record.entry = entries_[index];
+    }
+    record.checksum = compute_entry_checksum(record, index, checksum_seed_);
+    store_record(record, buffer.get_bytes().subspan(offset * sizeof(record)));
+  }
+  return write_durably(files_[block.copy_index], block.block_index * kBlockSizeBytes,
+                       buffer.get_bytes());
+}
+
+Status Catalog::repair_copies() {
+  if (!is_synced_) {
+    for (const File& file : files_) PAGEPOOL_TRY(file.sync_data());
+    is_synced_ = true;
+  }
+  for (; !stale_blocks_.empty(); stale_blocks_.pop_back()) {
+    PAGEPOOL_TRY(write_block(stale_blocks_.back()));
+  }
+  return {};
+}
+
+Status Catalog::reserve_index(std::uint32_t index) {
+  while (index >= entries_.size()) {
+    const auto block_index = static_cast<std::uint32_t>(entries_.size() / kEntriesPerBlock);
+    for (const int copy_index : {0, 1}) PAGEPOOL_TRY(write_block({block_index, copy_index}));
+    entries_.resize(entries_.size() + kEntriesPerBlock);
+    sequences_.resize(entries_.size());
+  }
+  return {};
+}
+
+Status Catalog::store_entry(const CatalogEntry& entry) {
+  PAGEPOOL_TRY(repair_copies());
+  const std::uint32_t index = get_volume_index(entry.id);
+  const CatalogEntry old_entry = std::exchange(entries_.at(index), entry);
+  ++sequences_[index];
+  for (const int copy_index : {0, 1}) {
+    stale_blocks_.push_back({index / kEntriesPerBlock, copy_index});
+    if (Status written = write_block(stale_blocks_.back()); !written) {
+      entries_[index] = old_entry;
+      ++sequences_[index];
+      if (repair_copies()) return written;
+      return make_error(ErrorCode::kOutcomeUnknown,
+                        "the catalog update for volume_id={} may or may not be durable: {}",
+                        entry.id, written.error().message);
+    }
+    PAGEPOOL_FAILPOINT("catalog.after_copy_write");
+  }
+  stale_blocks_.clear();
+  return {};
+}
+
+}  // namespace pagepool

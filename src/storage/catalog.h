@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/fixed_string.h"
+#include "platform/file.h"
+#include "storage/data_paths.h"
+
+namespace pagepool {
+
+// Log records below `lsn` for pages at or above `page_count` are void. Unused if `lsn` is 0.
+struct TruncationMark {
+  Lsn lsn = 0;
+  std::uint64_t page_count = 0;
+};
+
+struct CatalogEntry {
+  [[nodiscard]] bool is_live() const { return state == State::kLive; }
+  // Whether the log image of `key` at `lsn` belongs to a page that still exists.
+  [[nodiscard]] bool contains_image(PageKey key, Lsn lsn) const;
+
+  enum class State : std::uint32_t { kFree, kLive };
+
+  VolumeId id = 0;  // In a free entry, the last id that this index had, or 0.
+  State state = State::kFree;
+  std::uint32_t page_count = 0;
+  std::uint32_t is_truncated = 0;  // 1 from a truncation until the next extension.
+  FixedString<kMaxVolumeNameLength> name;
+  std::array<TruncationMark, 6> marks{};
+};
+
+// One entry per volume index, stored in two files that are updated one after the other.
+class Catalog {
+ public:
+  static Status create_files(const DataPaths& paths, const InstanceId& instance_id);
+  // Waits for the exclusive lock and loads the newest intact copy of each entry.
+  static Result<Catalog> open(const DataPaths& paths, const InstanceId& instance_id);
+
+  [[nodiscard]] std::span<const CatalogEntry> get_entries() const { return entries_; }
+  [[nodiscard]] std::vector<CatalogEntry> list_volumes() const;
+  // Both return null if there is no such volume.
+  [[nodiscard]] const CatalogEntry* find_volume(VolumeId volume_id) const;
+  [[nodiscard]] const CatalogEntry* find_volume(std::string_view name) const;
+
+  // Whether a copy on disk is damaged or differs from the loaded entries.
+  [[nodiscard]] bool needs_repair() const { return !stale_blocks_.empty(); }
+  // Makes both copies durable and equal to the loaded entries.
+  Status repair_copies();
+
+  // Extends both files to include `index`, so that store_entry() needs no disk space.
+  Status reserve_index(std::uint32_t index);
+  // Any error except kOutcomeUnknown leaves the old entry on disk. After kOutcomeUnknown this
+  // object has the old entry, and restores it on disk before its next update.
+  Status store_entry(const CatalogEntry& entry);
+
+ private:
+  struct BlockCopy {
+    std::uint32_t block_index;
+    int copy_index;
+  };
+
+  static Result<Catalog> open_files(const DataPaths& paths, const InstanceId& instance_id);
+  Status load_entries();
+  Status load_block(std::uint32_t block_index,
+                    const std::array<std::span<const std::byte>, 2>& contents);
+  Status write_block(BlockCopy block) const;
+
+  std::array<File, 2> files_;
+  std::uint32_t checksum_seed_ = 0;
+  std::vector<CatalogEntry> entries_;
+  std::vector<std::uint64_t> sequences_;  // By volume index; incremented by each update.
+  std::vector<BlockCopy> stale_blocks_;   // Repaired from back to front.
+  bool is_synced_ = false;                // A predecessor may have left a write unsynced.
+};
+
+}  // namespace pagepool

@@ -1,0 +1,73 @@
+#include "storage/checksum_file.h"
+
+#include "base/checksum.h"
+#include "storage/encoding.h"
+
+namespace pagepool {
+namespace {
+
+// Occupies the top byte of the LSN field, so that a valid record is never all zeros.
+constexpr std::uint64_t kVersionTag = std::uint64_t{kFormatVersion} << 56;
+
+struct EncodedVersion {
+  std::uint64_t tagged_lsn;
+  std::uint32_t page_checksum;
+  std::uint32_t check_value;  // compute_record_checksum() XOR the page number.
+};
+
+static_assert(sizeof(EncodedVersion) * kChecksumsPerBlock == kBlockSizeBytes);
+
+std::uint32_t compute_record_checksum(VolumeId volume_id, EncodedVersion record) {
+  record.check_value = volume_id;
+  return compute_crc32c(get_record_bytes(record));
+}
+
+EncodedVersion load_version_record(std::span<const std::byte> block, std::uint32_t index) {
+  return load_record<EncodedVersion>(block.subspan(index * sizeof(EncodedVersion)));
+}
+
+// Returns the only page for which `record` is valid.
+std::optional<std::uint32_t> decode_page_number(VolumeId volume_id, const EncodedVersion& record) {
+  if ((record.tagged_lsn ^ kVersionTag) >> kLsnBitCount != 0) return std::nullopt;
+  return record.check_value ^ compute_record_checksum(volume_id, record);
+}
+
+}  // namespace
+
+void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
+                           std::span<const PageVersion, kChecksumsPerBlock> versions,
+                           std::span<std::byte> block) {
+  for (std::uint32_t index = 0; index < kChecksumsPerBlock; ++index) {
+    EncodedVersion record{versions[index].lsn | kVersionTag, versions[index].checksum};
+    record.check_value =
+        compute_record_checksum(volume_id, record) ^ (block_index * kChecksumsPerBlock + index);
+    store_record(record, block.subspan(index * sizeof(record)));
+  }
+}
+
+ChecksumBlock decode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
+                                    std::span<const std::byte> block) {
+  ChecksumBlock versions;
+  for (std::uint32_t index = 0; index < kChecksumsPerBlock; ++index) {
+    const EncodedVersion record = load_version_record(block, index);
+    const bool is_valid =
+        decode_page_number(volume_id, record) == block_index * kChecksumsPerBlock + index;
+    versions[index] = is_valid ? PageVersion{record.tagged_lsn ^ kVersionTag, record.page_checksum}
+                               : PageVersion{kDamagedLsn};
+  }
+  return versions;
+}
+
+std::optional<std::uint32_t> identify_checksum_block(VolumeId volume_id,
+                                                     std::span<const std::byte> block) {
+  constexpr std::uint32_t kLastIndex = kChecksumsPerBlock - 1;
+  const auto first_page = decode_page_number(volume_id, load_version_record(block, 0));
+  const auto last_page = decode_page_number(volume_id, load_version_record(block, kLastIndex));
+  if (!first_page || *first_page % kChecksumsPerBlock != 0 ||
+      last_page != *first_page + kLastIndex) {
+    return std::nullopt;
+  }
+  return *first_page / kChecksumsPerBlock;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/page_key.h"
+#include "base/units.h"
+#include "platform/aligned_buffer.h"
+
+namespace pagepool {
+
+// Block b of a checksum file is at offset b * kBlockSizeBytes and describes the pages from
+// b * kChecksumsPerBlock on.
+inline constexpr std::uint32_t kChecksumsPerBlock = 256;
+
+using ChecksumBlock = std::array<PageVersion, kChecksumsPerBlock>;
+
+constexpr std::uint64_t get_checksum_file_size(std::uint32_t page_count) {
+  return divide_rounding_up(page_count, kChecksumsPerBlock) * kBlockSizeBytes;
+}
+
+void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
+                           std::span<const PageVersion, kChecksumsPerBlock> versions,
+                           std::span<std::byte> block);
+
+// A record that is damaged, zeroed or belongs to another page is decoded as kDamagedLsn.
+[[nodiscard]] ChecksumBlock decode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
+                                                  std::span<const std::byte> block);
+
+// Returns the index for which `block` was encoded, if its first and last records agree on one.
+[[nodiscard]] std::optional<std::uint32_t> identify_checksum_block(
+    VolumeId volume_id, std::span<const std::byte> block);
+
+}  // namespace pagepool

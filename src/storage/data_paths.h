@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "base/page_key.h"
+
+namespace pagepool {
+
+using InstanceId = std::array<std::uint8_t, 16>;
+
+[[nodiscard]] inline std::string get_pages_file_name(VolumeId volume_id) {
+  return std::to_string(volume_id) + ".pages";
+}
+
+[[nodiscard]] inline std::string get_checksums_file_name(VolumeId volume_id) {
+  return std::to_string(volume_id) + ".checksums";
+}
+
+// The files of one instance. docs/formats.md specifies their contents.
+struct DataPaths {
+  [[nodiscard]] std::string get_manifest_path() const { return data_directory + "/manifest"; }
+  [[nodiscard]] std::string get_log_path() const { return log_directory + "/wal"; }
+  [[nodiscard]] std::string get_catalog_path(int copy_index) const {
+    return data_directory + "/catalog." + std::to_string(copy_index);
+  }
+  [[nodiscard]] std::string get_history_path() const { return data_directory + "/history"; }
+  [[nodiscard]] std::string get_lock_path() const { return data_directory + "/lock"; }
+  [[nodiscard]] std::string get_socket_path() const { return data_directory + "/pagepool.sock"; }
+  // Created with mode 0700. Its files have mode 0644, so the directory alone controls access.
+  [[nodiscard]] std::string get_volume_directory() const { return data_directory + "/volumes"; }
+  [[nodiscard]] std::string get_pages_path(VolumeId volume_id) const {
+    return get_volume_directory() + "/" + get_pages_file_name(volume_id);
+  }
+  [[nodiscard]] std::string get_checksums_path(VolumeId volume_id) const {
+    return get_volume_directory() + "/" + get_checksums_file_name(volume_id);
+  }
+
+  std::string data_directory;
+  std::string log_directory;
+};
+
+}  // namespace pagepool

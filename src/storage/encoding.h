@@ -1,0 +1,38 @@
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <type_traits>
+
+namespace pagepool {
+
+// The version of every on-disk format. Increment it after any change that a release contains.
+inline constexpr std::uint32_t kFormatVersion = 1;
+
+static_assert(std::endian::native == std::endian::little, "disk records are copied bytewise");
+
+// A struct without padding, whose bytes in memory are its encoding on disk.
+template <typename T>
+concept DiskRecord = std::has_unique_object_representations_v<T>;
+
+template <DiskRecord T>
+[[nodiscard]] std::span<const std::byte> get_record_bytes(const T& record) {
+  return std::as_bytes(std::span(&record, 1));
+}
+
+template <DiskRecord T>
+void store_record(const T& record, std::span<std::byte> bytes) {
+  std::memcpy(bytes.data(), &record, sizeof(T));
+}
+
+template <DiskRecord T>
+[[nodiscard]] T load_record(std::span<const std::byte> bytes) {
+  T record;
+  std::memcpy(static_cast<void*>(&record), bytes.data(), sizeof(T));
+  return record;
+}
+
+}  // namespace pagepool

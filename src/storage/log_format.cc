@@ -1,0 +1,134 @@
+#include "storage/log_format.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/units.h"
+#include "platform/aligned_buffer.h"
+#include "storage/encoding.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint32_t kBatchMagic = 0x424c5050;  // "PPLB"
+// The encoded header is split into fragments. Block i holds fragment i in each of its halves, so
+// the position of the second copy does not depend on any field of the first.
+constexpr std::size_t kFragmentSizeBytes = kBlockSizeBytes / 2;
+
+struct EncodedPrefix {
+  std::uint32_t magic;
+  std::uint32_t checksum;  // Of the bytes from format_version to the end of the last page record.
+  std::uint32_t format_version;
+  std::uint32_t page_count;
+  InstanceId instance_id;
+  std::uint64_t epoch;
+  Lsn lsn;
+  Lsn next_lsn;
+  Lsn durable_lsn;
+  std::uint32_t previous_checksum;
+  std::uint32_t reserved;
+};
+
+struct EncodedPage {
+  VolumeId volume_id;
+  std::uint32_t page_number;
+  std::uint32_t checksum;
+};
+
+constexpr std::size_t get_encoded_size(std::size_t page_count) {
+  return sizeof(EncodedPrefix) + page_count * sizeof(EncodedPage);
+}
+
+using EncodedHeader =
+    std::array<std::byte, round_up(get_encoded_size(kMaxBatchPageCount), kFragmentSizeBytes)>;
+
+static_assert(sizeof(EncodedPrefix) == 72 && sizeof(EncodedPage) == 12, "increment kFormatVersion");
+
+std::uint32_t compute_header_checksum(std::span<const std::byte> encoded, std::size_t page_count) {
+  return compute_crc32c(
+      encoded.first(get_encoded_size(page_count)).subspan(offsetof(EncodedPrefix, format_version)));
+}
+
+std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
+                                        std::size_t copy_offset_bytes) {
+  const auto prefix = load_record<EncodedPrefix>(blocks.subspan(copy_offset_bytes));
+  if (prefix.magic != kBatchMagic || prefix.format_version != kFormatVersion ||
+      prefix.page_count > kMaxBatchPageCount) {
+    return std::nullopt;
+  }
+  const std::size_t block_count = get_header_block_count(prefix.page_count);
+  if (blocks.size() < block_count * kBlockSizeBytes) return std::nullopt;
+  EncodedHeader encoded;
+  for (std::size_t index = 0; index < block_count; ++index) {
+    std::memcpy(&encoded[index * kFragmentSizeBytes],
+                &blocks[index * kBlockSizeBytes + copy_offset_bytes], kFragmentSizeBytes);
+  }
+  if (compute_header_checksum(encoded, prefix.page_count) != prefix.checksum) return std::nullopt;
+
+  DecodedBatch batch{{prefix.instance_id, prefix.epoch, prefix.lsn, prefix.next_lsn,
+                      prefix.durable_lsn, prefix.previous_checksum},
+                     prefix.checksum};
+  batch.header.pages.reserve(prefix.page_count);
+  for (std::size_t index = 0; index < prefix.page_count; ++index) {
+    const auto page = load_record<EncodedPage>(std::span(encoded).subspan(get_encoded_size(index)));
+    batch.header.pages.push_back({{page.volume_id, page.page_number}, page.checksum});
+  }
+  return batch;
+}
+
+}  // namespace
+
+std::uint32_t get_header_block_count(std::size_t page_count) {
+  return divide_rounding_up(get_encoded_size(page_count), kFragmentSizeBytes);
+}
+
+std::uint64_t get_batch_block_count(std::size_t page_count, std::uint32_t page_size_bytes) {
+  return get_header_block_count(page_count) + page_count * (page_size_bytes / kBlockSizeBytes);
+}
+
+Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
+                  std::uint32_t page_size_bytes) {
+  return header.lsn + get_header_block_count(header.pages.size()) +
+         page_index * (page_size_bytes / kBlockSizeBytes);
+}
+
+std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks) {
+  const auto page_count = static_cast<std::uint32_t>(header.pages.size());
+  const std::size_t block_count = get_header_block_count(page_count);
+  PAGEPOOL_CHECK(page_count <= kMaxBatchPageCount && blocks.size() >= block_count * kBlockSizeBytes,
+                 "page_count={} buffer_size_bytes={}", page_count, blocks.size());
+  EncodedHeader encoded;
+  std::memset(encoded.data(), 0, block_count * kFragmentSizeBytes);
+  EncodedPrefix prefix{.magic = kBatchMagic,
+                       .format_version = kFormatVersion,
+                       .page_count = page_count,
+                       .instance_id = header.instance_id,
+                       .epoch = header.epoch,
+                       .lsn = header.lsn,
+                       .next_lsn = header.next_lsn,
+                       .durable_lsn = header.durable_lsn,
+                       .previous_checksum = header.previous_checksum};
+  store_record(prefix, encoded);
+  for (std::size_t index = 0; index < page_count; ++index) {
+    const auto& [key, checksum] = header.pages[index];
+    store_record(EncodedPage{key.volume_id, key.page_number, checksum},
+                 std::span(encoded).subspan(get_encoded_size(index)));
+  }
+  prefix.checksum = compute_header_checksum(encoded, page_count);
+  store_record(prefix, encoded);
+  for (std::size_t index = 0; index < 2 * block_count; ++index) {
+    std::memcpy(&blocks[index * kFragmentSizeBytes], &encoded[index / 2 * kFragmentSizeBytes],
+                kFragmentSizeBytes);
+  }
+  return prefix.checksum;
+}
+
+std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks) {
+  if (blocks.size() < kBlockSizeBytes) return std::nullopt;
+  if (auto batch = decode_copy(blocks, 0)) return batch;
+  return decode_copy(blocks, kFragmentSizeBytes);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/page_key.h"
+#include "storage/data_paths.h"
+
+namespace pagepool {
+
+inline constexpr std::uint32_t kMaxBatchPageCount = 1024;
+
+struct LogPageRecord {
+  bool operator==(const LogPageRecord&) const = default;
+
+  PageKey key;
+  std::uint32_t checksum;  // CRC32C of the page image.
+};
+
+// A batch is its header blocks followed by one image per element of `pages`. It never wraps around
+// the ring: a batch without pages, whose next_lsn is the end of the ring, fills the remainder.
+struct BatchHeader {
+  bool operator==(const BatchHeader&) const = default;
+
+  InstanceId instance_id{};
+  std::uint64_t epoch = 0;
+  Lsn lsn = 0;
+  Lsn next_lsn = 0;
+  Lsn durable_lsn = 0;  // The log was durable below this LSN when the batch was formed.
+  std::uint32_t previous_checksum = 0;
+  std::vector<LogPageRecord> pages;
+};
+
+struct DecodedBatch {
+  BatchHeader header;
+  std::uint32_t checksum = 0;
+};
+
+[[nodiscard]] std::uint32_t get_header_block_count(std::size_t page_count);
+
+// Returns the size of a batch of `page_count` pages, its header included.
+[[nodiscard]] std::uint64_t get_batch_block_count(std::size_t page_count,
+                                                  std::uint32_t page_size_bytes);
+
+// Returns the LSN of the image of header.pages[page_index].
+[[nodiscard]] Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
+                                std::uint32_t page_size_bytes);
+
+// Fills the first get_header_block_count() blocks of `blocks` and returns the header's checksum.
+std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks);
+
+// Returns nothing unless `blocks` starts with a complete header of which one copy is intact.
+[[nodiscard]] std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks);
+
+}  // namespace pagepool

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/fixed_string.h"
+#include "base/result.h"
+#include "platform/file.h"
+#include "storage/data_paths.h"
+
+namespace pagepool {
+
+inline constexpr std::size_t kMaxLogDirectoryLength = 2047;
+
+struct InstanceRecord {
+  InstanceId instance_id{};
+  std::uint32_t page_size_bytes = 0;
+  std::uint32_t reserved = 0;
+  std::uint64_t log_block_count = 0;
+  // A batch at or above epoch_start_lsn is valid only if it has this epoch.
+  std::uint64_t start_epoch = 0;
+  Lsn epoch_start_lsn = kFirstLsn;
+  FixedString<kMaxLogDirectoryLength> log_directory;  // Empty for the data directory.
+};
+
+struct PoolRecord {
+  std::uint64_t generation = 0;
+  std::uint64_t pool_bytes = 0;
+  std::uint64_t configured_pool_bytes = 0;  // The --pool-size of the last start.
+  FixedString<63> request_id;               // Of the resize that committed this generation.
+};
+
+struct Manifest {
+  InstanceRecord instance;
+  Lsn tail_lsn = kFirstLsn;
+  PoolRecord pool;
+  bool needs_repair = false;  // One copy of a section is damaged or older than the other.
+};
+
+// Each function blocks, opens the manifest and waits for the lock of each section that it uses,
+// which a write of a dead process may still hold. After an error, a persist function may or may not
+// have taken effect, and can be called again.
+
+// Never lowers the stored tail.
+Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn);
+Status persist_pool_record(const DataPaths& paths, const PoolRecord& record);
+Status persist_instance_record(const DataPaths& paths, const InstanceRecord& record);
+
+// Completes an interrupted update, so the returned record is durable.
+Result<PoolRecord> read_pool_record(const DataPaths& paths);
+Result<InstanceRecord> read_instance_record(const DataPaths& paths);
+
+// Writes nothing.
+Result<Manifest> read_manifest(const DataPaths& paths);
+// Writes every section of the existing file at `path`.
+Status write_manifest(const std::string& path, const Manifest& manifest);
+
+}  // namespace pagepool
