@@ -1,9 +1,10 @@
 #pragma once
 
-#include <bitset>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "access/page_fetcher.h"
 #include "pool/frame_allocator.h"
@@ -65,7 +66,30 @@ class PageReader {
 
   // Returns -1 until the first miss, and then always the same descriptor.
   [[nodiscard]] int get_io_descriptor() const { return fetcher_.get_io_descriptor(); }
+  // Returns Duration::max() if there is no limit.
   [[nodiscard]] Duration get_sleep_limit() const { return fetcher_.get_sleep_limit(); }
+
+ private:
+  [[nodiscard]] std::optional<PageVersion> load_stored_version(PageKey key) const;
+  // These return nothing if the entry has changed, so that the caller starts again.
+  [[nodiscard]] std::optional<ReadResult> read_stored_page(PageKey key, std::byte* destination,
+                                                           ReadMode mode);
+  [[nodiscard]] std::optional<ReadResult> pin_stored_page(PageKey key, const std::byte*& page);
+  [[nodiscard]] ReadResult consume_fetch(Fetch& fetch, ReadMode mode);
+  bool cache_fetch(Fetch& fetch, std::uint8_t usage_count);
+  void record_resident_read(PageKey key, FrameDescriptor& descriptor, ReadMode mode);
+  [[nodiscard]] std::optional<std::uint32_t> find_unused_pin();
+
+  const SharedState& shared_;
+  PoolMapping& mapping_;
+  ProcessSlot& slot_;
+  SlotIndex slot_index_;
+  std::uint32_t page_size_bytes_;
+  PageTable page_table_;
+  FrameHolder holder_;
+  FrameAllocator allocator_;
+  PageFetcher fetcher_;
+  std::vector<const std::byte*> pinned_pages_;  // By pin index; null if unused.
 };
 
 }  // namespace pagepool

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -39,6 +40,8 @@ class PageWriter {
                                           std::span<const PageWrite> pages, std::uint64_t tag);
 
  private:
+  [[nodiscard]] std::optional<StagedPage> stage_page(const PageWrite& page);
+
   Participant& participant_;
   const SharedState& shared_;
   const Waker& waker_;

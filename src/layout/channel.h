@@ -25,7 +25,9 @@ inline constexpr std::uint32_t kChannelWriteCapacity = 128;
 inline constexpr Lsn kAnyVersion = std::numeric_limits<Lsn>::max();
 
 struct StagedPage {
-  FrameReference frame;  // Its descriptor has the key, and the expected version in `lsn`.
+  FrameReference frame;
+  PageKey key;
+  Lsn expected_version;
   std::uint32_t checksum;
 };
 

@@ -65,8 +65,8 @@ struct LogState {
   Atomic<std::uint64_t> block_rate;
   // The `previous_checksum` of this start's first batch.
   std::uint32_t recovered_header_checksum;
-  // published_batch_count <= durable_batch_count <= recorded_batch_count. Batch n is in
-  // batches[n % size], and is complete before recorded_batch_count exceeds n.
+  // Batch n is in batches[n % size], and is complete before recorded_batch_count exceeds n. It is
+  // published only once durable_batch_count exceeds n, or abandoned once write_errno is set.
   Atomic<std::uint64_t> recorded_batch_count;
   Atomic<std::uint64_t> durable_batch_count;
   Atomic<std::uint64_t> published_batch_count;

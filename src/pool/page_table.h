@@ -18,7 +18,7 @@ class PageTable {
  public:
   explicit PageTable(const SharedState& shared) : shared_(shared) {}
 
-  // The volume index of `key` must be valid; the volume need not exist.
+  // The volume of `key` need not exist.
   [[nodiscard]] PageRecord find_record(PageKey key) const {
     return walk_tree(key, [](const Atomic<NodeIndex>& link) { return link.load(); });
   }
@@ -47,6 +47,7 @@ class PageTable {
   [[nodiscard]] PageRecord walk_tree(PageKey key, FollowLink follow_link) const {
     constexpr std::uint32_t kBranchMask = (1U << kBranchBitCount) - 1;
     const std::uint32_t leaf_number = key.page_number >> kLeafBitCount;
+    if (get_volume_index(key.volume_id) >= shared_.volumes.size()) return {};
     VolumeSlot& volume = shared_.volumes[get_volume_index(key.volume_id)];
     NodeIndex index = follow_link(volume.roots[leaf_number >> 2 * kBranchBitCount]);
     for (const int shift : {kBranchBitCount, 0}) {

@@ -1,0 +1,1 @@
+pagepool_add_module(access pagepool_pool pagepool_storage)

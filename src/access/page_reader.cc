@@ -1,0 +1,230 @@
+#include "access/page_reader.h"
+
+#include <algorithm>
+#include <array>
+#include <system_error>
+
+#include "access/access_sampling.h"
+#include "base/log.h"
+#include "pool/pins.h"
+#include "pool/volume_table.h"
+
+namespace pagepool {
+namespace {
+
+// A pin fails if every frame stays held or pinned for this long.
+constexpr Duration kMaxFrameShortage = std::chrono::seconds(2);
+
+alignas(kBlockSizeBytes) constexpr std::array<std::byte, kMaxPageSizeBytes> kZeroPage{};
+
+}  // namespace
+
+std::string describe_read_error(const ReadResult& result) {
+  switch (result.code) {
+    case ErrorCode::kNotFound:
+      return "the volume does not exist";
+    case ErrorCode::kOutOfRange:
+      return "the page is past the end of the volume";
+    case ErrorCode::kCorruption:
+      return "the stored page does not match its checksum; write the page again or restore a "
+             "backup";
+    case ErrorCode::kResourceExhausted:
+      return fmt::format("the handle has {} pins, or every frame is pinned; unpin pages first",
+                         kMaxPinCount);
+    default:
+      return "the disk read failed: " + std::generic_category().message(result.system_errno);
+  }
+}
+
+PageReader::PageReader(Participant& participant, const PageFiles& files)
+    : shared_(participant.get_shared_state()),
+      mapping_(participant.get_mapping()),
+      slot_(participant.get_slot()),
+      slot_index_(participant.get_slot_index()),
+      page_size_bytes_(shared_.get_config().page_size_bytes),
+      page_table_(shared_),
+      holder_(participant),
+      allocator_(shared_, holder_),
+      fetcher_(shared_, files) {}
+
+ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode mode) {
+  for (std::optional<ReadResult> result;;) {
+    // Checked again after the copy, because a truncation or deletion clears the entry.
+    if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) return {code};
+    if (result) return *result;
+
+    const Atomic<PageEntry>* entry = page_table_.find_record(key).entry;
+    const PageEntry observed = entry == nullptr ? PageEntry() : entry->load();
+    if (!observed.is_resident()) [[unlikely]] {
+      result = read_stored_page(key, destination, mode);
+      continue;
+    }
+    FrameDescriptor& descriptor = shared_.descriptors[observed.get_frame().index];
+    const Lsn lsn = descriptor.lsn.load();
+    copy_shared_bytes(destination, mapping_.get_frame_data(observed.get_frame().index),
+                      page_size_bytes_);
+    if (entry->load_after_copy() == observed) {
+      record_resident_read(key, descriptor, mode);
+      result = ReadResult{.version = lsn};
+    }
+  }
+}
+
+void PageReader::record_resident_read(PageKey key, FrameDescriptor& descriptor, ReadMode mode) {
+  if (mode == ReadMode::kMaintenance) return;
+  const bool is_hit = mode == ReadMode::kScan || record_frame_use(descriptor);
+  (is_hit ? slot_.hit_count : slot_.miss_count).add_as_owner(1);
+  if (mode == ReadMode::kCached) sample_access(shared_, key);
+}
+
+// Returns nothing if the page is resident or its entry is changing.
+std::optional<PageVersion> PageReader::load_stored_version(PageKey key) const {
+  const PageRecord record = page_table_.find_record(key);
+  const PageEntry observed = record.entry == nullptr ? PageEntry() : record.entry->load();
+  if (observed.is_resident()) return std::nullopt;
+  if (observed.get_lsn() == kUnwrittenLsn) return PageVersion{};
+  const std::uint32_t checksum = record.checksum->load();
+  if (record.entry->load() != observed) return std::nullopt;
+  return PageVersion{observed.get_lsn(), checksum};
+}
+
+std::optional<ReadResult> PageReader::read_stored_page(PageKey key, std::byte* destination,
+                                                       ReadMode mode) {
+  const std::optional<PageVersion> version = load_stored_version(key);
+  if (!version) return std::nullopt;
+  if (version->lsn == kUnwrittenLsn) {
+    std::fill_n(destination, page_size_bytes_, std::byte{0});
+    if (mode != ReadMode::kMaintenance) slot_.hit_count.add_as_owner(1);
+    return ReadResult{};
+  }
+  Fetch* fetch = fetcher_.demand_page(key, *version, mode == ReadMode::kCached);
+  if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
+  if (fetch->code == ErrorCode::kOk) {
+    std::copy_n(fetch->buffer.get_bytes().data(), page_size_bytes_, destination);
+    if (mode == ReadMode::kCached && !fetch->should_cache) cache_fetch(*fetch, /*usage_count=*/0);
+  }
+  return consume_fetch(*fetch, mode);
+}
+
+ReadResult PageReader::consume_fetch(Fetch& fetch, ReadMode mode) {
+  const ReadResult result{fetch.code, fetch.system_errno, fetch.version.lsn};
+  if (mode != ReadMode::kMaintenance) slot_.miss_count.add_as_owner(1);
+  if (mode == ReadMode::kCached) sample_access(shared_, fetch.key);
+  if (result.code != ErrorCode::kOk) {
+    slot_.read_error_count.add_as_owner(1);
+    log_error("cannot read volume_id={} page_number={} lsn={} from the {}: {}", fetch.key.volume_id,
+              fetch.key.page_number, result.version, fetch.is_from_log ? "log" : "volume file",
+              describe_read_error(result));
+  }
+  fetcher_.release_fetch(fetch);
+  return result;
+}
+
+// Returns false if there is no frame.
+bool PageReader::cache_fetch(Fetch& fetch, std::uint8_t usage_count) {
+  const PageEntry entry = page_table_.load_entry(fetch.key);
+  if (entry.is_stored_at(fetch.version.lsn)) {
+    const std::optional<FrameReference> frame = allocator_.allocate_frame(entry);
+    if (!frame) return false;
+    copy_shared_bytes(mapping_.get_frame_data(frame->index), fetch.buffer.get_bytes().data(),
+                      page_size_bytes_);
+    shared_.descriptors[frame->index].usage_count.store_release(usage_count);
+    holder_.install_frame(*frame, fetch.key, fetch.version.lsn);
+  }
+  fetch.is_cached = true;
+  return true;
+}
+
+bool PageReader::prefetch_page(PageKey key, ReadMode mode) {
+  if (check_page_key(shared_, key) != ErrorCode::kOk) return true;
+  const std::optional<PageVersion> version = load_stored_version(key);
+  return !version || version->lsn == kUnwrittenLsn ||
+         fetcher_.prefetch_page(key, *version, mode == ReadMode::kCached);
+}
+
+bool PageReader::process_completions() {
+  if (!fetcher_.poll_fetches()) return false;
+  for (Fetch* fetch : fetcher_.get_finished_fetches()) {
+    if (fetch->code != ErrorCode::kOk || !fetch->should_cache) continue;
+    if (fetch->is_from_log) slot_.log_read_count.add_as_owner(1);
+    cache_fetch(*fetch, kPrefetchedUsageCount);
+  }
+  return true;
+}
+
+std::optional<std::uint32_t> PageReader::find_unused_pin() {
+  const auto pin_index = static_cast<std::uint32_t>(
+      std::find(pinned_pages_.begin(), pinned_pages_.end(), nullptr) - pinned_pages_.begin());
+  if (pin_index == kMaxPinCount) return std::nullopt;
+  if (pin_index == pinned_pages_.size()) {
+    pinned_pages_.push_back(nullptr);
+    shared_.header->used_pin_group_count.store_maximum(pin_index / kPinsPerGroup + 1);
+  }
+  return pin_index;
+}
+
+ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
+  const std::optional<std::uint32_t> pin_index = find_unused_pin();
+  if (!pin_index) return {ErrorCode::kResourceExhausted};
+  Atomic<std::uint32_t>& pin = get_pin(shared_, slot_index_, *pin_index);
+  for (std::optional<ReadResult> result;;) {
+    if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) {
+      pin.store_release(0);
+      return {code};
+    }
+    if (result) {
+      if (result->code == ErrorCode::kOk) pinned_pages_[*pin_index] = page;
+      return *result;
+    }
+
+    const Atomic<PageEntry>* entry = page_table_.find_record(key).entry;
+    const PageEntry observed = entry == nullptr ? PageEntry() : entry->load();
+    if (!observed.is_resident()) [[unlikely]] {
+      result = pin_stored_page(key, page);
+      continue;
+    }
+    const FrameIndex frame_index = observed.get_frame().index;
+    FrameDescriptor& descriptor = shared_.descriptors[frame_index];
+    page = mapping_.get_frame_data(frame_index);
+    __builtin_prefetch(page);  // Overlaps the caller's first cache miss with the descriptor's.
+    pin.store(frame_index + 1);
+    if (!descriptor.may_be_pinned.load()) descriptor.may_be_pinned.store(true);
+    const Lsn lsn = descriptor.lsn.load();
+    if (entry->load() == observed) {
+      record_resident_read(key, descriptor, ReadMode::kCached);
+      result = ReadResult{.version = lsn};
+    } else {
+      pin.store_release(0);
+    }
+  }
+}
+
+std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, const std::byte*& page) {
+  const std::optional<PageVersion> version = load_stored_version(key);
+  if (!version) return std::nullopt;
+  if (version->lsn == kUnwrittenLsn) {
+    page = kZeroPage.data();
+    slot_.hit_count.add_as_owner(1);
+    return ReadResult{};
+  }
+  Fetch* fetch = fetcher_.demand_page(key, *version, /*should_cache=*/true);
+  if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
+  if (fetch->code != ErrorCode::kOk) return consume_fetch(*fetch, ReadMode::kCached);
+  const bool is_cached = cache_fetch(*fetch, kPrefetchedUsageCount);
+  if (!is_cached && get_time() - fetch->state_time < kMaxFrameShortage) {
+    fetcher_.schedule_retry();
+    return ReadResult{ErrorCode::kBusy};
+  }
+  fetcher_.release_fetch(*fetch);
+  return is_cached ? std::nullopt : std::optional(ReadResult{ErrorCode::kResourceExhausted});
+}
+
+bool PageReader::unpin_page(const std::byte* page) {
+  const auto pinned_page = std::find(pinned_pages_.begin(), pinned_pages_.end(), page);
+  if (page == nullptr || pinned_page == pinned_pages_.end()) return false;
+  *pinned_page = nullptr;
+  get_pin(shared_, slot_index_, pinned_page - pinned_pages_.begin()).store_release(0);
+  return true;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,33 @@
+#include "access/write_fence.h"
+
+#include "registry/channels.h"
+
+namespace pagepool {
+
+WriteFence::WriteFence(const SharedState& shared, const Waker& waker) {
+  const std::uint32_t channel_count = shared.header->used_channel_count.load();
+  for (ChannelIndex index = 0; index < channel_count; ++index) {
+    const Channel& channel = shared.channels[index];
+    const std::uint64_t submitted_count = channel.submitted_count.load();
+    if (channel.completed_count.load() >= submitted_count) continue;
+    pending_channels_.push_back({&channel, submitted_count});
+    // The submitter may have been killed or stopped before its own notification.
+    notify_service(shared, waker, ServiceId::kWalWriter, index);
+  }
+}
+
+bool WriteFence::is_complete() {
+  std::erase_if(pending_channels_, [](const PendingChannel& pending) {
+    return pending.channel->completed_count.load() >= pending.submitted_count;
+  });
+  return pending_channels_.empty();
+}
+
+Lsn request_checkpoint(const SharedState& shared, const Waker& waker) {
+  const Lsn lsn = shared.header->log.published_lsn.load();
+  shared.header->log.requested_tail_lsn.store_maximum(lsn);
+  waker.wake_service(ServiceId::kCheckpointer);
+  return lsn;
+}
+
+}  // namespace pagepool

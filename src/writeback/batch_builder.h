@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <unordered_map>
+#include <vector>
+
+#include "layout/shared_state.h"
+#include "pool/page_table.h"
+#include "registry/channels.h"
+
+namespace pagepool {
+
+// Takes submitted writes from the channels in turn, decides their results and assigns their LSNs.
+// Its state is private: a successor rebuilds it from the recorded batches.
+class BatchBuilder {
+ public:
+  explicit BatchBuilder(const SharedState& shared)
+      : shared_(shared), page_table_(shared), ready_channels_(shared, ServiceId::kWalWriter) {}
+
+  // Accounts for an unpublished batch that a predecessor recorded.
+  void adopt_batch(const BatchRecord& batch);
+
+  // Call it directly before the batch is published or abandoned.
+  void forget_batch(const BatchRecord& batch);
+
+  // Returns the log blocks that a batch with only the next write needs, or 0 if there is none.
+  [[nodiscard]] std::uint64_t poll_next_write();
+
+  // Adds writes to the empty `batch` while they fit below `limit_lsn`, and sets its next_lsn.
+  // Unless `rejection` is kOk, every write gets that result.
+  void fill_batch(BatchRecord& batch, Lsn limit_lsn, ErrorCode rejection);
+
+ private:
+  struct ChannelCursor {
+    std::uint64_t batched_count = 0;
+    bool is_queued = false;
+  };
+
+  [[nodiscard]] ChannelCursor& get_cursor(ChannelIndex channel_index);
+  [[nodiscard]] const WriteRequest* find_next_write();
+  [[nodiscard]] std::uint64_t count_blocks(std::uint32_t page_count) const;
+  [[nodiscard]] WriteResult validate_write(Channel& channel, const WriteRequest& request);
+  void add_unpublished_versions(const BatchedWrite& write);
+
+  const SharedState& shared_;
+  PageTable page_table_;
+  ReadyChannels ready_channels_;
+  std::deque<ChannelIndex> channel_queue_;
+  std::vector<ChannelCursor> cursors_;  // By channel index.
+  std::unordered_map<PageKey, Lsn, PageKeyHash> unpublished_versions_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "layout/shared_state.h"
+#include "pool/log_index.h"
+#include "pool/page_table.h"
+#include "registry/waker.h"
+
+namespace pagepool {
+
+// Ends the writes of a recorded batch. A successor can repeat either call after a kill.
+class BatchPublisher {
+ public:
+  BatchPublisher(const SharedState& shared, Waker& waker)
+      : shared_(shared), waker_(waker), page_table_(shared), log_index_(shared) {}
+
+  // Makes the pages of a durable batch visible, and then completes its writes.
+  void publish_batch(const BatchRecord& batch);
+
+  // Fails the writes of a batch that could not be made durable.
+  void abandon_batch(const BatchRecord& batch);
+
+ private:
+  void publish_page(const StagedPage& page, Lsn lsn);
+  void complete_write(const BatchedWrite& write, const WriteResult& result);
+  void wake_owners();
+
+  const SharedState& shared_;
+  Waker& waker_;
+  PageTable page_table_;
+  LogIndex log_index_;
+  std::vector<SlotIndex> owner_slot_indexes_;
+};
+
+}  // namespace pagepool

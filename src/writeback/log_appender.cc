@@ -1,0 +1,140 @@
+#include "writeback/log_appender.h"
+
+#include <algorithm>
+#include <bit>
+#include <system_error>
+
+#include "access/page_fetcher.h"
+#include "base/log.h"
+#include "writeback/batch_record.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint32_t kMaxConsecutiveFailureCount = 5;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(40);
+
+// A tag identifies the batch and, modulo 8,192, the failures that preceded the attempt.
+std::uint64_t make_tag(Lsn batch_lsn, std::uint64_t failure_count) {
+  return failure_count << kLsnBitCount | batch_lsn;
+}
+
+}  // namespace
+
+LogAppender::LogAppender(const SharedState& shared, PoolMapping& mapping, File log_file,
+                         std::unique_ptr<IoEngine> engine)
+    : shared_(shared),
+      log_(shared.header->log),
+      mapping_(mapping),
+      log_file_(std::move(log_file)),
+      header_{.instance_id = shared.get_config().instance_id,
+              .epoch = shared.get_config().start_epoch},
+      engine_(std::move(engine)) {}
+
+AlignedBuffer LogAppender::take_buffer(std::size_t size_bytes) {
+  AlignedBuffer buffer;
+  if (!spare_buffers_.empty()) {
+    buffer = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
+  if (buffer.get_bytes().size() < size_bytes) buffer = AlignedBuffer(std::bit_ceil(size_bytes));
+  return buffer;
+}
+
+std::uint32_t LogAppender::prepare_batch(const BatchRecord& batch) {
+  header_.lsn = batch.lsn;
+  header_.next_lsn = batch.next_lsn;
+  header_.durable_lsn = batch.durable_lsn;
+  header_.previous_checksum = batch.previous_checksum;
+  header_.pages.clear();
+  visit_logged_pages(shared_, batch, [this](const StagedPage& page, Lsn /*lsn*/) {
+    header_.pages.push_back({page.key, page.checksum});
+  });
+  const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
+  const std::size_t header_bytes = get_header_block_count(header_.pages.size()) * kBlockSizeBytes;
+  BatchImage& image = images_[batch.lsn];
+  image.size_bytes = header_bytes + header_.pages.size() * page_size_bytes;
+  image.buffer = take_buffer(image.size_bytes);
+  const std::span<std::byte> bytes = image.buffer.get_bytes();
+  visit_logged_pages(shared_, batch, [&](const StagedPage& page, Lsn lsn) {
+    copy_shared_bytes(&bytes[(lsn - batch.lsn) * kBlockSizeBytes],
+                      mapping_.get_frame_data(page.frame.index), page_size_bytes);
+  });
+  return encode_batch_header(header_, bytes.first(header_bytes));
+}
+
+void LogAppender::submit_writes(TimePoint now) {
+  for (auto& [lsn, image] : images_) {
+    const bool is_overdue = image.attempt_count == 1 && now - image.attempt_time >= kIoReissueDelay;
+    if (image.is_durable || (image.attempt_count != 0 && !is_overdue) || now < retry_time_)
+      continue;
+    if (is_overdue) log_.reissued_batch_count.add_as_owner(1);
+    ++image.attempt_count;
+    ++image.in_flight_count;
+    image.attempt_time = now;
+    engine_->enqueue_request({.operation = IoOperation::kDurableWrite,
+                              .descriptor = log_file_.get_descriptor(),
+                              .offset_bytes = shared_.get_config().get_log_offset_bytes(lsn),
+                              .buffer = image.buffer.get_bytes().first(image.size_bytes),
+                              .tag = make_tag(lsn, failure_count_)});
+  }
+  engine_->submit_requests();
+}
+
+void LogAppender::process_completions(TimePoint now) {
+  engine_->reap_completions(completions_);
+  for (const IoCompletion& completion : completions_) {
+    const Lsn lsn = completion.tag & ((Lsn{1} << kLsnBitCount) - 1);
+    BatchImage& image = images_.at(lsn);
+    --image.in_flight_count;
+    const bool is_current_attempt = completion.tag == make_tag(lsn, failure_count_);
+    if (const int system_errno = completion.get_errno(image.size_bytes); system_errno != 0) {
+      handle_failure(system_errno, is_current_attempt, now);
+    } else if (is_current_attempt) {
+      image.is_durable = true;
+    }
+  }
+  release_published_images();
+}
+
+// A failed sync may have discarded the data of any write that was in flight beside it, even one
+// that reports success. So every unpublished batch is written again.
+void LogAppender::handle_failure(int system_errno, bool is_current_attempt, TimePoint now) {
+  log_warning("cannot write '{}': {}", log_file_.get_path(),
+              std::generic_category().message(system_errno));
+  ++failure_count_;
+  for (auto image = images_.lower_bound(log_.published_lsn.load()); image != images_.end();
+       ++image) {
+    image->second.is_durable = false;
+    image->second.attempt_count = 0;
+  }
+  if (is_current_attempt && ++consecutive_failure_count_ == kMaxConsecutiveFailureCount) {
+    permanent_errno_ = system_errno;
+  }
+  retry_time_ = permanent_errno_ == 0 ? now + kRetryDelay : TimePoint::max();
+}
+
+void LogAppender::release_published_images() {
+  const Lsn published_lsn = log_.published_lsn.load();
+  for (auto image = images_.begin(); image != images_.end() && image->first < published_lsn;) {
+    if (image->second.in_flight_count != 0) {
+      ++image;
+      continue;
+    }
+    consecutive_failure_count_ = 0;
+    spare_buffers_.push_back(std::move(image->second.buffer));
+    image = images_.erase(image);
+  }
+  if (has_predecessor_io_) has_predecessor_io_ = log_file_.is_locked_by_others().value_or(true);
+  if (!has_predecessor_io_) {
+    log_.oldest_in_flight_lsn.store_release(
+        images_.empty() ? published_lsn : std::min(published_lsn, images_.begin()->first));
+  }
+}
+
+std::uint32_t LogAppender::count_undurable_batches() const {
+  return std::count_if(images_.begin(), images_.end(),
+                       [](const auto& image) { return !image.second.is_durable; });
+}
+
+}  // namespace pagepool

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/page_key.h"
+#include "base/units.h"
+#include "platform/aligned_buffer.h"
+#include "platform/file.h"
+#include "platform/io_engine.h"
+#include "storage/data_paths.h"
+
+namespace pagepool {
+
+inline constexpr std::uint32_t kMaxVolumeWriteDepth = 32;
+inline constexpr std::size_t kMaxVolumeWriteBytes = 128 * kKiB;
+
+// Writes to the files of one volume after another, asynchronously, and syncs each volume that is
+// closed while the next one is being written.
+class VolumeFileWriter {
+ public:
+  enum class FileKind : std::uint8_t { kPages, kChecksums };
+
+  VolumeFileWriter(const DataPaths& paths, std::unique_ptr<IoEngine> engine)
+      : paths_(paths), engine_(std::move(engine)) {}
+
+  // Makes the volume current. Returns false after an error, or while a predecessor's write to its
+  // files may still be in flight.
+  bool open_volume(VolumeId volume_id);
+
+  // Syncs and closes the current volume once its writes have ended.
+  void close_volume();
+
+  // Returns the kMaxVolumeWriteBytes from which the next write takes its data.
+  [[nodiscard]] std::span<std::byte> get_buffer();
+  void write_buffer(FileKind kind, std::uint64_t offset_bytes, std::size_t size_bytes);
+
+  void submit_requests() { engine_->submit_requests(); }
+  void process_completions();
+
+  // Returns 0 if there is none.
+  [[nodiscard]] VolumeId get_current_volume() const;
+  [[nodiscard]] bool is_volume_open(VolumeId volume_id) const;
+  [[nodiscard]] bool is_idle() const { return volumes_.empty(); }
+  [[nodiscard]] std::size_t get_in_flight_count() const {
+    return requests_.size() - unused_request_indexes_.size();
+  }
+  [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
+
+  // Returns the first error since the last call. Nothing written in between can be trusted.
+  [[nodiscard]] std::optional<Error> take_error() { return std::exchange(error_, std::nullopt); }
+
+ private:
+  struct OpenVolume {
+    enum class State : std::uint8_t { kCurrent, kClosing, kSyncing };
+
+    VolumeId id;
+    File pages;
+    File checksums;
+    State state = State::kCurrent;
+    std::uint32_t in_flight_count = 0;
+  };
+  using VolumeIterator = std::list<OpenVolume>::iterator;
+  struct Request {
+    AlignedBuffer buffer;
+    VolumeIterator volume;
+    const File* file = nullptr;
+    std::size_t size_bytes = 0;
+  };
+
+  Result<bool> open_files(VolumeId volume_id);
+  void enqueue_request(VolumeIterator volume, const File& file, IoOperation operation,
+                       std::uint64_t offset_bytes, std::size_t size_bytes);
+  void advance_closing(VolumeIterator volume);
+
+  const DataPaths& paths_;
+  std::list<OpenVolume> volumes_;  // The current one is last.
+  std::vector<Request> requests_;
+  std::vector<std::size_t> unused_request_indexes_;
+  std::vector<IoCompletion> completions_;
+  std::optional<Error> error_;
+  std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.
+};
+
+}  // namespace pagepool
