@@ -5,7 +5,6 @@
 
 #include "base/units.h"
 #include "platform/atomic.h"
-#include "platform/clock.h"
 #include "platform/socket_transfer.h"
 
 namespace pagepool {
@@ -44,6 +43,7 @@ struct ConnectionState {
   std::uint64_t consumed_control_count;
   RequestState request;
   AccessLevel access_level;
+  bool uses_resp3;
   bool is_closing;  // No further request runs.
 };
 
@@ -70,7 +70,6 @@ struct alignas(64) ConnectionRecord {
   // How many workers in a row a fault signal has ended while they ran one request.
   Atomic<std::uint64_t> faulted_request_sequence;
   Atomic<std::uint32_t> fault_count;
-  TimePoint accept_time;
   std::array<ConnectionCommit, 2> commits;
 };
 

@@ -35,7 +35,6 @@ void ConnectionTable::initialize_connection(ChannelIndex index, const Channel& c
   record.commits[0] = {.state = {.consumed_write_count = channel.submitted_count.load(),
                                  .consumed_control_count = channel.mailbox.submitted_count.load(),
                                  .access_level = access_level}};
-  record.accept_time = get_time();
   record.fault_count.store(0);
   record.commit_count.store(0);
   record.is_closed.store(false);

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 
 #include "access/page_files.h"
 #include "base/result.h"
 #include "layout/connection_table.h"
 #include "registry/participant.h"
 #include "registry/waker.h"
+#include "server/commands/passwords.h"
 
 namespace pagepool {
 
@@ -26,12 +26,6 @@ enum class WorkerMessageType : std::uint32_t {
 struct WorkerMessage {
   WorkerMessageType type;
   ChannelIndex channel_index = 0;
-};
-
-// An empty password is not configured, and matches nothing.
-struct Passwords {
-  std::string full;
-  std::string control;
 };
 
 struct WorkerResources {

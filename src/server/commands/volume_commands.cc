@@ -1,0 +1,70 @@
+#include "server/commands/arguments.h"
+#include "server/commands/control_request.h"
+#include "server/status/status_json.h"
+
+namespace pagepool {
+namespace {
+
+// Rejects only what a VolumeName cannot represent; the checkpointer makes the other checks.
+Result<VolumeName> parse_volume_name(std::string_view text) {
+  const VolumeName name(text);
+  if (name.get_text() == text) return name;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid volume name {}: expected at most {} bytes and no NUL byte",
+                    quote_argument(text), kMaxVolumeNameLength);
+}
+
+Result<VolumeRequest> parse_volume_request(const Request& request, VolumeOperation operation) {
+  const Arguments arguments = request.arguments;
+  VolumeRequest volume_request{.operation = operation};
+  if (operation == VolumeOperation::kCreate) {
+    PAGEPOOL_ASSIGN(volume_request.name, parse_volume_name(arguments[1]));
+  } else {
+    PAGEPOOL_ASSIGN(const VolumeStatus volume,
+                    resolve_volume(request.environment.volumes, arguments[1]));
+    volume_request.volume_id = volume.id;
+  }
+  if (operation == VolumeOperation::kRename) {
+    PAGEPOOL_ASSIGN(volume_request.name, parse_volume_name(arguments[2]));
+  } else if (operation != VolumeOperation::kDelete) {
+    PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, parse_size(arguments[2]));
+    // divide_rounding_up() would wrap to 0 pages for a size near 2^64.
+    const std::uint32_t page_size_bytes = request.environment.shared.get_config().page_size_bytes;
+    volume_request.page_count = size_bytes == 0 ? 0 : (size_bytes - 1) / page_size_bytes + 1;
+  }
+  return volume_request;
+}
+
+CommandResult run_volume_operation(Request& request, VolumeOperation operation) {
+  return run_control_request(
+      request, ServiceId::kCheckpointer, [&] { return parse_volume_request(request, operation); },
+      [&](const ControlReply& reply) {
+        return reply.code == ErrorCode::kOk
+                   ? request.write_ok()
+                   : request.write_error({reply.code, std::string(reply.text.get_text())});
+      });
+}
+
+}  // namespace
+
+CommandResult run_volume_list(Request& request) {
+  return request.write_bulk_string(format_volumes_json(request.environment.shared));
+}
+
+CommandResult run_volume_create(Request& request) {
+  return run_volume_operation(request, VolumeOperation::kCreate);
+}
+
+CommandResult run_volume_resize(Request& request) {
+  return run_volume_operation(request, VolumeOperation::kResize);
+}
+
+CommandResult run_volume_rename(Request& request) {
+  return run_volume_operation(request, VolumeOperation::kRename);
+}
+
+CommandResult run_volume_delete(Request& request) {
+  return run_volume_operation(request, VolumeOperation::kDelete);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,94 @@
+// SET, MSET and PAGE.SET. A write stays in the input buffer until its reply is committed, and the
+// channel shows whether it was submitted, so it takes effect exactly once.
+
+#include "base/check.h"
+#include "base/failpoint.h"
+#include "protocol/request_parser.h"
+#include "server/commands/arguments.h"
+#include "server/commands/commands.h"
+
+namespace pagepool {
+namespace {
+
+bool is_page_set(Arguments arguments) { return matches_keyword(arguments[0], "PAGE.SET"); }
+
+Result<Lsn> parse_expected_version(Arguments options) {
+  if (options.empty()) return kAnyVersion;
+  if (options.size() != 2 || !matches_keyword(options[0], "IFVERSION")) {
+    return make_error(ErrorCode::kInvalidArgument, "syntax error at {}: expected IFVERSION version",
+                      quote_argument(options[0]));
+  }
+  PAGEPOOL_ASSIGN(const Lsn version, parse_number_argument("version", options[1]));
+  // No page has either version, but kAnyVersion would make the write unconditional.
+  return std::min(version, kAnyVersion - 1);
+}
+
+// Fills environment.page_writes.
+Status parse_page_writes(CommandEnvironment& environment, Arguments arguments) {
+  Arguments pairs = arguments.subspan(1);
+  Lsn expected_version = kAnyVersion;
+  if (is_page_set(arguments)) {
+    PAGEPOOL_ASSIGN(expected_version, parse_expected_version(pairs.subspan(2)));
+    pairs = pairs.first(2);
+  }
+  if (pairs.size() % 2 != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "wrong number of arguments: expected a page after each key");
+  }
+  const std::uint32_t page_size_bytes = environment.shared.get_config().page_size_bytes;
+  environment.page_writes.clear();
+  for (; !pairs.empty(); pairs = pairs.subspan(2)) {
+    PAGEPOOL_ASSIGN(const PageKey key, resolve_key(environment.volumes, pairs[0]));
+    if (pairs[1].size() != page_size_bytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot write {}: the value has {} bytes, but a page has exactly {}; "
+                        "nothing was written",
+                        quote_argument(pairs[0]), pairs[1].size(), page_size_bytes);
+    }
+    environment.page_writes.push_back(
+        {key, reinterpret_cast<const std::byte*>(pairs[1].data()), expected_version});
+  }
+  return {};
+}
+
+Failure convert_write_failure(const Request& request, const WriteRequest& write) {
+  const std::size_t page_index =
+      std::min<std::size_t>(write.result.failed_page_index, write.page_count - 1);
+  return make_error(write.result.code, "cannot write {}: {}",
+                    quote_argument(request.arguments[1 + 2 * page_index]),
+                    describe_write_error(request.environment.shared, write.result));
+}
+
+}  // namespace
+
+Result<SubmitStatus> submit_write_command(const Request& request, std::uint64_t tag) {
+  CommandEnvironment& environment = request.environment;
+  PAGEPOOL_TRY(parse_page_writes(environment, request.arguments));
+  PAGEPOOL_FAILPOINT("worker.before_write_submit");
+  const SubmitStatus status = environment.writer.submit_write(
+      request.channel_index, request.state.consumed_write_count, environment.page_writes, tag);
+  PAGEPOOL_FAILPOINT("worker.after_write_submit");
+  return status;
+}
+
+CommandResult run_write(Request& request) {
+  Channel& channel = request.get_channel();
+  ConnectionState& state = request.state;
+  if (channel.submitted_count.load() == state.consumed_write_count) {
+    PAGEPOOL_ASSIGN(const SubmitStatus status,
+                    submit_write_command(request, state.request_sequence));
+    if (status != SubmitStatus::kSubmitted) return CommandStatus::kPolling;
+  }
+  if (channel.completed_count.load() == state.consumed_write_count) {
+    return CommandStatus::kWaitingForChannel;
+  }
+  const WriteRequest& write = channel.get_write(state.consumed_write_count++);
+  PAGEPOOL_CHECK(write.tag == state.request_sequence, "write tag={}, request_sequence={}",
+                 write.tag, state.request_sequence);
+  PAGEPOOL_FAILPOINT("worker.after_write_result");
+  if (write.result.code != ErrorCode::kOk) return convert_write_failure(request, write);
+  return is_page_set(request.arguments) ? request.write_integer(write.result.lsn)
+                                        : request.write_ok();
+}
+
+}  // namespace pagepool

@@ -1,0 +1,122 @@
+#include "server/status/status_json.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "pool/volume_table.h"
+#include "resize/resize_status.h"
+#include "server/status/status_snapshot.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::ordered_json;
+
+std::string serialize_json(const ordered_json& value) {
+  return value.dump(-1, ' ', /*ensure_ascii=*/false, ordered_json::error_handler_t::replace);
+}
+
+ordered_json describe_errno(int system_errno) {
+  return system_errno == 0 ? ordered_json() : ordered_json(std::strerror(system_errno));
+}
+
+const char* get_backing_name(PageBacking backing) {
+  constexpr std::array kNames = {"small_pages", "transparent_huge_pages", "hugetlb"};
+  return kNames.at(static_cast<std::size_t>(backing));
+}
+
+ordered_json build_status(const SharedState& shared, const ConnectionTable& connections) {
+  const InstanceConfig& config = shared.get_config();
+  const StatusSnapshot snapshot = take_status_snapshot(shared, connections);
+  ordered_json status;
+  status["instance_id"] = fmt::format("{:02x}", fmt::join(config.instance_id, ""));
+  status["version"] = PAGEPOOL_VERSION;
+  status["start_epoch"] = config.start_epoch;
+  status.update(ordered_json::parse(format_resize_status(shared)));
+  status["min_pool_bytes"] = config.min_extent_count * config.extent_size_bytes;
+  status["max_pool_bytes"] = config.max_extent_count * config.extent_size_bytes;
+  status["page_size_bytes"] = config.page_size_bytes;
+  status["page_backing"] = get_backing_name(config.pool_backing);
+  status["barrier_mode"] =
+      config.barrier_mode == BarrierMode::kBlocking ? "blocking" : "concurrent";
+  status["drain_mode"] = config.drain_mode == DrainMode::kLog ? "log" : "checkpoint";
+  status["process_count"] = snapshot.process_count;
+  status["worker_count"] = snapshot.worker_count;
+  status["requested_worker_count"] = snapshot.requested_worker_count;
+  status["attached_count"] = snapshot.attached_count;
+  status["connection_count"] = snapshot.connection_count;
+  status["accepted_connection_count"] = snapshot.accepted_connection_count;
+  status["connection_buffer_bytes"] = snapshot.connection_buffer_bytes;
+  status["kill_count"] = snapshot.kill_count;
+  status["restart_count"] = snapshot.restart_count;
+  status["hit_count"] = snapshot.hit_count;
+  status["miss_count"] = snapshot.miss_count;
+  status["log_read_count"] = snapshot.log_read_count;
+  status["read_error_count"] = snapshot.read_error_count;
+  status["written_page_count"] = snapshot.written_page_count;
+  status["reissued_batch_count"] = snapshot.reissued_batch_count;
+  status["checkpointed_page_count"] = snapshot.checkpointed_page_count;
+  status["failed_checkpoint_count"] = snapshot.failed_checkpoint_count;
+  status["dirty_bytes"] = snapshot.dirty_bytes;
+  status["durable_lsn"] = snapshot.durable_lsn;
+  status["checkpoint_lsn"] = snapshot.checkpoint_lsn;
+  status["log_bytes"] = snapshot.log_bytes;
+  status["log_used_bytes"] = snapshot.log_used_bytes;
+  status["log_headroom_seconds"] =
+      snapshot.log_headroom_seconds ? ordered_json(*snapshot.log_headroom_seconds) : ordered_json();
+  status["write_error"] = describe_errno(snapshot.write_errno);
+  status["checkpoint_error"] = describe_errno(snapshot.checkpoint_errno);
+  return status;
+}
+
+// A document tree of 100,000 rows would take several times as long, during which the worker's
+// other connections wait.
+template <typename Row, typename RowFormatter>
+std::string format_json_array(const std::vector<Row>& rows, const RowFormatter& format_row) {
+  std::string text = "[";
+  for (const Row& row : rows) {
+    if (text.size() > 1) text += ',';
+    text += format_row(row);
+  }
+  text += ']';
+  return text;
+}
+
+}  // namespace
+
+std::string format_status_json(const SharedState& shared, const ConnectionTable& connections) {
+  return serialize_json(build_status(shared, connections));
+}
+
+std::string format_status_info(const SharedState& shared, const ConnectionTable& connections) {
+  // Clients choose their handshake by redis_version, and wait while loading is not 0.
+  std::string text = "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nloading:0\r\n";
+  const ordered_json status = build_status(shared, connections);
+  for (const auto& [name, value] : status.items()) {
+    if (value.is_number()) text += fmt::format("{}:{}\r\n", name, value.dump());
+    if (value.is_string()) text += fmt::format("{}:{}\r\n", name, value.get<std::string>());
+  }
+  return text;
+}
+
+std::string format_processes_json(const SharedState& shared, const ConnectionTable& connections) {
+  return format_json_array(list_processes(shared, connections), [](const ProcessSnapshot& process) {
+    return fmt::format(
+        R"({{"pid":{},"role":"{}","generation":{},"mapped_generation":{},"slot_count":{}}})",
+        process.pid, process.role, process.generation, process.mapped_generation,
+        process.slot_count);
+  });
+}
+
+std::string format_volumes_json(const SharedState& shared) {
+  const std::uint64_t page_size_bytes = shared.get_config().page_size_bytes;
+  return format_json_array(VolumeTable(shared).list_volumes(), [&](const VolumeInfo& volume) {
+    return fmt::format(R"({{"name":{},"id":{},"page_count":{},"size_bytes":{}}})",
+                       serialize_json(volume.name), volume.id, volume.page_count,
+                       volume.page_count * page_size_bytes);
+  });
+}
+
+}  // namespace pagepool

@@ -1,0 +1,229 @@
+#include "server/worker/client_connection.h"
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "registry/channels.h"
+#include "server/commands/commands.h"
+#include "server/worker/fault_attribution.h"
+
+namespace pagepool {
+namespace {
+
+constexpr int kMaxBatchRequestCount = 256;
+constexpr std::uint32_t kMaxFaultCount = 2;
+// The input that is buffered behind the first request while the client reads its replies.
+constexpr std::uint32_t kInputWindowBytes = 1 * kMiB;
+// Input buffers above the threshold hold spilled input, and together stay within the total.
+constexpr std::uint32_t kSpillThresholdBytes = 8 * kMiB;
+constexpr std::uint64_t kMaxTotalSpillBytes = 1 * kGiB;
+
+// For a connection that has no access to pages.
+constexpr RequestLimits kRestrictedLimits = {.max_argument_count = kMaxArgumentCount,
+                                             .max_request_bytes = kRetainedBufferBytes};
+
+std::uint64_t count_spilled_bytes(const CommandEnvironment& environment) {
+  const std::uint32_t channel_count = environment.shared.header->used_channel_count.load();
+  std::uint64_t total_bytes = 0;
+  for (const ConnectionRecord& record : environment.connections.records.first(channel_count)) {
+    const std::uint32_t size_bytes = record.allocated_input_bytes.load();
+    if (size_bytes > kSpillThresholdBytes) total_bytes += size_bytes;
+  }
+  return total_bytes;
+}
+
+}  // namespace
+
+ClientConnection::ClientConnection(CommandEnvironment& environment, SlotIndex slot_index,
+                                   ChannelIndex channel_index, int socket)
+    : environment_(environment),
+      channel_index_(channel_index),
+      socket_(socket),
+      record_(environment.connections.records[channel_index]),
+      channel_(environment.shared.channels[channel_index]),
+      stream_(environment.connections, channel_index, socket),
+      state_(stream_.get_state()),
+      latencies_(environment.connections.latencies[slot_index]),
+      arrival_time_(get_time()),
+      last_receive_time_(arrival_time_) {
+  environment.shared.channels[channel_index].owner_slot_index.store(slot_index);
+  notify_pending_requests(environment.shared, environment.waker, channel_index);
+  PAGEPOOL_FAILPOINT("worker.after_takeover");
+}
+
+void ClientConnection::run_batch() {
+  if (is_closed()) return;
+  const ScopedFaultAttribution attribution(record_);
+  if (get_fault_count(record_, state_.request_sequence) > kMaxFaultCount) {
+    log_error("closing connection {}: rejecting its request crashed a worker", channel_index_);
+    return record_.is_closed.store(true);
+  }
+  receive_requests();
+  status_ = CommandStatus::kComplete;
+  needs_input_ = false;
+  for (int count = 0; count < kMaxBatchRequestCount && !state_.is_closing; ++count) {
+    if (!run_first_request()) break;
+  }
+  if (stream_.has_unsent_output() && !stream_.is_output_blocked()) blocked_time_ = {};
+  stream_.send_output();
+  record_latencies();
+  if (state_.is_closing) advance_closing();
+  if (stream_.has_failed()) record_.is_closed.store(true);
+}
+
+bool ClientConnection::is_runnable() const {
+  const bool can_run_request =
+      !needs_input_ && !is_waiting() && !state_.is_closing && state_.output_end < kOutputBatchBytes;
+  return can_run_request || get_receive_limit() > 0;
+}
+
+bool ClientConnection::has_channel_result() const {
+  // While a write is unanswered there is no control request, and the mailbox is a cache miss.
+  if (channel_.submitted_count.load() != state_.consumed_write_count) {
+    return channel_.completed_count.load() != state_.consumed_write_count;
+  }
+  return channel_.mailbox.completed_count.load() != state_.consumed_control_count;
+}
+
+// Returns how many bytes the connection would receive now.
+std::uint32_t ClientConnection::get_receive_limit() const {
+  if (!stream_.is_readable()) return 0;
+  const std::uint32_t buffered_bytes = stream_.get_input().size();
+  std::uint32_t limit_bytes = kInputWindowBytes;
+  if (state_.access_level != AccessLevel::kFull) {
+    limit_bytes = kRestrictedLimits.max_request_bytes;
+  } else if (needs_input_) {
+    limit_bytes = kRequestLimits.max_request_bytes;
+  } else if (stream_.is_output_blocked() && buffered_bytes >= kInputWindowBytes &&
+             count_spilled_bytes(environment_) < kMaxTotalSpillBytes) {
+    // The client may be blocked in send(), and read its replies only after its last request.
+    limit_bytes = kMaxSpillBytes;
+  }
+  return limit_bytes - std::min(buffered_bytes, limit_bytes);
+}
+
+void ClientConnection::receive_requests() {
+  if (const std::uint32_t limit_bytes = get_receive_limit(); limit_bytes > 0) {
+    stream_.receive_input(limit_bytes);
+    last_receive_time_ = get_time();
+  }
+  if (timed_bytes_ == 0) {
+    timed_bytes_ = stream_.get_input().size();
+    arrival_time_ = last_receive_time_;
+  }
+}
+
+bool ClientConnection::run_first_request() {
+  if (state_.output_end >= kOutputBatchBytes) return false;
+  const ParsedRequest parsed =
+      parse_request(stream_.get_input(),
+                    state_.access_level == AccessLevel::kFull ? kRequestLimits : kRestrictedLimits,
+                    environment_.argument_buffer, parse_progress_);
+  Request request{environment_, channel_index_, state_, stream_.get_output_buffer(),
+                  parsed.arguments};
+  if (!parsed.is_complete()) {
+    if (parsed.status == ParseStatus::kProtocolError) {
+      request.write_error_line(fmt::format("ERR Protocol error: {}", parsed.error));
+    }
+    needs_input_ = parsed.status == ParseStatus::kIncomplete && !stream_.has_input_ended();
+    timed_bytes_ = 0;
+    if (!needs_input_) start_closing();
+    return false;
+  }
+
+  status_ = execute_request(request, get_fault_count(record_, state_.request_sequence));
+  if (status_ == CommandStatus::kComplete) {
+    state_.input_begin += parsed.size_bytes;
+    ++state_.request_sequence;
+    state_.request = {};
+    lookahead_.remove_request(parsed.size_bytes);
+    timed_bytes_ -= std::min(timed_bytes_, parsed.size_bytes);
+  }
+  // A read that a successor ran again could otherwise observe a later write of this connection.
+  stream_.commit_state();
+  return status_ == CommandStatus::kComplete;
+}
+
+CommandStatus ClientConnection::execute_request(Request& request, std::uint32_t fault_count) {
+  if (fault_count == kMaxFaultCount) return reject_faulted_request(request);
+  PAGEPOOL_FAILPOINT("worker.before_request");
+  const ServerCommand* command = find_command(request.arguments);
+  const CommandKind kind = command == nullptr ? CommandKind::kOther : command->kind;
+  const CommandStatus status = dispatch_command(command, request);
+  if (status == CommandStatus::kComplete) {
+    if (kind == CommandKind::kRead) ++answered_read_count_;
+    if (kind == CommandKind::kWrite) ++answered_write_count_;
+  } else if (fault_count == 0) {  // A later request may have caused the fault.
+    const bool is_writing =
+        kind == CommandKind::kWrite && status == CommandStatus::kWaitingForChannel;
+    if (is_writing) lookahead_.submit_writes(request, stream_.get_input());
+    if (is_writing || status == CommandStatus::kWaitingForRead) {
+      lookahead_.prefetch_reads(request, stream_.get_input());
+    }
+  }
+  return status;
+}
+
+CommandStatus ClientConnection::reject_faulted_request(Request& request) {
+  log_error("rejecting request {} of connection {}: it crashed {} workers", state_.request_sequence,
+            channel_index_, kMaxFaultCount);
+  // The connection cannot skip part of a reply, or a result in its channel.
+  state_.is_closing = state_.request.step_index != 0 ||
+                      channel_.submitted_count.load() != state_.consumed_write_count ||
+                      channel_.mailbox.submitted_count.load() != state_.consumed_control_count;
+  return request.write_error(
+      {state_.is_closing ? ErrorCode::kOutcomeUnknown : ErrorCode::kInvalidArgument,
+       fmt::format("this request crashed {} workers and is not run again; see the server's log",
+                   kMaxFaultCount)});
+}
+
+void ClientConnection::start_closing() {
+  state_.is_closing = true;
+  stream_.commit_state();
+}
+
+// Closing a socket with unread input resets the connection, which can discard the last replies.
+// So the input is read and dropped until the client closes too.
+void ClientConnection::advance_closing() {
+  state_.input_begin = state_.input_end;
+  stream_.commit_state();
+  if (stream_.has_unsent_output()) return;
+  if (!std::exchange(is_output_shut_down_, true)) shut_down_output(socket_);
+  if (stream_.has_input_ended()) record_.is_closed.store(true);
+}
+
+void ClientConnection::record_latencies() {
+  if (answered_read_count_ == 0 && answered_write_count_ == 0) return;
+  const Duration latency = get_time() - arrival_time_;
+  if (answered_read_count_ != 0) latencies_.reads.record_requests(answered_read_count_, latency);
+  if (answered_write_count_ != 0) latencies_.writes.record_requests(answered_write_count_, latency);
+  answered_read_count_ = answered_write_count_ = 0;
+}
+
+bool ClientConnection::needs_maintenance() const {
+  return state_.access_level == AccessLevel::kNone || state_.is_closing ||
+         stream_.is_output_blocked() || stream_.has_large_buffers();
+}
+
+void ClientConnection::run_maintenance() {
+  stream_.trim_buffers();
+  if (state_.access_level == AccessLevel::kNone) unauthenticated_time_ += kMaintenanceInterval;
+  const bool is_deadlocked =
+      stream_.is_output_blocked() && stream_.is_readable() && get_receive_limit() == 0;
+  blocked_time_ =
+      is_deadlocked || is_output_shut_down_ ? blocked_time_ + kMaintenanceInterval : Duration{};
+  if (is_deadlocked && blocked_time_ > kBlockedClientTimeout) {
+    log_warning(
+        "closing connection {}: its client has read no reply for {}, and its {} of unanswered "
+        "requests reach the limit of {} per connection or {} in total; use shorter pipelines",
+        channel_index_, format_duration(kBlockedClientTimeout),
+        format_size(stream_.get_input().size()), format_size(kMaxSpillBytes),
+        format_size(kMaxTotalSpillBytes));
+  }
+  if (unauthenticated_time_ > kAuthenticationTimeout || blocked_time_ > kBlockedClientTimeout) {
+    record_.is_closed.store(true);
+  }
+}
+
+}  // namespace pagepool

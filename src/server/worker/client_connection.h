@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+
+#include "platform/clock.h"
+#include "server/commands/request.h"
+#include "server/worker/connection_stream.h"
+#include "server/worker/lookahead.h"
+
+namespace pagepool {
+
+inline constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+// A timeout counts calls of run_maintenance(), so a pause of the server uses none of it.
+inline constexpr Duration kAuthenticationTimeout = std::chrono::seconds(5);
+// For a client that reads no reply while its input is at the limit, or that keeps its socket open
+// after the server's last byte.
+inline constexpr Duration kBlockedClientTimeout = std::chrono::seconds(10);
+
+// The state machine of one client connection. No call blocks. The object may be dropped at any
+// instruction, and a new one for the same channel continues where it stopped.
+class ClientConnection {
+ public:
+  // Makes `slot_index` the channel's owner. `socket` must outlive the object.
+  ClientConnection(CommandEnvironment& environment, SlotIndex slot_index,
+                   ChannelIndex channel_index, int socket);
+
+  // Inside a step: receives once, runs a bounded number of requests and sends once.
+  void run_batch();
+
+  // Whether another batch would make progress without any event.
+  [[nodiscard]] bool is_runnable() const;
+  // Whether the first request waits for a read, for the channel or for the next poll.
+  [[nodiscard]] bool is_waiting() const {
+    return status_ != CommandStatus::kComplete && status_ != CommandStatus::kWaitingForOutputSpace;
+  }
+  [[nodiscard]] CommandStatus get_status() const { return status_; }
+  [[nodiscard]] bool has_channel_result() const;
+  [[nodiscard]] bool is_closed() const { return record_.is_closed.load(); }
+
+  // While needs_maintenance(), call run_maintenance() and then run_batch() once per
+  // kMaintenanceInterval. It applies the timeouts and frees unused memory.
+  [[nodiscard]] bool needs_maintenance() const;
+  void run_maintenance();
+
+  [[nodiscard]] ConnectionStream& get_stream() { return stream_; }
+
+ private:
+  [[nodiscard]] std::uint32_t get_receive_limit() const;
+  void receive_requests();
+  // Returns false if no further request can run now.
+  bool run_first_request();
+  CommandStatus execute_request(Request& request, std::uint32_t fault_count);
+  CommandStatus reject_faulted_request(Request& request);
+  void start_closing();
+  void advance_closing();
+  void record_latencies();
+
+  CommandEnvironment& environment_;
+  ChannelIndex channel_index_;
+  int socket_;
+  ConnectionRecord& record_;
+  const Channel& channel_;
+  ConnectionStream stream_;
+  ConnectionState& state_;
+  RequestProgress parse_progress_;
+  Lookahead lookahead_;
+  CommandStatus status_ = CommandStatus::kComplete;  // Of the last request that ran.
+  bool needs_input_ = false;                         // The input holds no complete request.
+  bool is_output_shut_down_ = false;
+  Duration unauthenticated_time_{};
+  Duration blocked_time_{};
+
+  SlotLatencies& latencies_;
+  // The first `timed_bytes_` of the input had arrived at `arrival_time_`.
+  std::size_t timed_bytes_ = 0;
+  TimePoint arrival_time_;
+  TimePoint last_receive_time_;
+  std::uint32_t answered_read_count_ = 0;
+  std::uint32_t answered_write_count_ = 0;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,122 @@
+#include "server/worker/connection_stream.h"
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+
+namespace pagepool {
+namespace {
+
+// These bound the time for which one connection occupies its worker.
+constexpr std::uint32_t kMaxReceiveBytes = 256 * kKiB;
+constexpr std::uint32_t kMaxEarlyCompactionBytes = 2 * kMiB;
+constexpr std::uint32_t kMaxTrimBytes = 32 * kMiB;
+
+}  // namespace
+
+ConnectionStream::ConnectionStream(const ConnectionTable& table, ChannelIndex channel_index,
+                                   int socket)
+    : record_(table.records[channel_index]),
+      socket_(socket),
+      commit_count_(record_.commit_count.load()),
+      state_(get_commit().state),
+      input_{table.get_input_buffer(channel_index), record_.allocated_input_bytes},
+      output_{table.get_output_buffer(channel_index), record_.allocated_output_bytes} {
+  state_.input_end += get_commit().received.get_size_bytes();
+  advance_output(get_commit().sent.get_size_bytes());
+}
+
+void ConnectionStream::commit_state() {
+  input_.record_use(state_.input_end);
+  output_.record_use(state_.output_end);
+  ++commit_count_;
+  ConnectionCommit& commit = get_commit();
+  commit.state = state_;
+  commit.received.clear_size();
+  commit.sent.clear_size();
+  PAGEPOOL_FAILPOINT("worker.before_commit");
+  record_.commit_count.store_release(commit_count_);
+  // Later stores overwrite what the previous commit names, so they must not move before this one.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  PAGEPOOL_FAILPOINT("worker.after_commit");
+}
+
+void ConnectionStream::receive_input(std::uint32_t max_size_bytes) {
+  compact_input();
+  const std::uint32_t buffer_bytes =
+      std::min({max_size_bytes, kMaxReceiveBytes, kInputCapacityBytes - state_.input_end});
+  TransferRecord& transfer = get_commit().received;
+  const TransferStatus status =
+      receive_bytes(socket_, input_.bytes.subspan(state_.input_end, buffer_bytes), transfer);
+  if (status != TransferStatus::kTransferred) {
+    is_readable_ = false;
+    has_input_ended_ = status == TransferStatus::kEndOfStream;
+    has_failed_ = status == TransferStatus::kFailed;
+    return;
+  }
+  PAGEPOOL_FAILPOINT("worker.after_receive");
+  // A short read has emptied the socket. An end of stream that has already arrived is the only
+  // thing that produces no further event.
+  is_readable_ = transfer.get_size_bytes() == buffer_bytes || has_hangup_;
+  state_.input_end += transfer.get_size_bytes();
+  commit_state();
+}
+
+// Moves the input to offset 0, if that is cheap relative to the bytes consumed, or unavoidable.
+// The ranges never overlap, so the committed input stays intact.
+void ConnectionStream::compact_input() {
+  const std::string_view input = get_input();
+  const bool is_cheap = input.size() <= std::min(state_.input_begin / 4, kMaxEarlyCompactionBytes);
+  if (state_.input_begin == 0 || (!is_cheap && state_.input_end < kInputCapacityBytes)) return;
+  copy_shared_bytes(input_.bytes.data(), input.data(), input.size());
+  state_.input_begin = 0;
+  state_.input_end = input.size();
+  commit_state();
+}
+
+void ConnectionStream::send_output() {
+  if (!has_unsent_output() || is_output_blocked_) return;
+  TransferRecord& transfer = get_commit().sent;
+  PAGEPOOL_FAILPOINT("worker.before_send");
+  const TransferStatus status = send_bytes(
+      socket_, output_.bytes.first(state_.output_end).subspan(state_.output_begin), transfer);
+  PAGEPOOL_FAILPOINT("worker.after_send");
+  advance_output(transfer.get_size_bytes());
+  is_output_blocked_ = has_unsent_output();
+  has_failed_ |= status == TransferStatus::kFailed;
+}
+
+void ConnectionStream::advance_output(std::uint32_t sent_bytes) {
+  state_.output_begin += sent_bytes;
+  if (!has_unsent_output()) state_.output_begin = state_.output_end = 0;
+  commit_state();
+}
+
+void ConnectionStream::trim_buffers() {
+  compact_input();
+  input_.trim_memory(state_.input_end);
+  output_.trim_memory(state_.output_end);
+}
+
+bool ConnectionStream::has_large_buffers() const {
+  return std::max(input_.allocated_bytes.load(), output_.allocated_bytes.load()) >
+         kRetainedBufferBytes;
+}
+
+void ConnectionStream::Buffer::record_use(std::uint32_t size_bytes) {
+  if (size_bytes <= peak_bytes) return;
+  peak_bytes = round_up(size_bytes, kRetainedBufferBytes);
+  allocated_bytes.store_maximum(peak_bytes);
+}
+
+void ConnectionStream::Buffer::trim_memory(std::uint32_t used_bytes) {
+  const std::uint32_t min_size_bytes =
+      std::max(allocated_bytes.load(), kMaxTrimBytes) - kMaxTrimBytes;
+  // Twice the peak is kept, so that a varying load does not free and fault the same pages.
+  trim_buffer(bytes, allocated_bytes,
+              std::max({2 * peak_bytes, kRetainedBufferBytes, min_size_bytes}));
+  peak_bytes = 0;
+  record_use(used_bytes);
+}
+
+}  // namespace pagepool

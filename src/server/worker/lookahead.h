@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+#include <tuple>
+
+#include "protocol/request_parser.h"
+#include "server/commands/request.h"
+
+namespace pagepool {
+
+// For a connection with AccessLevel::kFull. The limits are wider than those of any command, so that
+// a client that exceeds a command's limit gets a precise error and keeps its connection.
+inline constexpr RequestLimits kRequestLimits = {.max_argument_count = kMaxArgumentCount,
+                                                 .max_argument_bytes = 16 * kMiB,
+                                                 .max_request_bytes = 40 * kMiB};
+
+// Starts the I/O of later requests while a connection's first request waits. Its state is only a
+// cache. In both calls `request` is the first request and `input` starts with it; they overwrite
+// CommandEnvironment::argument_buffer.
+class Lookahead {
+ public:
+  // Submits the writes that directly follow the first request, which is a submitted write.
+  void submit_writes(Request request, std::string_view input);
+
+  // Prefetches the pages that are read next.
+  void prefetch_reads(const Request& request, std::string_view input);
+
+  // Call it when the first request, of `size_bytes`, leaves the input.
+  void remove_request(std::size_t size_bytes) {
+    if (submitted_write_count_ == 0) return;
+    --submitted_write_count_;
+    submitted_bytes_ -= size_bytes;
+  }
+
+ private:
+  // The input is known to start with this many submitted writes.
+  std::uint64_t submitted_write_count_ = 0;
+  std::size_t submitted_bytes_ = 0;
+  // The request sequence, step index and input size at the last prefetch.
+  std::tuple<std::uint64_t, std::uint64_t, std::size_t> prefetch_position_;
+};
+
+}  // namespace pagepool
