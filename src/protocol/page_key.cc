@@ -5,11 +5,11 @@
 
 namespace pagepool {
 
-Result<PageKey> parse_page_key(std::string_view key) {
+Result<NamedPageKey> parse_page_key(std::string_view key) {
   const std::size_t colon_index = key.rfind(':');
   if (colon_index != std::string_view::npos && colon_index > 0) {
     if (const Result<std::uint64_t> page_number = parse_unsigned(key.substr(colon_index + 1))) {
-      return PageKey{.volume_name = key.substr(0, colon_index), .page_number = *page_number};
+      return NamedPageKey{.volume_name = key.substr(0, colon_index), .page_number = *page_number};
     }
   }
   constexpr std::size_t kMaxQuotedBytes = 100;

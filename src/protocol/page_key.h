@@ -7,12 +7,12 @@
 
 namespace pagepool {
 
-struct PageKey {
+struct NamedPageKey {
   std::string_view volume_name;  // Points into the parsed key. Not empty, otherwise not validated.
   std::uint64_t page_number = 0;
 };
 
 // Parses VOLUME:PAGE_NUMBER; leading zeros are allowed. Allocates only on failure.
-Result<PageKey> parse_page_key(std::string_view key);
+Result<NamedPageKey> parse_page_key(std::string_view key);
 
 }  // namespace pagepool
