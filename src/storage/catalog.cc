@@ -42,6 +42,7 @@ std::optional<EncodedEntry> decode_entry(std::span<const std::byte> contents, st
 }
 
 Result<AlignedBuffer> read_contents(const File& file) {
+  if (file.get_descriptor() < 0) return AlignedBuffer();
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
   AlignedBuffer buffer(std::min(round_down(size_bytes, kBlockSizeBytes), kMaxFileSizeBytes));
   PAGEPOOL_TRY(file.read_at(0, buffer.get_bytes()));
@@ -57,9 +58,11 @@ bool CatalogEntry::contains_image(PageKey key, Lsn lsn) const {
          });
 }
 
+Catalog::Catalog(const InstanceId& instance_id)
+    : checksum_seed_(compute_crc32c(get_record_bytes(instance_id))) {}
+
 Result<Catalog> Catalog::open_files(const DataPaths& paths, const InstanceId& instance_id) {
-  Catalog catalog;
-  catalog.checksum_seed_ = compute_crc32c(get_record_bytes(instance_id));
+  Catalog catalog(instance_id);
   for (const int copy_index : {0, 1}) {
     const std::string path = paths.get_catalog_path(copy_index);
     Result<File> file = File::open_path(path, O_RDWR | O_DIRECT);
@@ -73,14 +76,33 @@ Result<Catalog> Catalog::open_files(const DataPaths& paths, const InstanceId& in
   return catalog;
 }
 
-Status Catalog::create_files(const DataPaths& paths, const InstanceId& instance_id) {
+Status Catalog::create_files(const DataPaths& paths, const InstanceId& instance_id,
+                             std::span<const CatalogEntry> entries) {
   PAGEPOOL_ASSIGN(Catalog catalog, open_files(paths, instance_id));
   for (const File& file : catalog.files_) PAGEPOOL_TRY(file.set_size(0));
-  return catalog.reserve_index(0);
+  const std::uint32_t block_count =
+      std::max<std::uint32_t>(divide_rounding_up(entries.size(), kEntriesPerBlock), 1);
+  catalog.entries_.assign(entries.begin(), entries.end());
+  catalog.sequences_.resize(entries.size());
+  for (const int copy_index : {0, 1})
+    PAGEPOOL_TRY(catalog.write_blocks({0, copy_index}, block_count));
+  return {};
 }
 
 Result<Catalog> Catalog::open(const DataPaths& paths, const InstanceId& instance_id) {
   PAGEPOOL_ASSIGN(Catalog catalog, open_files(paths, instance_id));
+  PAGEPOOL_TRY(catalog.load_entries());
+  return catalog;
+}
+
+Result<Catalog> Catalog::open_read_only(const DataPaths& paths, const InstanceId& instance_id) {
+  Catalog catalog(instance_id);
+  for (const int copy_index : {0, 1}) {
+    const std::string path = paths.get_catalog_path(copy_index);
+    Result<File> file = File::open_path(path, O_RDONLY | O_DIRECT);
+    if (!file && file.error().code == ErrorCode::kNotFound) file = File({}, path);
+    PAGEPOOL_ASSIGN(catalog.files_[copy_index], std::move(file));
+  }
   PAGEPOOL_TRY(catalog.load_entries());
   return catalog;
 }
@@ -154,10 +176,10 @@ const CatalogEntry* Catalog::find_volume(std::string_view name) const {
   return match == entries_.end() ? nullptr : &*match;
 }
 
-Status Catalog::write_block(BlockCopy block) const {
-  const AlignedBuffer buffer(kBlockSizeBytes);
-  for (std::uint32_t offset = 0; offset < kEntriesPerBlock; ++offset) {
-    const std::uint32_t index = block.block_index * kEntriesPerBlock + offset;
+Status Catalog::write_blocks(BlockCopy first_block, std::uint32_t block_count) const {
+  const AlignedBuffer buffer(block_count * kBlockSizeBytes);
+  for (std::uint32_t offset = 0; offset < block_count * kEntriesPerBlock; ++offset) {
+    const std::uint32_t index = first_block.block_index * kEntriesPerBlock + offset;
     EncodedEntry record{.format_version = kFormatVersion};
     if (index < entries_.size()) {
       record.sequence = sequences_[index];
@@ -166,7 +188,7 @@ Status Catalog::write_block(BlockCopy block) const {
     record.checksum = compute_entry_checksum(record, index, checksum_seed_);
     store_record(record, buffer.get_bytes().subspan(offset * sizeof(record)));
   }
-  return write_durably(files_[block.copy_index], block.block_index * kBlockSizeBytes,
+  return write_durably(files_[first_block.copy_index], first_block.block_index * kBlockSizeBytes,
                        buffer.get_bytes());
 }
 
@@ -176,7 +198,7 @@ Status Catalog::repair_copies() {
     is_synced_ = true;
   }
   for (; !stale_blocks_.empty(); stale_blocks_.pop_back()) {
-    PAGEPOOL_TRY(write_block(stale_blocks_.back()));
+    PAGEPOOL_TRY(write_blocks(stale_blocks_.back()));
   }
   return {};
 }
@@ -184,7 +206,7 @@ Status Catalog::repair_copies() {
 Status Catalog::reserve_index(std::uint32_t index) {
   while (index >= entries_.size()) {
     const auto block_index = static_cast<std::uint32_t>(entries_.size() / kEntriesPerBlock);
-    for (const int copy_index : {0, 1}) PAGEPOOL_TRY(write_block({block_index, copy_index}));
+    for (const int copy_index : {0, 1}) PAGEPOOL_TRY(write_blocks({block_index, copy_index}));
     entries_.resize(entries_.size() + kEntriesPerBlock);
     sequences_.resize(entries_.size());
   }
@@ -198,7 +220,7 @@ Status Catalog::store_entry(const CatalogEntry& entry) {
   ++sequences_[index];
   for (const int copy_index : {0, 1}) {
     stale_blocks_.push_back({index / kEntriesPerBlock, copy_index});
-    if (Status written = write_block(stale_blocks_.back()); !written) {
+    if (Status written = write_blocks(stale_blocks_.back()); !written) {
       entries_[index] = old_entry;
       ++sequences_[index];
       if (repair_copies()) return written;

@@ -20,6 +20,7 @@ struct TruncationMark {
 
 struct CatalogEntry {
   [[nodiscard]] bool is_live() const { return state == State::kLive; }
+  [[nodiscard]] bool is_truncated() const { return truncation_sequence % 2 != 0; }
   // Whether the log image of `key` at `lsn` belongs to a page that still exists.
   [[nodiscard]] bool contains_image(PageKey key, Lsn lsn) const;
 
@@ -28,7 +29,8 @@ struct CatalogEntry {
   VolumeId id = 0;  // In a free entry, the last id that this index had, or 0.
   State state = State::kFree;
   std::uint32_t page_count = 0;
-  std::uint32_t is_truncated = 0;  // 1 from a truncation until the next extension.
+  // Rises to an odd value at each truncation, and to an even one at the next extension.
+  std::uint32_t truncation_sequence = 0;
   FixedString<kMaxVolumeNameLength> name;
   std::array<TruncationMark, 6> marks{};
 };
@@ -36,9 +38,13 @@ struct CatalogEntry {
 // One entry per volume index, stored in two files that are updated one after the other.
 class Catalog {
  public:
-  static Status create_files(const DataPaths& paths, const InstanceId& instance_id);
+  // `entries` is indexed by volume index.
+  static Status create_files(const DataPaths& paths, const InstanceId& instance_id,
+                             std::span<const CatalogEntry> entries);
   // Waits for the exclusive lock and loads the newest intact copy of each entry.
   static Result<Catalog> open(const DataPaths& paths, const InstanceId& instance_id);
+  // Takes no lock, so it can run beside a server. The result cannot be updated.
+  static Result<Catalog> open_read_only(const DataPaths& paths, const InstanceId& instance_id);
 
   [[nodiscard]] std::span<const CatalogEntry> get_entries() const { return entries_; }
   [[nodiscard]] std::vector<CatalogEntry> list_volumes() const;
@@ -63,11 +69,13 @@ class Catalog {
     int copy_index;
   };
 
+  explicit Catalog(const InstanceId& instance_id);
+
   static Result<Catalog> open_files(const DataPaths& paths, const InstanceId& instance_id);
   Status load_entries();
   Status load_block(std::uint32_t block_index,
                     const std::array<std::span<const std::byte>, 2>& contents);
-  Status write_block(BlockCopy block) const;
+  Status write_blocks(BlockCopy first_block, std::uint32_t block_count = 1) const;
 
   std::array<File, 2> files_;
   std::uint32_t checksum_seed_ = 0;

@@ -1,5 +1,7 @@
 #include "storage/checksum_file.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "storage/encoding.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 // Occupies the top byte of the LSN field, so that a valid record is never all zeros.
 constexpr std::uint64_t kVersionTag = std::uint64_t{kFormatVersion} << 56;
+
+constexpr std::uint64_t kWriteSizeBytes = kMiB;
 
 struct EncodedVersion {
   std::uint64_t tagged_lsn;
@@ -68,6 +72,26 @@ std::optional<std::uint32_t> identify_checksum_block(VolumeId volume_id,
     return std::nullopt;
   }
   return *first_page / kChecksumsPerBlock;
+}
+
+Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t first_block_index,
+                             std::uint32_t page_count, std::span<const PageVersion> versions) {
+  const std::uint64_t end_bytes = get_checksum_file_size(page_count);
+  const AlignedBuffer buffer(std::min(kWriteSizeBytes, end_bytes));
+  for (std::uint32_t block_index = first_block_index; block_index * kBlockSizeBytes < end_bytes;) {
+    const std::uint64_t offset_bytes = block_index * kBlockSizeBytes;
+    const auto bytes =
+        buffer.get_bytes().first(std::min(kWriteSizeBytes, end_bytes - offset_bytes));
+    for (auto block = bytes; !block.empty(); block = block.subspan(kBlockSizeBytes)) {
+      const std::size_t version_count = std::min<std::size_t>(versions.size(), kChecksumsPerBlock);
+      ChecksumBlock block_versions{};
+      std::copy_n(versions.begin(), version_count, block_versions.begin());
+      versions = versions.subspan(version_count);
+      encode_checksum_block(volume_id, block_index++, block_versions, block);
+    }
+    PAGEPOOL_TRY(file.write_at(offset_bytes, bytes));
+  }
+  return file.sync_data();
 }
 
 }  // namespace pagepool

@@ -9,6 +9,7 @@
 #include "base/page_key.h"
 #include "base/units.h"
 #include "platform/aligned_buffer.h"
+#include "platform/file.h"
 
 namespace pagepool {
 
@@ -33,5 +34,10 @@ void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
 // Returns the index for which `block` was encoded, if its first and last records agree on one.
 [[nodiscard]] std::optional<std::uint32_t> identify_checksum_block(
     VolumeId volume_id, std::span<const std::byte> block);
+
+// Writes and syncs the blocks from `first_block_index` to the end of a volume of `page_count`
+// pages. `versions` starts at the first page of that block; the pages after its end are unwritten.
+Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t first_block_index,
+                             std::uint32_t page_count, std::span<const PageVersion> versions);
 
 }  // namespace pagepool

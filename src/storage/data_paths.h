@@ -39,6 +39,7 @@ struct DataPaths {
 
   std::string data_directory;
   std::string log_directory;
+  std::string witness_path;  // Empty if there is no witness file.
 };
 
 }  // namespace pagepool

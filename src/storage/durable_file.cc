@@ -47,6 +47,11 @@ Status sync_directory(const std::string& path) {
   return directory.sync_data();
 }
 
+Status commit_staged_file(const std::string& path) {
+  PAGEPOOL_TRY(rename_file(get_staging_path(path), path));
+  return sync_directory(get_parent_directory(path));
+}
+
 Status create_directory_durably(const std::string& path) {
   const Result<File> existing = File::open_path(path, O_RDONLY | O_DIRECTORY);
   if (existing) return {};

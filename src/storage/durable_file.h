@@ -24,6 +24,12 @@ Status write_durably(const File& file, std::uint64_t offset_bytes,
 
 Status sync_directory(const std::string& path);
 
+// A new file is written under this name until it is complete.
+[[nodiscard]] inline std::string get_staging_path(const std::string& path) { return path + ".new"; }
+
+// Renames get_staging_path(path) to `path` and syncs the directory.
+Status commit_staged_file(const std::string& path);
+
 // Creates `path` and its missing parents, and syncs the directories that gained an entry.
 Status create_directory_durably(const std::string& path);
 

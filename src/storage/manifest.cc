@@ -11,33 +11,45 @@ namespace {
 static_assert(sizeof(InstanceRecord) == 2096 && sizeof(PoolRecord) == 88,
               "increment kFormatVersion");
 
+std::uint32_t get_section_index(RecordKind kind) { return static_cast<std::uint32_t>(kind) - 1; }
+
+MirroredRecord get_section_record(const File& file, RecordKind kind) {
+  return {file, kind, get_section_index(kind) * MirroredRecord::kSizeBytes};
+}
+
 // Holds the exclusive lock of one section.
 class Section {
  public:
   static Result<Section> open(const std::string& path, RecordKind kind) {
     PAGEPOOL_ASSIGN(File file, File::open_path(path, O_RDWR | O_DIRECT));
     Section section(std::move(file), kind);
-    PAGEPOOL_TRY(wait_for_lock(section.file_, section.get_index()));
+    PAGEPOOL_TRY(wait_for_lock(section.file_, get_section_index(kind)));
     return section;
   }
 
-  [[nodiscard]] MirroredRecord get_record() const {
-    return {file_, kind_, get_index() * MirroredRecord::kSizeBytes};
-  }
+  [[nodiscard]] MirroredRecord get_record() const { return get_section_record(file_, kind_); }
+
+  Status sync_data() const { return file_.sync_data(); }
 
  private:
   Section(File file, RecordKind kind) : file_(std::move(file)), kind_(kind) {}
-
-  [[nodiscard]] std::uint32_t get_index() const { return static_cast<std::uint32_t>(kind_) - 1; }
 
   File file_;
   RecordKind kind_;
 };
 
 template <DiskRecord T>
-Result<T> read_section(const DataPaths& paths, RecordKind kind, bool* needs_repair = nullptr) {
-  PAGEPOOL_ASSIGN(const Section section, Section::open(paths.get_manifest_path(), kind));
-  return section.get_record().read_value<T>(needs_repair);
+Status read_section(const File& file, RecordKind kind, T& value, bool& needs_repair) {
+  PAGEPOOL_ASSIGN(value, get_section_record(file, kind).read_value<T>(&needs_repair));
+  return {};
+}
+
+bool has_valid_values(const Manifest& manifest) {
+  const auto is_lsn = [](Lsn lsn) { return lsn >= kFirstLsn && lsn >> kLsnBitCount == 0; };
+  const InstanceRecord& instance = manifest.instance;
+  return is_valid_page_size(instance.page_size_bytes) && instance.log_block_count != 0 &&
+         instance.log_block_count <= kMaxLogSizeBytes / kBlockSizeBytes &&
+         is_lsn(instance.epoch_start_lsn) && is_lsn(manifest.tail_lsn);
 }
 
 template <DiskRecord T>
@@ -66,23 +78,33 @@ Status persist_instance_record(const DataPaths& paths, const InstanceRecord& rec
 Result<PoolRecord> read_pool_record(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const Section section,
                   Section::open(paths.get_manifest_path(), RecordKind::kPool));
+  PAGEPOOL_TRY(section.sync_data());
   bool needs_repair = false;
   PAGEPOOL_ASSIGN(const auto pool, section.get_record().read_value<PoolRecord>(&needs_repair));
   if (needs_repair) PAGEPOOL_TRY(section.get_record().write_value(pool));
   return pool;
 }
 
-Result<InstanceRecord> read_instance_record(const DataPaths& paths) {
-  return read_section<InstanceRecord>(paths, RecordKind::kInstance);
+Status wait_for_manifest_writers(const DataPaths& paths) {
+  for (const RecordKind kind : {RecordKind::kInstance, RecordKind::kLogTail, RecordKind::kPool}) {
+    PAGEPOOL_ASSIGN(const Section section, Section::open(paths.get_manifest_path(), kind));
+    PAGEPOOL_TRY(section.sync_data());
+  }
+  return {};
 }
 
 Result<Manifest> read_manifest(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_manifest_path(), O_RDONLY | O_DIRECT));
   Manifest manifest;
-  bool* needs_repair = &manifest.needs_repair;
-  PAGEPOOL_ASSIGN(manifest.instance,
-                  read_section<InstanceRecord>(paths, RecordKind::kInstance, needs_repair));
-  PAGEPOOL_ASSIGN(manifest.tail_lsn, read_section<Lsn>(paths, RecordKind::kLogTail, needs_repair));
-  PAGEPOOL_ASSIGN(manifest.pool, read_section<PoolRecord>(paths, RecordKind::kPool, needs_repair));
+  PAGEPOOL_TRY(read_section(file, RecordKind::kInstance, manifest.instance, manifest.needs_repair));
+  PAGEPOOL_TRY(read_section(file, RecordKind::kLogTail, manifest.tail_lsn, manifest.needs_repair));
+  PAGEPOOL_TRY(read_section(file, RecordKind::kPool, manifest.pool, manifest.needs_repair));
+  if (!has_valid_values(manifest)) {
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' has invalid values: page_size_bytes={} log_block_count={} tail_lsn={}",
+                      file.get_path(), manifest.instance.page_size_bytes,
+                      manifest.instance.log_block_count, manifest.tail_lsn);
+  }
   return manifest;
 }
 

@@ -1,16 +1,22 @@
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
 #include "base/fixed_string.h"
 #include "base/result.h"
-#include "platform/file.h"
+#include "base/units.h"
 #include "storage/data_paths.h"
 
 namespace pagepool {
 
 inline constexpr std::size_t kMaxLogDirectoryLength = 2047;
+inline constexpr std::uint64_t kMaxLogSizeBytes = kTiB;
+
+constexpr bool is_valid_page_size(std::uint64_t size_bytes) {
+  return std::has_single_bit(size_bytes) && size_bytes >= 4 * kKiB && size_bytes <= 32 * kKiB;
+}
 
 struct InstanceRecord {
   InstanceId instance_id{};
@@ -48,11 +54,12 @@ Status persist_instance_record(const DataPaths& paths, const InstanceRecord& rec
 
 // Completes an interrupted update, so the returned record is durable.
 Result<PoolRecord> read_pool_record(const DataPaths& paths);
-Result<InstanceRecord> read_instance_record(const DataPaths& paths);
-
-// Writes nothing.
-Result<Manifest> read_manifest(const DataPaths& paths);
+// Returns once no section is locked and every completed write is durable.
+Status wait_for_manifest_writers(const DataPaths& paths);
 // Writes every section of the existing file at `path`.
 Status write_manifest(const std::string& path, const Manifest& manifest);
+
+// Takes no lock and writes nothing, so it can run beside a server.
+Result<Manifest> read_manifest(const DataPaths& paths);
 
 }  // namespace pagepool

@@ -13,7 +13,6 @@ namespace pagepool {
 namespace {
 
 constexpr VolumeId kVolumeIdIncrement = 1U << kVolumeIndexBitCount;
-constexpr std::uint64_t kChecksumWriteSizeBytes = kMiB;
 
 // An index whose ids are exhausted is never used again.
 bool is_available(const CatalogEntry& entry) {
@@ -62,6 +61,15 @@ Status validate_volume_name(std::string_view name) {
   return {};
 }
 
+Result<std::uint32_t> count_volume_pages(std::uint64_t size_bytes, std::uint32_t page_size_bytes) {
+  constexpr std::uint64_t kMaxPageCount = std::numeric_limits<std::uint32_t>::max();
+  if (size_bytes > kMaxPageCount * page_size_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid volume size {}: the limit is {} pages",
+                      format_size(size_bytes), kMaxPageCount);
+  }
+  return divide_rounding_up(size_bytes, page_size_bytes);
+}
+
 Result<LockedVolumeFiles> LockedVolumeFiles::open(const DataPaths& paths, VolumeId volume_id,
                                                   int extra_flags) {
   const int flags = O_RDWR | O_DIRECT | extra_flags;
@@ -75,11 +83,6 @@ Result<LockedVolumeFiles> LockedVolumeFiles::open(const DataPaths& paths, Volume
   return files;
 }
 
-Status LockedVolumeFiles::sync_data() const {
-  PAGEPOOL_TRY(pages.sync_data());
-  return checksums.sync_data();
-}
-
 VolumeStore::VolumeStore(DataPaths paths, std::uint32_t page_size_bytes, Catalog catalog)
     : paths_(std::move(paths)),
       page_size_bytes_(page_size_bytes),
@@ -87,8 +90,8 @@ VolumeStore::VolumeStore(DataPaths paths, std::uint32_t page_size_bytes, Catalog
       volume_count_(std::ranges::count_if(catalog_.get_entries(), &CatalogEntry::is_live)) {}
 
 Result<VolumeStore> VolumeStore::open(const DataPaths& paths, std::uint32_t page_size_bytes) {
-  PAGEPOOL_ASSIGN(const InstanceRecord instance, read_instance_record(paths));
-  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open(paths, instance.instance_id));
+  PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open(paths, manifest.instance.instance_id));
   PAGEPOOL_TRY(catalog.repair_copies());
   return VolumeStore(paths, page_size_bytes, std::move(catalog));
 }
@@ -173,7 +176,7 @@ Status VolumeStore::commit_truncation(VolumeId volume_id, std::uint32_t page_cou
                       entry.page_count, page_count);
   }
   entry.page_count = page_count;
-  entry.is_truncated = 1;
+  entry.truncation_sequence = (entry.truncation_sequence + 1) | 1;
   return catalog_.store_entry(entry);
 }
 
@@ -209,7 +212,8 @@ Status VolumeStore::extend_volume(
                       entry.name.get_text(), entry.page_count, page_count);
   }
   PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths_, volume_id));
-  if (std::exchange(entry.is_truncated, 0) != 0) {
+  if (entry.is_truncated()) {
+    ++entry.truncation_sequence;
     PAGEPOOL_TRY(add_truncation_mark(entry, published_lsn, tail_lsn));
     PAGEPOOL_TRY(truncate_files(files, entry.page_count));
   }
@@ -229,23 +233,10 @@ Status VolumeStore::extend_files(const LockedVolumeFiles& files, const CatalogEn
   const std::uint64_t old_size_bytes = std::uint64_t{old_entry.page_count} * page_size_bytes_;
   PAGEPOOL_TRY(files.pages.allocate_range(
       old_size_bytes, std::uint64_t{page_count} * page_size_bytes_ - old_size_bytes));
-
-  ChecksumBlock versions{};
-  std::ranges::copy(retained_versions, versions.begin());
-  std::uint32_t block_index = old_entry.page_count / kChecksumsPerBlock;
-  const std::uint64_t end_bytes = get_checksum_file_size(page_count);
-  const AlignedBuffer buffer(std::min(kChecksumWriteSizeBytes, end_bytes));
-  while (block_index * kBlockSizeBytes < end_bytes) {
-    const std::uint64_t offset_bytes = block_index * kBlockSizeBytes;
-    const auto bytes =
-        buffer.get_bytes().first(std::min(kChecksumWriteSizeBytes, end_bytes - offset_bytes));
-    for (auto block = bytes; !block.empty(); block = block.subspan(kBlockSizeBytes)) {
-      encode_checksum_block(old_entry.id, block_index++, versions, block);
-      versions = {};
-    }
-    PAGEPOOL_TRY(files.checksums.write_at(offset_bytes, bytes));
-  }
-  return files.sync_data();
+  PAGEPOOL_TRY(files.pages.sync_data());
+  return write_checksum_blocks(files.checksums, old_entry.id,
+                               old_entry.page_count / kChecksumsPerBlock, page_count,
+                               retained_versions);
 }
 
 Status VolumeStore::truncate_files(const LockedVolumeFiles& files, std::uint32_t page_count) const {
@@ -270,7 +261,7 @@ Status VolumeStore::remove_orphan_files() {
                         "an empty file of that name to start with the volume's pages damaged",
                         directory, name, volume.name.get_text());
     }
-    if (volume.is_truncated != 0) PAGEPOOL_TRY(release_space(volume.id));
+    if (volume.is_truncated()) PAGEPOOL_TRY(release_space(volume.id));
   }
   for (const std::string& name : orphan_names) {
     const auto id =

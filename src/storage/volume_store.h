@@ -18,12 +18,14 @@ inline constexpr unsigned kVolumeFilePermissions = 0644;
 // and is neither "." nor "..".
 Status validate_volume_name(std::string_view name);
 
+// Rounds `size_bytes` up to whole pages, and fails if a volume cannot have that many.
+Result<std::uint32_t> count_volume_pages(std::uint64_t size_bytes, std::uint32_t page_size_bytes);
+
 // The two files of a volume, open for direct writes and exclusively locked.
 struct LockedVolumeFiles {
   // `extra_flags` is 0 or O_CREAT.
   static Result<LockedVolumeFiles> open(const DataPaths& paths, VolumeId volume_id,
                                         int extra_flags = 0);
-  Status sync_data() const;
 
   File pages;
   File checksums;

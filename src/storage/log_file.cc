@@ -1,0 +1,72 @@
+#include "storage/log_file.h"
+
+#include <algorithm>
+
+#include "storage/durable_file.h"
+#include "storage/mirrored_record.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint64_t kFillSizeBytes = 8 * kMiB;
+
+// Written blocks need no extent conversion, which would slow the first durable write to each.
+Status fill_ring(const File& file, std::uint64_t size_bytes) {
+  PAGEPOOL_TRY(file.allocate_range(0, size_bytes + MirroredRecord::kSizeBytes));
+  const AlignedBuffer zeros(std::min(kFillSizeBytes, size_bytes));
+  std::memset(zeros.get_bytes().data(), 0, zeros.get_bytes().size());
+  for (std::uint64_t offset = 0; offset < size_bytes; offset += kFillSizeBytes) {
+    PAGEPOOL_TRY(file.write_at(
+        offset, zeros.get_bytes().first(std::min(kFillSizeBytes, size_bytes - offset))));
+  }
+  return file.sync_data();
+}
+
+}  // namespace
+
+Status create_log_file(const std::string& path, const InstanceRecord& instance) {
+  PAGEPOOL_TRY(remove_file(path));
+  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT));
+  Status status = fill_ring(file, instance.log_block_count * kBlockSizeBytes);
+  if (status) status = persist_log_identity(path, instance);
+  if (status) status = sync_directory(get_parent_directory(path));
+  if (!status) std::ignore = remove_file(path);
+  return status;
+}
+
+Result<LogIdentity> read_log_identity(const std::string& path) {
+  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDONLY | O_DIRECT));
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
+  const std::uint64_t ring_size_bytes =
+      round_down(size_bytes - std::min(size_bytes, MirroredRecord::kSizeBytes), kBlockSizeBytes);
+  return MirroredRecord(file, RecordKind::kLogIdentity, ring_size_bytes).read_value<LogIdentity>();
+}
+
+Status persist_log_identity(const std::string& path, const InstanceRecord& instance) {
+  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT));
+  return MirroredRecord(file, RecordKind::kLogIdentity, instance.log_block_count * kBlockSizeBytes)
+      .write_value(
+          LogIdentity{instance.instance_id, instance.log_block_count, instance.start_epoch});
+}
+
+Status check_log_file(const std::string& path, const InstanceRecord& instance) {
+  const Result<LogIdentity> identity = read_log_identity(path);
+  std::string reason;
+  if (!identity) {
+    reason = identity.error().message;
+  } else if (identity->instance_id != instance.instance_id) {
+    reason = fmt::format("'{}' belongs to another instance", path);
+  } else if (identity->block_count != instance.log_block_count ||
+             identity->epoch - instance.start_epoch > 1) {
+    reason = fmt::format("'{}' was last used in epoch {}, but the data directory in epoch {}", path,
+                         identity->epoch, instance.start_epoch);
+  } else {
+    return {};
+  }
+  return make_error(identity ? ErrorCode::kCorruption : identity.error().code,
+                    "cannot use the write-ahead log: {}; pass the directory of this instance's log "
+                    "as --wal-dir, or restore a backup",
+                    reason);
+}
+
+}  // namespace pagepool

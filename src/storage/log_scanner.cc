@@ -1,0 +1,166 @@
+#include "storage/log_scanner.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/checksum.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint64_t kSegmentBlockCount = 8 * kMiB / kBlockSizeBytes;
+// One read covers this many blocks where the next header is unknown or batches are small.
+constexpr std::uint64_t kWindowBlockCount = 64;
+// After a larger batch, only the block of the next header is read.
+constexpr std::uint64_t kMaxSmallBatchBlockCount = 8;
+// The search continues this many largest batches past the last header, to detect a gap in the log.
+constexpr std::uint64_t kLookaheadBatchCount = 4;
+
+// Each header locates the next one, so one chain allows only one read at a time. The scanner splits
+// the ring into segments, searches each for its first header, and follows all chains concurrently.
+class LogScanner {
+ public:
+  LogScanner(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline)
+      : ring_(ring),
+        pipeline_(pipeline),
+        first_lsn_(first_lsn),
+        limit_lsn_(first_lsn + ring.instance.log_block_count),
+        lookahead_block_count_(
+            kLookaheadBatchCount *
+            get_batch_block_count(kMaxBatchPageCount, ring.instance.page_size_bytes)),
+        highest_next_lsn_(first_lsn) {}
+
+  Result<LogScan> scan_ring() {
+    start_segments();
+    PAGEPOOL_TRY(pipeline_.wait_until_idle());
+    link_batches();
+    return std::move(scan_);
+  }
+
+ private:
+  struct Segment {
+    Lsn position;
+    Lsn end_lsn;
+    std::vector<DecodedBatch> batches;
+  };
+
+  void start_segments() {
+    while (pipeline_.has_capacity()) {
+      const Lsn lsn = segments_.empty() ? first_lsn_ : segments_.back().end_lsn;
+      if (lsn >= std::min(limit_lsn_, highest_next_lsn_ + lookahead_block_count_)) return;
+      segments_.push_back({lsn, std::min(limit_lsn_, lsn + kSegmentBlockCount)});
+      enqueue_read(segments_.back(), kWindowBlockCount);
+    }
+  }
+
+  void enqueue_read(Segment& segment, std::uint64_t block_count) {
+    const std::size_t size_bytes =
+        std::min(block_count, ring_.count_blocks_until_wrap(segment.position)) * kBlockSizeBytes;
+    pipeline_.enqueue_read(ring_.file, ring_.get_offset_bytes(segment.position), size_bytes,
+                           [this, &segment](std::span<const std::byte> window) -> Status {
+                             const std::uint64_t next_block_count = parse_window(segment, window);
+                             if (segment.position < segment.end_lsn)
+                               enqueue_read(segment, next_block_count);
+                             start_segments();
+                             return {};
+                           });
+  }
+
+  // Advances `segment` through `window` and returns the number of blocks to read next.
+  std::uint64_t parse_window(Segment& segment, std::span<const std::byte> window) {
+    const Lsn window_lsn = segment.position;
+    const Lsn window_end_lsn = window_lsn + window.size() / kBlockSizeBytes;
+    std::uint64_t step_block_count = 0;
+    for (Lsn& lsn = segment.position; lsn < std::min(window_end_lsn, segment.end_lsn);
+         lsn += step_block_count) {
+      step_block_count = 1;
+      auto batch = ring_.decode_header(lsn, window.subspan((lsn - window_lsn) * kBlockSizeBytes));
+      if (!batch) {
+        const auto max_header_block_count = std::min<std::uint64_t>(
+            get_header_block_count(kMaxBatchPageCount), ring_.count_blocks_until_wrap(lsn));
+        if (lsn + max_header_block_count > window_end_lsn) return kWindowBlockCount;
+        continue;
+      }
+      scan_.durable_lsn = std::max(scan_.durable_lsn, batch->header.durable_lsn);
+      scan_.epoch = std::max(scan_.epoch, batch->header.epoch);
+      // The extent of a stale batch may contain current headers, so it is not skipped.
+      if (!ring_.is_successor(batch->header, lsn, std::nullopt)) continue;
+      step_block_count = batch->header.next_lsn - lsn;
+      highest_next_lsn_ = std::max(highest_next_lsn_, batch->header.next_lsn);
+      segment.batches.push_back(std::move(*batch));
+    }
+    return step_block_count > kMaxSmallBatchBlockCount ? 1 : kWindowBlockCount;
+  }
+
+  void link_batches() {
+    scan_.end_lsn = first_lsn_;
+    std::optional<std::uint32_t> previous_checksum;
+    for (Segment& segment : segments_) {
+      for (DecodedBatch& batch : segment.batches) {
+        if (ring_.is_successor(batch.header, scan_.end_lsn, previous_checksum) &&
+            batch.header.next_lsn <= limit_lsn_) {
+          scan_.end_lsn = batch.header.next_lsn;
+          previous_checksum = batch.checksum;
+          scan_.batches.push_back(std::move(batch));
+        }
+      }
+    }
+  }
+
+  const LogRing& ring_;
+  IoPipeline& pipeline_;
+  const Lsn first_lsn_;
+  const Lsn limit_lsn_;
+  const std::uint64_t lookahead_block_count_;
+  Lsn highest_next_lsn_;
+  std::deque<Segment> segments_;
+  LogScan scan_;
+};
+
+}  // namespace
+
+std::optional<DecodedBatch> LogRing::decode_header(Lsn lsn,
+                                                   std::span<const std::byte> blocks) const {
+  auto batch = decode_batch_header(blocks);
+  if (!batch) return std::nullopt;
+  const BatchHeader& header = batch->header;
+  const std::uint64_t block_count = header.next_lsn - header.lsn;
+  if (header.instance_id != instance.instance_id ||
+      get_offset_bytes(header.lsn) != get_offset_bytes(lsn) || header.durable_lsn > header.lsn ||
+      block_count < get_batch_block_count(header.pages.size(), instance.page_size_bytes) ||
+      block_count > count_blocks_until_wrap(lsn)) {
+    return std::nullopt;
+  }
+  return batch;
+}
+
+bool LogRing::is_successor(const BatchHeader& header, Lsn lsn,
+                           std::optional<std::uint32_t> previous_checksum) const {
+  const bool has_valid_epoch = lsn >= instance.epoch_start_lsn
+                                   ? header.epoch == instance.start_epoch
+                                   : header.epoch < instance.start_epoch;
+  return header.lsn == lsn && has_valid_epoch &&
+         (!previous_checksum || header.previous_checksum == *previous_checksum);
+}
+
+std::span<const std::byte> LogRing::get_image(const BatchHeader& header, std::size_t page_index,
+                                              std::span<const std::byte> blocks) const {
+  const Lsn image_lsn = get_image_lsn(header, page_index, instance.page_size_bytes);
+  return blocks.subspan((image_lsn - header.lsn) * kBlockSizeBytes, instance.page_size_bytes);
+}
+
+bool LogRing::has_intact_images(const BatchHeader& header,
+                                std::span<const std::byte> blocks) const {
+  for (std::size_t index = 0; index < header.pages.size(); ++index) {
+    if (compute_crc32c(get_image(header, index, blocks)) != header.pages[index].checksum) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline) {
+  return LogScanner(ring, first_lsn, pipeline).scan_ring();
+}
+
+}  // namespace pagepool

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "storage/io_pipeline.h"
+#include "storage/log_format.h"
+#include "storage/manifest.h"
+
+namespace pagepool {
+
+// A log file with the values that are needed to interpret it.
+struct LogRing {
+  [[nodiscard]] std::uint64_t get_offset_bytes(Lsn lsn) const {
+    return lsn % instance.log_block_count * kBlockSizeBytes;
+  }
+  [[nodiscard]] std::uint64_t count_blocks_until_wrap(Lsn lsn) const {
+    return instance.log_block_count - lsn % instance.log_block_count;
+  }
+
+  // Decodes `blocks`, which were read at the position of `lsn`. Returns a well-formed header that
+  // this instance wrote at that position, in any pass over the ring and any epoch.
+  [[nodiscard]] std::optional<DecodedBatch> decode_header(Lsn lsn,
+                                                          std::span<const std::byte> blocks) const;
+
+  // Whether `header` continues the log at `lsn`, after a header with `previous_checksum`.
+  [[nodiscard]] bool is_successor(const BatchHeader& header, Lsn lsn,
+                                  std::optional<std::uint32_t> previous_checksum) const;
+
+  // Returns the image of header.pages[page_index] within the blocks of its batch.
+  [[nodiscard]] std::span<const std::byte> get_image(const BatchHeader& header,
+                                                     std::size_t page_index,
+                                                     std::span<const std::byte> blocks) const;
+  [[nodiscard]] bool has_intact_images(const BatchHeader& header,
+                                       std::span<const std::byte> blocks) const;
+
+  SharedFile file;
+  InstanceRecord instance;
+};
+
+struct LogScan {
+  std::vector<DecodedBatch> batches;  // Consecutive from the first LSN; images are not verified.
+  Lsn end_lsn = 0;
+  // The highest values in any header that was seen, also past a gap after end_lsn.
+  Lsn durable_lsn = 0;
+  std::uint64_t epoch = 0;
+};
+
+// Reads the batch headers from `first_lsn`, which is a batch boundary, to the end of the log.
+Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline);
+
+}  // namespace pagepool

@@ -1,0 +1,38 @@
+#include "storage/witness.h"
+
+#include "storage/durable_file.h"
+#include "storage/mirrored_record.h"
+
+namespace pagepool {
+
+// The file is not opened with O_DIRECT, which a network file system may lack.
+
+Result<std::optional<WitnessRecord>> read_witness(const std::string& path) {
+  if (path.empty()) return std::nullopt;
+  const Result<File> file = File::open_path(path, O_RDONLY);
+  if (!file && file.error().code == ErrorCode::kNotFound) return std::nullopt;
+  if (!file) return Failure(file.error());
+  const auto record = MirroredRecord(*file, RecordKind::kWitness).read_value<WitnessRecord>();
+  if (!record) {
+    return make_error(record.error().code,
+                      "cannot read the witness file: {}; correct --witness-file, or remove the "
+                      "file if the data directory is known to be current",
+                      record.error().message);
+  }
+  return *record;
+}
+
+Status persist_witness(const std::string& path, const WitnessRecord& record) {
+  if (path.empty()) return {};
+  Result<File> file = File::open_path(path, O_RDWR);
+  const bool is_new = !file && file.error().code == ErrorCode::kNotFound;
+  if (is_new) file = File::open_path(get_staging_path(path), O_RDWR | O_CREAT);
+  if (!file) {
+    return make_error(file.error().code, "cannot write the witness file: {}", file.error().message);
+  }
+  PAGEPOOL_TRY(wait_for_lock(*file));
+  PAGEPOOL_TRY(MirroredRecord(*file, RecordKind::kWitness).write_value(record));
+  return is_new ? commit_staged_file(path) : Status();
+}
+
+}  // namespace pagepool

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "platform/file.h"
+#include "storage/catalog.h"
+#include "storage/manifest.h"
+
+namespace pagepool {
+
+// The locks are those of OpenInstance.
+struct LockedDirectory {
+  File lock;
+  File writer_lock;
+  bool has_instance = false;
+};
+
+// Refuses a directory that is in use or holds unrelated files. One that is missing, empty or holds
+// an interrupted creation is accepted only with `allow_creation`.
+Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creation);
+
+// Creates an instance in a locked directory that has none. `create_volume_files` writes and syncs
+// the files of `catalog_entries`. The instance exists only once the last step is durable.
+Status create_instance(DataPaths paths, Manifest manifest,
+                       std::span<const CatalogEntry> catalog_entries,
+                       const std::function<Status()>& create_volume_files);
+
+struct StoppedInstance {
+  DataPaths paths;  // With the directory in which the log is now.
+  Manifest manifest;
+};
+
+// Reads the manifest of a locked directory and finds the log, in paths.log_directory or else where
+// the manifest says. Waits for the I/O of dead processes to both, and makes it durable.
+Result<StoppedInstance> load_stopped_instance(const DataPaths& paths);
+
+// Without `min_size_bytes`, the minimum is 4 times the largest batch.
+Status validate_log_size(std::uint64_t size_bytes, std::uint32_t page_size_bytes,
+                         std::optional<std::uint64_t> min_size_bytes = std::nullopt);
+
+// Writes an empty log under its staging name in paths.log_directory, and sets
+// record.log_directory. Refuses a directory that has another instance's log.
+Status stage_log(const DataPaths& paths, InstanceRecord& record);
+
+[[nodiscard]] std::string get_log_directory(const std::string& data_directory,
+                                            const InstanceRecord& record);
+
+}  // namespace pagepool
