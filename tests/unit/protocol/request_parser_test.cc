@@ -119,7 +119,7 @@ TEST(KeywordTest, IgnoresOnlyTheCaseOfLetters) {
 }
 
 TEST(PageKeyTest, AllowsLeadingZeros) {
-  const Result<PageKey> key = parse_page_key("main:000000000000000000000042");
+  const Result<NamedPageKey> key = parse_page_key("main:000000000000000000000042");
   ASSERT_TRUE(key);
   EXPECT_EQ(key->volume_name, "main");
   EXPECT_EQ(key->page_number, 42);
