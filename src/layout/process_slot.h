@@ -70,9 +70,9 @@ struct alignas(64) ProcessSlot {
   Atomic<std::uint64_t> mapped_generation;
   // The owner's process may have page table entries for this many extents.
   Atomic<std::uint32_t> touched_extent_count;
-  // While the coordinator keeps this above 0, the owner drops its entries for up to this many
-  // removed extents at the start of each step.
-  Atomic<std::uint32_t> unmap_slice_extent_count;
+  // Set by the coordinator after a drain. At its next step the owner spends one time slice on
+  // dropping its entries for extents beyond the allocation limit, and clears this.
+  Atomic<bool> is_unmap_requested;
 };
 
 static_assert(sizeof(ProcessSlot) == 192, "increment kLayoutVersion");

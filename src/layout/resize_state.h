@@ -1,16 +1,21 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "base/fixed_string.h"
 #include "base/units.h"
+#include "layout/barrier_state.h"
 #include "layout/process_slot.h"
+#include "layout/single_writer.h"
+#include "platform/clock.h"
 
 namespace pagepool {
 
-inline constexpr std::size_t kMaxRequestIdLength = 127;
+inline constexpr std::size_t kMaxRequestIdLength = 63;
 using RequestId = FixedString<kMaxRequestIdLength>;
 
 // A control request for ServiceId::kCoordinator.
@@ -32,6 +37,168 @@ struct alignas(8) SlotOwner {
   std::uint32_t incarnation;
 };
 
-struct ResizeState {};
+// A committed resize passes through all of these but kRollback, in order. A failure before kCommit
+// continues with kRollback, and a refusal by the first checks starts at kRecord.
+enum class ResizePhase : std::uint8_t {
+  kIdle,
+  kPrepare,
+  kStartBarrier,
+  kSwitchBarrier,
+  kCommit,
+  kRelease,
+  kRollback,
+  kRecord,  // The pool is final. The outcome is being added to the history.
+  kReply,   // The requests that wait for the outcome are being answered.
+};
+inline constexpr std::size_t kResizePhaseCount = 9;
+
+// Why a request did not commit. resize/outcome.cc has the names that users see.
+enum class ReasonCode : std::uint8_t {
+  kNone,
+  kResizeInProgress,
+  kCoordinatorStarting,
+  kSizeOutOfRange,
+  kGenerationMismatch,
+  kInsufficientMemory,
+  kTimeoutTooShort,
+  kPinTimeout,
+  kNoResizeInProgress,
+  kCommitStarted,
+  kTimeout,
+  kCancelled,
+  kKillNotPermitted,
+  kCheckpointFailed,
+};
+
+// Extents [first, end).
+struct ExtentRange {
+  [[nodiscard]] std::uint32_t get_count() const { return end - first; }
+
+  std::uint32_t first;
+  std::uint32_t end;
+};
+
+// The current resize, or the last one. It is published at each change of phase, before the first
+// action of the new phase, and every phase can be repeated from its start.
+struct ResizeOperation {
+  [[nodiscard]] bool is_grow() const { return target_extent_count > old_size.extent_count; }
+  [[nodiscard]] bool is_reversible() const {
+    return phase != ResizePhase::kIdle && phase < ResizePhase::kCommit;
+  }
+  void set_failure(ReasonCode code, std::string_view text) {
+    reason_code = code;
+    reason = decltype(reason)(text);
+  }
+  // Returns the extents that a resize to a valid size adds or removes.
+  [[nodiscard]] ExtentRange get_changed_extents() const {
+    const std::uint32_t old_count = old_size.extent_count;
+    const std::uint32_t new_count = target_extent_count;
+    return {std::min(old_count, new_count), std::max(old_count, new_count)};
+  }
+
+  ResizePhase phase = ResizePhase::kIdle;
+  ResizeRequest request;
+  std::uint32_t channel_index = 0;
+  std::uint64_t request_position = 0;  // In the channel's mailbox.
+  CommittedSize old_size{};
+  std::uint64_t target_extent_count = 0;
+
+  TimePoint start_time;
+  TimePoint phase_start_time;
+  Duration timeout{};
+  Duration estimated_duration{};
+  std::array<Duration, kResizePhaseCount> phase_durations{};
+
+  std::uint64_t first_kill_position = 0;  // ResizeState::kills had this many elements at the start.
+  std::uint64_t history_position = 0;     // Where the outcome goes in HistoryState::resizes.
+  ReasonCode reason_code = ReasonCode::kNone;
+  FixedString<383> reason;  // The cause and the remedy, as a clause.
+};
+
+// Hints for the status.
+struct ResizeProgress {
+  [[nodiscard]] bool describes_phase(const ResizeOperation& operation) const {
+    return history_position == operation.history_position && phase == operation.phase;
+  }
+  [[nodiscard]] std::span<const std::int32_t> get_waiting_pids() const {
+    return {waiting_pids.data(), std::min<std::size_t>(waiting_process_count, waiting_pids.size())};
+  }
+
+  std::uint64_t history_position = 0;
+  ResizePhase phase = ResizePhase::kIdle;
+  FixedString<31> activity;
+  double completed_share = 0;  // Of the activity, from 0 to 1.
+  std::uint32_t waiting_process_count = 0;
+  std::array<std::int32_t, 16> waiting_pids{};
+  std::uint64_t released_bytes = 0;
+};
+
+struct KillRecord {
+  Duration unix_time{};
+  std::int32_t pid = 0;
+  Role role = Role::kWorker;
+  FixedString<63> cause;
+};
+
+struct HistoryEntry {
+  std::int64_t unix_time_ms = 0;
+  RequestId request_id;
+  FixedString<1535> json;  // Empty if the entry was lost in the file.
+};
+
+template <std::size_t kCapacity>
+struct HistoryRing : RecordRing<HistoryEntry, kCapacity> {
+  Atomic<std::uint64_t> persisted_count;
+};
+
+// The contents of the history file. Kills have their own ring, so they displace no request id.
+struct HistoryState {
+  // Until this is set, a coordinator fills the rest from the file.
+  Atomic<bool> is_loaded;
+  // Element n of ResizeState::kills becomes element loaded_kill_count + n of `kills`.
+  Atomic<std::uint64_t> loaded_kill_count;
+  HistoryRing<500> resizes;
+  HistoryRing<250> kills;
+};
+
+// Totals since the start of the instance.
+struct ResizeStatistics {
+  std::uint64_t next_history_position = 0;  // Outcomes before this position have been counted.
+  std::uint64_t committed_count = 0;
+  std::uint64_t refused_count = 0;
+  std::uint64_t rolled_back_count = 0;
+  std::array<Duration, kResizePhaseCount> phase_durations{};
+};
+
+struct MissRatioPoint {
+  std::uint64_t pool_bytes = 0;
+  double miss_ratio = 0;
+};
+
+// What an autoscaler needs to choose a size. Refreshed about once a second.
+struct SizingSignals {
+  std::uint64_t available_memory_bytes = 0;
+  std::optional<double> memory_pressure_percent;
+  std::uint32_t point_count = 0;
+  std::array<MissRatioPoint, 16> miss_ratio_curve;
+};
+
+// Written by the coordinator unless a comment says otherwise. Its successor needs nothing else.
+struct alignas(64) ResizeState {
+  PublishedValue<ResizeOperation> operation;
+  PublishedValue<ResizeProgress> progress;
+  PublishedValue<ResizeStatistics> statistics;
+  PublishedValue<SizingSignals> sizing_signals;
+
+  // See resize/kill_requests.h. The supervisor clears `kill_requests` and writes the two rings.
+  Atomic<TimePoint> barrier_deadline;
+  std::array<Atomic<SlotOwner>, 64> kill_requests;
+  RecordRing<SlotOwner, 64> denied_kills;
+  RecordRing<KillRecord, 250> kills;
+
+  HistoryState history;
+  // Per extent: how many of its 2 MiB ranges did not get the transparent huge page they asked for.
+  std::array<Atomic<std::uint8_t>, kMaxPoolSizeBytes / kExtentSizeBytes> missing_huge_page_counts;
+};
 
 }  // namespace pagepool

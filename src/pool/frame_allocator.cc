@@ -7,16 +7,12 @@
 namespace pagepool {
 namespace {
 
-// A page survives at most this many turns of the clock hand without a hit.
-constexpr std::uint8_t kMaxClockTurnCount = 3;
 // After this many candidates the search takes any frame, which bounds the latency of a miss.
 constexpr std::uint32_t kMaxSelectiveCandidateCount = 512;
 constexpr std::uint32_t kMaxCandidateCount = 4096;
 constexpr std::uint32_t kMaxFreeHintCount = 64;
 // The eviction stamp advances this often while as many pages are admitted as the pool has frames.
 constexpr std::uint32_t kStampsPerPool = 16;
-
-std::uint32_t get_probation_count(FrameIndex frame_count) { return frame_count / 10 + 1; }
 
 std::uint32_t get_eviction_stamp(std::uint64_t probation_cursor, FrameIndex frame_count) {
   return probation_cursor * kStampsPerPool / frame_count % PageEntry::kMaxEvictionStamp + 1;

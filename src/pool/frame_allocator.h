@@ -8,6 +8,11 @@
 
 namespace pagepool {
 
+// A page survives at most this many turns of the clock hand without a hit.
+inline constexpr std::uint8_t kMaxClockTurnCount = 3;
+
+constexpr std::uint32_t get_probation_count(FrameIndex frame_count) { return frame_count / 10 + 1; }
+
 // The eviction policy: S3-FIFO without locks or lists. A page enters on probation, in a ring that
 // covers a tenth of the frames, and is evicted after one turn of that ring unless it was used
 // again. All other frames form a CLOCK. A page that returns soon after its eviction, as its entry's

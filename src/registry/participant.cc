@@ -36,10 +36,10 @@ void Participant::follow_resize() {
     pause_during_barriers();
   }
   if (has_unmap_work()) {
-    mapping_.unmap_removed_extents(slot_.unmap_slice_extent_count.load());
+    mapping_.unmap_drained_extents();
     slot_.touched_extent_count.store(mapping_.get_touched_extent_count());
+    slot_.is_unmap_requested.store(false);
   }
-  has_removed_extents_ = slot_.touched_extent_count.load() > applied_barrier_.extent_count;
 }
 
 void Participant::arrive_at_current_barrier() {

@@ -30,7 +30,7 @@ class Participant {
   // processes pause here.
   void begin_step() {
     slot_.step_count.store(++step_count_);
-    if (shared_.header->barrier.current.load() != applied_barrier_ || has_removed_extents_)
+    if (shared_.header->barrier.current.load() != applied_barrier_ || has_unmap_work())
         [[unlikely]] {
       follow_resize();
     }
@@ -41,9 +41,7 @@ class Participant {
   void report_progress() { slot_.progress_count.add_as_owner(1); }
 
   // Whether the next step would drop page table entries, so that the process should not sleep.
-  [[nodiscard]] bool has_unmap_work() const {
-    return has_removed_extents_ && slot_.unmap_slice_extent_count.load() != 0;
-  }
+  [[nodiscard]] bool has_unmap_work() const { return slot_.is_unmap_requested.load(); }
 
   [[nodiscard]] const SharedState& get_shared_state() const { return shared_; }
   [[nodiscard]] PoolMapping& get_mapping() const { return mapping_; }
@@ -62,7 +60,6 @@ class Participant {
   Role role_;
   std::uint64_t step_count_;
   Barrier applied_barrier_{};
-  bool has_removed_extents_ = false;
   std::uint64_t paused_start_epoch_ = 0;  // The start barrier of the last resize that paused it.
 };
 

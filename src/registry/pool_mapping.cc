@@ -4,11 +4,14 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "platform/clock.h"
 
 namespace pagepool {
 
 PoolMapping::PoolMapping(const SharedState& shared, std::span<std::byte> range)
     : barrier_(shared.header->barrier),
+      allocator_(shared.header->allocator),
+      backing_(shared.get_config().pool_backing),
       range_(range),
       extent_size_bytes_(shared.get_config().extent_size_bytes),
       page_size_bytes_(shared.get_config().page_size_bytes),
@@ -19,11 +22,16 @@ PoolMapping::PoolMapping(const SharedState& shared, std::span<std::byte> range)
 void PoolMapping::apply_barrier(bool waits_for_commit) {
   // The sizes are loaded under the mutex, so a thread never applies an older one than another did.
   const std::lock_guard lock(mutex_);
-  std::uint32_t extent_count = barrier_.current.load().extent_count;
+  const Barrier barrier = barrier_.current.load();
+  std::uint32_t extent_count = barrier.extent_count;
   if (waits_for_commit) {
     extent_count = std::max<std::uint32_t>(extent_count, barrier_.committed.load().extent_count);
   }
   set_accessible_extent_count(extent_count);
+  // After a rollback, extents whose entries were dropped are in use again.
+  if (barrier.kind == BarrierKind::kNone && touched_extent_count_ < barrier.extent_count) {
+    touched_extent_count_ = barrier.extent_count;
+  }
 }
 
 void PoolMapping::extend_access(std::uint32_t extent_count) {
@@ -31,14 +39,21 @@ void PoolMapping::extend_access(std::uint32_t extent_count) {
   set_accessible_extent_count(std::max(extent_count, get_accessible_extent_count()));
 }
 
-void PoolMapping::unmap_removed_extents(std::uint32_t extent_count) {
+void PoolMapping::unmap_drained_extents() {
   const std::lock_guard lock(mutex_);
-  const std::uint32_t end_extent = touched_extent_count_;
-  extent_count = std::min(extent_count, end_extent - get_accessible_extent_count());
-  if (extent_count == 0) return;
-  // This fails in a process that has called mlockall. The release then drops the entries instead.
-  std::ignore = drop_page_table_entries(get_extents(end_extent - extent_count, end_extent));
-  touched_extent_count_ = end_extent - extent_count;
+  const std::uint64_t retained_extent_count =
+      std::uint64_t{allocator_.allocation_limit.load()} * page_size_bytes_ / extent_size_bytes_;
+  // With hugetlb, one call drops a shared page table of 1 GiB.
+  const std::uint64_t alignment = backing_ == PageBacking::kHugetlb ? kGiB / extent_size_bytes_ : 1;
+  const TimePoint deadline = get_time() + kUnmapSlice;
+  while (touched_extent_count_ > retained_extent_count) {
+    const std::uint32_t first_extent =
+        std::max(retained_extent_count, round_down(touched_extent_count_ - 1, alignment));
+    // This fails in a process that has called mlockall. The release then drops the entries instead.
+    std::ignore = drop_page_table_entries(get_extents(first_extent, touched_extent_count_));
+    touched_extent_count_ = first_extent;
+    if (get_time() >= deadline) break;
+  }
 }
 
 void PoolMapping::set_accessible_extent_count(std::uint32_t extent_count) {

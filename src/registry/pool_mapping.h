@@ -10,6 +10,9 @@
 
 namespace pagepool {
 
+// The delay that dropping page table entries adds to one step.
+inline constexpr Duration kUnmapSlice = std::chrono::microseconds(100);
+
 // One process's view of the frames: a range that covers the largest pool, of which a prefix is
 // accessible. The threads of a process share it.
 class PoolMapping {
@@ -24,8 +27,9 @@ class PoolMapping {
   // Makes at least `extent_count` extents accessible, until the next apply_barrier().
   void extend_access(std::uint32_t extent_count);
 
-  // Drops the page table entries of up to `extent_count` extents beyond the accessible prefix.
-  void unmap_removed_extents(std::uint32_t extent_count);
+  // Drops page table entries beyond the allocation limit, from the top, for about kUnmapSlice.
+  // Revoking access to those extents and releasing them then finds nothing left to change.
+  void unmap_drained_extents();
 
   [[nodiscard]] std::uint32_t get_touched_extent_count() const { return touched_extent_count_; }
 
@@ -52,6 +56,8 @@ class PoolMapping {
   void set_accessible_extent_count(std::uint32_t extent_count);
 
   const BarrierState& barrier_;
+  const AllocatorState& allocator_;
+  PageBacking backing_;
   std::span<std::byte> range_;
   std::uint64_t extent_size_bytes_;
   std::uint32_t page_size_bytes_;

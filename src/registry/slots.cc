@@ -29,7 +29,7 @@ void free_slot(ProcessSlot& slot) {
   slot.incarnation.fetch_add(1);
   slot.step_count.store(round_up(slot.step_count.load(), 2));
   slot.touched_extent_count.store(0);
-  slot.unmap_slice_extent_count.store(0);
+  slot.is_unmap_requested.store(false);
   slot.state.store(SlotState::kFree);
   slot.pid.store(0);
 }

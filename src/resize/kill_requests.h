@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -11,10 +12,9 @@ namespace pagepool {
 
 // The exchange between the coordinator and the supervisor, which alone kills. No call blocks.
 
-// For the supervisor. While the barriers of a resize are in progress, returns the time by which a
-// server process must have arrived at both: --stall-timeout after the first was published. A slot
-// is due while its arrived_epoch is below the epoch of BarrierState::current. Every sleeping
-// server process is woken within a tenth of --stall-timeout after a barrier's publication.
+// For the supervisor. Returns the time by which every server process must have arrived at the
+// barrier that the caller loaded before this call. There is none until the coordinator has woken
+// all of them, so a stalled coordinator gets no sleeping process killed.
 [[nodiscard]] std::optional<TimePoint> get_barrier_deadline(const SharedState& shared);
 
 // For the supervisor, which polls it. Returns the active slots whose pins have delayed a shrink
@@ -30,7 +30,7 @@ void report_kill_denied(const SharedState& shared, SlotIndex slot_index);
 void record_kill(const SharedState& shared, int pid, Role role, std::string_view cause);
 
 // For the coordinator. Replaces the pending kill requests; an empty list withdraws them.
-void request_kills(const SharedState& shared, const std::vector<SlotOwner>& owners);
+void request_kills(const SharedState& shared, std::span<const SlotOwner> owners);
 
 // For the coordinator. Whether report_kill_denied() was called for the slot's current owner.
 [[nodiscard]] bool is_kill_denied(const SharedState& shared, SlotIndex slot_index);

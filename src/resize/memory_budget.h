@@ -13,6 +13,10 @@ namespace pagepool {
                                                  std::uint32_t extent_count,
                                                  std::uint32_t process_count);
 
+// Returns the memory from which the pool could grow, before its overhead and the reserve.
+[[nodiscard]] std::uint64_t get_available_pool_memory(const InstanceConfig& config,
+                                                      const MemoryLimits& limits);
+
 // Fails with kResourceExhausted, and names the limit, unless `extent_count` more extents fit into
 // `limits` with a reserve left over.
 Status check_pool_memory(const InstanceConfig& config, const MemoryLimits& limits,

@@ -1,0 +1,1 @@
+pagepool_add_module(resize pagepool_access pagepool_storage)

@@ -1,0 +1,31 @@
+#include "resize/initial_pool.h"
+
+#include "pool/free_frames.h"
+#include "registry/barrier.h"
+#include "resize/pacing.h"
+#include "resize/population.h"
+#include "resize/sizing_monitor.h"
+
+namespace pagepool {
+
+Status create_initial_pool(const SharedState& shared, std::span<std::byte> pool_range,
+                           CommittedSize size) {
+  const InstanceConfig& config = shared.get_config();
+  const std::uint32_t extent_count = size.extent_count;
+  Population population(shared, {0, extent_count},
+                        pool_range.first(extent_count * config.extent_size_bytes),
+                        count_usable_cpus(), /*is_paced=*/false);
+  std::optional<Status> status;
+  while (!(status = population.poll_result())) sleep_for(kPollInterval);
+  PAGEPOOL_TRY(*status);
+
+  const FrameIndex frame_count = config.get_frame_count(extent_count);
+  initialize_frames(shared, 0, frame_count, /*seed=*/0);
+  set_allocation_limit(shared, frame_count);
+  shared.header->barrier.committed.store(size);
+  publish_barrier(shared, BarrierKind::kNone, extent_count);
+  publish_sizing_signals(shared, {});
+  return {};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,52 @@
+#include "resize/kill_requests.h"
+
+namespace pagepool {
+
+std::optional<TimePoint> get_barrier_deadline(const SharedState& shared) {
+  const TimePoint deadline = shared.header->resize.barrier_deadline.load();
+  if (deadline == TimePoint()) return std::nullopt;
+  return deadline;
+}
+
+std::vector<SlotIndex> take_kill_requests(const SharedState& shared) {
+  std::vector<SlotIndex> slot_indexes;
+  for (Atomic<SlotOwner>& request : shared.header->resize.kill_requests) {
+    if (request.load() == SlotOwner{}) continue;
+    const SlotOwner owner = request.exchange({});
+    const ProcessSlot& slot = shared.slots[owner.slot_index];
+    if (slot.incarnation.load() == owner.incarnation && slot.state.load() == SlotState::kActive) {
+      slot_indexes.push_back(owner.slot_index);
+    }
+  }
+  return slot_indexes;
+}
+
+void report_kill_denied(const SharedState& shared, SlotIndex slot_index) {
+  if (is_kill_denied(shared, slot_index)) return;
+  shared.header->resize.denied_kills.append_element(
+      {slot_index, shared.slots[slot_index].incarnation.load()});
+}
+
+void record_kill(const SharedState& shared, int pid, Role role, std::string_view cause) {
+  shared.header->resize.kills.append_element(
+      {get_unix_time(), pid, role, decltype(KillRecord::cause)(cause)});
+}
+
+void request_kills(const SharedState& shared, std::span<const SlotOwner> owners) {
+  auto& requests = shared.header->resize.kill_requests;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    requests[index].store_release(index < owners.size() ? owners[index] : SlotOwner{});
+  }
+}
+
+bool is_kill_denied(const SharedState& shared, SlotIndex slot_index) {
+  const auto& denied_kills = shared.header->resize.denied_kills;
+  const SlotOwner owner{slot_index, shared.slots[slot_index].incarnation.load()};
+  for (std::uint64_t position = denied_kills.get_first_position();
+       position < denied_kills.get_count(); ++position) {
+    if (denied_kills.load_element(position) == owner) return true;
+  }
+  return false;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,68 @@
+#include "resize/memory_budget.h"
+
+#include <algorithm>
+
+#include "layout/frame.h"
+
+namespace pagepool {
+namespace {
+
+// Left for processes that start, connections that open, and errors in the kernel's estimate.
+constexpr std::uint64_t kMinReserveBytes = 64 * kMiB;
+constexpr std::uint64_t kReserveDivisor = 64;
+
+std::uint64_t estimate_page_tables(PageBacking backing, std::uint64_t size_bytes,
+                                   std::uint32_t process_count) {
+  constexpr std::uint64_t kEntryBytes = 8;
+  const std::uint64_t bytes_per_entry =
+      backing == PageBacking::kSmallPages ? 4 * kKiB : kHugePageSizeBytes;
+  const std::uint64_t copy_count = backing == PageBacking::kHugetlb ? 1 : process_count;
+  return size_bytes / bytes_per_entry * kEntryBytes * copy_count;
+}
+
+}  // namespace
+
+std::uint64_t estimate_pool_memory(const InstanceConfig& config, std::uint32_t extent_count,
+                                   std::uint32_t process_count) {
+  const std::uint64_t frame_bytes = extent_count * config.extent_size_bytes;
+  // One more byte per frame covers the probation ring.
+  const std::uint64_t descriptor_bytes =
+      config.get_frame_count(extent_count) * (sizeof(FrameDescriptor) + 1);
+  return frame_bytes + estimate_page_tables(config.pool_backing, frame_bytes, process_count) +
+         descriptor_bytes +
+         estimate_page_tables(config.metadata_backing, descriptor_bytes, process_count);
+}
+
+std::uint64_t get_available_pool_memory(const InstanceConfig& config, const MemoryLimits& limits) {
+  if (config.pool_backing != PageBacking::kHugetlb) return limits.get_available_bytes();
+  return std::min(limits.hugetlb_available_bytes,
+                  limits.hugetlb_free_bytes + limits.get_available_bytes());
+}
+
+Status check_pool_memory(const InstanceConfig& config, const MemoryLimits& limits,
+                         std::uint32_t extent_count, std::uint32_t process_count) {
+  std::uint64_t required_bytes = estimate_pool_memory(config, extent_count, process_count);
+  if (config.pool_backing == PageBacking::kHugetlb) {
+    const std::uint64_t frame_bytes = extent_count * config.extent_size_bytes;
+    if (frame_bytes > limits.hugetlb_available_bytes) {
+      return make_error(ErrorCode::kResourceExhausted,
+                        "{} of hugetlb pages are required, but {} are available; raise "
+                        "vm.nr_overcommit_hugepages or the cgroup's hugetlb limit, or request a "
+                        "smaller size",
+                        format_size(frame_bytes), format_size(limits.hugetlb_available_bytes));
+    }
+    required_bytes -= std::min(frame_bytes, limits.hugetlb_free_bytes);
+  }
+  required_bytes += kMinReserveBytes + required_bytes / kReserveDivisor;
+  if (required_bytes <= limits.get_available_bytes()) return {};
+  const bool is_cgroup_limit = limits.get_available_bytes() < limits.host_available_bytes;
+  return make_error(ErrorCode::kResourceExhausted,
+                    "{} of memory are required, including a reserve and page tables for {} "
+                    "processes, but the {} has {} available; {}{} or request a smaller size",
+                    format_size(required_bytes), process_count, is_cgroup_limit ? "cgroup" : "host",
+                    format_size(limits.get_available_bytes()),
+                    config.pool_backing == PageBacking::kSmallPages ? "enable huge pages, " : "",
+                    is_cgroup_limit ? "raise the cgroup's limit" : "free memory");
+}
+
+}  // namespace pagepool

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/units.h"
+#include "platform/memory_limits.h"
+
+namespace pagepool {
+
+// A resize works for one slice and then sleeps, so that a process that was woken on the same CPU,
+// whatever its priority, waits less than a disk read takes.
+inline constexpr Duration kWorkSlice = std::chrono::microseconds(400);
+inline constexpr Duration kSlicePause = std::chrono::microseconds(20);
+// How often the coordinator checks on other processes and on its own threads.
+inline constexpr Duration kPollInterval = std::chrono::microseconds(500);
+
+// Returns how many CPUs a resize may occupy, in all processes together.
+[[nodiscard]] inline std::uint32_t get_resize_cpu_count() {
+  return divide_rounding_up(count_usable_cpus(), 4);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,101 @@
+#include "resize/population.h"
+
+#include <algorithm>
+
+#include "platform/clock.h"
+#include "resize/pacing.h"
+
+namespace pagepool {
+
+// Shared with the threads, which may outlive the Population.
+struct Population::Work {
+  struct Region {
+    std::span<std::byte> range;
+    PageBacking backing;
+    Atomic<std::uint64_t> claimed_bytes;
+  };
+
+  Status populate_region(Region& region) {
+    TimePoint slice_end = get_time() + kWorkSlice;
+    while (!is_cancelled.load()) {
+      const std::uint64_t offset_bytes = region.claimed_bytes.fetch_add(kHugePageSizeBytes);
+      if (offset_bytes >= region.range.size()) break;
+      const std::span<std::byte> chunk = region.range.subspan(
+          offset_bytes, std::min(kHugePageSizeBytes, region.range.size() - offset_bytes));
+      PAGEPOOL_ASSIGN(const std::uint64_t missing_bytes, populate_memory(chunk, region.backing));
+      if (missing_bytes != 0 && &region == &frames) {
+        missing_huge_page_counts[offset_bytes / extent_size_bytes].fetch_add(1);
+        small_page_bytes.fetch_add(missing_bytes);
+      }
+      // Otherwise each change of access at a barrier would rewrite millions of entries in one step.
+      if (missing_bytes != 0 || region.backing == PageBacking::kSmallPages) {
+        PAGEPOOL_TRY(drop_page_table_entries(chunk));
+      }
+      if (is_paced && get_time() >= slice_end) {
+        sleep_for(kSlicePause);
+        slice_end = get_time() + kWorkSlice;
+      }
+    }
+    return {};
+  }
+
+  Status populate_regions() {
+    Status status = populate_region(descriptors);
+    if (status) status = populate_region(frames);
+    if (!status) is_cancelled.store(true);
+    return status;
+  }
+
+  Region descriptors;
+  Region frames;
+  std::uint64_t extent_size_bytes;
+  bool is_paced;
+  std::vector<Atomic<std::uint8_t>> missing_huge_page_counts;  // By extent of `frames`.
+  Atomic<std::uint64_t> small_page_bytes;
+  Atomic<bool> is_cancelled;
+};
+
+Population::Population(const SharedState& shared, ExtentRange extents, std::span<std::byte> frames,
+                       std::uint32_t thread_count, bool is_paced)
+    : shared_(shared),
+      extents_(extents),
+      work_(std::make_shared<Work>()),
+      tasks_(std::min<std::uint64_t>(thread_count,
+                                     divide_rounding_up(frames.size(), kHugePageSizeBytes))) {
+  const InstanceConfig& config = shared.get_config();
+  work_->descriptors.range = get_descriptor_memory(shared, extents);
+  work_->descriptors.backing = config.metadata_backing;
+  work_->frames.range = frames;
+  work_->frames.backing = config.pool_backing;
+  work_->extent_size_bytes = config.extent_size_bytes;
+  work_->is_paced = is_paced;
+  work_->missing_huge_page_counts = std::vector<Atomic<std::uint8_t>>(extents.get_count());
+  for (BackgroundTask& task : tasks_) {
+    task.start([work = work_] { return work->populate_regions(); }, [] {});
+  }
+}
+
+void Population::cancel() { work_->is_cancelled.store(true); }
+
+std::optional<Status> Population::poll_result() {
+  for (; !tasks_.empty(); tasks_.pop_back()) {
+    const std::optional<Status> status = tasks_.back().take_result();
+    if (!status) return std::nullopt;
+    if (!*status) result_ = *status;
+  }
+  for (std::uint32_t index = 0; index < extents_.get_count(); ++index) {
+    shared_.header->resize.missing_huge_page_counts.at(extents_.first + index)
+        .store_release(work_->missing_huge_page_counts[index].load());
+  }
+  return result_;
+}
+
+std::uint32_t Population::count_remaining_extents() const {
+  const std::uint64_t size_bytes = work_->frames.range.size();
+  return (size_bytes - std::min(size_bytes, work_->frames.claimed_bytes.load())) /
+         work_->extent_size_bytes;
+}
+
+std::uint64_t Population::get_small_page_bytes() const { return work_->small_page_bytes.load(); }
+
+}  // namespace pagepool

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "layout/shared_state.h"
+#include "platform/background_task.h"
+
+namespace pagepool {
+
+[[nodiscard]] inline std::span<std::byte> get_descriptor_memory(const SharedState& shared,
+                                                                ExtentRange extents) {
+  const InstanceConfig& config = shared.get_config();
+  return shared.get_descriptor_memory(config.get_frame_count(extents.first),
+                                      config.get_frame_count(extents.end));
+}
+
+// Allocates the memory of a range of extents, frames and descriptors, on background threads. A
+// shortage that the kernel reports is an error and never a signal.
+class Population {
+ public:
+  // `frames` are the accessible addresses of `extents`. Paced threads sleep after each kWorkSlice.
+  Population(const SharedState& shared, ExtentRange extents, std::span<std::byte> frames,
+             std::uint32_t thread_count, bool is_paced);
+
+  // Makes the threads return after their current 2 MiB.
+  void cancel();
+
+  // Returns the result once all threads have returned, and then records missing huge pages.
+  [[nodiscard]] std::optional<Status> poll_result();
+
+  // Returns the number of extents of which nothing has been allocated.
+  [[nodiscard]] std::uint32_t count_remaining_extents() const;
+  [[nodiscard]] std::uint64_t get_small_page_bytes() const;
+
+ private:
+  struct Work;
+
+  const SharedState& shared_;
+  ExtentRange extents_;
+  std::shared_ptr<Work> work_;
+  std::vector<BackgroundTask> tasks_;
+  Status result_;
+};
+
+}  // namespace pagepool

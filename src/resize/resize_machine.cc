@@ -1,0 +1,338 @@
+#include "resize/resize_machine.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "pool/free_frames.h"
+#include "registry/barrier.h"
+#include "resize/checkpoint_wait.h"
+#include "resize/drain.h"
+#include "resize/kill_requests.h"
+#include "resize/memory_activities.h"
+#include "resize/outcome.h"
+#include "resize/process_activities.h"
+#include "storage/manifest.h"
+
+namespace pagepool {
+namespace {
+
+using enum ResizePhase;
+
+// A stalled history file delays a reply by at most this. The id of a commit is in the manifest.
+constexpr Duration kMaxHistoryWait = std::chrono::seconds(1);
+
+class ConditionWait : public Activity {
+ public:
+  explicit ConditionWait(std::function<bool()> is_complete)
+      : is_complete_(std::move(is_complete)) {}
+
+  ActivityState run_step() override { return {.is_complete = is_complete_()}; }
+
+ private:
+  std::function<bool()> is_complete_;
+};
+
+ResizePhase get_next_phase(ResizePhase phase) {
+  return phase == kRelease ? kRecord : static_cast<ResizePhase>(static_cast<int>(phase) + 1);
+}
+
+}  // namespace
+
+ResizeMachine::ResizeMachine(Participant& participant, Waker& waker, const DataPaths& paths,
+                             const PredecessorLock& lock, const HistoryKeeper& history)
+    : participant_(participant),
+      shared_(participant.get_shared_state()),
+      state_(shared_.header->resize),
+      waker_(waker),
+      paths_(paths),
+      lock_(lock),
+      history_(history),
+      holder_(participant),
+      operation_(state_.operation.load()) {
+  if (operation_.phase == kIdle) return;
+  log_info("continuing a resize in phase {}", get_phase_name(operation_.phase));
+  // The memory checks cannot tell what a predecessor has populated, so that is released first.
+  if (operation_.phase == kPrepare && operation_.is_grow()) plan_release();
+  plan_phase();
+}
+
+void ResizeMachine::start_operation(const ResizeOperation& operation) {
+  operation_ = operation;
+  operation_.start_time = operation_.phase_start_time = get_time();
+  operation_.first_kill_position = state_.kills.get_count();
+  operation_.history_position = state_.history.resizes.get_count();
+  state_.operation.store(operation_);
+  PAGEPOOL_FAILPOINT("coordinator.after_accept");
+  plan_phase();
+}
+
+void ResizeMachine::start_rollback(const ResizeFailure& failure) {
+  PAGEPOOL_CHECK(operation_.is_reversible(), "phase={}", get_phase_name(operation_.phase));
+  operation_.set_failure(failure.reason_code, failure.reason);
+  enter_phase(kRollback);
+}
+
+void ResizeMachine::enter_phase(ResizePhase phase) {
+  plan_.clear();
+  const TimePoint now = get_time();
+  operation_.phase_durations.at(static_cast<std::size_t>(operation_.phase)) =
+      now - std::exchange(operation_.phase_start_time, now);
+  operation_.phase = phase;
+  state_.operation.store(operation_);
+  plan_phase();
+}
+
+Duration ResizeMachine::run_step() {
+  if (operation_.phase == kIdle || operation_.phase == kReply) return Duration::max();
+  if (operation_.is_reversible() && get_time() - operation_.start_time >= operation_.timeout) {
+    start_rollback(describe_timeout());
+  }
+  while (!activity_ && !plan_.empty()) {
+    activity_ = plan_.front().create_activity();
+    if (!activity_) plan_.pop_front();
+  }
+  if (!activity_) {
+    enter_phase(get_next_phase(operation_.phase));
+    return Duration::zero();
+  }
+  const ActivityState state = activity_->run_step();
+  publish_progress(plan_.front().name, state);
+  if (state.failure) {
+    start_rollback(*state.failure);
+  } else if (state.is_complete) {
+    activity_.reset();
+    plan_.pop_front();
+  } else {
+    return state.sleep_duration;
+  }
+  return Duration::zero();
+}
+
+void ResizeMachine::add_action(std::function<void()> action) {
+  plan_.push_back({"", [action = std::move(action)] {
+                     action();
+                     return nullptr;
+                   }});
+}
+
+template <typename ActivityType, typename... Arguments>
+void ResizeMachine::add_activity(const char* name, Arguments... arguments) {
+  plan_.push_back({name, [... arguments = std::move(arguments)] {
+                     return std::make_unique<ActivityType>(arguments...);
+                   }});
+}
+
+void ResizeMachine::add_wait(const char* name, std::function<bool()> is_complete) {
+  add_activity<ConditionWait>(name, std::move(is_complete));
+}
+
+void ResizeMachine::add_predecessor_wait() {
+  if (!lock_.is_held()) add_wait("wait_for_predecessor", [this] { return lock_.is_held(); });
+}
+
+FrameIndex ResizeMachine::get_first_frame() const {
+  return shared_.get_config().get_frame_count(operation_.get_changed_extents().first);
+}
+
+FrameIndex ResizeMachine::get_end_frame() const {
+  return shared_.get_config().get_frame_count(operation_.get_changed_extents().end);
+}
+
+void ResizeMachine::plan_phase() {
+  // What the previous phase or coordinator asked of the supervisor no longer applies.
+  state_.barrier_deadline.store({});
+  request_kills(shared_, {});
+  switch (operation_.phase) {
+    case kPrepare:
+      add_action([] { PAGEPOOL_FAILPOINT("coordinator.prepare"); });
+      return operation_.is_grow() ? plan_grow() : plan_drain();
+    case kStartBarrier:
+      return plan_barrier(BarrierKind::kStart, operation_.old_size.extent_count);
+    case kSwitchBarrier:
+      return plan_barrier(BarrierKind::kSwitch, operation_.target_extent_count);
+    case kCommit:
+      return plan_commit();
+    case kRelease:
+      add_action([] { PAGEPOOL_FAILPOINT("coordinator.release"); });
+      if (!operation_.is_grow()) plan_release();
+      return;
+    case kRollback:
+      return plan_rollback();
+    case kRecord:
+      return plan_record();
+    case kReply:
+    case kIdle:
+      return;
+  }
+}
+
+void ResizeMachine::plan_grow() {
+  add_predecessor_wait();
+  add_activity<PopulateActivity>("populate", std::ref(participant_),
+                                 operation_.get_changed_extents());
+  const std::uint64_t seed = shared_.header->barrier.current.load().epoch;
+  add_activity<FrameSweep>(
+      "initialize_frames", get_first_frame(), get_end_frame(),
+      [this, seed](FrameIndex index) { initialize_frames(shared_, index, index + 1, seed); });
+}
+
+void ResizeMachine::plan_drain() {
+  if (shared_.get_config().drain_mode == DrainMode::kCheckpoint) {
+    add_activity<CheckpointWait>("checkpoint", std::ref(shared_), std::ref(waker_));
+  }
+  add_activity<Drain>("drain", std::ref(participant_), get_first_frame(), get_end_frame());
+  add_action([] { PAGEPOOL_FAILPOINT("coordinator.after_drain"); });
+  // Unmapping is optional, so it leaves half of the timeout for the barriers.
+  add_activity<UnmapRound>("unmap", std::ref(shared_), std::ref(waker_),
+                           operation_.target_extent_count,
+                           operation_.start_time + operation_.timeout / 2);
+}
+
+void ResizeMachine::plan_barrier(BarrierKind kind, std::uint32_t extent_count) {
+  add_action([this, kind, extent_count] {
+    // A successor keeps the epoch, so that no process pauses twice in one resize.
+    if (shared_.header->barrier.current.load().kind != kind) {
+      publish_barrier(shared_, kind, extent_count);
+    }
+    if (kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("coordinator.start_barrier");
+    if (kind == BarrierKind::kSwitch) PAGEPOOL_FAILPOINT("coordinator.switch_barrier");
+  });
+  const Duration first_duration = operation_.phase_durations[static_cast<int>(kStartBarrier)];
+  add_activity<BarrierWait>("wait_for_processes", std::ref(shared_), std::ref(waker_),
+                            operation_.phase_start_time - first_duration);
+}
+
+void ResizeMachine::plan_commit() {
+  add_action([this] {
+    PAGEPOOL_FAILPOINT("coordinator.commit");
+    // Paused processes resume here, so the manifest write delays no request.
+    publish_barrier(shared_, BarrierKind::kNone, operation_.target_extent_count);
+    PAGEPOOL_FAILPOINT("coordinator.before_manifest");
+  });
+  add_predecessor_wait();
+  // Until the history is written, the manifest has the only durable copy of the last request id.
+  if (history_.is_resize_pending()) {
+    add_wait("write_history", [this] { return !history_.is_resize_pending(); });
+  }
+  const PoolRecord new_record{
+      .generation = operation_.old_size.generation + 1U,
+      .pool_bytes = operation_.target_extent_count * shared_.get_config().extent_size_bytes,
+      .request_id = decltype(PoolRecord::request_id)(operation_.request.request_id.get_text())};
+  static_assert(sizeof(new_record.request_id) >= sizeof(RequestId));
+  const auto task =
+      std::make_shared<RetriedTask>("commit the resize", [paths = paths_, new_record]() -> Status {
+        PAGEPOOL_ASSIGN(const PoolRecord old_record, read_pool_record(paths));
+        PoolRecord record = new_record;
+        record.configured_pool_bytes = old_record.configured_pool_bytes;
+        return persist_pool_record(paths, record);
+      });
+  add_wait("write_manifest", [task] { return task->poll_success(); });
+  add_action([this] { publish_commit(); });
+}
+
+void ResizeMachine::publish_commit() {
+  PAGEPOOL_FAILPOINT("coordinator.after_manifest");
+  const std::uint32_t extent_count = operation_.target_extent_count;
+  shared_.header->barrier.committed.store({operation_.old_size.generation + 1U, extent_count});
+  PAGEPOOL_FAILPOINT("coordinator.after_publish");
+  set_allocation_limit(shared_, shared_.get_config().get_frame_count(extent_count));
+  publish_barrier(shared_, BarrierKind::kNone, extent_count);
+}
+
+void ResizeMachine::plan_release() {
+  add_predecessor_wait();
+  add_activity<ReleaseActivity>("release_memory", std::ref(participant_),
+                                operation_.get_changed_extents());
+}
+
+void ResizeMachine::plan_rollback() {
+  add_action([this] {
+    PAGEPOOL_FAILPOINT("coordinator.rollback");
+    publish_barrier(shared_, BarrierKind::kNone, operation_.old_size.extent_count);
+    PAGEPOOL_FAILPOINT("coordinator.after_rollback_barrier");
+  });
+  if (const std::shared_ptr<Activity> activity = std::move(activity_)) {
+    add_wait("stop_threads", [activity] { return activity->stop_threads(); });
+  }
+  if (operation_.is_grow()) {
+    plan_release();
+  } else {
+    add_activity<FrameSweep>("restore_frames", get_first_frame(), get_end_frame(),
+                             [this](FrameIndex index) { holder_.restore_frame(index); });
+    add_action([this] {
+      PAGEPOOL_FAILPOINT("coordinator.after_restore");
+      set_allocation_limit(shared_, get_end_frame());
+    });
+  }
+  // Sleeping processes that have switched would otherwise keep the abandoned size mapped.
+  if (operation_.phase_durations[static_cast<int>(kSwitchBarrier)] != Duration::zero()) {
+    add_activity<WakeRound>("wake_processes", std::ref(shared_), std::ref(waker_));
+  }
+}
+
+void ResizeMachine::plan_record() {
+  add_action([this] { record_outcome(); });
+  add_wait("write_history", [this, deadline = get_time() + kMaxHistoryWait] {
+    return !history_.is_resize_pending() || get_time() >= deadline;
+  });
+}
+
+void ResizeMachine::record_outcome() {
+  PAGEPOOL_FAILPOINT("coordinator.before_record");
+  ResizeStatistics statistics = state_.statistics.load();
+  if (statistics.next_history_position <= operation_.history_position) {
+    statistics.next_history_position = operation_.history_position + 1;
+    const std::string_view outcome = get_outcome_name(operation_.reason_code);
+    statistics.committed_count +=
+        shared_.header->barrier.committed.load().generation - operation_.old_size.generation;
+    statistics.refused_count += outcome == "refused" ? 1 : 0;
+    statistics.rolled_back_count += outcome == "rolled_back" ? 1 : 0;
+    std::ranges::transform(statistics.phase_durations, operation_.phase_durations,
+                           statistics.phase_durations.begin(), std::plus());
+    state_.statistics.store(statistics);
+  }
+  if (state_.history.resizes.get_count() == operation_.history_position) {
+    state_.history.resizes.append_element(make_resize_entry(shared_, operation_));
+    log_info("{} (after {})", describe_outcome(shared_.get_config(), operation_),
+             format_duration(operation_.phase_start_time - operation_.start_time));
+  }
+  PAGEPOOL_FAILPOINT("coordinator.after_record");
+}
+
+void ResizeMachine::publish_progress(const char* activity_name, const ActivityState& state) {
+  ResizeProgress progress{.history_position = operation_.history_position,
+                          .phase = operation_.phase,
+                          .activity = decltype(ResizeProgress::activity)(activity_name),
+                          .completed_share = state.is_complete ? 1 : state.completed_share,
+                          .released_bytes = state.released_bytes};
+  progress.waiting_process_count = state.waiting_slots.size();
+  for (std::size_t index = 0; index < progress.get_waiting_pids().size(); ++index) {
+    progress.waiting_pids[index] = shared_.slots[state.waiting_slots[index]].pid.load();
+  }
+  state_.progress.store(progress);
+}
+
+ResizeFailure ResizeMachine::describe_timeout() const {
+  std::string detail;
+  if (const ResizeProgress progress = state_.progress.load();
+      progress.describes_phase(operation_)) {
+    detail = fmt::format(" ({} at {:.0f}%", progress.activity.get_text(),
+                         100 * progress.completed_share);
+    if (progress.waiting_process_count != 0) {
+      detail += fmt::format(", waiting for pid {}", fmt::join(progress.get_waiting_pids(), " "));
+    }
+    detail += ')';
+  }
+  return {
+      ReasonCode::kTimeout,
+      fmt::format("timeout={} expired in phase {}{}; increase the timeout or request a "
+                  "smaller change",
+                  format_duration(operation_.timeout), get_phase_name(operation_.phase), detail)};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "pool/frame_holder.h"
+#include "registry/participant.h"
+#include "registry/waker.h"
+#include "resize/activity.h"
+#include "resize/history_keeper.h"
+#include "resize/predecessor_lock.h"
+
+namespace pagepool {
+
+// Takes one resize through its phases. Only the phase is in shared memory: each phase is a list of
+// actions and activities that a successor repeats from the start.
+class ResizeMachine {
+ public:
+  // Continues the published operation, if there is one. The arguments must outlive the machine.
+  ResizeMachine(Participant& participant, Waker& waker, const DataPaths& paths,
+                const PredecessorLock& lock, const HistoryKeeper& history);
+
+  [[nodiscard]] const ResizeOperation& get_operation() const { return operation_; }
+
+  // Publishes `operation`, whose phase is kPrepare or kRecord, when the machine is idle.
+  void start_operation(const ResizeOperation& operation);
+  // Only before ResizePhase::kCommit.
+  void start_rollback(const ResizeFailure& failure);
+  // Leaves ResizePhase::kReply.
+  void finish_operation() { enter_phase(ResizePhase::kIdle); }
+
+  // Advances until ResizePhase::kReply. Returns how long the coordinator can sleep.
+  [[nodiscard]] Duration run_step();
+
+ private:
+  struct PlannedActivity {
+    const char* name;
+    std::function<std::unique_ptr<Activity>()> create_activity;  // Returns null for an action.
+  };
+
+  void enter_phase(ResizePhase phase);
+  void plan_phase();
+  void plan_grow();
+  void plan_drain();
+  void plan_barrier(BarrierKind kind, std::uint32_t extent_count);
+  void plan_commit();
+  void plan_release();
+  void plan_rollback();
+  void plan_record();
+
+  void add_action(std::function<void()> action);
+  void add_wait(const char* name, std::function<bool()> is_complete);
+  template <typename ActivityType, typename... Arguments>
+  void add_activity(const char* name, Arguments... arguments);
+  void add_predecessor_wait();
+
+  void publish_commit();
+  void record_outcome();
+  void publish_progress(const char* activity_name, const ActivityState& state);
+  [[nodiscard]] ResizeFailure describe_timeout() const;
+  [[nodiscard]] FrameIndex get_first_frame() const;
+  [[nodiscard]] FrameIndex get_end_frame() const;
+
+  Participant& participant_;
+  const SharedState& shared_;
+  ResizeState& state_;
+  Waker& waker_;
+  const DataPaths& paths_;
+  const PredecessorLock& lock_;
+  const HistoryKeeper& history_;
+  FrameHolder holder_;
+
+  ResizeOperation operation_;           // Equal to the published one between steps.
+  std::deque<PlannedActivity> plan_;    // The rest of the phase.
+  std::unique_ptr<Activity> activity_;  // The first element of `plan_`, once it has started.
+};
+
+}  // namespace pagepool

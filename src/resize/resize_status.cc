@@ -1,0 +1,138 @@
+#include "resize/resize_status.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "resize/admission.h"
+#include "resize/memory_budget.h"
+#include "resize/outcome.h"
+
+namespace pagepool {
+namespace {
+
+using nlohmann::ordered_json;
+
+// Values that held at one moment.
+struct Snapshot {
+  ResizeOperation operation;
+  ResizeProgress progress;  // Empty unless it describes the operation's phase.
+  CommittedSize committed{};
+  std::optional<HistoryEntry> last_resize;
+};
+
+Snapshot take_snapshot(const SharedState& shared) {
+  const ResizeState& state = shared.header->resize;
+  while (true) {
+    const std::uint64_t version = state.operation.get_version();
+    Snapshot snapshot{state.operation.load(), state.progress.load(),
+                      shared.header->barrier.committed.load()};
+    const ResizeOperation& operation = snapshot.operation;
+    if (!snapshot.progress.describes_phase(operation)) snapshot.progress = {};
+    const std::uint64_t entry_count = state.history.resizes.get_count();
+    snapshot.last_resize =
+        operation.phase == ResizePhase::kRecord && entry_count == operation.history_position
+            ? make_resize_entry(shared, operation)
+            : state.history.resizes.load_element(entry_count - 1);
+    if (state.operation.get_version() == version) return snapshot;
+  }
+}
+
+ordered_json describe_resize(const InstanceConfig& config, const Snapshot& snapshot) {
+  const ResizeOperation& operation = snapshot.operation;
+  if (operation.phase == ResizePhase::kIdle || operation.phase >= ResizePhase::kRecord) return {};
+  const std::span<const std::int32_t> pids = snapshot.progress.get_waiting_pids();
+  ordered_json fields = {
+      {"phase", get_phase_name(operation.phase)},
+      {"target_bytes", operation.target_extent_count * config.extent_size_bytes},
+      {"activity", snapshot.progress.activity.get_text()},
+      {"progress_percent", static_cast<int>(100 * snapshot.progress.completed_share)},
+      {"elapsed_ms", to_milliseconds(get_time() - operation.start_time)},
+      {"waiting_pids", std::vector(pids.begin(), pids.end())},
+      {"waiting_process_count", snapshot.progress.waiting_process_count},
+      {"timeout_ms", to_milliseconds(operation.timeout)}};
+  if (const auto id = operation.request.request_id.get_text(); !id.empty())
+    fields["request_id"] = id;
+  return fields;
+}
+
+std::uint64_t get_release_pending_bytes(const InstanceConfig& config, const Snapshot& snapshot) {
+  const ResizeOperation& operation = snapshot.operation;
+  const bool is_committed =
+      operation.phase == ResizePhase::kRelease ||
+      (operation.phase == ResizePhase::kCommit && snapshot.committed != operation.old_size);
+  if (operation.is_grow() ? operation.phase != ResizePhase::kRollback : !is_committed) return 0;
+  return operation.get_changed_extents().get_count() * config.extent_size_bytes -
+         snapshot.progress.released_bytes;
+}
+
+template <typename Ring>
+std::uint64_t collect_entries(const Ring& ring, std::vector<HistoryEntry>& entries) {
+  const std::uint64_t end_position = ring.get_count();
+  for (std::uint64_t position = ring.get_first_position(); position < end_position; ++position) {
+    const std::optional<HistoryEntry> entry = ring.load_element(position);
+    if (entry && !entry->json.get_text().empty()) entries.push_back(*entry);
+  }
+  return end_position;
+}
+
+}  // namespace
+
+std::string format_resize_status(const SharedState& shared) {
+  const InstanceConfig& config = shared.get_config();
+  const ResizeState& state = shared.header->resize;
+  const Snapshot snapshot = take_snapshot(shared);
+  const std::uint32_t extent_count = snapshot.committed.extent_count;
+  std::uint64_t small_page_bytes = 0;
+  for (std::uint32_t index = 0; index < extent_count; ++index) {
+    small_page_bytes += config.pool_backing == PageBacking::kSmallPages
+                            ? config.extent_size_bytes
+                            : state.missing_huge_page_counts[index].load() * kHugePageSizeBytes;
+  }
+  const SizingSignals signals = state.sizing_signals.load();
+  ordered_json curve = ordered_json::array();
+  for (const auto& point : std::span(signals.miss_ratio_curve).first(signals.point_count)) {
+    curve.push_back({{"pool_bytes", point.pool_bytes}, {"miss_ratio", point.miss_ratio}});
+  }
+  const HistoryEntry last_entry = snapshot.last_resize.value_or(HistoryEntry{});
+  const std::string_view last_resize = last_entry.json.get_text();
+  const ordered_json fields = {
+      {"generation", std::uint64_t{snapshot.committed.generation}},
+      {"pool_bytes", extent_count * config.extent_size_bytes},
+      {"resize", describe_resize(config, snapshot)},
+      {"last_resize", ordered_json::parse(last_resize.empty() ? "null" : last_resize)},
+      {"release_pending_bytes", get_release_pending_bytes(config, snapshot)},
+      {"required_memory_bytes",
+       estimate_pool_memory(config, extent_count, count_active_slots(shared))},
+      {"small_page_bytes", small_page_bytes},
+      {"available_memory_bytes", signals.available_memory_bytes},
+      {"memory_pressure_percent", signals.memory_pressure_percent
+                                      ? ordered_json(*signals.memory_pressure_percent)
+                                      : ordered_json()},
+      {"miss_ratio_curve", std::move(curve)}};
+  return fields.dump(-1, ' ', false, ordered_json::error_handler_t::replace);
+}
+
+std::string format_history(const SharedState& shared) {
+  const ResizeState& state = shared.header->resize;
+  std::vector<HistoryEntry> entries;
+  std::uint64_t kill_position = 0;
+  if (state.history.is_loaded.load()) {
+    kill_position =
+        collect_entries(state.history.kills, entries) - state.history.loaded_kill_count.load();
+    collect_entries(state.history.resizes, entries);
+  }
+  // Kills that the coordinator has not copied yet.
+  for (; const auto kill = state.kills.load_element(kill_position); ++kill_position) {
+    entries.push_back(make_kill_entry(*kill));
+  }
+  std::ranges::stable_sort(entries, {}, &HistoryEntry::unix_time_ms);
+  std::string text = "[";
+  for (const HistoryEntry& entry : entries) {
+    if (text.size() > 1) text += ',';
+    text += entry.json.get_text();
+  }
+  return text + ']';
+}
+
+}  // namespace pagepool
