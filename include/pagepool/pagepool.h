@@ -127,12 +127,14 @@ int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_
 
 /* Write fences */
 
-/* Waits for every write that any process, dead or alive, submitted before this call. */
+/* Waits for every write that any process, dead or alive, submitted before this call. A submitted
+ * write takes effect even if its process is killed, so call this after taking over the lock of a
+ * dead process, as on EOWNERDEAD. */
 int pagepool_wait_for_writes(pagepool_handle* handle);
 
-/* A submitted write takes effect even if its process is killed, so call this after acquiring a
- * lock that a killed process may have held. It waits for the writes of every process, thread and
- * handle that has ended. If there are none, it makes no system call and waits for nobody. */
+/* For file locks, which do not report a holder's death: call this after each acquisition. It waits
+ * for the writes of every process, thread and handle that has ended. If none has ended recently,
+ * it makes no system call. */
 int pagepool_wait_for_orphaned_writes(pagepool_handle* handle);
 
 /* Returns a new read-only, close-on-exec descriptor for F_OFD_SETLK, which the caller closes. It

@@ -1,6 +1,7 @@
 #include "access/write_fence.h"
 
 #include "registry/channels.h"
+#include "registry/slots.h"
 
 namespace pagepool {
 
@@ -21,6 +22,14 @@ bool WriteFence::is_complete() {
     return pending.channel->completed_count.load() >= pending.submitted_count;
   });
   return pending_channels_.empty();
+}
+
+bool may_have_orphaned_writes(const SharedState& shared) {
+  for (const ProcessSlot& slot : shared.get_used_slots()) {
+    if (slot.role.load() != Role::kAttached) continue;
+    if (slot.state.load() == SlotState::kLeft || has_owner_ended(slot)) return true;
+  }
+  return false;
 }
 
 Lsn request_checkpoint(const SharedState& shared, const Waker& waker) {

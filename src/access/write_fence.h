@@ -26,6 +26,10 @@ class WriteFence {
   std::vector<PendingChannel> pending_channels_;
 };
 
+// False if every attached process, thread or handle that has ended has no incomplete write. It only
+// reads the slots: the supervisor frees an attached slot once the writes of its channel are done.
+[[nodiscard]] bool may_have_orphaned_writes(const SharedState& shared);
+
 // Forces a checkpoint of every write completed so far. It is done once LogState::tail_lsn reaches
 // the returned LSN, and has failed if LogState::failed_checkpoint_count increases first.
 Lsn request_checkpoint(const SharedState& shared, const Waker& waker);

@@ -1,0 +1,247 @@
+#include "library/attachment.h"
+
+#include <algorithm>
+#include <array>
+
+#include "access/write_fence.h"
+#include "platform/wait.h"
+#include "registry/channels.h"
+
+namespace pagepool::library {
+namespace {
+
+// Nobody wakes a sleeper when the supervisor dies.
+constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kMinAttachInterval = std::chrono::milliseconds(5);
+constexpr Duration kMaxAttachInterval = std::chrono::milliseconds(100);
+// For events that produce no wake-up: a fence, or any event once descriptors are exhausted.
+constexpr Duration kPollingInterval = std::chrono::microseconds(500);
+
+}  // namespace
+
+Result<Session*> Attachment::get_live_session() {
+  if (session_ && session_->is_server_alive()) return session_.get();
+  const TimePoint deadline = get_time() + target_.restart_timeout;
+  for (Duration interval = kMinAttachInterval;;
+       interval = std::min(2 * interval, kMaxAttachInterval)) {
+    retire_session();
+    const Status status = open_session(deadline - get_time());
+    if (status && session_->is_server_alive()) return session_.get();
+    if (status) continue;
+    const Error& error = status.error();
+    if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout) {
+      return Failure(error);
+    }
+    const Duration remaining_time = deadline - get_time();
+    if (remaining_time <= Duration::zero()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "{}; restart_timeout={} expired; the next call tries again", error.message,
+                        format_duration(target_.restart_timeout));
+    }
+    sleep_for(std::min(interval, remaining_time));
+  }
+}
+
+Status Attachment::open_session(Duration timeout) {
+  PAGEPOOL_ASSIGN(auto session, Session::open(target_.socket_path, timeout));
+  return adopt_session(std::move(session));
+}
+
+Status Attachment::adopt_session(std::unique_ptr<Session> session) {
+  const auto& instance_id = session->get_shared_state().get_config().instance_id;
+  if (!target_.instance_id) target_.instance_id = instance_id;
+  if (target_.instance_id != instance_id) {
+    return make_error(ErrorCode::kProtocol,
+                      "{} now belongs to another instance, in which this handle's volume ids are "
+                      "invalid; detach and attach again",
+                      target_.socket_path);
+  }
+  session_ = std::move(session);
+  return {};
+}
+
+void Attachment::retire_session() {
+  if (!session_) return;
+  requests_.fail_submitted_writes();
+  if (poll_descriptor_) poll_descriptor_->remove_sources();
+  if (session_->has_pins()) pinning_sessions_.push_back(std::move(session_));
+  session_.reset();
+}
+
+SessionList Attachment::take_sessions() {
+  requests_.fail_submitted_writes();
+  requests_.fail_unsubmitted_requests(
+      {ErrorCode::kUnavailable, "the submitting thread exited; the request had no effect"});
+  if (poll_descriptor_) poll_descriptor_->remove_sources();
+  if (session_) pinning_sessions_.push_back(std::move(session_));
+  return std::exchange(pinning_sessions_, {});
+}
+
+bool Attachment::is_in_use() const {
+  return requests_.get_request_count() != 0 || !pinning_sessions_.empty() ||
+         (session_ && session_->has_pins());
+}
+
+Duration Attachment::get_sleep_limit() const {
+  return std::min(session_->get_reader().get_sleep_limit(),
+                  requests_.is_waiting_for_frames() ? kFrameRetryInterval : kLivenessCheckInterval);
+}
+
+void Attachment::sleep_once(WaitTicket& ticket, WakeSource source, Duration timeout) {
+  timeout = std::min(timeout, get_sleep_limit());
+  if (source != WakeSource::kDiskRead && !requests_.has_reads()) {
+    return ticket.wait_for_wake(timeout);
+  }
+  session_->get_reader().submit_reads();
+  if (source == WakeSource::kSlot || requests_.has_submitted_writes()) {
+    if (!session_->request_wake_pipe()) timeout = std::min(timeout, kPollingInterval);
+    if (!ticket.arm_descriptor()) timeout = Duration::zero();
+  }
+  const std::array descriptors = {session_->get_wake_pipe(),
+                                  session_->get_reader().get_io_descriptor()};
+  const bool is_pipe_readable = (wait_until_readable(descriptors, timeout) & 1) != 0;
+  ticket.disarm_descriptor();
+  if (is_pipe_readable) drain_wake_descriptor(session_->get_wake_pipe());
+}
+
+template <typename Predicate>
+bool Attachment::wait_in_session(WakeSource source, Predicate is_done, TimePoint deadline) {
+  while (session_->is_server_alive()) {
+    WaitTicket ticket(session_->get_waiter());
+    requests_.advance_requests(*session_);
+    if (is_done()) return true;
+    const Duration remaining_time = deadline - get_time();
+    if (remaining_time <= Duration::zero()) return true;
+    sleep_once(ticket, source, remaining_time);
+  }
+  return false;
+}
+
+template <typename Predicate>
+void Attachment::wait_for_requests(Predicate is_done, TimePoint deadline) {
+  while (!session_ || !wait_in_session(WakeSource::kNone, is_done, deadline)) {
+    retire_session();
+    if (is_done()) return;
+    if (const auto session = get_live_session(); !session) {
+      return requests_.fail_unsubmitted_requests(session.error());
+    }
+  }
+}
+
+Status Attachment::run_request(pagepool_operation operation, std::span<pagepool_page> pages) {
+  PAGEPOOL_TRY(get_live_session());
+  const auto release_request = [this](Request* request) { requests_.release_request(*request); };
+  const std::unique_ptr<Request, decltype(release_request)> request(
+      &requests_.start_request(*session_,
+                               {.operation = operation, .pages = pages, .is_synchronous = true}),
+      release_request);
+  const auto has_result = [&] { return request->result.has_value(); };
+  if (!has_result()) wait_for_requests(has_result, TimePoint::max());
+  return std::move(*request->result);
+}
+
+Status Attachment::submit_request(const Request& request) {
+  if (requests_.get_request_count() >= PAGEPOOL_MAX_PENDING_REQUEST_COUNT) {
+    return make_error(ErrorCode::kBusy,
+                      "the handle has {} pending requests; call pagepool_poll_completions first",
+                      requests_.get_request_count());
+  }
+  PAGEPOOL_TRY(get_live_session());
+  requests_.start_request(*session_, request);
+  return {};
+}
+
+void Attachment::wait_for_completion(TimePoint deadline) {
+  if (poll_descriptor_ && session_) drain_wake_descriptor(session_->get_wake_pipe());
+  wait_for_requests(
+      [this] { return requests_.has_completions() || requests_.get_request_count() == 0; },
+      deadline);
+}
+
+Result<const std::byte*> Attachment::pin_page(VolumeId volume_id, std::uint64_t page_number) {
+  const std::byte* page = nullptr;
+  ReadResult result;
+  const auto try_pin = [&] {
+    result = session_->pin_page(make_page_key(volume_id, page_number), page);
+    return !result.is_pending();
+  };
+  do {
+    PAGEPOOL_TRY(get_live_session());
+  } while (!wait_in_session(WakeSource::kDiskRead, try_pin));
+  if (result.code != ErrorCode::kOk) return make_read_error(volume_id, page_number, result);
+  return page;
+}
+
+Status Attachment::unpin_page(const std::byte* page) {
+  if (session_ && session_->unpin_page(page)) return {};
+  for (auto session = pinning_sessions_.begin(); session != pinning_sessions_.end(); ++session) {
+    if (!(*session)->unpin_page(page)) continue;
+    if (!(*session)->has_pins()) pinning_sessions_.erase(session);
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "page={} is not pinned by this handle",
+                    static_cast<const void*>(page));
+}
+
+Status Attachment::prefetch_pages(PageKey first_key, std::size_t page_count) {
+  PAGEPOOL_TRY(get_live_session());
+  requests_.advance_requests(*session_);
+  PageReader& reader = session_->get_reader();
+  for (PageKey key = first_key; key.page_number - first_key.page_number < page_count;
+       ++key.page_number) {
+    const ScopedStep step(session_->get_participant());
+    if (!reader.prefetch_page(key)) break;
+  }
+  reader.submit_reads();
+  return {};
+}
+
+Status Attachment::wait_for_writes() {
+  PAGEPOOL_TRY(get_live_session());
+  WriteFence fence(session_->get_shared_state(), session_->get_instance().waker);
+  while (!fence.is_complete() && session_->is_server_alive()) sleep_for(kPollingInterval);
+  // Recovery decides the outcome of every write to a server that has stopped.
+  PAGEPOOL_TRY(get_live_session());
+  return {};
+}
+
+Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
+  const auto is_answered = [this] { return !is_control_request_pending(session_->get_mailbox()); };
+  do {  // An earlier call may have run out of memory while it waited.
+    PAGEPOOL_TRY(get_live_session());
+  } while (!wait_in_session(WakeSource::kSlot, is_answered));
+  session_->submit_volume_request(request);
+  wait_in_session(WakeSource::kSlot, is_answered);
+  const ControlReply reply = session_->get_mailbox().reply;
+  if (!session_->is_server_alive()) {
+    return make_error(ErrorCode::kOutcomeUnknown,
+                      "the server stopped during the volume operation, which took effect "
+                      "completely or not at all; open the volume to find out");
+  }
+  if (reply.code != ErrorCode::kOk) return make_error(reply.code, "{}", reply.text.get_text());
+  return static_cast<VolumeId>(reply.value);
+}
+
+Result<int> Attachment::get_poll_descriptor() {
+  if (!poll_descriptor_) {
+    PAGEPOOL_ASSIGN(poll_descriptor_, PollDescriptor::create());
+  }
+  return poll_descriptor_->get_descriptor();
+}
+
+void Attachment::update_poll_descriptor() {
+  if (!poll_descriptor_) return;
+  if (requests_.get_request_count() == 0) return poll_descriptor_->set_timer(Duration::max());
+  if (requests_.has_completions() || !session_ || !session_->is_server_alive()) {
+    return poll_descriptor_->set_timer(Duration::zero());
+  }
+  const bool has_sources = session_->request_wake_pipe() &&
+                           poll_descriptor_->add_source(session_->get_wake_pipe()) &&
+                           poll_descriptor_->add_source(session_->get_reader().get_io_descriptor());
+  // The wal_writer stores a result and then loads the mode; this stores the mode and then loads.
+  session_->get_waiter().mode.store(WaitMode::kDescriptor);
+  if (session_->has_write_result()) return poll_descriptor_->set_timer(Duration::zero());
+  poll_descriptor_->set_timer(has_sources ? get_sleep_limit() : kPollingInterval);
+}
+
+}  // namespace pagepool::library

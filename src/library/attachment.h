@@ -1,0 +1,88 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "library/poll_descriptor.h"
+#include "library/request_queue.h"
+#include "library/session.h"
+
+namespace pagepool::library {
+
+inline constexpr Duration kDefaultRestartTimeout = std::chrono::seconds(30);
+
+// The part of a handle that a child of fork() keeps.
+struct AttachTarget {
+  std::string socket_path;  // Absolute.
+  Duration restart_timeout = kDefaultRestartTimeout;
+  // Set by the first session. The caller's volume ids mean nothing to another instance.
+  std::optional<decltype(InstanceConfig::instance_id)> instance_id;
+};
+
+using SessionList = std::list<std::unique_ptr<Session>>;
+
+// The blocking operations of one handle in one process. It does all of the waiting, outside steps,
+// and replaces its session when the server restarts.
+class Attachment {
+ public:
+  explicit Attachment(AttachTarget& target) : target_(target) {}
+
+  // Returns null if there is none. The session's server may have stopped.
+  [[nodiscard]] Session* get_current_session() const { return session_.get(); }
+
+  // Returns a session whose server was alive during the call. Waits for a stopped server.
+  Result<Session*> get_live_session();
+
+  // Makes one attempt to attach, when there is no session.
+  Status open_session(Duration timeout);
+  // Uses a session of the calling thread that has no pin and no request, when there is no session.
+  Status adopt_session(std::unique_ptr<Session> session);
+  // Fails the unfinished requests, and removes every session with its pins.
+  [[nodiscard]] SessionList take_sessions();
+  // Whether take_sessions() would lose a pin or a request.
+  [[nodiscard]] bool is_in_use() const;
+
+  Status run_request(pagepool_operation operation, std::span<pagepool_page> pages);
+  Status submit_request(const Request& request);
+  // Returns once a completion is available, no request is pending, or `deadline` has passed.
+  void wait_for_completion(TimePoint deadline);
+  [[nodiscard]] std::optional<Request> take_completion() { return requests_.take_completion(); }
+
+  Result<const std::byte*> pin_page(VolumeId volume_id, std::uint64_t page_number);
+  Status unpin_page(const std::byte* page);
+  Status prefetch_pages(PageKey first_key, std::size_t page_count);
+
+  // Waits for the writes that any process has submitted.
+  Status wait_for_writes();
+
+  Result<VolumeId> run_volume_request(const VolumeRequest& request);
+
+  Result<int> get_poll_descriptor();
+  // Makes the poll descriptor, if there is one, readable when wait_for_completion() has work.
+  // Call it after every other operation.
+  void update_poll_descriptor();
+
+ private:
+  // What ends a sleep, besides the progress of the pending requests.
+  enum class WakeSource : std::uint8_t { kNone, kDiskRead, kSlot };
+
+  void retire_session();
+  [[nodiscard]] Duration get_sleep_limit() const;
+  void sleep_once(WaitTicket& ticket, WakeSource source, Duration timeout);
+  // Advances the requests until `is_done()` or `deadline`. Returns false if the server stops first.
+  template <typename Predicate>
+  bool wait_in_session(WakeSource source, Predicate is_done, TimePoint deadline = TimePoint::max());
+  // The same across restarts. If the server does not return, the requests fail.
+  template <typename Predicate>
+  void wait_for_requests(Predicate is_done, TimePoint deadline);
+
+  std::unique_ptr<Session> session_;
+  AttachTarget& target_;
+  SessionList pinning_sessions_;  // Of stopped servers. Each stays mapped until its last unpin.
+  RequestQueue requests_;
+  std::optional<PollDescriptor> poll_descriptor_;
+};
+
+}  // namespace pagepool::library

@@ -1,0 +1,120 @@
+#include "library/handle.h"
+
+#include <pthread.h>
+
+#include <map>
+#include <mutex>
+#include <set>
+#include <tuple>
+
+namespace pagepool::library {
+namespace {
+
+// A session can wait for disk reads when it is destroyed, so that happens outside the mutex.
+struct HandleTable {
+  std::mutex mutex;
+  std::set<Handle*> handles;
+  // One entry per live thread that has a token: the sessions that it opened for handles that other
+  // threads have since claimed or detached. It reuses or destroys them.
+  std::map<ThreadToken, SessionList> spare_sessions;
+};
+
+constinit std::atomic<ThreadToken> last_thread_token = 0;
+
+// Unlike a thread_local destructor, that of a key does not run in exit(), so handles stay usable
+// in atexit handlers. pthread_once restarts in a child that was forked during it.
+Status register_thread() {
+  static constinit pthread_once_t once = PTHREAD_ONCE_INIT;
+  static constinit pthread_key_t key = 0;
+  static constinit int key_errno = 0;
+  ::pthread_once(&once, [] {
+    key_errno = ::pthread_key_create(&key, [](void*) { Handle::release_thread_sessions(); });
+  });
+  const int system_errno = key_errno != 0 ? key_errno : ::pthread_setspecific(key, &key);
+  if (system_errno != 0) return make_system_error(system_errno, "cannot set a pthread key");
+  if (current_thread_token == 0) current_thread_token = ++last_thread_token;
+  return {};
+}
+
+}  // namespace
+
+Handle::Handle(std::string socket_path) : target_{.socket_path = std::move(socket_path)} {}
+
+Handle::~Handle() {
+  if (!process_.is_current()) discard_inherited_attachment();
+  if (!attachment_) return;
+  auto& table = get_process_local<HandleTable>();
+  SessionList unused_sessions;
+  const std::lock_guard lock(table.mutex);
+  table.handles.erase(this);
+  if (owner_ != current_thread_token && owner_ != kNoOwner) {
+    SessionList sessions = attachment_->take_sessions();
+    for (const auto& session : sessions) session->revoke_slot();
+    SessionList& owner_sessions = table.spare_sessions.at(owner_);
+    owner_sessions.splice(owner_sessions.end(), sessions);
+  }
+  const auto own_sessions = table.spare_sessions.find(current_thread_token);
+  if (own_sessions != table.spare_sessions.end()) unused_sessions.swap(own_sessions->second);
+}
+
+void Handle::discard_inherited_attachment() {
+  // Only the thread that forked is known to have been outside a call. Another thread's attachment
+  // may be inconsistent, so its memory and descriptors stay allocated.
+  if (owner_ != current_thread_token && owner_ != kNoOwner) std::ignore = attachment_.release();
+  attachment_.reset();
+  owner_ = kNoOwner;
+  process_ = ProcessIdentity();
+}
+
+Result<Attachment*> Handle::claim_attachment() {
+  if (is_owned_by_caller()) return attachment_.get();
+  if (!process_.is_current()) discard_inherited_attachment();
+  PAGEPOOL_TRY(register_thread());
+  auto& table = get_process_local<HandleTable>();
+  if (!attachment_) attachment_ = std::make_unique<Attachment>(target_);
+
+  SessionList unused_sessions;
+  const std::lock_guard lock(table.mutex);
+  table.handles.insert(this);
+  SessionList& own_sessions = table.spare_sessions[current_thread_token];
+  if (owner_ != kNoOwner) {
+    if (attachment_->is_in_use()) {
+      return make_error(ErrorCode::kBusy,
+                        "another thread has pins or pending requests on this handle; finish them "
+                        "in that thread first");
+    }
+    SessionList& owner_sessions = table.spare_sessions.at(owner_);
+    owner_sessions.splice(owner_sessions.end(), attachment_->take_sessions());
+  }
+  owner_ = current_thread_token;
+  for (auto next = own_sessions.begin(); next != own_sessions.end();) {
+    const auto position = next++;
+    std::unique_ptr<Session>& session = *position;
+    if (!session->is_revoked() && session->is_server_alive()) {
+      if (attachment_->get_current_session() != nullptr ||
+          session->get_socket_path() != target_.socket_path) {
+        continue;
+      }
+      // The next attempt to attach reports a failure.
+      std::ignore = attachment_->adopt_session(std::move(session));
+    }
+    unused_sessions.splice(unused_sessions.end(), own_sessions, position);
+  }
+  return attachment_.get();
+}
+
+void Handle::release_thread_sessions() {
+  auto& table = get_process_local<HandleTable>();
+  SessionList unused_sessions;
+  const std::lock_guard lock(table.mutex);
+  if (auto entry = table.spare_sessions.extract(current_thread_token)) {
+    unused_sessions.swap(entry.mapped());
+  }
+  for (Handle* handle : table.handles) {
+    if (handle->owner_ != current_thread_token) continue;
+    unused_sessions.splice(unused_sessions.end(), handle->attachment_->take_sessions());
+    handle->owner_ = kNoOwner;
+  }
+}
+
+}  // namespace pagepool::library

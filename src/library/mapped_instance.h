@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "access/page_files.h"
+#include "layout/shared_state.h"
+#include "library/attach_exchange.h"
+#include "library/process_local.h"
+#include "registry/pool_mapping.h"
+#include "registry/waker.h"
+
+namespace pagepool::library {
+
+// The segments and descriptors of one start of a server. All sessions of a process share them, and
+// the last one unmaps them. A child of fork() may only destroy an inherited object.
+struct MappedInstance {
+  // Returns this process's mapping of the instance that sent `grant`, and creates it if necessary.
+  static Result<std::shared_ptr<MappedInstance>> map_instance(AttachGrant grant);
+
+  MappedInstance(SharedSegment control, SharedSegment pool, const SharedState& state,
+                 std::vector<FileDescriptor> descriptors);
+  ~MappedInstance();
+
+  SharedState shared;
+  ProcessIdentity process;
+  SharedSegment control_segment;
+  SharedSegment pool_segment;
+  PoolMapping mapping;
+  PageFiles files;
+  std::vector<FileDescriptor> service_events;  // Starts with one element per ServiceId.
+  Waker waker;
+};
+
+}  // namespace pagepool::library

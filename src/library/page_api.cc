@@ -1,0 +1,192 @@
+#include <pagepool/pagepool.h>
+
+#include <vector>
+
+#include "library/api_call.h"
+
+namespace pagepool::library {
+namespace {
+
+static_assert(PAGEPOOL_MAX_BATCH_PAGE_COUNT == kMaxWritePageCount);
+static_assert(PAGEPOOL_MAX_PIN_COUNT == kMaxPinCount);
+
+Status validate_batch(const pagepool_page* pages, std::size_t page_count) {
+  if (page_count == 0 || page_count > PAGEPOOL_MAX_BATCH_PAGE_COUNT) {
+    return make_error(ErrorCode::kInvalidArgument, "page_count={} is not in the range 1 to {}",
+                      page_count, PAGEPOOL_MAX_BATCH_PAGE_COUNT);
+  }
+  PAGEPOOL_REQUIRE_POINTER(pages);
+  for (std::size_t index = 0; index < page_count; ++index) {
+    if (pages[index].buffer == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument, "the buffer for page_number={} is NULL",
+                        pages[index].page_number);
+    }
+  }
+  return {};
+}
+
+Status validate_range(const Session& session, VolumeId volume_id, std::uint64_t first_page_number,
+                      std::size_t page_count) {
+  // The sum saturates.
+  const std::uint64_t last_page_number =
+      first_page_number + std::min(std::max<std::uint64_t>(page_count, 1) - 1, ~first_page_number);
+  const ErrorCode code =
+      check_page_key(session.get_shared_state(), make_page_key(volume_id, last_page_number));
+  if (code != ErrorCode::kOk) return make_read_error(volume_id, last_page_number, {code});
+  return {};
+}
+
+[[gnu::noinline]] int run_batch(pagepool_handle* handle, pagepool_operation operation,
+                                pagepool_page* pages, std::size_t page_count) {
+  return call_attachment(handle, [&](Attachment& attachment) -> Status {
+    PAGEPOOL_TRY(validate_batch(pages, page_count));
+    return attachment.run_request(operation, {pages, page_count});
+  });
+}
+
+[[gnu::noinline]] int wait_for_pin(pagepool_handle* handle, VolumeId volume_id,
+                                   std::uint64_t page_number, const void** page) {
+  return call_attachment(handle, [&](Attachment& attachment) -> Status {
+    PAGEPOOL_REQUIRE_POINTER(page);
+    *page = nullptr;
+    PAGEPOOL_ASSIGN(*page, attachment.pin_page(volume_id, page_number));
+    return {};
+  });
+}
+
+// The hit path uses this session directly. Anything but success is repeated on the general path.
+Session* get_owned_session(const pagepool_handle* handle) {
+  return handle == nullptr ? nullptr : handle->get_owned_session();
+}
+
+}  // namespace
+}  // namespace pagepool::library
+
+using namespace pagepool;
+using namespace pagepool::library;
+
+int pagepool_read_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                       void* buffer) {
+  return catch_exceptions([=]() -> int {
+    Session* const session = get_owned_session(handle);
+    if (session != nullptr && buffer != nullptr) [[likely]] {
+      const ReadResult result = session->read_page(make_page_key(volume_id, page_number),
+                                                   static_cast<std::byte*>(buffer));
+      if (result.code == ErrorCode::kOk) return PAGEPOOL_OK;
+    }
+    pagepool_page page{volume_id, page_number, buffer};
+    return run_batch(handle, PAGEPOOL_READ, &page, 1);
+  });
+}
+
+int pagepool_pin_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                      const void** page) {
+  return catch_exceptions([=]() -> int {
+    Session* const session = get_owned_session(handle);
+    const std::byte* bytes = nullptr;
+    if (session == nullptr || page == nullptr ||
+        session->pin_page(make_page_key(volume_id, page_number), bytes).code != ErrorCode::kOk) {
+      return wait_for_pin(handle, volume_id, page_number, page);
+    }
+    *page = bytes;
+    return PAGEPOOL_OK;
+  });
+}
+
+int pagepool_unpin_page(pagepool_handle* handle, const void* page) {
+  const auto* bytes = static_cast<const std::byte*>(page);
+  Session* const session = get_owned_session(handle);
+  if (session != nullptr && session->unpin_page(bytes)) return PAGEPOOL_OK;
+  return call_attachment(handle,
+                         [=](Attachment& attachment) { return attachment.unpin_page(bytes); });
+}
+
+int pagepool_write_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                        const void* buffer) {
+  pagepool_page page{volume_id, page_number, const_cast<void*>(buffer)};
+  return run_batch(handle, PAGEPOOL_WRITE, &page, 1);
+}
+
+int pagepool_read_pages(pagepool_handle* handle, pagepool_page* pages, size_t page_count) {
+  return run_batch(handle, PAGEPOOL_READ, pages, page_count);
+}
+
+int pagepool_write_pages(pagepool_handle* handle, pagepool_page* pages, size_t page_count) {
+  return run_batch(handle, PAGEPOOL_WRITE, pages, page_count);
+}
+
+int pagepool_write_pages_if_unchanged(pagepool_handle* handle, pagepool_page* pages,
+                                      size_t page_count) {
+  return run_batch(handle, PAGEPOOL_WRITE_IF_UNCHANGED, pages, page_count);
+}
+
+int pagepool_scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
+                        size_t page_count, void* buffer) {
+  return call_attachment(handle, [&](Attachment& attachment) -> Status {
+    PAGEPOOL_REQUIRE_POINTER(buffer);
+    std::size_t page_size_bytes = 0;
+    PAGEPOOL_TRY(query_session(attachment, [&](const Session& session) {
+      page_size_bytes = session.get_shared_state().get_config().page_size_bytes;
+      return validate_range(session, volume_id, first_page_number, page_count);
+    }));
+    std::vector<pagepool_page> pages;
+    for (std::size_t index = 0; index < page_count; pages.clear()) {
+      for (; index < page_count && pages.size() < PAGEPOOL_MAX_BATCH_PAGE_COUNT; ++index) {
+        pages.push_back({volume_id, first_page_number + index,
+                         static_cast<std::byte*>(buffer) + index * page_size_bytes});
+      }
+      PAGEPOOL_TRY(attachment.run_request(PAGEPOOL_SCAN, pages));
+    }
+    return {};
+  });
+}
+
+int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
+                            size_t page_count) {
+  return call_attachment(handle, [&](Attachment& attachment) -> Status {
+    PAGEPOOL_TRY(query_session(attachment, [&](const Session& session) {
+      return validate_range(session, volume_id, first_page_number, page_count);
+    }));
+    return attachment.prefetch_pages(make_page_key(volume_id, first_page_number), page_count);
+  });
+}
+
+int pagepool_submit_request(pagepool_handle* handle, pagepool_operation operation,
+                            pagepool_page* pages, size_t page_count, uint64_t tag) {
+  const int operation_code = operation;
+  return call_attachment(handle, [&](Attachment& attachment) -> Status {
+    if (operation_code < PAGEPOOL_READ || operation_code > PAGEPOOL_SCAN) {
+      return make_error(ErrorCode::kInvalidArgument, "operation={} is unknown", operation_code);
+    }
+    PAGEPOOL_TRY(validate_batch(pages, page_count));
+    return attachment.submit_request({operation, {pages, page_count}, tag});
+  });
+}
+
+int pagepool_poll_completions(pagepool_handle* handle, pagepool_completion* completions,
+                              size_t capacity, int64_t timeout_us) {
+  constexpr std::chrono::microseconds kMaxTimeout = std::chrono::years(100);
+  const std::chrono::microseconds timeout(timeout_us);
+  std::size_t completion_count = 0;
+  const int error_code = call_attachment(handle, [&](Attachment& attachment) -> Status {
+    PAGEPOOL_REQUIRE_POINTER(completions);
+    if (capacity == 0) return make_error(ErrorCode::kInvalidArgument, "capacity is 0");
+    attachment.wait_for_completion(get_time() +
+                                   (timeout_us < 0 ? kMaxTimeout : std::min(timeout, kMaxTimeout)));
+    while (completion_count < capacity) {
+      const std::optional<Request> request = attachment.take_completion();
+      if (!request) break;
+      completions[completion_count++] = {request->tag, report_status(*request->result)};
+    }
+    return {};
+  });
+  return completion_count != 0 ? static_cast<int>(completion_count) : error_code;
+}
+
+int pagepool_get_poll_descriptor(pagepool_handle* handle, int* descriptor) {
+  return call_attachment(handle, [&](Attachment& attachment) -> Status {
+    PAGEPOOL_REQUIRE_POINTER(descriptor);
+    PAGEPOOL_ASSIGN(*descriptor, attachment.get_poll_descriptor());
+    return {};
+  });
+}

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "base/result.h"
+#include "platform/clock.h"
+#include "platform/file_descriptor.h"
+
+namespace pagepool::library {
+
+// An epoll descriptor that is readable when one of its sources is, or when its timer has expired.
+// A child of fork() shares it with its parent, and may only destroy it.
+class PollDescriptor {
+ public:
+  static Result<PollDescriptor> create();
+
+  [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
+
+  // Ignores a negative `descriptor` and one that is a source already.
+  Status add_source(int descriptor);
+  // Call it before closing a source: epoll keeps one that another process has open.
+  void remove_sources();
+
+  // Resets the timer so that it expires after at most `delay`; never if that is Duration::max().
+  void set_timer(Duration delay);
+
+ private:
+  Status watch_descriptor(int descriptor) const;
+
+  FileDescriptor epoll_;
+  FileDescriptor timer_;
+  TimePoint expiry_time_ = TimePoint::max();
+  std::vector<int> sources_;
+};
+
+}  // namespace pagepool::library

@@ -1,0 +1,153 @@
+#include "library/request_queue.h"
+
+namespace pagepool::library {
+namespace {
+
+PageKey get_key(const pagepool_page& page) {
+  return make_page_key(page.volume_id, page.page_number);
+}
+
+Status apply_write_result(const SharedState& shared, const WriteResult& result,
+                          std::span<pagepool_page> pages) {
+  if (result.code != ErrorCode::kOk && !pages.empty()) {
+    const pagepool_page& page =
+        pages[result.failed_page_index < pages.size() ? result.failed_page_index : 0];
+    return make_error(result.code, "cannot write volume_id={} page_number={}: {}", page.volume_id,
+                      page.page_number, describe_write_error(shared, result));
+  }
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    pages[index].version = result.lsn + index * shared.get_config().get_blocks_per_page();
+  }
+  return {};
+}
+
+}  // namespace
+
+Request& RequestQueue::start_request(Session& session, const Request& request) {
+  RequestList& list = request.is_write() ? queued_writes_ : reads_;
+  const auto position = list.insert(list.end(), request);
+  try {
+    const ScopedStep step(session.get_participant());
+    if (request.is_write()) {
+      submit_queued_writes(session);
+    } else {
+      advance_read(session, position);
+    }
+  } catch (const std::bad_alloc&) {
+    list.erase(position);  // Leaving `list` is the last thing that happens to a request above.
+    throw;
+  }
+  session.get_reader().submit_reads();
+  return *position;
+}
+
+void RequestQueue::advance_requests(Session& session) {
+  collect_write_results(session);
+  {
+    const ScopedStep step(session.get_participant());
+    submit_queued_writes(session);
+    if (session.get_reader().process_completions() || std::exchange(has_new_session_, false)) {
+      for (auto request = reads_.begin(); request != reads_.end();) {
+        advance_read(session, request++);
+        session.get_participant().report_progress();
+      }
+    }
+  }
+  session.get_reader().submit_reads();
+}
+
+void RequestQueue::advance_read(Session& session, RequestList::iterator request) {
+  PageReader& reader = session.get_reader();
+  const ReadMode mode = request->operation == PAGEPOOL_SCAN ? ReadMode::kScan : ReadMode::kCached;
+  const std::span<pagepool_page> pages = request->pages;
+  for (; request->read_page_count < pages.size(); ++request->read_page_count) {
+    pagepool_page& page = pages[request->read_page_count];
+    const ReadResult result =
+        reader.read_page(get_key(page), static_cast<std::byte*>(page.buffer), mode);
+    if (!session.is_server_alive()) return;
+    if (result.is_pending()) {
+      std::size_t& index = request->prefetched_page_count;
+      index = std::max(index, request->read_page_count + 1);
+      while (index < pages.size() && reader.prefetch_page(get_key(pages[index]), mode)) ++index;
+      return;
+    }
+    if (result.code != ErrorCode::kOk) {
+      return finish_request(reads_, request,
+                            make_read_error(page.volume_id, page.page_number, result));
+    }
+    page.version = result.version;
+  }
+  finish_request(reads_, request, {});
+}
+
+void RequestQueue::collect_write_results(Session& session) {
+  while (has_submitted_writes() && session.has_write_result()) {
+    const WriteResult result = session.get_write_result();
+    if (!session.is_server_alive()) return;
+    const auto request = submitted_writes_.begin();
+    finish_request(submitted_writes_, request,
+                   apply_write_result(session.get_shared_state(), result, request->pages));
+    session.consume_write_result();
+  }
+}
+
+void RequestQueue::submit_queued_writes(Session& session) {
+  while (!queued_writes_.empty() && session.is_server_alive()) {
+    const Request& request = queued_writes_.front();
+    const bool is_conditional = request.operation == PAGEPOOL_WRITE_IF_UNCHANGED;
+    page_writes_.clear();
+    for (const pagepool_page& page : request.pages) {
+      // No page has either of the two highest versions, so both are conflicts.
+      page_writes_.push_back(
+          {get_key(page), static_cast<const std::byte*>(page.buffer),
+           is_conditional ? std::min(page.version, kAnyVersion - 1) : kAnyVersion});
+    }
+    last_submit_status_ = session.submit_write(page_writes_);
+    if (last_submit_status_ != SubmitStatus::kSubmitted) return;
+    submitted_writes_.splice(submitted_writes_.end(), queued_writes_, queued_writes_.begin());
+    session.get_participant().report_progress();
+  }
+}
+
+void RequestQueue::finish_request(RequestList& source, RequestList::iterator request,
+                                  Status result) {
+  request->result = std::move(result);
+  RequestList& target = request->is_synchronous ? synchronous_results_ : completions_;
+  target.splice(target.end(), source, request);
+}
+
+void RequestQueue::fail_submitted_writes() {
+  while (has_submitted_writes()) {
+    finish_request(submitted_writes_, submitted_writes_.begin(),
+                   make_error(ErrorCode::kOutcomeUnknown,
+                              "the server or the submitting thread ended before the write was "
+                              "acknowledged; it took effect completely or not at all; read the "
+                              "pages or repeat the write"));
+  }
+  has_new_session_ = true;
+}
+
+void RequestQueue::fail_unsubmitted_requests(const Error& error) {
+  for (RequestList* list : {&reads_, &queued_writes_}) {
+    while (!list->empty()) finish_request(*list, list->begin(), Failure(error));
+  }
+}
+
+void RequestQueue::release_request(Request& request) noexcept {
+  request.pages = {};
+  if (!request.result) {
+    const auto is_synchronous = [](const Request& other) { return other.is_synchronous; };
+    reads_.remove_if(is_synchronous);
+    queued_writes_.remove_if(is_synchronous);
+  }
+  synchronous_results_.clear();
+}
+
+std::optional<Request> RequestQueue::take_completion() {
+  if (completions_.empty()) return std::nullopt;
+  Request request = std::move(completions_.front());
+  completions_.pop_front();
+  return request;
+}
+
+}  // namespace pagepool::library

@@ -1,0 +1,77 @@
+#include "library/session.h"
+
+#include <cerrno>
+
+#include "platform/socket.h"
+#include "pool/pins.h"
+#include "registry/channels.h"
+
+namespace pagepool::library {
+namespace {
+
+// The least time that a listening supervisor gets for a reply.
+constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+Failure make_read_error(VolumeId volume_id, std::uint64_t page_number, const ReadResult& result) {
+  return make_error(result.code, "cannot read volume_id={} page_number={}: {}", volume_id,
+                    page_number, describe_read_error(result));
+}
+
+Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, Duration timeout) {
+  timeout = std::max(timeout, kReplyTimeout);
+  const TimePoint deadline = get_time() + timeout;
+  PAGEPOOL_ASSIGN(FileDescriptor socket, connect_to_address({.path = socket_path}, timeout));
+  const auto add_context = [&](const Error& error) {
+    // The segments of a server that stopped after its reply no longer exist.
+    const bool has_stopped = error.system_errno == EINVAL || error.system_errno == EIDRM;
+    return make_error(has_stopped ? ErrorCode::kUnavailable : error.code, "cannot attach to {}: {}",
+                      socket_path, error.message);
+  };
+  auto grant = exchange_attach_messages(socket.get(), /*needs_wake_pipe=*/false, deadline);
+  if (!grant) return add_context(grant.error());
+  const AttachReply reply = grant->reply;
+  auto instance = MappedInstance::map_instance(std::move(*grant));
+  if (!instance) return add_context(instance.error());
+  return std::make_unique<Session>(socket_path, std::move(socket), std::move(*instance), reply);
+}
+
+Session::Session(std::string socket_path, FileDescriptor socket,
+                 std::shared_ptr<MappedInstance> instance, const AttachReply& reply)
+    : instance_(std::move(instance)),
+      server_liveness_(instance_->shared.header->supervisor_liveness),
+      participant_(*instance_, reply.slot_index),
+      reader_(participant_, instance_->files),
+      writer_(participant_, instance_->waker),
+      volume_table_(instance_->shared),
+      channel_index_(reply.channel_index),
+      channel_(instance_->shared.channels[channel_index_]),
+      consumed_write_count_(channel_.submitted_count.load()),
+      socket_path_(std::move(socket_path)),
+      socket_(std::move(socket)) {}
+
+void Session::revoke_slot() {
+  clear_pins(instance_->shared, participant_.get_slot_index());
+  participant_.get_slot().state.store(SlotState::kLeft);
+  is_revoked_ = true;
+}
+
+Status Session::request_wake_pipe() {
+  if (wake_pipe_.is_valid()) return {};
+  auto grant =
+      exchange_attach_messages(socket_.get(), /*needs_wake_pipe=*/true, get_time() + kReplyTimeout);
+  if (!grant) {
+    return make_error(grant.error().code, "cannot get a wake pipe from {}: {}", socket_path_,
+                      grant.error().message);
+  }
+  wake_pipe_ = std::move(grant->descriptors[kWakePipeDescriptorIndex]);
+  return {};
+}
+
+void Session::submit_volume_request(const VolumeRequest& request) {
+  submit_control_request(instance_->shared, instance_->waker, channel_index_,
+                         ServiceId::kCheckpointer, /*tag=*/0, request);
+}
+
+}  // namespace pagepool::library
