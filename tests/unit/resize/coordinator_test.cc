@@ -1,0 +1,220 @@
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <random>
+
+#include "pool/pins.h"
+#include "resize/kill_requests.h"
+#include "unit/resize/coordinator_fixture.h"
+
+namespace pagepool {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+const ResizeRequest kCancellation{.is_cancellation = true};
+
+std::string get_own_pid_text() { return fmt::format("pid {}", ::getpid()); }
+
+TEST_F(CoordinatorTest, GrowKeepsEveryPageAndAddsCapacity) {
+  start_instance(2);
+  json reply = run_json_request({.size_bytes = 5 * kExtentBytes + 1});
+  EXPECT_EQ(reply["outcome"], "committed");
+  EXPECT_THAT(reply["message"], HasSubstr("10485761 bytes rounded down"));
+  EXPECT_EQ(get_status()["last_resize"], reply);
+  expect_pool(2, 5);
+  for (; page_count_ < 5 * kExtentFrameCount; ++page_count_) access_page(page_count_);
+  EXPECT_EQ(count_cached_pages(), page_count_);
+}
+
+TEST_F(CoordinatorTest, ShrinkKeepsExactlyTheHottestPages) {
+  start_instance(8);
+  for (std::uint32_t number = 0; number < page_count_; ++number) {
+    for (std::uint32_t count = 0; count < number % 8; ++count) access_page(number);
+  }
+  EXPECT_EQ(run_json_request(make_request(2))["outcome"], "committed");
+  expect_pool(2, 2);
+  for (std::uint32_t number = 0; number < page_count_; ++number) {
+    ASSERT_EQ(find_frame(number).has_value(), number % 8 >= 6) << "page_number=" << number;
+  }
+}
+
+TEST_F(CoordinatorTest, RefusalsDryRunsAndTheCurrentSizeChangeNothing) {
+  start_instance(4);
+  for (const std::uint64_t size_bytes : {kExtentBytes - 1, 65 * kExtentBytes, UINT64_MAX,
+                                         ((std::uint64_t{1} << 32) + 4) * kExtentBytes}) {
+    EXPECT_THAT(run_request({.size_bytes = size_bytes}),
+                StartsWith("REFUSED reason_code=size_out_of_range retry_after_ms=0 cannot "));
+  }
+  EXPECT_THAT(run_request({.size_bytes = kExtentBytes, .expected_generation = 7}),
+              StartsWith("REFUSED reason_code=generation_mismatch"));
+  EXPECT_THAT(run_request({.size_bytes = kExtentBytes, .timeout = 1us}),
+              StartsWith("REFUSED reason_code=timeout_too_short"));
+  EXPECT_THAT(run_request(kCancellation), StartsWith("REFUSED reason_code=no_resize_in_progress"));
+  json estimate = run_json_request({.is_dry_run = true, .size_bytes = kExtentBytes});
+  EXPECT_EQ(estimate["outcome"], "dry_run");
+  EXPECT_GT(estimate["estimated_duration_ms"], 0);
+  EXPECT_EQ(run_json_request(make_request(4))["generation"], 1);
+  expect_pool(1, 4);
+  EXPECT_EQ(count_cached_pages(), page_count_);
+  EXPECT_EQ(get_history().size(), 6);
+}
+
+TEST_F(CoordinatorTest, CancellationBetweenBarriersLeavesTheCacheWarm) {
+  start_instance(4, Role::kWorker);
+  for (const std::uint32_t extent_count : {1, 9}) {
+    submit_request(make_request(extent_count));
+    wait_for_activity("start_barrier", "wait_for_processes");
+    run_step();
+    wait_for_activity("switch_barrier", "wait_for_processes");
+    wait_until([&] { return get_status()["resize"]["waiting_pids"] == json{::getpid()}; });
+    wait_until([&] { return get_barrier_deadline(shared_).has_value(); });
+    EXPECT_THAT(run_request(make_request(4), 1), StartsWith("BUSY reason_code=resize_in_progress"));
+    EXPECT_THAT(run_request({.is_cancellation = true, .request_id = RequestId("other")}, 1),
+                StartsWith("REFUSED reason_code=no_resize_in_progress"));
+    EXPECT_EQ(run_json_request(kCancellation, 1)["outcome"], "rolled_back");
+    EXPECT_THAT(wait_for_reply(), StartsWith("ROLLEDBACK reason_code=cancelled"));
+    expect_pool(1, 4);
+    EXPECT_EQ(count_cached_pages(), page_count_);
+    EXPECT_EQ(get_barrier_deadline(shared_), std::nullopt);
+  }
+}
+
+TEST_F(CoordinatorTest, TimeoutNamesTheProcessThatDidNotArrive) {
+  start_instance(2, Role::kWorker);
+  EXPECT_THAT(run_request({.size_bytes = kExtentBytes, .timeout = 2s}),
+              AllOf(StartsWith("ROLLEDBACK reason_code=timeout "), HasSubstr(get_own_pid_text())));
+  expect_pool(1, 2);
+}
+
+TEST_F(CoordinatorTest, StalledProcessThatCannotBeKilledCausesARollback) {
+  config_.stall_timeout = 10ms;
+  start_instance(2);
+  participant_->begin_step();
+  report_kill_denied(shared_, participant_->get_slot_index());
+  EXPECT_THAT(run_request(make_request(3)),
+              AllOf(StartsWith("ROLLEDBACK reason_code=kill_not_permitted"),
+                    HasSubstr(get_own_pid_text())));
+  expect_pool(1, 2);
+}
+
+TEST_F(CoordinatorTest, LongPinRefusesTheShrinkBeforeOtherPagesAreEvicted) {
+  config_.pin_timeout_action = PinTimeoutAction::kRefuse;
+  start_instance(4);
+  get_pin(shared_, participant_->get_slot_index(), 3).store(page_count_);
+  submit_request(make_request(1));
+  wait_until([&] { return !find_frame(page_count_ - 1); });
+  EXPECT_GE(count_cached_pages(), page_count_ - 1);
+  EXPECT_THAT(wait_for_reply(),
+              AllOf(StartsWith("REFUSED reason_code=pin_timeout"), HasSubstr(get_own_pid_text())));
+  expect_pool(1, 4);
+  EXPECT_EQ(count_cached_pages(), page_count_);
+}
+
+TEST_F(CoordinatorTest, LongPinGetsItsOwnerKilledAndNamedInTheOutcome) {
+  start_instance(4);
+  const SlotIndex slot_index = participant_->get_slot_index();
+  get_pin(shared_, slot_index, 0).store(page_count_);
+  submit_request(make_request(1));
+  wait_until([&] { return take_kill_requests(shared_) == std::vector{slot_index}; });
+  EXPECT_EQ(count_allocated_bytes(), 4 * kExtentBytes);
+  record_kill(shared_, 4242, Role::kAttached, "pin_timeout");
+  clear_pins(shared_, slot_index);
+  EXPECT_EQ(json::parse(wait_for_reply())["killed_pids"], json{4242});
+  expect_pool(2, 1);
+  EXPECT_THAT(take_kill_requests(shared_), testing::IsEmpty());
+}
+
+TEST_F(CoordinatorTest, CheckpointModeEvictsNothingBeforeTheCheckpoint) {
+  config_.drain_mode = DrainMode::kCheckpoint;
+  start_instance(4);
+  LogState& log = shared_.header->log;
+  log.published_lsn.store(100);
+  submit_request(make_request(1));
+  wait_for_activity("prepare", "checkpoint");
+  EXPECT_EQ(log.requested_tail_lsn.load(), 100);
+  EXPECT_EQ(count_cached_pages(), page_count_);
+  log.checkpoint_errno.store(EIO);
+  log.failed_checkpoint_count.store(1);
+  EXPECT_THAT(wait_for_reply(), StartsWith("ROLLEDBACK reason_code=checkpoint_failed"));
+  log.tail_lsn.store(100);
+  EXPECT_EQ(run_json_request(make_request(1))["outcome"], "committed");
+}
+
+TEST_F(CoordinatorTest, RepeatedIdReturnsTheFirstOutcomeDuringAndAfterTheResize) {
+  start_instance(2);
+  participant_->begin_step();
+  ResizeRequest request = make_request(3, "first\"id");
+  request.is_asynchronous = true;
+  EXPECT_EQ(run_json_request(request)["outcome"], "started");
+  request.is_asynchronous = false;
+  submit_request(request, 1);
+  participant_->end_step();
+  const std::string first_reply = wait_for_reply(1);
+  const std::string refusal = run_request(make_request(0, "second"));
+  run_request(make_request(1));
+  restart_instance();
+  EXPECT_EQ(run_request(request), first_reply);
+  EXPECT_EQ(run_request(make_request(4, "second")), refusal);
+  expect_pool(3, 1);
+}
+
+TEST_F(CoordinatorTest, IdOfTheLastCommitSurvivesTheLossOfTheHistory) {
+  start_instance(2);
+  run_request(make_request(3, "only"));
+  std::filesystem::remove(paths_.get_history_path());
+  restart_instance();
+  EXPECT_EQ(run_json_request(make_request(5, "only"))["generation"], 2);
+  expect_pool(2, 3);
+}
+
+TEST_F(CoordinatorTest, HistoryIsBoundedAndKillsDisplaceNoResize) {
+  start_instance(2);
+  run_request(make_request(3));
+  for (int pid = 1; pid <= 1000; ++pid) record_kill(shared_, pid, Role::kWorker, "stall_timeout");
+  wait_until([&] { return shared_.header->resize.history.kills.persisted_count.load() == 1000; });
+  const json history = get_history();
+  EXPECT_EQ(history.size(), 251);
+  EXPECT_EQ(std::ranges::count(history, "resize",
+                               [](const json& entry) { return entry["type"].get<std::string>(); }),
+            1);
+  restart_instance();
+  run_request(make_request(3));
+  EXPECT_EQ(get_history(), history);
+}
+
+TEST_F(CoordinatorTest, EachResizeTakesEffectOnceWhileCoordinatorsAreKilled) {
+  start_instance(8);
+  std::mt19937 random(1);
+  std::uint64_t generation = 1;
+  std::uint32_t extent_count = 8;
+  constexpr std::uint32_t kResizeCount = 40;
+  for (std::uint32_t index = 0; index < kResizeCount; ++index) {
+    for (std::uint32_t count = 0; count < page_count_; ++count) access_page(random() % page_count_);
+    const std::uint32_t target_extent_count = 10 - extent_count;
+    submit_request(make_request(target_extent_count));
+    for (std::uint32_t max_delay_us = 500; !has_reply(); max_delay_us += max_delay_us / 8) {
+      sleep_for(std::chrono::microseconds(random() % max_delay_us));
+      kill_coordinator();
+      if (random() % 16 == 0 && has_reply(1)) submit_request(kCancellation, 1);
+      start_coordinator();
+    }
+    wait_for_reply(1);
+    if (const std::string reply = wait_for_reply(); !reply.starts_with("ROLLEDBACK")) {
+      ASSERT_EQ(json::parse(reply)["generation"], ++generation);
+      extent_count = target_extent_count;
+    }
+    expect_pool(generation, extent_count);
+  }
+  const ResizeStatistics statistics = shared_.header->resize.statistics.load();
+  EXPECT_EQ(statistics.committed_count, generation - 1);
+  EXPECT_EQ(statistics.committed_count + statistics.rolled_back_count, kResizeCount);
+  EXPECT_EQ(get_history().size(), kResizeCount);
+}
+
+}  // namespace
+}  // namespace pagepool
