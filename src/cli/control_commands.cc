@@ -87,7 +87,10 @@ CommandAction define_processes_command(CLI::App& command) {
 }
 
 CommandAction define_history_command(CLI::App& command) {
-  return define_query(command, "POOL.HISTORY", format_table);
+  return define_query(command, "POOL.HISTORY", [](const ordered_json& entries) {
+    return format_columns(entries, {"unix_time_ms", "type", "outcome", "reason_code", "pid", "role",
+                                    "duration_ms", "request_id", "message"});
+  });
 }
 
 CommandAction define_workers_command(CLI::App& command) {

@@ -60,16 +60,12 @@ std::string format_fleet_status(const ordered_json& report) {
 }
 
 std::string format_fleet_resize(const ordered_json& report) {
-  ordered_json rows = ordered_json::array();
-  for (const ordered_json& host : report.at("hosts")) {
-    ordered_json& row = rows.emplace_back();
-    for (const char* name : {"address", "outcome", "generation", "pool_bytes", "duration_ms",
-                             "estimated_duration_ms", "message"}) {
-      if (host.contains(name)) row[name] = host.at(name);
-    }
-  }
-  return fmt::format("{}{} of {} hosts succeeded\n", format_table(rows),
-                     rows.size() - report.at("failed_count").get<std::size_t>(), rows.size());
+  const ordered_json& hosts = report.at("hosts");
+  const std::string table =
+      format_columns(hosts, {"address", "outcome", "generation", "pool_bytes", "duration_ms",
+                             "estimated_duration_ms", "message"});
+  return fmt::format("{}{} of {} hosts succeeded\n", table,
+                     hosts.size() - report.at("failed_count").get<std::size_t>(), hosts.size());
 }
 
 ExitCode get_exit_code(const ordered_json& report) {
@@ -79,10 +75,10 @@ ExitCode get_exit_code(const ordered_json& report) {
 }
 
 std::string format_event(const AutoscaleEvent& event, bool is_json) {
-  const std::int64_t time_unix_ms =
+  const std::int64_t unix_time_ms =
       to_milliseconds(std::chrono::system_clock::now().time_since_epoch());
   if (is_json) {
-    return format_json({{"time_unix_ms", time_unix_ms},
+    return format_json({{"unix_time_ms", unix_time_ms},
                         {"address", event.address},
                         {"event", event.type},
                         {"reason_code", event.reason_code},
@@ -90,7 +86,7 @@ std::string format_event(const AutoscaleEvent& event, bool is_json) {
                         {"target_bytes", event.target_bytes},
                         {"message", event.message}});
   }
-  std::string text = fmt::format("{} {} {}", format_field("time_unix_ms", time_unix_ms),
+  std::string text = fmt::format("{} {} {}", format_field("unix_time_ms", unix_time_ms),
                                  event.address, event.type);
   if (event.pool_bytes != 0) text += ' ' + format_size(event.pool_bytes);
   if (event.target_bytes != event.pool_bytes) text += " -> " + format_size(event.target_bytes);

@@ -22,14 +22,14 @@ using Row = std::vector<std::string>;
 // A formatted value has its own unit.
 std::string remove_unit_suffix(std::string_view name) {
   if (name.ends_with("_ms")) name.remove_suffix(3);
-  if (name.ends_with("_unix")) name.remove_suffix(5);
+  if (name.starts_with("unix_")) name.remove_prefix(5);
   if (name.ends_with("_bytes")) name.remove_suffix(6);
   return escape_control_characters(name);
 }
 
 std::string format_number(std::string_view name, const ordered_json& value) {
   if (name.ends_with("_bytes")) return format_size(value.get<std::uint64_t>());
-  if (name.ends_with("unix_ms")) {
+  if (name.ends_with("unix_time_ms")) {
     const std::time_t seconds = value.get<std::int64_t>() / 1000;
     std::tm calendar_time{};
     std::array<char, 32> text{};
@@ -61,7 +61,9 @@ std::string align_columns(const std::vector<Row>& rows) {
 
 void collect_fields(const std::string& name, const ordered_json& value, std::vector<Row>& fields,
                     std::string& tables) {
-  if (value.is_object() && !name.ends_with("_ms")) {
+  if (value.contains("message")) {  // It summarizes the other fields.
+    fields.push_back({remove_unit_suffix(name), format_field("message", value.at("message"))});
+  } else if (value.is_object()) {
     for (const auto& item : value.items()) {
       collect_fields(name.empty() ? item.key() : name + '.' + item.key(), item.value(), fields,
                      tables);
@@ -100,8 +102,14 @@ std::string format_table(const ordered_json& rows) {
   // Sentences are too wide to precede another column.
   std::stable_partition(names.begin(), names.end(),
                         [](const std::string& name) { return name != "message"; });
+  return format_columns(rows, names);
+}
+
+std::string format_columns(const ordered_json& rows, const std::vector<std::string>& names) {
   std::vector<Row> cells(rows.size() + 1);
   for (const std::string& name : names) {
+    const auto has_field = [&name](const ordered_json& row) { return row.contains(name); };
+    if (std::none_of(rows.begin(), rows.end(), has_field)) continue;
     cells.front().push_back(remove_unit_suffix(name));
     for (std::size_t index = 0; index < rows.size(); ++index) {
       cells[index + 1].push_back(format_field(name, rows.at(index).value(name, ordered_json())));

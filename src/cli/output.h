@@ -3,6 +3,7 @@
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 #include "cli/command.h"
@@ -14,6 +15,10 @@ namespace pagepool {
 
 // Formats an array of objects as a table with one column per field.
 [[nodiscard]] std::string format_table(const nlohmann::ordered_json& rows);
+
+// Like format_table(), with the columns in `names` that at least one row has.
+[[nodiscard]] std::string format_columns(const nlohmann::ordered_json& rows,
+                                         const std::vector<std::string>& names);
 
 // Formats an object with one line per field, followed by a table for each array of objects.
 [[nodiscard]] std::string format_record(const nlohmann::ordered_json& record);

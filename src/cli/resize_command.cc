@@ -29,11 +29,37 @@ std::vector<std::string> make_command(const ResizeCommandOptions& options) {
   return {"POOL.CANCEL", "ID", arguments.request_id};
 }
 
+std::string format_progress(const ordered_json& resize) {
+  const auto format_member = [&resize](const char* name) {
+    return format_field(name, resize.at(name));
+  };
+  std::string text = fmt::format("resizing to {}: {} {}% ({} elapsed)",
+                                 format_member("target_bytes"), format_member("phase"),
+                                 format_member("progress_percent"), format_member("elapsed_ms"));
+  if (resize.at("activity") != "") text += ", " + format_member("activity");
+  if (!resize.at("waiting_pids").empty())
+    text += ", waiting for pids " + format_member("waiting_pids");
+  return text;
+}
+
+std::string format_outcome(const ordered_json& reply) {
+  std::string text = format_field("message", reply.at("message")) + '\n';
+  for (const auto& [name, label] : {std::pair{"phase_ms", "phases"},
+                                    {"estimated_duration_ms", "estimated duration"},
+                                    {"timeout_ms", "timeout"},
+                                    {"required_memory_bytes", "required memory"}}) {
+    if (reply.contains(name) && !reply.at(name).empty()) {
+      text += fmt::format("{}: {}\n", label, format_field(name, reply.at(name)));
+    }
+  }
+  return text;
+}
+
 Result<ordered_json> run_with_progress(const ResizeCommandOptions& options) {
   ProgressLine progress;
   const auto show_progress = [&progress](const ordered_json& status) {
     const ordered_json& resize = status.at("resize");
-    if (!resize.is_null()) progress.show_text(format_field("resize", resize));
+    if (!resize.is_null()) progress.show_text(format_progress(resize));
     return true;
   };
   return run_long_command(options.client, make_command(options), std::chrono::milliseconds(200),
@@ -49,7 +75,7 @@ Result<ExitCode> run_resize_command(const ResizeCommandOptions& options) {
     return report_usage_error("--cancel excludes --dry-run and --if-generation");
   }
   PAGEPOOL_ASSIGN(const ordered_json reply, run_with_progress(options));
-  PAGEPOOL_TRY(print_text(options.is_json ? format_json(reply) : format_record(reply)));
+  PAGEPOOL_TRY(print_text(options.is_json ? format_json(reply) : format_outcome(reply)));
   return ExitCode::kSuccess;
 }
 

@@ -32,12 +32,12 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
   if (regression) host = Host();
 
   const auto clamp_to_host_limits = [&status](std::uint64_t size_bytes) {
-    size_bytes = round_down(std::min(size_bytes, status.max_pool_bytes), kPoolSizeStepBytes);
-    return std::max(size_bytes, round_up(status.min_pool_bytes, kPoolSizeStepBytes));
+    size_bytes = round_down(std::min(size_bytes, status.max_pool_bytes), kExtentSizeBytes);
+    return std::max(size_bytes, round_up(status.min_pool_bytes, kExtentSizeBytes));
   };
   host.max_bytes = clamp_to_host_limits(settings_.max_pool_bytes);
   host.min_bytes = std::min(
-      host.max_bytes, clamp_to_host_limits(round_up(settings_.min_pool_bytes, kPoolSizeStepBytes)));
+      host.max_bytes, clamp_to_host_limits(round_up(settings_.min_pool_bytes, kExtentSizeBytes)));
 
   const bool is_idle = host.status && host.status->hit_count == status.hit_count &&
                        host.status->miss_count == status.miss_count;
@@ -111,7 +111,7 @@ std::uint64_t AutoscalePolicy::get_growth_limit(const Host& host, TimePoint now)
   // does not itself cause a shrink.
   const std::uint64_t spare_bytes =
       subtract_saturating(host.status->available_memory_bytes, 2 * settings_.memory_reserve_bytes);
-  return host.status->pool_bytes + round_down(spare_bytes - spare_bytes / 16, kPoolSizeStepBytes);
+  return host.status->pool_bytes + round_down(spare_bytes - spare_bytes / 16, kExtentSizeBytes);
 }
 
 std::uint64_t AutoscalePolicy::get_desired_bytes(const Host& host, TimePoint now) const {
@@ -126,7 +126,7 @@ AutoscaleDecision AutoscalePolicy::relieve_pressure(const Host& host) const {
       std::max(status.pool_bytes / kPressureShrinkDivisor,
                subtract_saturating(settings_.memory_reserve_bytes, status.available_memory_bytes));
   const std::uint64_t target_bytes =
-      round_down(subtract_saturating(status.pool_bytes, released_bytes), kPoolSizeStepBytes);
+      round_down(subtract_saturating(status.pool_bytes, released_bytes), kExtentSizeBytes);
   return {std::min(std::max(target_bytes, host.min_bytes), status.pool_bytes), "memory_pressure",
           fmt::format("the host has {} available (reserve {}) and {:.1f}% memory pressure "
                       "(threshold {:.1f}%)",
@@ -190,10 +190,10 @@ std::uint64_t AutoscalePolicy::get_budget_share(const Host& host, TimePoint now)
     if (other.is_reachable) claimed_bytes += get_claim_bytes(other);
   }
   if (claimed_bytes <= divisible_bytes) return host.min_bytes + get_claim_bytes(host);
-  const std::uint64_t step_count = (get_claim_bytes(host) / kPoolSizeStepBytes) *
-                                   (divisible_bytes / kPoolSizeStepBytes) /
-                                   divide_rounding_up(claimed_bytes, kPoolSizeStepBytes);
-  return host.min_bytes + step_count * kPoolSizeStepBytes;
+  const std::uint64_t step_count = (get_claim_bytes(host) / kExtentSizeBytes) *
+                                   (divisible_bytes / kExtentSizeBytes) /
+                                   divide_rounding_up(claimed_bytes, kExtentSizeBytes);
+  return host.min_bytes + step_count * kExtentSizeBytes;
 }
 
 AutoscaleDecision AutoscalePolicy::apply_budget(const Host& host, AutoscaleDecision proposal,
@@ -212,7 +212,7 @@ AutoscaleDecision AutoscalePolicy::apply_budget(const Host& host, AutoscaleDecis
   }
   // Other pools shrink before this one takes their memory.
   const std::uint64_t free_bytes = subtract_saturating(*settings_.budget_bytes, charged_bytes);
-  limit_bytes = std::min(limit_bytes, pool_bytes + round_down(free_bytes, kPoolSizeStepBytes));
+  limit_bytes = std::min(limit_bytes, pool_bytes + round_down(free_bytes, kExtentSizeBytes));
   if (proposal.target_bytes <= limit_bytes) return proposal;
   return {limit_bytes, "budget",
           fmt::format("{}; the fleet uses {} of its {} budget, and this host's share is {}",

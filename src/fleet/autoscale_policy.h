@@ -15,7 +15,7 @@ namespace pagepool {
 struct AutoscaleSettings {
   double target_miss_ratio = 0.05;
   // Each host's own limits apply too, and take precedence.
-  std::uint64_t min_pool_bytes = kPoolSizeStepBytes;
+  std::uint64_t min_pool_bytes = kExtentSizeBytes;
   std::uint64_t max_pool_bytes = kTiB;
   std::optional<std::uint64_t> budget_bytes;  // For the sum of all pools.
   // A host is under memory pressure below this available memory, or above this stall ratio.

@@ -7,12 +7,11 @@
 
 #include "base/units.h"
 #include "fleet/host_status.h"
+#include "layout/instance_config.h"
 
 namespace pagepool {
 
-inline constexpr std::uint64_t kPoolSizeStepBytes = 64 * kMiB;
-
-// Both sizes are multiples of kPoolSizeStepBytes.
+// Both sizes are multiples of kExtentSizeBytes.
 struct PoolDemand {
   std::uint64_t required_bytes = 0;  // A smaller pool should grow.
   std::uint64_t padded_bytes = 0;    // With 10% of headroom: the size to resize to.
