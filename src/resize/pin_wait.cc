@@ -57,15 +57,13 @@ std::optional<ResizeFailure> PinWait::apply_timeout_action(std::vector<SlotOwner
   std::erase_if(owners, [this](SlotOwner owner) {
     return shared_.slots[owner.slot_index].role.load() != Role::kAttached;
   });
-  const bool refuses = shared_.get_config().pin_timeout_action == PinTimeoutAction::kRefuse;
-  for (const SlotOwner owner : owners) {
-    if (!refuses && !is_kill_denied(shared_, owner.slot_index)) continue;
-    return ResizeFailure{
-        refuses ? ReasonCode::kPinTimeout : ReasonCode::kKillNotPermitted,
-        fmt::format("pid {} has pinned a page in the removed range for {}, and {}; make it unpin "
-                    "the page or end it",
-                    shared_.slots[owner.slot_index].pid.load(), format_duration(kPinTimeout),
-                    refuses ? "--pin-timeout-action is refuse" : "the server may not kill it")};
+  if (owners.empty()) return std::nullopt;
+  if (shared_.get_config().pin_timeout_action == PinTimeoutAction::kRefuse) {
+    return ResizeFailure{ReasonCode::kPinTimeout,
+                         fmt::format("pid {} has pinned a page in the removed range for {}; make "
+                                     "it unpin the page, or use --pin-timeout-action kill",
+                                     shared_.slots[owners.front().slot_index].pid.load(),
+                                     format_duration(kPinTimeout))};
   }
   request_kills(shared_, owners);
   PAGEPOOL_FAILPOINT("coordinator.after_kill_request");

@@ -4,7 +4,6 @@
 
 #include "registry/barrier.h"
 #include "registry/pool_mapping.h"
-#include "resize/kill_requests.h"
 
 namespace pagepool {
 namespace {
@@ -66,14 +65,6 @@ ActivityState BarrierWait::run_step() {
     shared_deadline.store(*deadline_);
   }
   state.completed_share = 1 - 1.0 * state.waiting_slots.size() / shared_.get_used_slots().size();
-  if (!deadline_ || get_time() < *deadline_) return state;
-  for (const SlotIndex slot_index : state.waiting_slots) {
-    if (!is_kill_denied(shared_, slot_index)) continue;
-    state.failure = {ReasonCode::kKillNotPermitted,
-                     fmt::format("pid {} is stalled, and the server may not kill it; continue or "
-                                 "end it",
-                                 shared_.slots[slot_index].pid.load())};
-  }
   return state;
 }
 

@@ -79,6 +79,7 @@ void ResizeMachine::start_rollback(const ResizeFailure& failure) {
 
 void ResizeMachine::enter_phase(ResizePhase phase) {
   plan_.clear();
+  wait_start_time_ = TimePoint::max();
   const TimePoint now = get_time();
   operation_.phase_durations.at(static_cast<std::size_t>(operation_.phase)) =
       now - std::exchange(operation_.phase_start_time, now);
@@ -100,7 +101,8 @@ Duration ResizeMachine::run_step() {
     enter_phase(get_next_phase(operation_.phase));
     return Duration::zero();
   }
-  const ActivityState state = activity_->run_step();
+  ActivityState state = activity_->run_step();
+  if (!state.failure) state.failure = find_denied_kill(state.waiting_slots);
   publish_progress(plan_.front().name, state);
   if (state.failure) {
     start_rollback(*state.failure);
@@ -315,6 +317,23 @@ void ResizeMachine::publish_progress(const char* activity_name, const ActivitySt
     progress.waiting_pids[index] = shared_.slots[state.waiting_slots[index]].pid.load();
   }
   state_.progress.store(progress);
+}
+
+std::optional<ResizeFailure> ResizeMachine::find_denied_kill(
+    std::span<const SlotIndex> waiting_slots) {
+  // A process whose kill was denied earlier may have recovered, so it gets the usual time first.
+  const TimePoint now = get_time();
+  wait_start_time_ = waiting_slots.empty() ? TimePoint::max() : std::min(wait_start_time_, now);
+  if (wait_start_time_ > now - kPinTimeout) return std::nullopt;
+  for (const SlotIndex slot_index : waiting_slots) {
+    if (!is_kill_denied(shared_, slot_index)) continue;
+    return ResizeFailure{
+        ReasonCode::kKillNotPermitted,
+        fmt::format(
+            "pid {} is stalled or keeps a pin, and the server may not kill it; continue or end it",
+            shared_.slots[slot_index].pid.load())};
+  }
+  return std::nullopt;
 }
 
 ResizeFailure ResizeMachine::describe_timeout() const {

@@ -59,6 +59,8 @@ class ResizeMachine {
   void publish_commit();
   void record_outcome();
   void publish_progress(const char* activity_name, const ActivityState& state);
+  [[nodiscard]] std::optional<ResizeFailure> find_denied_kill(
+      std::span<const SlotIndex> waiting_slots);
   [[nodiscard]] ResizeFailure describe_timeout() const;
   [[nodiscard]] FrameIndex get_first_frame() const;
   [[nodiscard]] FrameIndex get_end_frame() const;
@@ -75,6 +77,7 @@ class ResizeMachine {
   ResizeOperation operation_;           // Equal to the published one between steps.
   std::deque<PlannedActivity> plan_;    // The rest of the phase.
   std::unique_ptr<Activity> activity_;  // The first element of `plan_`, once it has started.
+  TimePoint wait_start_time_ = TimePoint::max();  // Of the current wait for other processes.
 };
 
 }  // namespace pagepool
