@@ -15,6 +15,11 @@ CommandDefinition define_volume_list_command;
 CommandDefinition define_volume_resize_command;
 CommandDefinition define_volume_rename_command;
 CommandDefinition define_volume_delete_command;
+CommandDefinition define_volume_adopt_command;
+CommandDefinition define_volume_export_command;
+CommandDefinition define_backup_command;
+CommandDefinition define_restore_command;
+CommandDefinition define_verify_command;
 CommandDefinition define_fleet_up_command;
 CommandDefinition define_fleet_status_command;
 CommandDefinition define_fleet_resize_command;
@@ -42,6 +47,11 @@ inline constexpr CommandEntry kCommandTable[] = {
      "Extend a volume, or discard its last pages"},
     {"volume", "rename", define_volume_rename_command, "Rename a volume"},
     {"volume", "delete", define_volume_delete_command, "Delete a volume and its pages"},
+    {"volume", "adopt", define_volume_adopt_command, "Turn a file into a volume without a copy"},
+    {"volume", "export", define_volume_export_command, "Write a volume to a file"},
+    {"", "backup", define_backup_command, "Copy a running instance, consistent at one LSN"},
+    {"", "restore", define_restore_command, "Create a data directory from a backup"},
+    {"", "verify", define_verify_command, "Check every page of a stopped instance or a backup"},
     {"", "fleet", nullptr, "Control many servers at once"},
     {"fleet", "up", define_fleet_up_command,
      "Run several instances on this machine and write their hosts file"},

@@ -52,6 +52,11 @@ class Catalog {
   [[nodiscard]] const CatalogEntry* find_volume(VolumeId volume_id) const;
   [[nodiscard]] const CatalogEntry* find_volume(std::string_view name) const;
 
+  // Whether no entry was updated between the loads of this catalog and `other`.
+  [[nodiscard]] bool has_same_entries(const Catalog& other) const {
+    return sequences_ == other.sequences_;
+  }
+
   // Whether a copy on disk is damaged or differs from the loaded entries.
   [[nodiscard]] bool needs_repair() const { return !stale_blocks_.empty(); }
   // Makes both copies durable and equal to the loaded entries.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <array>
 #include <cstdint>
 #include <string>
@@ -9,6 +11,10 @@
 namespace pagepool {
 
 using InstanceId = std::array<std::uint8_t, 16>;
+
+[[nodiscard]] inline std::string format_instance_id(const InstanceId& instance_id) {
+  return fmt::format("{:02x}", fmt::join(instance_id, ""));
+}
 
 [[nodiscard]] inline std::string get_pages_file_name(VolumeId volume_id) {
   return std::to_string(volume_id) + ".pages";

@@ -76,9 +76,7 @@ class LogScanner {
       step_block_count = 1;
       auto batch = ring_.decode_header(lsn, window.subspan((lsn - window_lsn) * kBlockSizeBytes));
       if (!batch) {
-        const auto max_header_block_count = std::min<std::uint64_t>(
-            get_header_block_count(kMaxBatchPageCount), ring_.count_blocks_until_wrap(lsn));
-        if (lsn + max_header_block_count > window_end_lsn) return kWindowBlockCount;
+        if (lsn + ring_.get_max_header_block_count(lsn) > window_end_lsn) return kWindowBlockCount;
         continue;
       }
       scan_.durable_lsn = std::max(scan_.durable_lsn, batch->header.durable_lsn);

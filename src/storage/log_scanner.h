@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -18,6 +19,11 @@ struct LogRing {
   }
   [[nodiscard]] std::uint64_t count_blocks_until_wrap(Lsn lsn) const {
     return instance.log_block_count - lsn % instance.log_block_count;
+  }
+
+  [[nodiscard]] std::uint64_t get_max_header_block_count(Lsn lsn) const {
+    return std::min<std::uint64_t>(get_header_block_count(kMaxBatchPageCount),
+                                   count_blocks_until_wrap(lsn));
   }
 
   // Decodes `blocks`, which were read at the position of `lsn`. Returns a well-formed header that

@@ -44,14 +44,6 @@ Status read_section(const File& file, RecordKind kind, T& value, bool& needs_rep
   return {};
 }
 
-bool has_valid_values(const Manifest& manifest) {
-  const auto is_lsn = [](Lsn lsn) { return lsn >= kFirstLsn && lsn >> kLsnBitCount == 0; };
-  const InstanceRecord& instance = manifest.instance;
-  return is_valid_page_size(instance.page_size_bytes) && instance.log_block_count != 0 &&
-         instance.log_block_count <= kMaxLogSizeBytes / kBlockSizeBytes &&
-         is_lsn(instance.epoch_start_lsn) && is_lsn(manifest.tail_lsn);
-}
-
 template <DiskRecord T>
 Status write_section(const std::string& path, RecordKind kind, const T& value) {
   PAGEPOOL_ASSIGN(const Section section, Section::open(path, kind));
@@ -93,18 +85,26 @@ Status wait_for_manifest_writers(const DataPaths& paths) {
   return {};
 }
 
+Status validate_manifest(const std::string& path, const Manifest& manifest) {
+  const auto is_lsn = [](Lsn lsn) { return lsn >= kFirstLsn && lsn >> kLsnBitCount == 0; };
+  const InstanceRecord& instance = manifest.instance;
+  if (is_valid_page_size(instance.page_size_bytes) && instance.log_block_count != 0 &&
+      instance.log_block_count <= kMaxLogSizeBytes / kBlockSizeBytes &&
+      is_lsn(instance.epoch_start_lsn) && is_lsn(manifest.tail_lsn)) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "'{}' has invalid values: page_size_bytes={} log_block_count={} tail_lsn={}",
+                    path, instance.page_size_bytes, instance.log_block_count, manifest.tail_lsn);
+}
+
 Result<Manifest> read_manifest(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_manifest_path(), O_RDONLY | O_DIRECT));
   Manifest manifest;
   PAGEPOOL_TRY(read_section(file, RecordKind::kInstance, manifest.instance, manifest.needs_repair));
   PAGEPOOL_TRY(read_section(file, RecordKind::kLogTail, manifest.tail_lsn, manifest.needs_repair));
   PAGEPOOL_TRY(read_section(file, RecordKind::kPool, manifest.pool, manifest.needs_repair));
-  if (!has_valid_values(manifest)) {
-    return make_error(ErrorCode::kCorruption,
-                      "'{}' has invalid values: page_size_bytes={} log_block_count={} tail_lsn={}",
-                      file.get_path(), manifest.instance.page_size_bytes,
-                      manifest.instance.log_block_count, manifest.tail_lsn);
-  }
+  PAGEPOOL_TRY(validate_manifest(file.get_path(), manifest));
   return manifest;
 }
 

@@ -59,6 +59,9 @@ Status wait_for_manifest_writers(const DataPaths& paths);
 // Writes every section of the existing file at `path`.
 Status write_manifest(const std::string& path, const Manifest& manifest);
 
+// Checks the ranges of the values that were read from `path`.
+Status validate_manifest(const std::string& path, const Manifest& manifest);
+
 // Takes no lock and writes nothing, so it can run beside a server.
 Result<Manifest> read_manifest(const DataPaths& paths);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <vector>
@@ -31,7 +32,10 @@ class PrivateVersionTable final : public VersionTable {
     return versions;
   }
 
-  void remove_volume(VolumeId volume_id) { volumes_.erase(volume_id); }
+  [[nodiscard]] std::span<PageVersion> get_versions_past_end(const CatalogEntry& volume) {
+    const std::span<PageVersion> versions = volumes_[volume.id];
+    return versions.subspan(std::min<std::size_t>(volume.page_count, versions.size()));
+  }
 
  private:
   std::map<VolumeId, std::vector<PageVersion>> volumes_;

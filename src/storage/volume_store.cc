@@ -70,6 +70,14 @@ Result<std::uint32_t> count_volume_pages(std::uint64_t size_bytes, std::uint32_t
   return divide_rounding_up(size_bytes, page_size_bytes);
 }
 
+Status create_checksum_file(const DataPaths& paths, VolumeId volume_id,
+                            std::span<const PageVersion> versions) {
+  PAGEPOOL_ASSIGN(const File file,
+                  File::open_path(paths.get_checksums_path(volume_id),
+                                  O_WRONLY | O_CREAT | O_DIRECT, kVolumeFilePermissions));
+  return write_checksum_blocks(file, volume_id, 0, versions.size(), versions);
+}
+
 Result<LockedVolumeFiles> LockedVolumeFiles::open(const DataPaths& paths, VolumeId volume_id,
                                                   int extra_flags) {
   const int flags = O_RDWR | O_DIRECT | extra_flags;
@@ -163,6 +171,7 @@ Status VolumeStore::import_volume(VolumeId volume_id, std::string_view name,
 Status VolumeStore::rename_volume(VolumeId volume_id, std::string_view name) {
   PAGEPOOL_TRY(validate_volume_name(name));
   PAGEPOOL_ASSIGN(CatalogEntry entry, get_entry(volume_id));
+  if (entry.name.get_text() == name) return {};
   entry.name = FixedString<kMaxVolumeNameLength>(name);
   return catalog_.store_entry(entry);
 }

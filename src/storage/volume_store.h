@@ -21,6 +21,10 @@ Status validate_volume_name(std::string_view name);
 // Rounds `size_bytes` up to whole pages, and fails if a volume cannot have that many.
 Result<std::uint32_t> count_volume_pages(std::uint64_t size_bytes, std::uint32_t page_size_bytes);
 
+// Writes and syncs a new checksum file. `versions` has one element per page.
+Status create_checksum_file(const DataPaths& paths, VolumeId volume_id,
+                            std::span<const PageVersion> versions);
+
 // The two files of a volume, open for direct writes and exclusively locked.
 struct LockedVolumeFiles {
   // `extra_flags` is 0 or O_CREAT.

@@ -10,6 +10,7 @@
 #include "writeback/checkpoint_round.h"
 #include "writeback/services.h"
 #include "writeback/volume_manager.h"
+#include "writeback/witness_writer.h"
 
 namespace pagepool {
 namespace {
@@ -37,9 +38,11 @@ class Checkpointer final : public Service {
         paths_(paths),
         reader_(participant, files),
         writer_(paths, std::move(engine)),
-        volume_manager_(shared_, waker, paths, writer_) {}
+        volume_manager_(shared_, waker, paths, writer_),
+        witness_writer_(shared_, paths.witness_path) {}
 
   Duration run_step() override {
+    witness_writer_.run_step();
     reader_.process_completions();
     const Duration checkpoint_timeout = advance_checkpoint();
     reader_.submit_reads();
@@ -147,6 +150,7 @@ class Checkpointer final : public Service {
   PageReader reader_;
   VolumeFileWriter writer_;
   VolumeManager volume_manager_;
+  WitnessWriter witness_writer_;
   std::unique_ptr<CheckpointRound> round_;
   BackgroundTask tail_task_;
   std::optional<TimePoint> forced_start_time_;

@@ -47,6 +47,13 @@ Result<bool> inspect_directory(const DataPaths& paths, bool allow_creation) {
   return false;
 }
 
+Failure make_log_exists_error(const DataPaths& paths) {
+  return make_error(ErrorCode::kAlreadyExists,
+                    "cannot create the log: '{}' exists and does not belong to '{}'; choose "
+                    "another --wal-dir, or remove that file",
+                    paths.get_log_path(), paths.data_directory);
+}
+
 Status set_log_directory(const DataPaths& paths, InstanceRecord& record) {
   if (paths.log_directory.size() > kMaxLogDirectoryLength) {
     return make_error(ErrorCode::kInvalidArgument, "--wal-dir has {} bytes; the limit is {}",
@@ -122,6 +129,8 @@ Status create_instance(DataPaths paths, Manifest manifest,
                        std::span<const CatalogEntry> catalog_entries,
                        const std::function<Status()>& create_volume_files) {
   if (paths.log_directory.empty()) paths.log_directory = paths.data_directory;
+  // A restored instance has the id of the original, whose log must not be replaced either.
+  if (File::open_path(paths.get_log_path(), O_RDONLY)) return make_log_exists_error(paths);
   // The staged manifest comes first: it tells the next attempt that it may replace the other files.
   const std::string staged_manifest_path = get_staging_path(paths.get_manifest_path());
   PAGEPOOL_TRY(File::open_path(staged_manifest_path, O_RDWR | O_CREAT));
@@ -181,10 +190,7 @@ Status stage_log(const DataPaths& paths, InstanceRecord& record) {
   const Result<LogIdentity> existing = read_log_identity(paths.get_log_path());
   if (existing ? existing->instance_id != record.instance_id
                : existing.error().code != ErrorCode::kNotFound) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "cannot create the log: '{}' exists and is not a log of this instance; "
-                      "choose another --wal-dir, or remove that file",
-                      paths.get_log_path());
+    return make_log_exists_error(paths);
   }
   return create_log_file(get_staging_path(paths.get_log_path()), record);
 }

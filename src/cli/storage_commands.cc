@@ -1,0 +1,161 @@
+// The subcommands that work on the files of an instance.
+
+#include <filesystem>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/command_table.h"
+#include "cli/options.h"
+#include "cli/output.h"
+#include "cli/progress_line.h"
+#include "client/control.h"
+#include "storage/manifest.h"
+#include "writeback/backup.h"
+#include "writeback/offline_reader.h"
+#include "writeback/restore.h"
+#include "writeback/volume_adoption.h"
+#include "writeback/volume_export.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint64_t kProgressBarWidth = 30;
+
+// Runs `operation` with an observer that draws a progress bar and prints each damaged page.
+template <typename Operation>
+auto run_with_progress(Operation operation) {
+  std::optional<ProgressLine> progress(std::in_place);
+  return operation(VolumeObserver{
+      .report_progress =
+          [&](std::uint64_t completed_bytes, std::uint64_t total_bytes) {
+            const std::uint64_t percent = 100 * completed_bytes / total_bytes;
+            progress->show_text(
+                fmt::format("[{:<{}}] {:3}% {} of {}",
+                            std::string(kProgressBarWidth * percent / 100, '#'), kProgressBarWidth,
+                            percent, format_size(completed_bytes), format_size(total_bytes)));
+          },
+      .report_damaged_page =
+          [&](std::string_view volume_name, std::uint32_t page_number) {
+            progress.emplace();  // Erases the bar.
+            fmt::print("damaged page {}:{}\n", volume_name, page_number);
+          }});
+}
+
+template <typename Options>
+Result<ExitCode> run_volume_operation(Result<VolumeSummary> (*operation)(const Options&,
+                                                                         const VolumeObserver&),
+                                      const Options& options, std::string_view past_participle,
+                                      bool allow_damaged_pages = false) {
+  PAGEPOOL_ASSIGN(const VolumeSummary summary,
+                  run_with_progress(std::bind_front(operation, options)));
+  PAGEPOOL_TRY(print_text(fmt::format(
+      "{} volume_count={} page_count={} damaged_page_count={} lsn={}\n", past_participle,
+      summary.volume_count, summary.page_count, summary.damaged_page_count, summary.lsn)));
+  if (summary.damaged_page_count == 0 || allow_damaged_pages) return ExitCode::kSuccess;
+  return make_error(
+      ErrorCode::kCorruption,
+      "found damaged pages; write each one in full to repair it, or restore a backup");
+}
+
+void add_directory_options(CLI::App& command, DataPaths& paths, const std::string& description) {
+  require_option(add_text_option(command, "--data-dir", paths.data_directory, description));
+  add_text_option(command, "--wal-dir", paths.log_directory,
+                  "Directory of the log, if it was moved after the last start");
+}
+
+// Returns the data directory of the server, after checking that this host has the same one.
+Result<std::string> find_data_directory(const ClientOptions& client) {
+  PAGEPOOL_ASSIGN(const auto status, run_control_command(client, {"POOL.STATUS"}));
+  const DataPaths paths{.data_directory = status.at("data_directory").get<std::string>()};
+  const Result<Manifest> manifest = read_manifest(paths);
+  if (manifest && format_instance_id(manifest->instance.instance_id) == status.at("instance_id")) {
+    return paths.data_directory;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "cannot read the server's data directory '{}': {}; run the backup on the "
+                    "server's host as the server's user",
+                    paths.data_directory,
+                    manifest ? "it contains another instance" : manifest.error().message);
+}
+
+}  // namespace
+
+CommandAction define_verify_command(CLI::App& command) {
+  auto paths = std::make_shared<DataPaths>();
+  add_directory_options(command, *paths, "Data directory of a stopped server, or a backup");
+  return [=] { return run_volume_operation(verify_pages, *paths, "verified"); };
+}
+
+CommandAction define_backup_command(CLI::App& command) {
+  auto options = std::make_shared<BackupOptions>();
+  auto client = std::make_shared<ClientOptions>();
+  require_option(add_text_option(command, "directory", options->backup_directory,
+                                 "New or empty directory for the backup"));
+  add_text_option(command, "--data-dir", options->data_directory,
+                  "Data directory of a running or stopped server; by default that of --server");
+  add_size_option(command, "--max-rate", options->max_bytes_per_second,
+                  "Bytes per second to read from the volume files; 0 for no limit");
+  add_client_options(command, *client);
+  return [=]() -> Result<ExitCode> {
+    if (options->data_directory.empty()) {
+      PAGEPOOL_ASSIGN(options->data_directory, find_data_directory(*client));
+    }
+    return run_volume_operation(create_backup, *options, "backed up");
+  };
+}
+
+CommandAction define_restore_command(CLI::App& command) {
+  auto options = std::make_shared<RestoreOptions>();
+  require_option(add_text_option(command, "directory", options->backup_directory, "The backup"));
+  require_option(add_text_option(command, "--data-dir", options->paths.data_directory,
+                                 "New or empty data directory"));
+  add_text_option(command, "--wal-dir", options->paths.log_directory,
+                  "Directory of the new log; by default the data directory");
+  add_size_option(command, "--wal-size", options->log_size_bytes,
+                  "Size of the new log; by default that of the instance backed up");
+  add_text_option(command, "--witness-file", options->paths.witness_path,
+                  "Witness file of the instance, which is updated");
+  add_flag(command, "--allow-damaged-pages", options->allow_damaged_pages,
+           "Continue if a page is damaged; reading it fails until it is rewritten");
+  return [=] {
+    DataPaths& paths = options->paths;
+    if (!paths.log_directory.empty()) {
+      paths.log_directory =
+          std::filesystem::weakly_canonical(std::filesystem::absolute(paths.log_directory));
+      paths.data_directory =
+          std::filesystem::weakly_canonical(std::filesystem::absolute(paths.data_directory));
+    }
+    return run_volume_operation(restore_backup, *options, "restored", options->allow_damaged_pages);
+  };
+}
+
+CommandAction define_volume_adopt_command(CLI::App& command) {
+  auto options = std::make_shared<AdoptionOptions>();
+  require_option(add_text_option(command, "name", options->volume_name, "Name of the new volume"));
+  require_option(
+      add_text_option(command, "file", options->input_path,
+                      "File to move into the data directory; no program may have it open"));
+  add_directory_options(command, options->paths, "Data directory of a stopped server");
+  add_flag(command, "--pad", options->allow_padding, "Fill a partial last page with zeros");
+  return [=]() -> Result<ExitCode> {
+    PAGEPOOL_TRY(run_with_progress(std::bind_front(adopt_volume, *options)));
+    PAGEPOOL_TRY(print_text(fmt::format("adopted volume {}\n", options->volume_name)));
+    return ExitCode::kSuccess;
+  };
+}
+
+CommandAction define_volume_export_command(CLI::App& command) {
+  auto options = std::make_shared<ExportOptions>();
+  require_option(add_text_option(command, "name", options->volume_name, "Name of the volume"));
+  require_option(add_text_option(command, "file", options->output_path, "File to create"));
+  add_directory_options(command, options->paths, "Data directory of a stopped server, or a backup");
+  add_size_option(command, "--size", options->size_bytes,
+                  "Size of the file, to omit the zeros that 'volume adopt --pad' appended");
+  add_flag(command, "--allow-damaged-pages", options->allow_damaged_pages,
+           "Continue if a page is damaged, and write zeros for it");
+  return [=] {
+    return run_volume_operation(export_volume, *options, "exported", options->allow_damaged_pages);
+  };
+}
+
+}  // namespace pagepool

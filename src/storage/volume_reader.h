@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "storage/log_scanner.h"
+
+namespace pagepool {
+
+// Pages per read in a sequential pass over a volume; a multiple of kChecksumsPerBlock.
+inline constexpr std::uint32_t kPagesPerChunk = 1024;
+
+// Reads consecutive pages of a pages file, and returns for each whether it was readable.
+[[nodiscard]] std::vector<bool> read_stored_pages(const File& file, std::uint32_t page_size_bytes,
+                                                  std::uint64_t first_page_number,
+                                                  std::span<std::byte> buffer);
+
+struct PageChunk {
+  std::uint64_t first_page_number = 0;
+  std::uint32_t page_count = 0;
+  std::span<const std::byte> bytes;  // Aligned for O_DIRECT. Empty if all pages are unwritten.
+  std::vector<std::uint32_t> damaged_page_numbers;  // Their bytes are zeros.
+};
+
+// Reads and verifies the newest version of every page of a stopped instance or a backup.
+class VolumeReader {
+ public:
+  // Versions at or above manifest.tail_lsn come from the log. A backup has none, and its
+  // paths.log_directory is empty.
+  static Result<VolumeReader> create(const DataPaths& paths, const Manifest& manifest);
+
+  // Calls `visit_chunk` in page order. `versions` has one element per page.
+  Status read_volume(VolumeId volume_id, std::span<const PageVersion> versions,
+                     const std::function<Status(const PageChunk&)>& visit_chunk);
+
+ private:
+  Status read_chunk(const File& file, std::span<const PageVersion> versions, PageChunk& chunk);
+
+  DataPaths paths_;
+  LogRing ring_;
+  Lsn tail_lsn_ = 0;
+  IoPipeline pipeline_;
+  AlignedBuffer buffer_;
+};
+
+}  // namespace pagepool

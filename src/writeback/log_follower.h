@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "storage/log_scanner.h"
+
+namespace pagepool {
+
+// Reads the batches of a log that a server may be writing, in LSN order. It takes no lock and never
+// delays the server, which can therefore overwrite batches before they are read.
+class LogFollower {
+ public:
+  // Receives every image of a batch. `is_intact` is false for a corrupt image of a durable batch.
+  using ImageVisitor = std::function<Status(PageKey key, PageVersion version,
+                                            std::span<const std::byte> image, bool is_intact)>;
+
+  enum class Outcome : std::uint8_t {
+    kReachedEnd,  // Every batch that was published before the call has been visited.
+    kOverrun,     // Batches were overwritten; the follower has skipped to the current tail.
+  };
+
+  // Starts at manifest.tail_lsn.
+  static Result<LogFollower> create(const DataPaths& paths, const Manifest& manifest);
+
+  // Fails if the instance has been started since create().
+  Result<Outcome> read_batches(const ImageVisitor& visit_image);
+
+  // Searches past the current position for proof that the next batch is durable. read_batches()
+  // then treats damage to that batch as corruption, and not as the end of the log.
+  Status find_durable_lsn();
+
+  [[nodiscard]] Lsn get_next_lsn() const { return next_lsn_; }
+  // As read by the last read_batches(); its tail is at most get_next_lsn().
+  [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+
+ private:
+  Result<std::span<const std::byte>> read_window(std::uint64_t block_count);
+  // Removes the visited batches from `window`, and returns false if the next one is invalid rather
+  // than beyond it. Batches below `durable_lsn` are visited even if their images are corrupt.
+  Result<bool> visit_window(std::span<const std::byte>& window, Lsn durable_lsn,
+                            const ImageVisitor& visit_image);
+  [[nodiscard]] std::optional<DecodedBatch> decode_next_header(
+      std::span<const std::byte> window) const;
+  [[nodiscard]] std::uint64_t count_blocks(const BatchHeader& header) const;
+  Status reload_manifest();
+
+  DataPaths paths_;
+  Manifest manifest_;
+  LogRing ring_;
+  AlignedBuffer buffer_;
+  Lsn next_lsn_ = 0;
+  Lsn durable_lsn_ = 0;
+  std::optional<std::uint32_t> previous_checksum_;
+};
+
+}  // namespace pagepool
