@@ -4,6 +4,7 @@
 
 namespace pagepool {
 
+CommandDefinition define_serve_command;
 CommandDefinition define_status_command;
 CommandDefinition define_processes_command;
 CommandDefinition define_history_command;
@@ -34,6 +35,7 @@ struct CommandEntry {
 
 // In the order of --help.
 inline constexpr CommandEntry kCommandTable[] = {
+    {"", "serve", define_serve_command, "Run a server in the foreground"},
     {"", "status", define_status_command, "Show the generation, size and counters of a server"},
     {"", "processes", define_processes_command, "List the processes that map the pool"},
     {"", "history", define_history_command, "List past resizes and kills with their causes"},

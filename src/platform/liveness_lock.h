@@ -19,10 +19,13 @@ class LivenessLock {
   // Returns false, and changes nothing, if the calling thread is not the holder.
   bool release();
 
-  [[nodiscard]] bool is_held() const {
+  [[nodiscard]] bool is_held() const { return get_holder_thread_id() != 0; }
+
+  // Returns 0 if the lock is not held.
+  [[nodiscard]] int get_holder_thread_id() const {
     reach_preemption_point();
     std::atomic_thread_fence(std::memory_order_acquire);
-    return (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_SEQ_CST) & FUTEX_TID_MASK) != 0;
+    return __atomic_load_n(&mutex_.__data.__lock, __ATOMIC_SEQ_CST) & FUTEX_TID_MASK;
   }
 
  private:

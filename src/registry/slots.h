@@ -16,6 +16,11 @@ namespace pagepool {
 // whose owner's death the supervisor learns from waitpid or from its socket.
 [[nodiscard]] bool has_owner_ended(const ProcessSlot& slot);
 
+// Makes has_owner_ended() true for a slot that is still reserved, and leaves any other unchanged.
+inline void cancel_reservation(ProcessSlot& slot) {
+  slot.state.compare_and_swap(SlotState::kReserved, SlotState::kFenced);
+}
+
 // Frees a slot whose frames have been reclaimed. Close its wake pipe only afterwards.
 void free_slot(ProcessSlot& slot);
 

@@ -1,0 +1,182 @@
+#include <grp.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "base/log.h"
+#include "cli/command_table.h"
+#include "cli/config_file.h"
+#include "cli/options.h"
+#include "platform/memory_limits.h"
+#include "server/supervisor/supervisor.h"
+
+namespace pagepool {
+namespace {
+
+struct ServeArguments {
+  ServerOptions options;
+  std::vector<std::string> volumes;
+  std::optional<std::uint64_t> page_size_bytes;
+  std::uint64_t checkpoint_start_percent = InstanceConfig().checkpoint_start_percent;
+  std::string socket_group;
+  std::string config_path;
+};
+
+template <typename Value>
+void add_choice_option(CLI::App& command, const std::string& name, Value& value,
+                       const std::vector<std::pair<std::string, Value>>& choices,
+                       const std::string& description) {
+  const std::string names = CLI::detail::join(
+      choices, [](const auto& choice) { return choice.first; }, "|");
+  const auto store_value = [=, &value](const std::string& text) {
+    const auto choice = std::ranges::find(choices, CLI::detail::to_lower(text),
+                                          &std::pair<std::string, Value>::first);
+    if (choice == choices.end()) {
+      throw CLI::ValidationError(name, fmt::format("invalid value '{}': expected {}",
+                                                   escape_control_characters(text), names));
+    }
+    value = choice->second;
+  };
+  command.add_option_function<std::string>(name, store_value, description)
+      ->type_name(names)
+      ->default_str(
+          std::ranges::find(choices, value, &std::pair<std::string, Value>::second)->first);
+}
+
+void add_storage_options(CLI::App& command, ServeArguments& arguments) {
+  InstanceOptions& instance = arguments.options.instance;
+  add_text_option(command, "--data-dir", instance.paths.data_directory,
+                  "Directory of the instance (required)")
+      ->type_name("DIR");
+  add_flag(command, "--init", instance.allow_creation,
+           "Create the instance if the directory is empty or missing");
+  add_text_list_option(command, "--volume", arguments.volumes,
+                       "Create this volume unless it exists")
+      ->type_name("NAME=SIZE");
+  add_size_option(command, "--page-size", arguments.page_size_bytes,
+                  "Page size of a new instance (default: 8 KiB)");
+  add_size_option(command, "--wal-size", instance.log_size_bytes,
+                  "Size of the write-ahead log (default: unchanged, at first 1 GiB)");
+  add_text_option(command, "--wal-dir", instance.paths.log_directory,
+                  "Directory of the write-ahead log (default: unchanged, at first --data-dir)")
+      ->type_name("DIR");
+  add_text_option(command, "--witness-file", instance.paths.witness_path,
+                  "File on another file system that detects an outdated data directory")
+      ->type_name("FILE");
+  add_choice_option(
+      command, "--io-backend", arguments.options.config.io_backend,
+      {{"auto", IoBackend::kAuto}, {"io_uring", IoBackend::kIoUring}, {"aio", IoBackend::kAio}},
+      "Interface for asynchronous disk I/O");
+  add_count_option(command, "--checkpoint-start-percent", arguments.checkpoint_start_percent,
+                   "Share of the log in use at which checkpoints start");
+}
+
+void add_pool_options(CLI::App& command, ServerOptions& options) {
+  add_size_option(command, "--pool-size", options.pool_bytes,
+                  "Pool size; applies when it differs from the previous start (default: 1 GiB)");
+  add_size_option(command, "--min-pool-size", options.min_pool_bytes, "Lower limit of a resize");
+  add_size_option(command, "--max-pool-size", options.max_pool_bytes, "Upper limit of a resize");
+  add_choice_option(command, "--huge-pages", options.huge_pages,
+                    {{"auto", HugePagePolicy::kAuto},
+                     {"require", HugePagePolicy::kRequire},
+                     {"off", HugePagePolicy::kOff}},
+                    "Use of huge pages for the pool");
+  add_choice_option(
+      command, "--barrier-mode", options.config.barrier_mode,
+      {{"concurrent", BarrierMode::kConcurrent}, {"blocking", BarrierMode::kBlocking}},
+      "Whether workers keep serving or pause between the barriers of a resize");
+  add_choice_option(command, "--drain-mode", options.config.drain_mode,
+                    {{"log", DrainMode::kLog}, {"checkpoint", DrainMode::kCheckpoint}},
+                    "Whether a shrink leaves dirty pages in the log or checkpoints them first");
+  add_choice_option(command, "--pin-timeout-action", options.config.pin_timeout_action,
+                    {{"kill", PinTimeoutAction::kKill}, {"refuse", PinTimeoutAction::kRefuse}},
+                    "What happens when a pin delays a shrink for 2 s");
+  options.worker_count = count_usable_cpus();
+  add_count_option(command, "--workers", options.worker_count, "Number of worker processes");
+  add_duration_option(command, "--stall-timeout", options.config.stall_timeout,
+                      "Time without progress after which a server process is replaced");
+}
+
+void add_access_options(CLI::App& command, ServeArguments& arguments) {
+  ServerOptions& options = arguments.options;
+  add_address_option(command, "--listen", options.listen_address, "HOST:PORT for RESP clients");
+  add_text_option(command, "--socket-path", options.socket_path,
+                  "Unix socket in addition to DIR/pagepool.sock")
+      ->type_name("PATH");
+  add_text_option(command, "--socket-group", arguments.socket_group,
+                  "Group that may use --socket-path and attach to the pool")
+      ->type_name("GROUP");
+  add_password_file_option(command, "--password-file", options.passwords.full,
+                           "File with the password for all commands");
+  add_password_file_option(command, "--control-password-file", options.passwords.control,
+                           "File with the password for status and resize only");
+}
+
+Result<InitialVolume> parse_volume(const std::string& text) {
+  const std::size_t separator_index = text.rfind('=');
+  const Result<std::uint64_t> size_bytes = parse_size(text.substr(separator_index + 1));
+  if (separator_index == std::string::npos || !size_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --volume '{}': expected NAME=SIZE, such as main=4GiB", text);
+  }
+  return InitialVolume{text.substr(0, separator_index), *size_bytes};
+}
+
+Result<std::uint32_t> find_group_id(const std::string& name) {
+  if (const group* entry = ::getgrnam(name.c_str())) return entry->gr_gid;
+  const std::uint64_t number = parse_unsigned(name).value_or(UINT32_MAX);
+  if (number < UINT32_MAX) return static_cast<std::uint32_t>(number);
+  return make_error(ErrorCode::kNotFound, "invalid --socket-group '{}': no such group", name);
+}
+
+// Returns an absolute path without a trailing slash, so that equal directories compare equal.
+std::string normalize_directory(const std::string& path) {
+  if (path.empty()) return path;
+  return (std::filesystem::absolute(path) / "").lexically_normal().parent_path();
+}
+
+Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& arguments) {
+  if (!arguments.config_path.empty())
+    PAGEPOOL_TRY(apply_config_file(command, arguments.config_path));
+  ServerOptions options = arguments.options;
+  DataPaths& paths = options.instance.paths;
+  paths.data_directory = normalize_directory(paths.data_directory);
+  paths.log_directory = normalize_directory(paths.log_directory);
+  for (const std::string& text : arguments.volumes) {
+    PAGEPOOL_ASSIGN(options.instance.volumes.emplace_back(), parse_volume(text));
+  }
+  if (arguments.page_size_bytes && !is_valid_page_size(*arguments.page_size_bytes)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --page-size {}: expected 4KiB, 8KiB, 16KiB or 32KiB",
+                      format_size(*arguments.page_size_bytes));
+  }
+  options.instance.page_size_bytes = arguments.page_size_bytes;
+  options.config.checkpoint_start_percent =
+      std::min<std::uint64_t>(arguments.checkpoint_start_percent, UINT32_MAX);
+  if (!arguments.socket_group.empty()) {
+    PAGEPOOL_ASSIGN(options.socket_group_id, find_group_id(arguments.socket_group));
+  }
+  PAGEPOOL_TRY(validate_server_options(options));
+  return options;
+}
+
+}  // namespace
+
+CommandAction define_serve_command(CLI::App& command) {
+  const auto arguments = std::make_shared<ServeArguments>();
+  add_storage_options(command, *arguments);
+  add_pool_options(command, arguments->options);
+  add_access_options(command, *arguments);
+  add_text_option(command, "--config", arguments->config_path,
+                  "File of OPTION = VALUE lines; the command line overrides it")
+      ->type_name("FILE")
+      ->configurable(false);
+  return [&command, arguments]() -> Result<ExitCode> {
+    const Result<ServerOptions> options = resolve_options(command, *arguments);
+    if (!options) return report_usage_error(escape_control_characters(options.error().message));
+    PAGEPOOL_TRY(run_server(*options));
+    return ExitCode::kSuccess;
+  };
+}
+
+}  // namespace pagepool

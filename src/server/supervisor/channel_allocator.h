@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "registry/channels.h"
+
+namespace pagepool {
+
+// Assigns channels to connections and library handles.
+class ChannelAllocator {
+ public:
+  ChannelAllocator(const SharedState& shared, const Waker& waker)
+      : shared_(shared), waker_(waker) {}
+
+  // Returns a channel without pending requests, if there is one.
+  [[nodiscard]] std::optional<ChannelIndex> allocate_channel() {
+    if (free_indexes_.empty()) {
+      Atomic<std::uint32_t>& used_count = shared_.header->used_channel_count;
+      if (used_count.load() == shared_.channels.size()) return std::nullopt;
+      return used_count.fetch_add(1);
+    }
+    const ChannelIndex index = free_indexes_.back();
+    free_indexes_.pop_back();
+    return index;
+  }
+
+  // Nobody may submit to the channel any more. It is reused once its requests have completed.
+  void release_channel(ChannelIndex index) {
+    const bool is_draining = notify_pending_requests(shared_, waker_, index);
+    (is_draining ? draining_indexes_ : free_indexes_).push_back(index);
+  }
+
+  [[nodiscard]] Channel& get_channel(ChannelIndex index) const { return shared_.channels[index]; }
+
+  void collect_drained_channels() {
+    for (const ChannelIndex index : std::exchange(draining_indexes_, {})) release_channel(index);
+  }
+
+ private:
+  const SharedState& shared_;
+  const Waker& waker_;
+  std::vector<ChannelIndex> free_indexes_;
+  std::vector<ChannelIndex> draining_indexes_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/units.h"
+
+namespace pagepool {
+
+enum class ThreadState : std::uint8_t {
+  kRunnable,    // On a CPU, or waiting for one.
+  kStopped,     // By a signal or a debugger.
+  kMemoryWait,  // Waiting for a kernel lock in a system call that changes its mappings.
+  kDiskWait,    // In a system call that submits I/O or opens a file.
+  kBlocked,     // In any other sleep, or not visible in /proc.
+};
+
+struct ThreadSample {
+  ThreadState state = ThreadState::kBlocked;
+  Duration cpu_time{};
+};
+
+// Reads the scheduler's view of a thread from /proc.
+[[nodiscard]] ThreadSample sample_thread(int thread_id);
+
+// Whether the thread is on a CPU or waiting for one.
+[[nodiscard]] bool is_thread_runnable(int thread_id);
+
+[[nodiscard]] std::string_view describe_thread_state(ThreadState state);
+
+}  // namespace pagepool
