@@ -6,6 +6,8 @@ foreach(module ${entries})
     add_executable(${module}_test ${sources})
     target_compile_options(${module}_test PRIVATE -O0)  # Halves the compile time of matchers.
     target_include_directories(${module}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_compile_definitions(${module}_test
+                               PRIVATE PAGEPOOL_FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")
     target_link_libraries(${module}_test PRIVATE pagepool_${module} GTest::gmock_main rapidcheck)
     add_test(NAME ${module}_test COMMAND ${module}_test)
     set_tests_properties(${module}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")

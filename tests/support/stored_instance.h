@@ -1,0 +1,174 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "storage/log_format.h"
+#include "storage/private_version_table.h"
+#include "storage/volume_store.h"
+#include "support/temporary_directory.h"
+#include "writeback/recovery.h"
+#include "writeback/version_recovery.h"
+
+namespace pagepool {
+
+// Returns the value of `result`, and aborts with its message if it has none.
+template <typename T>
+T require_value(Result<T> result) {
+  PAGEPOOL_CHECK(result.has_value(), "{}", result.error().message);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+inline void overwrite_file(const std::string& path, std::uint64_t offset_bytes,
+                           std::span<const std::byte> bytes) {
+  require_value(require_value(File::open_path(path, O_WRONLY)).write_at(offset_bytes, bytes));
+}
+
+inline std::vector<std::byte> read_file_bytes(const std::string& path) {
+  const File file = require_value(File::open_path(path, O_RDONLY));
+  std::vector<std::byte> bytes(require_value(file.get_size()));
+  require_value(file.read_at(0, bytes));
+  return bytes;
+}
+
+inline void flip_bit(const std::string& path, std::uint64_t offset_bytes) {
+  std::byte value{};
+  require_value(require_value(File::open_path(path, O_RDONLY)).read_at(offset_bytes, {&value, 1}));
+  value ^= std::byte{0x10};
+  overwrite_file(path, offset_bytes, {&value, 1});
+}
+
+// The files of an instance with the volume "main", written as the server's processes write them.
+class StoredInstance {
+ public:
+  static constexpr std::uint32_t kPageSizeBytes = 4096;
+  static constexpr VolumeId kVolumeId = 1U << kVolumeIndexBitCount;
+  // Maps a page number of "main" to the byte that fills the page.
+  using Pages = std::map<std::uint32_t, int>;
+
+  explicit StoredInstance(std::uint64_t log_block_count = 64, std::uint64_t page_count = 600) {
+    options.paths = {get_path("data"), get_path("data")};
+    options.allow_creation = true;
+    options.page_size_bytes = kPageSizeBytes;
+    options.log_size_bytes = log_block_count * kBlockSizeBytes;
+    options.min_log_size_bytes = kBlockSizeBytes;
+    options.volumes = {{"main", page_count * kPageSizeBytes}};
+    options.pool_bytes = 64 * kMiB;
+    require_value(restart());
+  }
+
+  [[nodiscard]] std::string get_path(const std::string& name) const {
+    return directory_.get_path() + "/" + name;
+  }
+
+  // Opens and recovers the instance into a new `shared`, and releases its locks.
+  Status restart() {
+    PAGEPOOL_ASSIGN(const OpenInstance instance, open_instance(options));
+    const InstanceConfig config{.instance_id = instance.record.instance_id,
+                                .start_epoch = instance.record.start_epoch,
+                                .page_size_bytes = instance.record.page_size_bytes,
+                                .log_block_count = instance.record.log_block_count,
+                                .max_extent_count = 1,
+                                .metadata_backing = PageBacking::kSmallPages,
+                                .slot_capacity = 8,
+                                .channel_capacity = 64,
+                                .volume_capacity = 64,
+                                .page_table_node_capacity = 256,
+                                .hint_capacity = 64};
+    memory_.assign(SharedState::compute_size(config) + 2 * kHugePageSizeBytes, std::byte{0});
+    const auto address = reinterpret_cast<std::uintptr_t>(memory_.data());
+    shared = SharedState::initialize(
+        std::span(memory_).subspan(round_up(address, kHugePageSizeBytes) - address,
+                                   SharedState::compute_size(config)),
+        config);
+    PAGEPOOL_TRY(recover_instance(instance, shared));
+    paths = instance.paths;
+    pool = instance.pool;
+    next_lsn = shared.header->log.published_lsn.load();
+    previous_checksum_ = shared.header->log.recovered_header_checksum;
+    return {};
+  }
+
+  [[nodiscard]] static std::vector<std::byte> make_page(int value) {
+    return {kPageSizeBytes, static_cast<std::byte>(value)};
+  }
+
+  [[nodiscard]] std::uint64_t get_log_offset(Lsn lsn) const {
+    return shared.get_config().get_log_offset_bytes(lsn);
+  }
+
+  // Returns the LSN of the batch. By default, all earlier batches count as durable.
+  Lsn append_batch(const Pages& pages, std::optional<Lsn> durable_lsn = std::nullopt,
+                   VolumeId volume_id = kVolumeId) {
+    const Lsn ring_end_lsn = round_up(next_lsn + 1, shared.get_config().log_block_count);
+    const std::uint64_t block_count = get_batch_block_count(pages.size(), kPageSizeBytes);
+    if (next_lsn + block_count > ring_end_lsn) write_batch(0, {}, ring_end_lsn, durable_lsn);
+    return write_batch(volume_id, pages, next_lsn + block_count, durable_lsn);
+  }
+
+  [[nodiscard]] VolumeStore open_store() const {
+    return require_value(VolumeStore::open(paths, kPageSizeBytes));
+  }
+
+  // Copies the logged pages to the volume files, and advances the tail if `persists_tail`.
+  void checkpoint(bool persists_tail = true) const {
+    const Manifest manifest = require_value(read_manifest(paths));
+    const auto catalog =
+        require_value(Catalog::open_read_only(paths, manifest.instance.instance_id));
+    PrivateVersionTable table;
+    const LogScan log = require_value(recover_versions(paths, manifest, catalog, table));
+    const std::vector<std::byte> ring = read_file_bytes(paths.get_log_path());
+    for (const CatalogEntry& volume : catalog.list_volumes()) {
+      const std::span<const PageVersion> versions = table.get_versions(volume);
+      for (std::size_t page_number = 0; page_number < versions.size(); ++page_number) {
+        if (versions[page_number].lsn < manifest.tail_lsn) continue;
+        overwrite_file(paths.get_pages_path(volume.id), page_number * kPageSizeBytes,
+                       {&ring[get_log_offset(versions[page_number].lsn)], kPageSizeBytes});
+      }
+      require_value(create_checksum_file(paths, volume.id, versions));
+    }
+    if (persists_tail) require_value(persist_log_tail(paths, log.end_lsn));
+  }
+
+  // Truncates "main" to a multiple of kChecksumsPerBlock, and extends it again.
+  void truncate_and_extend(std::uint32_t retained_page_count, std::uint32_t page_count) const {
+    VolumeStore store = open_store();
+    require_value(store.commit_truncation(kVolumeId, retained_page_count));
+    require_value(store.extend_volume(kVolumeId, page_count, ChecksumBlock{}, next_lsn,
+                                      require_value(read_manifest(paths)).tail_lsn));
+  }
+
+  InstanceOptions options;
+  DataPaths paths;
+  PoolRecord pool;
+  SharedState shared;
+  Lsn next_lsn = 0;
+
+ private:
+  Lsn write_batch(VolumeId volume_id, const Pages& pages, Lsn end_lsn,
+                  std::optional<Lsn> durable_lsn) {
+    const InstanceConfig& config = shared.get_config();
+    BatchHeader header{
+        config.instance_id, config.start_epoch, next_lsn, end_lsn, durable_lsn.value_or(next_lsn),
+        previous_checksum_};
+    std::vector<std::byte> blocks(get_header_block_count(pages.size()) * kBlockSizeBytes);
+    for (const auto& [page_number, value] : pages) {
+      const std::vector<std::byte> page = make_page(value);
+      header.pages.push_back({{volume_id, page_number}, compute_crc32c(page)});
+      blocks.insert(blocks.end(), page.begin(), page.end());
+    }
+    previous_checksum_ = encode_batch_header(header, blocks);
+    overwrite_file(paths.get_log_path(), get_log_offset(next_lsn), blocks);
+    return std::exchange(next_lsn, end_lsn);
+  }
+
+  TemporaryDirectory directory_;
+  std::vector<std::byte> memory_;
+  std::uint32_t previous_checksum_ = 0;
+};
+
+}  // namespace pagepool
