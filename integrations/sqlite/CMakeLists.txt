@@ -1,0 +1,6 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_library(pagepool_sqlite MODULE ${sources})
+set_target_properties(pagepool_sqlite PROPERTIES PREFIX "")
+target_include_directories(pagepool_sqlite PRIVATE ${PROJECT_SOURCE_DIR}/integrations)
+target_link_libraries(pagepool_sqlite PRIVATE pagepool_library)
+pagepool_restrict_exports(pagepool_sqlite ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

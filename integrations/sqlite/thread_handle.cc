@@ -1,0 +1,41 @@
+#include "sqlite/thread_handle.h"
+
+#include <map>
+
+namespace pagepool::sqlite {
+
+struct ServerHandles {
+  std::string socket_path;
+  // The handle of an ended thread has no slot, and serves the next thread with the same id.
+  std::map<std::thread::id, Handle> handles;
+};
+
+namespace {
+
+using ServerTable = std::map<std::string, std::weak_ptr<ServerHandles>>;
+constinit ServerTable* servers = nullptr;  // Never destroyed: atexit handlers may use SQLite.
+
+}  // namespace
+
+ThreadHandle::ThreadHandle(const std::string& socket_path) {
+  const std::lock_guard lock(table_mutex);
+  if (servers == nullptr) servers = new ServerTable;
+  std::weak_ptr<ServerHandles>& entry = (*servers)[socket_path];
+  server_ = entry.lock();
+  if (!server_) entry = server_ = std::make_shared<ServerHandles>(ServerHandles{socket_path});
+}
+
+void ThreadHandle::select_handle() {
+  std::unique_lock lock(table_mutex);
+  auto entry = server_->handles.find(std::this_thread::get_id());
+  if (entry == server_->handles.end()) {
+    lock.unlock();
+    Handle handle(server_->socket_path);
+    lock.lock();
+    entry = server_->handles.emplace(std::this_thread::get_id(), std::move(handle)).first;
+  }
+  thread_id_ = entry->first;
+  handle_ = &entry->second;
+}
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,124 @@
+#include <algorithm>
+#include <cstring>
+
+#include "sqlite/file_path.h"
+#include "sqlite/io_methods.h"
+
+SQLITE_EXTENSION_INIT1
+
+namespace pagepool::sqlite {
+namespace {
+
+constexpr int kMinSqliteVersion = 3'034'000;
+constexpr int kMaxPathBytes = 1024;
+
+// Serves temporary files and everything that is not about files.
+constinit sqlite3_vfs* system_vfs = nullptr;
+
+std::unique_ptr<OpenFile> create_file(const char* full_path, int flags) {
+  const FilePath path = parse_full_path(full_path);
+  if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
+    return std::make_unique<DatabaseFile>(ThreadHandle(path.socket_path), path.volume_name,
+                                          (flags & SQLITE_OPEN_CREATE) != 0);
+  }
+  if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
+    return std::make_unique<JournalFile>(get_database_file(sqlite3_database_file_object(full_path)),
+                                         path.volume_name, flags);
+  }
+  if ((flags & SQLITE_OPEN_SUPER_JOURNAL) != 0) {
+    return std::make_unique<SuperJournalFile>(ThreadHandle(path.socket_path), path.volume_name);
+  }
+  throw SqliteError(SQLITE_CANTOPEN, "unsupported kind of file: " + path.volume_name);
+}
+
+int open_file(sqlite3_vfs* /*vfs*/, const char* full_path, sqlite3_file* slot, int flags,
+              int* output_flags) {
+  slot->pMethods = nullptr;
+  if (full_path == nullptr || (flags & SQLITE_OPEN_DELETEONCLOSE) != 0) {
+    return system_vfs->xOpen(system_vfs, nullptr, slot, flags, output_flags);
+  }
+  return convert_exceptions(SQLITE_CANTOPEN, [&] {
+    install_file(slot, create_file(full_path, flags));
+    if (output_flags != nullptr) *output_flags = flags;
+    return SQLITE_OK;
+  });
+}
+
+int delete_file(sqlite3_vfs* /*vfs*/, const char* full_path, int /*should_sync*/) {
+  return convert_exceptions(SQLITE_IOERR_DELETE, [&] {
+    const FilePath path = parse_full_path(full_path);
+    VolumeFile(ThreadHandle(path.socket_path), path.volume_name).delete_volume();
+    return SQLITE_OK;
+  });
+}
+
+int check_access(sqlite3_vfs* /*vfs*/, const char* path, int flags, int* is_accessible) {
+  // PRAGMA temp_store_directory tests an ordinary directory.
+  if (!is_full_path(path)) return system_vfs->xAccess(system_vfs, path, flags, is_accessible);
+  return convert_exceptions(SQLITE_IOERR_ACCESS, [&] {
+    const FilePath file_path = parse_full_path(path);
+    *is_accessible =
+        ThreadHandle(file_path.socket_path)->find_volume(file_path.volume_name) ? 1 : 0;
+    return SQLITE_OK;
+  });
+}
+
+// SQLite passes the database name as it parsed it from the URI, followed by the parameters.
+int get_full_path(sqlite3_vfs* /*vfs*/, const char* name, int capacity_bytes, char* output) {
+  return convert_exceptions(SQLITE_CANTOPEN, [&] {
+    const std::string full_path =
+        is_full_path(name) ? name : make_full_path(sqlite3_uri_parameter(name, "socket"), name);
+    if (std::ssize(full_path) >= capacity_bytes) {
+      throw SqliteError(SQLITE_CANTOPEN, "the socket path is too long: " + full_path);
+    }
+    std::memcpy(output, full_path.c_str(), full_path.size() + 1);
+    return SQLITE_OK;
+  });
+}
+
+template <auto kMethod, typename Result, typename... Arguments>
+Result call_system_vfs(sqlite3_vfs* /*vfs*/, Arguments... arguments) {
+  return (system_vfs->*kMethod)(system_vfs, arguments...);
+}
+
+int register_vfs() {
+  system_vfs = sqlite3_vfs_find(nullptr);
+  DatabaseLock::install_fork_handlers();
+  static sqlite3_vfs vfs = {
+      .iVersion = 2,
+      .szOsFile = std::max<int>(sizeof(FileSlot), system_vfs->szOsFile),
+      .mxPathname = kMaxPathBytes,
+      .zName = "pagepool",
+      .xOpen = open_file,
+      .xDelete = delete_file,
+      .xAccess = check_access,
+      .xFullPathname = get_full_path,
+      .xDlOpen = call_system_vfs<&sqlite3_vfs::xDlOpen>,
+      .xDlError = call_system_vfs<&sqlite3_vfs::xDlError>,
+      .xDlSym = call_system_vfs<&sqlite3_vfs::xDlSym>,
+      .xDlClose = call_system_vfs<&sqlite3_vfs::xDlClose>,
+      .xRandomness = call_system_vfs<&sqlite3_vfs::xRandomness>,
+      .xSleep = call_system_vfs<&sqlite3_vfs::xSleep>,
+      .xCurrentTime = call_system_vfs<&sqlite3_vfs::xCurrentTime>,
+      .xGetLastError = call_system_vfs<&sqlite3_vfs::xGetLastError>,
+      .xCurrentTimeInt64 = call_system_vfs<&sqlite3_vfs::xCurrentTimeInt64>,
+  };
+  return sqlite3_vfs_register(&vfs, /*makeDflt=*/0);
+}
+
+}  // namespace
+}  // namespace pagepool::sqlite
+
+extern "C" [[gnu::visibility("default")]] int sqlite3_extension_init(
+    sqlite3* /*connection*/, char** error_message, const sqlite3_api_routines* api) {
+  using namespace pagepool::sqlite;
+  SQLITE_EXTENSION_INIT2(api);
+  if (sqlite3_libversion_number() < kMinSqliteVersion) {
+    *error_message = sqlite3_mprintf("the pagepool VFS needs SQLite 3.34 or later, not %s",
+                                     sqlite3_libversion());
+    return SQLITE_ERROR;
+  }
+  static const int kResult = convert_exceptions(SQLITE_ERROR, register_vfs);
+  // The VFS outlives the connection that loaded it.
+  return kResult == SQLITE_OK ? SQLITE_OK_LOAD_PERMANENTLY : kResult;
+}

@@ -1,0 +1,199 @@
+#include "sqlite/volume_file.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+#include "base/units.h"
+#include "sqlite/sqlite_error.h"
+
+namespace pagepool::sqlite {
+namespace {
+
+// The start of page 0. All zeros is an empty file.
+struct FileHeader {
+  bool operator==(const FileHeader&) const = default;
+
+  std::array<char, 16> magic;
+  std::uint64_t size_bytes;
+};
+
+constexpr std::array<char, 16> kMagic = {"pagepool file 1"};
+constexpr std::size_t kMaxChangedPageCount = PAGEPOOL_MAX_BATCH_PAGE_COUNT - 1;  // And page 0.
+constexpr int kMaxAttemptCount = 8;
+
+// A volume operation costs several syncs, so a volume grows geometrically.
+std::uint64_t choose_capacity(std::uint64_t used_page_count) {
+  constexpr std::uint64_t kMinSparePageCount = 63;
+  return used_page_count + std::max(used_page_count / 4, kMinSparePageCount);
+}
+
+// Repeats an idempotent `operation` that a server restart interrupts. `accepted_error` is the
+// result of repeating one that had taken effect.
+template <typename Operation>
+void repeat_until_known(Operation operation, int accepted_error = PAGEPOOL_OK) {
+  int result = PAGEPOOL_OUTCOME_UNKNOWN;
+  for (int count = 0; count < kMaxAttemptCount && result == PAGEPOOL_OUTCOME_UNKNOWN; ++count) {
+    result = operation();
+  }
+  if (result != accepted_error) throw_on_error(result);
+}
+
+}  // namespace
+
+VolumeFile::VolumeFile(ThreadHandle handle, std::string volume_name,
+                       std::function<void()> before_spill)
+    : handle_(std::move(handle)),
+      volume_name_(std::move(volume_name)),
+      before_spill_(std::move(before_spill)),
+      page_size_bytes_(handle_->get_info().page_size_bytes) {}
+
+VolumeFile::Metadata& VolumeFile::get_metadata() {
+  if (metadata_) return *metadata_;
+  const std::optional<std::uint32_t> volume_id =
+      bound_volume_id_ ? bound_volume_id_ : handle_->find_volume(volume_name_);
+  FileHeader header{};
+  if (volume_id) std::memcpy(&header, handle_->pin_page(*volume_id, 0).get(), sizeof(header));
+  if (header != FileHeader{} && header.magic != kMagic) {
+    throw SqliteError(SQLITE_NOTADB, "volume '" + volume_name_ + "' was not written by this VFS");
+  }
+  return metadata_.emplace(Metadata{volume_id, header.size_bytes});
+}
+
+std::size_t VolumeFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
+  const std::size_t stored_bytes =
+      std::min(destination.size(), get_size() - std::min(offset_bytes, get_size()));
+  std::ranges::fill(destination.subspan(stored_bytes), std::byte{0});
+  for (destination = destination.first(stored_bytes); !destination.empty();) {
+    const std::uint64_t page_number = 1 + offset_bytes / page_size_bytes_;
+    const std::size_t page_offset = offset_bytes % page_size_bytes_;
+    const std::size_t length = std::min(destination.size(), page_size_bytes_ - page_offset);
+    if (const auto changed = changed_pages_.find(page_number); changed != changed_pages_.end()) {
+      std::memcpy(destination.data(), &changed->second[page_offset], length);
+    } else {
+      const PinnedPage page = handle_->pin_page(metadata_->volume_id.value(), page_number);
+      std::memcpy(destination.data(), &page[page_offset], length);
+    }
+    destination = destination.subspan(length);
+    offset_bytes += length;
+  }
+  return stored_bytes;
+}
+
+void VolumeFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+  if (offset_bytes > get_size()) set_size(offset_bytes);
+  while (!source.empty()) {
+    const std::size_t page_offset = offset_bytes % page_size_bytes_;
+    const std::size_t length = std::min(source.size(), page_size_bytes_ - page_offset);
+    std::byte* page =
+        get_changed_page(1 + offset_bytes / page_size_bytes_, length != page_size_bytes_);
+    std::memcpy(page + page_offset, source.data(), length);
+    source = source.subspan(length);
+    offset_bytes += length;
+    if (offset_bytes > metadata_->size_bytes) {
+      metadata_->size_bytes = offset_bytes;
+      has_new_size_ = true;
+    }
+  }
+}
+
+void VolumeFile::set_size(std::uint64_t size_bytes) {
+  // The volume may still hold truncated data beyond the end of the file.
+  static constexpr std::array<std::byte, 4 * kKiB> kZeros{};
+  while (get_size() < size_bytes) {
+    write_bytes(get_size(), {kZeros.data(), std::min(kZeros.size(), size_bytes - get_size())});
+  }
+  if (get_size() == size_bytes) return;
+  metadata_->size_bytes = size_bytes;
+  has_new_size_ = true;
+  changed_pages_.erase(changed_pages_.lower_bound(get_used_page_count()), changed_pages_.end());
+}
+
+std::byte* VolumeFile::get_changed_page(std::uint64_t page_number, bool needs_contents) {
+  if (const auto changed = changed_pages_.find(page_number); changed != changed_pages_.end()) {
+    return changed->second.data();
+  }
+  if (changed_pages_.size() == kMaxChangedPageCount) {
+    before_spill_();
+    flush_changes();
+  }
+  std::vector<std::byte> page(page_size_bytes_);
+  if (needs_contents && page_number < get_used_page_count()) {
+    handle_->read_page(metadata_->volume_id.value(), page_number, page.data());
+  }
+  return changed_pages_.emplace(page_number, std::move(page)).first->second.data();
+}
+
+void VolumeFile::flush_changes() {
+  if (!has_changes()) return;
+  reserve_pages(get_used_page_count());
+  const std::uint32_t volume_id = metadata_->volume_id.value();
+  std::vector<pagepool_page> pages;
+  std::vector<std::byte> header_page;
+  if (has_new_size_) {
+    const FileHeader header{kMagic, get_size()};
+    header_page.resize(page_size_bytes_);
+    std::memcpy(header_page.data(), &header, sizeof(header));
+    pages.push_back({volume_id, 0, header_page.data()});
+  }
+  for (auto& [page_number, page] : changed_pages_) {
+    pages.push_back({volume_id, page_number, page.data()});
+  }
+  repeat_until_known(
+      [&] { return pagepool_write_pages(handle_->get(), pages.data(), pages.size()); });
+  changed_pages_.clear();
+  if (!std::exchange(has_new_size_, false)) return;
+
+  // The changes are durable, so a failure to return disk space must not fail the commit.
+  const std::uint64_t capacity = choose_capacity(get_used_page_count());
+  std::uint64_t old_capacity = 0;
+  pagepool_get_volume_size(handle_->get(), volume_id, &old_capacity);
+  if (old_capacity > 2 * capacity) pagepool_resize_volume(handle_->get(), volume_id, capacity);
+}
+
+void VolumeFile::discard_changes() noexcept {
+  changed_pages_.clear();
+  has_new_size_ = false;
+  metadata_.reset();
+}
+
+std::uint64_t VolumeFile::get_used_page_count() {
+  return 1 + divide_rounding_up(get_size(), page_size_bytes_);
+}
+
+void VolumeFile::reserve_pages(std::uint64_t page_count) {
+  std::optional<std::uint32_t>& volume_id = get_metadata().volume_id;
+  const std::uint64_t capacity = choose_capacity(page_count);
+  if (!volume_id) {
+    std::uint32_t new_id = 0;
+    repeat_until_known(
+        [&] {
+          return pagepool_create_volume(handle_->get(), volume_name_.c_str(), capacity, &new_id);
+        },
+        PAGEPOOL_ALREADY_EXISTS);
+    throw_on_error(pagepool_open_volume(handle_->get(), volume_name_.c_str(), &new_id));
+    volume_id = new_id;
+  }
+  std::uint64_t old_capacity = 0;
+  throw_on_error(pagepool_get_volume_size(handle_->get(), *volume_id, &old_capacity));
+  if (old_capacity >= page_count) return;
+  repeat_until_known([&] { return pagepool_resize_volume(handle_->get(), *volume_id, capacity); });
+}
+
+std::uint32_t VolumeFile::bind_volume() {
+  reserve_pages(1);
+  bound_volume_id_ = metadata_->volume_id;
+  return bound_volume_id_.value();
+}
+
+void VolumeFile::delete_volume() {
+  if (const std::optional<std::uint32_t> volume_id = handle_->find_volume(volume_name_)) {
+    repeat_until_known([&] { return pagepool_delete_volume(handle_->get(), *volume_id); },
+                       PAGEPOOL_NOT_FOUND);
+  }
+  discard_changes();
+  metadata_ = Metadata{};
+}
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sqlite/thread_handle.h"
+
+namespace pagepool::sqlite {
+
+// A file of bytes in a volume: page 0 holds its size, and its contents start at page 1. Changes
+// stay in private memory until flush_changes() stores all of them in one atomic, durable write.
+// A missing volume is an empty file. The caller excludes other writers. Failures throw.
+class VolumeFile {
+ public:
+  // When the changes outgrow one write, `before_spill` is called and then they are flushed.
+  VolumeFile(
+      ThreadHandle handle, std::string volume_name, std::function<void()> before_spill = [] {});
+
+  [[nodiscard]] bool has_volume() { return get_metadata().volume_id.has_value(); }
+  [[nodiscard]] bool has_changes() const { return has_new_size_ || !changed_pages_.empty(); }
+  [[nodiscard]] std::uint64_t get_size() { return get_metadata().size_bytes; }
+
+  // Returns how many bytes precede the end of the file, and zeroes the rest of `destination`.
+  std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination);
+  void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source);
+  void set_size(std::uint64_t size_bytes);
+
+  void flush_changes();
+  // Also forgets the size and the volume, so the next call sees what other processes have stored.
+  void discard_changes() noexcept;
+
+  // Creates the volume unless it exists, and returns its id. The name is not looked up again, so
+  // the deletion of the volume becomes an error.
+  std::uint32_t bind_volume();
+  // A missing volume is no error.
+  void delete_volume();
+
+ private:
+  struct Metadata {
+    std::optional<std::uint32_t> volume_id;
+    std::uint64_t size_bytes = 0;
+  };
+
+  Metadata& get_metadata();
+  // Returns the private copy of a page, which has the page's contents if `needs_contents`.
+  std::byte* get_changed_page(std::uint64_t page_number, bool needs_contents);
+  [[nodiscard]] std::uint64_t get_used_page_count();
+  void reserve_pages(std::uint64_t page_count);
+
+  ThreadHandle handle_;
+  std::string volume_name_;
+  std::function<void()> before_spill_;
+  std::size_t page_size_bytes_;
+  std::optional<std::uint32_t> bound_volume_id_;
+  std::optional<Metadata> metadata_;
+  bool has_new_size_ = false;
+  std::map<std::uint64_t, std::vector<std::byte>> changed_pages_;  // By page number.
+};
+
+}  // namespace pagepool::sqlite
