@@ -1,0 +1,92 @@
+"""Runs the pagepool command line, and instances through `pagepool fleet up`."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import redis
+
+MIB = 1 << 20
+BUILD_DIRECTORY = Path(os.environ.get("PAGEPOOL_BUILD_DIR", Path(__file__).parents[2] / "build"))
+
+
+def make_command(arguments):
+    return [str(argument) for argument in [BUILD_DIRECTORY / "pagepool", *arguments]]
+
+
+def run_pagepool(*arguments, exit_code=0):
+    result = subprocess.run(make_command(arguments), capture_output=True, text=True, timeout=120)
+    assert result.returncode == exit_code, result.stdout + result.stderr
+    return result
+
+
+def query_json(*arguments, exit_code=0):
+    return json.loads(run_pagepool(*arguments, "--json", exit_code=exit_code).stdout)
+
+
+@contextlib.contextmanager
+def start_pagepool(*arguments, stderr=None):
+    command = make_command(arguments)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=stderr, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def wait_until(predicate, timeout_seconds=60):
+    deadline = time.monotonic() + timeout_seconds
+    while not predicate():
+        assert time.monotonic() < deadline, f"the condition is false after {timeout_seconds} s"
+        time.sleep(0.02)
+
+
+class LocalFleet:
+    def __init__(self, directory, process):
+        self.directory = directory
+        self.process = process
+        self.hosts_path = directory / "hosts.txt"
+        wait_until(lambda: self.hosts_path.exists() or process.poll() is not None)
+        log = (directory / "up.log").read_text()
+        assert process.poll() is None, log
+        self.addresses = self.hosts_path.read_text().splitlines()[1:]
+        self.supervisor_pids = [int(pid) for pid in re.findall(r"with pid (\d+)", log)]
+
+    def connect_client(self, host_index):
+        return redis.Redis.from_url(f"redis://{self.addresses[host_index]}")
+
+    def get_pool_sizes_mib(self):
+        hosts = query_json("fleet", "status", "--hosts", self.hosts_path)["hosts"]
+        return [host["status"]["pool_bytes"] // MIB for host in hosts]
+
+    def get_pids(self, host_index, role=None):
+        processes = query_json("processes", "--server", self.addresses[host_index])
+        return [process["pid"] for process in processes if role in (None, process["role"])]
+
+    def pause_host(self, host_index):
+        """The supervisor stops first and continues last, so that it kills no process."""
+        supervisor_pid = self.supervisor_pids[host_index]
+        return pause_processes([supervisor_pid, *set(self.get_pids(host_index)) - {supervisor_pid}])
+
+
+@contextlib.contextmanager
+def pause_processes(pids):
+    with contextlib.ExitStack() as stack:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+            stack.callback(os.kill, pid, signal.SIGCONT)
+        yield
+
+
+@contextlib.contextmanager
+def start_fleet(directory, instance_count, *options):
+    directory.mkdir(exist_ok=True)
+    (directory / "hosts.txt").unlink(missing_ok=True)
+    arguments = ["fleet", "up", "--count", instance_count, "--data-dir", directory, *options]
+    with (directory / "up.log").open("w") as log, start_pagepool(*arguments, stderr=log) as process:
+        yield LocalFleet(directory, process)

@@ -1,0 +1,109 @@
+"""`fleet autoscale` on real instances."""
+
+import contextlib
+import json
+import random
+import threading
+
+from e2e.local_fleet import MIB, query_json, run_pagepool, start_fleet, start_pagepool, wait_until
+
+# The memory of the machine that runs the tests must not affect the decisions.
+COMMON_OPTIONS = ["--interval=200ms", "--cooldown=200ms", "--pressure-threshold=1", "--json"]
+
+
+def start_autoscaler(hosts_path, *options, memory_reserve="0"):
+    options = [*COMMON_OPTIONS, "--memory-reserve", memory_reserve, *options]
+    return start_pagepool("fleet", "autoscale", "--hosts", hosts_path, *options)
+
+
+def wait_for_event(autoscaler, **expected_fields):
+    events = map(json.loads, autoscaler.stdout)
+    return next(event for event in events if expected_fields.items() <= event.items())
+
+
+@contextlib.contextmanager
+def read_uniformly(client, working_set_mib):
+    keys = [f"main:{page_number}" for page_number in range(working_set_mib * MIB // 8192)]
+    page = bytes(range(256)) * 32
+    for offset in range(0, len(keys), 256):
+        client.mset(dict.fromkeys(keys[offset : offset + 256], page))
+    stop_event = threading.Event()
+
+    def read_pages():
+        generator = random.Random(1)
+        while not stop_event.is_set():
+            client.mget(generator.choices(keys, k=64))
+
+    thread = threading.Thread(target=read_pages)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+def test_two_copies_grow_a_busy_host_and_the_survivor_shrinks_it(tmp_path):
+    with (
+        start_fleet(tmp_path, 2) as fleet,
+        start_autoscaler(fleet.hosts_path, "--shrink-delay=2s") as first_autoscaler,
+        start_autoscaler(fleet.hosts_path, "--shrink-delay=2s") as second_autoscaler,
+    ):
+        with read_uniformly(fleet.connect_client(0), working_set_mib=160):
+            wait_until(lambda: fleet.get_pool_sizes_mib() == [192, 64])
+        first_autoscaler.kill()
+        wait_until(lambda: fleet.get_pool_sizes_mib() == [64, 64])
+        assert query_json("history", "--server", fleet.addresses[1]) == []
+    assert second_autoscaler.returncode == 0
+
+
+def test_budget_moves_memory_from_an_idle_host_to_a_busy_one(tmp_path):
+    with start_fleet(tmp_path, 2) as fleet:
+        run_pagepool("resize", "128M", "--server", fleet.addresses[1])
+        with (
+            read_uniformly(fleet.connect_client(0), working_set_mib=160),
+            start_autoscaler(
+                fleet.hosts_path, "--memory-budget=192M", "--shrink-delay=1s"
+            ) as autoscaler,
+        ):
+            assert wait_for_event(autoscaler, event="committed")["address"] == fleet.addresses[1]
+            wait_for_event(autoscaler, event="hold", reason_code="budget", pool_bytes=128 * MIB)
+            assert fleet.get_pool_sizes_mib() == [128, 64]
+
+
+def test_pressure_shrinks_a_host_while_another_is_paused(tmp_path):
+    with (
+        start_fleet(tmp_path, 2, "--pool-size=128M") as fleet,
+        fleet.pause_host(0),
+        start_autoscaler(fleet.hosts_path, "--timeout=1h", memory_reserve="1000TiB") as autoscaler,
+    ):
+        event = wait_for_event(autoscaler, event="committed")
+        autoscaler.kill()
+    assert (event["reason_code"], event["target_bytes"]) == ("memory_pressure", 64 * MIB)
+
+
+def test_dry_run_explains_a_decision_and_resizes_nothing(tmp_path):
+    with start_fleet(tmp_path, 1, "--pool-size=128M") as fleet:
+        options = [
+            "--max-pool-size=64M",
+            "--pressure-threshold=1",
+            "--memory-reserve=0",
+            "--dry-run",
+        ]
+        with start_pagepool("fleet", "autoscale", "--hosts", fleet.hosts_path, *options) as process:
+            assert "shrink 128 MiB -> 64 MiB (size_limit)" in process.stdout.readline()
+        assert fleet.get_pool_sizes_mib() == [128]
+
+
+def test_host_that_returns_with_an_empty_disk_is_reported(tmp_path):
+    hosts_path = tmp_path / "hosts.txt"
+    hosts_path.write_text(f"{tmp_path}/host.sock")
+    options = ["--", "--socket-path", tmp_path / "host.sock"]
+    with start_autoscaler(hosts_path) as autoscaler:
+        with start_fleet(tmp_path / "first", 1, *options):
+            wait_for_event(autoscaler, event="hold")
+        wait_for_event(autoscaler, event="unreachable")
+        with start_fleet(tmp_path / "second", 1, *options):
+            assert (
+                "instance_id changed" in wait_for_event(autoscaler, event="regression")["message"]
+            )
