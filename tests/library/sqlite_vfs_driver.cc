@@ -1,0 +1,181 @@
+// Usage: sqlite_vfs_driver EXTENSION_PATH SOCKET_PATH
+//
+// Calls the VFS methods directly, as a SQLite built with SQLITE_ENABLE_BATCH_ATOMIC_WRITE would.
+
+#include <gtest/gtest.h>
+#include <sqlite3.h>
+
+#include <atomic>
+#include <random>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace {
+
+constexpr int kMiB = 1 << 20;
+const char* socket_path = nullptr;
+
+// The database file of a new connection to the current test's database.
+class DatabaseFile {
+ public:
+  DatabaseFile() {
+    const std::string uri = std::string("file:") +
+                            testing::UnitTest::GetInstance()->current_test_info()->name() +
+                            "?vfs=pagepool&socket=" + socket_path;
+    const int flags = SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI;
+    EXPECT_EQ(sqlite3_open_v2(uri.c_str(), &connection_, flags, nullptr), SQLITE_OK);
+    sqlite3_file_control(connection_, "main", SQLITE_FCNTL_FILE_POINTER, &file_);
+  }
+  DatabaseFile(const DatabaseFile&) = delete;
+  ~DatabaseFile() { sqlite3_close(connection_); }
+
+  int acquire_lock(int level) { return file_->pMethods->xLock(file_, level); }
+  void release_lock(int level) { EXPECT_EQ(file_->pMethods->xUnlock(file_, level), SQLITE_OK); }
+  int control_file(int opcode) { return file_->pMethods->xFileControl(file_, opcode, nullptr); }
+  int sync_file() { return file_->pMethods->xSync(file_, SQLITE_SYNC_NORMAL); }
+  int set_size(std::size_t size_bytes) { return file_->pMethods->xTruncate(file_, size_bytes); }
+  int get_characteristics() { return file_->pMethods->xDeviceCharacteristics(file_); }
+  int write_bytes(std::size_t offset_bytes, const std::string& bytes) {
+    return file_->pMethods->xWrite(file_, bytes.data(), bytes.size(), offset_bytes);
+  }
+  int read_bytes(std::size_t offset_bytes, std::string& bytes) {
+    return file_->pMethods->xRead(file_, bytes.data(), bytes.size(), offset_bytes);
+  }
+  bool is_reserved() {
+    int result = 0;
+    EXPECT_EQ(file_->pMethods->xCheckReservedLock(file_, &result), SQLITE_OK);
+    return result != 0;
+  }
+  std::string read_contents() {
+    sqlite3_int64 size_bytes = 0;
+    EXPECT_EQ(file_->pMethods->xFileSize(file_, &size_bytes), SQLITE_OK);
+    std::string contents(size_bytes, '?');
+    EXPECT_EQ(read_bytes(0, contents), SQLITE_OK);
+    return contents;
+  }
+
+ private:
+  sqlite3* connection_ = nullptr;
+  sqlite3_file* file_ = nullptr;
+};
+
+TEST(VfsTest, AtomicWriteIsInvisibleUntilItsCommit) {
+  DatabaseFile writer;
+  ASSERT_NE(writer.get_characteristics() & SQLITE_IOCAP_BATCH_ATOMIC, 0);
+  ASSERT_EQ(writer.control_file(SQLITE_FCNTL_BEGIN_ATOMIC_WRITE), SQLITE_OK);
+  const std::string contents(7 * kMiB, 'a');
+  ASSERT_EQ(writer.write_bytes(0, contents), SQLITE_OK);
+  EXPECT_EQ(DatabaseFile().read_contents().size(), 0);
+  ASSERT_EQ(writer.control_file(SQLITE_FCNTL_COMMIT_ATOMIC_WRITE), SQLITE_OK);
+  EXPECT_TRUE(DatabaseFile().read_contents() == contents);
+}
+
+TEST(VfsTest, OversizedAtomicWriteFailsWithIoErrorAndRollsBack) {
+  DatabaseFile writer;
+  ASSERT_EQ(writer.write_bytes(0, "old"), SQLITE_OK);
+  ASSERT_EQ(writer.sync_file(), SQLITE_OK);
+  const std::string contents(9 * kMiB, 'a');
+  ASSERT_EQ(writer.control_file(SQLITE_FCNTL_BEGIN_ATOMIC_WRITE), SQLITE_OK);
+  ASSERT_EQ(writer.write_bytes(0, contents), SQLITE_IOERR_WRITE);
+  ASSERT_EQ(writer.control_file(SQLITE_FCNTL_ROLLBACK_ATOMIC_WRITE), SQLITE_OK);
+  EXPECT_TRUE(writer.read_contents() == "old");
+  EXPECT_TRUE(DatabaseFile().read_contents() == "old");
+
+  ASSERT_EQ(writer.write_bytes(0, contents), SQLITE_OK);
+  ASSERT_EQ(writer.sync_file(), SQLITE_OK);
+  EXPECT_TRUE(DatabaseFile().read_contents() == contents);
+}
+
+TEST(VfsTest, ShortReadZeroesTheRestOfTheBuffer) {
+  DatabaseFile file;
+  ASSERT_EQ(file.write_bytes(0, "abcdef"), SQLITE_OK);
+  ASSERT_EQ(file.set_size(3), SQLITE_OK);
+  std::string bytes = "????";
+  EXPECT_EQ(file.read_bytes(1, bytes), SQLITE_IOERR_SHORT_READ);
+  EXPECT_EQ(bytes, std::string("bc\0\0", 4));
+}
+
+TEST(VfsTest, RandomWritesAndTruncationsMatchAString) {
+  DatabaseFile file;
+  std::string expected;
+  std::mt19937 random(1);
+  for (int step = 0; step < 1000; ++step) {
+    const std::size_t offset_bytes = random() % (step % 100 == 0 ? 3 * kMiB : 50'000);
+    if (const unsigned choice = random() % 8; choice == 0) {
+      ASSERT_EQ(file.set_size(offset_bytes), SQLITE_OK);
+      expected.resize(offset_bytes);
+    } else if (choice == 1) {
+      ASSERT_EQ(file.sync_file(), SQLITE_OK);
+      ASSERT_TRUE(DatabaseFile().read_contents() == expected) << "step=" << step;
+    } else {
+      const std::string bytes(1 + random() % 20'000, static_cast<char>('a' + step % 26));
+      ASSERT_EQ(file.write_bytes(offset_bytes, bytes), SQLITE_OK);
+      expected.resize(std::max(expected.size(), offset_bytes));
+      expected.replace(offset_bytes, bytes.size(), bytes);
+    }
+    ASSERT_TRUE(file.read_contents() == expected) << "step=" << step;
+  }
+}
+
+TEST(VfsTest, LockLevelsExcludeEachOtherAsDocumented) {
+  DatabaseFile writer;
+  DatabaseFile reader;
+  ASSERT_EQ(reader.acquire_lock(SQLITE_LOCK_SHARED), SQLITE_OK);
+  ASSERT_EQ(writer.acquire_lock(SQLITE_LOCK_SHARED), SQLITE_OK);
+  EXPECT_FALSE(reader.is_reserved());
+  ASSERT_EQ(writer.acquire_lock(SQLITE_LOCK_RESERVED), SQLITE_OK);
+  EXPECT_TRUE(reader.is_reserved());
+  EXPECT_EQ(reader.acquire_lock(SQLITE_LOCK_RESERVED), SQLITE_BUSY);
+  EXPECT_EQ(DatabaseFile().acquire_lock(SQLITE_LOCK_SHARED), SQLITE_OK);
+
+  EXPECT_EQ(writer.acquire_lock(SQLITE_LOCK_EXCLUSIVE), SQLITE_BUSY);
+  EXPECT_EQ(DatabaseFile().acquire_lock(SQLITE_LOCK_SHARED), SQLITE_BUSY);  // PENDING remains.
+  reader.release_lock(SQLITE_LOCK_NONE);
+  EXPECT_EQ(writer.acquire_lock(SQLITE_LOCK_EXCLUSIVE), SQLITE_OK);
+  EXPECT_EQ(reader.acquire_lock(SQLITE_LOCK_SHARED), SQLITE_BUSY);
+
+  writer.release_lock(SQLITE_LOCK_SHARED);
+  EXPECT_EQ(reader.acquire_lock(SQLITE_LOCK_SHARED), SQLITE_OK);
+  // A rollback of a hot journal skips RESERVED.
+  EXPECT_EQ(reader.acquire_lock(SQLITE_LOCK_EXCLUSIVE), SQLITE_BUSY);
+  EXPECT_FALSE(writer.is_reserved());
+}
+
+TEST(VfsTest, ContendedLocksAreMutuallyExclusive) {
+  std::atomic<int> shared_count = 0;
+  std::atomic<int> reserved_count = 0;
+  std::atomic<int> exclusive_acquisition_count = 0;
+  const auto contend_for_locks = [&] {
+    DatabaseFile file;
+    while (exclusive_acquisition_count < 5000) {
+      if (file.acquire_lock(SQLITE_LOCK_SHARED) != SQLITE_OK) continue;
+      ++shared_count;
+      if (file.acquire_lock(SQLITE_LOCK_RESERVED) == SQLITE_OK) {
+        EXPECT_EQ(++reserved_count, 1);
+        while (file.acquire_lock(SQLITE_LOCK_EXCLUSIVE) != SQLITE_OK) sqlite3_sleep(0);
+        ++exclusive_acquisition_count;
+        EXPECT_EQ(shared_count, 1);
+        --reserved_count;
+      }
+      --shared_count;
+      file.release_lock(SQLITE_LOCK_NONE);
+    }
+  };
+  std::vector<std::jthread> threads(3);
+  for (std::jthread& thread : threads) thread = std::jthread(contend_for_locks);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  testing::InitGoogleTest(&argc, argv);
+  if (argc != 3) return 2;
+  socket_path = argv[2];
+  sqlite3* connection = nullptr;
+  sqlite3_open(":memory:", &connection);
+  sqlite3_enable_load_extension(connection, 1);
+  const int result = sqlite3_load_extension(connection, argv[1], nullptr, nullptr);
+  sqlite3_close(connection);
+  return result == SQLITE_OK ? RUN_ALL_TESTS() : 1;
+}
