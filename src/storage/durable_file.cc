@@ -54,8 +54,12 @@ Status commit_staged_file(const std::string& path) {
 
 Status create_directory_durably(const std::string& path) {
   const Result<File> existing = File::open_path(path, O_RDONLY | O_DIRECTORY);
-  if (existing) return {};
   const std::string parent = get_parent_directory(path);
+  if (existing) {
+    // Its creator may have been killed before the sync. One without read access was another user.
+    Status synced = sync_directory(parent);
+    return synced || synced.error().code == ErrorCode::kPermissionDenied ? Status() : synced;
+  }
   if (existing.error().code != ErrorCode::kNotFound || parent == path) {
     return Failure(existing.error());
   }

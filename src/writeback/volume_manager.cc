@@ -37,7 +37,9 @@ VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const Data
 VolumeId VolumeManager::get_excluded_volume() const {
   const VolumeOperation kind = operation_.request.operation;
   const bool changes_size = kind == VolumeOperation::kResize || kind == VolumeOperation::kDelete;
-  return operation_.is_active.load() && changes_size ? operation_.request.volume_id : 0;
+  // Not while the operation waits for a checkpoint, or for writes that may need one.
+  const bool uses_files = stage_ >= Stage::kPrepare && stage_ != Stage::kFence;
+  return uses_files && changes_size ? operation_.request.volume_id : 0;
 }
 
 Duration VolumeManager::run_step() {
@@ -51,6 +53,7 @@ Duration VolumeManager::run_step() {
       stage_ = Stage::kClear;
       return Duration::zero();
     case Stage::kClear:
+      if (checkpoint_writer_.is_volume_open(get_excluded_volume())) return kPollInterval;
       clear_entries();
       return Duration::zero();
     default:
