@@ -1,0 +1,120 @@
+#include "simulation/disk.h"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace pagepool::simulation {
+namespace {
+
+constexpr std::uint64_t kSectorSizeBytes = 512;
+
+bool draw_io_failure() {
+  Scheduler& scheduler = get_scheduler();
+  const bool has_failed = scheduler.draw_boolean(scheduler.fault_rates.io_failure_probability);
+  if (has_failed) ++scheduler.counters["I/O failures"];
+  return has_failed;
+}
+
+}  // namespace
+
+Duration draw_io_latency() {
+  Scheduler& scheduler = get_scheduler();
+  if (!scheduler.draw_boolean(scheduler.fault_rates.slow_io_probability)) {
+    return scheduler.draw_duration(2us, 300us);
+  }
+  ++scheduler.counters["slow I/O requests"];
+  return scheduler.draw_duration(2ms, 3s);
+}
+
+std::int64_t Inode::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> buffer) const {
+  if (draw_io_failure()) return -EIO;
+  if (offset_bytes >= get_size()) return 0;
+  const std::uint64_t byte_count = std::min(buffer.size(), get_size() - offset_bytes);
+  std::copy_n(&contents_[offset_bytes], byte_count, buffer.data());
+  return static_cast<std::int64_t>(byte_count);
+}
+
+std::int64_t Inode::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> buffer) {
+  const bool has_failed = draw_io_failure();
+  const std::uint64_t end_bytes = offset_bytes + buffer.size();
+  set_size(std::max(get_size(), end_bytes));
+  for (std::uint64_t position = offset_bytes; position < end_bytes;) {
+    const std::uint64_t sector_start = round_down(position, kSectorSizeBytes);
+    const std::uint64_t sector_end = std::min(sector_start + kSectorSizeBytes, get_size());
+    const std::uint64_t byte_count = std::min(sector_end, end_bytes) - position;
+    if (!has_failed || get_scheduler().draw_boolean(0.5)) {
+      durable_sectors_.try_emplace(sector_start, contents_.data() + sector_start,
+                                   contents_.data() + sector_end);
+      std::copy_n(&buffer[position - offset_bytes], byte_count, &contents_[position]);
+    }
+    position += byte_count;
+  }
+  return has_failed ? -EIO : static_cast<std::int64_t>(buffer.size());
+}
+
+void Inode::settle_sectors(double keep_probability) {
+  for (const auto& [offset_bytes, durable_bytes] : durable_sectors_) {
+    if (offset_bytes >= get_size() || get_scheduler().draw_boolean(keep_probability)) continue;
+    std::copy_n(durable_bytes.data(), std::min(durable_bytes.size(), get_size() - offset_bytes),
+                &contents_[offset_bytes]);
+  }
+  durable_sectors_.clear();
+}
+
+std::int64_t Inode::sync_data() {
+  if (draw_io_failure()) {
+    settle_sectors(0.5);
+    return -EIO;
+  }
+  durable_sectors_.clear();
+  durable_size_bytes_ = get_size();
+  return 0;
+}
+
+void Inode::lose_power() {
+  settle_sectors(get_scheduler().draw_element({0.0, 0.5, 0.95, 1.0}));
+  if (get_scheduler().draw_boolean(0.5)) set_size(durable_size_bytes_);
+  durable_size_bytes_ = get_size();
+}
+
+bool OpenFile::has_conflicting_lock(File::LockMode mode, std::uint32_t lock_index) const {
+  return std::any_of(
+      inode->open_files.begin(), inode->open_files.end(), [&](const OpenFile* other) {
+        const auto lock = other->locks.find(lock_index);
+        return other != this && lock != other->locks.end() &&
+               (mode == File::LockMode::kExclusive || lock->second == File::LockMode::kExclusive);
+      });
+}
+
+std::string get_parent_path(const std::string& path) { return path.substr(0, path.rfind('/')); }
+
+void Disk::persist_entries(const std::function<bool(const std::string&)>& should_persist) {
+  std::erase_if(durable_entries, [&](const auto& entry) {
+    return !entries.contains(entry.first) && should_persist(entry.first);
+  });
+  for (const auto& [path, inode] : entries) {
+    if (should_persist(path)) durable_entries[path] = inode;
+  }
+}
+
+void Disk::sync_directory(const std::string& directory_path) {
+  persist_entries([&](const std::string& path) { return get_parent_path(path) == directory_path; });
+}
+
+void Disk::lose_power() {
+  persist_entries([](const std::string& /*path*/) { return get_scheduler().draw_boolean(0.5); });
+  entries.clear();
+  for (const auto& [path, inode] : durable_entries) {  // A directory sorts before its entries.
+    if (!get_parent_path(path).empty() && !entries.contains(get_parent_path(path))) continue;
+    entries[path] = inode;
+    inode->lose_power();
+  }
+  durable_entries = entries;
+}
+
+Disk& get_disk() {
+  static Disk disk;
+  return disk;
+}
+
+}  // namespace pagepool::simulation

@@ -1,0 +1,149 @@
+// platform/file.h on the simulated disk.
+
+#include <cerrno>
+#include <filesystem>
+
+#include "platform/atomic.h"
+#include "simulation/descriptors.h"
+#include "simulation/disk.h"
+
+namespace pagepool {
+
+using simulation::get_disk;
+using simulation::get_kernel_object;
+using simulation::get_scheduler;
+using simulation::Inode;
+using simulation::OpenFile;
+
+namespace {
+
+// Runs `operation` in the middle of a blocking system call.
+std::int64_t run_blocking_io(const std::function<std::int64_t()>& operation) {
+  std::int64_t result = 0;
+  get_scheduler().run_system_call([&] {
+    sleep_for(simulation::draw_io_latency());
+    result = operation();
+  });
+  return result;
+}
+
+// The root directory's path is empty.
+std::string normalize_path(const std::string& path) {
+  return simulation::get_parent_path((std::filesystem::path(path) / "").lexically_normal());
+}
+
+}  // namespace
+
+Result<File> File::open_path(const std::string& path, int flags, unsigned /*permissions*/) {
+  get_scheduler().reach_preemption_point(__builtin_return_address(0));
+  auto& entries = get_disk().entries;
+  const std::string normal_path = normalize_path(path);
+  if (!entries.contains(normal_path)) {
+    if ((flags & O_CREAT) == 0 || !entries.contains(simulation::get_parent_path(normal_path))) {
+      return make_system_error(ENOENT, "cannot open '{}'", path);
+    }
+    entries[normal_path] = std::make_shared<Inode>();
+  } else if ((flags & O_EXCL) != 0) {
+    return make_system_error(EEXIST, "cannot open '{}'", path);
+  }
+  if ((flags & O_TRUNC) != 0) entries[normal_path]->set_size(0);
+  return File(simulation::add_descriptor(std::make_shared<OpenFile>(entries[normal_path], flags)),
+              normal_path);
+}
+
+Result<File> File::open_child(const std::string& name, int flags) const {
+  return open_path(path_ + "/" + name, flags);
+}
+
+Status File::read_at(std::uint64_t offset_bytes, std::span<std::byte> buffer) const {
+  const Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
+  const std::int64_t result =
+      run_blocking_io([&] { return inode.read_bytes(offset_bytes, buffer); });
+  if (result < 0) return make_system_error(EIO, "cannot read '{}'", path_);
+  if (static_cast<std::size_t>(result) == buffer.size()) return {};
+  return make_error(ErrorCode::kCorruption, "'{}' is truncated", path_);
+}
+
+Status File::write_at(std::uint64_t offset_bytes, std::span<const std::byte> buffer) const {
+  get_scheduler().reach_preemption_point(__builtin_return_address(0));
+  const OpenFile& file = *get_kernel_object<OpenFile>(get_descriptor());
+  if (run_blocking_io([&] { return file.inode->write_bytes(offset_bytes, buffer); }) < 0) {
+    return make_system_error(EIO, "cannot write '{}'", path_);
+  }
+  return (file.flags & O_DSYNC) != 0 ? sync_data() : Status();
+}
+
+Status File::sync_data() const {
+  get_scheduler().reach_preemption_point(__builtin_return_address(0));
+  Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
+  if (run_blocking_io([&] { return inode.sync_data(); }) < 0) {
+    return make_system_error(EIO, "cannot sync '{}'", path_);
+  }
+  if (inode.is_directory) get_disk().sync_directory(path_);
+  return {};
+}
+
+Status File::allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const {
+  return set_size(std::max(*get_size(), size_bytes == 0 ? 0 : offset_bytes + size_bytes));
+}
+
+Status File::set_size(std::uint64_t size_bytes) const {
+  Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
+  run_blocking_io([&] {
+    inode.set_size(size_bytes);
+    return 0;
+  });
+  return {};
+}
+
+Result<std::uint64_t> File::get_size() const {
+  return get_kernel_object<OpenFile>(get_descriptor())->inode->get_size();
+}
+
+Result<bool> File::try_lock(LockMode mode, std::uint32_t lock_index) const {
+  OpenFile& file = *get_kernel_object<OpenFile>(get_descriptor());
+  if (file.has_conflicting_lock(mode, lock_index)) return false;
+  file.locks[lock_index] = mode;
+  return true;
+}
+
+Result<bool> File::is_locked_by_others(std::uint32_t lock_index) const {
+  return get_kernel_object<OpenFile>(get_descriptor())
+      ->has_conflicting_lock(LockMode::kExclusive, lock_index);
+}
+
+Status create_directory(const std::string& path) {
+  for (std::string prefix = path; !prefix.empty(); prefix = simulation::get_parent_path(prefix)) {
+    get_disk().entries.try_emplace(prefix, std::make_shared<Inode>()).first->second->is_directory =
+        true;
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> list_directory(const std::string& path) {
+  if (!get_disk().entries.contains(path))
+    return make_system_error(ENOENT, "cannot list '{}'", path);
+  std::vector<std::string> names;
+  for (const auto& [entry_path, inode] : get_disk().entries) {
+    if (simulation::get_parent_path(entry_path) == path) {
+      names.push_back(entry_path.substr(path.size() + 1));
+    }
+  }
+  return names;
+}
+
+Status remove_file(const std::string& path) {
+  reach_preemption_point();
+  get_disk().entries.erase(path);
+  return {};
+}
+
+Status rename_file(const std::string& old_path, const std::string& new_path) {
+  reach_preemption_point();
+  auto entry = get_disk().entries.extract(old_path);
+  if (entry.empty()) return make_system_error(ENOENT, "cannot rename '{}'", old_path);
+  get_disk().entries[new_path] = entry.mapped();
+  return {};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,96 @@
+// platform/io_engine.h on the simulated disk. A request takes effect at one random time and
+// completes at a later one, even if its process has died meanwhile.
+
+#include "platform/aligned_buffer.h"
+#include "platform/io_engine.h"
+#include "simulation/descriptors.h"
+#include "simulation/disk.h"
+
+namespace pagepool {
+namespace simulation {
+namespace {
+
+struct CompletionQueue final : KernelObject {
+  [[nodiscard]] bool is_readable() const override { return !completions.empty(); }
+  std::vector<IoCompletion> completions;
+};
+
+struct InFlightRequest {
+  void transfer_data() {
+    if (process->is_killed) ++get_scheduler().counters["I/O requests after a kill"];
+    if (request.operation == IoOperation::kRead) {
+      result = file->inode->read_bytes(request.offset_bytes, request.buffer);
+    } else if (request.operation != IoOperation::kSyncData) {
+      result = file->inode->write_bytes(request.offset_bytes, request.buffer);
+    }
+  }
+
+  void complete_request() {
+    const bool needs_sync = request.operation == IoOperation::kDurableWrite ||
+                            request.operation == IoOperation::kSyncData;
+    if (needs_sync && result >= 0 && file->inode->sync_data() < 0) result = -EIO;
+    queue->completions.push_back({request.tag, result});
+    get_scheduler().notify_waiters();
+  }
+
+  IoRequest request;
+  const Process* process;
+  std::shared_ptr<OpenFile> file;
+  std::shared_ptr<CompletionQueue> queue;
+  std::int64_t result = 0;
+};
+
+class SimulatedIoEngine final : public IoEngine {
+ public:
+  SimulatedIoEngine() = default;
+  SimulatedIoEngine(const SimulatedIoEngine&) = delete;
+  SimulatedIoEngine& operator=(const SimulatedIoEngine&) = delete;
+  ~SimulatedIoEngine() override {
+    get_scheduler().wait_until([this] { return queue_->completions.size() == in_flight_count_; },
+                               Duration::max());
+  }
+
+  void submit_requests() override {
+    for (; !queued_requests_.empty(); queued_requests_.pop_front(), ++in_flight_count_) {
+      start_request(queued_requests_.front());
+      get_scheduler().reach_preemption_point(__builtin_return_address(0));
+    }
+  }
+
+  void reap_completions(std::vector<IoCompletion>& completions) override {
+    completions = std::exchange(queue_->completions, {});
+    in_flight_count_ -= completions.size();
+  }
+
+  [[nodiscard]] int get_descriptor() const override { return descriptor_.get(); }
+
+ private:
+  void start_request(const IoRequest& request) {
+    const auto address = reinterpret_cast<std::uintptr_t>(request.buffer.data());
+    SIMULATION_REQUIRE(
+        (request.offset_bytes | request.buffer.size() | address) % kBlockSizeBytes == 0,
+        "a direct transfer at offset {} is not aligned", request.offset_bytes);
+    const auto in_flight = std::make_shared<InFlightRequest>(
+        InFlightRequest{request, &get_scheduler().get_current_process(),
+                        get_kernel_object<OpenFile>(request.descriptor), queue_});
+    get_scheduler().schedule_event(draw_io_latency(), [in_flight] {
+      in_flight->transfer_data();
+      get_scheduler().schedule_event(draw_io_latency(),
+                                     [in_flight] { in_flight->complete_request(); });
+    });
+  }
+
+  std::shared_ptr<CompletionQueue> queue_ = std::make_shared<CompletionQueue>();
+  FileDescriptor descriptor_ = add_descriptor(queue_);
+  std::size_t in_flight_count_ = 0;
+};
+
+}  // namespace
+}  // namespace simulation
+
+Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend /*backend*/,
+                                                   std::uint32_t /*queue_depth*/) {
+  return std::make_unique<simulation::SimulatedIoEngine>();
+}
+
+}  // namespace pagepool
