@@ -110,6 +110,16 @@ void add_access_options(CLI::App& command, ServeArguments& arguments) {
                            "File with the password for all commands");
   add_password_file_option(command, "--control-password-file", options.passwords.control,
                            "File with the password for status and resize only");
+  add_address_option(command, "--metrics-listen", options.metrics_address,
+                     "HOST:PORT for /metrics and /healthz, which need no password");
+  add_address_option(command, "--tls-listen", options.tls_address,
+                     "HOST:PORT for control connections over TLS");
+  add_text_option(command, "--tls-certificate-file", options.tls_files.certificate_path,
+                  "PEM certificate chain for --tls-listen")
+      ->type_name("FILE");
+  add_text_option(command, "--tls-key-file", options.tls_files.key_path,
+                  "PEM private key for --tls-listen")
+      ->type_name("FILE");
 }
 
 Result<InitialVolume> parse_volume(const std::string& text) {
@@ -132,7 +142,7 @@ Result<std::uint32_t> find_group_id(const std::string& name) {
 // Returns an absolute path without a trailing slash, so that equal directories compare equal.
 std::string normalize_directory(const std::string& path) {
   if (path.empty()) return path;
-  return (std::filesystem::absolute(path) / "").lexically_normal().parent_path();
+  return (std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "").parent_path();
 }
 
 Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& arguments) {

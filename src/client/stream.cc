@@ -12,7 +12,6 @@
 #include "platform/socket.h"
 
 namespace pagepool {
-namespace {
 
 std::string describe_tls_error() {
   const unsigned long code = ERR_get_error();
@@ -20,8 +19,6 @@ std::string describe_tls_error() {
   const char* reason = ERR_reason_error_string(code);
   return reason != nullptr ? reason : "the server closed the connection";
 }
-
-}  // namespace
 
 Result<TlsContext> load_tls_context(const std::string& ca_file) {
   TlsContext context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);

@@ -16,6 +16,9 @@ namespace pagepool {
 // The certificate authorities that a client trusts. Threads may share one.
 using TlsContext = std::shared_ptr<SSL_CTX>;
 
+// Takes the oldest error from this thread's OpenSSL error queue.
+[[nodiscard]] std::string describe_tls_error();
+
 // Trusts only the PEM certificates in `ca_file`, and requires TLS 1.3.
 Result<TlsContext> load_tls_context(const std::string& ca_file);
 

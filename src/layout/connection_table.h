@@ -50,6 +50,8 @@ struct ServerState {
   Atomic<std::uint64_t> accepted_connection_count;
   Atomic<std::uint64_t> kill_count;     // Processes that the watchdog killed.
   Atomic<std::uint64_t> restart_count;  // Processes replaced after an unrequested exit.
+  Atomic<std::uint32_t> stalled_process_count;
+  Atomic<bool> has_crash_loop;  // The restarts of some role are being delayed.
   std::array<AuxiliaryProcess, 8> auxiliary_processes;
 };
 

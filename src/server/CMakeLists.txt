@@ -1,3 +1,5 @@
-pagepool_add_module(server pagepool_access pagepool_protocol pagepool_resize pagepool_writeback)
+find_package(Boost 1.81 REQUIRED)
+pagepool_add_module(server pagepool_access pagepool_client pagepool_resize pagepool_writeback
+                    Boost::headers)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 target_sources(pagepool_server PRIVATE ${sources})

@@ -28,6 +28,17 @@ Status Acceptor::watch_unix_listener(const FileDescriptor& listener) {
                         [this](FileDescriptor socket) { wait_for_first_byte(std::move(socket)); });
 }
 
+Status Acceptor::watch_tls_proxy(const FileDescriptor& proxy_socket) {
+  const auto receive_socket = [this, descriptor = proxy_socket.get()] {
+    std::array<std::byte, 1> payload;
+    Result<ReceivedMessage> message = receive_descriptors(descriptor, payload);
+    if (message) add_connection(std::move(message->descriptors.at(0)), AccessLevel::kNone);
+  };
+  PAGEPOOL_ASSIGN(listener_watches_.emplace_back(),
+                  loop_.watch_descriptor(proxy_socket.get(), receive_socket));
+  return {};
+}
+
 Status Acceptor::watch_listener(const FileDescriptor& listener,
                                 std::function<void(FileDescriptor)> handler) {
   const auto accept_sockets = [descriptor = listener.get(), handler = std::move(handler)] {

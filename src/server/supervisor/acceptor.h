@@ -19,6 +19,9 @@ class Acceptor {
   // Whoever can open a Unix socket can map the pool, so its connections need no password.
   Status watch_unix_listener(const FileDescriptor& listener);
 
+  // Receives the plain-text sockets of the TLS proxy.
+  Status watch_tls_proxy(const FileDescriptor& proxy_socket);
+
   // Returns the largest worker count that the descriptor limit allows beside the current clients.
   [[nodiscard]] std::uint32_t get_max_worker_count() const;
 

@@ -160,9 +160,10 @@ void AttachedHandles::handle_hangup(SlotIndex slot_index, EventLoop::Watch& watc
   on_hangup_(slot_index);
 }
 
-void AttachedHandles::release_slot(SlotIndex slot_index) {
-  channels_.release_channel(handles_.at(slot_index).channel_index);
+bool AttachedHandles::try_release_slot(SlotIndex slot_index) {
+  if (!channels_.try_free_channel(handles_.at(slot_index).channel_index)) return false;
   handles_.erase(slot_index);
+  return true;
 }
 
 Status AttachedHandles::kill_owner(SlotIndex slot_index) const {

@@ -25,7 +25,8 @@ class AttachedHandles {
   void attach_handle(FileDescriptor socket);
 
   // Call it when the slot's owner has ended, after its frames have been reclaimed.
-  void release_slot(SlotIndex slot_index);
+  // Returns false while it has pending requests: the library finds those by the slot.
+  [[nodiscard]] bool try_release_slot(SlotIndex slot_index);
 
   // Sends SIGKILL to the process that owns the slot.
   Status kill_owner(SlotIndex slot_index) const;

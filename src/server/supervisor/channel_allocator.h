@@ -27,8 +27,14 @@ class ChannelAllocator {
 
   // Nobody may submit to the channel any more. It is reused once its requests have completed.
   void release_channel(ChannelIndex index) {
-    const bool is_draining = notify_pending_requests(shared_, waker_, index);
-    (is_draining ? draining_indexes_ : free_indexes_).push_back(index);
+    if (!try_free_channel(index)) draining_indexes_.push_back(index);
+  }
+
+  // Frees the channel unless it has pending requests.
+  [[nodiscard]] bool try_free_channel(ChannelIndex index) {
+    if (notify_pending_requests(shared_, waker_, index)) return false;
+    free_indexes_.push_back(index);
+    return true;
   }
 
   [[nodiscard]] Channel& get_channel(ChannelIndex index) const { return shared_.channels[index]; }

@@ -56,6 +56,13 @@ bool is_socket_in_data_directory(const ServerOptions& options) {
 
 Status Listeners::open_outside_data_directory(const ServerOptions& options) {
   PAGEPOOL_ASSIGN(tcp_socket, listen_on_tcp(options.listen_address, "--listen"));
+  if (!options.metrics_address.host.empty()) {
+    PAGEPOOL_ASSIGN(metrics_socket, listen_on_tcp(options.metrics_address, "--metrics-listen"));
+  }
+  if (!options.tls_address.host.empty()) {
+    PAGEPOOL_ASSIGN(tls_socket, listen_on_tcp(options.tls_address, "--tls-listen"));
+    PAGEPOOL_ASSIGN(tls_proxy_sockets, create_socket_pair(SOCK_SEQPACKET));
+  }
   if (options.socket_path.empty() || is_socket_in_data_directory(options)) return {};
   return open_unix_socket(options.socket_path, options.socket_group_id);
 }
@@ -86,6 +93,8 @@ void Listeners::close_sockets() {
   for (const std::string& path : std::exchange(socket_paths_, {})) ::unlink(path.c_str());
   unix_sockets.clear();
   tcp_socket.reset();
+  metrics_socket.reset();
+  tls_socket.reset();
 }
 
 }  // namespace pagepool

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "server/socket_pair.h"
 #include "server/supervisor/server_options.h"
 
 namespace pagepool {
@@ -24,6 +25,9 @@ class Listeners {
 
   FileDescriptor tcp_socket;
   std::vector<FileDescriptor> unix_sockets;
+  FileDescriptor metrics_socket;  // This and the following are invalid unless configured.
+  FileDescriptor tls_socket;
+  SocketPair tls_proxy_sockets;  // The proxy passes its connections through the remote end.
 
  private:
   Status open_unix_socket(const std::string& path, std::optional<std::uint32_t> group_id);

@@ -65,6 +65,15 @@ Status release_frames(const SharedState& shared) {
   return {};
 }
 
+// Does nothing while a thread is inside a step, which may be halfway through the table.
+Status release_page_table(const SharedState& shared) {
+  for (const ProcessSlot& slot : shared.get_used_slots()) {
+    if (slot.liveness.is_held() && slot.step_count.load() % 2 == 1) return {};
+  }
+  PAGEPOOL_TRY(release_memory(std::as_writable_bytes(shared.descriptors)));
+  return release_memory(std::as_writable_bytes(shared.nodes));
+}
+
 }  // namespace
 
 void record_control_segment(const DataPaths& paths, int segment_id) {
@@ -83,8 +92,8 @@ void release_previous_memory(const DataPaths& paths, const InstanceId& instance_
       shared->header->supervisor_liveness.is_held()) {
     return;
   }
-  if (const Status status = release_frames(*shared); !status) {
-    log_warning("cannot free the pool of the previous start: {}", status.error().message);
+  for (const Status& status : {release_frames(*shared), release_page_table(*shared)}) {
+    if (!status) log_warning("cannot free the previous pool: {}", status.error().message);
   }
 }
 

@@ -9,7 +9,7 @@ namespace pagepool {
 
 void record_control_segment(const DataPaths& paths, int segment_id);
 
-// Frees the frames of the recorded instance, except the huge pages that contain a pinned one.
+// Frees the recorded instance's page table and frames, except huge pages that contain a pinned one.
 void release_previous_memory(const DataPaths& paths, const InstanceId& instance_id);
 
 }  // namespace pagepool

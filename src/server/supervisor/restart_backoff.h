@@ -14,8 +14,12 @@ class RestartBackoff {
     last_failure_time_ = now;
   }
 
+  [[nodiscard]] bool has_crash_loop(TimePoint now) const {
+    return failure_count_ > kImmediateRestartCount && now - last_failure_time_ < kResetTime;
+  }
+
   [[nodiscard]] bool allows_start(TimePoint now) const {
-    if (failure_count_ <= kImmediateRestartCount) return true;
+    if (!has_crash_loop(now)) return true;
     const int exponent = std::min(failure_count_ - kImmediateRestartCount, kMaxExponent);
     return now - last_failure_time_ >= std::chrono::milliseconds(1 << exponent);
   }

@@ -2,6 +2,7 @@
 
 #include "base/failpoint.h"
 #include "resize/coordinator.h"
+#include "server/metrics/metrics_server.h"
 #include "server/supervisor/scheduling.h"
 #include "server/worker/worker.h"
 #include "writeback/services.h"
@@ -46,6 +47,14 @@ Status run_service_role(const RunningInstance& instance, Role role, Participant&
                              participant, waker);
 }
 
+Status run_metrics_role(const RunningInstance& instance, int listener) {
+  PAGEPOOL_ASSIGN(const auto control, SharedSegment::attach(instance.control_segment.get_id()));
+  PAGEPOOL_ASSIGN(const auto segment, SharedSegment::attach(instance.connection_segment.get_id()));
+  PAGEPOOL_ASSIGN(const SharedState shared, SharedState::open(control.get_range()));
+  return run_metrics_server(listener, shared,
+                            ConnectionTable::open(segment.get_range(), shared.get_config()));
+}
+
 }  // namespace
 
 ProcessDefinition define_service(const RunningInstance& instance, Role role, SlotIndex slot_index) {
@@ -77,6 +86,24 @@ ProcessDefinition define_worker(const RunningInstance& instance, SlotIndex slot_
     });
   };
   return definition;
+}
+
+std::vector<ProcessDefinition> define_auxiliaries(const RunningInstance& instance,
+                                                  const LogPipe& log_pipe,
+                                                  const Listeners& listeners,
+                                                  const TlsFiles& tls_files) {
+  std::vector<ProcessDefinition> definitions = {log_pipe.define_logger()};
+  if (const int listener = listeners.metrics_socket.get(); listener >= 0) {
+    definitions.push_back(
+        {"metrics", {listener}, [=, &instance] { return run_metrics_role(instance, listener); }});
+  }
+  if (const int listener = listeners.tls_socket.get(); listener >= 0) {
+    const int socket = listeners.tls_proxy_sockets.remote_end.get();
+    definitions.push_back({"tls_proxy", {listener, socket}, [=] {
+                             return run_tls_proxy(listener, socket, tls_files);
+                           }});
+  }
+  return definitions;
 }
 
 }  // namespace pagepool

@@ -32,6 +32,29 @@ Status validate_ranges(const ServerOptions& options) {
                      format_count);
 }
 
+Status check_tcp_address(std::string_view option, const SocketAddress& address) {
+  if (!address.is_unix()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid {} {}: expected HOST:PORT; only --socket-path takes a path", option,
+                    address.path);
+}
+
+Status validate_tls(const ServerOptions& options) {
+  const bool is_disabled = options.tls_address.host.empty();
+  if (options.tls_files.certificate_path.empty() != is_disabled ||
+      options.tls_files.key_path.empty() != is_disabled) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--tls-listen, --tls-certificate-file and --tls-key-file require each other");
+  }
+  if (is_disabled) return {};
+  if (!options.passwords.is_any_set()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--tls-listen requires --password-file or --control-password-file");
+  }
+  PAGEPOOL_TRY(load_server_tls_context(options.tls_files));
+  return {};
+}
+
 Status validate_access(const ServerOptions& options) {
   const Passwords& passwords = options.passwords;
   if (options.socket_group_id && options.socket_path.empty()) {
@@ -59,11 +82,10 @@ Status validate_server_options(const ServerOptions& options) {
   if (options.instance.paths.data_directory.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--data-dir is required");
   }
-  if (options.listen_address.is_unix()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid --listen {}: expected HOST:PORT; use --socket-path for a path",
-                      options.listen_address.path);
-  }
+  PAGEPOOL_TRY(check_tcp_address("--listen", options.listen_address));
+  PAGEPOOL_TRY(check_tcp_address("--metrics-listen", options.metrics_address));
+  PAGEPOOL_TRY(check_tcp_address("--tls-listen", options.tls_address));
+  PAGEPOOL_TRY(validate_tls(options));
   PAGEPOOL_TRY(validate_ranges(options));
   return validate_access(options);
 }

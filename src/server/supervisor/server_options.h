@@ -7,6 +7,7 @@
 #include "layout/instance_config.h"
 #include "platform/socket.h"
 #include "server/commands/passwords.h"
+#include "server/tls/tls_proxy.h"
 #include "writeback/recovery.h"
 
 namespace pagepool {
@@ -29,6 +30,9 @@ struct ServerOptions {
   std::string socket_path;
   std::optional<std::uint32_t> socket_group_id;
   Passwords passwords;
+  SocketAddress metrics_address;  // These two are disabled while they are empty.
+  SocketAddress tls_address;
+  TlsFiles tls_files;
 };
 
 // Checks the ranges and combinations of the options. It changes nothing.

@@ -211,6 +211,15 @@ bool ServerProcesses::are_all_running() const {
   return active_count >= server_.requested_worker_count.load() + kServiceCount;
 }
 
+bool ServerProcesses::has_crash_loop() const {
+  const TimePoint now = get_time();
+  const auto is_failing = [now](const Singleton& process) {
+    return process.backoff.has_crash_loop(now);
+  };
+  return worker_backoff_.has_crash_loop(now) || std::ranges::any_of(services_, is_failing) ||
+         std::ranges::any_of(auxiliaries_, is_failing);
+}
+
 ServerProcesses::Singleton& ServerProcesses::get_service(Role role) {
   return services_.at(std::ranges::find(kServiceRoles, role) - kServiceRoles.begin());
 }

@@ -60,6 +60,8 @@ class ServerProcesses {
   // Whether every service and every requested worker has joined.
   [[nodiscard]] bool are_all_running() const;
 
+  [[nodiscard]] bool has_crash_loop() const;
+
   // Describes the first process that could not be started or that exited with an error code.
   [[nodiscard]] const Status& get_first_failure() const { return first_failure_; }
 

@@ -9,11 +9,13 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "pool/frame_holder.h"
+#include "registry/service.h"
 #include "registry/slots.h"
 #include "server/supervisor/acceptor.h"
 #include "server/supervisor/listeners.h"
 #include "server/supervisor/log_pipe.h"
 #include "server/supervisor/resource_limits.h"
+#include "server/supervisor/roles.h"
 #include "server/supervisor/stall_monitor.h"
 
 namespace pagepool {
@@ -46,6 +48,12 @@ Result<FileDescriptor> open_signal_descriptor() {
   return descriptor;
 }
 
+// The kernel chooses the port of an address with port 0.
+std::string format_bound_address(SocketAddress address, const FileDescriptor& socket) {
+  address.port = get_local_port(socket.get()).value_or(address.port);
+  return format_socket_address(address);
+}
+
 // Connects the parts of the supervisor and runs its event loop.
 class Supervisor {
  public:
@@ -63,7 +71,8 @@ class Supervisor {
                  .on_hangup = [this](SlotIndex index) { hangup_slots_.push_back(index); }}),
         handles_(instance, loop_, channels_,
                  [this](SlotIndex index) { hangup_slots_.push_back(index); }),
-        processes_(instance, options.passwords, router_, {log_pipe_.define_logger()},
+        processes_(instance, options.passwords, router_,
+                   define_auxiliaries(instance, log_pipe_, listeners, options.tls_files),
                    log_pipe_.write_end.get()),
         monitor_(instance, waker_, processes_, router_, handles_) {}
 
@@ -87,7 +96,7 @@ class Supervisor {
     }
     Acceptor acceptor(loop_, router_, handles_, server_);
     PAGEPOOL_TRY(watch_listeners(acceptor));
-    PAGEPOOL_TRY(log_readiness());
+    log_readiness();
     while (!is_stopping_) {
       server_.max_worker_count.store(acceptor.get_max_worker_count());
       run_iteration(kMaxWatchdogInterval);
@@ -99,20 +108,27 @@ class Supervisor {
     for (const FileDescriptor& socket : listeners_.unix_sockets) {
       PAGEPOOL_TRY(acceptor.watch_unix_listener(socket));
     }
+    if (listeners_.tls_socket.is_valid()) {
+      PAGEPOOL_TRY(acceptor.watch_tls_proxy(listeners_.tls_proxy_sockets.local_end));
+    }
     return acceptor.watch_tcp_listener(listeners_.tcp_socket, options_.passwords.is_any_set()
                                                                   ? AccessLevel::kNone
                                                                   : AccessLevel::kFull);
   }
 
-  Status log_readiness() const {
-    SocketAddress address = options_.listen_address;
-    PAGEPOOL_ASSIGN(address.port, get_local_port(listeners_.tcp_socket.get()));
+  void log_readiness() const {
+    if (listeners_.metrics_socket.is_valid()) {
+      log_info("metrics on {}",
+               format_bound_address(options_.metrics_address, listeners_.metrics_socket));
+    }
+    if (listeners_.tls_socket.is_valid()) {
+      log_info("TLS on {}", format_bound_address(options_.tls_address, listeners_.tls_socket));
+    }
     const CommittedSize size = shared_.header->barrier.committed.load();
     log_info("ready on {} and {}: generation {}, pool of {}, {} workers",
-             format_socket_address(address), options_.instance.paths.get_socket_path(),
-             std::uint64_t{size.generation}, format_size(size.extent_count * kExtentSizeBytes),
-             options_.worker_count);
-    return {};
+             format_bound_address(options_.listen_address, listeners_.tcp_socket),
+             options_.instance.paths.get_socket_path(), std::uint64_t{size.generation},
+             format_size(size.extent_count * kExtentSizeBytes), options_.worker_count);
   }
 
   void run_iteration(Duration max_sleep) {
@@ -121,6 +137,7 @@ class Supervisor {
       release_ended_slots(monitor_.check_processes());
       channels_.collect_drained_channels();
       router_.balance_connections();
+      server_.has_crash_loop.store(processes_.has_crash_loop());
     }
     release_ended_slots(std::exchange(hangup_slots_, {}));
     // The connections of an ended worker move before its replacement is forked.
@@ -137,7 +154,7 @@ class Supervisor {
       reclaim_slot_frames(shared_, index);
       // This closes the wake pipe, whose number nothing can reuse before the slot is free.
       if (slot.role.load() == Role::kAttached) {
-        handles_.release_slot(index);
+        if (!handles_.try_release_slot(index)) continue;
       } else {
         processes_.release_slot(index);
       }
@@ -167,6 +184,12 @@ class Supervisor {
         [](std::string_view name) { return name == get_role_name(Role::kWorker); });
     WriteFence fence(shared_, waker_);
     wait_until(kFlushTimeout, [&] { return fence.is_complete(); });
+    // An idle wal_writer then records that the last batch is durable, so recovery reports damage to
+    // it.
+    sleep_for(kMaxServiceSleep);
+    const LogState& log = shared_.header->log;
+    wait_until(kFlushTimeout,
+               [&] { return log.durable_batch_count.load() == log.recorded_batch_count.load(); });
     processes_.kill_children([](std::string_view name) { return name != kLoggerName; });
     shared_.header->supervisor_liveness.release();
     for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {

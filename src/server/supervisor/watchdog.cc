@@ -28,6 +28,9 @@ WatchdogActions Watchdog::check_processes(TimePoint now,
   for (const ProcessObservation& process : processes) {
     check_process(process, is_on_request_path(process.kind) ? server_timeout : other_timeout,
                   actions);
+    if (is_suspect(process.index) && !histories_[process.index].is_waiting_for_resource) {
+      ++actions.stalled_count;
+    }
   }
   return actions;
 }

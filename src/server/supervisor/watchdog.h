@@ -35,6 +35,7 @@ struct Stall {
 struct WatchdogActions {
   std::vector<ProcessObservation> wakeups;  // A healthy process advances once it is woken.
   std::vector<Stall> kills;
+  std::uint32_t stalled_count = 0;  // Excludes processes that wait for a CPU or the kernel.
 };
 
 // Decides which processes have stalled; docs/processes.md has the rules. It makes no system call.

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "layout/connection_table.h"
+#include "layout/shared_state.h"
+
+namespace pagepool {
+
+// Answers GET /metrics and GET /healthz from shared memory. Returns only after an error.
+Status run_metrics_server(int listener, const SharedState& shared,
+                          const ConnectionTable& connections);
+
+}  // namespace pagepool

@@ -1,0 +1,165 @@
+#include "server/metrics/metrics_text.h"
+
+#include <nlohmann/json.hpp>
+
+#include "resize/outcome.h"
+#include "server/status/status_json.h"
+
+namespace pagepool {
+namespace {
+
+// A field of POOL.STATUS as a metric, which is a counter if its name ends in "_total".
+struct StatusMetric {
+  const char* field;
+  std::string_view name;
+  std::string_view help;
+};
+
+constexpr StatusMetric kStatusMetrics[] = {
+    {"start_epoch", "start_epoch", "Increases at each start of the instance."},
+    {"generation", "generation", "Committed generation of the pool."},
+    {"pool_bytes", "pool_bytes", "Committed size of the pool."},
+    {"min_pool_bytes", "min_pool_bytes", "Lower limit of a resize."},
+    {"max_pool_bytes", "max_pool_bytes", "Upper limit of a resize."},
+    {"release_pending_bytes", "release_pending_bytes", "Removed memory not yet returned."},
+    {"required_memory_bytes", "required_memory_bytes", "Frames, descriptors and page tables."},
+    {"small_page_bytes", "small_page_bytes", "Part of the pool without huge pages."},
+    {"available_memory_bytes", "available_memory_bytes", "Memory that a grow could use."},
+    {"memory_pressure_percent", "memory_pressure_percent",
+     "Share of time that tasks waited for memory."},
+    {"process_count", "processes", "Server and attached processes."},
+    {"worker_count", "workers", "Running workers."},
+    {"requested_worker_count", "requested_workers", "Configured number of workers."},
+    {"attached_count", "attached_processes", "Processes that use the library."},
+    {"connection_count", "connections", "Open RESP connections."},
+    {"accepted_connection_count", "accepted_connections_total", "Accepted RESP connections."},
+    {"connection_buffer_bytes", "connection_buffer_bytes", "Memory of connection buffers."},
+    {"kill_count", "kills_total", "Processes killed for a stall or a pin."},
+    {"restart_count", "restarts_total", "Server processes replaced after an unrequested exit."},
+    {"hit_count", "hits_total", "Page reads served from the pool."},
+    {"miss_count", "misses_total", "Page reads served from disk."},
+    {"log_read_count", "log_reads_total", "Misses served from the log."},
+    {"read_error_count", "read_errors_total", "Page reads that failed."},
+    {"written_page_count", "written_pages_total", "Pages written durably."},
+    {"reissued_batch_count", "reissued_batches_total", "Log writes that were issued again."},
+    {"checkpointed_page_count", "checkpointed_pages_total", "Pages copied to volume files."},
+    {"failed_checkpoint_count", "failed_checkpoints_total", "Checkpoint rounds that failed."},
+    {"dirty_bytes", "dirty_bytes", "Pages whose newest version is only in the log."},
+    {"durable_lsn", "durable_lsn", "End of the durable log."},
+    {"checkpoint_lsn", "checkpoint_lsn", "Start of the log."},
+    {"log_bytes", "log_bytes", "Size of the log."},
+    {"log_used_bytes", "log_used_bytes", "Part of the log in use."},
+    {"log_headroom_seconds", "log_headroom_seconds",
+     "Time that the free log lasts at the current write rate."},
+};
+
+class MetricsWriter {
+ public:
+  void begin_metric(std::string_view name, std::string_view help, std::string_view type = "") {
+    if (type.empty()) type = name.ends_with("_total") ? "counter" : "gauge";
+    name_ = fmt::format("pagepool_{}", name);
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
+  }
+
+  // `suffix` follows the metric's name and includes the labels.
+  template <typename Number>
+  void add_sample(std::string_view suffix, Number value) {
+    text_ += fmt::format("{}{} {}\n", name_, suffix, value);
+  }
+
+  [[nodiscard]] std::string take_text() { return std::move(text_); }
+
+ private:
+  std::string name_;
+  std::string text_;
+};
+
+void write_status_metrics(MetricsWriter& writer, const nlohmann::json& status) {
+  std::string labels;
+  for (const char* field :
+       {"instance_id", "version", "page_backing", "barrier_mode", "drain_mode"}) {
+    labels += fmt::format("{}{}={}", labels.empty() ? '{' : ',', field, status.at(field).dump());
+  }
+  writer.begin_metric("info", "Identity and modes of the instance.");
+  writer.add_sample(labels + '}', 1);
+  for (const StatusMetric& metric : kStatusMetrics) {
+    if (status.at(metric.field).is_null()) continue;
+    writer.begin_metric(metric.name, metric.help);
+    writer.add_sample("", status.at(metric.field).dump());
+  }
+  writer.begin_metric("writes_stopped", "1 if writes fail because the log cannot be written.");
+  writer.add_sample("", status.at("write_error").is_null() ? 0 : 1);
+}
+
+void write_resize_metrics(MetricsWriter& writer, const ResizeState& state) {
+  const ResizeStatistics statistics = state.statistics.load();
+  writer.begin_metric("resizes_total", "Finished resizes.");
+  writer.add_sample(R"({outcome="committed"})", statistics.committed_count);
+  writer.add_sample(R"({outcome="refused"})", statistics.refused_count);
+  writer.add_sample(R"({outcome="rolled_back"})", statistics.rolled_back_count);
+
+  const auto add_phase_samples = [&](const auto& get_value) {
+    for (std::size_t index = 1; index < kResizePhaseCount; ++index) {
+      const std::string_view name = get_phase_name(static_cast<ResizePhase>(index));
+      writer.add_sample(fmt::format(R"({{phase="{}"}})", name), get_value(index));
+    }
+  };
+  writer.begin_metric("resize_phase_seconds_total", "Time that finished resizes spent in a phase.");
+  add_phase_samples(
+      [&](std::size_t index) { return to_seconds(statistics.phase_durations[index]); });
+  const ResizeOperation operation = state.operation.load();
+  writer.begin_metric("resize_phase", "1 for the phase of the resize in progress.");
+  add_phase_samples([&](std::size_t index) {
+    return static_cast<ResizePhase>(index) == operation.phase ? 1 : 0;
+  });
+  writer.begin_metric("resize_elapsed_seconds", "Age of the resize in progress, or 0.");
+  writer.add_sample("", operation.phase == ResizePhase::kIdle
+                            ? 0
+                            : to_seconds(get_time() - operation.start_time));
+}
+
+void write_latency_histogram(MetricsWriter& writer, std::string_view operation,
+                             std::span<const SlotLatencies> slots,
+                             LatencyCounters SlotLatencies::*member) {
+  std::array<std::uint64_t, kLatencyBucketCount> bucket_counts{};
+  double total_seconds = 0;
+  for (const SlotLatencies& slot : slots) {
+    const LatencyCounters& counters = slot.*member;
+    total_seconds += static_cast<double>(counters.total_nanoseconds.load()) / std::nano::den;
+    for (std::size_t index = 0; index < kLatencyBucketCount; ++index) {
+      bucket_counts[index] += counters.bucket_counts[index].load();
+    }
+  }
+  std::uint64_t request_count = 0;
+  for (std::size_t index = 0; index < kLatencyBucketCount; ++index) {
+    request_count += bucket_counts[index];
+    const std::string upper_bound =
+        index + 1 == kLatencyBucketCount
+            ? "+Inf"
+            : fmt::format("{}", to_seconds(std::chrono::microseconds(1 << index)));
+    writer.add_sample(fmt::format(R"(_bucket{{operation="{}",le="{}"}})", operation, upper_bound),
+                      request_count);
+  }
+  writer.add_sample(fmt::format(R"(_sum{{operation="{}"}})", operation), total_seconds);
+  writer.add_sample(fmt::format(R"(_count{{operation="{}"}})", operation), request_count);
+}
+
+}  // namespace
+
+std::string format_metrics(const SharedState& shared, const ConnectionTable& connections) {
+  MetricsWriter writer;
+  write_status_metrics(writer, nlohmann::json::parse(format_status_json(shared, connections)));
+  writer.begin_metric("stalled_processes", "Processes that have work and do not advance.");
+  writer.add_sample("", connections.server->stalled_process_count.load());
+  writer.begin_metric("crash_loop", "1 while a server process keeps failing.");
+  writer.add_sample("", connections.server->has_crash_loop.load() ? 1 : 0);
+  write_resize_metrics(writer, shared.header->resize);
+
+  const auto slots = connections.latencies.first(shared.get_used_slots().size());
+  writer.begin_metric("request_duration_seconds", "Latency of RESP page requests.", "histogram");
+  write_latency_histogram(writer, "read", slots, &SlotLatencies::reads);
+  write_latency_histogram(writer, "write", slots, &SlotLatencies::writes);
+  return writer.take_text();
+}
+
+}  // namespace pagepool

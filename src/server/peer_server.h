@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/result.h"
+#include "platform/file_descriptor.h"
+
+namespace pagepool {
+
+enum class PeerState : std::uint8_t {
+  kWaitingForPeer,  // The peer must send or receive, or it is disconnected after a timeout.
+  kIdle,
+  kFinished,
+};
+
+// The protocol of one connection from a peer that may be unauthenticated.
+class PeerConnection {
+ public:
+  using DescriptorWatcher = std::function<Status(int descriptor)>;
+
+  virtual ~PeerConnection() = default;
+
+  // Does all work that is possible without blocking. It is called again after any change of the
+  // socket, or of a descriptor that was passed to `watch_descriptor`.
+  virtual PeerState exchange_data(const DescriptorWatcher& watch_descriptor) = 0;
+};
+
+using PeerConnectionFactory = std::function<std::unique_ptr<PeerConnection>(FileDescriptor)>;
+
+// Serves the connections of `listener`, and returns only after an error. At `max_connection_count`,
+// a new connection replaces the one that has waited longest for its peer, or is closed.
+Status serve_peers(int listener, std::size_t max_connection_count,
+                   const PeerConnectionFactory& create_connection);
+
+}  // namespace pagepool

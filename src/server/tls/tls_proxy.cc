@@ -1,0 +1,135 @@
+#include "server/tls/tls_proxy.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "platform/socket.h"
+#include "server/peer_server.h"
+#include "server/socket_pair.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::size_t kMaxConnectionCount = 256;
+
+// Bytes that were read from one side and not yet written to the other.
+struct RelayBuffer {
+  std::array<char, 16 * kKiB> storage;
+  std::span<char> pending;
+};
+
+class TlsConnection final : public PeerConnection {
+ public:
+  TlsConnection(FileDescriptor socket, SSL_CTX* context, int supervisor_socket)
+      : socket_(std::move(socket)),
+        session_(SSL_new(context), SSL_free),
+        supervisor_socket_(supervisor_socket),
+        is_finished_(!session_ || SSL_set_fd(session_.get(), socket_.get()) != 1) {}
+
+  PeerState exchange_data(const DescriptorWatcher& watch_descriptor) override {
+    ERR_clear_error();
+    if (!is_finished_ && !plain_socket_.is_valid() &&
+        check_tls_result(SSL_accept(session_.get())) > 0) {
+      is_finished_ = !connect_to_server(watch_descriptor);
+    }
+    for (bool has_advanced = plain_socket_.is_valid(); has_advanced && !is_finished_;) {
+      has_advanced = relay_requests();
+      has_advanced |= !is_finished_ && relay_replies();
+    }
+    if (is_finished_) return PeerState::kFinished;
+    // After the handshake, the worker enforces the timeout for authentication.
+    return plain_socket_.is_valid() && replies_.pending.empty() ? PeerState::kIdle
+                                                                : PeerState::kWaitingForPeer;
+  }
+
+ private:
+  Status connect_to_server(const DescriptorWatcher& watch_descriptor) {
+    PAGEPOOL_ASSIGN(SocketPair sockets, create_socket_pair(SOCK_STREAM));
+    plain_socket_ = std::move(sockets.local_end);
+    PAGEPOOL_TRY(watch_descriptor(plain_socket_.get()));
+    return send_descriptors(supervisor_socket_, std::array<std::byte, 1>{},
+                            std::array{sockets.remote_end.get()});
+  }
+
+  // Returns the count of an OpenSSL call, or 0 if it failed or would block.
+  std::size_t check_tls_result(int return_code) {
+    if (return_code > 0) return return_code;
+    const int error = SSL_get_error(session_.get(), return_code);
+    if (error == SSL_ERROR_ZERO_RETURN && plain_socket_.is_valid()) {
+      ::shutdown(plain_socket_.get(), SHUT_WR);
+    } else if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) {
+      is_finished_ = true;
+    }
+    return 0;
+  }
+
+  // These two return true if they transferred bytes.
+  bool relay_requests() {
+    auto& [storage, pending] = requests_;
+    if (pending.empty()) {
+      pending = {storage.data(),
+                 check_tls_result(SSL_read(session_.get(), storage.data(), storage.size()))};
+    }
+    if (pending.empty()) return false;
+    // If the worker has closed the connection, relay_replies() still delivers its last reply.
+    const ssize_t size_bytes =
+        ::send(plain_socket_.get(), pending.data(), pending.size(), MSG_NOSIGNAL);
+    if (size_bytes > 0) pending = pending.subspan(size_bytes);
+    return size_bytes > 0;
+  }
+
+  bool relay_replies() {
+    auto& [storage, pending] = replies_;
+    if (pending.empty()) {
+      const ssize_t size_bytes = ::recv(plain_socket_.get(), storage.data(), storage.size(), 0);
+      if (size_bytes < 0 && errno == EAGAIN) return false;
+      if (size_bytes <= 0) {
+        SSL_shutdown(session_.get());
+        is_finished_ = true;
+        return false;
+      }
+      pending = std::span(storage).first(size_bytes);
+    }
+    const std::size_t sent_bytes =
+        check_tls_result(SSL_write(session_.get(), pending.data(), pending.size()));
+    pending = pending.subspan(sent_bytes);
+    return sent_bytes > 0;
+  }
+
+  FileDescriptor socket_;
+  FileDescriptor plain_socket_;  // Valid after the handshake.
+  std::unique_ptr<SSL, void (*)(SSL*)> session_;
+  int supervisor_socket_;
+  bool is_finished_;
+  RelayBuffer requests_;
+  RelayBuffer replies_;
+};
+
+}  // namespace
+
+Result<TlsContext> load_server_tls_context(const TlsFiles& files) {
+  TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
+      SSL_CTX_use_certificate_chain_file(context.get(), files.certificate_path.c_str()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot load a PEM certificate from {}: {}",
+                      files.certificate_path, describe_tls_error());
+  }
+  // The default callback would ask for a passphrase on the terminal.
+  SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
+  if (SSL_CTX_use_PrivateKey_file(context.get(), files.key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot load {}, which must be the PEM key of {} without a passphrase: {}",
+                      files.key_path, files.certificate_path, describe_tls_error());
+  }
+  return context;
+}
+
+Status run_tls_proxy(int listener, int supervisor_socket, const TlsFiles& files) {
+  PAGEPOOL_ASSIGN(const TlsContext context, load_server_tls_context(files));
+  return serve_peers(listener, kMaxConnectionCount, [&](FileDescriptor socket) {
+    return std::make_unique<TlsConnection>(std::move(socket), context.get(), supervisor_socket);
+  });
+}
+
+}  // namespace pagepool
