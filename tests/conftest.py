@@ -1,0 +1,58 @@
+"""Fixtures for every test that runs a real server."""
+
+import shutil
+
+import pytest
+
+from harness.server import Server
+
+_SERVERS = pytest.StashKey[list]()
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--full-size",
+        action="store_true",
+        help="run the soak tests of tests/fault at workstation scale",
+    )
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    if report.failed:
+        for server in item.stash.get(_SERVERS, []):
+            last_lines = server.read_log().splitlines()[-60:]
+            report.sections.append((f"end of {server.log_path}", "\n".join(last_lines)))
+
+
+@pytest.fixture
+def create_server(request, tmp_path_factory):
+    """Returns a function that takes the options of Server and returns one that is not started."""
+    servers = request.node.stash.setdefault(_SERVERS, [])
+
+    def create(**options):
+        # tmp_path contains the test's name, which can exceed the length limit of a socket path.
+        servers.append(Server(tmp_path_factory.mktemp("server"), **options))
+        return servers[-1]
+
+    yield create
+    for server in servers:
+        server.close()
+        shutil.rmtree(server.log_path.parent / "data", ignore_errors=True)
+
+
+@pytest.fixture
+def start_server(create_server):
+    """Returns a function that takes the options of Server and returns one that answers PING."""
+    return lambda **options: create_server(**options).start()
+
+
+@pytest.fixture
+def server(start_server):
+    return start_server()
+
+
+@pytest.fixture
+def client(server):
+    return server.connect()
