@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/fixed_string.h"
 #include "base/page_key.h"
 #include "base/units.h"
 #include "platform/aligned_buffer.h"
@@ -40,6 +41,7 @@ struct InstanceConfig {
   std::uint64_t start_epoch = 0;  // Increases at each start of the instance.
   std::uint32_t page_size_bytes = 8 * kKiB;
   std::uint64_t log_block_count = 0;
+  FixedString<4095> data_directory;
 
   std::uint32_t min_extent_count = 1;
   std::uint32_t max_extent_count = 0;

@@ -8,6 +8,7 @@
 #include "pool/volume_table.h"
 #include "resize/resize_status.h"
 #include "server/status/status_snapshot.h"
+#include "storage/data_paths.h"
 
 namespace pagepool {
 namespace {
@@ -31,7 +32,8 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   const InstanceConfig& config = shared.get_config();
   const StatusSnapshot snapshot = take_status_snapshot(shared, connections);
   ordered_json status;
-  status["instance_id"] = fmt::format("{:02x}", fmt::join(config.instance_id, ""));
+  status["instance_id"] = format_instance_id(config.instance_id);
+  status["data_directory"] = config.data_directory.get_text();
   status["version"] = PAGEPOOL_VERSION;
   status["start_epoch"] = config.start_epoch;
   status.update(ordered_json::parse(format_resize_status(shared)));

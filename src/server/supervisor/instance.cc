@@ -88,6 +88,7 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   config.start_epoch = storage.record.start_epoch;
   config.page_size_bytes = storage.record.page_size_bytes;
   config.log_block_count = storage.record.log_block_count;
+  config.data_directory = decltype(config.data_directory)(storage.paths.data_directory);
   config.supervisor_pid = ::getpid();
   PAGEPOOL_ASSIGN(ReservedPool pool, reserve_pool(options, storage.pool, config));
   PAGEPOOL_ASSIGN(
