@@ -23,6 +23,8 @@ class ClientConnection {
   // Makes `slot_index` the channel's owner. `socket` must outlive the object.
   ClientConnection(CommandEnvironment& environment, SlotIndex slot_index,
                    ChannelIndex channel_index, int socket);
+  ClientConnection(const ClientConnection&) = delete;
+  ClientConnection& operator=(const ClientConnection&) = delete;
 
   // Inside a step: receives once, runs a bounded number of requests and sends once.
   void run_batch();

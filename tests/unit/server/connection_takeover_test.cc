@@ -1,0 +1,116 @@
+// Runs the connection in child processes that signals end at arbitrary instructions.
+
+#include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <random>
+
+#include "server/worker/fault_attribution.h"
+#include "unit/server/connection_fixture.h"
+
+namespace pagepool {
+namespace {
+
+class ConnectionTakeoverTest : public ConnectionFixture {
+ protected:
+  // A timer sends SIGKILL, so that it interrupts the running worker even on a single CPU.
+  void start_worker(Duration lifetime, bool has_pool_access = true) {
+    slot_index_ = reserve_worker_slot();
+    worker_pid_ = ::fork();
+    ASSERT_GE(worker_pid_, 0);
+    if (worker_pid_ > 0) return;
+    ::prctl(PR_SET_DUMPABLE, 0);
+    install_fault_handlers();
+    worker = std::make_unique<WorkerState>(*this, slot_index_);
+    std::ignore = set_memory_access(pool_memory.range, has_pool_access);
+    sigevent event{.sigev_signo = SIGKILL, .sigev_notify = SIGEV_SIGNAL};
+    timer_t timer{};
+    ::timer_create(CLOCK_MONOTONIC, &event, &timer);
+    const std::chrono::seconds second(1);
+    const itimerspec expiry{.it_value = {lifetime / second, (lifetime % second).count()}};
+    ::timer_settime(timer, 0, &expiry, nullptr);
+    while (true) {
+      run_connection();
+      ::sched_yield();
+    }
+  }
+
+  // Returns the wait status.
+  int reap_worker() {
+    int wait_status = 0;
+    EXPECT_EQ(::waitpid(worker_pid_, &wait_status, 0), worker_pid_);
+    reclaim_slot_frames(shared, slot_index_);
+    free_slot(shared.slots[slot_index_]);
+    return wait_status;
+  }
+
+ private:
+  pid_t worker_pid_ = 0;
+  SlotIndex slot_index_ = 0;
+};
+
+TEST_F(ConnectionTakeoverTest, RepliesAreExactAndWritesHappenOnceThroughRandomKills) {
+  std::mt19937 random(1);
+  std::vector<std::string> pages(8, std::string(kPageSizeBytes, '\0'));
+  std::string requests;
+  std::string expected_replies;
+  std::vector<std::uint64_t> expected_tags;
+  bool is_writing = false;
+  for (std::uint64_t sequence = 0; sequence < 5000; ++sequence) {
+    // Each run of writes costs two context switches, so short runs would make the test slow.
+    if (random() % 16 == 0) is_writing = !is_writing;
+    const std::size_t page_number = random() % pages.size();
+    const std::string key = fmt::format("main:{}", page_number);
+    if (is_writing) {
+      pages[page_number] = make_page(sequence);
+      append_request(requests, {"SET", key, pages[page_number]});
+      expected_replies += kOkReply;
+      expected_tags.push_back(sequence);
+    } else if (random() % 5 != 0) {
+      append_request(requests, {"GET", key});
+      append_bulk_string(expected_replies, pages[page_number]);
+    } else {
+      append_request(requests, {"PAGE.SCAN", "main", "0", std::to_string(pages.size())});
+      append_array_header(expected_replies, pages.size());
+      for (const std::string& page : pages) append_bulk_string(expected_replies, page);
+    }
+  }
+
+  std::string_view unsent_requests = requests;
+  for (std::string_view remaining_replies = expected_replies; !remaining_replies.empty();) {
+    ASSERT_NO_FATAL_FAILURE(start_worker(std::chrono::microseconds(1 + random() % 1000)));
+    bool is_exact = true;
+    while (is_exact && !has_owner_ended(shared.slots[0])) {
+      ::sched_yield();
+      send_available(unsent_requests);
+      complete_writes();
+      const std::string replies = receive_available();
+      is_exact = remaining_replies.starts_with(replies);
+      if (is_exact) remaining_replies.remove_prefix(replies.size());
+    }
+    ASSERT_EQ(WTERMSIG(reap_worker()), SIGKILL);
+    ASSERT_TRUE(is_exact) << "after byte " << expected_replies.size() - remaining_replies.size();
+  }
+  EXPECT_EQ(write_tags, expected_tags);
+  RecordProperty("kill_count", shared.slots[0].incarnation.load() / 2);
+}
+
+TEST_F(ConnectionTakeoverTest, RequestThatCrashesTwoWorkersGetsAnError) {
+  const std::string requests =
+      make_request({"SET", "main:1", make_page(1)}) + make_request({"PING"});
+  std::string_view unsent_requests = requests;
+  send_available(unsent_requests);
+  for (int crash_count = 1; crash_count <= 2; ++crash_count) {
+    ASSERT_NO_FATAL_FAILURE(start_worker(std::chrono::seconds(60), /*has_pool_access=*/false));
+    reap_worker();
+    EXPECT_EQ(get_fault_count(record, /*request_sequence=*/0), crash_count);
+  }
+  EXPECT_THAT(exchange_bytes(),
+              testing::MatchesRegex("-ERR this request crashed 2 workers.*\r\n\\+PONG\r\n"));
+  EXPECT_EQ(channel.submitted_count.load(), 0);
+}
+
+}  // namespace
+}  // namespace pagepool
