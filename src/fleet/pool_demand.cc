@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <span>
 
 namespace pagepool {
@@ -25,12 +26,11 @@ std::uint64_t find_required_bytes(std::span<const CurvePoint> curve, double targ
   const double miss_ratio_limit = std::max(target_miss_ratio, attainable_miss_ratio);
   std::uint64_t min_bytes = 0;
   while (min_bytes < max_bytes) {
-    const std::uint64_t middle_bytes =
-        round_down(min_bytes + (max_bytes - min_bytes) / 2, kExtentSizeBytes);
+    const std::uint64_t middle_bytes = std::midpoint(min_bytes, max_bytes);
     if (estimate_miss_ratio(curve, middle_bytes) <= miss_ratio_limit) {
       max_bytes = middle_bytes;
     } else {
-      min_bytes = middle_bytes + kExtentSizeBytes;
+      min_bytes = middle_bytes + 1;
     }
   }
   return min_bytes;
@@ -48,7 +48,7 @@ PoolDemand estimate_demand(const HostStatus& status, bool is_idle, double target
   }
   const std::uint64_t required_bytes = find_required_bytes(curve, target_miss_ratio, max_bytes);
   const auto clamp_size = [&](std::uint64_t size_bytes) {
-    return std::clamp(round_down(size_bytes, kExtentSizeBytes), min_bytes, max_bytes);
+    return std::clamp(round_up(size_bytes, kExtentSizeBytes), min_bytes, max_bytes);
   };
   const auto describe_size = [&](std::uint64_t size_bytes) {
     return fmt::format("{:.2f}% at {}", estimate_miss_ratio(curve, size_bytes) * 100,

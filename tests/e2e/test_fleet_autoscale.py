@@ -49,7 +49,7 @@ def test_two_copies_grow_a_busy_host_and_the_survivor_shrinks_it(tmp_path):
         start_autoscaler(fleet.hosts_path, "--shrink-delay=2s") as first_autoscaler,
         start_autoscaler(fleet.hosts_path, "--shrink-delay=2s") as second_autoscaler,
     ):
-        with read_uniformly(fleet.connect_client(0), working_set_mib=160):
+        with read_uniformly(fleet.connect_client(0), working_set_mib=140):
             wait_until(lambda: fleet.get_pool_sizes_mib() == [192, 64])
         first_autoscaler.kill()
         wait_until(lambda: fleet.get_pool_sizes_mib() == [64, 64])

@@ -107,6 +107,15 @@ TEST_F(AutoscalePolicyTest, NoiseAndPeriodicDemandCauseNoOscillation) {
   EXPECT_EQ(resize_count_, 0);
 }
 
+TEST_F(AutoscalePolicyTest, SmallPoolWithDemandAtAnExtentBoundaryGrowsOnce) {
+  add_host(512 * kMiB, kGiB);
+  for (int period = 0; period < 20; ++period) {
+    set_working_set(0, period % 2 == 0 ? 1030 * kMiB : 1010 * kMiB);
+    run_policy(10min);
+  }
+  EXPECT_EQ(resize_count_, 1);
+}
+
 TEST_F(AutoscalePolicyTest, StaysWithinItsOwnLimitsAndThoseOfTheHost) {
   settings_.min_pool_bytes = 2 * kGiB - 1;
   settings_.max_pool_bytes = 8 * kGiB + 1;
