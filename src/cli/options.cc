@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <filesystem>
 
 #include "base/log.h"
 #include "platform/text_file.h"
@@ -127,5 +128,10 @@ void add_client_options(CLI::App& command, ClientOptions& options) {
 }
 
 void require_option(CLI::Option* option) { option->required(); }
+
+std::string normalize_directory(const std::string& path) {
+  if (path.empty()) return path;
+  return (std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "").parent_path();
+}
 
 }  // namespace pagepool

@@ -58,4 +58,7 @@ void add_client_options(CLI::App& command, ClientOptions& options);
 
 void require_option(CLI::Option* option);
 
+// Returns an absolute path without a trailing slash, so that equal directories compare equal.
+[[nodiscard]] std::string normalize_directory(const std::string& path);
+
 }  // namespace pagepool

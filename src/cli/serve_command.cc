@@ -1,7 +1,6 @@
 #include <grp.h>
 
 #include <CLI/CLI.hpp>
-#include <filesystem>
 
 #include "base/log.h"
 #include "cli/command_table.h"
@@ -137,12 +136,6 @@ Result<std::uint32_t> find_group_id(const std::string& name) {
   const std::uint64_t number = parse_unsigned(name).value_or(UINT32_MAX);
   if (number < UINT32_MAX) return static_cast<std::uint32_t>(number);
   return make_error(ErrorCode::kNotFound, "invalid --socket-group '{}': no such group", name);
-}
-
-// Returns an absolute path without a trailing slash, so that equal directories compare equal.
-std::string normalize_directory(const std::string& path) {
-  if (path.empty()) return path;
-  return (std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "").parent_path();
 }
 
 Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& arguments) {

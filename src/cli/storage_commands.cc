@@ -1,6 +1,5 @@
 // The subcommands that work on the files of an instance.
 
-#include <filesystem>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -119,12 +118,8 @@ CommandAction define_restore_command(CLI::App& command) {
            "Continue if a page is damaged; reading it fails until it is rewritten");
   return [=] {
     DataPaths& paths = options->paths;
-    if (!paths.log_directory.empty()) {
-      paths.log_directory =
-          std::filesystem::weakly_canonical(std::filesystem::absolute(paths.log_directory));
-      paths.data_directory =
-          std::filesystem::weakly_canonical(std::filesystem::absolute(paths.data_directory));
-    }
+    paths.data_directory = normalize_directory(paths.data_directory);
+    paths.log_directory = normalize_directory(paths.log_directory);
     return run_volume_operation(restore_backup, *options, "restored", options->allow_damaged_pages);
   };
 }
