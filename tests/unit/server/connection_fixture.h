@@ -156,6 +156,7 @@ class ConnectionFixture : public testing::Test {
       write_tags.push_back(write.tag);
       channel.completed_count.fetch_add(1);
     }
+    shared.header->log.unpublished_page_count.store(0);
   }
 
   Mapping control_memory{SharedState::compute_size(kConfig)};

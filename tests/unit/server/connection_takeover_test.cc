@@ -57,18 +57,15 @@ TEST_F(ConnectionTakeoverTest, RepliesAreExactAndWritesHappenOnceThroughRandomKi
   std::string requests;
   std::string expected_replies;
   std::vector<std::uint64_t> expected_tags;
-  bool is_writing = false;
-  for (std::uint64_t sequence = 0; sequence < 5000; ++sequence) {
-    // Each run of writes costs two context switches, so short runs would make the test slow.
-    if (random() % 16 == 0) is_writing = !is_writing;
+  for (std::uint64_t sequence = 0; sequence < 10'000; ++sequence) {
     const std::size_t page_number = random() % pages.size();
     const std::string key = fmt::format("main:{}", page_number);
-    if (is_writing) {
+    if (const std::uint64_t choice = random() % 10; choice < 5) {
       pages[page_number] = make_page(sequence);
       append_request(requests, {"SET", key, pages[page_number]});
       expected_replies += kOkReply;
       expected_tags.push_back(sequence);
-    } else if (random() % 5 != 0) {
+    } else if (choice < 9) {
       append_request(requests, {"GET", key});
       append_bulk_string(expected_replies, pages[page_number]);
     } else {
@@ -79,7 +76,9 @@ TEST_F(ConnectionTakeoverTest, RepliesAreExactAndWritesHappenOnceThroughRandomKi
   }
 
   std::string_view unsent_requests = requests;
+  int kill_count = 0;
   for (std::string_view remaining_replies = expected_replies; !remaining_replies.empty();) {
+    ASSERT_LT(++kill_count, 50'000) << "the connection makes no progress";
     ASSERT_NO_FATAL_FAILURE(start_worker(std::chrono::microseconds(1 + random() % 1000)));
     bool is_exact = true;
     while (is_exact && !has_owner_ended(shared.slots[0])) {
@@ -94,7 +93,7 @@ TEST_F(ConnectionTakeoverTest, RepliesAreExactAndWritesHappenOnceThroughRandomKi
     ASSERT_TRUE(is_exact) << "after byte " << expected_replies.size() - remaining_replies.size();
   }
   EXPECT_EQ(write_tags, expected_tags);
-  RecordProperty("kill_count", shared.slots[0].incarnation.load() / 2);
+  RecordProperty("kill_count", kill_count);
 }
 
 TEST_F(ConnectionTakeoverTest, RequestThatCrashesTwoWorkersGetsAnError) {
