@@ -4,46 +4,30 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
-import time
-from pathlib import Path
 
 import redis
 
+from harness.binaries import BUILD_DIRECTORY, run_cli
+from harness.wait import wait_until
+
 MIB = 1 << 20
-BUILD_DIRECTORY = Path(os.environ.get("PAGEPOOL_BUILD_DIR", Path(__file__).parents[2] / "build"))
 
 
-def make_command(arguments):
-    return [str(argument) for argument in [BUILD_DIRECTORY / "pagepool", *arguments]]
-
-
-def run_pagepool(*arguments, exit_code=0):
-    result = subprocess.run(make_command(arguments), capture_output=True, text=True, timeout=120)
-    assert result.returncode == exit_code, result.stdout + result.stderr
-    return result
-
-
-def query_json(*arguments, exit_code=0):
-    return json.loads(run_pagepool(*arguments, "--json", exit_code=exit_code).stdout)
+def query_json(*arguments, expected_exit_code=0):
+    return json.loads(run_cli(*arguments, "--json", expected_exit_code=expected_exit_code).stdout)
 
 
 @contextlib.contextmanager
-def start_pagepool(*arguments, stderr=None):
-    command = make_command(arguments)
+def start_cli(*arguments, stderr=None):
+    command = [BUILD_DIRECTORY / "pagepool", *map(str, arguments)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=stderr, text=True) as process:
         try:
             yield process
         finally:
             process.terminate()
-
-
-def wait_until(predicate, timeout_seconds=60):
-    deadline = time.monotonic() + timeout_seconds
-    while not predicate():
-        assert time.monotonic() < deadline, f"the condition is false after {timeout_seconds} s"
-        time.sleep(0.02)
 
 
 class LocalFleet:
@@ -84,9 +68,14 @@ def pause_processes(pids):
 
 
 @contextlib.contextmanager
-def start_fleet(directory, instance_count, *options):
+def start_fleet(directory, instance_count, *options, keep_data=False):
     directory.mkdir(exist_ok=True)
     (directory / "hosts.txt").unlink(missing_ok=True)
     arguments = ["fleet", "up", "--count", instance_count, "--data-dir", directory, *options]
-    with (directory / "up.log").open("w") as log, start_pagepool(*arguments, stderr=log) as process:
-        yield LocalFleet(directory, process)
+    try:
+        with (directory / "up.log").open("w") as log, start_cli(*arguments, stderr=log) as process:
+            yield LocalFleet(directory, process)
+    finally:
+        if not keep_data:
+            for data_directory in directory.glob("host-*/"):
+                shutil.rmtree(data_directory)

@@ -5,15 +5,10 @@ import signal
 
 import pytest
 
-from e2e.local_fleet import (
-    MIB,
-    pause_processes,
-    query_json,
-    run_pagepool,
-    start_fleet,
-    start_pagepool,
-    wait_until,
-)
+from e2e.local_fleet import MIB, pause_processes, query_json, start_cli, start_fleet
+from harness.binaries import run_cli
+from harness.server import is_process_alive
+from harness.wait import wait_until
 
 
 @pytest.fixture
@@ -26,21 +21,16 @@ def get_outcomes(report):
     return [host["outcome"] for host in report["hosts"]]
 
 
-def is_running(pid):
-    """A zombie has no executable."""
-    return os.path.exists(f"/proc/{pid}/exe")
-
-
 def test_status_lists_independent_instances_in_file_order(fleet):
     hosts = query_json("fleet", "status", "--hosts", fleet.hosts_path)["hosts"]
     assert [host["address"] for host in hosts] == fleet.addresses
     assert len({host["status"]["instance_id"] for host in hosts}) == 3
-    text = run_pagepool("fleet", "status", "--hosts", fleet.hosts_path).stdout
+    text = run_cli("fleet", "status", "--hosts", fleet.hosts_path).stdout
     assert "3 of 3 hosts answered; their pools total 192 MiB" in text
 
 
 def test_resize_reports_each_host_and_survives_a_restart(tmp_path):
-    with start_fleet(tmp_path, 2) as fleet:
+    with start_fleet(tmp_path, 2, keep_data=True) as fleet:
         report = query_json(
             "fleet", "resize", "128M", "--hosts", fleet.hosts_path, "--concurrency=1"
         )
@@ -51,7 +41,9 @@ def test_resize_reports_each_host_and_survives_a_restart(tmp_path):
 
 
 def test_refused_resize_has_exit_code_3_and_reason_codes(fleet):
-    report = query_json("fleet", "resize", "2GiB", "--hosts", fleet.hosts_path, exit_code=3)
+    report = query_json(
+        "fleet", "resize", "2GiB", "--hosts", fleet.hosts_path, expected_exit_code=3
+    )
     assert [host["reason_code"] for host in report["hosts"]] == ["size_out_of_range"] * 3
 
 
@@ -60,8 +52,8 @@ def test_paused_and_dead_hosts_are_unreachable_and_the_rest_is_resized(fleet):
     wait_until(lambda: "exited with code 137" in (fleet.directory / "up.log").read_text())
     options = ["--hosts", fleet.hosts_path, "--timeout=2s"]
     with fleet.pause_host(0):
-        status_report = query_json("fleet", "status", *options, exit_code=1)
-        resize_report = query_json("fleet", "resize", "128M", *options, exit_code=1)
+        status_report = query_json("fleet", "status", *options, expected_exit_code=1)
+        resize_report = query_json("fleet", "resize", "128M", *options, expected_exit_code=1)
     assert get_outcomes(status_report) == ["unreachable", "unreachable", "ok"]
     assert get_outcomes(resize_report) == ["unreachable", "unreachable", "committed"]
     status = query_json("status", "--server", fleet.addresses[0])
@@ -72,7 +64,7 @@ def test_host_that_pauses_during_a_resize_has_an_unknown_outcome(fleet):
     arguments = ["fleet", "resize", "128M", "--hosts", fleet.hosts_path, "--request-id=a"]
     with (
         pause_processes(fleet.get_pids(0, "checkpointer")),
-        start_pagepool(*arguments, "--resize-timeout=1m") as resize,
+        start_cli(*arguments, "--resize-timeout=1m") as resize,
     ):
         wait_until(lambda: query_json("status", "--server", fleet.addresses[0])["resize"])
         with fleet.pause_host(0):
@@ -83,23 +75,25 @@ def test_host_that_pauses_during_a_resize_has_an_unknown_outcome(fleet):
 
 def test_no_instance_outlives_a_killed_launcher(fleet):
     pids = [pid for index in range(3) for pid in fleet.get_pids(index)]
-    assert all(map(is_running, pids))
+    assert all(map(is_process_alive, pids))
     fleet.process.kill()
-    wait_until(lambda: not any(map(is_running, pids)))
+    wait_until(lambda: not any(map(is_process_alive, pids)))
 
 
 def test_second_launcher_leaves_the_first_one_working(fleet):
-    result = run_pagepool("fleet", "up", "--count=1", "--data-dir", fleet.directory, exit_code=3)
+    result = run_cli(
+        "fleet", "up", "--count=1", "--data-dir", fleet.directory, expected_exit_code=3
+    )
     assert "another fleet runs in" in result.stderr
     assert fleet.get_pool_sizes_mib() == [64] * 3
 
 
 def test_launcher_does_not_replace_a_users_hosts_file(tmp_path):
     (tmp_path / "hosts.txt").write_text("# production\n")
-    run_pagepool("fleet", "up", "--count=1", "--data-dir", tmp_path, exit_code=1)
+    run_cli("fleet", "up", "--count=1", "--data-dir", tmp_path, expected_exit_code=1)
     assert (tmp_path / "hosts.txt").read_text() == "# production\n"
 
 
 def test_launcher_reports_why_an_instance_did_not_start(tmp_path):
     arguments = ["fleet", "up", "--count=2", "--data-dir", tmp_path, "--", "--no-such-option"]
-    assert "--no-such-option" in run_pagepool(*arguments, exit_code=1).stderr
+    assert "--no-such-option" in run_cli(*arguments, expected_exit_code=1).stderr

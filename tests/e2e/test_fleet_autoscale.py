@@ -5,7 +5,9 @@ import json
 import random
 import threading
 
-from e2e.local_fleet import MIB, query_json, run_pagepool, start_fleet, start_pagepool, wait_until
+from e2e.local_fleet import MIB, query_json, start_cli, start_fleet
+from harness.binaries import run_cli
+from harness.wait import wait_until
 
 # The memory of the machine that runs the tests must not affect the decisions.
 COMMON_OPTIONS = ["--interval=200ms", "--cooldown=200ms", "--pressure-threshold=1", "--json"]
@@ -13,7 +15,7 @@ COMMON_OPTIONS = ["--interval=200ms", "--cooldown=200ms", "--pressure-threshold=
 
 def start_autoscaler(hosts_path, *options, memory_reserve="0"):
     options = [*COMMON_OPTIONS, "--memory-reserve", memory_reserve, *options]
-    return start_pagepool("fleet", "autoscale", "--hosts", hosts_path, *options)
+    return start_cli("fleet", "autoscale", "--hosts", hosts_path, *options)
 
 
 def wait_for_event(autoscaler, **expected_fields):
@@ -59,7 +61,7 @@ def test_two_copies_grow_a_busy_host_and_the_survivor_shrinks_it(tmp_path):
 
 def test_budget_moves_memory_from_an_idle_host_to_a_busy_one(tmp_path):
     with start_fleet(tmp_path, 2) as fleet:
-        run_pagepool("resize", "128M", "--server", fleet.addresses[1])
+        run_cli("resize", "128M", "--server", fleet.addresses[1])
         with (
             read_uniformly(fleet.connect_client(0), working_set_mib=160),
             start_autoscaler(
@@ -90,7 +92,7 @@ def test_dry_run_explains_a_decision_and_resizes_nothing(tmp_path):
             "--memory-reserve=0",
             "--dry-run",
         ]
-        with start_pagepool("fleet", "autoscale", "--hosts", fleet.hosts_path, *options) as process:
+        with start_cli("fleet", "autoscale", "--hosts", fleet.hosts_path, *options) as process:
             assert "shrink 128 MiB -> 64 MiB (size_limit)" in process.stdout.readline()
         assert fleet.get_pool_sizes_mib() == [128]
 

@@ -83,7 +83,7 @@ def test_resize_requires_a_trusted_certificate_for_the_host(
         (tmp_path / "tls.txt").write_text(f"{host}:{port}")
         options = ["--hosts", tmp_path / "tls.txt", "--tls-ca-file", tmp_path / ca_name]
         report = query_json(
-            "fleet", "resize", "128M", *options, exit_code=1 if expected_error else 0
+            "fleet", "resize", "128M", *options, expected_exit_code=1 if expected_error else 0
         )
         assert (expected_error or "to 128 MiB") in report["hosts"][0]["message"]
         assert fleet.get_pool_sizes_mib() == [64 if expected_error else 128]
