@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from harness.fault_file_system import FaultFileSystem
 from harness.server import Server
 
 _SERVERS = pytest.StashKey[list]()
@@ -56,3 +57,10 @@ def server(start_server):
 @pytest.fixture
 def client(server):
     return server.connect()
+
+
+@pytest.fixture
+def file_system(tmp_path_factory):
+    file_system = FaultFileSystem(tmp_path_factory.mktemp("fuse"))
+    yield file_system
+    file_system.close()

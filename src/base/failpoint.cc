@@ -15,6 +15,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "base/check.h"
@@ -29,6 +30,7 @@ enum class FailpointAction : std::uint32_t {
   kSleep,
   kSegfault,
   kKillInstance,
+  kReadFile,  // On a FUSE file whose read is delayed, not even SIGKILL ends the wait.
 };
 
 // The control file. tests/harness/failpoints.py defines the same layout: it fills a rule and then
@@ -36,6 +38,7 @@ enum class FailpointAction : std::uint32_t {
 struct FailpointRule {
   std::array<char, 64> name;
   std::array<char, 16> process_name;  // Empty: any process.
+  std::array<char, 256> file_path;
   std::atomic<FailpointAction> action;
   std::uint32_t sleep_duration_ms;
   std::uint32_t skip_count;  // Hits that pass before the first one fires.
@@ -50,7 +53,7 @@ struct FailpointTable {
   std::array<FailpointRule, 256> rules;
 };
 
-static_assert(sizeof(FailpointRule) == 108);
+static_assert(sizeof(FailpointRule) == 364);
 
 FailpointTable* map_table() noexcept {
   const char* path = std::getenv("PAGEPOOL_FAILPOINT_FILE");
@@ -75,7 +78,7 @@ bool matches_process(const FailpointRule& rule) {
   return process_name == rule.process_name;
 }
 
-void run_action(FailpointAction action, std::chrono::milliseconds sleep_duration) {
+void run_action(FailpointAction action, const FailpointRule& rule) {
   switch (action) {
     case FailpointAction::kDisarmed:
       break;
@@ -89,7 +92,10 @@ void run_action(FailpointAction action, std::chrono::milliseconds sleep_duration
       ::raise(SIGSTOP);
       break;
     case FailpointAction::kSleep:
-      std::this_thread::sleep_for(sleep_duration);
+      std::this_thread::sleep_for(std::chrono::milliseconds(rule.sleep_duration_ms));
+      break;
+    case FailpointAction::kReadFile:
+      std::ifstream(rule.file_path.data()).get();
       break;
     case FailpointAction::kSegfault:
       // A real fault: unlike raise(), it recurs if a signal handler returns.
@@ -116,7 +122,7 @@ void evaluate_failpoint(const char* name) {
     if (hit_index < rule.skip_count || hit_index - rule.skip_count >= rule.max_fire_count) continue;
     rule.last_fired_pid.store(::getpid());
     rule.fire_count.fetch_add(1);
-    run_action(action, std::chrono::milliseconds(rule.sleep_duration_ms));
+    run_action(action, rule);
   }
   errno = saved_errno;
 }

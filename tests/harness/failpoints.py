@@ -17,6 +17,7 @@ class Action(enum.IntEnum):
     SLEEP = 3
     SEGFAULT = 4
     KILL_INSTANCE = 5
+    READ_FILE = 6
 
 
 class FailpointRule(ctypes.Structure):
@@ -25,6 +26,7 @@ class FailpointRule(ctypes.Structure):
     _fields_ = [
         ("name", ctypes.c_char * 64),
         ("process_name", ctypes.c_char * 16),
+        ("file_path", ctypes.c_char * 256),
         ("action", ctypes.c_uint32),
         ("sleep_duration_ms", ctypes.c_uint32),
         ("skip_count", ctypes.c_uint32),
@@ -57,12 +59,15 @@ class Failpoints:
         self._table = _FailpointTable.from_buffer(mmap.mmap(self._file.fileno(), 0))
         self.environment = {"PAGEPOOL_FAILPOINT_FILE": self._file.name}
 
-    def arm(self, name, action, count=1, skip_count=0, sleep_duration_ms=0, role=None):
+    def arm(
+        self, name, action, count=1, skip_count=0, sleep_duration_ms=0, role=None, file_path=""
+    ):
         """Runs `action` at `count` hits after the first `skip_count`, in processes of `role`."""
         process_name = f"pp:{role}" if role else ""
+        texts = name.encode(), process_name.encode(), str(file_path).encode()
         index = self._table.rule_count
         self._table.rules[index] = FailpointRule(
-            name.encode(), process_name.encode(), action, sleep_duration_ms, skip_count, count
+            *texts, action, sleep_duration_ms, skip_count, count
         )
         self._table.rule_count = index + 1
         return self._table.rules[index]

@@ -41,21 +41,21 @@ def parse_write_id(page_number, page):
     return write_id
 
 
-def _split_batches(page_numbers, batch_size=128):
+def split_batches(page_numbers, batch_size=128):
     page_numbers = list(page_numbers)
     for index in range(0, len(page_numbers), batch_size):
         yield page_numbers[index : index + batch_size]
 
 
 def write_pages(client, page_numbers, write_id=1, volume="main"):
-    for batch in _split_batches(page_numbers):
+    for batch in split_batches(page_numbers):
         assert client.mset({make_key(page, volume): make_page(page, write_id) for page in batch})
 
 
 def read_write_ids(client, page_numbers, volume="main"):
     """Returns each page's write_id, or the redis.ResponseError that the server sent for it."""
     write_ids = []
-    for batch in _split_batches(page_numbers):
+    for batch in split_batches(page_numbers):
         replies = client.mget([make_key(page_number, volume) for page_number in batch])
         write_ids += [
             reply if isinstance(reply, Exception) else parse_write_id(page_number, reply)
