@@ -23,6 +23,8 @@ Status advise_memory(std::span<std::byte> range, int advice, const char* operati
 // Works under shmem_enabled=never, provided that one small page of the range exists.
 bool collapse_huge_page(std::span<std::byte> huge_page) {
   if (::madvise(huge_page.data(), 1, MADV_POPULATE_WRITE) != 0) return false;
+  // To collapse a page that is mapped, the kernel would search every process that has the segment.
+  ::madvise(huge_page.data(), 1, MADV_DONTNEED);
   for (int attempt = 0; attempt < kCollapseAttemptCount; ++attempt) {
     if (::madvise(huge_page.data(), huge_page.size(), MADV_COLLAPSE) == 0) return true;
     if (errno != EAGAIN) break;
