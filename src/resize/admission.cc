@@ -54,7 +54,7 @@ std::optional<ResizeFailure> estimate_duration(const SharedState& shared,
   if (time_to_commit <= operation.timeout) return std::nullopt;
   return ResizeFailure{
       ReasonCode::kTimeoutTooShort,
-      fmt::format("the estimated {} until the commit{} exceed timeout={}; increase the timeout or "
+      fmt::format("the estimated {} until the commit{} exceeds timeout={}; increase the timeout or "
                   "request a smaller change",
                   format_duration(time_to_commit), detail, format_duration(operation.timeout))};
 }

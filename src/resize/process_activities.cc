@@ -74,10 +74,16 @@ UnmapRound::UnmapRound(const SharedState& shared, Waker& waker, std::uint32_t re
       waker_(waker),
       retained_extent_count_(retained_extent_count),
       deadline_(deadline),
-      requests_per_poll_(get_resize_cpu_count() * kPollInterval / (kUnmapSlice + kWakeCost)),
+      cpu_count_(get_resize_cpu_count()),
+      last_poll_time_(get_time() - kPollInterval),
       window_start_time_(get_time()) {}
 
 ActivityState UnmapRound::run_step() {
+  // On a busy host the polls come late, so the budget follows the elapsed time.
+  const TimePoint now = get_time();
+  const Duration interval =
+      std::clamp(now - std::exchange(last_poll_time_, now), kPollInterval, kUnmapWindow / 2);
+  const std::uint32_t max_request_count = cpu_count_ * interval / (kUnmapSlice + kWakeCost);
   const std::span<ProcessSlot> slots = shared_.get_used_slots();
   const SlotIndex first_slot_index = next_slot_index_;
   std::uint64_t remaining_extent_count = 0;
@@ -90,18 +96,17 @@ ActivityState UnmapRound::run_step() {
       continue;
     }
     remaining_extent_count += touched_extent_count - retained_extent_count_;
-    if (request_count == requests_per_poll_ || slot.is_unmap_requested.load()) continue;
+    if (request_count == max_request_count || slot.is_unmap_requested.load()) continue;
     slot.is_unmap_requested.store(true);
     if (slot.role.load() != Role::kAttached) waker_.wake_slot(slot_index);
     ++request_count;
     next_slot_index_ = slot_index + 1;
   }
 
-  const TimePoint now = get_time();
   if (remaining_extent_count == 0 || now >= deadline_) return {.is_complete = true};
   window_request_count_ += request_count;
   // A poll that reached its limit shows that the coordinator was the slow party.
-  if (now - window_start_time_ >= kUnmapWindow && request_count < requests_per_poll_) {
+  if (now - window_start_time_ >= kUnmapWindow && request_count < max_request_count) {
     if (window_request_count_ < kMinRequestsPerWindow) return {.is_complete = true};
     window_start_time_ = now;
     window_request_count_ = 0;

@@ -60,7 +60,8 @@ class UnmapRound : public Activity {
   Waker& waker_;
   std::uint32_t retained_extent_count_;
   TimePoint deadline_;
-  std::uint32_t requests_per_poll_;
+  std::uint32_t cpu_count_;
+  TimePoint last_poll_time_;
   SlotIndex next_slot_index_ = 0;
   std::uint64_t initial_extent_count_ = 0;  // Summed over all processes.
   TimePoint window_start_time_;
