@@ -2,6 +2,7 @@
 
 #include <system_error>
 
+#include "access/access_sampling.h"
 #include "base/check.h"
 #include "base/checksum.h"
 #include "registry/channels.h"
@@ -58,6 +59,7 @@ SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t 
   holder_.submit_held_frames(channel_index, position + 1);
   unpublished_page_count.fetch_add(write.page_count);
   notify_service(shared_, waker_, ServiceId::kWalWriter, channel_index);
+  for (const PageWrite& page : pages) sample_access(shared_, page.key, /*is_write=*/true);
   return SubmitStatus::kSubmitted;
 }
 

@@ -85,7 +85,7 @@ struct SharedState {
   std::span<VolumeNameHashes> volume_name_hashes;
   std::span<Atomic<PageKey>> log_index;
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
-  std::span<Atomic<PageKey>> access_samples;
+  std::span<Atomic<std::uint64_t>> access_samples;  // PageKeyHash; bit 0 is set for a write.
   std::span<Atomic<FrameIndex>> free_ring;
   std::span<Atomic<std::uint32_t>> probation_ring;  // A frame index plus 1, or 0.
   std::span<FrameDescriptor> descriptors;

@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration kSampleInterval = std::chrono::milliseconds(40);
 constexpr Duration kPublishInterval = std::chrono::seconds(1);
-constexpr std::uint64_t kMaxSamplesPerStep = 1024;
-constexpr std::uint64_t kMaxBacklogCount = 8 * kMaxSamplesPerStep;
+constexpr std::uint64_t kMaxSamplesPerStep = 512;
+constexpr std::uint64_t kMaxBacklogCount = 16 * kMaxSamplesPerStep;
 
 }  // namespace
 
@@ -57,12 +57,13 @@ void SizingMonitor::consume_samples() {
   const double reads_per_sample = backlog_read_count_ / std::max<std::uint64_t>(produced_count, 1);
 
   // Samples that the ring has overwritten are dropped together with their share of the reads.
-  const std::span<Atomic<PageKey>> ring = shared_.access_samples;
+  const std::span<Atomic<std::uint64_t>> ring = shared_.access_samples;
   const std::uint64_t available_count = std::min(produced_count, ring.size());
   const std::uint64_t consumed_count = std::min(available_count, kMaxSamplesPerStep);
   next_sample_position_ = end_position - available_count;
   for (std::uint64_t index = 0; index < consumed_count; ++index) {
-    curve_.add_sample(PageKeyHash()(ring[next_sample_position_++ % ring.size()].load()), false);
+    const std::uint64_t sample = ring[next_sample_position_++ % ring.size()].load();
+    curve_.add_sample(sample & ~std::uint64_t{1}, /*is_write=*/(sample & 1) != 0);
   }
   curve_.add_reads(consumed_count * reads_per_sample);
   const std::uint64_t backlog_count = available_count - consumed_count;
