@@ -102,7 +102,11 @@ void Disk::sync_directory(const std::string& directory_path) {
 }
 
 void Disk::lose_power() {
-  persist_entries([](const std::string& /*path*/) { return get_scheduler().draw_boolean(0.5); });
+  std::map<std::string, bool> decisions;
+  persist_entries([&](const std::string& path) {
+    const std::string& new_path = renamed_paths.contains(path) ? renamed_paths[path] : path;
+    return decisions.try_emplace(new_path, get_scheduler().draw_boolean(0.5)).first->second;
+  });
   entries.clear();
   for (const auto& [path, inode] : durable_entries) {  // A directory sorts before its entries.
     if (!get_parent_path(path).empty() && !entries.contains(get_parent_path(path))) continue;

@@ -65,6 +65,7 @@ struct Disk {
 
   std::map<std::string, std::shared_ptr<Inode>> entries;
   std::map<std::string, std::shared_ptr<Inode>> durable_entries;
+  std::map<std::string, std::string> renamed_paths;  // Both names of a rename persist, or neither.
 
  private:
   void persist_entries(const std::function<bool(const std::string&)>& should_persist);

@@ -1,6 +1,7 @@
 #include "simulation/scenario.h"
 
 #include "access/write_fence.h"
+#include "base/log.h"
 #include "platform/wait.h"
 #include "pool/pins.h"
 #include "pool/volume_table.h"
@@ -100,19 +101,22 @@ class Scenario {
     } else {
       ++scheduler_.counters["instance kills"];
       scheduler_.kill_other_processes();
+      // A restart follows the supervisor's exit, but not that of its children or of their I/O.
+      scheduler_.wait_until([this] { return supervisor_->thread_count == 0; }, Duration::max());
     }
   }
 
   void start_instance() {
     scheduler_.fault_rates = draw_fault_rates(scheduler_, workload_.history.allows_io_errors);
-    Process& supervisor = scheduler_.create_process();
-    supervisor.accepts_faults = false;
-    scheduler_.start_thread(supervisor, [this] {
+    supervisor_ = &scheduler_.create_process();
+    supervisor_->accepts_faults = false;
+    scheduler_.start_thread(*supervisor_, [this] {
       while (true) {
         const Status status = run_instance();
         SIMULATION_REQUIRE(
             workload_.history.allows_io_errors && status.error().code != ErrorCode::kCorruption,
             "the instance does not start: {}", status.error().message);
+        log_error("{}", status.error().message);
         scheduler_.fault_rates.io_failure_probability /= 2;
         sleep_for(10ms);
       }
@@ -202,6 +206,7 @@ class Scenario {
   Scheduler& scheduler_ = get_scheduler();
   InstanceConfig config_ = draw_config(scheduler_);
   Workload workload_;
+  Process* supervisor_ = nullptr;
 };
 
 }  // namespace

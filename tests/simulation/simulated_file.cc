@@ -143,6 +143,7 @@ Status rename_file(const std::string& old_path, const std::string& new_path) {
   auto entry = get_disk().entries.extract(old_path);
   if (entry.empty()) return make_system_error(ENOENT, "cannot rename '{}'", old_path);
   get_disk().entries[new_path] = entry.mapped();
+  get_disk().renamed_paths[old_path] = new_path;
   return {};
 }
 
