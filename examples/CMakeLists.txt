@@ -3,8 +3,6 @@ if(NOT PROJECT_IS_TOP_LEVEL)
 endif()
 
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-add_executable(counter counter.c)
 add_executable(bank_server bank/server.c bank/accounts.c)
 add_executable(bank_workload bank/workload.c)
-target_link_libraries(counter PRIVATE pagepool::pagepool)
 target_link_libraries(bank_server PRIVATE pagepool::pagepool)

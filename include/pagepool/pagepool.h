@@ -13,6 +13,7 @@
 extern "C" {
 #endif
 
+#define PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS 30000
 #define PAGEPOOL_MAX_BATCH_PAGE_COUNT 1024
 #define PAGEPOOL_MAX_PIN_COUNT 256              /* Per handle. */
 #define PAGEPOOL_MAX_PENDING_REQUEST_COUNT 4096 /* Per handle. */
@@ -76,10 +77,14 @@ typedef struct pagepool_completion {
 /* Fails at once with PAGEPOOL_UNAVAILABLE if no server listens on `socket_path`. */
 int pagepool_attach(const char* socket_path, pagepool_handle** handle);
 
+/* Waits up to `timeout_ms` for the server to start, and makes that the handle's restart timeout. */
+int pagepool_attach_with_timeout(const char* socket_path, uint32_t timeout_ms,
+                                 pagepool_handle** handle);
+
 /* Releases the handle and its pins. Pending writes may still take effect. Accepts NULL. */
 void pagepool_detach(pagepool_handle* handle);
 
-/* Sets how long a call waits for a stopped server to start again. The default is 30,000 ms. */
+/* Sets how long a call waits for a stopped server to start again. */
 int pagepool_set_restart_timeout(pagepool_handle* handle, uint32_t timeout_ms);
 
 int pagepool_get_info(pagepool_handle* handle, pagepool_info* info);

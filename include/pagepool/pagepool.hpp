@@ -50,6 +50,12 @@ class Handle {
     handle_.reset(handle);
   }
 
+  Handle(const std::string& socket_path, std::uint32_t timeout_ms) {
+    pagepool_handle* handle = nullptr;
+    throw_on_error(pagepool_attach_with_timeout(socket_path.c_str(), timeout_ms, &handle));
+    handle_.reset(handle);
+  }
+
   [[nodiscard]] pagepool_handle* get() const { return handle_.get(); }
 
   [[nodiscard]] pagepool_info get_info() const {

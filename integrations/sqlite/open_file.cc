@@ -1,6 +1,9 @@
 #include "sqlite/open_file.h"
 
+#include <endian.h>
+
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "sqlite/file_path.h"
@@ -11,6 +14,9 @@ namespace {
 constexpr const char* kWalRefusal =
     "the pagepool VFS does not support journal_mode=WAL; keep the default, which commits with one "
     "durable write, and import a WAL database with VACUUM INTO";
+
+constexpr std::array<std::uint8_t, 8> kJournalMagic = {0xd9, 0xd5, 0x05, 0xf9,
+                                                       0x20, 0xa1, 0x63, 0xd7};
 
 // SQLite accepts any prefix of a mode's name.
 bool is_wal_pragma(const char* name, const char* value) {
@@ -91,11 +97,8 @@ void DatabaseFile::sync_file() {
 
 int DatabaseFile::control_file(int opcode, void* argument) {
   switch (opcode) {
-    case SQLITE_FCNTL_SYNC:  // Sent with synchronous=OFF too.
-      if (const auto* super_journal_path = static_cast<const char*>(argument)) {
-        require_same_vfs(super_journal_path);
-        prepare_spill();
-      }
+    case SQLITE_FCNTL_SYNC:                      // Sent with synchronous=OFF too.
+      if (argument != nullptr) prepare_spill();  // The transaction has a super-journal.
       sync_file();
       return SQLITE_OK;
     case SQLITE_FCNTL_BEGIN_ATOMIC_WRITE:
@@ -169,7 +172,29 @@ void JournalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::b
   // With SQLITE_IOCAP_SAFE_APPEND a header is valid from its first write, so a zeroed header is
   // journal_mode=PERSIST ending the transaction.
   if (offset_bytes == 0 && !source.empty() && source[0] == std::byte{0}) return set_size(0);
+  if (offset_bytes != 0 && std::ranges::equal(source, std::as_bytes(std::span(kJournalMagic)))) {
+    return finish_super_journal_record(offset_bytes);
+  }
   get_contents().write_bytes(offset_bytes, source);
+}
+
+// The record ends with the super-journal's path, its length, its checksum and the magic. Once it is
+// complete, SQLite skips the rollback if that file is missing, and the rollback of another database
+// deletes that file unless this journal is stored. So the record is either stored or incomplete.
+void JournalFile::finish_super_journal_record(std::uint64_t magic_offset) {
+  std::array<std::uint32_t, 2> length_and_checksum{};
+  const std::uint64_t length_offset = magic_offset - sizeof(length_and_checksum);
+  read_bytes(length_offset, std::as_writable_bytes(std::span(length_and_checksum)));
+  std::string path(be32toh(length_and_checksum[0]), '\0');
+  read_bytes(length_offset - path.size(), std::as_writable_bytes(std::span(path)));
+  require_same_vfs(path);
+  try {
+    get_contents().write_bytes(magic_offset, std::as_bytes(std::span(kJournalMagic)));
+    get_contents().flush_changes();
+  } catch (const std::exception&) {
+    get_contents().set_size(magic_offset);
+    throw;
+  }
 }
 
 void JournalFile::set_size(std::uint64_t size_bytes) {

@@ -83,6 +83,8 @@ class JournalFile final : public OpenFile {
   void set_size(std::uint64_t size_bytes) override;
 
  private:
+  void finish_super_journal_record(std::uint64_t magic_offset);
+
   DatabaseFile& database_;
   bool is_read_only_;
 };

@@ -1,5 +1,6 @@
 #include "sqlite/thread_handle.h"
 
+#include <filesystem>
 #include <map>
 
 namespace pagepool::sqlite {
@@ -29,8 +30,13 @@ void ThreadHandle::select_handle() {
   std::unique_lock lock(table_mutex);
   auto entry = server_->handles.find(std::this_thread::get_id());
   if (entry == server_->handles.end()) {
+    const bool has_attached = !server_->handles.empty();
     lock.unlock();
-    Handle handle(server_->socket_path);
+    // A server that has crashed may be restarting, but a mistyped path should fail at once.
+    const std::string& path = server_->socket_path;
+    Handle handle = has_attached || std::filesystem::is_socket(path)
+                        ? Handle(path, PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS)
+                        : Handle(path);
     lock.lock();
     entry = server_->handles.emplace(std::this_thread::get_id(), std::move(handle)).first;
   }

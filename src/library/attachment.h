@@ -11,7 +11,8 @@
 
 namespace pagepool::library {
 
-inline constexpr Duration kDefaultRestartTimeout = std::chrono::seconds(30);
+inline constexpr Duration kDefaultRestartTimeout =
+    std::chrono::milliseconds(PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS);
 
 // The part of a handle that a child of fork() keeps.
 struct AttachTarget {

@@ -8,7 +8,8 @@
 namespace pagepool::library {
 namespace {
 
-Status create_handle(const char* socket_path, pagepool_handle** handle) {
+Status create_handle(const char* socket_path, std::optional<Duration> timeout,
+                     pagepool_handle** handle) {
   PAGEPOOL_REQUIRE_POINTER(handle);
   *handle = nullptr;
   PAGEPOOL_REQUIRE_POINTER(socket_path);
@@ -21,7 +22,10 @@ Status create_handle(const char* socket_path, pagepool_handle** handle) {
   }
   auto new_handle = std::make_unique<pagepool_handle>(absolute_path.string());
   PAGEPOOL_ASSIGN(Attachment* const attachment, new_handle->claim_attachment());
-  if (attachment->get_current_session() == nullptr) {
+  if (timeout) {
+    new_handle->set_restart_timeout(*timeout);
+    PAGEPOOL_TRY(attachment->get_live_session());
+  } else if (attachment->get_current_session() == nullptr) {
     PAGEPOOL_TRY(attachment->open_session(kDefaultRestartTimeout));
   }
   *handle = new_handle.release();
@@ -35,7 +39,15 @@ using namespace pagepool;
 using namespace pagepool::library;
 
 int pagepool_attach(const char* socket_path, pagepool_handle** handle) {
-  return catch_exceptions([&] { return report_status(create_handle(socket_path, handle)); });
+  return catch_exceptions(
+      [&] { return report_status(create_handle(socket_path, std::nullopt, handle)); });
+}
+
+int pagepool_attach_with_timeout(const char* socket_path, uint32_t timeout_ms,
+                                 pagepool_handle** handle) {
+  const std::chrono::milliseconds timeout(timeout_ms);
+  return catch_exceptions(
+      [&] { return report_status(create_handle(socket_path, timeout, handle)); });
 }
 
 void pagepool_detach(pagepool_handle* handle) { delete handle; }

@@ -1,0 +1,200 @@
+"""Times SQLite on the pagepool VFS beside stock SQLite in WAL mode with synchronous=FULL."""
+
+import argparse
+import contextlib
+import dataclasses
+import itertools
+import multiprocessing
+import os
+import random
+import sqlite3
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+ROW_COUNT = 500_000
+PAYLOAD_BYTES = 200
+SCAN_ROW_COUNT = 1000
+ZIPF_EXPONENT = 0.99
+KEYS_PER_PROCESS = 50_000
+
+# Runs one transaction on a row id, checks its result, and returns the number of rows incremented.
+Transaction = Callable[[sqlite3.Connection, int], int]
+
+
+def increment_rows(connection: sqlite3.Connection, row_id: int, row_count: int) -> int:
+    first_id = min(row_id, ROW_COUNT - row_count)
+    cursor = connection.execute(
+        "UPDATE items SET counter = counter + 1 WHERE id >= ? AND id < ?",
+        (first_id, first_id + row_count),
+    )
+    assert cursor.rowcount == row_count
+    return row_count
+
+
+def update_one_row(connection: sqlite3.Connection, row_id: int) -> int:
+    return increment_rows(connection, row_id, 1)
+
+
+def update_range(connection: sqlite3.Connection, row_id: int) -> int:
+    return increment_rows(connection, row_id, SCAN_ROW_COUNT)
+
+
+def update_table(connection: sqlite3.Connection, row_id: int) -> int:
+    return increment_rows(connection, row_id, ROW_COUNT)
+
+
+def read_one_row(connection: sqlite3.Connection, row_id: int) -> int:
+    rows = connection.execute("SELECT id_copy FROM items WHERE id = ?", (row_id,)).fetchall()
+    assert rows == [(row_id,)]
+    return 0
+
+
+def read_range(connection: sqlite3.Connection, row_id: int) -> int:
+    first_id = min(row_id, ROW_COUNT - SCAN_ROW_COUNT)
+    rows = connection.execute(
+        "SELECT sum(id_copy = id) FROM items WHERE id >= ? AND id < ?",
+        (first_id, first_id + SCAN_ROW_COUNT),
+    ).fetchall()
+    assert rows == [(SCAN_ROW_COUNT,)]
+    return 0
+
+
+@dataclasses.dataclass(frozen=True)
+class Workload:
+    name: str
+    timed: list[Transaction]  # One element per process.
+    background: list[Transaction] = dataclasses.field(default_factory=list)
+
+
+WORKLOADS = [
+    Workload("Update 1 row, 1 process", [update_one_row]),
+    Workload("Update 1 row, 64 processes", [update_one_row] * 64),
+    Workload("Update 1,000 rows", [update_range]),
+    Workload("Update 500,000 rows", [update_table]),
+    Workload("Read 1 row, 1 process", [read_one_row]),
+    Workload("Read 1 row, 4 processes", [read_one_row] * 4),
+    Workload("Read 1,000 rows", [read_range]),
+    Workload("Read 1 row, 4 processes beside a writer", [read_one_row] * 4, [update_one_row]),
+]
+
+
+def open_database(uri: str) -> contextlib.closing[sqlite3.Connection]:
+    connection = sqlite3.connect(uri, timeout=600, uri=True, isolation_level=None)
+    connection.execute("PRAGMA synchronous = FULL")
+    return contextlib.closing(connection)
+
+
+def create_table(uri: str, journal_mode: str) -> None:
+    with open_database(uri) as connection:
+        # The initial counter keeps the size of a row constant while it is incremented.
+        connection.executescript(
+            f"""PRAGMA journal_mode = {journal_mode};
+                CREATE TABLE items (id INTEGER PRIMARY KEY, id_copy, counter, payload);
+                WITH ids(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {ROW_COUNT})
+                INSERT INTO items SELECT id, id, 1 << 24, randomblob({PAYLOAD_BYTES}) FROM ids"""
+        )
+
+
+def sum_counters(uri: str) -> int:
+    with open_database(uri) as connection:
+        return connection.execute("SELECT sum(counter) FROM items").fetchone()[0]
+
+
+def run_client(
+    uri: str, transaction: Transaction, row_ids: list[int], start_time: float, end_time: float
+) -> tuple[int, int, float]:
+    """Returns the transaction count, the increment count and the time of the last commit."""
+    transaction_count = increment_count = 0
+    with open_database(uri) as connection:
+        time.sleep(max(start_time - time.monotonic(), 0))
+        for row_id in itertools.cycle(row_ids):
+            increment_count += transaction(connection, row_id)
+            transaction_count += 1
+            if time.monotonic() >= end_time:
+                break
+        return transaction_count, increment_count, time.monotonic()
+
+
+def measure_rate(uri: str, workload: Workload, row_ids: list[int], seconds: float) -> float:
+    """Returns the transactions per second of the timed processes."""
+    initial_sum = sum_counters(uri)
+    transactions = workload.timed + workload.background
+    id_lists = [random.choices(row_ids, k=KEYS_PER_PROCESS) for _ in transactions]
+    with multiprocessing.get_context("fork").Pool(len(transactions)) as pool:
+        start_time = time.monotonic() + 0.2 + 0.02 * len(transactions)
+        jobs = [
+            (uri, transaction, ids, start_time, start_time + seconds)
+            for transaction, ids in zip(transactions, id_lists, strict=True)
+        ]
+        results = pool.starmap(run_client, jobs, chunksize=1)
+    assert sum_counters(uri) - initial_sum == sum(count for _, count, _ in results)
+    timed_results = results[: len(workload.timed)]
+    elapsed_seconds = max(end_time for _, _, end_time in timed_results) - start_time
+    return sum(count for count, _, _ in timed_results) / elapsed_seconds
+
+
+def draw_row_ids() -> list[int]:
+    shuffled_ids = random.sample(range(ROW_COUNT), ROW_COUNT)
+    weights = [rank**-ZIPF_EXPONENT for rank in range(1, ROW_COUNT + 1)]
+    return random.choices(shuffled_ids, weights, k=ROW_COUNT)
+
+
+@contextlib.contextmanager
+def start_server(build_directory: Path, data_directory: Path) -> Iterator[None]:
+    command = [str(build_directory / "pagepool"), "serve", "--data-dir", str(data_directory)]
+    command += ["--init", "--pool-size", "512MiB", "--workers", "1", "--listen", "127.0.0.1:0"]
+    with subprocess.Popen(command) as server:
+        try:
+            while not (data_directory / "pagepool.sock").exists() and server.poll() is None:
+                time.sleep(0.05)
+            yield
+        finally:
+            server.terminate()
+
+
+def format_rates(rates: list[float]) -> str:
+    median, lowest, highest = (
+        f"{rate:,.{0 if rate >= 100 else 2}f}"
+        for rate in (statistics.median(rates), min(rates), max(rates))
+    )
+    return f"{median} ({lowest} to {highest})"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build-dir", type=Path, default=Path(__file__).parents[1] / "build")
+    parser.add_argument("--data-dir", default="/var/tmp", help="a directory on the disk to measure")
+    parser.add_argument("--seconds", type=float, default=3, help="duration of one run")
+    parser.add_argument("--repeats", type=int, default=3, help="alternating runs of each system")
+    options = parser.parse_args()
+    with open_database("file::memory:") as connection:
+        connection.enable_load_extension(True)
+        connection.load_extension(str(options.build_dir.resolve() / "pagepool_sqlite"))
+
+    print(f"SQLite {sqlite3.sqlite_version}, {os.cpu_count()} CPUs, load {os.getloadavg()[0]:.1f}")
+    with (
+        tempfile.TemporaryDirectory(dir=options.data_dir) as directory,
+        start_server(options.build_dir, Path(directory, "pool")),
+    ):
+        pagepool_uri = f"file:speed?vfs=pagepool&socket={directory}/pool/pagepool.sock"
+        stock_uri = f"file:{directory}/stock.db"
+        create_table(pagepool_uri, "DELETE")
+        create_table(stock_uri, "WAL")
+        print("| Transactions per second | pagepool | Stock WAL | Ratio |\n|---|---|---|---|")
+        for workload in WORKLOADS:
+            rates: dict[str, list[float]] = {pagepool_uri: [], stock_uri: []}
+            row_ids = draw_row_ids()
+            for _, uri in itertools.product(range(options.repeats), rates):
+                rates[uri].append(measure_rate(uri, workload, row_ids, options.seconds))
+            ratio = statistics.median(rates[pagepool_uri]) / statistics.median(rates[stock_uri])
+            cells = [workload.name, *map(format_rates, rates.values()), f"{ratio:.2g}"]
+            print(f"| {' | '.join(cells)} |", flush=True)
+    print(f"load at the end: {os.getloadavg()[0]:.1f}")
+
+
+if __name__ == "__main__":
+    main()
