@@ -190,7 +190,7 @@ Status Attachment::prefetch_pages(PageKey first_key, std::size_t page_count) {
   for (PageKey key = first_key; key.page_number - first_key.page_number < page_count;
        ++key.page_number) {
     const ScopedStep step(session_->get_participant());
-    if (!reader.prefetch_page(key)) break;
+    if (!session_->is_server_alive() || !reader.prefetch_page(key)) break;
   }
   reader.submit_reads();
   return {};

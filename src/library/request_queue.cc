@@ -30,7 +30,7 @@ Request& RequestQueue::start_request(Session& session, const Request& request) {
     const ScopedStep step(session.get_participant());
     if (request.is_write()) {
       submit_queued_writes(session);
-    } else {
+    } else if (session.is_server_alive()) {
       advance_read(session, position);
     }
   } catch (const std::bad_alloc&) {
@@ -45,6 +45,7 @@ void RequestQueue::advance_requests(Session& session) {
   collect_write_results(session);
   {
     const ScopedStep step(session.get_participant());
+    if (!session.is_server_alive()) return;
     submit_queued_writes(session);
     if (session.get_reader().process_completions() || std::exchange(has_new_session_, false)) {
       for (auto request = reads_.begin(); request != reads_.end();) {

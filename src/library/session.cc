@@ -1,5 +1,7 @@
 #include "library/session.h"
 
+#include <sys/socket.h>
+
 #include <cerrno>
 
 #include "platform/socket.h"
@@ -11,6 +13,14 @@ namespace {
 
 // The least time that a listening supervisor gets for a reply.
 constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+
+// Returns the listening process as this PID namespace numbers it, or 0.
+int get_peer_pid(int socket) {
+  ucred peer{};
+  socklen_t size_bytes = sizeof(peer);
+  ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size_bytes);
+  return peer.pid;
+}
 
 }  // namespace
 
@@ -34,6 +44,11 @@ Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, D
   const AttachReply reply = grant->reply;
   auto instance = MappedInstance::map_instance(std::move(*grant));
   if (!instance) return add_context(instance.error());
+  // The supervisor cannot check the namespace of another user's process.
+  if (get_peer_pid(socket.get()) != (*instance)->shared.get_config().supervisor_pid) {
+    return add_context(
+        {ErrorCode::kPermissionDenied, "the process is not in the server's PID namespace"});
+  }
   return std::make_unique<Session>(socket_path, std::move(socket), std::move(*instance), reply);
 }
 

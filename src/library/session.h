@@ -37,16 +37,20 @@ class Session {
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
 
   // Whatever was read from shared memory before this returned true came from a live instance.
+  // Check it at the start of a step too: the next start frees the page table of a dead instance
+  // unless a step is in progress.
   [[nodiscard]] bool is_server_alive() const { return server_liveness_.is_held(); }
 
   // Each of these is one step. The result is also pending if the server has stopped.
   [[nodiscard]] ReadResult read_page(PageKey key, std::byte* destination) {
     const ScopedStep step(participant_);
+    if (!is_server_alive()) return {ErrorCode::kBusy};
     const ReadResult result = reader_.read_page(key, destination);
     return is_server_alive() ? result : ReadResult{ErrorCode::kBusy};
   }
   [[nodiscard]] ReadResult pin_page(PageKey key, const std::byte*& page) {
     const ScopedStep step(participant_);
+    if (!is_server_alive()) return {ErrorCode::kBusy};
     const ReadResult result = reader_.pin_page(key, page);
     if (result.code == ErrorCode::kOk) ++pin_count_;
     if (is_server_alive()) [[likely]] {
