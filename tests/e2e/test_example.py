@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import random
 import re
 import signal
@@ -12,9 +11,17 @@ from pathlib import Path
 
 import pytest
 
-from e2e.local_fleet import BUILD_DIRECTORY, wait_until
-from library.binding import PAGE_SIZE, SOURCE_DIRECTORY
-from library.server import Server, finish_process, repeat_in_background, start_process
+from harness.binaries import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
+from harness.pages import PAGE_SIZE_BYTES
+from harness.server import send_signal
+from harness.wait import wait_until
+from library.scenario import (
+    SERVER_OPTIONS,
+    finish_process,
+    repeat_in_background,
+    resize_repeatedly,
+    start_process,
+)
 
 EXAMPLE_DIRECTORY = BUILD_DIRECTORY / "examples"
 BACKEND_COUNT = 12
@@ -46,9 +53,8 @@ class Bank:
 
 
 @pytest.fixture
-def server(tmp_path):
-    with Server(tmp_path) as server:
-        yield server
+def server(start_server):
+    return start_server(**SERVER_OPTIONS)
 
 
 @pytest.fixture
@@ -60,10 +66,14 @@ def bank(server, tmp_path):
 
 
 def test_example_of_the_integration_guide_compiles_and_counts(server, tmp_path):
-    guide = (SOURCE_DIRECTORY / "docs/integration.md").read_text()
+    guide = (REPOSITORY_DIRECTORY / "docs/integration.md").read_text()
     (tmp_path / "counter.c").write_text(re.search(r"```c\n(.*?)```", guide, re.DOTALL)[1])
     flags = ["-std=c99", "-Wall", "-Wextra", "-Wpedantic", "-Werror"]
-    paths = [f"-I{SOURCE_DIRECTORY}/include", f"-L{BUILD_DIRECTORY}", f"-Wl,-R{BUILD_DIRECTORY}"]
+    paths = [
+        f"-I{REPOSITORY_DIRECTORY}/include",
+        f"-L{BUILD_DIRECTORY}",
+        f"-Wl,-R{BUILD_DIRECTORY}",
+    ]
     command = ["cc", *flags, *paths, "counter.c", "-lpagepool", "-o", "counter"]
     subprocess.run(command, cwd=tmp_path, check=True)
     with contextlib.ExitStack() as stack:
@@ -76,15 +86,14 @@ def test_bank_keeps_its_total_through_resizes_kills_and_a_crash(server, bank):
     generator = random.Random(1)
 
     def kill_backend():
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(generator.choice(bank.get_backend_pids()), signal.SIGKILL)
+        send_signal(generator.choice(bank.get_backend_pids()), signal.SIGKILL)
 
     with contextlib.ExitStack() as stack, repeat_in_background(kill_backend, 0.02):
         workloads = [stack.enter_context(bank.start_workload(6)) for _ in range(8)]
-        server.resize_repeatedly(4)
-        server.crash_and_restart()
+        resize_repeatedly(server, 4)
+        server.restart(kill=True)
         while workloads[0].poll() is None:
-            server.resize_repeatedly(2)
+            resize_repeatedly(server, 2)
         reports = [json.loads(finish_process(workload)) for workload in workloads]
     acknowledged_count = sum(report["acknowledged_count"] for report in reports)
     unknown_count = sum(report["unknown_count"] for report in reports)
@@ -104,7 +113,7 @@ def test_bank_refuses_invalid_transfers(bank):
 
 
 def test_workload_detects_a_changed_total(server, bank):
-    server.run_command("SET", "bank:0", b"\x01".ljust(PAGE_SIZE, b"\0"))
+    server.execute_command("SET", "bank:0", b"\x01".ljust(PAGE_SIZE_BYTES, b"\0"))
     with bank.start_workload(1, stderr=subprocess.STDOUT) as workload:
         assert f"total={EXPECTED_TOTAL + 1}" in workload.communicate()[0]
         assert workload.returncode == 1

@@ -15,10 +15,11 @@ from pathlib import Path
 
 import pytest
 
-from e2e.local_fleet import BUILD_DIRECTORY, MIB, wait_until
+from harness.binaries import BUILD_DIRECTORY
+from harness.pages import MIB, PAGE_SIZE_BYTES, ZERO_PAGE
+from harness.wait import wait_until
 from library.binding import (
     HEADER_TEXT,
-    PAGE_SIZE,
     Batch,
     Code,
     Handle,
@@ -28,13 +29,12 @@ from library.binding import (
     load_library,
     make_page,
 )
-from library.server import MAIN_PAGE_COUNT, Server
+from library.scenario import MAIN_PAGE_COUNT, SERVER_OPTIONS, pause_wal_writer, resize_repeatedly
 
 
 @pytest.fixture
-def server(tmp_path):
-    with Server(tmp_path, "--stall-timeout", "60s") as server:
-        yield server
+def server(start_server):
+    return start_server(**SERVER_OPTIONS, stall_timeout="60s")
 
 
 @pytest.fixture
@@ -44,13 +44,11 @@ def handle(server):
 
 
 @pytest.fixture(params=["io_uring", "aio"])
-def uncached_handle(request, tmp_path):
+def uncached_handle(request, start_server):
     """Every page has sequence 1, and at most half of them are in the pool."""
-    with (
-        Server(tmp_path, "--io-backend", request.param) as server,
-        Handle(server.socket_path) as handle,
-    ):
-        server.resize_pool(64)
+    server = start_server(**SERVER_OPTIONS, io_backend=request.param)
+    with Handle(server.socket_path) as handle:
+        server.resize_pool("64MiB")
         handle.write_pages(range(MAIN_PAGE_COUNT), sequence=1)
         yield handle
 
@@ -68,14 +66,14 @@ def test_each_error_code_has_its_own_description():
 
 
 def test_library_and_resp_see_each_others_writes(server, handle):
-    assert handle.read_page(5) == bytes(PAGE_SIZE)
+    assert handle.read_page(5) == ZERO_PAGE
     handle.call_function("write_page", handle.volume_id, 5, make_page(5, 1))
-    assert server.run_command("GET", "main:5") == make_page(5, 1)
-    server.run_command("SET", "main:5", make_page(5, 2))
+    assert server.execute_command("GET", "main:5") == make_page(5, 1)
+    server.execute_command("SET", "main:5", make_page(5, 2))
     assert handle.read_page(5) == make_page(5, 2)
-    generation = server.resize_pool(64)["generation"]
+    generation = server.resize_pool("64MiB")["generation"]
     info = handle.query_value("get_info", Info)
-    assert (info.page_size_bytes, info.pool_bytes) == (PAGE_SIZE, 64 * MIB)
+    assert (info.page_size_bytes, info.pool_bytes) == (PAGE_SIZE_BYTES, 64 * MIB)
     assert info.generation == generation
 
 
@@ -110,7 +108,7 @@ def test_invalid_arguments_give_errors_and_change_nothing(handle, capfd):
         assert handle.try_call(*call) == expected_code, call[0]
         assert expected_text in get_last_error()
     assert load_library().pagepool_read_page(None, 0, 0, buffer) == Code.INVALID_ARGUMENT
-    assert handle.read_page(0) == bytes(PAGE_SIZE)
+    assert handle.read_page(0) == ZERO_PAGE
     assert capfd.readouterr() == ("", "")
 
 
@@ -166,7 +164,7 @@ def test_pinned_pages_survive_rewrites_and_eviction(uncached_handle):
     assert result == Code.RESOURCE_EXHAUSTED
     handle.write_pages(range(MAIN_PAGE_COUNT), sequence=2)
     for number, pin in pins.items():
-        assert ctypes.string_at(pin, PAGE_SIZE) == make_page(number, 1)
+        assert ctypes.string_at(pin, PAGE_SIZE_BYTES) == make_page(number, 1)
         handle.call_function("unpin_page", pin)
     assert handle.try_call("unpin_page", pins[0]) == Code.INVALID_ARGUMENT
 
@@ -177,7 +175,7 @@ def test_batches_and_scans_return_uncached_pages(uncached_handle):
         handle.call_function("prefetch_pages", handle.volume_id, first_number * 1000, 100)
         assert handle.read_pages(range(first_number, MAIN_PAGE_COUNT, 16)).has_sequence(1)
     numbers = range(3, MAIN_PAGE_COUNT)
-    buffer_type = ctypes.c_char * (len(numbers) * PAGE_SIZE)
+    buffer_type = ctypes.c_char * (len(numbers) * PAGE_SIZE_BYTES)
     contents = handle.query_value("scan_pages", buffer_type, handle.volume_id, 3, len(numbers)).raw
     assert contents == b"".join(make_page(number, 1) for number in numbers)
 
@@ -188,7 +186,7 @@ def test_prefetch_starts_disk_reads(uncached_handle):
 
     initial_bytes = get_read_bytes()
     uncached_handle.call_function("prefetch_pages", uncached_handle.volume_id, 0, MAIN_PAGE_COUNT)
-    wait_until(lambda: get_read_bytes() - initial_bytes >= 16 * PAGE_SIZE)
+    wait_until(lambda: get_read_bytes() - initial_bytes >= 16 * PAGE_SIZE_BYTES)
 
 
 def test_poll_descriptor_drives_mixed_asynchronous_requests(uncached_handle):
@@ -208,12 +206,14 @@ def test_poll_descriptor_drives_mixed_asynchronous_requests(uncached_handle):
     assert all(batch.has_sequence(1) for batch in reads)
     assert handle.read_page(0) == make_page(0, 2048)
     assert handle.poll_completions(timeout_us=-1) == {}
-    wait_until(lambda: not (handle.poll_completions(0) or select.select([descriptor], [], [], 0)[0]))
+    wait_until(
+        lambda: not (handle.poll_completions(0) or select.select([descriptor], [], [], 0)[0])
+    )
 
 
 def test_fences_wait_for_the_writes_of_other_handles(server, handle):
     with ThreadPoolExecutor() as executor, Handle(server.socket_path) as second_handle:
-        with server.pause_wal_writer():
+        with pause_wal_writer(server):
             with Handle(server.socket_path) as writer:
                 batch = writer.submit_request(Operation.WRITE, [1, 2], sequence=1)
                 assert writer.poll_completions(timeout_us=1000) == {}
@@ -236,7 +236,7 @@ def test_volume_keeps_its_id_through_resize_and_rename(handle):
     assert handle.query_value("open_volume", c_uint32, "größe 1".encode()).value == volume_id
     assert handle.try_call("open_volume", b"orders", byref(c_uint32())) == Code.NOT_FOUND
     assert handle.query_value("get_volume_size", c_uint64, volume_id).value == 20
-    assert (handle.read_page(4), handle.read_page(5)) == (make_page(4, 1), bytes(PAGE_SIZE))
+    assert (handle.read_page(4), handle.read_page(5)) == (make_page(4, 1), ZERO_PAGE)
     handle.call_function("delete_volume", volume_id)
     assert handle.query_value("create_volume", c_uint32, b"orders", 10).value != volume_id
     assert handle.try_call("write_page", volume_id, 0, make_page(0, 1)) == Code.NOT_FOUND
@@ -260,15 +260,12 @@ def test_handle_moves_between_threads_unless_it_has_pins(handle):
     wait_until(lambda: count_descriptors() == initial_count)
 
 
-def test_detach_in_another_thread_releases_the_pins(tmp_path):
-    with (
-        Server(tmp_path, "--pin-timeout-action", "refuse") as server,
-        ThreadPoolExecutor(max_workers=1) as executor,
-    ):
+def test_detach_in_another_thread_releases_the_pins(server):
+    with ThreadPoolExecutor(max_workers=1) as executor:
         with Handle(server.socket_path) as handle:
             handle.write_pages(range(MAIN_PAGE_COUNT), sequence=1)
             list(executor.map(handle.pin_page, range(0, MAIN_PAGE_COUNT, 64)))
-        server.resize_repeatedly(1)
+        resize_repeatedly(server, 1)
 
 
 def test_signals_do_not_interrupt_calls(uncached_handle):

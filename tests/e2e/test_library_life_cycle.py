@@ -15,13 +15,23 @@ from pathlib import Path
 import pytest
 import redis
 
-from e2e.local_fleet import BUILD_DIRECTORY, MIB, wait_until
-from library.binding import PAGE_SIZE, Code, Handle, Info, Operation, get_last_error, make_page
-from library.server import MAIN_PAGE_COUNT, Server, finish_process, start_driver, start_process
+from harness.binaries import BUILD_DIRECTORY
+from harness.pages import MIB, PAGE_SIZE_BYTES, ZERO_PAGE
+from harness.wait import wait_until
+from library.binding import Code, Handle, Info, Operation, get_last_error, make_page
+from library.scenario import (
+    MAIN_PAGE_COUNT,
+    SERVER_OPTIONS,
+    finish_process,
+    pause_wal_writer,
+    resize_repeatedly,
+    start_driver,
+    start_process,
+)
 
 
-def with_options(*options):
-    return pytest.mark.parametrize("server", [options], indirect=True, ids=[options[-1]])
+def with_options(**options):
+    return pytest.mark.parametrize("server", [options], indirect=True)
 
 
 def fill_volume(server):
@@ -30,10 +40,10 @@ def fill_volume(server):
 
 
 @pytest.fixture
-def server(request, tmp_path):
-    with Server(tmp_path, *getattr(request, "param", ())) as server:
-        fill_volume(server)
-        yield server
+def server(request, start_server):
+    server = start_server(**SERVER_OPTIONS, **getattr(request, "param", {}))
+    fill_volume(server)
+    return server
 
 
 def get_resident_sizes(creator_pid):
@@ -57,7 +67,7 @@ def test_hits_make_no_system_call(server, tmp_path):
 def test_idle_process_neither_delays_resizes_nor_is_killed(server):
     with start_driver(server, "idle") as driver:
         driver.send_signal(signal.SIGSTOP)
-        server.resize_repeatedly(3)
+        resize_repeatedly(server, 3)
         driver.send_signal(signal.SIGCONT)
         finish_process(driver)
 
@@ -65,7 +75,7 @@ def test_idle_process_neither_delays_resizes_nor_is_killed(server):
 @pytest.mark.parametrize("scenario", ["threads", "fork_during_calls"])
 def test_threads_and_forks_get_correct_pages_during_resizes(server, scenario):
     with start_driver(server, scenario) as driver:
-        server.resize_repeatedly(20)
+        resize_repeatedly(server, 20)
         finish_process(driver)
     wait_until(lambda: server.get_pids("attached") == [])
 
@@ -74,15 +84,15 @@ def test_handle_is_inherited_through_generations_of_forks(server):
     command = [BUILD_DIRECTORY / "library_driver", server.socket_path, "fork_generations"]
     with start_process(*command) as driver:
         finish_process(driver)
-    assert server.run_command("GET", "main:0") == make_page(0, 51)
+    assert server.execute_command("GET", "main:0") == make_page(0, 51)
 
 
-@with_options("--pin-timeout-action", "refuse", "--stall-timeout", "60s")
+@with_options(pin_timeout_action="refuse", stall_timeout="60s")
 @pytest.mark.parametrize("ending", ["exit", "exec", "kill", "thread_exit"])
 def test_ended_owner_loses_its_pins_and_its_write_takes_effect(server, ending):
     with Handle(server.socket_path) as handle, ThreadPoolExecutor() as executor:
         [wal_writer_pid] = server.get_pids("wal_writer")
-        with server.pause_wal_writer(), start_driver(server, f"end_by_{ending}") as driver:
+        with pause_wal_writer(server), start_driver(server, f"end_by_{ending}") as driver:
             if ending == "kill":
                 driver.kill()
             if ending in ("exit", "kill"):
@@ -95,30 +105,30 @@ def test_ended_owner_loses_its_pins_and_its_write_takes_effect(server, ending):
             assert handle.read_pages(range(64)).has_sequence(7)
             if ending != "thread_exit":  # The main thread is still attached.
                 wait_until(lambda: driver.pid not in server.get_pids("attached"))
-            server.resize_repeatedly(1)
+            resize_repeatedly(server, 1)
 
 
 @pytest.mark.parametrize("scenario", ["stall_in_call", "hold_pins"])
 def test_process_that_blocks_a_shrink_is_killed_and_named(server, scenario):
     with start_driver(server, scenario) as driver:
-        outcome = server.resize_pool(64)
+        outcome = server.resize_pool("64MiB")
         assert (outcome["outcome"], outcome["killed_pids"]) == ("committed", [driver.pid])
         assert driver.wait(timeout=60) == -signal.SIGKILL
-    wait_until(lambda: re.search(rf"kill.*\b{driver.pid}\b", server.log_path.read_text()))
+    wait_until(lambda: re.search(rf"kill.*\b{driver.pid}\b", server.read_log()))
 
 
-@with_options("--pin-timeout-action", "refuse")
+@with_options(pin_timeout_action="refuse")
 def test_blocking_pin_gets_the_shrink_refused_with_its_pid(server):
     with start_driver(server, "hold_pins") as driver:
         expected_text = rf"REFUSED reason_code=pin_timeout .*\b{driver.pid}\b"
         with pytest.raises(redis.ResponseError, match=expected_text):
-            server.resize_pool(64)
+            server.resize_pool("64MiB")
         assert server.get_status()["pool_bytes"] == 192 * MIB
         finish_process(driver)
-    server.resize_repeatedly(1)
+    resize_repeatedly(server, 1)
 
 
-def test_other_user_attaches_only_through_the_socket_group():
+def test_other_user_attaches_only_through_the_socket_group(start_server):
     user, group = pwd.getpwnam("nobody"), grp.getgrnam("users")
     # Only root can change the user. Anyone else tests its own group, as the same user.
     is_root = os.geteuid() == 0
@@ -131,27 +141,26 @@ def test_other_user_attaches_only_through_the_socket_group():
             shutil.copy(BUILD_DIRECTORY / file_name, directory)
         options = {"env": {"LD_LIBRARY_PATH": name}} | (identity if is_root else {})
         path = directory / "group.sock"
-        with Server(directory, "--socket-group", group.gr_name, "--socket-path", path) as server:
-            server.socket_path = path
-            fill_volume(server)
-            server.run_command("POOL.CHECKPOINT")
-            with start_driver(server, "idle", directory, **options) as driver:
-                server.resize_repeatedly(1)
-                finish_process(driver)
-            assert server.run_command("GET", "main:0") == make_page(0, 2)
-            if is_root:
-                command = [directory / "library_driver", server.socket_path, "idle"]
-                options |= {"extra_groups": [], "input": b"", "capture_output": True}
-                assert b"Permission denied" in subprocess.run(command, **options).stderr
+        server = start_server(**SERVER_OPTIONS, socket_group=group.gr_name, socket_path=path)
+        fill_volume(server)
+        server.execute_command("POOL.CHECKPOINT")
+        with start_driver(server, "idle", directory, **options) as driver:
+            resize_repeatedly(server, 1)
+            finish_process(driver)
+        assert server.execute_command("GET", "main:0") == make_page(0, 2)
+        if is_root:
+            command = [directory / "library_driver", server.socket_path, "idle"]
+            options |= {"extra_groups": [], "input": b"", "capture_output": True}
+            assert b"Permission denied" in subprocess.run(command, **options).stderr
 
 
-@with_options("--stall-timeout", "60s")
+@with_options(stall_timeout="60s")
 def test_calls_continue_after_a_crash_and_writes_in_flight_are_unknown(server):
     with Handle(server.socket_path) as handle, ThreadPoolExecutor() as executor:
         first_epoch = handle.query_value("get_info", Info).start_epoch
         os.kill(*server.get_pids("wal_writer"), signal.SIGSTOP)
         batch = handle.submit_request(Operation.WRITE, [1], sequence=2, tag=7)
-        killer = executor.submit(lambda: (wait_for_sleep(os.getpid()), server.kill_process()))
+        killer = executor.submit(lambda: (wait_for_sleep(os.getpid()), server.kill()))
         assert handle.try_call("write_pages", *batch.arguments) == Code.OUTCOME_UNKNOWN
         assert handle.poll_completions(timeout_us=0) == {7: Code.OUTCOME_UNKNOWN}
         killer.result()
@@ -160,7 +169,7 @@ def test_calls_continue_after_a_crash_and_writes_in_flight_are_unknown(server):
         assert handle.try_call("read_page", handle.volume_id, 1, *batch.buffers) == Code.UNAVAILABLE
         assert "restart_timeout=100 ms expired" in get_last_error()
         handle.call_function("set_restart_timeout", 60_000)
-        executor.submit(server.start_process)
+        executor.submit(server.start)
         assert handle.read_page(1) == make_page(1, 1)
         assert handle.query_value("get_info", Info).start_epoch > first_epoch
 
@@ -173,34 +182,33 @@ def wait_for_sleep(thread_id):
 
 def test_copy_from_a_dead_instance_is_not_returned(server):
     with start_driver(server, "stall_in_call") as driver:
-        server.crash_and_restart()
-        server.run_command("SET", "main:0", make_page(0, 2))
+        server.restart(kill=True)
+        server.execute_command("SET", "main:0", make_page(0, 2))
         assert finish_process(driver) == "sequence=2\n"
 
 
-@pytest.mark.parametrize("stop_method", [Server.stop_process, Server.kill_process])
-def test_dead_instance_keeps_only_pinned_memory(server, stop_method):
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_dead_instance_keeps_only_pinned_memory(server, is_killed):
     old_pid = server.process.pid
     with Handle(server.socket_path) as handle:
         pin = handle.pin_page(3)
         assert get_resident_sizes(old_pid)[1024 * MIB] == 192 * MIB
-        stop_method(server)
-        server.start_process()
+        server.restart(kill=is_killed)
         assert get_resident_sizes(old_pid)[1024 * MIB] <= 2 * MIB
 
-        server.run_command("SET", "main:3", make_page(3, 2))
+        server.execute_command("SET", "main:3", make_page(3, 2))
         assert handle.read_page(3) == make_page(3, 2)
-        assert ctypes.string_at(pin, PAGE_SIZE) == make_page(3, 1)
+        assert ctypes.string_at(pin, PAGE_SIZE_BYTES) == make_page(3, 1)
         handle.call_function("unpin_page", pin)
         wait_until(lambda: get_resident_sizes(old_pid) == {})
 
 
 def test_handle_refuses_another_instance_on_its_socket(server):
     with Handle(server.socket_path) as handle:
-        server.stop_process()
+        server.stop()
         shutil.rmtree(server.socket_path.parent)
-        server.start_process()
+        server.start()
         result = handle.try_call("write_page", handle.volume_id, 0, make_page(0, 2))
         assert result == Code.PROTOCOL_ERROR
         assert "another instance" in get_last_error()
-        assert server.run_command("GET", "main:0") == bytes(PAGE_SIZE)
+        assert server.execute_command("GET", "main:0") == ZERO_PAGE

@@ -6,8 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from e2e.local_fleet import BUILD_DIRECTORY, wait_until
-from library.server import Server
+from harness.binaries import BUILD_DIRECTORY
+from harness.wait import wait_until
+from library.scenario import SERVER_OPTIONS
 from library.sqlite_client import (
     EXTENSION_PATH,
     assert_integrity,
@@ -24,9 +25,8 @@ LARGE_ROW_COUNT = 20_000  # More than two batches.
 
 
 @pytest.fixture
-def server(tmp_path):
-    with Server(tmp_path) as server:
-        yield server
+def server(start_server):
+    return start_server(**SERVER_OPTIONS)
 
 
 @pytest.fixture
@@ -58,8 +58,8 @@ def test_shell_and_python_share_a_database(server, connection):
 
 
 def test_open_failures_name_their_cause(server):
-    server.run_command("VOLUME.CREATE", "sqlite.raw", "8KiB")
-    server.run_command("SET", "sqlite.raw:0", b"x" * 8192)
+    server.execute_command("VOLUME.CREATE", "sqlite.raw", "8KiB")
+    server.execute_command("SET", "sqlite.raw:0", b"x" * 8192)
     causes = {
         "file:test?vfs=pagepool": "no socket parameter",
         make_uri(server) + ".missing": "cannot connect",
@@ -75,9 +75,9 @@ def test_open_failures_name_their_cause(server):
 
 
 @pytest.mark.parametrize("pool_page_size", ["4KiB", "8KiB", "32KiB"])
-def test_vacuum_converts_between_all_page_sizes(tmp_path, pool_page_size):
+def test_vacuum_converts_between_all_page_sizes(start_server, pool_page_size):
+    server = start_server(**SERVER_OPTIONS, page_size=pool_page_size)
     with (
-        Server(tmp_path, "--page-size", pool_page_size) as server,
         open_database(server) as writer,
         open_database(server) as reader,
     ):
@@ -172,6 +172,6 @@ def test_connection_works_in_any_thread_and_detaches_when_closed(server):
 
 def test_deleted_volume_is_an_error_and_not_an_empty_database(server, connection):
     create_rows(connection, 1)
-    server.run_command("VOLUME.DELETE", "sqlite.test")
+    server.execute_command("VOLUME.DELETE", "sqlite.test")
     with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
         get_revisions(connection)

@@ -12,8 +12,13 @@ from pathlib import Path
 
 import pytest
 
-from e2e.local_fleet import wait_until
-from library.server import Server, repeat_in_background
+from harness.wait import wait_until
+from library.scenario import (
+    SERVER_OPTIONS,
+    pause_wal_writer,
+    repeat_in_background,
+    resize_repeatedly,
+)
 from library.sqlite_client import (
     assert_integrity,
     create_rows,
@@ -31,9 +36,8 @@ ACCOUNT_COUNT = 2000
 
 
 @pytest.fixture
-def server(tmp_path):
-    with Server(tmp_path) as server:
-        yield server
+def server(start_server):
+    return start_server(**SERVER_OPTIONS)
 
 
 def run_script_and_pause(server, script):
@@ -42,30 +46,32 @@ def run_script_and_pause(server, script):
         signal.pause()
 
 
-@pytest.mark.parametrize("setting", ["journal_mode = persist", "synchronous = off", "cache_size = 9"])
+@pytest.mark.parametrize(
+    "setting", ["journal_mode = persist", "synchronous = off", "cache_size = 9"]
+)
 def test_partly_stored_transaction_is_rolled_back(server, setting):
     with open_database(server) as connection:
         create_rows(connection, 30_000)
-        stored_page = server.run_command("GET", "sqlite.test:100")
+        stored_page = server.execute_command("GET", "sqlite.test:100")
         script = f"PRAGMA {setting}; BEGIN; UPDATE items SET revision = 1"
         writer = start_child(run_script_and_pause, server, script)
-        wait_until(lambda: server.run_command("GET", "sqlite.test:100") != stored_page)
+        wait_until(lambda: server.execute_command("GET", "sqlite.test:100") != stored_page)
         kill_child(writer)
-        server.crash_and_restart()
+        server.restart(kill=True)
         assert "test-journal" in get_volume_sizes(server)
         assert get_revisions(connection) == {0: 30_000}
         assert_integrity(connection)
         assert "test-journal" not in get_volume_sizes(server)
 
 
-def test_reader_waits_for_the_submitted_commit_of_a_killed_writer(tmp_path):
+def test_reader_waits_for_the_submitted_commit_of_a_killed_writer(start_server):
+    server = start_server(**SERVER_OPTIONS, stall_timeout="60s")
     with (
-        Server(tmp_path, "--stall-timeout", "60s") as server,
         open_database(server) as connection,
         ThreadPoolExecutor() as executor,
     ):
         create_rows(connection, 100)
-        with server.pause_wal_writer():
+        with pause_wal_writer(server):
             writer = start_child(run_script_and_pause, server, "UPDATE items SET revision = 1")
             wait_until(lambda: "futex" in Path(f"/proc/{writer.pid}/wchan").read_text())
             kill_child(writer)
@@ -76,9 +82,9 @@ def test_reader_waits_for_the_submitted_commit_of_a_killed_writer(tmp_path):
 
 
 def test_open_waits_for_a_crashed_server(server):
-    server.kill_process()
+    server.kill()
     with ThreadPoolExecutor() as executor:
-        executor.submit(server.start_process)
+        executor.submit(server.start)
         with open_database(server) as connection:
             assert_integrity(connection)
 
@@ -180,7 +186,9 @@ def test_64_processes_lose_no_commit_through_resizes_kills_and_crashes(server):
             "CREATE TABLE transfers (client_index, sequence, note, UNIQUE (client_index, sequence))"
         )
     sequences = multiprocessing.RawArray("q", CLIENT_COUNT)
-    clients = [start_child(run_transfers, server, index, sequences) for index in range(CLIENT_COUNT)]
+    clients = [
+        start_child(run_transfers, server, index, sequences) for index in range(CLIENT_COUNT)
+    ]
     generator = random.Random(1)
     kill_counter = itertools.count()
 
@@ -192,13 +200,13 @@ def test_64_processes_lose_no_commit_through_resizes_kills_and_crashes(server):
 
     def resize_until_commit_count(commit_count):
         while sum(sequences) < commit_count:
-            server.resize_repeatedly(4)
+            resize_repeatedly(server, 4)
 
     try:
         for _ in range(2):
             with repeat_in_background(replace_client, 0.02):
                 resize_until_commit_count(sum(sequences) + 1000)
-            server.crash_and_restart()
+            server.restart(kill=True)
         resize_until_commit_count(sum(sequences) + 500)
         wait_until(lambda: min(sequences) > 0)
         assert [client.exitcode for client in clients] == [None] * CLIENT_COUNT

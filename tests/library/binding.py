@@ -6,13 +6,11 @@ import functools
 import re
 import struct
 from ctypes import byref, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
-from pathlib import Path
 
-from e2e.local_fleet import BUILD_DIRECTORY
+from harness.binaries import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
+from harness.pages import PAGE_SIZE_BYTES
 
-SOURCE_DIRECTORY = Path(__file__).parents[2]
-HEADER_TEXT = (SOURCE_DIRECTORY / "include/pagepool/pagepool.h").read_text()
-PAGE_SIZE = 8192
+HEADER_TEXT = (REPOSITORY_DIRECTORY / "include/pagepool/pagepool.h").read_text()
 
 
 def parse_enum(name):
@@ -37,7 +35,7 @@ def get_last_error():
 
 
 def make_page(page_number, sequence):
-    return struct.pack("<II", sequence, page_number) * (PAGE_SIZE // 8)
+    return struct.pack("<II", sequence, page_number) * (PAGE_SIZE_BYTES // 8)
 
 
 class Info(ctypes.Structure):
@@ -67,7 +65,7 @@ class Batch:
 
     def __init__(self, volume_id, page_numbers, sequence=0):
         self.buffers = [
-            ctypes.create_string_buffer(make_page(number, sequence), PAGE_SIZE)
+            ctypes.create_string_buffer(make_page(number, sequence), PAGE_SIZE_BYTES)
             for number in page_numbers
         ]
         self.pages = (Page * len(page_numbers))()
@@ -114,7 +112,7 @@ class Handle:
         return value
 
     def read_page(self, page_number):
-        page_type = ctypes.c_char * PAGE_SIZE
+        page_type = ctypes.c_char * PAGE_SIZE_BYTES
         return self.query_value("read_page", page_type, self.volume_id, page_number).raw
 
     def pin_page(self, page_number):

@@ -5,7 +5,7 @@ import functools
 import multiprocessing
 import sqlite3
 
-from e2e.local_fleet import BUILD_DIRECTORY
+from harness.binaries import BUILD_DIRECTORY
 
 EXTENSION_PATH = BUILD_DIRECTORY / "pagepool_sqlite"
 
@@ -58,7 +58,7 @@ def get_volume_sizes(server):
     """Returns the page count of each file of the VFS, by name."""
     return {
         volume["name"].removeprefix("sqlite."): volume["page_count"]
-        for volume in server.query_json("VOLUME.LIST")
+        for volume in server.execute_json_command("VOLUME.LIST")
         if volume["name"] != "main"
     }
 
