@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+#include "bench/load_context.h"
+
+namespace pagepool::bench {
+
+// The body of one attached process: issues its share of the load through libpagepool, or nothing
+// if `is_idle`, until the run stops or it receives SIGTERM. `fork_index` is unique in the run.
+void run_attached_client(const LoadContext& context, std::uint64_t fork_index, bool is_idle);
+
+}  // namespace pagepool::bench

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/options.h"
+
+namespace pagepool::bench {
+
+// A `pagepool serve` in a new temporary directory. The destructor kills the server and removes the
+// directory. The server also dies with the thread that started it.
+class LocalInstance {
+ public:
+  LocalInstance() = default;
+  LocalInstance(const LocalInstance&) = delete;
+  ~LocalInstance();
+
+  // Returns once the server answers, as does restart_server().
+  Status create_server(const BenchOptions& options);
+  // Sends SIGKILL to the supervisor, whose children receive the same. Any thread may call it.
+  void kill_server() const;
+  Status restart_server();
+
+  // The address for the transport of the options.
+  [[nodiscard]] const SocketAddress& get_address() const { return address_; }
+  // Returns the end of the server's output.
+  [[nodiscard]] std::string read_log_tail() const;
+
+ private:
+  Status start_server();
+  Status execute_server() const;
+  void reap_server();
+  [[nodiscard]] std::string get_log_path() const { return directory_ + "/server.log"; }
+  [[nodiscard]] SocketAddress get_unix_address() const {
+    return {.path = directory_ + "/data/pagepool.sock"};
+  }
+
+  std::string directory_;
+  std::vector<std::string> command_line_;
+  SocketAddress address_;
+  int pid_ = 0;
+};
+
+}  // namespace pagepool::bench

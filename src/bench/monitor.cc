@@ -1,0 +1,74 @@
+#include "bench/monitor.h"
+
+#include "bench/status_checker.h"
+
+namespace pagepool::bench {
+namespace {
+
+void sleep_until_next_sample(TimePoint origin) {
+  sleep_for(kSampleInterval - (get_time() - origin) % kSampleInterval);
+}
+
+void sample_latencies(const std::stop_token& stop, const RunState& state, TimePoint origin,
+                      std::vector<LatencySample>& samples) {
+  std::vector<Histogram> totals(kLatencyNames.size());
+  for (bool is_last = false; !is_last;) {
+    sleep_until_next_sample(origin);
+    is_last = stop.stop_requested();
+    LatencySample sample{{samples.empty() ? origin : samples.back().range.end, get_time()}};
+    for (std::size_t kind = 0; kind < totals.size(); ++kind) {
+      const Histogram total = state.get_histogram(static_cast<LatencyKind>(kind));
+      for (std::uint32_t index = 0; index < Histogram::kBucketCount; ++index) {
+        const std::uint32_t count = total.counts[index] - totals[kind].counts[index];
+        if (count > 0) sample.buckets[kind].push_back({index, count});
+      }
+      totals[kind] = total;
+    }
+    samples.push_back(std::move(sample));
+  }
+}
+
+Status poll_statuses(const std::stop_token& stop, const LoadContext& context, TimePoint origin,
+                     std::vector<StatusSample>& samples) {
+  PAGEPOOL_ASSIGN(Client client, Client::connect(context.server));
+  while (true) {
+    const bool is_last = stop.stop_requested();
+    PAGEPOOL_ASSIGN(const PoolStatus status, fetch_status(client));
+    if (!samples.empty()) {
+      const auto violation = check_status_order(samples.back().status, status);
+      if (violation) context.state.report_violation(*violation);
+    }
+    samples.push_back({get_time(), status});
+    if (context.options.has_own_instance()) {
+      PAGEPOOL_ASSIGN(samples.back().host_shared_memory_bytes, read_host_shared_memory());
+    }
+    if (is_last) return {};
+    sleep_until_next_sample(origin);
+  }
+}
+
+void sample_statuses(const std::stop_token& stop, const LoadContext& context, TimePoint origin,
+                     std::vector<StatusSample>& samples) {
+  while (const std::optional<std::uint32_t> epoch = context.state.wait_until_resumed()) {
+    const Status status = poll_statuses(stop, context, origin, samples);
+    if (status) return;
+    context.state.report_disconnection(*epoch, context.options.reconnects, status.error().message,
+                                       0);
+  }
+}
+
+}  // namespace
+
+Monitor::Monitor(const LoadContext& context, Timeline& timeline) {
+  const TimePoint origin = get_time();
+  latency_thread_ = std::jthread(sample_latencies, std::cref(context.state), origin,
+                                 std::ref(timeline.latencies));
+  if (context.server_kind != ServerKind::kPagepool) return;
+  // The first sample precedes the first request, so that a hit ratio can cover all of them.
+  if (const auto status = fetch_status(context.server))
+    timeline.statuses.push_back({origin, *status});
+  status_thread_ =
+      std::jthread(sample_statuses, std::cref(context), origin, std::ref(timeline.statuses));
+}
+
+}  // namespace pagepool::bench

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <thread>
+
+#include "bench/load_context.h"
+#include "bench/timeline.h"
+
+namespace pagepool::bench {
+
+// Fills `timeline` from its construction to its destruction, and checks the order of the statuses.
+// Latencies have their own thread, so that a slow status reply does not distort their intervals.
+// Call RunState::request_stop() before the destructor.
+class Monitor {
+ public:
+  Monitor(const LoadContext& context, Timeline& timeline);
+
+ private:
+  std::jthread status_thread_;
+  std::jthread latency_thread_;
+};
+
+}  // namespace pagepool::bench

@@ -1,0 +1,56 @@
+#include "bench/server_status.h"
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "platform/text_file.h"
+
+namespace pagepool::bench {
+
+using nlohmann::ordered_json;
+
+Result<PoolStatus> fetch_status(Client& client) try {
+  PAGEPOOL_ASSIGN(const Reply reply, client.run_command({"POOL.STATUS"}));
+  const ordered_json fields = ordered_json::parse(reply.text);
+  const ordered_json& resize = fields.at("resize");
+  return PoolStatus{.instance_id = fields.at("instance_id"),
+                    .generation = fields.at("generation"),
+                    .pool_bytes = fields.at("pool_bytes"),
+                    .resize_phase = resize.is_null() ? "" : resize.at("phase"),
+                    .hit_count = fields.at("hit_count"),
+                    .miss_count = fields.at("miss_count"),
+                    .dirty_bytes = fields.at("dirty_bytes"),
+                    .start_epoch = fields.at("start_epoch"),
+                    .page_size_bytes = fields.at("page_size_bytes"),
+                    .worker_count = fields.at("requested_worker_count")};
+} catch (const ordered_json::exception& exception) {
+  return make_error(ErrorCode::kProtocol, "invalid reply to POOL.STATUS: {}", exception.what());
+}
+
+Result<PoolStatus> fetch_status(const ClientOptions& server) {
+  PAGEPOOL_ASSIGN(Client client, Client::connect(server));
+  return fetch_status(client);
+}
+
+Result<std::vector<ServerProcess>> fetch_processes(Client& client) try {
+  PAGEPOOL_ASSIGN(const Reply reply, client.run_command({"POOL.PROCESSES"}));
+  std::vector<ServerProcess> processes;
+  for (const ordered_json& row : ordered_json::parse(reply.text)) {
+    processes.push_back({row.at("pid"), row.at("role"), row.at("generation")});
+  }
+  return processes;
+} catch (const ordered_json::exception& exception) {
+  return make_error(ErrorCode::kProtocol, "invalid reply to POOL.PROCESSES: {}", exception.what());
+}
+
+Result<std::uint64_t> read_host_shared_memory() {
+  PAGEPOOL_ASSIGN(const std::string text, read_text_file("/proc/meminfo"));
+  std::istringstream lines(text);
+  std::map<std::string, std::uint64_t> values;
+  for (std::string name, unit; lines >> name; std::getline(lines, unit)) lines >> values[name];
+  const std::uint64_t huge_page_count = values["HugePages_Total:"] - values["HugePages_Free:"];
+  return (values["Shmem:"] + huge_page_count * values["Hugepagesize:"]) * kKiB;
+}
+
+}  // namespace pagepool::bench

@@ -1,0 +1,95 @@
+#include "bench/workload.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "bench/distributions.h"
+
+namespace pagepool::bench {
+namespace {
+
+constexpr std::uint32_t kBatchPageCount = 32;
+constexpr double kBurstRateFactor = 5;
+constexpr int kPeriodToBurstRatio = 10;
+constexpr std::uint32_t kHotSetPositionCount = 16;
+
+class RandomSource {
+ public:
+  RandomSource(const BenchOptions& options, std::uint32_t page_count, Partition partition)
+      : pattern_(options.pattern),
+        period_(options.pattern_period),
+        page_count_(page_count),
+        read_rate_(static_cast<double>(options.scale.read_rate) / partition.count),
+        write_rate_(static_cast<double>(options.scale.write_rate) / partition.count),
+        zipf_(page_count, options.zipf_exponent),
+        page_order_(page_count, options.seed),
+        engine_(options.seed + 1 + partition.index) {}
+
+  PageRequest operator()(TimePoint previous_time) {
+    const Duration time = previous_time.time_since_epoch();
+    const bool is_burst =
+        pattern_ == AccessPattern::kWriteBursts && time % period_ < period_ / kPeriodToBurstRatio;
+    const double total_rate = read_rate_ + write_rate_ * (is_burst ? kBurstRateFactor : 1);
+    const bool is_read = draw_fraction(engine_) * total_rate < read_rate_;
+    const Duration gap = from_seconds(-std::log(1 - draw_fraction(engine_)) / total_rate);
+    return {.operation = is_read ? Operation::kRead : Operation::kWrite,
+            .first_page_number = draw_page_number(is_read, time),
+            .due_time = previous_time + gap};
+  }
+
+ private:
+  std::uint32_t draw_page_number(bool is_read, Duration time) {
+    if (pattern_ == AccessPattern::kUniform ||
+        (pattern_ == AccessPattern::kUniformWrites && !is_read)) {
+      return engine_() % page_count_;
+    }
+    std::uint64_t index = zipf_.draw_rank(engine_);
+    if (pattern_ == AccessPattern::kMovingHotSet) {
+      index += time / period_ % kHotSetPositionCount * (page_count_ / kHotSetPositionCount);
+    }
+    return page_order_.get_element(index);
+  }
+
+  AccessPattern pattern_;
+  Duration period_;
+  std::uint32_t page_count_;
+  double read_rate_;
+  double write_rate_;
+  ZipfDistribution zipf_;
+  Permutation page_order_;
+  RandomEngine engine_;
+};
+
+}  // namespace
+
+RequestSource make_random_source(const BenchOptions& options, std::uint32_t page_count,
+                                 Partition partition) {
+  return RandomSource(options, page_count, partition);
+}
+
+RequestSource make_scan_source(std::uint32_t page_count, std::uint64_t page_rate) {
+  return [=, page_number = std::uint32_t{0}](TimePoint previous_time) mutable {
+    const std::uint32_t count = std::min(kBatchPageCount, page_count - page_number);
+    const Duration gap = from_seconds(static_cast<double>(count) / page_rate);
+    const PageRequest request{Operation::kScan, page_number, count, previous_time + gap};
+    page_number = (page_number + count) % page_count;
+    return request;
+  };
+}
+
+RequestSource make_list_source(Operation operation, std::span<const std::uint32_t> page_numbers,
+                               Partition partition) {
+  std::size_t index = page_numbers.size() * partition.index / partition.count;
+  const std::size_t end_index = page_numbers.size() * (partition.index + 1) / partition.count;
+  return [=](TimePoint) mutable -> std::optional<PageRequest> {
+    if (index == end_index) return std::nullopt;
+    PageRequest request{operation, page_numbers[index]};
+    while (++index < end_index && request.page_count < kBatchPageCount &&
+           page_numbers[index] == request.first_page_number + request.page_count) {
+      ++request.page_count;
+    }
+    return request;
+  };
+}
+
+}  // namespace pagepool::bench
