@@ -28,9 +28,8 @@ Result<VolumeRequest> parse_volume_request(const Request& request, VolumeOperati
     PAGEPOOL_ASSIGN(volume_request.name, parse_volume_name(arguments[2]));
   } else if (operation != VolumeOperation::kDelete) {
     PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, parse_size(arguments[2]));
-    // divide_rounding_up() would wrap to 0 pages for a size near 2^64.
     const std::uint32_t page_size_bytes = request.environment.shared.get_config().page_size_bytes;
-    volume_request.page_count = size_bytes == 0 ? 0 : (size_bytes - 1) / page_size_bytes + 1;
+    volume_request.page_count = divide_rounding_up(size_bytes, page_size_bytes);
   }
   return volume_request;
 }

@@ -94,6 +94,16 @@ TEST_F(ClientConnectionTest, ScanOfADeletedVolumeEndsWithErrorElements) {
   EXPECT_THAT(replies, EndsWith("+PONG\r\n"));
 }
 
+TEST_F(ClientConnectionTest, ListsTheMostVolumesWithTheLongestEscapedNames) {
+  for (std::uint32_t index = 0; index < kMaxVolumeCount; ++index) {
+    VolumeTable(shared).publish_volume(
+        {kVolumeId + index, UINT32_MAX, fmt::format("{:\">{}}", index, kMaxVolumeNameLength)});
+  }
+  const std::string reply = exchange_bytes("VOLUME.LIST\r\n");
+  EXPECT_EQ(std::ranges::count(reply, '{'), kMaxVolumeCount);
+  EXPECT_TRUE(reply.ends_with("}]\r\n"));
+}
+
 TEST_F(ClientConnectionTest, SpillsAPipelineAndFreesItsMemoryAfterwards) {
   ASSERT_EQ(send_without_reading(repeat_text(echo_request, 5000)), 0);
   EXPECT_GT(record.allocated_input_bytes.load(), 16 * kMiB);

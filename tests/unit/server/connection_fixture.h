@@ -29,7 +29,6 @@ class ConnectionFixture : public testing::Test {
                                              .extent_size_bytes = 16 * kMiB,
                                              .slot_capacity = 4,
                                              .channel_capacity = 2,
-                                             .volume_capacity = 4,
                                              .page_table_node_capacity = 256,
                                              .hint_capacity = 1024};
 
