@@ -52,6 +52,12 @@ Status validate_options(const InstanceOptions& options, std::uint32_t page_size_
     PAGEPOOL_TRY(
         validate_log_size(*options.log_size_bytes, page_size_bytes, options.min_log_size_bytes));
   }
+  if (options.paths.witness_path.starts_with(options.paths.data_directory + "/")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --witness-file '{}': it would be lost with the data directory; "
+                      "choose a path on another file system",
+                      options.paths.witness_path);
+  }
   for (const auto& [name, size_bytes] : options.volumes) {
     PAGEPOOL_TRY(validate_volume_name(name));
     PAGEPOOL_TRY(count_volume_pages(size_bytes, page_size_bytes));

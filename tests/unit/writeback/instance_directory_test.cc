@@ -29,6 +29,8 @@ TEST_F(InstanceDirectoryTest, NeverInitializesADirectoryThatLostItsManifest) {
 }
 
 TEST_F(InstanceDirectoryTest, RefusesInvalidOptions) {
+  options.paths.witness_path = get_path("data/witness");
+  EXPECT_THAT(get_error_message(restart()), HasSubstr("invalid --witness-file"));
   options.min_log_size_bytes.reset();
   EXPECT_THAT(get_error_message(restart()), HasSubstr("invalid --wal-size"));
   options.page_size_bytes = 8192;
