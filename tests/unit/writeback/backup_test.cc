@@ -14,6 +14,7 @@ using testing::HasSubstr;
 class BackupTest : public StoredInstanceTest {
  protected:
   static constexpr std::uint32_t kPageCount = 4096;
+  static constexpr int kChunkCount = kPageCount / kPagesPerChunk;
 
   BackupTest() : StoredInstanceTest(/*log_block_count=*/64, kPageCount) {}
 
@@ -61,6 +62,34 @@ TEST_F(BackupTest, MatchesTheInstanceAfterRandomWritesCheckpointsOverrunsAndTrun
     ASSERT_EQ(summary.lsn, next_lsn) << "round=" << round;
     ASSERT_EQ(read_pages(get_path("backup")), expected) << "round=" << round;
   }
+}
+
+TEST_F(BackupTest, AnOverrunInvalidatesThePassesThatAreComplete) {
+  require_value(open_store().create_volume(kVolumeId + 1, "second", 1));
+  int chunk_count = 0;
+  require_value(run_backup([&] {
+    if (++chunk_count != kChunkCount + 1) return;
+    append_batch({{1, 1}});
+    for (int round = 0; round < 3; ++round) {
+      for (int index = 0; index < 30; ++index) append_batch({});
+      checkpoint();
+    }
+  }));
+  EXPECT_EQ(read_pages(get_path("backup")), (Pages{{1, 1}}));
+}
+
+TEST_F(BackupTest, AnExtensionAfterTheLastPassDoesNotExposeTruncatedPages) {
+  append_batch({{1, 1}, {4000, 1}});
+  checkpoint();
+  int chunk_count = 0;
+  require_value(run_backup([&] {
+    if (++chunk_count == kChunkCount) truncate_and_extend(256, 512);
+    if (chunk_count != kChunkCount + 1) return;
+    require_value(
+        open_store().extend_volume(kVolumeId, kPageCount, ChecksumBlock{}, next_lsn, next_lsn));
+  }));
+  EXPECT_EQ(chunk_count, kChunkCount + 1);
+  EXPECT_EQ(read_pages(get_path("backup")), (Pages{{1, 1}}));
 }
 
 TEST_F(BackupTest, ReflectsVolumesThatAreCreatedAndDeletedMeanwhile) {
