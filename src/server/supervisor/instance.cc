@@ -10,18 +10,33 @@
 #include "resize/initial_pool.h"
 #include "server/supervisor/pool_setup.h"
 #include "server/supervisor/previous_memory.h"
+#include "storage/volume_store.h"
+#include "writeback/instance_directory.h"
 
 namespace pagepool {
 namespace {
+
+// Finds the errors that would otherwise leave a new directory or instance behind.
+Status check_new_instance(const ServerOptions& options) {
+  InstanceConfig config = options.config;
+  config.page_size_bytes = options.instance.page_size_bytes.value_or(config.page_size_bytes);
+  for (const InitialVolume& volume : options.instance.volumes) {
+    PAGEPOOL_TRY(validate_volume_name(volume.name));
+    PAGEPOOL_TRY(count_volume_pages(volume.size_bytes, config.page_size_bytes));
+  }
+  if (options.instance.log_size_bytes) {
+    PAGEPOOL_TRY(validate_log_size(*options.instance.log_size_bytes, config.page_size_bytes));
+  }
+  PAGEPOOL_TRY(reserve_pool(options, PoolRecord{}, config));
+  return {};
+}
 
 Result<OpenInstance> open_storage(const ServerOptions& options) {
   InstanceOptions instance_options = options.instance;
   instance_options.pool_bytes = get_configured_pool_bytes(options);
   if (instance_options.allow_creation &&
       ::access(instance_options.paths.get_manifest_path().c_str(), F_OK) != 0) {
-    // A pool that cannot be allocated must not leave a new instance behind.
-    InstanceConfig config = options.config;
-    PAGEPOOL_TRY(reserve_pool(options, PoolRecord{}, config));
+    PAGEPOOL_TRY(check_new_instance(options));
   }
   return open_instance(instance_options);
 }

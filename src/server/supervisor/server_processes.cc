@@ -148,7 +148,7 @@ void ServerProcesses::handle_exit(const siginfo_t& event, const Child& child) {
   const bool has_exit_code = event.si_code == CLD_EXITED;
   const std::string cause =
       fmt::format("{}_{}", has_exit_code ? "exit_code" : "signal", event.si_status);
-  log_warning("{} {} ended and is replaced: cause={}", child.name, event.si_pid, cause);
+  log_warning("{} {} ended and is replaced: reason_code={}", child.name, event.si_pid, cause);
   server_.restart_count.add_as_owner(1);
   if (child.role) record_kill(instance_.shared, event.si_pid, *child.role, cause);
   const bool was_killed =
@@ -157,7 +157,8 @@ void ServerProcesses::handle_exit(const siginfo_t& event, const Child& child) {
   if (get_time() - child.start_time < kMinHealthyLifetime)
     child.backoff->record_failure(get_time());
   if (first_failure_) {
-    first_failure_ = make_error(ErrorCode::kIo, "a {} process failed: cause={}", child.name, cause);
+    first_failure_ =
+        make_error(ErrorCode::kIo, "a {} process failed: reason_code={}", child.name, cause);
   }
 }
 

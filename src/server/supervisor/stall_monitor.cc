@@ -12,7 +12,7 @@ constexpr std::uint32_t kFirstSlotIndex =
     std::tuple_size_v<decltype(ServerState::auxiliary_processes)>;
 // Polling the sockets finds a sleeping worker that a debugger or the cgroup freezer has stopped.
 constexpr Duration kMinInputCheckInterval = std::chrono::milliseconds(200);
-constexpr Duration kInputCheckIntervalPerConnection = std::chrono::microseconds(100);
+constexpr Duration kInputCheckIntervalPerConnection = std::chrono::microseconds(400);
 
 std::uint64_t get_progress_count(const ProcessSlot& slot) {
   return slot.step_count.load() + slot.progress_count.load();
@@ -118,7 +118,7 @@ void StallMonitor::kill_stalled_process(const Stall& stall) {
     const AuxiliaryProcess& process = server_.auxiliary_processes[stall.process.index];
     processes_.kill_child(process.pid.load());
     server_.kill_count.add_as_owner(1);
-    return log_warning("killed {} {}: cause=stall_timeout; {}", process.role.get_text(),
+    return log_warning("killed {} {}: reason_code=stall_timeout; {}", process.role.get_text(),
                        process.pid.load(), explanation);
   }
   // The process may have advanced, and gone to sleep, between its observation and its sample.
@@ -139,8 +139,8 @@ void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
     processes_.kill_child(pid);
   } else if (const Status status = handles_.kill_owner(slot_index); !status) {
     report_kill_denied(shared_, slot_index);
-    return log_error("cannot kill attached process {}: cause={}; {}; {}", pid, cause, explanation,
-                     status.error().message);
+    return log_error("cannot kill attached process {}: reason_code={}; {}; {}", pid, cause,
+                     explanation, status.error().message);
   }
   // The signal ends every handle of the process.
   for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {
@@ -148,7 +148,7 @@ void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
   }
   server_.kill_count.add_as_owner(1);
   record_kill(shared_, pid, role, cause);
-  log_warning("killed {} {}: cause={}; {}", get_role_name(role), pid, cause, explanation);
+  log_warning("killed {} {}: reason_code={}; {}", get_role_name(role), pid, cause, explanation);
 }
 
 void StallMonitor::fence_killed_processes() {

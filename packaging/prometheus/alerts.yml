@@ -1,0 +1,72 @@
+# docs/runbook.md has one entry per alert. PagepoolDown expects the scrape job's name to be pagepool.
+groups:
+  - name: pagepool
+    rules:
+      - alert: PagepoolDown
+        expr: up{job="pagepool"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The metrics endpoint does not answer.
+      - alert: PagepoolWritesStopped
+        expr: pagepool_writes_stopped == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Writes fail because the log cannot be written.
+      - alert: PagepoolReadErrors
+        expr: increase(pagepool_read_errors_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Page reads fail with I/O or checksum errors.
+      - alert: PagepoolCrashLoop
+        expr: pagepool_crash_loop == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A server process keeps failing or cannot be started.
+      - alert: PagepoolCheckpointFailing
+        expr: increase(pagepool_failed_checkpoints_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Checkpoints fail, so the log will fill up.
+      - alert: PagepoolLogAlmostFull
+        expr: pagepool_log_used_bytes / pagepool_log_bytes > 0.75
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 75% of the log is in use, so writes are being slowed.
+      - alert: PagepoolFrequentKills
+        expr: increase(pagepool_kills_total[10m]) + increase(pagepool_restarts_total[10m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5 processes stalled or crashed in 10 minutes.
+      - alert: PagepoolResizesFailing
+        expr: sum without (outcome) (increase(pagepool_resizes_total{outcome!="committed"}[30m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: More than 3 resizes were refused or rolled back in 30 minutes.
+      - alert: PagepoolResizeSlow
+        expr: pagepool_resize_elapsed_seconds > 600
+        labels: {severity: warning}
+        annotations:
+          summary: A resize has been running for more than 10 minutes.
+      - alert: PagepoolSlowRequests
+        expr: >-
+          1 - sum without (le) (rate(pagepool_request_duration_seconds_bucket{le="0.131072"}[5m]))
+          / rate(pagepool_request_duration_seconds_count[5m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 1% of the page requests take longer than 131 ms.
+      - alert: PagepoolMemoryPressure
+        expr: pagepool_memory_pressure_percent > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Tasks on the host wait for memory more than 10% of the time.
+      - alert: PagepoolSmallPages
+        expr: pagepool_small_page_bytes / 512 * pagepool_processes > 0.04 * pagepool_pool_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Without huge pages, page tables can exceed 4% of the pool.

@@ -1,0 +1,94 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: every alert fires for the faulty instance and none for the healthy one
+    interval: 1m
+    input_series:
+      - series: 'up{instance="healthy",job="pagepool"}'
+        values: 1+0x30
+      - series: 'up{instance="faulty",job="pagepool"}'
+        values: 0+0x30
+      - series: 'pagepool_writes_stopped{instance="healthy"}'
+        values: 0+0x30
+      - series: 'pagepool_writes_stopped{instance="faulty"}'
+        values: 1+0x30
+      - series: 'pagepool_read_errors_total{instance="healthy"}'
+        values: 3+0x30
+      - series: 'pagepool_read_errors_total{instance="faulty"}'
+        values: 0+1x30
+      - series: 'pagepool_crash_loop{instance="healthy"}'
+        values: 0+0x30
+      - series: 'pagepool_crash_loop{instance="faulty"}'
+        values: 1+0x30
+      - series: 'pagepool_failed_checkpoints_total{instance="healthy"}'
+        values: 3+0x30
+      - series: 'pagepool_failed_checkpoints_total{instance="faulty"}'
+        values: 0+1x30
+      - series: 'pagepool_log_bytes{instance="healthy"}'
+        values: 100+0x30
+      - series: 'pagepool_log_bytes{instance="faulty"}'
+        values: 100+0x30
+      - series: 'pagepool_log_used_bytes{instance="healthy"}'
+        values: 70+0x30
+      - series: 'pagepool_log_used_bytes{instance="faulty"}'
+        values: 80+0x30
+      - series: 'pagepool_kills_total{instance="healthy"}'
+        values: 0+0.2x30
+      - series: 'pagepool_kills_total{instance="faulty"}'
+        values: 0+0.3x30
+      - series: 'pagepool_restarts_total{instance="healthy"}'
+        values: 0+0.2x30
+      - series: 'pagepool_restarts_total{instance="faulty"}'
+        values: 0+0.3x30
+      - series: 'pagepool_resizes_total{instance="healthy",outcome="committed"}'
+        values: 0+1x30
+      - series: 'pagepool_resizes_total{instance="faulty",outcome="committed"}'
+        values: 0+0x30
+      - series: 'pagepool_resizes_total{instance="healthy",outcome="refused"}'
+        values: 0+0.05x30
+      - series: 'pagepool_resizes_total{instance="faulty",outcome="refused"}'
+        values: 0+0.2x30
+      - series: 'pagepool_resize_elapsed_seconds{instance="healthy"}'
+        values: 30+0x30
+      - series: 'pagepool_resize_elapsed_seconds{instance="faulty"}'
+        values: 0+60x30
+      - series: 'pagepool_request_duration_seconds_count{instance="healthy",operation="read"}'
+        values: 0+1000x30
+      - series: 'pagepool_request_duration_seconds_count{instance="faulty",operation="read"}'
+        values: 0+1000x30
+      - series: 'pagepool_request_duration_seconds_bucket{instance="healthy",operation="read",le="0.131072"}'
+        values: 0+995x30
+      - series: 'pagepool_request_duration_seconds_bucket{instance="faulty",operation="read",le="0.131072"}'
+        values: 0+980x30
+      - series: 'pagepool_memory_pressure_percent{instance="healthy"}'
+        values: 5+0x30
+      - series: 'pagepool_memory_pressure_percent{instance="faulty"}'
+        values: 15+0x30
+      - series: 'pagepool_pool_bytes{instance="healthy"}'
+        values: 1000+0x30
+      - series: 'pagepool_pool_bytes{instance="faulty"}'
+        values: 1000+0x30
+      - series: 'pagepool_small_page_bytes{instance="healthy"}'
+        values: 1000+0x30
+      - series: 'pagepool_small_page_bytes{instance="faulty"}'
+        values: 1000+0x30
+      - series: 'pagepool_processes{instance="healthy"}'
+        values: 12+0x30
+      - series: 'pagepool_processes{instance="faulty"}'
+        values: 300+0x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="PagepoolDown",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolWritesStopped",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolReadErrors",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolCrashLoop",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolCheckpointFailing",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolLogAlmostFull",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolFrequentKills",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolResizesFailing",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolResizeSlow",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolSlowRequests",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolMemoryPressure",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolSmallPages",instance="faulty"}', value: 1}

@@ -1,0 +1,144 @@
+"""/metrics and /healthz, and the alert rules and the dashboard against a real Prometheus."""
+
+import contextlib
+import http.client
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+from urllib.parse import quote
+
+import pytest
+
+from e2e.local_fleet import pause_processes
+from harness.binaries import REPOSITORY_DIRECTORY
+from harness.pages import MIB, make_page
+from harness.server_log import get_logged_port, wait_for_log
+from harness.wait import wait_until
+
+ALERTS_PATH = REPOSITORY_DIRECTORY / "packaging/prometheus/alerts.yml"
+DASHBOARD_PATH = REPOSITORY_DIRECTORY / "packaging/grafana/dashboard.json"
+
+
+@pytest.fixture
+def server(start_server):
+    server = start_server(metrics_listen="127.0.0.1:0", stall_timeout="1h", workers=2)
+    client = server.connect()
+    client.set("main:1", make_page(1))
+    for _ in range(3):
+        client.get("main:1")
+    client.execute_command("POOL.RESIZE", "192MiB")
+    return server
+
+
+def fetch_path(port, path, method="GET"):
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+        connection.request(method, path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def fetch_samples(server):
+    _, text = fetch_path(get_logged_port(server, "metrics"), "/metrics")
+    return {name: float(value) for name, value in re.findall(r"^pagepool_(\S+) (.+)", text, re.M)}
+
+
+def test_metrics_count_the_requests_and_pass_promtool(server):
+    samples = fetch_samples(server)
+    assert samples["pool_bytes"] == 192 * MIB
+    assert samples["hits_total"] == 3
+    assert samples['resizes_total{outcome="committed"}'] == 1
+    assert samples['resize_phase_seconds_total{phase="prepare"}'] > 0
+    assert samples['request_duration_seconds_bucket{operation="read",le="+Inf"}'] == 3
+    assert samples['request_duration_seconds_count{operation="write"}'] == 1
+    _, text = fetch_path(get_logged_port(server, "metrics"), "/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+
+
+def test_endpoints_answer_while_every_worker_is_stalled(server):
+    with pause_processes(server.get_pids("worker")):
+        wait_until(lambda: fetch_samples(server)["stalled_processes"] == 2)
+        assert fetch_path(get_logged_port(server, "metrics"), "/healthz") == (200, "ok\n")
+
+
+def test_health_check_fails_during_a_crash_loop(server, tmp_path):
+    port = get_logged_port(server, "metrics")
+    moved_path = (server.data_directory / "wal").rename(tmp_path / "wal")
+    os.kill(server.get_pids("wal_writer")[0], signal.SIGKILL)
+    wait_until(lambda: fetch_path(port, "/healthz")[0] == 503)
+    moved_path.rename(server.data_directory / "wal")
+    wait_until(lambda: fetch_path(port, "/healthz")[0] == 200)
+
+
+def test_counters_outlive_the_metrics_process(server):
+    os.kill(server.get_pids("metrics")[0], signal.SIGKILL)
+    wait_for_log(server, r"metrics \d+ ended")
+    samples = fetch_samples(server)
+    assert (samples["hits_total"], samples["restarts_total"]) == (3, 1)
+
+
+def test_invalid_and_silent_clients_block_no_scrape(server):
+    address = ("127.0.0.1", get_logged_port(server, "metrics"))
+    silent_connections = [socket.create_connection(address) for _ in range(100)]
+    assert fetch_path(address[1], "/other")[0] == 404
+    assert fetch_path(address[1], "/metrics", "POST")[0] == 405
+    assert fetch_path(address[1], "/metrics?a=1", "HEAD") == (200, "")
+    for request in [b"*1\r\n$4\r\nPING\r\n\r\n", b"GET /" + b"a" * 9000]:
+        with socket.create_connection(address) as connection:
+            connection.sendall(request)
+            assert connection.recv(1024).startswith(b"HTTP/1.1 400")
+    assert silent_connections[0].recv(1) == b""
+
+
+def test_alert_rules_pass_their_test_and_have_runbook_entries():
+    subprocess.run(["promtool", "test", "rules", ALERTS_PATH.with_stem("alerts_test")], check=True)
+    alert_names = re.findall(r"alert: (\w+)", ALERTS_PATH.read_text())
+    reason_source = (REPOSITORY_DIRECTORY / "src/resize/outcome.cc").read_text()
+    reason_codes = re.findall(r'\{"(\w+)", "(?:busy|refused|rolled_back)"', reason_source)
+    assert alert_names and reason_codes
+    runbook = (REPOSITORY_DIRECTORY / "docs/runbook.md").read_text()
+    assert [name for name in alert_names + reason_codes if f"| `{name}` |" not in runbook] == []
+
+
+@contextlib.contextmanager
+def start_prometheus(directory, metrics_port):
+    config = {
+        "global": {"scrape_interval": "1s"},
+        "rule_files": [str(ALERTS_PATH)],
+        "scrape_configs": [
+            {"job_name": "pagepool", "static_configs": [{"targets": [f"127.0.0.1:{metrics_port}"]}]}
+        ],
+    }
+    (directory / "prometheus.yml").write_text(json.dumps(config))
+    command = ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]
+    command.append("--web.listen-address=127.0.0.1:0")
+    log_path = directory / "prometheus.log"
+    with log_path.open("w") as log, subprocess.Popen(command, cwd=directory, stderr=log) as process:
+        try:
+            wait_until(
+                lambda: all(text in log_path.read_text() for text in ["Listening on", "is ready"])
+            )
+            yield int(re.search(r'Listening on" address=\S+:(\d+)', log_path.read_text())[1])
+        finally:
+            process.kill()
+
+
+def test_prometheus_has_data_for_every_alert_and_panel(server, tmp_path):
+    expressions = set(re.findall(r"pagepool_\w+(?:\{.*?\})?", ALERTS_PATH.read_text()))
+    if server.get_status()["memory_pressure_percent"] is None:
+        expressions.remove("pagepool_memory_pressure_percent")
+    for panel in json.loads(DASHBOARD_PATH.read_text())["panels"]:
+        for target in panel["targets"]:
+            expression = target["expr"].replace("$__rate_interval", "1m")
+            expressions.add(expression.replace("$instance", ".*"))
+    with start_prometheus(tmp_path, get_logged_port(server, "metrics")) as port:
+
+        def has_data(expression):
+            _, body = fetch_path(port, f"/api/v1/query?query={quote(expression)}")
+            return json.loads(body)["data"]["result"] != []
+
+        wait_until(lambda: has_data("rate(pagepool_hits_total[1m])"))
+        assert [expression for expression in expressions if not has_data(expression)] == []
+        assert not has_data("pagepool_unknown_total")

@@ -1,0 +1,164 @@
+"""Replacement of killed and stalled processes, and survival of healthy ones."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import socket
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness.load import VerifiedLoad
+
+from e2e.local_fleet import pause_processes
+from harness.binaries import BUILD_DIRECTORY
+from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
+from harness.server_log import wait_for_log
+from harness.wait import wait_until
+
+ROLES = ["worker", "wal_writer", "checkpointer", "coordinator", "logger"]
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+
+
+def wait_for_replacement(server, role, old_pids):
+    wait_until(lambda: len(set(server.get_pids(role)) - set(old_pids)) == len(old_pids))
+
+
+def list_descriptors(pid):
+    return [path for path in Path(f"/proc/{pid}/fd").iterdir() if int(path.name) > 2]
+
+
+def count_connections(worker_pid):
+    return sum(path.is_socket() for path in list_descriptors(worker_pid)) - 1
+
+
+@pytest.mark.parametrize("role", ROLES)
+@pytest.mark.parametrize(
+    ("signal_number", "reason_code"),
+    [(signal.SIGKILL, "signal_9"), (signal.SIGSTOP, "stall_timeout")],
+)
+def test_all_processes_of_a_role_are_replaced_and_reported(
+    server, role, signal_number, reason_code
+):
+    pids = server.get_pids(role)
+    with VerifiedLoad(server, page_count=256):
+        for pid in pids:
+            os.kill(pid, signal_number)
+        assert server.resize_pool("192MiB")["outcome"] == "committed"
+        wait_for_replacement(server, role, pids)
+    for pid in pids:
+        wait_for_log(server, f"{role} {pid}.*reason_code={reason_code}")
+    history = server.get_history()
+    kills = {entry["pid"]: entry["reason_code"] for entry in history if entry["type"] == "kill"}
+    assert kills == ({} if role == "logger" else dict.fromkeys(pids, reason_code))
+
+
+def test_sleeping_worker_that_a_debugger_stops_is_replaced(start_server):
+    server = start_server(workers=1)
+    client = server.connect()
+    write_pages(client, [1])
+    [pid] = server.get_pids("worker")
+    wait_until(lambda: count_connections(pid) == 1)
+    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):  # The parent is not told of this stop.
+        assert ctypes.CDLL(None).ptrace(request, pid, None, None) == 0
+    os.waitpid(pid, 0)
+    assert read_write_ids(client, [1]) == [1]
+    assert os.WTERMSIG(os.waitpid(pid, 0)[1]) == signal.SIGKILL
+
+
+@pytest.mark.parametrize("supervisor_resumes_first", [True, False])
+def test_pause_of_the_whole_instance_kills_nobody(server, supervisor_resumes_first):
+    pids = server.get_pids()
+    groups = [pids[1:], pids[:1]] if supervisor_resumes_first else [pids[:1], pids[1:]]
+    with VerifiedLoad(server, page_count=256) as load:
+        with load.expect_outage(allows_disconnect=False), pause_processes(groups[0]):
+            with pause_processes(groups[1]):
+                time.sleep(2.5)
+            time.sleep(0.3)
+        time.sleep(1.2)
+    assert server.get_pids() == pids
+
+
+def test_worker_that_waits_for_a_cpu_is_not_killed(start_server):
+    cpus = {min(os.sched_getaffinity(0))}
+    server = start_server(stall_timeout="100ms", workers=1)
+    [pid] = server.get_pids("worker")
+    os.sched_setaffinity(pid, cpus)
+    os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+    client = server.connect()
+
+    def is_starved():
+        start_time = time.monotonic()
+        read_write_ids(client, range(100))
+        return time.monotonic() - start_time > 1
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(4):
+            process = stack.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
+            stack.callback(process.kill)
+            os.sched_setaffinity(process.pid, cpus)
+        wait_until(is_starved, "a request that takes ten stall timeouts")
+    assert server.get_pids("worker") == [pid]
+
+
+def test_worker_count_changes_and_connections_are_balanced(server):
+    with VerifiedLoad(server, page_count=256, client_count=10):
+        for worker_count in [40, 1, 4]:
+            server.execute_command("POOL.WORKERS", worker_count)
+            assert server.get_status()["worker_count"] == worker_count
+        pids = server.get_pids("worker")
+        wait_until(lambda: set(map(count_connections, pids)) <= {2, 3})
+    assert server.get_status()["restart_count"] == 0
+
+
+def test_replacement_has_only_its_own_descriptors(server):
+    old_pids = server.get_pids("logger")
+    os.kill(old_pids[0], signal.SIGKILL)
+    wait_for_replacement(server, "logger", old_pids)
+    [pid] = server.get_pids("logger")
+    wait_until(lambda: len(list_descriptors(pid)) == 1)
+    assert Path(f"/proc/{pid}/comm").read_text() == "pp:logger\n"
+
+
+def test_crash_loop_is_slowed_down_and_ends_with_its_cause(server, tmp_path):
+    log_path = server.data_directory / "wal"
+    moved_path = log_path.rename(tmp_path / "wal")
+    os.kill(server.get_pids("wal_writer")[0], signal.SIGKILL)
+    time.sleep(1)
+    assert 2 <= server.get_status()["restart_count"] < 40
+    moved_path.rename(log_path)
+    write_pages(server.connect(), [1])
+
+
+def test_attach_with_another_layout_version_is_refused_while_workers_are_stopped(start_server):
+    server = start_server(stall_timeout="1h")
+    with pause_processes(server.get_pids("worker")), socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(str(server.socket_path))
+        connection.sendall(b"\xffATTACH\n" + struct.pack("II", 999, 0))
+        assert b"but the library has version 999" in connection.recv(1024)
+
+
+def get_segment_memory_bytes(creator_pid):
+    header, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
+    segments = [dict(zip(header, map(int, row), strict=True)) for row in rows]
+    return sum(segment["rss"] for segment in segments if segment["cpid"] == creator_pid)
+
+
+def test_restart_frees_the_pool_that_an_idle_process_still_maps(server):
+    library = ctypes.CDLL(str(BUILD_DIRECTORY / "libpagepool.so"))
+    handle, volume_id, page = ctypes.c_void_p(), ctypes.c_uint32(), ctypes.c_void_p()
+    write_pages(server.connect(), [1])
+    assert library.pagepool_attach(bytes(server.socket_path), ctypes.byref(handle)) == 0
+    assert library.pagepool_open_volume(handle, b"main", ctypes.byref(volume_id)) == 0
+    assert library.pagepool_pin_page(handle, volume_id, ctypes.c_uint64(1), ctypes.byref(page)) == 0
+    old_pid = server.process.pid
+    server.kill()
+    assert get_segment_memory_bytes(old_pid) >= 128 * MIB
+    server.start()
+    assert get_segment_memory_bytes(old_pid) < 16 * MIB
+    assert ctypes.string_at(page, PAGE_SIZE_BYTES) == make_page(1)
+    library.pagepool_detach(handle)
