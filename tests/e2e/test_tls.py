@@ -41,7 +41,7 @@ def connect_with_tls(server, password):
 
 def test_fleet_resizes_with_the_control_password(server, tmp_path):
     (tmp_path / "hosts").write_text(f"127.0.0.1:{get_logged_port(server, 'TLS')}")
-    command = ["fleet", "resize", "128M", "--hosts", tmp_path / "hosts"]
+    command = ["fleet", "resize", "192M", "--hosts", tmp_path / "hosts"]
     command += ["--tls-ca-file", tmp_path / "server.pem"]
     run_cli(*command, expected_exit_code=1)
     assert server.get_status()["generation"] == 1
