@@ -70,8 +70,10 @@ Status apply_config_file(CLI::App& command, const std::string& path) {
     const std::string_view line = trim_whitespace(raw_line);
     if (line.empty() || line.starts_with('#') || line.starts_with(';')) continue;
     if (const Status status = apply_line(command, line, file_options); !status) {
-      return make_error(status.error().code, "{}:{}: {}", path, line_number,
-                        status.error().message);
+      const bool has_invisible_cause = line.find("\u00a0") != std::string_view::npos;
+      return make_error(status.error().code, "{}:{}: {}{}", path, line_number,
+                        status.error().message,
+                        has_invisible_cause ? " (the line contains a non-breaking space)" : "");
     }
   }
   return {};
