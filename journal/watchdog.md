@@ -1,0 +1,60 @@
+# Telling a stalled process from a starved one
+
+## Problem
+
+A request may be delayed by at most 2 s, so a stalled process must be killed after about 1 s. With 1,500
+workers on 8 cores, healthy processes also go without progress for seconds. Killing those adds forks to
+an overloaded machine.
+
+## Options
+
+The rejected options were rejected by a counterexample, not by a measurement, unless a number is given.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How to see that a sleeping worker has work | A heartbeat: 1,500 workers at 4 Hz are 6,000 wake-ups per second on an idle instance. Comparing `wake_count`: a waker that is stopped between its increment and its signal makes the healthy sleeper look stalled | Any sign of work only starts a timer. After 100 ms the supervisor wakes the process itself, so a lost wake-up or backpressure on a socket ends in progress |
+| Stalled or starved | Wall time alone. With that rule, `test_worker_that_waits_for_a_cpu_is_not_killed` fails | While `/proc` says runnable, only CPU time counts |
+| Two stalls in a row | A short timeout after a kill: it misses a 0.9 s stall that ends by itself. Summing stalls: five workers stopped together for 0.5 s would use up the budget. A deadline per barrier: it expires during a pause of the machine | The union of all stalls in a sliding window of two timeouts. Once it reaches one timeout, the timeout is a quarter. A worker and then the wal_writer took 1.23 to 1.27 s in total |
+| A paused machine | Comparing clocks: SIGSTOP stops none of them | The watchdog's clock gains at most 100 ms per check, and a gap of one timeout clears all timers |
+
+A kill is decided from an observation and a later `/proc` sample. A starved process can run and go to
+sleep between the two, and then looks blocked. So an interval counts in full only if the samples at both
+ends are not runnable, and the progress counter is read once more before the kill.
+
+## Idle cost
+
+Percent of a core with 1,500 workers, one 4 s run each on a loaded 8-vCPU VM:
+
+| | Supervisor | Whole instance |
+|---|---|---|
+| No connections | 0.20 to 0.25 | 0.68 to 0.75 |
+| 1,500 idle connections, sockets polled every 200 ms | 0.97 | 1.50 |
+| The same, polled every 600 ms | 0.54 | 1.03 |
+
+I had expected 0.3 to 0.5 ms for one poll of 3,000 descriptors; it took about 1.5 ms. The poll finds only
+stops that `waitid` does not report (ptrace, the cgroup freezer), so its interval now grows with the
+connection count. An epoll set with only the sockets of long-idle workers would remove that trade-off, and
+was not built.
+
+## Worker priority
+
+A worker shared one CPU with two busy loops at nice 0, and one client sent `GET` for 2 s. Three alternating
+runs on a loaded machine:
+
+| Worker's nice value | Requests per second | Slowest request |
+|---|---|---|
+| 0 | 4,533 to 6,085 | 14 to 20 ms |
+| 5 | 3,437 to 3,964 | 17 to 21 ms |
+| 19 | 200 to 225 | 100 to 129 ms |
+
+Nice 19 protects the wal_writer best, but any busy neighbor, such as an attached database, then takes
+nearly all CPU from the workers. They run at nice 5. What that costs the wal_writer among 1,500 busy
+workers has not been measured.
+
+## Bugs
+
+| Bug | Found by |
+|---|---|
+| An invalid volume name or log size left a new data directory with a lock file behind | A table of invalid options, each of which must change nothing |
+| An attached slot was freed while its writes were pending, so a wait for a dead process's writes could return early | Comparing the library's assumptions with the supervisor |
+| A non-breaking space in the config file gave an error that looked as if it rejected a valid size | Generated variants of a config file |
