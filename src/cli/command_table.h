@@ -26,6 +26,8 @@ CommandDefinition define_fleet_up_command;
 CommandDefinition define_fleet_status_command;
 CommandDefinition define_fleet_resize_command;
 CommandDefinition define_fleet_autoscale_command;
+CommandDefinition define_fleet_soak_command;
+CommandDefinition define_fleet_verdict_command;
 
 struct CommandEntry {
   const char* group;  // The name of an earlier entry, or "" for a top-level subcommand.
@@ -63,6 +65,10 @@ inline constexpr CommandEntry kCommandTable[] = {
     {"fleet", "resize", define_fleet_resize_command, "Resize the pool of every host"},
     {"fleet", "autoscale", define_fleet_autoscale_command,
      "Keep each pool at the size that gives a target miss ratio"},
+    {"fleet", "soak", define_fleet_soak_command,
+     "Run verified load on every host and judge each promise"},
+    {"fleet", "verdict", define_fleet_verdict_command,
+     "Judge each promise from the reports of earlier runs"},
 };
 
 }  // namespace pagepool

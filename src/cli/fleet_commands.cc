@@ -23,8 +23,7 @@ CommandAction define_fleet_action(CLI::App& command, std::uint64_t& concurrency_
   auto hosts_path = std::make_shared<std::string>();
   auto client = std::make_shared<ClientOptions>();
   client->timeout = std::chrono::seconds(3);  // A healthy host answers within 2 s.
-  require_option(
-      add_text_option(command, "--hosts", *hosts_path, "File with one HOST:PORT per line"));
+  add_hosts_option(command, *hosts_path);
   add_count_option(command, "--concurrency", concurrency_limit,
                    "Hosts to work on at the same time");
   add_duration_option(command, "--timeout", client->timeout,

@@ -109,6 +109,10 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
       ->type_name("DURATION");
 }
 
+void add_hosts_option(CLI::App& command, std::string& hosts_path) {
+  command.add_option("--hosts", hosts_path, "File with one HOST:PORT per line")->required();
+}
+
 void add_json_flag(CLI::App& command, bool& is_json) {
   add_flag(command, "--json", is_json, "Print JSON, one value per line");
 }

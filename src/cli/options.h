@@ -48,6 +48,7 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
 CLI::Option* add_password_file_option(CLI::App& command, const std::string& name,
                                       std::string& password, const std::string& description);
 
+void add_hosts_option(CLI::App& command, std::string& hosts_path);
 void add_json_flag(CLI::App& command, bool& is_json);
 
 // Adds --password-file and --tls-ca-file.

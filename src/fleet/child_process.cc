@@ -4,14 +4,20 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <filesystem>
 
+#include "base/text.h"
+#include "platform/file.h"
+#include "platform/text_file.h"
+
 namespace pagepool {
 
 Result<ChildProcess> ChildProcess::spawn(const std::vector<std::string>& arguments,
-                                         int output_descriptor, int error_descriptor) {
+                                         const std::string& log_path) {
+  PAGEPOOL_ASSIGN(const File log, File::open_path(log_path, O_WRONLY | O_CREAT | O_APPEND));
   std::error_code error;
   std::string executable_path = std::filesystem::read_symlink("/proc/self/exe", error);
   if (error) return make_system_error(error.value(), "cannot read /proc/self/exe");
@@ -24,13 +30,14 @@ Result<ChildProcess> ChildProcess::spawn(const std::vector<std::string>& argumen
   const pid_t parent_pid = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) return make_system_error(errno, "cannot start pagepool {}: fork", arguments.front());
-  if (pid > 0) return ChildProcess(pid);
+  if (pid > 0) return ChildProcess(pid, log_path);
   sigset_t no_signals;
   ::sigemptyset(&no_signals);
   ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  ::setpgid(0, 0);  // A terminal's SIGINT reaches only the parent, which stops the child once.
   ::prctl(PR_SET_PDEATHSIG, SIGTERM);
-  if (::getppid() == parent_pid && ::dup2(output_descriptor, STDOUT_FILENO) >= 0 &&
-      ::dup2(error_descriptor, STDERR_FILENO) >= 0) {
+  if (::getppid() == parent_pid && ::dup2(log.get_descriptor(), STDOUT_FILENO) >= 0 &&
+      ::dup2(log.get_descriptor(), STDERR_FILENO) >= 0) {
     ::execv(executable_path.c_str(), argument_pointers.data());
   }
   ::_exit(127);
@@ -47,6 +54,15 @@ std::optional<int> ChildProcess::poll_exit_code() {
     exit_code_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 128 + WTERMSIG(wait_status);
   }
   return exit_code_;
+}
+
+std::string ChildProcess::describe_exit() const {
+  constexpr std::size_t kQuotedBytes = 200;
+  std::string log = read_text_file(log_path_).value_or("");
+  log.erase(0, log.rfind('\n', log.size() - std::min(log.size(), kQuotedBytes)) + 1);
+  std::ranges::replace(log, '\n', ' ');
+  return fmt::format("exited with code {}; {} ends with: {}", *exit_code_, log_path_,
+                     trim_whitespace(log));
 }
 
 void ChildProcess::request_exit() const {

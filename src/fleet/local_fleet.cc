@@ -10,7 +10,6 @@
 #include <list>
 
 #include "base/log.h"
-#include "base/text.h"
 #include "client/client.h"
 #include "fleet/child_process.h"
 #include "fleet/hosts_file.h"
@@ -49,9 +48,6 @@ Status start_instance(const LocalFleetOptions& options, std::list<Instance>& ins
   } while (std::ranges::count(instances, address, &Instance::address) > 0);
   const std::string data_directory = fmt::format("{}/host-{}", options.directory, instances.size());
   const std::string log_path = data_directory + ".log";
-  const FileDescriptor log(
-      ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (!log.is_valid()) return make_system_error(errno, "cannot open {}", log_path);
   std::vector<std::string> arguments{"serve",
                                      "--init",
                                      "--data-dir=" + data_directory,
@@ -61,22 +57,16 @@ Status start_instance(const LocalFleetOptions& options, std::list<Instance>& ins
                                      fmt::format("--wal-size={}", options.wal_bytes),
                                      fmt::format("--workers={}", options.worker_count)};
   arguments.insert(arguments.end(), options.serve_arguments.begin(), options.serve_arguments.end());
-  PAGEPOOL_ASSIGN(ChildProcess process, ChildProcess::spawn(arguments, log.get(), log.get()));
+  PAGEPOOL_ASSIGN(ChildProcess process, ChildProcess::spawn(arguments, log_path));
   instances.push_back(
       {address, log_path, std::move(process), std::chrono::steady_clock::now() + kStartTimeout});
   return {};
 }
 
 Status check_running(Instance& instance) {
-  const std::optional<int> exit_code = instance.process.poll_exit_code();
-  if (!exit_code) return {};
-  constexpr std::size_t kQuotedBytes = 400;
-  const std::string log = read_text_file(instance.log_path).value_or("");
-  const std::string_view log_end =
-      std::string_view(log).substr(log.size() - std::min(log.size(), kQuotedBytes));
-  return make_error(ErrorCode::kUnavailable, "instance {} exited with code {}; {} ends with: {}",
-                    format_socket_address(instance.address), *exit_code, instance.log_path,
-                    trim_whitespace(log_end));
+  if (!instance.process.poll_exit_code()) return {};
+  return make_error(ErrorCode::kUnavailable, "instance {} {}",
+                    format_socket_address(instance.address), instance.process.describe_exit());
 }
 
 Result<std::size_t> count_ready_instances(std::list<Instance>& instances) {
@@ -137,10 +127,6 @@ Result<FileDescriptor> prepare_directory(const std::string& directory,
   }
   ::unlink(hosts_path.c_str());
   return lock;
-}
-
-bool is_exit_signal(int signal_number) {
-  return signal_number == SIGINT || signal_number == SIGTERM;
 }
 
 Status supervise_instances(const LocalFleetOptions& options, const std::string& hosts_path,

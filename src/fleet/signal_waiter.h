@@ -8,6 +8,10 @@
 
 namespace pagepool {
 
+inline bool is_exit_signal(int signal_number) {
+  return signal_number == SIGINT || signal_number == SIGTERM;
+}
+
 // Blocks signals for the rest of the process's life, so that they can be received synchronously.
 // Construct it before any thread starts.
 class SignalWaiter {
