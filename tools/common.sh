@@ -27,7 +27,7 @@ install_packages() {
   echo "Installing ${missing_packages[*]}"
   "${sudo_command[@]}" apt-get update -qq
   "${sudo_command[@]}" env DEBIAN_FRONTEND=noninteractive \
-    apt-get install -qq --no-install-recommends "${missing_packages[@]}"
+    apt-get install -qq --no-install-recommends --no-remove "${missing_packages[@]}"
 }
 
 # Usage: build_target BUILD_DIRECTORY TARGET [CMAKE_OPTION]...

@@ -1,4 +1,4 @@
-find_package(Boost 1.81 REQUIRED)
+find_package(Boost 1.74 REQUIRED)
 pagepool_add_module(server pagepool_access pagepool_client pagepool_resize pagepool_writeback
                     Boost::headers)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
