@@ -191,7 +191,7 @@ struct alignas(64) ResizeState {
   PublishedValue<SizingSignals> sizing_signals;
 
   // See resize/kill_requests.h. The supervisor clears `kill_requests` and writes the two rings.
-  Atomic<TimePoint> barrier_deadline;
+  Atomic<bool> is_barrier_due;
   std::array<Atomic<SlotOwner>, 64> kill_requests;
   RecordRing<SlotOwner, 64> denied_kills;
   RecordRing<KillRecord, 250> kills;

@@ -2,12 +2,6 @@
 
 namespace pagepool {
 
-std::optional<TimePoint> get_barrier_deadline(const SharedState& shared) {
-  const TimePoint deadline = shared.header->resize.barrier_deadline.load();
-  if (deadline == TimePoint()) return std::nullopt;
-  return deadline;
-}
-
 std::vector<SlotIndex> take_kill_requests(const SharedState& shared) {
   std::vector<SlotIndex> slot_indexes;
   for (Atomic<SlotOwner>& request : shared.header->resize.kill_requests) {

@@ -1,21 +1,21 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include "layout/shared_state.h"
-#include "platform/clock.h"
 
 namespace pagepool {
 
 // The exchange between the coordinator and the supervisor, which alone kills. No call blocks.
 
-// For the supervisor. Returns the time by which every server process must have arrived at the
-// barrier that the caller loaded before this call. There is none until the coordinator has woken
-// all of them, so a stalled coordinator gets no sleeping process killed.
-[[nodiscard]] std::optional<TimePoint> get_barrier_deadline(const SharedState& shared);
+// For the supervisor. Whether a server process that has not arrived at the barrier, which the
+// caller loaded before this call, has work. False until the coordinator has woken all of them, so
+// a stalled coordinator gets no sleeping process killed.
+[[nodiscard]] inline bool are_arrivals_due(const SharedState& shared) {
+  return shared.header->resize.is_barrier_due.load();
+}
 
 // For the supervisor, which polls it. Returns the active slots whose pins have delayed a shrink
 // beyond the pin timeout, each once. Kill their owners, with the cause "pin_timeout".

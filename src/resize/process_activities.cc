@@ -51,19 +51,9 @@ ActivityState WakeRound::run_step() {
 }
 
 ActivityState BarrierWait::run_step() {
-  Atomic<TimePoint>& shared_deadline = shared_.header->resize.barrier_deadline;
   ActivityState state = wake_round_.run_step();
-  if (state.waiting_slots.empty()) {
-    shared_deadline.store({});
-    return {.is_complete = true};
-  }
-  if (std::exchange(state.is_complete, false) && !deadline_) {
-    // One deadline covers both barriers, but a process that was only just woken, because another
-    // one stalled at the first barrier or the coordinator was replaced, needs time to arrive.
-    const Duration stall_timeout = shared_.get_config().stall_timeout;
-    deadline_ = std::max(first_barrier_time_ + stall_timeout, get_time() + stall_timeout / 2);
-    shared_deadline.store(*deadline_);
-  }
+  const bool are_all_woken = std::exchange(state.is_complete, state.waiting_slots.empty());
+  shared_.header->resize.is_barrier_due.store(are_all_woken && !state.is_complete);
   state.completed_share = 1 - 1.0 * state.waiting_slots.size() / shared_.get_used_slots().size();
   return state;
 }

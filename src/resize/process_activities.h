@@ -29,20 +29,18 @@ class WakeRound : public Activity {
   SlotIndex next_slot_index_ = 0;
 };
 
-// Waits until every process has arrived at the published barrier, and gives the supervisor the
-// deadline for that. `first_barrier_time` is when the start barrier was published.
+// Waits until every process has arrived at the published barrier. The supervisor's watchdog kills
+// those that stall instead.
 class BarrierWait : public Activity {
  public:
-  BarrierWait(const SharedState& shared, Waker& waker, TimePoint first_barrier_time)
-      : shared_(shared), wake_round_(shared, waker), first_barrier_time_(first_barrier_time) {}
+  BarrierWait(const SharedState& shared, Waker& waker)
+      : shared_(shared), wake_round_(shared, waker) {}
 
   ActivityState run_step() override;
 
  private:
   const SharedState& shared_;
   WakeRound wake_round_;
-  TimePoint first_barrier_time_;
-  std::optional<TimePoint> deadline_;
 };
 
 // After a drain, lets the processes drop their own page table entries beyond

@@ -147,7 +147,7 @@ FrameIndex ResizeMachine::get_end_frame() const {
 
 void ResizeMachine::plan_phase() {
   // What the previous phase or coordinator asked of the supervisor no longer applies.
-  state_.barrier_deadline.store({});
+  state_.is_barrier_due.store(false);
   request_kills(shared_, {});
   switch (operation_.phase) {
     case kPrepare:
@@ -204,9 +204,7 @@ void ResizeMachine::plan_barrier(BarrierKind kind, std::uint32_t extent_count) {
     if (kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("coordinator.start_barrier");
     if (kind == BarrierKind::kSwitch) PAGEPOOL_FAILPOINT("coordinator.switch_barrier");
   });
-  const Duration first_duration = operation_.phase_durations[static_cast<int>(kStartBarrier)];
-  add_activity<BarrierWait>("wait_for_processes", std::ref(shared_), std::ref(waker_),
-                            operation_.phase_start_time - first_duration);
+  add_activity<BarrierWait>("wait_for_processes", std::ref(shared_), std::ref(waker_));
 }
 
 void ResizeMachine::plan_commit() {

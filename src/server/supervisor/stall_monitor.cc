@@ -63,7 +63,7 @@ void StallMonitor::observe_auxiliaries() {
 std::vector<SlotIndex> StallMonitor::observe_slots() {
   // In this order: a sleeping worker is due only once the coordinator has woken it.
   const std::uint64_t barrier_epoch = shared_.header->barrier.current.load().epoch;
-  const bool is_barrier_due = get_barrier_deadline(shared_).has_value();
+  const bool is_barrier_due = are_arrivals_due(shared_);
   const std::vector<bool> has_other_work = find_workers_with_work(get_time());
 
   std::vector<SlotIndex> ended_slots;

@@ -72,7 +72,7 @@ TEST_F(CoordinatorTest, CancellationBetweenBarriersLeavesTheCacheWarm) {
     run_step();
     wait_for_activity("switch_barrier", "wait_for_processes");
     wait_until([&] { return get_status()["resize"]["waiting_pids"] == json{::getpid()}; });
-    wait_until([&] { return get_barrier_deadline(shared_).has_value(); });
+    wait_until([&] { return are_arrivals_due(shared_); });
     EXPECT_THAT(run_request(make_request(4), 1), StartsWith("BUSY reason_code=resize_in_progress"));
     EXPECT_THAT(run_request({.is_cancellation = true, .request_id = RequestId("other")}, 1),
                 StartsWith("REFUSED reason_code=no_resize_in_progress"));
@@ -80,7 +80,7 @@ TEST_F(CoordinatorTest, CancellationBetweenBarriersLeavesTheCacheWarm) {
     EXPECT_THAT(wait_for_reply(), StartsWith("ROLLEDBACK reason_code=cancelled"));
     expect_pool(1, 4);
     EXPECT_EQ(count_cached_pages(), page_count_);
-    EXPECT_EQ(get_barrier_deadline(shared_), std::nullopt);
+    EXPECT_FALSE(are_arrivals_due(shared_));
   }
 }
 
@@ -92,7 +92,6 @@ TEST_F(CoordinatorTest, TimeoutNamesTheProcessThatDidNotArrive) {
 }
 
 TEST_F(CoordinatorTest, StalledProcessThatCannotBeKilledCausesARollback) {
-  config_.stall_timeout = 10ms;
   start_instance(2);
   participant_->begin_step();
   report_kill_denied(shared_, participant_->get_slot_index());
