@@ -1,0 +1,42 @@
+# Keeping the hot pages in a shrink, and predicting its miss ratio
+
+## Problem
+
+A frame's index says nothing about its page's value, so cutting off 84% of the frames would drop 84%
+of the hot pages. And an autoscaler needs the miss ratio of sizes that the pool does not have.
+
+## The drain
+
+One pass builds a histogram of usage counts for each range. The two give a boundary count: removed
+pages above it replace retained frames below it. Sorting would be exact too, but needs memory per
+frame. Swapping instead of overwriting would make a rollback lossless, at twice the copies; it was
+not built. Instead, the two likely causes of a rollback, the checkpoint and long pins, come first.
+
+Counts saturate at 15, and only evictions lower them. A pool that holds all of its data would end up
+with every count at 15. So when a tenth are saturated, a sweep halves the part above 3, which the
+eviction policy ignores. Its gain has not been measured: it needs a long run.
+
+## The curve
+
+A stack-distance method such as SHARDS gives all sizes at once, but for LRU, which is not our policy.
+So each size has a miniature copy of the policy with at most 4,096 frames. A unit test holds the copy
+within 3 points of the real allocator. Misses are divided by the expected number of sampled reads,
+since with Zipf traffic the actual number depends on whether the hottest page is in the sample.
+
+The first version sampled only reads. A run on a real server showed the error: pages that a write had
+made resident counted as misses.
+
+Setup: 1 GiB of data, 32 attached processes, 40,000 requests/s, page rank distributed as 1/rank,
+768 MiB shrunk to 128 MiB. One run each, on a shared 8-vCPU AMD EPYC VM. Both runs wrote every page
+first; the second also had 5% writes in its load.
+
+| Miss ratio, % | Reads sampled: estimate | Measured | Writes too: estimate | Measured |
+|---|---|---|---|---|
+| 768 MiB | 6.8 | 3.7 | 4.1 | 3.8 |
+| 128 MiB, predicted from 768 MiB, against 13 to 18 s after the shrink | 20.4 | 20.1 | 20.1 | 20.1 |
+| First 0.5 s after the shrink | | 21.0 | | 20.8 |
+| The next 4.5 s | | 20.7 | | 20.7 |
+
+So T8 holds here with 0.7 points. The coordinator used 1.0 to 1.1% of one core in these runs, and
+0.27% when idle beside 1,500 workers. It consumes at most 512 samples per step and suspends sampling
+while it is behind, so that neither its cost nor the contention on the sample ring grows with the load.
