@@ -14,7 +14,7 @@ The rejected options were rejected by a counterexample, not by a measurement, un
 |---|---|---|
 | How to see that a sleeping worker has work | A heartbeat: 1,500 workers at 4 Hz are 6,000 wake-ups per second on an idle instance. Comparing `wake_count`: a waker that is stopped between its increment and its signal makes the healthy sleeper look stalled | Any sign of work only starts a timer. After 100 ms the supervisor wakes the process itself, so a lost wake-up or backpressure on a socket ends in progress |
 | Stalled or starved | Wall time alone. With that rule, `test_worker_that_waits_for_a_cpu_is_not_killed` fails | While `/proc` says runnable, only CPU time counts |
-| Two stalls in a row | A short timeout after a kill: it misses a 0.9 s stall that ends by itself. Summing stalls: five workers stopped together for 0.5 s would use up the budget. A deadline per barrier: it expires during a pause of the machine | The union of all stalls in a sliding window of two timeouts. Once it reaches one timeout, the timeout is a quarter. A worker and then the wal_writer took 1.23 to 1.27 s in total |
+| Two stalls in a row | A short timeout after a kill: it misses a 0.9 s stall that ends by itself. Summing stalls: five workers stopped together for 0.5 s would use up the budget. A deadline per barrier: it expires during a pause of the machine | The union of all stalls in a sliding window of two timeouts. Once it reaches one timeout, the timeout is a quarter for the length of one timeout. A worker and then the wal_writer took 1.23 to 1.27 s in total |
 | A paused machine | Comparing clocks: SIGSTOP stops none of them | The watchdog's clock gains at most 100 ms per check, and a gap of one timeout clears all timers |
 
 A kill is decided from an observation and a later `/proc` sample. A starved process can run and go to
@@ -57,4 +57,6 @@ workers has not been measured.
 |---|---|
 | An invalid volume name or log size left a new data directory with a lock file behind | A table of invalid options, each of which must change nothing |
 | An attached slot was freed while its writes were pending, so a wait for a dead process's writes could return early | Comparing the library's assumptions with the supervisor |
+| The short timeout sustained itself. A coordinator whose step took 400 ms was killed at 250 ms, each successor too, and those stalls kept the window full for 60 s. The short timeout now ends after one timeout with an empty window, and applies only to workers and the wal_writer | A failpoint that delays a rollback |
+| A kill was recorded after the signal, so a resize that it completed could omit it from `killed_pids` | Reading the supervisor against the coordinator |
 | A non-breaking space in the config file gave an error that looked as if it rejected a valid size | Generated variants of a config file |

@@ -166,11 +166,11 @@ bool AttachedHandles::try_release_slot(SlotIndex slot_index) {
   return true;
 }
 
-Status AttachedHandles::kill_owner(SlotIndex slot_index) const {
+Status AttachedHandles::signal_owner(SlotIndex slot_index, int signal_number) const {
   const int process = handles_.at(slot_index).process.get();
-  if (::syscall(SYS_pidfd_send_signal, process, SIGKILL, nullptr, 0) == 0 || errno == ESRCH)
+  if (::syscall(SYS_pidfd_send_signal, process, signal_number, nullptr, 0) == 0 || errno == ESRCH)
     return {};
-  return make_system_error(errno, "cannot send SIGKILL");
+  return make_system_error(errno, "pidfd_send_signal");
 }
 
 }  // namespace pagepool

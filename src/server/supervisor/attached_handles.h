@@ -28,8 +28,8 @@ class AttachedHandles {
   // Returns false while it has pending requests: the library finds those by the slot.
   [[nodiscard]] bool try_release_slot(SlotIndex slot_index);
 
-  // Sends SIGKILL to the process that owns the slot.
-  Status kill_owner(SlotIndex slot_index) const;
+  // Signals the process that owns the slot. Signal 0 only checks the permission.
+  Status signal_owner(SlotIndex slot_index, int signal_number) const;
 
   [[nodiscard]] std::size_t get_handle_count() const { return handles_.size(); }
 

@@ -40,7 +40,7 @@ std::vector<SlotIndex> StallMonitor::check_processes() {
   server_.stalled_process_count.store(actions.stalled_count);
   for (const ProcessObservation& process : actions.wakeups) {
     if (process.kind == ProcessKind::kWorker) router_.wake_worker(process.index - kFirstSlotIndex);
-    if (process.kind == ProcessKind::kService) waker_.wake_slot(process.index - kFirstSlotIndex);
+    if (is_service(process.kind)) waker_.wake_slot(process.index - kFirstSlotIndex);
   }
   for (const Stall& stall : actions.kills) kill_stalled_process(stall);
   for (const SlotIndex slot_index : take_kill_requests(shared_)) {
@@ -74,9 +74,12 @@ std::vector<SlotIndex> StallMonitor::observe_slots() {
     const Role role = slot.role.load();
     if (state == SlotState::kFree || state == SlotState::kFenced) continue;
     ProcessObservation process{kFirstSlotIndex + index, slot.incarnation.load(),
-                               get_progress_count(slot), ProcessKind::kService, /*has_work=*/true};
+                               get_progress_count(slot), ProcessKind::kBackgroundService,
+                               /*has_work=*/true};
     const bool is_in_step = slot.step_count.load() % 2 == 1;
-    if (role == Role::kAttached) {
+    if (role == Role::kWalWriter) {
+      process.kind = ProcessKind::kWalWriter;
+    } else if (role == Role::kAttached) {
       process.kind = ProcessKind::kAttached;
       process.has_work = is_in_step;
     } else if (role == Role::kWorker) {
@@ -135,19 +138,25 @@ void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
     return;
   const int pid = slot.pid.load();
   const Role role = slot.role.load();
-  if (role != Role::kAttached) {
-    processes_.kill_child(pid);
-  } else if (const Status status = handles_.kill_owner(slot_index); !status) {
+  const bool is_attached = role == Role::kAttached;
+  if (const Status status = is_attached ? handles_.signal_owner(slot_index, 0) : Status();
+      !status) {
     report_kill_denied(shared_, slot_index);
     return log_error("cannot kill attached process {}: reason_code={}; {}; {}", pid, cause,
                      explanation, status.error().message);
+  }
+  server_.kill_count.add_as_owner(1);
+  // First, because the kill can complete a resize, whose outcome lists the recorded kills.
+  record_kill(shared_, pid, role, cause);
+  if (!is_attached) {
+    processes_.kill_child(pid);
+  } else if (!handles_.signal_owner(slot_index, SIGKILL)) {
+    return report_kill_denied(shared_, slot_index);  // It has just changed its credentials.
   }
   // The signal ends every handle of the process.
   for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {
     if (shared_.slots[index].pid.load() == pid) killed_slots_.insert(index);
   }
-  server_.kill_count.add_as_owner(1);
-  record_kill(shared_, pid, role, cause);
   log_warning("killed {} {}: reason_code={}; {}", get_role_name(role), pid, cause, explanation);
 }
 

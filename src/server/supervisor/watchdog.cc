@@ -12,7 +12,7 @@ constexpr Duration kSuspicionDelay = std::chrono::milliseconds(100);
 constexpr int kMemoryWaitDivisor = 10;
 
 bool is_on_request_path(ProcessKind kind) {
-  return kind == ProcessKind::kWorker || kind == ProcessKind::kService;
+  return kind == ProcessKind::kWorker || kind == ProcessKind::kWalWriter;
 }
 
 }  // namespace
@@ -20,14 +20,10 @@ bool is_on_request_path(ProcessKind kind) {
 WatchdogActions Watchdog::check_processes(TimePoint now,
                                           std::span<const ProcessObservation> processes) {
   advance_clock(now);
-  // A request can meet several stalls in a row, so together they get little more than one timeout.
-  const Duration server_timeout =
-      get_recent_stall_duration() >= stall_timeout_ ? stall_timeout_ / 4 : stall_timeout_;
-  const Duration other_timeout = std::max(stall_timeout_, kAttachedStallTimeout);
+  update_short_timeout();
   WatchdogActions actions;
   for (const ProcessObservation& process : processes) {
-    check_process(process, is_on_request_path(process.kind) ? server_timeout : other_timeout,
-                  actions);
+    check_process(process, get_timeout(process.kind), actions);
     if (is_suspect(process.index) && !histories_[process.index].is_waiting_for_resource) {
       ++actions.stalled_count;
     }
@@ -41,7 +37,24 @@ void Watchdog::advance_clock(TimePoint now) {
   if (elapsed < std::max(stall_timeout_, 4 * kMaxWatchdogInterval)) return;
   // The caller was paused. The others may be resumed after it, so each gets a whole timeout.
   histories_.clear();
+  short_timeout_end_.reset();
   recent_stalls_.clear();
+}
+
+// A request can meet several stalls in a row, so together they get little more than one timeout.
+void Watchdog::update_short_timeout() {
+  if (!short_timeout_end_) {
+    if (get_recent_stall_duration() >= stall_timeout_) short_timeout_end_ = clock_ + stall_timeout_;
+  } else if (clock_ >= *short_timeout_end_) {
+    // Otherwise a slow step would get each successor killed, and so keep the timeout short.
+    short_timeout_end_.reset();
+    recent_stalls_.clear();
+  }
+}
+
+Duration Watchdog::get_timeout(ProcessKind kind) const {
+  if (is_on_request_path(kind)) return short_timeout_end_ ? stall_timeout_ / 4 : stall_timeout_;
+  return is_service(kind) ? stall_timeout_ : std::max(stall_timeout_, kAttachedStallTimeout);
 }
 
 void Watchdog::check_process(const ProcessObservation& process, Duration timeout,
@@ -92,7 +105,7 @@ void Watchdog::account_sample(ProcessKind kind, ThreadSample sample, History& hi
     stalled = std::clamp(sample.cpu_time - previous.cpu_time, Duration::zero(), elapsed);
   } else if (was_in_state(ThreadState::kMemoryWait)) {
     stalled = elapsed / kMemoryWaitDivisor;
-  } else if (was_in_state(ThreadState::kDiskWait) && kind == ProcessKind::kService) {
+  } else if (was_in_state(ThreadState::kDiskWait) && is_service(kind)) {
     stalled = Duration::zero();  // Its successor would wait for the same disk.
   }
   history.stall_duration += stalled;

@@ -16,7 +16,17 @@ namespace pagepool {
 inline constexpr Duration kMaxWatchdogInterval = std::chrono::milliseconds(50);
 inline constexpr Duration kAttachedStallTimeout = std::chrono::seconds(2);
 
-enum class ProcessKind : std::uint8_t { kWorker, kService, kAttached, kAuxiliary };
+enum class ProcessKind : std::uint8_t {
+  kWorker,
+  kWalWriter,
+  kBackgroundService,  // The checkpointer or the coordinator.
+  kAttached,
+  kAuxiliary,
+};
+
+constexpr bool is_service(ProcessKind kind) {
+  return kind == ProcessKind::kWalWriter || kind == ProcessKind::kBackgroundService;
+}
 
 struct ProcessObservation {
   std::uint32_t index = 0;           // Small, and unique among the current processes.
@@ -79,6 +89,8 @@ class Watchdog {
   void check_process(const ProcessObservation& process, Duration timeout, WatchdogActions& actions);
   [[nodiscard]] bool is_sample_due(const History& history, Duration timeout) const;
   void account_sample(ProcessKind kind, ThreadSample sample, History& history) const;
+  [[nodiscard]] Duration get_timeout(ProcessKind kind) const;
+  void update_short_timeout();
   void record_stall(Duration duration);
   [[nodiscard]] Duration get_recent_stall_duration();
 
@@ -88,6 +100,7 @@ class Watchdog {
   Duration clock_{};  // Advances only while the caller runs, so a pause of the machine is excluded.
   std::vector<History> histories_;
   std::deque<Interval> recent_stalls_;  // Disjoint and sorted.
+  std::optional<Duration> short_timeout_end_;
 };
 
 }  // namespace pagepool

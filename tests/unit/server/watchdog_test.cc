@@ -70,7 +70,7 @@ class WatchdogTest : public testing::Test {
 };
 
 TEST_F(WatchdogTest, StalledProcessIsKilledAfterItsTimeout) {
-  for (const ProcessKind kind : {ProcessKind::kWorker, ProcessKind::kService}) {
+  for (const ProcessKind kind : {ProcessKind::kWorker, ProcessKind::kWalWriter}) {
     for (const ThreadState state : {ThreadState::kStopped, ThreadState::kBlocked}) {
       EXPECT_THAT(run_until_killed(kind, state), AllOf(Ge(1s), Le(1050ms)));
       run_checks(2s);
@@ -114,7 +114,7 @@ TEST_F(WatchdogTest, HealthyProcessesSurviveASeriesOfStalls) {
   add_process(ProcessKind::kWorker, ThreadState::kBlocked).advances_when_woken = true;
   add_process(ProcessKind::kWorker, ThreadState::kRunnable).cpu_share = 0.001;
   add_process(ProcessKind::kAttached, ThreadState::kRunnable);
-  add_process(ProcessKind::kService, ThreadState::kDiskWait);
+  add_process(ProcessKind::kWalWriter, ThreadState::kDiskWait);
   for (int count = 0; count < 100; ++count) run_until_killed(ProcessKind::kWorker);
   for (int index = 0; index < 4; ++index) EXPECT_FALSE(processes[index].lifetime) << index;
 }
@@ -137,7 +137,7 @@ TEST_F(WatchdogTest, TwoStallsAndABarrierPauseTakeLessThanTwoSeconds) {
   const TimePoint start_time = now;
   run_until_killed(ProcessKind::kWorker);
   run_checks(500ms);
-  run_until_killed(ProcessKind::kService);
+  run_until_killed(ProcessKind::kWalWriter);
   EXPECT_LE(now - start_time, 1900ms);
 }
 
@@ -145,8 +145,23 @@ TEST_F(WatchdogTest, StallThatEndedByItselfShortensTheNextOne) {
   Process& first = add_process(ProcessKind::kWorker, ThreadState::kStopped);
   run_checks(700ms);
   first.observation = {.progress_count = 1};
-  EXPECT_THAT(run_until_killed(ProcessKind::kService), AllOf(Ge(250ms), Le(700ms)));
+  EXPECT_THAT(run_until_killed(ProcessKind::kWalWriter), AllOf(Ge(250ms), Le(700ms)));
   EXPECT_FALSE(first.lifetime);
+}
+
+TEST_F(WatchdogTest, SeriesOfKillsDoesNotKeepTheTimeoutShort) {
+  std::vector<Duration> lifetimes(50);
+  std::ranges::generate(lifetimes, [this] { return run_until_killed(ProcessKind::kWalWriter); });
+  for (std::span rest(lifetimes); rest.size() >= 5; rest = rest.subspan(1)) {
+    EXPECT_GE(*std::max_element(rest.begin(), rest.begin() + 5), 1s);
+    EXPECT_LE(rest[0] + rest[1], 1400ms);
+  }
+}
+
+TEST_F(WatchdogTest, BackgroundServiceNeitherCausesNorGetsAShortTimeout) {
+  run_until_killed(ProcessKind::kBackgroundService);
+  EXPECT_GE(run_until_killed(ProcessKind::kWorker), 1s);
+  EXPECT_THAT(run_until_killed(ProcessKind::kBackgroundService), AllOf(Ge(1s), Le(1050ms)));
 }
 
 TEST_F(WatchdogTest, SimultaneousStallsEachGetTheWholeTimeout) {
@@ -157,7 +172,7 @@ TEST_F(WatchdogTest, SimultaneousStallsEachGetTheWholeTimeout) {
 
 TEST_F(WatchdogTest, PauseOfTheWatchdogRestartsEveryTimeout) {
   run_until_killed(ProcessKind::kWorker);
-  const Process& process = add_process(ProcessKind::kService, ThreadState::kStopped);
+  const Process& process = add_process(ProcessKind::kWalWriter, ThreadState::kStopped);
   run_checks(200ms);
   now += 10s;
   run_checks(1s);
