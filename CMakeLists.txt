@@ -1,6 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
 project(pagepool VERSION 0.1.0 LANGUAGES C CXX)
 
+option(PAGEPOOL_BUILD_SERVER "Build the server and the SQLite extension beside the library"
+       ${PROJECT_IS_TOP_LEVEL})
 option(PAGEPOOL_BUILD_TESTS "Build the C++ tests and test tools" OFF)
 option(PAGEPOOL_FAILPOINTS "Compile the failpoints that the fault tests use" OFF)
 set(PAGEPOOL_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
@@ -13,14 +15,17 @@ include(cmake/compiler_options.cmake)
 include(cmake/modules.cmake)
 
 # Lowest layer first. A module may link only modules that precede it.
-foreach(directory
-    src/base src/platform src/protocol src/storage src/layout src/registry src/pool src/access
-    src/writeback src/resize src/client src/library src/server src/bench src/fleet src/cli
-    integrations/sqlite examples packaging)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+foreach(module base platform storage layout registry pool access library)
+  add_subdirectory(src/${module})
 endforeach()
+if(PAGEPOOL_BUILD_SERVER)
+  foreach(module protocol writeback resize client server bench fleet cli)
+    add_subdirectory(src/${module})
+  endforeach()
+  add_subdirectory(integrations/sqlite)
+endif()
+add_subdirectory(examples)
+add_subdirectory(packaging)
 
 if(PAGEPOOL_BUILD_TESTS)
   enable_testing()

@@ -22,6 +22,7 @@ CommandDefinition define_backup_command;
 CommandDefinition define_restore_command;
 CommandDefinition define_verify_command;
 CommandDefinition define_bench_command;
+CommandDefinition define_check_host_command;
 CommandDefinition define_fleet_up_command;
 CommandDefinition define_fleet_status_command;
 CommandDefinition define_fleet_resize_command;
@@ -58,6 +59,7 @@ inline constexpr CommandEntry kCommandTable[] = {
     {"", "restore", define_restore_command, "Create a data directory from a backup"},
     {"", "verify", define_verify_command, "Check every page of a stopped instance or a backup"},
     {"", "bench", define_bench_command, "Run a load and check every reply"},
+    {"", "check-host", define_check_host_command, "Check this host's memory, limits and disk"},
     {"", "fleet", nullptr, "Control many servers at once"},
     {"fleet", "up", define_fleet_up_command,
      "Run several instances on this machine and write their hosts file"},

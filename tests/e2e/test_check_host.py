@@ -1,0 +1,94 @@
+"""pagepool check-host, on this host and under reduced limits."""
+
+import ctypes
+import json
+import resource
+import signal
+import tempfile
+
+import pytest
+
+from harness.binaries import run_cli
+
+PR_SET_THP_DISABLE = 41
+
+
+def check_host(directory, *arguments, pool_size="64MiB", **options):
+    arguments = ["--data-dir", directory, "--pool-size", pool_size, "--json", *arguments]
+    return json.loads(run_cli("check-host", *arguments, **options).stdout)
+
+
+def limit_resource(name, value):
+    def apply_limit():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(name, (value, value))
+
+    return apply_limit
+
+
+def test_small_pool_passes_and_leaves_no_file(tmp_path):
+    output = run_cli("check-host", "--pool-size", "64MiB", cwd=tmp_path).stdout
+    assert "durable writes of 8 KiB" in output
+    assert "failed" not in output
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_pool_larger_than_memory_fails(tmp_path):
+    report = check_host(tmp_path, "--max-pool-size", "4TiB", pool_size="4TiB", expected_exit_code=1)
+    assert [name for name in report if report[name]["outcome"] == "failed"] == ["memory"]
+    assert "request a smaller size" in report["memory"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("limit", "value", "name", "outcome", "remedy"),
+    [
+        (resource.RLIMIT_NOFILE, 256, "descriptors", "failed", "LimitNOFILE"),
+        (resource.RLIMIT_MEMLOCK, 65536, "locked_memory", "warning", "LimitMEMLOCK"),
+        (resource.RLIMIT_AS, 16 << 30, "shared_memory", "failed", "ulimit -v"),
+        (resource.RLIMIT_FSIZE, 65536, "sync_latency", "failed", "disk space"),
+    ],
+)
+def test_low_limit_is_reported_with_its_remedy(tmp_path, limit, value, name, outcome, remedy):
+    report = check_host(
+        tmp_path,
+        "--processes=100",
+        preexec_fn=limit_resource(limit, value),
+        expected_exit_code=int(outcome == "failed"),
+    )
+    assert report[name]["outcome"] == outcome
+    assert remedy in report[name]["remedy"]
+
+
+def test_disabled_transparent_huge_pages_are_detected(tmp_path):
+    report = check_host(
+        tmp_path, preexec_fn=lambda: ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
+    )
+    check = report["huge_pages"]
+    assert check["outcome"] == ("ok" if check["message"] == "hugetlb pages" else "warning")
+
+
+def test_missing_directory_fails_and_is_not_created(tmp_path):
+    report = check_host(tmp_path / "missing", expected_exit_code=1)
+    assert "No such file or directory" in report["direct_io"]["message"]
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_data_directory_on_tmpfs_fails():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        report = check_host(directory, expected_exit_code=1)
+    # Only newer kernels accept O_DIRECT on tmpfs.
+    assert report.get("sync_latency", report["direct_io"])["outcome"] == "failed"
+
+
+def test_witness_file_must_be_on_another_file_system(tmp_path):
+    for witness_path, outcome in [(tmp_path / "witness", "warning"), ("/dev/shm/witness", "ok")]:
+        report = check_host(tmp_path, "--witness-file", witness_path)
+        assert report["witness_file"]["outcome"] == outcome
+
+
+@pytest.mark.parametrize(
+    "argument", ["--processes=0", "--processes=5000000000", "--pool-size=1MiB", "--workers=0"]
+)
+def test_value_outside_its_range_is_a_usage_error(argument):
+    result = run_cli("check-host", argument, expected_exit_code=2)
+    assert argument.split("=")[0] in result.stderr
