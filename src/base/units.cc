@@ -8,6 +8,8 @@
 #include <optional>
 #include <span>
 
+#include "base/text.h"
+
 namespace pagepool {
 namespace {
 
@@ -39,13 +41,6 @@ constexpr auto kDisplayedDurationUnits =
 
 // Every integer up to this value is exact in a double: 8 PiB, or 104 days.
 constexpr double kMaximumQuantity = 0x1p53;
-
-std::string_view trim_whitespace(std::string_view text) {
-  constexpr std::string_view kWhitespace = " \t\r\n";
-  const std::size_t first_index = text.find_first_not_of(kWhitespace);
-  if (first_index == std::string_view::npos) return {};
-  return text.substr(first_index, text.find_last_not_of(kWhitespace) - first_index + 1);
-}
 
 std::optional<std::uint64_t> parse_quantity(std::string_view text, std::span<const Unit> units) {
   text = trim_whitespace(text);

@@ -13,3 +13,6 @@ foreach(module ${entries})
     set_tests_properties(${module}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
   endif()
 endforeach()
+
+# The pool fixture creates its pool as the supervisor does.
+target_link_libraries(pool_test PRIVATE pagepool_resize)

@@ -14,8 +14,8 @@
 #include "resize/coordinator.h"
 #include "resize/resize_status.h"
 #include "storage/manifest.h"
+#include "support/pool_fixture.h"
 #include "support/temporary_directory.h"
-#include "unit/resize/pool_fixture.h"
 
 namespace pagepool {
 

@@ -8,7 +8,7 @@
 #include "resize/move_plan.h"
 #include "resize/resize_request.h"
 #include "resize/usage_aging.h"
-#include "unit/resize/pool_fixture.h"
+#include "support/pool_fixture.h"
 
 namespace pagepool {
 namespace {
