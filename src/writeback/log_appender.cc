@@ -14,11 +14,6 @@ namespace {
 constexpr std::uint32_t kMaxConsecutiveFailureCount = 5;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(40);
 
-// A tag identifies the batch and, modulo 8,192, the failures that preceded the attempt.
-std::uint64_t make_tag(Lsn batch_lsn, std::uint64_t failure_count) {
-  return failure_count << kLsnBitCount | batch_lsn;
-}
-
 }  // namespace
 
 LogAppender::LogAppender(const SharedState& shared, PoolMapping& mapping, File log_file,
@@ -70,31 +65,51 @@ void LogAppender::submit_writes(TimePoint now) {
       continue;
     if (is_overdue) log_.reissued_batch_count.add_as_owner(1);
     ++image.attempt_count;
-    ++image.in_flight_count;
     image.attempt_time = now;
-    engine_->enqueue_request({.operation = IoOperation::kDurableWrite,
-                              .descriptor = log_file_.get_descriptor(),
-                              .offset_bytes = shared_.get_config().get_log_offset_bytes(lsn),
-                              .buffer = image.buffer.get_bytes().first(image.size_bytes),
-                              .tag = make_tag(lsn, failure_count_)});
+    // A predecessor's sync can fail and discard this write's data, with nobody to see the error.
+    enqueue_request(IoOperation::kDurableWrite, image.buffer.get_bytes().first(image.size_bytes),
+                    {lsn, failure_count_, /*needs_read_back=*/has_predecessor_io_});
   }
   engine_->submit_requests();
 }
 
+void LogAppender::enqueue_request(IoOperation operation, std::span<std::byte> buffer,
+                                  Attempt attempt) {
+  ++images_.at(attempt.batch_lsn).in_flight_count;
+  engine_->enqueue_request(
+      {.operation = operation,
+       .descriptor = log_file_.get_descriptor(),
+       .offset_bytes = shared_.get_config().get_log_offset_bytes(attempt.batch_lsn),
+       .buffer = buffer,
+       .tag = next_tag_});
+  attempts_.emplace(next_tag_++, std::move(attempt));
+}
+
 void LogAppender::process_completions(TimePoint now) {
   engine_->reap_completions(completions_);
-  for (const IoCompletion& completion : completions_) {
-    const Lsn lsn = completion.tag & ((Lsn{1} << kLsnBitCount) - 1);
-    BatchImage& image = images_.at(lsn);
-    --image.in_flight_count;
-    const bool is_current_attempt = completion.tag == make_tag(lsn, failure_count_);
-    if (const int system_errno = completion.get_errno(image.size_bytes); system_errno != 0) {
-      handle_failure(system_errno, is_current_attempt, now);
-    } else if (is_current_attempt) {
-      image.is_durable = true;
-    }
-  }
+  for (const IoCompletion& completion : completions_) handle_completion(completion, now);
   release_published_images();
+}
+
+void LogAppender::handle_completion(const IoCompletion& completion, TimePoint now) {
+  Attempt attempt = std::move(attempts_.extract(completion.tag).mapped());
+  BatchImage& image = images_.at(attempt.batch_lsn);
+  --image.in_flight_count;
+  const std::span<const std::byte> stored_bytes = attempt.read_back_buffer.get_bytes();
+  int system_errno = completion.get_errno(image.size_bytes);
+  if (system_errno == 0 &&
+      !std::equal(stored_bytes.begin(), stored_bytes.end(), image.buffer.get_bytes().begin())) {
+    system_errno = EIO;
+  }
+  const bool is_current_attempt = attempt.failure_count == failure_count_;
+  if (system_errno != 0) return handle_failure(system_errno, is_current_attempt, now);
+  if (!is_current_attempt || image.is_durable) return;
+  if (std::exchange(attempt.needs_read_back, false)) {
+    attempt.read_back_buffer = AlignedBuffer(image.size_bytes);
+    const std::span<std::byte> buffer = attempt.read_back_buffer.get_bytes();
+    return enqueue_request(IoOperation::kRead, buffer, std::move(attempt));
+  }
+  image.is_durable = true;
 }
 
 // A failed sync may have discarded the data of any write that was in flight beside it, even one

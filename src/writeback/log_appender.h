@@ -49,8 +49,16 @@ class LogAppender {
     TimePoint attempt_time;
     bool is_durable = false;
   };
+  struct Attempt {
+    Lsn batch_lsn;
+    std::uint64_t failure_count;  // When it started.
+    bool needs_read_back;
+    AlignedBuffer read_back_buffer;  // Allocated once the write has succeeded.
+  };
 
   [[nodiscard]] AlignedBuffer take_buffer(std::size_t size_bytes);
+  void enqueue_request(IoOperation operation, std::span<std::byte> buffer, Attempt attempt);
+  void handle_completion(const IoCompletion& completion, TimePoint now);
   void handle_failure(int system_errno, bool is_current_attempt, TimePoint now);
   void release_published_images();
 
@@ -59,7 +67,9 @@ class LogAppender {
   PoolMapping& mapping_;
   File log_file_;
   BatchHeader header_;
-  std::map<Lsn, BatchImage> images_;  // Unpublished, or with a write in flight.
+  std::map<Lsn, BatchImage> images_;           // Unpublished, or with a write in flight.
+  std::map<std::uint64_t, Attempt> attempts_;  // By I/O tag.
+  std::uint64_t next_tag_ = 0;
   std::vector<AlignedBuffer> spare_buffers_;
   std::vector<IoCompletion> completions_;
   bool has_predecessor_io_ = true;

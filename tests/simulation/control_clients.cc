@@ -51,8 +51,8 @@ void check_settled_pool(const SharedState& shared, bool is_committed) {
   }
   for (const ProcessSlot& slot : shared.get_used_slots()) {
     const bool is_live = slot.state.load() == SlotState::kActive && slot.liveness.is_held();
-    // A process that is still joining has mapped nothing, and maps the current size first.
-    SIMULATION_REQUIRE(!is_committed || !is_live || slot.touched_extent_count.load() == 0 ||
+    // A process that is still joining is not listed, and uses no frame before it has arrived.
+    SIMULATION_REQUIRE(!is_committed || !is_live || slot.arrived_generation.load() == 0 ||
                            slot.arrived_generation.load() >= committed.generation,
                        "P2: pid {} is not on the committed generation", slot.pid.load());
   }
