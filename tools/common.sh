@@ -8,16 +8,16 @@ fail() {
 
 # Installs the missing packages from the given sections of tools/packages.txt.
 install_packages() {
-  local package missing_packages=() sudo_command=()
+  local alternatives missing_packages=() sudo_command=()
   command -v dpkg-query >/dev/null ||
     fail "this script needs Debian; install the equivalents of tools/packages.txt and use cmake"
-  while read -r package; do
-    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
-      missing_packages+=("$package")
+  while read -ra alternatives; do
+    if [[ $(dpkg-query -W -f '<${db:Status-Status}>' "${alternatives[@]}" 2>&1) != *'<installed>'* ]]; then
+      missing_packages+=("${alternatives[0]}")
     fi
   done < <(awk -v sections="$*" '
     /^\[/ { selected = index(sections, substr($1, 2, length($1) - 2)); next }
-    selected && /^[a-z0-9]/ { print $1 }' tools/packages.txt)
+    selected && /^[a-z0-9]/ { gsub(/\|/, " "); print }' tools/packages.txt)
   ((${#missing_packages[@]} > 0)) || return 0
   if ((EUID != 0)); then
     command -v sudo >/dev/null ||
@@ -27,7 +27,8 @@ install_packages() {
   echo "Installing ${missing_packages[*]}"
   "${sudo_command[@]}" apt-get update -qq
   "${sudo_command[@]}" env DEBIAN_FRONTEND=noninteractive \
-    apt-get install -qq --no-install-recommends --no-remove "${missing_packages[@]}"
+    apt-get install -qq -o DPkg::Lock::Timeout=300 --no-install-recommends --no-remove \
+    "${missing_packages[@]}"
 }
 
 # Usage: build_target BUILD_DIRECTORY TARGET [CMAKE_OPTION]...
