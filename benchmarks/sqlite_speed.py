@@ -79,6 +79,7 @@ WORKLOADS = [
     Workload("Read 1 row, 4 processes", [read_one_row] * 4),
     Workload("Read 1,000 rows", [read_range]),
     Workload("Read 1 row, 4 processes beside a writer", [read_one_row] * 4, [update_one_row]),
+    Workload("Update 1 row beside 4 reading processes", [update_one_row], [read_one_row] * 4),
 ]
 
 
@@ -133,8 +134,10 @@ def measure_rate(uri: str, workload: Workload, row_ids: list[int], seconds: floa
         results = pool.starmap(run_client, jobs, chunksize=1)
     assert sum_counters(uri) - initial_sum == sum(count for _, count, _ in results)
     timed_results = results[: len(workload.timed)]
-    elapsed_seconds = max(end_time for _, _, end_time in timed_results) - start_time
-    return sum(count for count, _, _ in timed_results) / elapsed_seconds
+    # The window ends with the first transaction after the deadline. Each other process has one
+    # later transaction, which mostly measures the busy handler's sleep.
+    elapsed_seconds = min(end_time for _, _, end_time in timed_results) - start_time
+    return (sum(count - 1 for count, _, _ in timed_results) + 1) / elapsed_seconds
 
 
 def draw_row_ids() -> list[int]:
@@ -170,6 +173,7 @@ def main() -> None:
     parser.add_argument("--data-dir", default="/var/tmp", help="a directory on the disk to measure")
     parser.add_argument("--seconds", type=float, default=3, help="duration of one run")
     parser.add_argument("--repeats", type=int, default=3, help="alternating runs of each system")
+    parser.add_argument("--workload", default="", help="a part of the names of the workloads")
     options = parser.parse_args()
     with open_database("file::memory:") as connection:
         connection.enable_load_extension(True)
@@ -185,7 +189,7 @@ def main() -> None:
         create_table(pagepool_uri, "DELETE")
         create_table(stock_uri, "WAL")
         print("| Transactions per second | pagepool | Stock WAL | Ratio |\n|---|---|---|---|")
-        for workload in WORKLOADS:
+        for workload in (entry for entry in WORKLOADS if options.workload in entry.name):
             rates: dict[str, list[float]] = {pagepool_uri: [], stock_uri: []}
             row_ids = draw_row_ids()
             for _, uri in itertools.product(range(options.repeats), rates):

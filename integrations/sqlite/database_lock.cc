@@ -11,6 +11,12 @@
 namespace pagepool::sqlite {
 namespace {
 
+constexpr Duration kPollingInterval = std::chrono::microseconds(50);
+constexpr Duration kMaxReaderWait = std::chrono::milliseconds(20);
+constexpr Duration kMaxWriterWait = std::chrono::milliseconds(1);
+// The busy timeout does not count these waits, so a reader behind a long transaction omits most.
+constexpr Duration kWaitBackoff = 10 * kMaxReaderWait;
+
 // A child's copy of a descriptor would keep the locks of a killed parent, so the child closes it.
 // The set is never destroyed: connections may close in atexit.
 constinit std::set<DatabaseLock*>* all_locks = nullptr;
@@ -78,15 +84,36 @@ bool DatabaseLock::try_lock_byte(LockByte byte, LockByte conflicting_byte) {
   return false;
 }
 
+bool DatabaseLock::wait_until_unlocked(LockByte byte, Duration timeout) {
+  for (const TimePoint deadline = get_time() + timeout; is_locked_by_others(byte);) {
+    if (get_time() >= deadline) return false;
+    sleep_for(kPollingInterval);
+  }
+  return true;
+}
+
+bool DatabaseLock::acquire_shared_lock() {
+  if (try_lock_byte(kSharedByte, kPendingByte)) return true;
+  if (get_time() < next_wait_time_) return false;
+  control_lock(F_OFD_SETLK, F_RDLCK, kWaitingByte);
+  const bool has_commit_ended = wait_until_unlocked(kPendingByte, kMaxReaderWait);
+  const bool is_locked = has_commit_ended && try_lock_byte(kSharedByte, kPendingByte);
+  control_lock(F_OFD_SETLK, F_UNLCK, kWaitingByte);
+  if (!has_commit_ended) next_wait_time_ = get_time() + kWaitBackoff;
+  return is_locked;
+}
+
 bool DatabaseLock::raise_level(int level) {
   if (level <= level_) return true;
-  if (level == SQLITE_LOCK_SHARED && !try_lock_byte(kSharedByte, kPendingByte)) return false;
+  if (level == SQLITE_LOCK_SHARED && !acquire_shared_lock()) return false;
   if (level == SQLITE_LOCK_RESERVED && !try_lock_byte(kReservedByte, kReservedByte)) return false;
   if (level >= SQLITE_LOCK_PENDING && level_ < SQLITE_LOCK_PENDING) {
+    wait_until_unlocked(kWaitingByte, kMaxWriterWait);
     if (!try_lock_byte(kPendingByte, kPendingByte)) return false;
     level_ = SQLITE_LOCK_PENDING;
   }
-  if (level == SQLITE_LOCK_EXCLUSIVE && is_locked_by_others(kSharedByte)) return false;
+  if (level == SQLITE_LOCK_EXCLUSIVE && !wait_until_unlocked(kSharedByte, kMaxWriterWait))
+    return false;
   level_ = level;
   return true;
 }
