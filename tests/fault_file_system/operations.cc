@@ -153,6 +153,8 @@ void* handle_init(fuse_conn_info* connection, fuse_config* config) {
   connection->max_background = kMaxConcurrentRequestCount;
   connection->congestion_threshold = kMaxConcurrentRequestCount;
   config->direct_io = 1;
+  // A power loss removes entries without telling the kernel.
+  config->entry_timeout = 0;
   config->use_ino = 1;
   config->hard_remove = 1;
   config->nullpath_ok = 1;

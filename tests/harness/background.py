@@ -1,5 +1,6 @@
 """Threads that repeat one step while a test runs."""
 
+import functools
 import os
 import tempfile
 import threading
@@ -31,14 +32,15 @@ class BackgroundLoop:
             self._raise_error()
 
     def wait_for_steps(self, count, timeout_s=60.0):
-        """Waits until `count` further steps have started and ended."""
-        end_count = self.step_count + count + 1
+        """Waits until `count` further steps have started and ended, each within `timeout_s`."""
 
-        def is_complete():
+        def has_ended(step_index):
             self._raise_error()
-            return self.step_count >= end_count
+            return self.step_count > step_index
 
-        wait_until(is_complete, f"{count} steps of {self._step.__qualname__}", timeout_s)
+        first_index = self.step_count
+        for index in range(first_index, first_index + count + 1):
+            wait_until(functools.partial(has_ended, index), f"a step of {self._step}", timeout_s)
 
     def _raise_error(self):
         if self._error:

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import threading
 
 from harness.binaries import BUILD_DIRECTORY
 from harness.wait import wait_until
@@ -32,6 +33,7 @@ class FaultFileSystem:
         self.mount_directory = directory / "mount"
         self.backing_directory.mkdir()
         self.mount_directory.mkdir()
+        self._lock = threading.Lock()
         self._process = subprocess.Popen(
             [BUILD_DIRECTORY / "fault_file_system", self.backing_directory, self.mount_directory],
             stdin=subprocess.PIPE,
@@ -41,8 +43,9 @@ class FaultFileSystem:
         self.restore_power()  # The reply shows that the mount exists.
 
     def execute_command(self, *words):
-        print(*words, file=self._process.stdin, flush=True)
-        reply = self._process.stdout.readline()
+        with self._lock:
+            print(*words, file=self._process.stdin, flush=True)
+            reply = self._process.stdout.readline()
         assert reply.strip().isdigit(), f"fault_file_system replied {reply!r} to {words}"
         return int(reply)
 

@@ -66,6 +66,9 @@ class PageClient:
         request = self._connection.last_request
         write_ids = []
         for page_number, page in zip(page_numbers, pages, strict=True):
+            if isinstance(page, Exception):
+                self._recorder.requests.append(request._replace(error=page))
+                continue
             try:
                 write_ids.append(parse_write_id(page_number, page))
             except InvalidPageError as error:
@@ -143,9 +146,7 @@ class VerifiedLoad:
         self._exit_stack = contextlib.ExitStack()
 
     def __enter__(self):
-        client = self.create_client()
-        for batch in split_batches(range(self.page_count)):
-            client.write_pages(batch)
+        self.write_all_pages()
         for loop in self._probes + self._loops:
             self._exit_stack.enter_context(loop)
         return self
@@ -169,6 +170,12 @@ class VerifiedLoad:
     def create_client(self):
         return PageClient(self.server, self.recorder)
 
+    def write_all_pages(self):
+        """Writes every page that is not private to one client."""
+        client = self.create_client()
+        for batch in split_batches(range(self.shared_page_count)):
+            client.write_pages(batch)
+
     def read_all_pages(self):
         client = self.create_client()
         for batch in split_batches(range(self.page_count)):
@@ -180,9 +187,9 @@ class VerifiedLoad:
             loop.wait_for_steps(1)
 
     @contextlib.contextmanager
-    def expect_outage(self, allows_disconnect=True):
+    def expect_outage(self, allows_disconnect=True, allows_io_errors=False):
         """Time inside this block does not count as a request's delay."""
-        exemption = Exemption(allows_disconnect, time.monotonic())
+        exemption = Exemption(allows_disconnect, time.monotonic(), math.inf, allows_io_errors)
         self.recorder.exemptions.append(exemption)
         yield
         exemption.end_time = time.monotonic()

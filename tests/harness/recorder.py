@@ -11,6 +11,7 @@ from harness.history import find_violations
 from harness.wait import wait_until
 
 MAX_REQUEST_DURATION_S = 2.0  # P4
+IO_ERRORS = ("IOERR", "UNKNOWN")
 
 
 class Request(NamedTuple):
@@ -35,6 +36,20 @@ class Exemption:
     allows_disconnect: bool
     start_time: float
     end_time: float = math.inf
+    # A server outlives a simulated power loss of its disk for a moment.
+    allows_io_errors: bool = False
+
+    def excuses_error(self, request):
+        if isinstance(request.error, redis.ConnectionError):
+            return (
+                self.allows_disconnect
+                and self.get_overlap_s(request.connect_time, request.end_time) > 0
+            )
+        return (
+            self.allows_io_errors
+            and str(request.error).startswith(IO_ERRORS)
+            and self.get_overlap_s(request.start_time, request.end_time) > 0
+        )
 
     def get_overlap_s(self, start_time, end_time):
         return max(0.0, min(end_time, self.end_time) - max(start_time, self.start_time))
@@ -64,7 +79,7 @@ class Recorder:
 
     def _find_request_violations(self):
         for request in self.requests:
-            if request.error and not self._is_expected_disconnect(request):
+            if request.error and not any(entry.excuses_error(request) for entry in self.exemptions):
                 yield f"request failed: {request}"
             if (duration_s := self.get_duration_s(request)) > MAX_REQUEST_DURATION_S:
                 start_time = time.gmtime(request.start_time + time.time() - time.monotonic())
@@ -72,13 +87,6 @@ class Recorder:
                     f"slow request: {request.command} took {duration_s:.2f} s "
                     f"from {time.strftime('%T', start_time)} UTC"
                 )
-
-    def _is_expected_disconnect(self, request):
-        return isinstance(request.error, redis.ConnectionError) and any(
-            exemption.allows_disconnect
-            and exemption.get_overlap_s(request.connect_time, request.end_time) > 0
-            for exemption in self.exemptions
-        )
 
     def _find_generation_violations(self):
         first_observations = {}
@@ -124,8 +132,8 @@ class RecordedConnection:
         self.last_request = Request(
             arguments[0], self._connect_time, start_time, time.monotonic(), failure
         )
-        # A resize or a checkpoint has no bound on its duration.
-        if failure or arguments[0] not in ("POOL.RESIZE", "POOL.CHECKPOINT"):
+        # The duration of these commands depends on the amount of data.
+        if failure or arguments[0] not in ("POOL.RESIZE", "POOL.CHECKPOINT", "PAGE.SCAN"):
             self._recorder.requests.append(self.last_request)
         if isinstance(reply, redis.ConnectionError | redis.TimeoutError):
             self._connect()

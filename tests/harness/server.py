@@ -35,6 +35,7 @@ def is_process_alive(pid):
 
 def send_signal(pid, signal_number):
     """Signals a server process, which may have exited since it was listed."""
+    assert pid > 0, f"pid={pid} would address a process group"
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, signal_number)
 

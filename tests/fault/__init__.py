@@ -1,0 +1,1 @@
+"""Fault tests on real processes. docs/guarantees.md maps them to the promises."""

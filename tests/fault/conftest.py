@@ -1,0 +1,40 @@
+"""Spreads the I/O backends and the resize modes over the fault tests."""
+
+import hashlib
+
+import pytest
+
+IO_BACKENDS = ("io_uring", "aio")
+
+
+def _select_modes(test_name, is_inverted=False):
+    bits = [(byte + is_inverted) % 2 for byte in hashlib.sha256(test_name.encode()).digest()]
+    return {
+        "io_backend": IO_BACKENDS[bits[0]],
+        "barrier_mode": ("concurrent", "blocking")[bits[1]],
+        "drain_mode": ("log", "checkpoint")[bits[2]],
+    }
+
+
+@pytest.fixture
+def sampled_modes(request):
+    """Server options that follow from the name of the test case, for tests with many cases."""
+    modes = _select_modes(request.node.name)
+    print(modes)
+    return modes
+
+
+@pytest.fixture(params=IO_BACKENDS)
+def modes(request):
+    """Runs the test twice, so that it meets each backend, barrier mode and drain mode."""
+    modes = _select_modes(request.node.originalname, is_inverted=request.param == "aio")
+    modes["io_backend"] = request.param
+    print(modes)
+    return modes
+
+
+@pytest.fixture
+def create_fuse_server(file_system, create_server, modes):
+    """Like create_server, with the data directory on the fault file system."""
+    defaults = modes | {"data_dir": file_system.mount_directory / "data"}
+    return lambda **options: create_server(**defaults | options)

@@ -1,0 +1,25 @@
+"""Brings a server back from a fault of its disk."""
+
+from harness.wait import wait_until
+
+
+def wait_for_checkpoint(load):
+    connection = load.connect()
+
+    def try_checkpoint():
+        reply = connection.execute_command("POOL.CHECKPOINT", expected_errors=("IOERR",))
+        return not isinstance(reply, Exception)
+
+    wait_until(try_checkpoint, "a successful checkpoint")
+
+
+def restart_after_power_loss(server, file_system):
+    server.kill()
+    file_system.restore_power()
+    server.start()
+
+
+def cut_power_and_restart(load, file_system, seed):
+    with load.expect_outage(allows_io_errors=True):
+        file_system.cut_power(seed)
+        restart_after_power_loss(load.server, file_system)

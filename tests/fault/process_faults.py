@@ -1,0 +1,49 @@
+"""Signals server processes while a VerifiedLoad runs."""
+
+import json
+import random
+import signal
+
+from harness.server import is_process_alive, send_signal
+from harness.wait import wait_until
+
+POOL_ROLES = ("worker", "wal_writer", "checkpointer", "coordinator")
+
+
+class ProcessKiller:
+    def __init__(self, load, roles=POOL_ROLES):
+        self.killed_pids = set()
+        self._connection = load.connect()
+        self._roles = roles
+        self._random = random.Random(1)
+
+    def kill_random_process(self):
+        if isinstance(reply := self._connection.execute_command("POOL.PROCESSES"), Exception):
+            return
+        if pids := [entry["pid"] for entry in json.loads(reply) if entry["role"] in self._roles]:
+            pid = self._random.choice(pids)
+            send_signal(pid, signal.SIGKILL)
+            self.killed_pids.add(pid)
+
+
+def signal_role(server, role, signal_number):
+    """Signals every process of `role` and returns their pids."""
+    pids = wait_until(lambda: server.get_pids(role), f"a process with role {role}")
+    for pid in pids:
+        send_signal(pid, signal_number)
+    return pids
+
+
+def wait_for_exit(*pids):
+    wait_until(lambda: not any(map(is_process_alive, pids)), f"the exit of pids {pids}")
+
+
+def crash_and_restart(load):
+    with load.expect_outage():
+        load.server.restart(kill=True)
+
+
+def restart_after_crash(server, rule):
+    rule.wait_until_fired()
+    assert server.process.wait(30) == -signal.SIGKILL
+    server.start()

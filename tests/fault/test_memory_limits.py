@@ -1,0 +1,154 @@
+"""Refusals and rollbacks leave neither memory allocated nor frames unusable (P5)."""
+
+import contextlib
+import functools
+import os
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+import redis
+
+from fault.process_faults import signal_role
+from harness.background import BackgroundLoop
+from harness.failpoints import Action
+from harness.load import VerifiedLoad
+from harness.pages import MIB, PAGE_SIZE_BYTES, read_write_ids
+from harness.resizer import Resizer
+from harness.wait import wait_until
+
+
+class MemoryCgroup:
+    """A child of this process's memory cgroup."""
+
+    def __init__(self):
+        lines = Path("/proc/self/cgroup").read_text().splitlines()
+        paths = dict(line.split(":", 2)[1:] for line in lines)
+        is_version_1 = "memory" in paths
+        parent = "/memory" + paths["memory"] if is_version_1 else paths[""]
+        self.directory = Path(f"/sys/fs/cgroup{parent}/pagepool-test-{os.getpid()}")
+        self.directory.mkdir()
+        self._limit_name = "memory.limit_in_bytes" if is_version_1 else "memory.max"
+        self.command_prefix = (
+            "sh",
+            "-c",
+            'echo $$ > "$0" && exec "$@"',
+            self.directory / "cgroup.procs",
+        )
+
+    def set_limit(self, limit_bytes):
+        (self.directory / self._limit_name).write_text(str(limit_bytes))
+
+
+@pytest.fixture
+def cgroup():
+    cgroup = MemoryCgroup()
+    yield cgroup
+    wait_until(lambda: not (cgroup.directory / "cgroup.procs").read_text(), "an empty cgroup")
+    cgroup.directory.rmdir()
+
+
+def get_shared_memory_bytes(server):
+    """Returns what the kernel has allocated for the server's System V segments."""
+    names, *rows = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
+    segments = [dict(zip(names, map(int, row), strict=True)) for row in rows]
+    return sum(segment["rss"] for segment in segments if segment["cpid"] == server.process.pid)
+
+
+@contextlib.contextmanager
+def expect_memory_refusal(server):
+    pids = sorted(server.get_pids())
+    generation = server.get_status()["generation"]
+    allocated_bytes = get_shared_memory_bytes(server)
+    with pytest.raises(redis.ResponseError, match="^REFUSED reason_code=insufficient_memory"):
+        yield
+    # The margin is for the buffers of new connections.
+    assert 128 * MIB <= get_shared_memory_bytes(server) <= allocated_bytes + 8 * MIB
+    assert sorted(server.get_pids()) == pids
+    assert server.resize_pool(192 * MIB)["generation"] == generation + 1
+
+
+def test_grow_beyond_the_cgroup_limit_is_refused(cgroup, start_server, modes):
+    cgroup.set_limit(768 * MIB)
+    server = start_server(command_prefix=cgroup.command_prefix, **modes)
+    with VerifiedLoad(server) as load:
+        with expect_memory_refusal(server):
+            server.resize_pool(1024 * MIB)
+        # The largest size that the server accepts must be safe too.
+        with pytest.raises(redis.ResponseError, match="insufficient_memory"):
+            for size_mib in range(256, 769, 64):
+                server.resize_pool(size_mib * MIB)
+        load.write_all_pages()
+    assert server.get_status()["restart_count"] == 0
+
+
+def test_cgroup_limit_lowered_after_admission_refuses_the_grow(cgroup, start_server, modes):
+    server = start_server(
+        failpoints=True, command_prefix=cgroup.command_prefix, stall_timeout="60s", **modes
+    )
+    client = server.connect()
+    rule = server.failpoints.arm("coordinator.prepare", Action.STOP)
+    with VerifiedLoad(server), expect_memory_refusal(server):
+        client.connection.send_command("POOL.RESIZE", 1024 * MIB)
+        coordinator = psutil.Process(rule.wait_until_fired())
+        wait_until(lambda: coordinator.status() == psutil.STATUS_STOPPED, "a stopped coordinator")
+        cgroup.set_limit(768 * MIB)
+        coordinator.resume()
+        client.connection.read_response()
+
+
+def test_grow_beyond_the_host_memory_is_refused(start_server, modes):
+    server = start_server(**modes)
+    size_bytes = psutil.virtual_memory().total + 1024 * MIB
+    # If the check is broken, the test ends here, before the server exhausts the host's memory.
+    with pytest.raises(redis.ResponseError, match="insufficient_memory"):
+        server.resize_pool(size_bytes, "DRYRUN")
+    with VerifiedLoad(server), expect_memory_refusal(server):
+        server.resize_pool(size_bytes)
+
+
+def count_cacheable_pages(server, page_count):
+    """Returns the most hits in one of several passes over `page_count` pages."""
+    client = server.connect()
+    hit_counts = []
+    for _ in range(6):
+        miss_count = server.get_status()["miss_count"]
+        read_write_ids(client, range(page_count))
+        hit_counts.append(page_count - (server.get_status()["miss_count"] - miss_count))
+    return max(hit_counts)
+
+
+def test_hundred_failed_shrinks_leave_the_capacity_unchanged(file_system, create_fuse_server):
+    server = create_fuse_server(failpoints=True, wal_size="512MiB").start()
+    page_count = int(0.97 * 128 * MIB / PAGE_SIZE_BYTES)
+    with VerifiedLoad(server, page_count, interval_s=0.02) as load:
+        rule = file_system.add_rule("write", "*.pages", "throttle", 4 * MIB, count=None)
+        # A shrink that the slow disk does not stop exceeds its timeout with all frames retired.
+        server.failpoints.arm("coordinator.after_drain", Action.SLEEP, 100, sleep_duration_ms=100)
+        resizer = Resizer(load, [64 * MIB], requires_commit=False, arguments=("TIMEOUT", 100))
+        for _ in range(100):
+            resizer.resize_pool()
+        assert resizer.error_counts.total() == 100
+        rule.remove()
+    assert count_cacheable_pages(server, page_count) == page_count
+
+
+def test_minimum_pool_serves_more_requests_in_flight_than_it_has_frames(start_server, modes):
+    server = start_server(pool_size="64MiB", wal_size="256MiB", workers=12, **modes)
+    with VerifiedLoad(server, page_count=16384) as load, contextlib.ExitStack() as stack:
+        # The offered load exceeds the disk's bandwidth, so the test is about progress, not delay.
+        stack.enter_context(load.expect_outage(allows_disconnect=False))
+        page_ranges = [range(index * 1024, (index + 1) * 1024) for index in range(12)]
+        steps = [
+            functools.partial(load.create_client().write_pages, pages) for pages in page_ranges
+        ]
+        steps += [
+            functools.partial(load.create_client().read_pages, pages) for pages in page_ranges[:4]
+        ]
+        loops = [stack.enter_context(BackgroundLoop(step, interval_s=0)) for step in steps]
+        # While the wal_writer is stopped, 12,288 pages wait for 8,192 frames.
+        signal_role(server, "wal_writer", signal.SIGSTOP)
+        for loop in loops:
+            loop.wait_for_steps(1)
+        stack.enter_context(Resizer(load)).wait_for_steps(2)
