@@ -134,7 +134,7 @@ def test_pausing_the_instance_for_ten_seconds_kills_nobody(start_server, sampled
 def test_process_stopped_at_its_start_joins_after_a_shrink(start_server, modes, name):
     server = start_server(failpoints=True, workers=1, stall_timeout="60s", **modes)
     [old_pid] = server.get_pids("worker")
-    with VerifiedLoad(server) as load:
+    with VerifiedLoad(server):
         rule = server.failpoints.arm(name, Action.STOP)
         server.execute_command("POOL.WORKERS", 2)
         new_pid = rule.wait_until_fired()

@@ -1,0 +1,60 @@
+"""Checks spec/resize.pml exhaustively with Spin, and shows that the check finds planted bugs."""
+
+import subprocess
+
+import pytest
+
+from harness.binaries import REPOSITORY_DIRECTORY
+
+BARRIER_MODES = ["CONCURRENT", "BLOCKING"]
+
+
+def check_model(directory, *definitions, checks_liveness=False):
+    """Returns the verifier's report."""
+
+    def run_command(*command):
+        return subprocess.run(
+            command, cwd=directory, check=True, stdout=subprocess.PIPE, text=True
+        ).stdout
+
+    flags = [f"-D{definition}" for definition in definitions]
+    run_command("spin", *flags, "-a", REPOSITORY_DIRECTORY / "spec/resize.pml")
+    compiler_flags = ["-DNFAIR=4"] if checks_liveness else ["-DSAFETY", "-DNOCLAIM"]
+    run_command(
+        "cc", "-O1", "-w", "-DNOREDUCE", "-DMEMLIM=8192", *compiler_flags, "-o", "pan", "pan.c"
+    )
+    report = run_command("./pan", "-n", "-m1000000", *(["-a", "-f"] if checks_liveness else []))
+    print(report)
+    return report
+
+
+def assert_verified(report):
+    assert "errors: 0" in report
+    assert "Search not completed" not in report
+    assert "max search depth too small" not in report
+
+
+@pytest.mark.parametrize("mode", BARRIER_MODES)
+def test_protocol_is_safe(tmp_path, mode):
+    assert_verified(check_model(tmp_path, mode, "RESIZE_COUNT=3", "FAULT_COUNT=3"))
+
+
+@pytest.mark.parametrize("mode", BARRIER_MODES)
+def test_every_resize_ends(tmp_path, mode):
+    assert_verified(check_model(tmp_path, mode, checks_liveness=True))
+
+
+@pytest.mark.parametrize("mode", BARRIER_MODES)
+@pytest.mark.parametrize(
+    "mutant", ["WITHOUT_JOIN_FENCE", "WITHOUT_STEP_FENCE", "WITHOUT_SECOND_BARRIER"]
+)
+def test_mutant_lets_a_process_serve_from_an_old_generation(tmp_path, mode, mutant):
+    report = check_model(tmp_path, mode, mutant)
+    assert "assertion violated" in report
+    assert "mapped_generation>=committed_generation" in report
+
+
+def test_mutant_without_a_watchdog_never_ends_a_resize(tmp_path):
+    assert "acceptance cycle (at depth" in check_model(
+        tmp_path, "WITHOUT_WATCHDOG", checks_liveness=True
+    )
