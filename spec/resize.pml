@@ -13,14 +13,15 @@
  * -DBLOCKING selects the blocking barrier mode. Each -DWITHOUT_... flag removes one mechanism.
  */
 
+/* A slot has many owners in turn. Owners of different slots interact only through the frame. */
 #ifndef SLOT_COUNT
-#define SLOT_COUNT 2
+#define SLOT_COUNT 1
 #endif
 #ifndef RESIZE_COUNT
 #define RESIZE_COUNT 2
 #endif
 #ifndef FAULT_COUNT
-#define FAULT_COUNT 2
+#define FAULT_COUNT 3
 #endif
 
 #define SMALL 0

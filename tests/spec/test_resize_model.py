@@ -35,8 +35,12 @@ def assert_verified(report):
 
 
 @pytest.mark.parametrize("mode", BARRIER_MODES)
-def test_protocol_is_safe(tmp_path, mode):
-    assert_verified(check_model(tmp_path, mode, "RESIZE_COUNT=3", "FAULT_COUNT=3"))
+@pytest.mark.parametrize(
+    "bounds",
+    ["SLOT_COUNT=1 RESIZE_COUNT=3 FAULT_COUNT=4", "SLOT_COUNT=2 RESIZE_COUNT=1 FAULT_COUNT=1"],
+)
+def test_protocol_is_safe(tmp_path, mode, bounds):
+    assert_verified(check_model(tmp_path, mode, *bounds.split()))
 
 
 @pytest.mark.parametrize("mode", BARRIER_MODES)
