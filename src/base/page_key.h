@@ -29,6 +29,7 @@ constexpr std::uint32_t get_volume_index(VolumeId volume_id) {
 }
 
 struct alignas(8) PageKey {
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the generated comparison with 0.
   auto operator<=>(const PageKey&) const = default;
 
   VolumeId volume_id;
