@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/failpoint.h"
 
 namespace pagepool {
@@ -67,26 +68,41 @@ void VolumeFileWriter::enqueue_request(VolumeIterator volume, const File& file,
   Request& request = requests_[request_index];
   request.volume = volume;
   request.file = &file;
-  request.size_bytes = size_bytes;
+  request.io = {operation, file.get_descriptor(), offset_bytes, buffer, request_index};
   ++volume->in_flight_count;
-  engine_->enqueue_request({operation, file.get_descriptor(), offset_bytes, buffer, request_index});
+  engine_->enqueue_request(request.io);
 }
 
 void VolumeFileWriter::process_completions() {
   engine_->reap_completions(completions_);
-  for (const IoCompletion& completion : completions_) {
-    const Request& request = requests_[completion.tag];
-    if (const int system_errno = completion.get_errno(request.size_bytes);
-        system_errno != 0 && !error_) {
-      error_ =
-          make_system_error(system_errno, "cannot {} '{}'",
-                            request.size_bytes == 0 ? "sync" : "write", request.file->get_path())
-              .value();
-    }
-    unused_request_indexes_.push_back(completion.tag);
-    --request.volume->in_flight_count;
-    advance_closing(request.volume);
+  for (const IoCompletion& completion : completions_) handle_completion(completion);
+}
+
+// A lost or misplaced page write fails its checksum later. A lost checksum write would leave
+// records that say "never written", and so give zeros. Checksum blocks are therefore read back.
+void VolumeFileWriter::handle_completion(const IoCompletion& completion) {
+  Request& request = requests_[completion.tag];
+  IoRequest& io = request.io;
+  int system_errno = completion.get_errno(io.buffer.size());
+  if (system_errno == 0 && io.operation == IoOperation::kWrite &&
+      request.file == &request.volume->checksums) {
+    request.expected_checksum = compute_crc32c(io.buffer);
+    io.operation = IoOperation::kRead;
+    return engine_->enqueue_request(io);
   }
+  if (system_errno == 0 && io.operation == IoOperation::kRead &&
+      compute_crc32c(io.buffer) != request.expected_checksum) {
+    system_errno = EIO;
+  }
+  if (system_errno != 0 && !error_) {
+    error_ = make_system_error(system_errno, "cannot {} '{}'",
+                               io.operation == IoOperation::kSyncData ? "sync" : "write",
+                               request.file->get_path())
+                 .value();
+  }
+  unused_request_indexes_.push_back(completion.tag);
+  --request.volume->in_flight_count;
+  advance_closing(request.volume);
 }
 
 VolumeId VolumeFileWriter::get_current_volume() const {

@@ -69,12 +69,14 @@ class VolumeFileWriter {
     AlignedBuffer buffer;
     VolumeIterator volume;
     const File* file = nullptr;
-    std::size_t size_bytes = 0;
+    IoRequest io{};
+    std::uint32_t expected_checksum = 0;  // Of a read-back.
   };
 
   Result<bool> open_files(VolumeId volume_id);
   void enqueue_request(VolumeIterator volume, const File& file, IoOperation operation,
                        std::uint64_t offset_bytes, std::size_t size_bytes);
+  void handle_completion(const IoCompletion& completion);
   void advance_closing(VolumeIterator volume);
 
   const DataPaths& paths_;
