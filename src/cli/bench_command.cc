@@ -44,6 +44,7 @@ struct BenchArguments {
   BenchOptions options;
   std::string preset = "quick";
   std::array<std::optional<std::uint64_t>, kScaleOptions.size()> scale_values;
+  std::uint64_t rate_percent = 100;
   std::string transport = "resp";
   std::string pattern = "zipf";
   std::string zipf_exponent = "0.99";
@@ -92,6 +93,7 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
       add_count_option(command, option.name, arguments.scale_values[index], option.description);
     }
   }
+  add_count_option(command, "--rate-percent", arguments.rate_percent, "Scales both rates");
   add_count_option(command, "--clients,--connections", options.client_count,
                    "Connections, or busy attached processes");
   add_flag(command, "--closed-loop", options.is_closed_loop,
@@ -187,6 +189,9 @@ Result<BenchOptions> resolve_options(const BenchArguments& arguments) {
   for (std::size_t index = 0; index < kScaleOptions.size(); ++index) {
     if (const auto value = arguments.scale_values[index])
       options.scale.*kScaleOptions[index].field = *value;
+  }
+  for (std::uint64_t* rate : {&options.scale.read_rate, &options.scale.write_rate}) {
+    *rate = *rate * arguments.rate_percent / 100;
   }
   PAGEPOOL_ASSIGN(choice, parse_choice("--transport", arguments.transport, bench::kTransportNames));
   options.transport = static_cast<bench::Transport>(choice);

@@ -1,0 +1,1 @@
+"""Measurements of the performance targets T1 to T15."""

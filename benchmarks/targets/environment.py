@@ -1,0 +1,112 @@
+"""The scale of a measurement, and the programs that it runs."""
+
+import json
+import shlex
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+MIB = 1 << 20
+GIB = 1 << 30
+BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
+
+Report = dict[str, Any]
+
+
+class MeasurementError(Exception):
+    """A run failed, so that its figures do not count."""
+
+
+@dataclass(frozen=True)
+class Scale:
+    preset: str  # Of pagepool bench.
+    process_count: int
+    phase_seconds: int  # Of a warm-up, a control or a steady phase.
+    resize_count: int
+    churn_resize_count: int  # T7.
+    peer_data_bytes: int  # T10; the other comparisons use multiples of it.
+
+
+SCALES = {
+    "smoke": Scale("quick", 8, 2, 2, 20, 64 * MIB),
+    "small-host": Scale("small-host", 300, 30, 20, 3000, 256 * MIB),
+    "workstation": Scale("workstation", 300, 40, 20, 3000, GIB),
+    "production": Scale("production", 1500, 40, 20, 3000, GIB),
+}
+
+
+def run_program(*arguments: object) -> str:
+    """Returns the program's stdout."""
+    command = [str(argument) for argument in arguments]
+    print("+", shlex.join(command), file=sys.stderr)
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode != 0:
+        output = (result.stdout + result.stderr).strip()
+        raise MeasurementError(f"{command[0]} exited with {result.returncode}: {output[-300:]}")
+    return result.stdout
+
+
+@dataclass
+class Environment:
+    scale: Scale
+    temporary_directory: Path
+    output_directory: Path
+    trace_directory: Path | None
+    bench_flags: list[str]
+    server_flags: list[str]
+    run_name: str = ""  # Names the output files of the current run.
+    page_backings: set[str] = field(default_factory=set)
+
+    def get_output_path(self, suffix: str) -> Path:
+        return self.output_directory / (self.run_name + suffix)
+
+    @contextmanager
+    def create_directory(self) -> Iterator[Path]:
+        with tempfile.TemporaryDirectory(prefix="pagepool-", dir=self.temporary_directory) as path:
+            yield Path(path)
+
+    def run_bench(
+        self,
+        flags: str,
+        server_flags: str = "",
+        suffix: str = "",
+        allows_slow_requests: bool = False,
+        observe_measurement: Callable[[int], None] | None = None,
+    ) -> Report:
+        """Runs pagepool bench. `observe_measurement` receives its pid when that phase begins."""
+        report_path = self.get_output_path(suffix + ".json")
+        report_path.unlink(missing_ok=True)
+        own_flags = [f"--preset={self.scale.preset}", *shlex.split(flags)]
+        own_flags += [f"--temp-dir={self.temporary_directory}", f"--report={report_path}"]
+        command = [str(BUILD_DIRECTORY / "pagepool"), "bench"]
+        command += merge_flags(own_flags, self.bench_flags)
+        if "--server=" not in flags:
+            command += ["--", *merge_flags(server_flags.split(), self.server_flags)]
+        print("+", shlex.join(command), file=sys.stderr)
+        line = ""
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        ) as process:
+            for line in process.stdout or ():
+                sys.stderr.write(line)
+                if observe_measurement and line.endswith("measurement phase\n"):
+                    observe_measurement(process.pid)
+        if not report_path.exists() or report_path.stat().st_size == 0:
+            raise MeasurementError(line.strip())
+        report = json.loads(report_path.read_text())
+        is_wrong = report["failed_request_count"] or any(report["violations"].values())
+        if is_wrong or report["error"] or not (report["passed"] or allows_slow_requests):
+            raise MeasurementError([*report["messages"], report["error"] or line.strip()][0])
+        if report.get("server_status"):
+            self.page_backings.add(report["server_status"]["page_backing"])
+        return report
+
+
+def merge_flags(defaults: list[str], overrides: list[str]) -> list[str]:
+    """Merges flags of the form --name or --name=value by name."""
+    return list({flag.split("=")[0]: flag for flag in defaults + overrides}.values())

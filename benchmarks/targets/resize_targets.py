@@ -1,0 +1,285 @@
+"""T1 to T9: latency, speed and hit ratio of resizes, with and without faults."""
+
+import statistics
+from collections.abc import Callable
+from functools import partial
+
+from targets.disk import measure_disk_p999
+from targets.environment import (
+    BUILD_DIRECTORY,
+    GIB,
+    Environment,
+    MeasurementError,
+    Report,
+    run_program,
+)
+from targets.mariadb import DIRTY_PERCENT, measure_mariadb_shrink
+from targets.plot import plot_resizes
+from targets.scenario import Goal, Metrics, Round, Scenario
+
+KINDS = ("read", "write")
+MAX_RESIZE_IMPACT = 1.25
+MAX_DISK_RATIO = 3
+MAX_LATENCY_MS = 2000
+SERVICE_FAULTS = "wal_writer=0.1,checkpointer=0.1,coordinator=0.1"
+CHURN_FLAGS = {"resp": "--kill=worker=50", "library": "--exit-rate=25 --kill=attached=25"}
+
+
+def compare_transports(
+    environment: Environment, measure: Callable[[Environment, str], Metrics]
+) -> Scenario:
+    return Scenario({name: partial(measure, environment, name) for name in ("resp", "library")})
+
+
+def make_phase_flags(environment: Environment, transport: str = "resp") -> str:
+    seconds = environment.scale.phase_seconds
+    return f"--transport={transport} --warmup={seconds} --control={seconds} --duration={seconds}"
+
+
+def require_commits(report: Report) -> Report:
+    for resize in report["resizes"]:
+        if resize["outcome"] != "committed":
+            raise MeasurementError(resize["reply"])
+    return report
+
+
+def run_resizes(environment: Environment, transport: str, flags: str = "") -> Report:
+    resize_flag = f"--resizes={environment.scale.resize_count}"
+    phase_flags = make_phase_flags(environment, transport)
+    return require_commits(environment.run_bench(f"{phase_flags} {resize_flag} {flags}"))
+
+
+def get_resize_impact(report: Report) -> Metrics:
+    return {
+        f"{direction} {kind}": report[direction]["t1"][kind]["ratio"]["median"]
+        for direction in ("grow", "shrink")
+        for kind in KINDS
+    }
+
+
+def get_control_p999(report: Report) -> Metrics:
+    return {f"control {kind} ms": report["control"][kind]["p999_ms"] for kind in KINDS}
+
+
+def measure_resize_impact(environment: Environment, transport: str) -> Metrics:
+    report = run_resizes(environment, transport)
+    plot_resizes(report, environment.get_output_path(".png"))
+    send_delay_ms = report["control"]["send_delay"]["p999_ms"]
+    return get_resize_impact(report) | get_control_p999(report) | {"send delay ms": send_delay_ms}
+
+
+def define_resize_impact(environment: Environment) -> Scenario:
+    """Worst one-second p99.9 around a resize, over the control's"""
+    scenario = compare_transports(environment, measure_resize_impact)
+    for metric in ("grow read", "grow write", "shrink read", "shrink write"):
+        scenario.limit_metric(metric, "<=", MAX_RESIZE_IMPACT)
+    return scenario
+
+
+def compare_with_disk(environment: Environment, control: Report) -> Metrics:
+    miss_rate = control["read"]["per_second"] * (1 - control["hit_ratio"])
+    disk_ms = measure_disk_p999(environment, miss_rate, control["write"]["per_second"])
+    return {f"{kind}/disk": control[kind]["p999_ms"] / disk_ms[kind] for kind in KINDS}
+
+
+def measure_control(environment: Environment, transport: str) -> Metrics:
+    report = environment.run_bench(f"{make_phase_flags(environment, transport)} --duration=0")
+    return get_control_p999(report) | compare_with_disk(environment, report["control"])
+
+
+def define_control_latency(environment: Environment) -> Scenario:
+    """p99.9 of the control, over the bare disk's at the same rate"""
+    scenario = compare_transports(environment, measure_control)
+    for kind in KINDS:
+        scenario.limit_metric(f"{kind}/disk", "<=", MAX_DISK_RATIO)
+    return scenario
+
+
+def measure_faults(environment: Environment, transport: str, flags: str = "") -> Metrics:
+    report = environment.run_bench(
+        f"--transport={transport} --control=0 --resizes={environment.scale.resize_count} "
+        f"--resize-interval=3 {CHURN_FLAGS[transport]},{SERVICE_FAULTS} "
+        f"--stop=worker=0.2,{SERVICE_FAULTS} --change-workers-every=5 {flags}",
+        suffix="-faults",
+        allows_slow_requests=True,
+    )
+    return {"slowest ms": report["slowest_request_ms"]}
+
+
+def define_faults(environment: Environment) -> Scenario:
+    """Slowest request with stalls, kills, forks and exits"""
+    scenario = compare_transports(environment, measure_faults)
+    scenario.limit_metric("slowest ms", "<=", MAX_LATENCY_MS, aggregate=max)
+    return scenario
+
+
+def measure_stopped_worker(environment: Environment) -> Metrics:
+    stop_rate = 1 / environment.scale.phase_seconds
+    flags = f"{make_phase_flags(environment)} --stop=worker={stop_rate} --stalled-threshold=200ms"
+    report = environment.run_bench(flags)
+    ratios = {kind: report["measurement_over_control"][kind]["ratio"] for kind in KINDS}
+    return ratios | {"excluded connections": report["stalled_connection_count"]}
+
+
+def measure_killed_role(environment: Environment, role: str) -> Metrics:
+    report = environment.run_bench(f"{make_phase_flags(environment)} --control=0 --kill={role}=0.5")
+    return {"slowest ms": max(report["measurement"][kind]["max_ms"] for kind in KINDS)}
+
+
+def define_isolation(environment: Environment) -> Scenario:
+    """Other clients' p99.9 over the control's with a worker stopped; delay by a kill"""
+    scenario = Scenario({"stop-worker": partial(measure_stopped_worker, environment)})
+    for role in ("worker", "wal_writer", "checkpointer", "coordinator"):
+        scenario.variants[f"kill-{role}"] = partial(measure_killed_role, environment, role)
+    for kind in KINDS:
+        scenario.limit_metric(kind, "<=", 1.25)
+    scenario.limit_metric("slowest ms", "<=", 100)
+    return scenario
+
+
+def measure_dirty_shrink(environment: Environment, drain_mode: str, flags: str) -> Metrics:
+    report = environment.run_bench(
+        f"--shrink-first --resizes=1 --control=0 --resize-interval=1 --resize-timeout=10m "
+        f"--pattern=uniform-writes --dirty-ratio={DIRTY_PERCENT}% {flags}",
+        server_flags=f"--checkpoint-start-percent=90 --drain-mode={drain_mode}",
+        allows_slow_requests=drain_mode == "checkpoint",
+    )
+    resize = require_commits(report)["resizes"][0]
+    if "memory_return_ms" not in resize:
+        raise MeasurementError(
+            "/proc/meminfo did not show the memory back within 10 s of the reply"
+        )
+    removed_bytes = resize["previous_pool_bytes"] - resize["target_bytes"]
+    return {
+        "ms/GiB": resize["memory_return_ms"] * GIB / removed_bytes,
+        "dirty%": 100 * resize["dirty_ratio"],
+    }
+
+
+def extrapolate_shrink(variant: str, runs: Round) -> float:
+    return runs[variant]["ms/GiB"] / 1000 * (400e9 - 64e9) / GIB
+
+
+def define_dirty_shrink(environment: Environment) -> Scenario:
+    """Shrink by 84% with 30% dirty, until the kernel has the memory; MariaDB runs SQL"""
+    process_count = environment.scale.process_count
+    busy_flags = "--transport=library --touch-pool"
+    idle_flags = f"{busy_flags} --clients={process_count // 4} --idle-processes={process_count}"
+    scenario = Scenario({"mariadb": partial(measure_mariadb_shrink, environment)})
+    for clients, flags in [("resp", ""), ("busy", busy_flags), ("idle", idle_flags)]:
+        for mode in ("log", "checkpoint"):
+            measure = partial(measure_dirty_shrink, environment, mode, flags)
+            scenario.variants[f"{clients}-{mode}"] = measure
+        variant = f"{clients}-log"
+        scenario.require_ratio("ms/GiB", f"{clients}-checkpoint", variant, 10)
+        scenario.require_ratio("ms/GiB", "mariadb", variant, 2)
+        name = f"{variant} s for 400 to 64 GB, extrapolated"
+        scenario.goals.append(Goal(name, partial(extrapolate_shrink, variant), "<=", 30))
+    return scenario
+
+
+def measure_grow(environment: Environment) -> Metrics:
+    report = run_resizes(environment, "resp", "--warmup=2 --control=0 --resizes=6")
+    grow = report["resizes"][0]
+    size_bytes = grow["target_bytes"] - grow["previous_pool_bytes"]
+    arguments = (size_bytes, report["server_status"]["page_backing"])
+    population_ms = statistics.median(
+        float(run_program(BUILD_DIRECTORY / "population_speed", *arguments)) for _ in range(3)
+    )
+    grow_ms = report["grow"]["duration_ms"]["median"]
+    return {
+        "first ms": grow["duration_ms"],
+        "median ms": grow_ms,
+        "bare population ms": population_ms,
+        "ratio": grow_ms / population_ms,
+    }
+
+
+def define_grow(environment: Environment) -> Scenario:
+    """Grow under load, over populating the same memory on an idle host"""
+    scenario = Scenario({"grow": partial(measure_grow, environment)})
+    scenario.limit_metric("ratio", "<=", 1.25)
+    return scenario
+
+
+def measure_churn(environment: Environment, transport: str) -> Metrics:
+    resize_count = environment.scale.churn_resize_count
+    report = environment.run_bench(
+        f"--preset=quick --processes={environment.scale.process_count} --large-pool=128MiB "
+        f"--transport={transport} --control=0 --resizes={resize_count} --resize-interval=0 "
+        + CHURN_FLAGS[transport]
+    )
+    committed_count = report["resize_outcomes"].get("committed", 0)
+    return {
+        "uncommitted%": 100 * (1 - committed_count / len(report["resizes"])),
+        "healthy processes killed": report["server_status"]["kill_count"],
+        "slowest ms": report["slowest_request_ms"],
+    }
+
+
+def define_churn(environment: Environment) -> Scenario:
+    """Resizes of a small pool with 50 forks and 50 exits or kills per second"""
+    scenario = compare_transports(environment, measure_churn)
+    scenario.limit_metric("uncommitted%", "<=", 0.1, aggregate=max)
+    scenario.limit_metric("healthy processes killed", "<=", 0, aggregate=max)
+    return scenario
+
+
+def measure_hit_ratio_after_shrink(environment: Environment) -> Metrics:
+    interval_seconds = max(5, environment.scale.phase_seconds)
+    report = run_resizes(environment, "resp", f"--resizes=2 --resize-interval={interval_seconds}")
+    warm_percent = 100 * report["control"]["hit_ratio"]
+    after_percent = 100 * report["shrink"]["hit_ratio_after"]["median"]
+    return {"warm hit%": warm_percent, "points lost": warm_percent - after_percent}
+
+
+def measure_hit_ratio_after_refusal(environment: Environment) -> Metrics:
+    flags = "--shrink-first --resizes=1 --resize-timeout=1ms"
+    resize = environment.run_bench(f"{make_phase_flags(environment)} {flags}")["resizes"][0]
+    if resize["outcome"] == "committed":
+        raise MeasurementError("the shrink committed within its timeout of 1 ms")
+    return {"points lost": 100 * (resize["hit_ratio_before"] - resize["hit_ratio_after"])}
+
+
+def define_hit_ratio(environment: Environment) -> Scenario:
+    """Hit ratio in the 5 s after a shrink or a refusal"""
+    scenario = Scenario(
+        {
+            "shrink": partial(measure_hit_ratio_after_shrink, environment),
+            "refusal": partial(measure_hit_ratio_after_refusal, environment),
+        }
+    )
+    scenario.limit_metric("points lost", "<=", 2)
+    return scenario
+
+
+def measure_rate(environment: Environment, transport: str, rate_percent: int) -> Metrics:
+    rate_flag = f"--rate-percent={rate_percent}"
+    report = run_resizes(environment, transport, rate_flag)
+    return {
+        "T1": max(get_resize_impact(report).values()),
+        "T2": max(compare_with_disk(environment, report["control"]).values()),
+        "T3": measure_faults(environment, transport, rate_flag)["slowest ms"],
+    }
+
+
+def find_highest_rate(transport: str, runs: Round) -> float:
+    limits = {"T1": MAX_RESIZE_IMPACT, "T2": MAX_DISK_RATIO, "T3": MAX_LATENCY_MS}
+    rate_percents = [
+        int(variant.split("-")[1])
+        for variant, metrics in runs.items()
+        if variant.startswith(transport) and all(metrics[name] <= limits[name] for name in limits)
+    ]
+    return max(rate_percents, default=0)
+
+
+def define_highest_rate(environment: Environment) -> Scenario:
+    """Highest rate that holds T1 to T3, in percent of the scale's"""
+    scenario = Scenario()
+    for transport in ("resp", "library"):
+        for percent in (50, 100, 150, 200):
+            measure = partial(measure_rate, environment, transport, percent)
+            scenario.variants[f"{transport}-{percent}"] = measure
+        goal = Goal(f"{transport} highest rate%", partial(find_highest_rate, transport), ">=", 200)
+        scenario.goals.append(goal)
+    return scenario

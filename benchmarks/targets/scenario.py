@@ -1,0 +1,103 @@
+"""Runs the variants of a scenario alternately, and formats the results."""
+
+import contextlib
+import statistics
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from targets.environment import Environment, MeasurementError
+
+Metrics = dict[str, float]
+Round = dict[str, Metrics]  # By variant.
+Variants = dict[str, Callable[[], Metrics]]
+Aggregate = Callable[[list[float]], float]
+
+
+def get_metric(variant: str, metric: str, runs: Round) -> float:
+    return runs[variant][metric]
+
+
+@dataclass(frozen=True)
+class Goal:
+    name: str
+    compute_value: Callable[[Round], float]
+    comparison: str  # "<=" or ">="
+    limit: float
+    aggregate: Aggregate = statistics.median  # Of the rounds.
+
+    def is_met(self, values: list[float]) -> bool:
+        value = self.aggregate(values)
+        return value <= self.limit if self.comparison == "<=" else value >= self.limit
+
+
+@dataclass
+class Scenario:
+    variants: Variants = field(default_factory=dict)
+    goals: list[Goal] = field(default_factory=list)
+
+    def limit_metric(
+        self, metric: str, comparison: str, limit: float, aggregate: Aggregate = statistics.median
+    ) -> None:
+        """Adds a goal for each variant; it applies to those that report `metric`."""
+        for name in self.variants:
+            get_value = partial(get_metric, name, metric)
+            self.goals.append(Goal(f"{name} {metric}", get_value, comparison, limit, aggregate))
+
+    def require_ratio(self, metric: str, numerator: str, denominator: str, minimum: float) -> None:
+        def compute_ratio(runs: Round) -> float:
+            return runs[numerator][metric] / runs[denominator][metric]
+
+        self.goals.append(Goal(f"{numerator}/{denominator}", compute_ratio, ">=", minimum))
+
+
+@dataclass
+class ScenarioResult:
+    values: dict[str, list[float]] = field(default_factory=dict)  # By row, one for each round.
+    verdicts: dict[str, str] = field(default_factory=dict)  # Of the rows that have a goal.
+    failures: list[str] = field(default_factory=list)
+
+    def format_rows(self) -> str:
+        lines = []
+        for name in sorted(self.values, key=lambda name: name in self.verdicts):
+            values = self.values[name]
+            text = format_number(statistics.median(values))
+            if min(values) != max(values):
+                text += f" ({format_number(min(values))}..{format_number(max(values))})"
+            lines.append(f" {name} {text} {self.verdicts.get(name, '')}".rstrip())
+        return "\n".join(lines + [f" FAILED {failure[:200]}" for failure in self.failures[:2]])
+
+    def format_verdict(self) -> str:
+        met_count = sum(verdict.endswith("met") for verdict in self.verdicts.values())
+        return f"{met_count} of {len(self.verdicts)} goals met, {len(self.failures)} runs failed"
+
+
+def format_number(value: float) -> str:
+    return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def run_scenario(
+    target: str, scenario: Scenario, environment: Environment, round_count: int
+) -> ScenarioResult:
+    result = ScenarioResult()
+    for round_number in range(1, round_count + 1):
+        runs: Round = {}
+        for variant, run_variant in scenario.variants.items():
+            environment.run_name = f"{target}-{variant}-{round_number}"
+            print(f"=== {environment.run_name}", file=sys.stderr)
+            try:
+                runs[variant] = run_variant()
+            except (MeasurementError, OSError) as error:
+                result.failures.append(f"{environment.run_name}: {error}")
+        rows = {f"{name} {metric}": runs[name][metric] for name in runs for metric in runs[name]}
+        for goal in scenario.goals:
+            with contextlib.suppress(KeyError):  # The variant failed or was not selected.
+                rows[goal.name] = goal.compute_value(runs)
+        for name, value in rows.items():
+            result.values.setdefault(name, []).append(value)
+    for goal in scenario.goals:
+        if goal.name in result.values:
+            outcome = "met" if goal.is_met(result.values[goal.name]) else "MISSED"
+            result.verdicts[goal.name] = f"{goal.comparison}{goal.limit:g} {outcome}"
+    return result

@@ -1,0 +1,158 @@
+"""T10 to T12 and T15: throughput and restart time beside the peers."""
+
+import json
+import os
+import shlex
+import time
+from functools import partial
+
+from targets import servers
+from targets.environment import BUILD_DIRECTORY, Environment, run_program
+from targets.scenario import Goal, Metrics, Round, Scenario
+
+VALKEY_VARIANTS = {
+    "valkey": servers.VALKEY_FLAGS,
+    "aof5": f"{servers.VALKEY_FLAGS} {servers.VALKEY_DURABLE_FLAGS}",
+    "aof6": f"{servers.VALKEY_SIX_THREAD_FLAGS} {servers.VALKEY_DURABLE_FLAGS}",
+}
+CPU_COUNT = len(os.sched_getaffinity(0))
+
+
+def measure_throughput(environment: Environment, flags: str) -> Metrics:
+    phase = environment.run_bench(f"--closed-loop {flags}", allows_slow_requests=True)[
+        "measurement"
+    ]
+    rate = sum(phase[kind]["per_second"] for kind in ("read", "write") if kind in phase)
+    return {"k/s": rate / 1000}
+
+
+def measure_network_server(environment: Environment, name: str, flags: str) -> Metrics:
+    data_bytes = environment.scale.peer_data_bytes
+    seconds = min(5, environment.scale.phase_seconds)
+    flags += f" --data-size={data_bytes} --threads=4 --warmup=1 --duration={seconds}"
+    if name == "pagepool":
+        sizes = f"--small-pool={2 * data_bytes} --wal-size={8 * data_bytes}"
+        return measure_throughput(environment, f"{flags} {sizes} --workers=4")
+    port = servers.choose_port()
+    with environment.create_directory() as directory:
+        if name == "memcached":
+            command = servers.make_memcached_command(port)
+            flags += " --transport=memcached"
+        else:
+            command = servers.make_valkey_command(directory, port, VALKEY_VARIANTS[name])
+        with servers.start_server(environment, command, partial(servers.connect_to_port, port)):
+            return measure_throughput(environment, f"{flags} --server=127.0.0.1:{port}")
+
+
+def compare_with_best_peer(load: str, peers: list[str], runs: Round) -> float:
+    return runs[f"{load}-pagepool"]["k/s"] / max(runs[f"{load}-{peer}"]["k/s"] for peer in peers)
+
+
+def define_network_throughput(environment: Environment) -> Scenario:
+    """Requests/s by connections x depth; aofN is durable Valkey with N threads"""
+    scenario = Scenario()
+    for connection_count, depth in [(64, 1), (64, 16), (1500, 1)]:
+        for mix, write_percent, peers, minimum in [
+            ("mixed", 14, ["aof5", "aof6"], 3),
+            ("reads", 0, ["valkey", "memcached"], 1),
+        ]:
+            load = f"{connection_count}x{depth}-{mix}"
+            flags = f"--connections={connection_count} --depth={depth} "
+            flags += f"--read-rate={100 - write_percent} --write-rate={write_percent}"
+            for name in ["pagepool", *peers]:
+                measure = partial(measure_network_server, environment, name, flags)
+                scenario.variants[f"{load}-{name}"] = measure
+            compute_ratio = partial(compare_with_best_peer, load, peers)
+            scenario.goals.append(Goal(f"{load} over best peer", compute_ratio, ">=", minimum))
+    return scenario
+
+
+def measure_page_access(
+    environment: Environment, method: str, process_count: int, seconds: int, exponent: float = 0
+) -> Metrics:
+    data_bytes = 4 * environment.scale.peer_data_bytes
+    program = partial(run_program, BUILD_DIRECTORY / "page_access_speed", method)
+    arguments = (process_count, data_bytes, seconds, exponent)
+    with environment.create_directory() as directory:
+        if not method.startswith("library"):
+            return {"k/s": float(program(directory / "pages", *arguments)) / 1000}
+        port = servers.choose_port()
+        flags = f"--pool-size={data_bytes * 3 // 2} --wal-size={data_bytes // 2} --workers=1"
+        command = servers.make_pagepool_command(environment, directory, port, flags)
+        with servers.start_server(
+            environment, command, partial(servers.send_command, port, "PING")
+        ):
+            return {"k/s": float(program(directory / "pagepool.sock", *arguments)) / 1000}
+
+
+def define_library_reads(environment: Environment) -> Scenario:
+    """Cached pages/s with one process per CPU; lmdb and library-pin do not copy"""
+    scenario = Scenario()
+    for method in ("library", "memcpy", "pread", "lmdb-copy", "library-pin", "lmdb"):
+        scenario.variants[method] = partial(measure_page_access, environment, method, CPU_COUNT, 2)
+    scenario.require_ratio("k/s", "library", "memcpy", 0.9)
+    scenario.require_ratio("k/s", "library-pin", "lmdb", 2)
+    return scenario
+
+
+def define_durable_writes(environment: Environment) -> Scenario:
+    """Sustained durable page writes/s, against the same processes with O_DSYNC"""
+    scale = environment.scale
+    process_count = min(300, scale.process_count)
+    scenario = Scenario()
+    for name, exponent in [("zipf", 0.99), ("uniform", 0)]:
+        # The warm-up fills the log, so that the measured rate includes the checkpoints.
+        flags = (
+            f"--transport=library --read-rate=0 --zipf-exponent={exponent} "
+            f"--clients={process_count} --data-size={4 * scale.peer_data_bytes} "
+            f"--wal-size={2 * scale.peer_data_bytes} --small-pool={scale.peer_data_bytes} "
+            f"--warmup={scale.phase_seconds / 4} --duration={scale.phase_seconds}"
+        )
+        scenario.variants[f"{name}-library"] = partial(measure_throughput, environment, flags)
+        scenario.variants[f"{name}-dsync"] = partial(
+            measure_page_access, environment, "dsync", process_count, scale.phase_seconds, exponent
+        )
+        scenario.require_ratio("k/s", f"{name}-library", f"{name}-dsync", 2)
+    return scenario
+
+
+def measure_restart(environment: Environment, name: str) -> Metrics:
+    log_bytes = 4 * environment.scale.peer_data_bytes
+    port = servers.choose_port()
+    server_flag = f"--server=127.0.0.1:{port}"
+    metrics = {}
+    with environment.create_directory() as directory:
+        if name == "pagepool":
+            flags = (
+                f"--wal-size={log_bytes} --pool-size={log_bytes // 4} --checkpoint-start-percent=90"
+            )
+            command = servers.make_pagepool_command(environment, directory / "data", port, flags)
+        else:
+            command = servers.make_valkey_command(directory, port, VALKEY_VARIANTS["aof6"])
+        record_path = shlex.quote(str(directory / "record"))
+        with servers.start_server(
+            environment, command, partial(servers.send_command, port, "PING")
+        ):
+            report = environment.run_bench(
+                f"{server_flag} --preset=quick --data-size={log_bytes * 85 // 100} --warmup=0 "
+                f"--duration=0 --no-read-back --save-record={record_path}"
+            )
+            if name == "pagepool":
+                status = json.loads(servers.send_command(port, "POOL.STATUS"))
+                metrics["log used%"] = 100 * status["log_used_bytes"] / status["log_bytes"]
+        read_page = partial(
+            servers.send_command, port, "GET", report["configuration"]["volume"] + ":0"
+        )
+        start_time = time.monotonic()
+        with servers.start_server(environment, command, read_page):
+            metrics["ms"] = 1000 * (time.monotonic() - start_time)
+            environment.run_bench(f"{server_flag} --verify-record={record_path}", suffix="-verify")
+    return metrics
+
+
+def define_restart(environment: Environment) -> Scenario:
+    """First page after SIGKILL and restart, with a full log"""
+    names = ("pagepool", "valkey")
+    scenario = Scenario({name: partial(measure_restart, environment, name) for name in names})
+    scenario.require_ratio("ms", "valkey", "pagepool", 2)
+    return scenario

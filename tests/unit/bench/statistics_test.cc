@@ -1,0 +1,62 @@
+#include <gtest/gtest.h>
+
+#include "bench/resize_impact.h"
+
+namespace pagepool::bench {
+namespace {
+
+using std::chrono::seconds;
+
+TEST(HistogramTest, BucketsAreContiguousAndNarrow) {
+  std::uint64_t lower_bound = 0;
+  for (std::size_t index = 0; index < Histogram::kBucketCount; ++index) {
+    const std::uint64_t upper_bound = Histogram::get_bucket_upper_bound(index);
+    ASSERT_EQ(Histogram::get_bucket_index(lower_bound), index);
+    ASSERT_EQ(Histogram::get_bucket_index(upper_bound), index);
+    ASSERT_LE(upper_bound - lower_bound, lower_bound / 32);
+    lower_bound = upper_bound + 1;
+  }
+  EXPECT_EQ(Histogram::get_bucket_index(UINT64_MAX), Histogram::kBucketCount - 1);
+}
+
+TEST(HistogramTest, SumHasTheQuantilesOfAllValues) {
+  std::array<Histogram, 2> histograms;
+  for (int value = 1; value <= 50; ++value) histograms[value % 2].record_value(value);
+  histograms[0] += histograms[1];
+  EXPECT_EQ(histograms[0].get_quantile(0), 1);
+  EXPECT_EQ(histograms[0].get_quantile(0.5), 25);
+  EXPECT_EQ(histograms[0].get_quantile(0.999), 50);
+  EXPECT_EQ(Histogram().get_quantile(0.5), 0);
+}
+
+TEST(ResizeImpactTest, FindsAStallThatSpansTwoWholeSeconds) {
+  std::vector<LatencySample> samples(2 * kSamplesPerSecond);
+  for (LatencySample& sample : samples) sample.buckets[0] = {{.index = 1, .count = 1000}};
+  samples[9].buckets[0].push_back({.index = 50, .count = 8});
+  samples[10].buckets[0].push_back({.index = 50, .count = 8});
+  const std::vector<double> values = compute_p999_by_second(samples, LatencyKind::kRead);
+  EXPECT_EQ(values, std::vector<double>({1, 50, 50, 50, 50, 50, 50, 50, 50, 50, 1}));
+}
+
+TEST(ResizeImpactTest, DividesByTheMedianOfEquallyLongControlWindows) {
+  const std::vector<double> window{3, 12};
+  const std::vector<double> control{1, 2, 1, 4, 1, 100};  // Maxima of pairs: 2, 2, 4, 4, 100.
+  const LatencyImpact impact = compare_with_control(window, control).value();
+  EXPECT_EQ(impact.get_ratio(), 3);
+  EXPECT_FALSE(impact.is_control_short);
+  EXPECT_TRUE(compare_with_control(window, std::span(control).first(1)).value().is_control_short);
+  EXPECT_FALSE(compare_with_control(window, {}));
+}
+
+TEST(TimelineTest, HitRatioSkipsTheCounterResetOfARestart) {
+  const Timeline timeline{
+      .statuses = {{TimePoint(seconds(1)), {.hit_count = 100, .miss_count = 100, .start_epoch = 1}},
+                   {TimePoint(seconds(2)), {.hit_count = 130, .miss_count = 100, .start_epoch = 1}},
+                   {TimePoint(seconds(3)), {.hit_count = 0, .miss_count = 0, .start_epoch = 2}},
+                   {TimePoint(seconds(4)), {.hit_count = 0, .miss_count = 10, .start_epoch = 2}}}};
+  EXPECT_EQ(timeline.compute_hit_ratio({TimePoint(), TimePoint::max()}), 0.75);
+  EXPECT_EQ(timeline.compute_hit_ratio({TimePoint(seconds(1)), TimePoint(seconds(2))}), 1);
+}
+
+}  // namespace
+}  // namespace pagepool::bench
