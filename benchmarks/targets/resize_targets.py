@@ -228,7 +228,7 @@ def define_churn(environment: Environment) -> Scenario:
 def measure_hit_ratio_after_shrink(environment: Environment) -> Metrics:
     interval_seconds = max(5, environment.scale.phase_seconds)
     report = run_resizes(environment, "resp", f"--resizes=2 --resize-interval={interval_seconds}")
-    warm_percent = 100 * report["control"]["hit_ratio"]
+    warm_percent = 100 * report["resizes"][0]["hit_ratio_before"]
     after_percent = 100 * report["shrink"]["hit_ratio_after"]["median"]
     return {"warm hit%": warm_percent, "points lost": warm_percent - after_percent}
 

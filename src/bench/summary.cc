@@ -90,9 +90,13 @@ std::string format_direction(const ordered_json& report, const char* direction) 
 
 std::string format_hit_ratios(const ordered_json& report) {
   const auto after_shrink = find_number(report, "/shrink/hit_ratio_after/median");
-  const auto control = find_number(report, "/control/hit_ratio");
-  if (!after_shrink || !control) return "";
-  return fmt::format("  T8: {:.2f}% hits in the 5 s after a shrink, control {:.2f}%\n",
+  // The end of the control, when the pool of the smaller size is warmest.
+  const auto control = find_number(report, "/resizes/0/hit_ratio_before");
+  if (!after_shrink || !control || report.at("control").is_null() ||
+      report.at("resizes").front().at("direction") != "grow") {
+    return "";
+  }
+  return fmt::format("  T8: {:.2f}% hits in the 5 s after a shrink, {:.2f}% at the control's end\n",
                      100 * *after_shrink, 100 * *control);
 }
 
