@@ -264,6 +264,8 @@ def measure_rate(environment: Environment, transport: str, rate_percent: int) ->
 
 
 def find_highest_rate(transport: str, runs: Round) -> float:
+    if not any(variant.startswith(transport) for variant in runs):
+        raise KeyError(transport)
     limits = {"T1": MAX_RESIZE_IMPACT, "T2": MAX_DISK_RATIO, "T3": MAX_LATENCY_MS}
     rate_percents = [
         int(variant.split("-")[1])
