@@ -32,7 +32,7 @@ def get_violation_kinds(report):
 def run_with_own_instance(tmp_path_factory):
     directory = tmp_path_factory.mktemp("bench")
     flags = ["--temp-dir", directory, "--wal-size=64MiB", "--large-pool=128MiB"]
-    yield lambda text, *arguments, **options: run_bench(text, *arguments, *flags, **options)
+    yield lambda text, *arguments, **options: run_bench(text, *flags, *arguments, **options)
     assert list(directory.iterdir()) == []
 
 
@@ -183,7 +183,7 @@ def test_trace_replay_starts_with_an_empty_pool(run_with_own_instance, tmp_path)
     (tmp_path / "trace").write_bytes(
         b"\xef\xbb\xbf1000 100 0 0\r\n\r\n7 100 0 1\r\n1000 50 0 2\r\n"
     )
-    report = run_with_own_instance("--trace", tmp_path / "trace")
+    report = run_with_own_instance("", "--trace", tmp_path / "trace")
     assert report["measurement"]["read"]["count"] == 250
     assert report["measurement"]["hit_ratio"] == 50 / 250
 
