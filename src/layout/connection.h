@@ -64,6 +64,9 @@ struct alignas(64) ConnectionRecord {
   Atomic<std::uint32_t> commit_count;
   // Set before the worker reports kConnectionClosed. A successor repeats the report.
   Atomic<bool> is_closed;
+  // Set around each system call that changes the stream or the buffers. A fenced worker still
+  // completes such a call, so only a connection without this flag can leave it.
+  Atomic<bool> is_in_system_call;
   // The prefixes of the buffers that may occupy memory.
   Atomic<std::uint32_t> allocated_input_bytes;
   Atomic<std::uint32_t> allocated_output_bytes;

@@ -19,29 +19,26 @@ from harness.wait import wait_until
 SEEDS = range(4)
 
 
-@pytest.mark.parametrize(
-    ("operation", "seeds"), [("write", [1]), ("sync", SEEDS)], ids=["write", "sync"]
-)
+@pytest.mark.parametrize(("operation", "seed"), [("write", 1), *[("sync", seed) for seed in SEEDS]])
 def test_power_loss_at_each_step_of_the_first_start(
-    file_system, create_fuse_server, operation, seeds
+    file_system, create_fuse_server, operation, seed
 ):
     server = create_fuse_server(volume="main=1MiB", pool_size="64MiB", workers=1)
-    for seed in seeds:
-        for skip_count in itertools.count():
-            shutil.rmtree(server.data_directory, ignore_errors=True)
-            rule = file_system.add_rule(operation, "*", "cut_power", seed, skip_count=skip_count)
-            with contextlib.suppress(ServerExitedError):
-                server.start()
-            server.kill()
-            rule.remove()
-            if rule.get_fire_count() == 0:
-                break
-            file_system.restore_power()
-            client = server.start().connect()
-            write_pages(client, [1], write_id=7)
-            assert read_write_ids(client, range(128)) == [0, 7] + [0] * 126
-            server.kill()
-        assert skip_count >= 3
+    for skip_count in itertools.count():
+        shutil.rmtree(server.data_directory, ignore_errors=True)
+        rule = file_system.add_rule(operation, "*", "cut_power", seed, skip_count=skip_count)
+        with contextlib.suppress(ServerExitedError):
+            server.start()
+        server.kill()
+        rule.remove()
+        if rule.get_fire_count() == 0:
+            break
+        file_system.restore_power()
+        client = server.start().connect()
+        write_pages(client, [1], write_id=7)
+        assert read_write_ids(client, range(128)) == [0, 7] + [0] * 126
+        server.kill()
+    assert skip_count >= 3
 
 
 @pytest.mark.parametrize("pattern", ["*/manifest", "*/history"])

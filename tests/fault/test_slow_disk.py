@@ -105,7 +105,9 @@ def test_slow_read_completes_after_its_page_was_rewritten_and_evicted(
 def test_write_of_a_killed_instance_cannot_overwrite_newer_data(
     file_system, create_fuse_server, pattern
 ):
-    server = create_fuse_server().start()
+    # A late log write is dangerous if the overwrite below wraps the log. A late volume write blocks
+    # checkpoints, and P4 then holds only if the log has room for the overwrite.
+    server = create_fuse_server(wal_size="256MiB" if pattern.startswith("*.") else "64MiB").start()
     with VerifiedLoad(server) as load, Resizer(load) as resizer:
         with load.expect_outage():
             rule = file_system.add_rule("write", pattern, "delay", 5000)

@@ -54,17 +54,16 @@ def test_two_stalls_in_a_row_delay_a_write_by_at_most_two_seconds(start_server, 
         assert [rule.fire_count for rule in rules] == [1, 1]
 
 
-def test_worker_in_uninterruptible_sleep_blocks_no_resize(file_system, start_server, modes):
+@pytest.mark.parametrize(
+    "name", ["participant.after_join", "participant.before_switch_arrival", "worker.before_send"]
+)
+def test_worker_in_uninterruptible_sleep_is_replaced(file_system, start_server, modes, name):
     (file_system.backing_directory / "blocker").write_text("x")
     delay = file_system.add_rule("read", "/blocker", "delay", 120_000)
     server = start_server(failpoints=True, **modes)
-    # A sleeping worker keeps its sockets, so the sleeper is a new worker that has none.
-    rule = server.failpoints.arm(
-        "participant.after_join",
-        Action.READ_FILE,
-        file_path=file_system.mount_directory / "blocker",
-    )
+    file_path = file_system.mount_directory / "blocker"
     with VerifiedLoad(server) as load, Resizer(load) as resizer:
+        rule = server.failpoints.arm(name, Action.READ_FILE, role="worker", file_path=file_path)
         server.execute_command("POOL.WORKERS", 5)
         pid = rule.wait_until_fired()
         wait_for_process_status(pid, psutil.STATUS_DISK_SLEEP)
@@ -136,7 +135,8 @@ def test_process_stopped_at_its_start_joins_after_a_shrink(start_server, modes, 
     [old_pid] = server.get_pids("worker")
     with VerifiedLoad(server):
         rule = server.failpoints.arm(name, Action.STOP)
-        server.execute_command("POOL.WORKERS", 2)
+        client = server.connect()
+        client.connection.send_command("POOL.WORKERS", 2)  # The reply waits for the join.
         new_pid = rule.wait_until_fired()
         wait_for_process_status(new_pid, psutil.STATUS_STOPPED)
         generation = server.resize_pool("64MiB")["generation"]

@@ -38,6 +38,18 @@ void ConnectionRouter::remove_worker(SlotIndex slot_index) {
   workers_.erase(slot_index);
 }
 
+void ConnectionRouter::abandon_worker(SlotIndex slot_index) {
+  WorkerLink& worker = workers_.at(slot_index);
+  workers_by_load_.erase({worker.channel_indexes.size(), slot_index});
+  workers_with_unsent_messages_.erase(slot_index);
+  worker.watch.cancel();  // Its unread messages are dropped, as in remove_worker().
+  std::erase_if(worker.channel_indexes, [this](ChannelIndex index) {
+    if (table_.records[index].is_in_system_call.load()) return false;
+    unassigned_indexes_.push_front(index);
+    return true;
+  });
+}
+
 SlotIndex ConnectionRouter::retire_worker() {
   const SlotIndex slot_index = workers_by_load_.extract(workers_by_load_.begin()).value().second;
   queue_message(slot_index, {WorkerMessageType::kExit});

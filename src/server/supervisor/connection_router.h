@@ -37,6 +37,10 @@ class ConnectionRouter {
   // Takes back the connections of a worker that has ended and whose frames have been reclaimed.
   void remove_worker(SlotIndex slot_index);
 
+  // Stops counting a worker that is fenced but has not ended, so that it gets a replacement, and
+  // takes back the connections that its last system call cannot change. May be called repeatedly.
+  void abandon_worker(SlotIndex slot_index);
+
   // Asks the worker with the fewest connections to exit, and returns it.
   SlotIndex retire_worker();
 

@@ -170,6 +170,19 @@ void StallMonitor::fence_killed_processes() {
   }
 }
 
+std::vector<SlotIndex> StallMonitor::list_fenced_workers() const {
+  std::vector<SlotIndex> fenced_slots;
+  for (const SlotIndex index : killed_slots_) {
+    const ProcessSlot& slot = shared_.slots[index];
+    // During a submission, the channel must stay unchanged until the frames are reclaimed.
+    if (slot.role.load() == Role::kWorker && slot.state.load() == SlotState::kFenced &&
+        shared_.held_frames[index].submitting_count.load() == 0) {
+      fenced_slots.push_back(index);
+    }
+  }
+  return fenced_slots;
+}
+
 void StallMonitor::release_slot(SlotIndex slot_index) {
   killed_slots_.erase(slot_index);
   watchdog_.forget_process(kFirstSlotIndex + slot_index);

@@ -17,6 +17,9 @@ class StallMonitor {
   // Call it every kMaxWatchdogInterval. Returns the slots whose owners have ended.
   std::vector<SlotIndex> check_processes();
 
+  // Returns the killed workers that will run no further instruction but have not ended.
+  [[nodiscard]] std::vector<SlotIndex> list_fenced_workers() const;
+
   void release_slot(SlotIndex slot_index);
 
   // Whether the worker has joined and nothing suggests that it has stalled.

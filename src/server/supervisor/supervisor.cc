@@ -135,6 +135,7 @@ class Supervisor {
     if (get_time() >= next_check_time_) {
       next_check_time_ = get_time() + kMaxWatchdogInterval;
       release_ended_slots(monitor_.check_processes());
+      for (const SlotIndex index : monitor_.list_fenced_workers()) router_.abandon_worker(index);
       channels_.collect_drained_channels();
       router_.balance_connections();
       server_.has_crash_loop.store(processes_.has_crash_loop());

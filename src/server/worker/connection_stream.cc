@@ -12,6 +12,14 @@ constexpr std::uint32_t kMaxReceiveBytes = 256 * kKiB;
 constexpr std::uint32_t kMaxEarlyCompactionBytes = 2 * kMiB;
 constexpr std::uint32_t kMaxTrimBytes = 32 * kMiB;
 
+template <typename Transfer>
+TransferStatus run_system_call(ConnectionRecord& record, const Transfer& transfer) {
+  record.is_in_system_call.store_release(true);
+  const TransferStatus status = transfer();
+  record.is_in_system_call.store_release(false);
+  return status;
+}
+
 }  // namespace
 
 ConnectionStream::ConnectionStream(const ConnectionTable& table, ChannelIndex channel_index,
@@ -22,6 +30,7 @@ ConnectionStream::ConnectionStream(const ConnectionTable& table, ChannelIndex ch
       state_(get_commit().state),
       input_{table.get_input_buffer(channel_index), record_.allocated_input_bytes},
       output_{table.get_output_buffer(channel_index), record_.allocated_output_bytes} {
+  record_.is_in_system_call.store_release(false);
   state_.input_end += get_commit().received.get_size_bytes();
   advance_output(get_commit().sent.get_size_bytes());
 }
@@ -46,8 +55,9 @@ void ConnectionStream::receive_input(std::uint32_t max_size_bytes) {
   const std::uint32_t buffer_bytes =
       std::min({max_size_bytes, kMaxReceiveBytes, kInputCapacityBytes - state_.input_end});
   TransferRecord& transfer = get_commit().received;
-  const TransferStatus status =
-      receive_bytes(socket_, input_.bytes.subspan(state_.input_end, buffer_bytes), transfer);
+  const TransferStatus status = run_system_call(record_, [&] {
+    return receive_bytes(socket_, input_.bytes.subspan(state_.input_end, buffer_bytes), transfer);
+  });
   if (status != TransferStatus::kTransferred) {
     is_readable_ = false;
     has_input_ended_ = status == TransferStatus::kEndOfStream;
@@ -78,8 +88,10 @@ void ConnectionStream::send_output() {
   if (!has_unsent_output() || is_output_blocked_) return;
   TransferRecord& transfer = get_commit().sent;
   PAGEPOOL_FAILPOINT("worker.before_send");
-  const TransferStatus status = send_bytes(
-      socket_, output_.bytes.first(state_.output_end).subspan(state_.output_begin), transfer);
+  const TransferStatus status = run_system_call(record_, [&] {
+    return send_bytes(socket_, output_.bytes.first(state_.output_end).subspan(state_.output_begin),
+                      transfer);
+  });
   PAGEPOOL_FAILPOINT("worker.after_send");
   advance_output(transfer.get_size_bytes());
   is_output_blocked_ = has_unsent_output();
@@ -94,8 +106,10 @@ void ConnectionStream::advance_output(std::uint32_t sent_bytes) {
 
 void ConnectionStream::trim_buffers() {
   compact_input();
+  record_.is_in_system_call.store_release(true);
   input_.trim_memory(state_.input_end);
   output_.trim_memory(state_.output_end);
+  record_.is_in_system_call.store_release(false);
 }
 
 bool ConnectionStream::has_large_buffers() const {
