@@ -1,5 +1,6 @@
 """Attached processes whose operations enter the history of a VerifiedLoad."""
 
+import itertools
 import json
 import random
 import subprocess
@@ -11,6 +12,8 @@ from harness.history import Operation
 
 class AttachedProcess(subprocess.Popen):
     """Runs attached_agent.py inside a `with` block."""
+
+    _first_write_ids = itertools.count(1 << 32, 1 << 32)
 
     def __init__(self, load):
         super().__init__(
@@ -36,7 +39,7 @@ class AttachedProcess(subprocess.Popen):
     def fork_and_kill_child(self):
         self.child_count += 1
         lifetime_s = self._random.uniform(0, 0.02)
-        arguments = self.child_count << 32, self._load.shared_page_count, lifetime_s
+        arguments = next(self._first_write_ids), self._load.shared_page_count, lifetime_s
         operations = {}  # The record of a write's result replaces the record of its start.
         for record in self.call_agent("run_child", *arguments):
             if isinstance(record, dict):

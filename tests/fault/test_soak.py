@@ -108,21 +108,19 @@ def test_every_resize_commits_while_workers_start_and_end(start_server, modes, s
 
 def test_every_resize_commits_while_attached_processes_fork_and_die(start_server, modes, scale):
     server = start_server(**modes)
-    with (
-        VerifiedLoad(server) as load,
-        AttachedProcess(load) as parent,
-        BackgroundLoop(parent.fork_and_kill_child, 1 / 50),
-        Resizer(load, interval_s=0) as resizer,
-    ):
+    with VerifiedLoad(server) as load, contextlib.ExitStack() as stack:
+        parents = [stack.enter_context(AttachedProcess(load)) for _ in range(4)]
         start_time = time.monotonic()
-        resizer.wait_for_steps(scale.small_resize_count)
+        for parent in parents:
+            stack.enter_context(BackgroundLoop(parent.fork_and_kill_child, len(parents) / 50))
+        with Resizer(load, interval_s=0) as resizer:
+            resizer.wait_for_steps(scale.small_resize_count)
         print_rates(
             start_time,
             commits=resizer.commit_count,
-            forks=parent.child_count,
-            operations=parent.operation_count,
+            forks=sum(parent.child_count for parent in parents),
         )
-    assert parent.operation_count > 0
+    assert all(parent.operation_count > 0 for parent in parents)
     assert server.get_status()["kill_count"] == 0
 
 
