@@ -29,24 +29,28 @@ void Waker::wake_slot(SlotIndex slot_index) {
   slot.waiter.wake_count.fetch_add(1);
   const WaitMode mode = slot.waiter.mode.load();
   if (mode == WaitMode::kFutex) wake_futex(slot.waiter.wake_count);
-  if (mode == WaitMode::kDescriptor) signal_pipe(slot_index);
+  if (mode != WaitMode::kDescriptor) return;
+  if (const auto pipe = get_wake_pipe(slot_index)) signal_wake_descriptor(pipe->get());
 }
 
-void Waker::signal_pipe(SlotIndex slot_index) {
+std::shared_ptr<const FileDescriptor> Waker::get_wake_pipe(SlotIndex slot_index) {
   const ProcessSlot& slot = shared_.slots[slot_index];
+  const std::uint32_t incarnation = slot.incarnation.load();
+  const std::lock_guard lock(pipes_mutex_);
   if (slot_index >= pipes_.size()) pipes_.resize(slot_index + 1);
   CachedPipe& cached_pipe = pipes_[slot_index];
-  const std::uint32_t incarnation = slot.incarnation.load();
-  if (cached_pipe.incarnation != incarnation) {
-    const int supervisor_descriptor = slot.wake_pipe_descriptor.load();
-    if (supervisor_descriptor < 0) return;
-    auto pipe = open_wake_pipe(shared_.get_config().supervisor_pid, supervisor_descriptor);
-    // If the slot was freed meanwhile, the number may refer to something else.
-    if (slot.incarnation.load() != incarnation) return;
-    if (!pipe) return log_warning("cannot wake slot {}: {}", slot_index, pipe.error().message);
-    cached_pipe = {.incarnation = incarnation, .descriptor = std::move(*pipe)};
+  if (cached_pipe.incarnation == incarnation) return cached_pipe.descriptor;
+  const int supervisor_descriptor = slot.wake_pipe_descriptor.load();
+  if (supervisor_descriptor < 0) return nullptr;
+  auto pipe = open_wake_pipe(shared_.get_config().supervisor_pid, supervisor_descriptor);
+  // If the slot was freed meanwhile, the number may refer to something else.
+  if (slot.incarnation.load() != incarnation) return nullptr;
+  if (!pipe) {
+    log_warning("cannot wake slot {}: {}", slot_index, pipe.error().message);
+    return nullptr;
   }
-  signal_wake_descriptor(cached_pipe.descriptor.get());
+  cached_pipe = {incarnation, std::make_shared<const FileDescriptor>(std::move(*pipe))};
+  return cached_pipe.descriptor;
 }
 
 void WaitTicket::wait_for_wake(Duration timeout) {

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "layout/shared_state.h"
@@ -12,13 +14,12 @@ namespace pagepool {
 // One wake event per service, by ServiceId. The supervisor creates them; every process has them.
 using ServiceDescriptors = std::array<int, kServiceCount>;
 
-// Wakes other processes. It makes a system call only if the target sleeps.
+// Wakes other processes. It makes a system call only if the target sleeps. Thread-safe.
 class Waker {
  public:
   Waker(const SharedState& shared, const ServiceDescriptors& service_descriptors)
       : shared_(shared), service_descriptors_(service_descriptors) {}
 
-  // Thread-safe.
   void wake_service(ServiceId service) const;
 
   // Only for server processes, which can open the supervisor's wake pipes.
@@ -31,13 +32,15 @@ class Waker {
  private:
   struct CachedPipe {
     std::uint32_t incarnation = 0;
-    FileDescriptor descriptor;
+    std::shared_ptr<const FileDescriptor> descriptor;
   };
 
-  void signal_pipe(SlotIndex slot_index);
+  // Returns null if the slot has no wake pipe.
+  std::shared_ptr<const FileDescriptor> get_wake_pipe(SlotIndex slot_index);
 
   const SharedState& shared_;
   ServiceDescriptors service_descriptors_;
+  std::mutex pipes_mutex_;
   std::vector<CachedPipe> pipes_;  // By slot index.
 };
 

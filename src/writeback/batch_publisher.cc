@@ -70,11 +70,20 @@ void BatchPublisher::complete_write(const BatchedWrite& write, const WriteResult
   owner_slot_indexes_.push_back(channel.owner_slot_index.load());
 }
 
+void BatchPublisher::wake_all_writers() {
+  for (const Channel& channel : shared_.channels.first(shared_.header->used_channel_count.load())) {
+    if (channel.completed_count.load() != 0) {
+      owner_slot_indexes_.push_back(channel.owner_slot_index.load());
+    }
+  }
+  wake_owners();
+}
+
 void BatchPublisher::wake_owners() {
   std::sort(owner_slot_indexes_.begin(), owner_slot_indexes_.end());
-  std::for_each(owner_slot_indexes_.begin(),
-                std::unique(owner_slot_indexes_.begin(), owner_slot_indexes_.end()),
-                [this](SlotIndex slot_index) { waker_.wake_slot(slot_index); });
+  wake_dispatcher_.wake_slots(
+      {owner_slot_indexes_.begin(),
+       std::unique(owner_slot_indexes_.begin(), owner_slot_indexes_.end())});
   owner_slot_indexes_.clear();
 }
 

@@ -1,7 +1,6 @@
 #include "writeback/log_appender.h"
 
 #include <algorithm>
-#include <bit>
 #include <system_error>
 
 #include "access/page_fetcher.h"
@@ -32,7 +31,7 @@ AlignedBuffer LogAppender::take_buffer(std::size_t size_bytes) {
     buffer = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
   }
-  if (buffer.get_bytes().size() < size_bytes) buffer = AlignedBuffer(std::bit_ceil(size_bytes));
+  if (buffer.get_bytes().size() < size_bytes) buffer = allocate_huge_buffer(size_bytes);
   return buffer;
 }
 

@@ -50,6 +50,7 @@ class WalWriter final : public Service {
  private:
   void resume_recorded_batches(TimePoint now) {
     publish_durable_batches();
+    publisher_.wake_all_writers();
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
     head_lsn_ = log_.published_lsn.load();
     head_checksum_ = log_.recovered_header_checksum;

@@ -76,6 +76,10 @@ void copy_shared_bytes(void* destination, const void* source, std::size_t size_b
   }
 }
 
+AlignedBuffer allocate_huge_buffer(std::size_t min_size_bytes) {
+  return AlignedBuffer(min_size_bytes);
+}
+
 Result<std::uint64_t> populate_memory(std::span<std::byte> range, PageBacking /*backing*/) {
   if (const std::optional<std::uint64_t> offset_bytes = find_pool_offset(range.data())) {
     if (*offset_bytes + range.size() >
