@@ -21,7 +21,13 @@ inline constexpr std::uint32_t kMaxPageSizeBytes = 32 * kKiB;
 // The most pages in one atomic write.
 inline constexpr std::uint32_t kMaxWritePageCount = 1024;
 
+// kBlocking keeps all requests out of the switch, which helps to rule the switch out as the cause
+// of a fault. It is off because one stalled process then pauses all others. See
+// journal/baseline.md.
 enum class BarrierMode : std::uint8_t { kConcurrent, kBlocking };
+// kCheckpoint leaves the volume files up to date after a shrink. It is off because the shrink then
+// takes as long as writing every dirty page; use it if the log's disk is slow to read. See
+// journal/baseline.md.
 enum class DrainMode : std::uint8_t { kLog, kCheckpoint };
 enum class PinTimeoutAction : std::uint8_t { kKill, kRefuse };
 
@@ -52,8 +58,8 @@ struct InstanceConfig {
   std::int32_t supervisor_pid = 0;
 
   IoBackend io_backend = IoBackend::kAuto;
-  BarrierMode barrier_mode = BarrierMode::kBlocking;
-  DrainMode drain_mode = DrainMode::kCheckpoint;
+  BarrierMode barrier_mode = BarrierMode::kConcurrent;
+  DrainMode drain_mode = DrainMode::kLog;
   PinTimeoutAction pin_timeout_action = PinTimeoutAction::kKill;
   Duration stall_timeout = std::chrono::seconds(1);
   // The checkpointer is idle while less than this share of the log is in use.
