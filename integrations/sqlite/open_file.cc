@@ -50,7 +50,8 @@ OpenFile::OpenFile(ThreadHandle handle, std::string volume_name)
 
 DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name, bool may_create)
     : OpenFile(std::move(handle), volume_name),
-      lock_(get_handle(), open_volume(volume_name, may_create)) {}
+      lock_(get_handle(), open_volume(volume_name, may_create)),
+      journal_name_(volume_name + "-journal") {}
 
 std::uint32_t DatabaseFile::open_volume(const std::string& volume_name, bool may_create) {
   if (!may_create && !get_contents().has_volume()) {
@@ -134,9 +135,14 @@ bool DatabaseFile::raise_lock(int level) {
   if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
   // The previous writer may have been killed with a request in flight: for the database before a
   // SHARED lock, and for its journal before a higher one.
-  if (const int result = pagepool_wait_for_orphaned_writes(get_handle()->get()); result < 0) {
+  try {
+    throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
+    // A writer that was killed during this SHARED lock has not changed the database. Its journal
+    // would later undo a commit that opens no journal.
+    if (level == SQLITE_LOCK_RESERVED) VolumeFile(get_handle(), journal_name_).delete_volume();
+  } catch (const std::exception&) {
     lock_.lower_level(old_level);
-    throw Exception(result);
+    throw;
   }
   if (old_level == SQLITE_LOCK_NONE) get_contents().discard_changes();
   return true;

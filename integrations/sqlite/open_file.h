@@ -68,6 +68,7 @@ class DatabaseFile final : public OpenFile {
   void refresh_unless_locked();
 
   DatabaseLock lock_;
+  std::string journal_name_;
   VolumeFile* journal_ = nullptr;
   bool is_in_atomic_write_ = false;
 };

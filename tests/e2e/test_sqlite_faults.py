@@ -81,6 +81,22 @@ def test_reader_waits_for_the_submitted_commit_of_a_killed_writer(start_server):
         assert query.result() == {1: 100}
 
 
+def test_unused_journal_of_a_killed_writer_does_not_undo_a_later_commit(server):
+    with open_database(server) as connection:
+        create_rows(connection, 12_000)
+        # The journal outgrows one batch while every changed page stays in the writer's cache.
+        script = "PRAGMA cache_size = 10000; BEGIN; UPDATE items SET revision = 1"
+        writer = start_child(run_script_and_pause, server, script)
+        wait_until(lambda: "test-journal" in get_volume_sizes(server))
+        wait_until(lambda: any(server.execute_command("GET", "sqlite.test-journal:1")))
+        connection.executescript("PRAGMA journal_mode = memory; BEGIN; SELECT count(*) FROM items")
+        kill_child(writer)
+        connection.execute("UPDATE items SET revision = 2 WHERE rowid = 1")
+        connection.execute("COMMIT")
+    with open_database(server) as connection:
+        assert get_revisions(connection) == {0: 11_999, 2: 1}
+
+
 def test_open_waits_for_a_crashed_server(server):
     server.kill()
     with ThreadPoolExecutor() as executor:
