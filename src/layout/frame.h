@@ -67,6 +67,7 @@ struct AllocatorState {
   Atomic<FrameIndex> first_unused_index;
   alignas(64) Atomic<std::uint64_t> clock_hand;
   alignas(64) Atomic<std::uint64_t> probation_cursor;
+  Atomic<std::uint64_t> probation_tail;
   alignas(64) Atomic<std::uint64_t> free_push_count;
   Atomic<std::uint64_t> free_pop_count;
 };

@@ -14,6 +14,18 @@ constexpr std::uint32_t kMaxFreeHintCount = 64;
 // The eviction stamp advances this often while as many pages are admitted as the pool has frames.
 constexpr std::uint32_t kStampsPerPool = 16;
 
+// The cursors of the probation ring. The ring has as many elements as the pool has frames, so a
+// resize invalidates them, which protects the pages that were on probation.
+struct ProbationRange {
+  std::uint64_t tail;
+  std::uint64_t head;
+};
+
+ProbationRange load_probation_range(const AllocatorState& state) {
+  const std::uint64_t tail = state.probation_tail.load();  // First, so that tail <= head.
+  return {tail, state.probation_cursor.load()};
+}
+
 std::uint32_t get_eviction_stamp(std::uint64_t probation_cursor, FrameIndex frame_count) {
   return probation_cursor * kStampsPerPool / frame_count % PageEntry::kMaxEvictionStamp + 1;
 }
@@ -27,12 +39,33 @@ std::optional<FrameReference> FrameAllocator::allocate_frame(PageEntry current_e
     const FrameDescriptor& replaced = shared_.descriptors[current_entry.get_frame().index];
     usage_count = std::min<std::uint8_t>(replaced.get_usage_count() + 1, kMaxUsageCount);
   }
-  const std::optional<FrameReference> frame =
-      current_entry.is_resident() || was_evicted_recently(current_entry, frame_count)
-          ? allocate_protected(frame_count)
-          : allocate_on_probation(frame_count);
-  if (frame) shared_.descriptors[frame->index].usage_count.store_release(usage_count);
+  const bool is_protected =
+      current_entry.is_resident() || was_evicted_recently(current_entry, frame_count);
+  std::optional<FrameReference> frame = claim_free_frame(frame_count);
+  if (!frame) frame = evict_from_probation(frame_count);
+  if (!frame) frame = evict_protected(frame_count);
+  if (!frame) return std::nullopt;
+  reset_hints(frame->index, usage_count);
+  if (!is_protected) put_on_probation(frame->index, frame_count);
   return frame;
+}
+
+std::optional<FrameReference> FrameAllocator::allocate_free_frame(std::uint8_t usage_count) {
+  const std::optional<FrameReference> frame = claim_free_frame(state_.allocation_limit.load());
+  if (frame) reset_hints(frame->index, usage_count);
+  return frame;
+}
+
+void FrameAllocator::reset_hints(FrameIndex index, std::uint8_t usage_count) {
+  shared_.descriptors[index].usage_count.store_release(usage_count);
+  shared_.descriptors[index].probation_index.store_release(kNoProbationIndex);
+}
+
+void FrameAllocator::put_on_probation(FrameIndex index, FrameIndex frame_count) {
+  const std::uint64_t cursor = state_.probation_cursor.fetch_add(1);
+  if (cursor >= frame_count) state_.probation_tail.store_maximum(cursor + 1 - frame_count);
+  shared_.descriptors[index].probation_index.store_release(cursor % frame_count);
+  shared_.probation_ring[cursor % frame_count].store_release(index + 1);
 }
 
 bool FrameAllocator::was_evicted_recently(PageEntry entry, FrameIndex frame_count) const {
@@ -47,14 +80,15 @@ bool FrameAllocator::was_evicted_recently(PageEntry entry, FrameIndex frame_coun
 
 bool FrameAllocator::is_on_probation(FrameIndex index, FrameIndex frame_count) const {
   const std::uint32_t probation_index = shared_.descriptors[index].probation_index.load();
-  return probation_index < get_probation_count(frame_count) &&
+  if (probation_index >= frame_count) return false;
+  const auto [tail, head] = load_probation_range(state_);
+  return (head - 1 - probation_index) % frame_count < head - tail &&
          shared_.probation_ring[probation_index].load() == index + 1;
 }
 
-std::optional<FrameReference> FrameAllocator::claim_free_frame(FrameIndex frame_count,
-                                                               std::uint64_t reserved_count) {
+std::optional<FrameReference> FrameAllocator::claim_free_frame(FrameIndex frame_count) {
   for (std::uint32_t attempt = 0; attempt < kMaxFreeHintCount; ++attempt) {
-    const std::optional<FrameIndex> index = take_free_frame_hint(shared_, reserved_count);
+    const std::optional<FrameIndex> index = take_free_frame_hint(shared_, /*reserved_count=*/0);
     if (!index) break;
     if (*index >= frame_count ||
         shared_.descriptors[*index].status.load().state != FrameState::kFree) {
@@ -65,37 +99,30 @@ std::optional<FrameReference> FrameAllocator::claim_free_frame(FrameIndex frame_
   return std::nullopt;
 }
 
-std::optional<FrameReference> FrameAllocator::allocate_on_probation(FrameIndex frame_count) {
-  const std::uint64_t cursor = state_.probation_cursor.fetch_add(1);
-  const auto probation_index =
-      static_cast<std::uint32_t>(cursor % get_probation_count(frame_count));
-  // Frames that rewrites free are left for the next rewrites, which would otherwise evict
-  // protected pages on behalf of a scan.
-  const std::uint64_t reserved_count =
-      std::min<std::uint64_t>(frame_count / 256, shared_.free_ring.size() / 2);
-  std::optional<FrameReference> frame = claim_free_frame(frame_count, reserved_count);
-
-  const FrameIndex oldest_index = shared_.probation_ring[probation_index].load() - 1;
-  if (!frame && oldest_index < frame_count) {
-    FrameDescriptor& oldest = shared_.descriptors[oldest_index];
-    if (oldest.probation_index.load() == probation_index && oldest.get_usage_count() == 0) {
-      frame = holder_.claim_frame(oldest_index, get_eviction_stamp(cursor, frame_count));
-    }
+std::optional<FrameReference> FrameAllocator::evict_from_probation(FrameIndex frame_count) {
+  for (std::uint32_t attempt = 0; attempt < kMaxCandidateCount; ++attempt) {
+    const auto [tail, head] = load_probation_range(state_);
+    if (head - tail < get_probation_count(frame_count)) break;
+    if (!state_.probation_tail.compare_and_swap(tail, tail + 1)) continue;
+    const FrameIndex index = shared_.probation_ring[tail % frame_count].load() - 1;
+    if (index >= frame_count) continue;
+    FrameDescriptor& descriptor = shared_.descriptors[index];
+    if (descriptor.probation_index.load() != tail % frame_count) continue;
+    const bool was_used = descriptor.get_usage_count() != 0;
+    // Hits soon after a miss say little about later ones, so they earn no turn of the clock hand.
+    reset_hints(index, /*usage_count=*/0);
+    if (was_used) continue;
+    if (auto frame = holder_.claim_frame(index, get_eviction_stamp(head, frame_count)))
+      return frame;
   }
-  // The oldest page becomes protected by losing its ring element to another frame.
-  if (!frame) frame = allocate_protected(frame_count);
-  if (!frame) return std::nullopt;
-  shared_.descriptors[frame->index].probation_index.store_release(probation_index);
-  shared_.probation_ring[probation_index].store_release(frame->index + 1);
-  return frame;
+  return std::nullopt;
 }
 
-std::optional<FrameReference> FrameAllocator::allocate_protected(FrameIndex frame_count) {
-  std::optional<FrameReference> frame = claim_free_frame(frame_count, /*reserved_count=*/0);
+std::optional<FrameReference> FrameAllocator::evict_protected(FrameIndex frame_count) {
   const std::uint64_t selective_count = std::min<std::uint64_t>(
       kMaxSelectiveCandidateCount, std::uint64_t{frame_count} * (kMaxClockTurnCount + 1));
   const std::uint64_t candidate_count = selective_count + std::min(kMaxCandidateCount, frame_count);
-  for (std::uint32_t attempt = 0; !frame && attempt < candidate_count; ++attempt) {
+  for (std::uint32_t attempt = 0; attempt < candidate_count; ++attempt) {
     const auto index = static_cast<FrameIndex>(state_.clock_hand.fetch_add(1) % frame_count);
     FrameDescriptor& descriptor = shared_.descriptors[index];
     if (attempt < selective_count && descriptor.status.load().state == FrameState::kResident) {
@@ -105,10 +132,9 @@ std::optional<FrameReference> FrameAllocator::allocate_protected(FrameIndex fram
         continue;
       }
     }
-    frame = holder_.claim_frame(index);
+    if (const auto frame = holder_.claim_frame(index)) return frame;
   }
-  if (frame) shared_.descriptors[frame->index].probation_index.store_release(kNoProbationIndex);
-  return frame;
+  return std::nullopt;
 }
 
 }  // namespace pagepool

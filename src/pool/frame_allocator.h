@@ -11,12 +11,13 @@ namespace pagepool {
 // A page survives at most this many turns of the clock hand without a hit.
 inline constexpr std::uint8_t kMaxClockTurnCount = 3;
 
+// Pages are evicted from probation while its ring has at least this many elements in use.
 constexpr std::uint32_t get_probation_count(FrameIndex frame_count) { return frame_count / 10 + 1; }
 
-// The eviction policy: S3-FIFO without locks or lists. A page enters on probation, in a ring that
-// covers a tenth of the frames, and is evicted after one turn of that ring unless it was used
-// again. All other frames form a CLOCK. A page that returns soon after its eviction, as its entry's
-// eviction stamp shows, skips probation. All of this state is hints.
+// The eviction policy: S3-FIFO without locks or lists. A page enters on probation, in a ring. While
+// that holds over a tenth of the frames, its oldest page is evicted, or protected if it was used
+// again. The protected frames form a CLOCK. A page that returns soon after its eviction, as its
+// entry's eviction stamp shows, skips probation. All of this state is hints.
 class FrameAllocator {
  public:
   FrameAllocator(const SharedState& shared, FrameHolder& holder)
@@ -26,11 +27,15 @@ class FrameAllocator {
   // after a bounded search if all frames are held or pinned.
   [[nodiscard]] std::optional<FrameReference> allocate_frame(PageEntry current_entry);
 
+  // Claims a protected frame without evicting a page. Fails if no frame is free.
+  [[nodiscard]] std::optional<FrameReference> allocate_free_frame(std::uint8_t usage_count);
+
  private:
-  [[nodiscard]] std::optional<FrameReference> allocate_on_probation(FrameIndex frame_count);
-  [[nodiscard]] std::optional<FrameReference> allocate_protected(FrameIndex frame_count);
-  [[nodiscard]] std::optional<FrameReference> claim_free_frame(FrameIndex frame_count,
-                                                               std::uint64_t reserved_count);
+  [[nodiscard]] std::optional<FrameReference> claim_free_frame(FrameIndex frame_count);
+  [[nodiscard]] std::optional<FrameReference> evict_from_probation(FrameIndex frame_count);
+  [[nodiscard]] std::optional<FrameReference> evict_protected(FrameIndex frame_count);
+  void reset_hints(FrameIndex index, std::uint8_t usage_count);
+  void put_on_probation(FrameIndex index, FrameIndex frame_count);
   [[nodiscard]] bool is_on_probation(FrameIndex index, FrameIndex frame_count) const;
   [[nodiscard]] bool was_evicted_recently(PageEntry entry, FrameIndex frame_count) const;
 

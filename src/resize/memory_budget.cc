@@ -25,9 +25,9 @@ std::uint64_t estimate_page_tables(PageBacking backing, std::uint64_t size_bytes
 std::uint64_t estimate_pool_memory(const InstanceConfig& config, std::uint32_t extent_count,
                                    std::uint32_t process_count) {
   const std::uint64_t frame_bytes = extent_count * config.extent_size_bytes;
-  // One more byte per frame covers the probation ring.
+  // The addend is a frame's element of the probation ring.
   const std::uint64_t descriptor_bytes =
-      config.get_frame_count(extent_count) * (sizeof(FrameDescriptor) + 1);
+      config.get_frame_count(extent_count) * (sizeof(FrameDescriptor) + sizeof(FrameIndex));
   return frame_bytes + estimate_page_tables(config.pool_backing, frame_bytes, process_count) +
          descriptor_bytes +
          estimate_page_tables(config.metadata_backing, descriptor_bytes, process_count);

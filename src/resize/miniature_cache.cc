@@ -7,9 +7,7 @@
 namespace pagepool {
 
 // With two frames, one is always left for the clock hand.
-MiniatureCache::MiniatureCache(std::uint32_t frame_count)
-    : frames_(std::max(frame_count, 2U)),
-      probation_ring_(get_probation_count(frames_.size()), kNoFrame) {}
+MiniatureCache::MiniatureCache(std::uint32_t frame_count) : frames_(std::max(frame_count, 2U)) {}
 
 bool MiniatureCache::access_page(std::uint64_t page_hash) {
   const auto [iterator, is_new] = pages_.try_emplace(page_hash);
@@ -20,7 +18,11 @@ bool MiniatureCache::access_page(std::uint64_t page_hash) {
     return true;
   }
   const bool is_on_probation = is_new || !was_evicted_recently(page);
-  page.frame_index = is_on_probation ? allocate_on_probation() : allocate_protected();
+  page.frame_index = allocate_frame();
+  if (is_on_probation) {
+    probation_queue_.push_back(page.frame_index);
+    ++probation_cursor_;
+  }
   frames_[page.frame_index] = {.page_hash = page_hash, .is_on_probation = is_on_probation};
   if (pages_.size() > 3 * frames_.size()) {
     std::erase_if(pages_, [this](const auto& element) {
@@ -34,21 +36,18 @@ bool MiniatureCache::was_evicted_recently(const Page& page) const {
   return probation_cursor_ - page.eviction_cursor < frames_.size();
 }
 
-std::uint32_t MiniatureCache::allocate_on_probation() {
-  std::uint32_t& index = probation_ring_[probation_cursor_++ % probation_ring_.size()];
-  if (index != kNoFrame) {
+std::uint32_t MiniatureCache::allocate_frame() {
+  if (used_frame_count_ < frames_.size()) return used_frame_count_++;
+  while (probation_queue_.size() >= get_probation_count(frames_.size())) {
+    const std::uint32_t index = probation_queue_.front();
+    probation_queue_.pop_front();
     Frame& oldest = frames_[index];
-    if (used_frame_count_ == frames_.size() && oldest.usage_count == 0) {
+    if (oldest.usage_count == 0) {
       pages_.at(oldest.page_hash) = {.eviction_cursor = probation_cursor_};
       return index;
     }
-    oldest.is_on_probation = false;
+    oldest = {.page_hash = oldest.page_hash};
   }
-  return index = allocate_protected();
-}
-
-std::uint32_t MiniatureCache::allocate_protected() {
-  if (used_frame_count_ < frames_.size()) return used_frame_count_++;
   while (true) {
     const std::uint32_t index = clock_hand_++ % frames_.size();
     Frame& frame = frames_[index];

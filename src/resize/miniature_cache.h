@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <unordered_map>
 #include <vector>
 
@@ -29,11 +30,10 @@ class MiniatureCache {
   };
 
   [[nodiscard]] bool was_evicted_recently(const Page& page) const;
-  [[nodiscard]] std::uint32_t allocate_on_probation();
-  [[nodiscard]] std::uint32_t allocate_protected();
+  [[nodiscard]] std::uint32_t allocate_frame();
 
   std::vector<Frame> frames_;
-  std::vector<std::uint32_t> probation_ring_;
+  std::deque<std::uint32_t> probation_queue_;
   std::unordered_map<std::uint64_t, Page> pages_;  // Cached or evicted from probation.
   std::uint32_t used_frame_count_ = 0;
   std::uint64_t probation_cursor_ = 0;

@@ -1,0 +1,86 @@
+// Usage: eviction_benchmark [TRACE_DIRECTORY]
+//
+// Prints the hit ratios of eviction policies, and fails if the server's is below its target.
+// TRACE_DIRECTORY has the uncompressed OLTP.lis, P3.lis and S1.lis of Nimrod Megiddo and
+// Dharmendra S. Modha, "ARC: A Self-Tuning, Low Overhead Replacement Cache", FAST 2003.
+
+#include <cmath>
+
+#include "bench/trace.h"
+#include "eviction/production_cache.h"
+#include "eviction/reference_policies.h"
+#include "resize/miniature_cache.h"
+
+namespace pagepool::eviction {
+namespace {
+
+struct TraceTarget {
+  const char* name;
+  std::uint32_t frame_count;
+  double hit_percent;
+};
+
+constexpr auto kTraceTargets = std::to_array<TraceTarget>({
+    {"OLTP", 8192, 60.7},
+    {"OLTP", 32768, 72.0},
+    {"P3", 32768, 16.8},
+    {"P3", 131072, 48.9},
+    {"S1", 262144, 18.2},
+    {"S1", 524288, 33.6},
+});
+constexpr double kMaxModelErrorPercent = 0.5;
+
+// The copy of the policy from which the miss ratio curve is estimated.
+struct ModelCache {
+  bool access_page(Access access) { return cache.access_page(access.page_number); }
+
+  MiniatureCache cache;
+};
+
+// Prints one row. The default target is S3-FIFO with promotion after two hits.
+bool compare_policies(std::string_view name, const Workload& workload, std::uint32_t frame_count,
+                      std::optional<double> target_percent = std::nullopt) {
+  const auto measure = [&](auto&& cache) { return measure_hit_percent(cache, workload); };
+  const std::uint32_t page_count = workload.page_count;
+  const double s3_fifo_percent = measure(S3FifoCache(frame_count, page_count, 2));
+  const double production_percent = measure(ProductionCache(frame_count));
+  const double model_percent = measure(ModelCache{MiniatureCache(frame_count)});
+  const bool is_met = production_percent >= target_percent.value_or(s3_fifo_percent) &&
+                      std::abs(model_percent - production_percent) <= kMaxModelErrorPercent;
+  fmt::print("| {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {} |\n", name,
+             frame_count, measure(ClockCache(frame_count, page_count)),
+             measure(SieveCache(frame_count, page_count)),
+             measure(S3FifoCache(frame_count, page_count, 1)), s3_fifo_percent, production_percent,
+             model_percent, is_met ? "ok" : "FAILED");
+  return is_met;
+}
+
+Result<bool> run_benchmark(const char* trace_directory) {
+  fmt::print(
+      "| Workload | Frames | CLOCK | SIEVE | S3-FIFO, 1 hit | S3-FIFO, 2 hits | pagepool "
+      "| Model | Check |\n|---|---|---|---|---|---|---|---|---|\n");
+  bool is_met = true;
+  for (const TraceTarget& target : kTraceTargets) {
+    if (trace_directory == nullptr) break;
+    PAGEPOOL_ASSIGN(const bench::Trace trace,
+                    bench::load_trace(fmt::format("{}/{}.lis", trace_directory, target.name)));
+    Workload workload{.page_count = trace.page_count};
+    for (const std::uint32_t number : trace.page_numbers) workload.accesses.push_back({number});
+    is_met &= compare_policies(target.name, workload, target.frame_count, target.hit_percent);
+  }
+  constexpr std::uint64_t kSeed = 1;
+  is_met &= compare_policies("Zipf", make_zipf_workload(kSeed, 1), kSyntheticFrameCount);
+  is_met &= compare_policies("Moving Zipf", make_zipf_workload(kSeed, 10), kSyntheticFrameCount);
+  is_met &= compare_policies("Scans", make_scan_workload(kSeed), kSyntheticFrameCount);
+  return is_met;
+}
+
+}  // namespace
+}  // namespace pagepool::eviction
+
+// NOLINTNEXTLINE(bugprone-exception-escape): a failed allocation ends the benchmark.
+int main(int /*argument_count*/, char** arguments) {
+  const pagepool::Result<bool> is_met = pagepool::eviction::run_benchmark(arguments[1]);
+  if (!is_met) fmt::print(stderr, "eviction_benchmark: {}\n", is_met.error().message);
+  return is_met.value_or(false) ? 0 : 1;
+}

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <unistd.h>
+
+#include "eviction/workloads.h"
+#include "pool/frame_allocator.h"
+#include "pool/free_frames.h"
+#include "registry/slots.h"
+
+namespace pagepool::eviction {
+
+// The server's FrameAllocator and page table, without page contents.
+class ProductionCache {
+ public:
+  // `frame_count` is a whole number of extents.
+  explicit ProductionCache(std::uint32_t frame_count)
+      : config_{.log_block_count = 4096,
+                .max_extent_count = frame_count / InstanceConfig().get_frame_count(1)} {
+    initialize_frames(shared_, 0, frame_count, /*seed=*/0);
+    set_allocation_limit(shared_, frame_count);
+  }
+  ~ProductionCache() { participant_.leave(); }
+
+  bool access_page(Access access) {
+    const PageKey key{1U << kVolumeIndexBitCount, access.page_number};
+    Atomic<PageEntry>& entry = *PageTable(shared_).create_record(key).entry;
+    const PageEntry observed = entry.load();
+    if (observed.is_resident() && !access.is_write) {
+      return record_frame_use(shared_.descriptors[observed.get_frame().index]);
+    }
+    const FrameReference frame = FrameAllocator(shared_, holder_).allocate_frame(observed).value();
+    // As in the wal_writer, a write frees the old frame only after it has taken a new one.
+    const PageEntry replaced = entry.exchange(PageEntry::make_stored(kFirstLsn));
+    if (replaced.is_resident()) free_frame(shared_, replaced.get_frame(), FrameState::kResident);
+    holder_.install_frame(frame, key, kFirstLsn);
+    return observed.is_resident();
+  }
+
+ private:
+  static SharedSegment create_segment(std::uint64_t size_bytes) {
+    return SharedSegment::create(size_bytes, PageBacking::kSmallPages).value();
+  }
+
+  InstanceConfig config_;
+  SharedSegment control_segment_ = create_segment(SharedState::compute_size(config_));
+  SharedSegment pool_segment_ = create_segment(config_.max_extent_count * kExtentSizeBytes);
+  SharedState shared_ = SharedState::initialize(control_segment_.get_range(), config_);
+  PoolMapping mapping_{shared_, pool_segment_.get_range()};
+  Participant participant_{shared_, mapping_,
+                           *reserve_slot(shared_, Role::kAttached, ::getpid(), -1)};
+  FrameHolder holder_{participant_};
+};
+
+}  // namespace pagepool::eviction
