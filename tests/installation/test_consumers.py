@@ -55,6 +55,7 @@ SELECT value FROM numbers;
     assert b'"sqlite.example"' in installed_server.execute_command("VOLUME.LIST")
 
 
+@pytest.mark.timeout(900)  # It compiles the library.
 def test_fetch_content_builds_only_the_library(server, tmp_path):
     # A new repository includes uncommitted changes, and works in a checkout without history.
     repository = tmp_path / "repository"
