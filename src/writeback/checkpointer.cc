@@ -8,6 +8,8 @@
 #include "pool/log_index.h"
 #include "storage/manifest.h"
 #include "writeback/checkpoint_round.h"
+#include "writeback/hot_page_loader.h"
+#include "writeback/hot_page_saver.h"
 #include "writeback/services.h"
 #include "writeback/volume_manager.h"
 #include "writeback/witness_writer.h"
@@ -39,19 +41,24 @@ class Checkpointer final : public Service {
         reader_(participant, files),
         writer_(paths, std::move(engine)),
         volume_manager_(shared_, waker, paths, writer_),
-        witness_writer_(shared_, paths.witness_path) {}
+        witness_writer_(shared_, paths.witness_path),
+        hot_page_loader_(participant, files, paths.get_hot_pages_path()),
+        hot_page_saver_(shared_, paths.get_hot_pages_path()) {}
 
   Duration run_step() override {
     witness_writer_.run_step();
+    if (hot_page_loader_.is_finished()) hot_page_saver_.run_step();
     reader_.process_completions();
     const Duration checkpoint_timeout = advance_checkpoint();
     reader_.submit_reads();
-    return std::min({checkpoint_timeout, volume_manager_.run_step(), reader_.get_sleep_limit()});
+    return std::min({checkpoint_timeout, volume_manager_.run_step(), reader_.get_sleep_limit(),
+                     hot_page_loader_.run_step()});
   }
 
   void append_io_descriptors(std::vector<int>& descriptors) const override {
     descriptors.push_back(reader_.get_io_descriptor());
     descriptors.push_back(writer_.get_io_descriptor());
+    descriptors.push_back(hot_page_loader_.get_io_descriptor());
   }
 
  private:
@@ -151,6 +158,8 @@ class Checkpointer final : public Service {
   VolumeFileWriter writer_;
   VolumeManager volume_manager_;
   WitnessWriter witness_writer_;
+  HotPageLoader hot_page_loader_;
+  HotPageSaver hot_page_saver_;
   std::unique_ptr<CheckpointRound> round_;
   BackgroundTask tail_task_;
   std::optional<TimePoint> forced_start_time_;
