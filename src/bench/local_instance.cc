@@ -97,6 +97,12 @@ Status LocalInstance::restart_server() {
   return start_server();
 }
 
+Status LocalInstance::restart_with_empty_pool() {
+  reap_server();
+  PAGEPOOL_TRY(remove_file(directory_ + "/data/hot_pages"));
+  return start_server();
+}
+
 std::string LocalInstance::read_log_tail() const {
   std::string log = read_text_file(get_log_path(), kGiB).value_or("");
   log.erase(0, log.size() - std::min(log.size(), 4 * kKiB));

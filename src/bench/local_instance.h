@@ -20,6 +20,8 @@ class LocalInstance {
   // Sends SIGKILL to the supervisor, whose children receive the same. Any thread may call it.
   void kill_server() const;
   Status restart_server();
+  // Also removes the list of hot pages that a start would load.
+  Status restart_with_empty_pool();
 
   // The address for the transport of the options.
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }

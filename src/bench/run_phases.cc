@@ -67,7 +67,7 @@ class PhaseRunner {
   }
 
   Status replay_trace(const Trace& trace) {
-    if (options_.has_own_instance()) PAGEPOOL_TRY(instance_.restart_server());  // Empties the pool.
+    if (options_.has_own_instance()) PAGEPOOL_TRY(instance_.restart_with_empty_pool());
     start_monitor();
     return run_phase("replay", result_.measurement, [&] {
       Status status =
