@@ -148,11 +148,12 @@ int pagepool_open_lock_descriptor(pagepool_handle* handle, int* descriptor);
 
 /* Asynchronous requests */
 
-/* Starts a request without waiting for it. `pages` and its buffers must stay valid until the
- * completion has been returned. The writes of one handle take effect in submission order; a read
- * is ordered only after the writes that have completed. After an error there is no completion. */
-int pagepool_submit_request(pagepool_handle* handle, pagepool_operation operation,
-                            pagepool_page* pages, size_t page_count, uint64_t tag);
+/* Starts a pagepool_operation without waiting for it. `pages` and its buffers must stay valid until
+ * the completion has been returned. The writes of one handle take effect in submission order; a
+ * read is ordered only after the writes that have completed. After an error there is no completion.
+ */
+int pagepool_submit_request(pagepool_handle* handle, int operation, pagepool_page* pages,
+                            size_t page_count, uint64_t tag);
 
 /* Advances the pending requests, and returns the number of completions stored (at most
  * `capacity`) or a negative error code. Waits up to `timeout_us` for the first one, without limit

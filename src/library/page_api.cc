@@ -151,15 +151,15 @@ int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_
   });
 }
 
-int pagepool_submit_request(pagepool_handle* handle, pagepool_operation operation,
-                            pagepool_page* pages, size_t page_count, uint64_t tag) {
-  const int operation_code = operation;
+int pagepool_submit_request(pagepool_handle* handle, int operation, pagepool_page* pages,
+                            size_t page_count, uint64_t tag) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
-    if (operation_code < PAGEPOOL_READ || operation_code > PAGEPOOL_SCAN) {
-      return make_error(ErrorCode::kInvalidArgument, "operation={} is unknown", operation_code);
+    if (operation < PAGEPOOL_READ || operation > PAGEPOOL_SCAN) {
+      return make_error(ErrorCode::kInvalidArgument, "operation={} is unknown", operation);
     }
     PAGEPOOL_TRY(validate_batch(pages, page_count));
-    return attachment.submit_request({operation, {pages, page_count}, tag});
+    return attachment.submit_request(
+        {static_cast<pagepool_operation>(operation), {pages, page_count}, tag});
   });
 }
 
