@@ -17,112 +17,154 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
+Fetch* PageFetcher::DiskRead::find_fetch(PageKey key, PageVersion version) {
+  const std::uint32_t index = key.page_number - first_key.page_number;
+  if (index >= page_count || key.volume_id != first_key.volume_id) return nullptr;
+  Fetch& fetch = fetches[index];
+  return fetch.state != Fetch::State::kUnused && fetch.version == version ? &fetch : nullptr;
+}
+
 Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_cache) {
   std::uint32_t overdue_count = 0;
   bool is_in_flight = false;
-  for (Fetch& fetch : fetches_) {
-    if (fetch.state == Fetch::State::kUnused || fetch.key != key || fetch.version != version) {
-      continue;
-    }
-    if (fetch.state != Fetch::State::kFinished) {
-      fetch.should_cache |= should_cache;
-      is_in_flight |= fetch.state == Fetch::State::kInFlight;
-      overdue_count += fetch.state == Fetch::State::kOverdue ? 1 : 0;
-    } else if (fetch.code == ErrorCode::kOk || fetch.poll_count == poll_count_ ||
-               get_time() - fetch.state_time < kFetchLifetime) {
-      return &fetch;
+  bool is_repeated = false;
+  for (DiskRead& read : reads_) {
+    Fetch* fetch = read.find_fetch(key, version);
+    if (fetch == nullptr) continue;
+    is_repeated = true;
+    if (fetch->state == Fetch::State::kInFlight) {
+      fetch->should_cache |= should_cache;
+      is_in_flight |= read.state == DiskRead::State::kInFlight;
+      overdue_count += read.state == DiskRead::State::kOverdue ? 1 : 0;
+    } else if (fetch->state == Fetch::State::kFinished &&
+               (fetch->code == ErrorCode::kOk || read.poll_count == poll_count_ ||
+                get_time() - read.state_time < kFetchLifetime)) {
+      return fetch;
     } else {
-      release_fetch(fetch);
+      release_fetch(*fetch);
     }
   }
   if (is_in_flight || overdue_count > 1) return nullptr;
 
-  Fetch* fetch = allocate_fetch();
-  if (fetch != nullptr) start_fetch(*fetch, key, version, should_cache);
-  if (fetch != nullptr && fetch->state == Fetch::State::kFinished) return fetch;
-  const bool is_started = fetch != nullptr && fetch->state == Fetch::State::kInFlight;
-  if (!is_started && in_flight_count_ < kMaxFetchCount) schedule_retry();
+  DiskRead* read = allocate_read();
+  if (read != nullptr) {
+    start_read(*read, make_fetch(key, version, should_cache),
+               is_repeated ? 1 : kMaxMergedPageCount);
+    if (read->state == DiskRead::State::kFinished) return read->fetches.data();
+    if (read->state == DiskRead::State::kInFlight) return nullptr;
+  }
+  if (in_flight_count_ < kMaxFetchCount) schedule_retry();
   return nullptr;
 }
 
 bool PageFetcher::prefetch_page(PageKey key, PageVersion version, bool should_cache) {
-  for (const Fetch& fetch : fetches_) {
-    if (fetch.state != Fetch::State::kUnused && fetch.key == key && fetch.version == version) {
-      return true;
-    }
+  for (DiskRead& read : reads_) {
+    if (read.find_fetch(key, version) != nullptr) return true;
+  }
+  const Fetch fetch = make_fetch(key, version, should_cache);
+  if (!unsubmitted_reads_.empty() && can_append(*unsubmitted_reads_.back(), fetch)) {
+    append_fetch(*unsubmitted_reads_.back(), fetch);
+    return true;
   }
   if (used_count_ >= kMaxPrefetchCount) release_stale_fetches();
   if (used_count_ >= kMaxPrefetchCount) return false;
-  start_fetch(*allocate_fetch(), key, version, should_cache);
+  start_read(*allocate_read(), fetch, kMaxMergedPageCount);
   return true;
 }
 
+Fetch PageFetcher::make_fetch(PageKey key, PageVersion version, bool should_cache) const {
+  return {.state = Fetch::State::kInFlight,
+          .key = key,
+          .version = version,
+          .should_cache = should_cache,
+          .is_from_log = version.lsn >= shared_.header->log.tail_lsn.load()};
+}
+
+std::uint64_t PageFetcher::get_offset_bytes(const Fetch& fetch) const {
+  const InstanceConfig& config = shared_.get_config();
+  return fetch.is_from_log ? config.get_log_offset_bytes(fetch.version.lsn)
+                           : std::uint64_t{fetch.key.page_number} * config.page_size_bytes;
+}
+
+bool PageFetcher::is_current(const Fetch& fetch) const {
+  return page_table_.load_entry(fetch.key).is_stored_at(fetch.version.lsn);
+}
+
+bool PageFetcher::can_append(const DiskRead& read, const Fetch& fetch) const {
+  const std::uint64_t page_size_bytes = shared_.get_config().page_size_bytes;
+  return read.page_count < read.max_page_count &&
+         fetch.key ==
+             PageKey{read.first_key.volume_id, read.first_key.page_number + read.page_count} &&
+         read.fetches.front().is_from_log == fetch.is_from_log &&
+         get_offset_bytes(fetch) == read.offset_bytes + read.page_count * page_size_bytes;
+}
+
+void PageFetcher::append_fetch(DiskRead& read, Fetch fetch) {
+  fetch.read_index = &read - reads_.data();
+  read.fetches[read.page_count++] = fetch;
+  ++read.unreleased_count;
+}
+
 void PageFetcher::release_fetch(Fetch& fetch) {
-  fetch.state = Fetch::State::kUnused;
+  if (std::exchange(fetch.state, Fetch::State::kUnused) == Fetch::State::kUnused) return;
+  DiskRead& read = reads_[fetch.read_index];
+  if (--read.unreleased_count != 0) return;
+  read.state = DiskRead::State::kUnused;
+  read.page_count = 0;
   --used_count_;
 }
 
 void PageFetcher::release_stale_fetches() {
   if (used_count_ == in_flight_count_) return;
   const TimePoint now = get_time();
-  for (Fetch& fetch : fetches_) {
-    if (fetch.state == Fetch::State::kFinished &&
-        (now - fetch.state_time >= kFetchLifetime ||
-         !page_table_.load_entry(fetch.key).is_stored_at(fetch.version.lsn))) {
+  for (DiskRead& read : reads_) {
+    if (read.state != DiskRead::State::kFinished) continue;
+    for (Fetch& fetch : read.get_fetches()) {
+      if (fetch.state == Fetch::State::kUnused) continue;
+      if (now - read.state_time < kFetchLifetime && is_current(fetch)) break;
       release_fetch(fetch);
     }
   }
 }
 
-Fetch* PageFetcher::allocate_fetch() {
-  Fetch* oldest = nullptr;
-  for (Fetch& fetch : fetches_) {
-    if (fetch.state == Fetch::State::kUnused) return &fetch;
+PageFetcher::DiskRead* PageFetcher::allocate_read() {
+  DiskRead* oldest = nullptr;
+  for (DiskRead& read : reads_) {
+    if (read.state == DiskRead::State::kUnused) return &read;
     // The reader of a fetch from the last poll may not have had its turn yet.
-    if (fetch.state == Fetch::State::kFinished && fetch.poll_count != poll_count_ &&
-        (oldest == nullptr || fetch.state_time < oldest->state_time)) {
-      oldest = &fetch;
+    if (read.state == DiskRead::State::kFinished && read.poll_count != poll_count_ &&
+        (oldest == nullptr || read.state_time < oldest->state_time)) {
+      oldest = &read;
     }
   }
-  if (fetches_.size() < kMaxFetchCount) {
-    fetches_.push_back({.buffer = AlignedBuffer(shared_.get_config().page_size_bytes)});
-    return &fetches_.back();
-  }
-  if (oldest != nullptr) release_fetch(*oldest);
+  if (reads_.size() < kMaxFetchCount) return &reads_.emplace_back();
+  if (oldest == nullptr) return nullptr;
+  for (Fetch& fetch : oldest->get_fetches()) release_fetch(fetch);
   return oldest;
 }
 
-void PageFetcher::start_fetch(Fetch& fetch, PageKey key, PageVersion version, bool should_cache) {
-  fetch = {.state = Fetch::State::kInFlight,
-           .key = key,
-           .version = version,
-           .should_cache = should_cache,
-           .is_from_log = version.lsn >= shared_.header->log.tail_lsn.load(),
-           .state_time = get_time(),
-           .buffer = std::move(fetch.buffer)};
+void PageFetcher::start_read(DiskRead& read, const Fetch& fetch, std::uint32_t max_page_count) {
+  read.state = DiskRead::State::kInFlight;
+  read.first_key = fetch.key;
+  read.max_page_count = max_page_count;
+  read.offset_bytes = get_offset_bytes(fetch);
+  read.state_time = get_time();
+  append_fetch(read, fetch);
   ++used_count_;
   ++in_flight_count_;
-  if (const Status status = enqueue_read(fetch); !status) {
-    finish_fetch(fetch, status.error().system_errno != 0 ? status.error().system_errno : EIO);
+  if (const Status status = prepare_read(read); !status) {
+    return finish_read(read, status.error().system_errno != 0 ? status.error().system_errno : EIO);
   }
+  unsubmitted_reads_.push_back(&read);
 }
 
-Status PageFetcher::enqueue_read(Fetch& fetch) {
-  const InstanceConfig& config = shared_.get_config();
+Status PageFetcher::prepare_read(DiskRead& read) {
   if (!engine_) {
-    PAGEPOOL_ASSIGN(engine_, create_io_engine(config.io_backend, kMaxFetchCount));
+    PAGEPOOL_ASSIGN(engine_, create_io_engine(shared_.get_config().io_backend, kMaxFetchCount));
   }
-  IoRequest request{.operation = IoOperation::kRead,
-                    .descriptor = files_.log.get_descriptor(),
-                    .offset_bytes = config.get_log_offset_bytes(fetch.version.lsn),
-                    .buffer = fetch.buffer.get_bytes(),
-                    .tag = static_cast<std::uint64_t>(&fetch - fetches_.data())};
-  if (!fetch.is_from_log) {
-    PAGEPOOL_ASSIGN(fetch.volume_file, open_volume_file(fetch.key.volume_id));
-    request.descriptor = fetch.volume_file->get_descriptor();
-    request.offset_bytes = std::uint64_t{fetch.key.page_number} * config.page_size_bytes;
+  if (!read.fetches.front().is_from_log) {
+    PAGEPOOL_ASSIGN(read.volume_file, open_volume_file(read.first_key.volume_id));
   }
-  engine_->enqueue_request(request);
   return {};
 }
 
@@ -136,23 +178,64 @@ Result<std::shared_ptr<const File>> PageFetcher::open_volume_file(VolumeId volum
   return volume_files_[volume_id] = std::make_shared<const File>(std::move(file));
 }
 
-void PageFetcher::finish_fetch(Fetch& fetch, int system_errno) {
+void PageFetcher::submit_reads() {
+  const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
+  // Before any request is enqueued, so that the call can be repeated after a failed allocation.
+  for (DiskRead* read : unsubmitted_reads_) {
+    if (read->buffer.get_bytes().size() >= read->page_count * page_size_bytes) continue;
+    const bool is_merged = read->page_count > 1;
+    read->buffer = AlignedBuffer((is_merged ? kMaxMergedPageCount : 1) * page_size_bytes);
+    has_merged_buffers_ |= is_merged;
+  }
+  for (const DiskRead* read : unsubmitted_reads_) {
+    const File& file = read->volume_file ? *read->volume_file : files_.log;
+    engine_->enqueue_request(
+        {.operation = IoOperation::kRead,
+         .descriptor = file.get_descriptor(),
+         .offset_bytes = read->offset_bytes,
+         .buffer = read->buffer.get_bytes().first(read->page_count * page_size_bytes),
+         .tag = read->fetches.front().read_index});
+  }
+  unsubmitted_reads_.clear();
+  if (in_flight_count_ != 0) engine_->submit_requests();
+  if (used_count_ == 0 && has_merged_buffers_) free_merged_buffers();
+}
+
+// Otherwise each of thousands of processes would keep megabytes after one scan.
+void PageFetcher::free_merged_buffers() {
+  has_merged_buffers_ = false;
+  for (DiskRead& read : reads_) {
+    if (read.buffer.get_bytes().size() > shared_.get_config().page_size_bytes) read.buffer = {};
+  }
+}
+
+void PageFetcher::finish_read(DiskRead& read, int system_errno) {
   --in_flight_count_;
-  fetch.volume_file.reset();
+  read.volume_file.reset();
+  read.state = DiskRead::State::kFinished;
+  read.state_time = get_time();
+  read.poll_count = poll_count_;
+  for (Fetch& fetch : read.get_fetches()) finish_fetch(read, fetch, system_errno);
+}
+
+void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_errno) {
   // The bytes may have been overwritten if the page was rewritten, was removed or has left the log.
-  if (!page_table_.load_entry(fetch.key).is_stored_at(fetch.version.lsn) ||
-      check_page_key(shared_, fetch.key) != ErrorCode::kOk ||
+  if (!is_current(fetch) || check_page_key(shared_, fetch.key) != ErrorCode::kOk ||
       (fetch.is_from_log && fetch.version.lsn < shared_.header->log.tail_lsn.load())) {
     return release_fetch(fetch);
   }
   fetch.state = Fetch::State::kFinished;
-  fetch.state_time = get_time();
-  fetch.poll_count = poll_count_;
+  fetch.finish_time = read.state_time;
   fetch.system_errno = system_errno;
   if (system_errno != 0) {
     fetch.code = ErrorCode::kIo;
-  } else if (fetch.version.lsn == kDamagedLsn ||
-             compute_crc32c(fetch.buffer.get_bytes()) != fetch.version.checksum) {
+    if (read.page_count > 1) fetch.state = Fetch::State::kMergedReadFailed;
+    return;
+  }
+  const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
+  const std::uint32_t page_index = fetch.key.page_number - read.first_key.page_number;
+  fetch.bytes = read.buffer.get_bytes().subspan(page_index * page_size_bytes, page_size_bytes);
+  if (fetch.version.lsn == kDamagedLsn || compute_crc32c(fetch.bytes) != fetch.version.checksum) {
     fetch.code = ErrorCode::kCorruption;
   }
 }
@@ -167,17 +250,21 @@ bool PageFetcher::poll_fetches() {
   if (!engine_) return has_progress;
 
   engine_->reap_completions(completions_);
+  const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   for (const IoCompletion& completion : completions_) {
-    Fetch& fetch = fetches_[completion.tag];
-    finish_fetch(fetch, completion.get_errno(fetch.buffer.get_bytes().size()));
-    if (fetch.state == Fetch::State::kFinished) finished_fetches_.push_back(&fetch);
+    DiskRead& read = reads_[completion.tag];
+    finish_read(read, completion.get_errno(read.page_count * page_size_bytes));
+    for (Fetch& fetch : read.get_fetches()) {
+      if (fetch.state == Fetch::State::kFinished) finished_fetches_.push_back(&fetch);
+    }
     has_progress = true;
   }
   if (in_flight_count_ == 0) return has_progress;
+
   const TimePoint now = get_time();
-  for (Fetch& fetch : fetches_) {
-    if (fetch.state == Fetch::State::kInFlight && now - fetch.state_time >= kIoReissueDelay) {
-      fetch.state = Fetch::State::kOverdue;
+  for (DiskRead& read : reads_) {
+    if (read.state == DiskRead::State::kInFlight && now - read.state_time >= kIoReissueDelay) {
+      read.state = DiskRead::State::kOverdue;
       has_progress = true;
     }
   }
@@ -187,9 +274,9 @@ bool PageFetcher::poll_fetches() {
 Duration PageFetcher::get_sleep_limit() const {
   if (has_scheduled_retry_) return kRetryInterval;
   TimePoint oldest_start_time = TimePoint::max();
-  for (const Fetch& fetch : fetches_) {
-    if (fetch.state == Fetch::State::kInFlight) {
-      oldest_start_time = std::min(oldest_start_time, fetch.state_time);
+  for (const DiskRead& read : reads_) {
+    if (read.state == DiskRead::State::kInFlight) {
+      oldest_start_time = std::min(oldest_start_time, read.state_time);
     }
   }
   if (oldest_start_time == TimePoint::max()) return Duration::max();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -21,9 +22,17 @@ inline constexpr std::uint32_t kMaxFetchCount = 32;
 // An I/O request that takes this long is issued once more.
 inline constexpr Duration kIoReissueDelay = std::chrono::milliseconds(500);
 
-// One read of one page version into a private buffer.
+// The most adjacent pages in one disk read.
+inline constexpr std::uint32_t kMaxMergedPageCount = 16;
+
+// One attempt to get one page version into a private buffer.
 struct Fetch {
-  enum class State : std::uint8_t { kUnused, kInFlight, kOverdue, kFinished };
+  enum class State : std::uint8_t {
+    kUnused,
+    kInFlight,
+    kFinished,
+    kMergedReadFailed,  // The error may be another page's, so this one must be read by itself.
+  };
 
   State state = State::kUnused;
   PageKey key{};
@@ -33,10 +42,9 @@ struct Fetch {
   bool is_from_log = false;
   ErrorCode code = ErrorCode::kOk;  // Once finished: kOk, kCorruption or kIo.
   int system_errno = 0;
-  TimePoint state_time;          // When it was started, or finished.
-  std::uint64_t poll_count = 0;  // The poll in which it finished.
-  AlignedBuffer buffer;
-  std::shared_ptr<const File> volume_file;
+  TimePoint finish_time;
+  std::uint32_t read_index = 0;
+  std::span<const std::byte> bytes;  // Valid once finished.
 };
 
 // Reads page versions from the log or their volume file, and verifies them. A finished fetch stays
@@ -45,13 +53,14 @@ class PageFetcher {
  public:
   PageFetcher(const SharedState& shared, const PageFiles& files)
       : shared_(shared), files_(files), page_table_(shared) {
-    fetches_.reserve(kMaxFetchCount);  // Keeps pointers to elements valid.
+    reads_.reserve(kMaxFetchCount);  // Keeps pointers to elements valid.
   }
 
   // Returns the finished fetch of this version, or else makes sure that one will finish.
   [[nodiscard]] Fetch* demand_page(PageKey key, PageVersion version, bool should_cache);
 
-  // Starts a fetch unless one exists. Returns false if that would leave too few buffers.
+  // Starts a fetch unless one exists. A page that follows the last unsubmitted one, in its volume
+  // and on disk, shares its disk read. Returns false if too few disk reads would be left.
   bool prefetch_page(PageKey key, PageVersion version, bool should_cache);
 
   void release_fetch(Fetch& fetch);
@@ -65,31 +74,58 @@ class PageFetcher {
   // Returns the fetches that the last poll finished.
   [[nodiscard]] std::span<Fetch* const> get_finished_fetches() const { return finished_fetches_; }
 
-  void submit_reads() {
-    if (in_flight_count_ != 0) engine_->submit_requests();
-  }
+  void submit_reads();
   [[nodiscard]] int get_io_descriptor() const { return engine_ ? engine_->get_descriptor() : -1; }
   [[nodiscard]] Duration get_sleep_limit() const;
 
  private:
-  [[nodiscard]] Fetch* allocate_fetch();
+  // One I/O request. It is in use until all of its fetches are released.
+  struct DiskRead {
+    enum class State : std::uint8_t { kUnused, kInFlight, kOverdue, kFinished };
+
+    [[nodiscard]] std::span<Fetch> get_fetches() { return std::span(fetches).first(page_count); }
+    [[nodiscard]] Fetch* find_fetch(PageKey key, PageVersion version);
+
+    State state = State::kUnused;
+    PageKey first_key{};
+    std::uint32_t page_count = 0;  // 0 while unused.
+    std::uint32_t max_page_count = 0;
+    std::uint32_t unreleased_count = 0;
+    std::uint64_t offset_bytes = 0;
+    TimePoint state_time;          // When it was started, or finished.
+    std::uint64_t poll_count = 0;  // The poll in which it finished.
+    AlignedBuffer buffer;
+    std::shared_ptr<const File> volume_file;  // Null for a read from the log.
+    std::array<Fetch, kMaxMergedPageCount> fetches;
+  };
+
+  [[nodiscard]] Fetch make_fetch(PageKey key, PageVersion version, bool should_cache) const;
+  [[nodiscard]] std::uint64_t get_offset_bytes(const Fetch& fetch) const;
+  [[nodiscard]] bool is_current(const Fetch& fetch) const;
+  [[nodiscard]] bool can_append(const DiskRead& read, const Fetch& fetch) const;
+  void append_fetch(DiskRead& read, Fetch fetch);
+  [[nodiscard]] DiskRead* allocate_read();
   void release_stale_fetches();
-  void start_fetch(Fetch& fetch, PageKey key, PageVersion version, bool should_cache);
-  Status enqueue_read(Fetch& fetch);
+  void start_read(DiskRead& read, const Fetch& fetch, std::uint32_t max_page_count);
+  Status prepare_read(DiskRead& read);
   Result<std::shared_ptr<const File>> open_volume_file(VolumeId volume_id);
-  void finish_fetch(Fetch& fetch, int system_errno);
+  void finish_read(DiskRead& read, int system_errno);
+  void finish_fetch(const DiskRead& read, Fetch& fetch, int system_errno);
+  void free_merged_buffers();
 
   const SharedState& shared_;
   const PageFiles& files_;
   PageTable page_table_;
-  std::vector<Fetch> fetches_;
+  std::vector<DiskRead> reads_;
+  std::vector<DiskRead*> unsubmitted_reads_;
   std::vector<Fetch*> finished_fetches_;
   std::map<VolumeId, std::shared_ptr<const File>> volume_files_;
   std::vector<IoCompletion> completions_;
-  std::uint32_t used_count_ = 0;
+  std::uint32_t used_count_ = 0;  // This and the next count disk reads.
   std::uint32_t in_flight_count_ = 0;
   std::uint64_t poll_count_ = 0;
   bool has_scheduled_retry_ = false;
+  bool has_merged_buffers_ = false;
   std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.
 };
 

@@ -100,7 +100,7 @@ std::optional<ReadResult> PageReader::read_stored_page(PageKey key, std::byte* d
   Fetch* fetch = fetcher_.demand_page(key, *version, mode == ReadMode::kCached);
   if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
   if (fetch->code == ErrorCode::kOk) {
-    std::copy_n(fetch->buffer.get_bytes().data(), page_size_bytes_, destination);
+    std::copy_n(fetch->bytes.data(), page_size_bytes_, destination);
     if (mode == ReadMode::kCached && !fetch->should_cache) cache_fetch(*fetch, /*usage_count=*/0);
   }
   return consume_fetch(*fetch, mode);
@@ -126,8 +126,7 @@ bool PageReader::cache_fetch(Fetch& fetch, std::uint8_t usage_count) {
   if (entry.is_stored_at(fetch.version.lsn)) {
     const std::optional<FrameReference> frame = allocator_.allocate_frame(entry);
     if (!frame) return false;
-    copy_shared_bytes(mapping_.get_frame_data(frame->index), fetch.buffer.get_bytes().data(),
-                      page_size_bytes_);
+    copy_shared_bytes(mapping_.get_frame_data(frame->index), fetch.bytes.data(), page_size_bytes_);
     shared_.descriptors[frame->index].usage_count.store_release(usage_count);
     holder_.install_frame(*frame, fetch.key, fetch.version.lsn);
   }
@@ -211,7 +210,7 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, const std::by
   if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
   if (fetch->code != ErrorCode::kOk) return consume_fetch(*fetch, ReadMode::kCached);
   const bool is_cached = cache_fetch(*fetch, kPrefetchedUsageCount);
-  if (!is_cached && get_time() - fetch->state_time < kMaxFrameShortage) {
+  if (!is_cached && get_time() - fetch->finish_time < kMaxFrameShortage) {
     fetcher_.schedule_retry();
     return ReadResult{ErrorCode::kBusy};
   }

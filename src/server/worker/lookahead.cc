@@ -8,7 +8,9 @@
 namespace pagepool {
 namespace {
 
-constexpr std::uint64_t kPrefetchPageCount = 64;
+constexpr std::uint64_t kPrefetchPageCount = 256;
+// Each request counts as this many pages, because it has to be parsed again for every prefetch.
+constexpr std::uint64_t kMinRequestPageCount = 4;
 
 struct LaterRequest {
   const ServerCommand* command = nullptr;  // Null if the request is incomplete or invalid.
@@ -62,7 +64,7 @@ void Lookahead::prefetch_reads(const Request& request, std::string_view input) {
             ? 0
             : later.command->prefetch(request.environment, later.arguments, first_page_index,
                                       remaining_count);
-    remaining_count -= std::max<std::uint64_t>(page_count, 1);
+    remaining_count -= std::min(std::max(page_count, kMinRequestPageCount), remaining_count);
     first_page_index = 0;
     input.remove_prefix(later.size_bytes);
   }
