@@ -1,5 +1,6 @@
 #include "server/supervisor/connection_router.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -9,6 +10,20 @@
 #include "server/socket_pair.h"
 
 namespace pagepool {
+namespace {
+
+// The numbers below this stay free for the descriptors that the next workers inherit.
+constexpr int kFirstLinkDescriptor = 128;
+
+Result<FileDescriptor> duplicate_for_link(const FileDescriptor& descriptor) {
+  for (const int min_descriptor : {kFirstLinkDescriptor, 0}) {
+    FileDescriptor duplicate(::fcntl(descriptor.get(), F_DUPFD_CLOEXEC, min_descriptor));
+    if (duplicate.is_valid()) return duplicate;
+  }
+  return make_system_error(errno, "cannot duplicate descriptor {}", descriptor.get());
+}
+
+}  // namespace
 
 void refuse_connection(const FileDescriptor& socket, std::string_view limit) {
   const std::string reply = fmt::format("-ERR max number of clients reached: {}\r\n", limit);
@@ -17,13 +32,15 @@ void refuse_connection(const FileDescriptor& socket, std::string_view limit) {
 
 Result<ConnectionRouter::WorkerDescriptors> ConnectionRouter::add_worker(SlotIndex slot_index) {
   WorkerLink worker;
-  PAGEPOOL_ASSIGN(worker.wake_pipe, create_wake_pipe());
+  PAGEPOOL_ASSIGN(FileDescriptor wake_pipe, create_wake_pipe());
   PAGEPOOL_ASSIGN(SocketPair sockets, create_socket_pair(SOCK_SEQPACKET));
-  worker.control_socket = std::move(sockets.local_end);
+  PAGEPOOL_ASSIGN(worker.wake_pipe, duplicate_for_link(wake_pipe));
+  PAGEPOOL_ASSIGN(worker.control_socket, duplicate_for_link(sockets.local_end));
   PAGEPOOL_ASSIGN(worker.watch,
                   loop_.watch_descriptor(worker.control_socket.get(),
                                          [this, slot_index] { receive_messages(slot_index); }));
-  WorkerDescriptors descriptors{worker.wake_pipe.get(), std::move(sockets.remote_end)};
+  WorkerDescriptors descriptors{worker.wake_pipe.get(), std::move(wake_pipe),
+                                std::move(sockets.remote_end)};
   workers_.emplace(slot_index, std::move(worker));
   workers_by_load_.emplace(0, slot_index);
   return descriptors;

@@ -29,8 +29,9 @@ class ConnectionRouter {
         callbacks_(std::move(callbacks)) {}
 
   struct WorkerDescriptors {
-    int wake_pipe;                  // Open until remove_worker().
-    FileDescriptor control_socket;  // The worker's end.
+    int supervisor_wake_pipe;  // Open until remove_worker().
+    FileDescriptor wake_pipe;  // These two are the worker's, and have the lowest free numbers.
+    FileDescriptor control_socket;
   };
   Result<WorkerDescriptors> add_worker(SlotIndex slot_index);
 

@@ -7,11 +7,16 @@
 #include <cerrno>
 #include <climits>
 #include <csignal>
+#include <system_error>
+#include <thread>
 
 #include "base/log.h"
+#include "platform/clock.h"
 
 namespace pagepool {
 namespace {
+
+constexpr Duration kAdoptionPollInterval = std::chrono::milliseconds(5);
 
 Status close_other_descriptors(std::vector<int> kept_descriptors) {
   kept_descriptors.push_back(INT_MAX);
@@ -27,7 +32,12 @@ Status close_other_descriptors(std::vector<int> kept_descriptors) {
 }
 
 // noexcept: unwinding would run the destructors of the supervisor's objects in the child.
-Status run_child(const ProcessDefinition& definition, int parent_pid, int log_descriptor) noexcept {
+Status run_child(const ProcessDefinition& definition, int parent_pid, int parent_thread_id,
+                 int log_descriptor) noexcept {
+  // The death signal follows the end of the parent thread, so the main thread must be the parent.
+  while (parent_thread_id != parent_pid && ::tgkill(parent_pid, parent_thread_id, 0) == 0) {
+    sleep_for(kAdoptionPollInterval);
+  }
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent_pid) return {};
   std::vector<int> kept_descriptors = definition.descriptors;
@@ -47,10 +57,26 @@ Status run_child(const ProcessDefinition& definition, int parent_pid, int log_de
 
 Result<int> fork_process(const ProcessDefinition& definition, int log_descriptor) {
   const int parent_pid = ::getpid();
+  const int parent_thread_id = ::gettid();
   const int pid = ::fork();
   if (pid < 0) return make_system_error(errno, "fork (limits: ulimit -u, pids.max, memory)");
-  if (pid == 0) exit_process(run_child(definition, parent_pid, log_descriptor));
+  if (pid == 0) exit_process(run_child(definition, parent_pid, parent_thread_id, log_descriptor));
   return pid;
+}
+
+Status run_with_low_descriptors(int max_descriptor, const std::function<void()>& function) {
+  Status status;
+  const auto run_function = [&] {
+    // With this flag the kernel copies the table without the range, so its size costs nothing.
+    if (::close_range(max_descriptor + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0) return function();
+    status = make_system_error(errno, "cannot unshare descriptors 0 to {}", max_descriptor);
+  };
+  try {
+    std::thread(run_function).join();
+  } catch (const std::system_error& error) {
+    return make_system_error(error.code().value(), "clone (limits: ulimit -u, pids.max, memory)");
+  }
+  return status;
 }
 
 void exit_process(const Status& status) {

@@ -15,8 +15,13 @@ struct ProcessDefinition {
   std::function<Status()> run;   // An error is logged and gives exit code 1.
 };
 
-// Returns the pid of a new child, which receives SIGKILL when the calling thread ends.
+// Returns the pid of a new child, which receives SIGKILL when the calling process ends. Call it on
+// the main thread, or in run_with_low_descriptors(): the child then starts once that has returned.
 Result<int> fork_process(const ProcessDefinition& definition, int log_descriptor);
+
+// Runs `function` on a temporary thread whose descriptor table is a copy up to `max_descriptor`,
+// and waits for it. A fork there need not copy and close the descriptors above.
+Status run_with_low_descriptors(int max_descriptor, const std::function<void()>& function);
 
 // Ends a child without running destructors, which could wait for I/O or unmap a held lock.
 [[noreturn]] void exit_process(const Status& status);

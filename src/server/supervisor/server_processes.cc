@@ -14,7 +14,7 @@ namespace pagepool {
 namespace {
 
 constexpr std::array kServiceRoles = {Role::kWalWriter, Role::kCheckpointer, Role::kCoordinator};
-constexpr Duration kStartSlice = std::chrono::milliseconds(2);
+constexpr std::size_t kMaxWorkersPerStart = 32;  // About 10 ms of forks.
 // A process that fails later than this after its start is not part of a crash loop.
 constexpr Duration kMinHealthyLifetime = std::chrono::seconds(1);
 
@@ -41,8 +41,8 @@ bool ServerProcesses::adjust_processes() {
   for (const Role role : kServiceRoles) {
     Singleton& service = get_service(role);
     if (service.is_running) continue;
-    service.is_running = try_start(get_role_name(role), service.backoff,
-                                   [&] { return start_in_slot(role, service.backoff); });
+    service.is_running =
+        try_start(get_role_name(role), service.backoff, [&] { return start_service(role); });
   }
   const std::uint32_t requested_count = server_.requested_worker_count.load();
   while (router_.get_worker_count() > requested_count) {
@@ -51,13 +51,10 @@ bool ServerProcesses::adjust_processes() {
     entry->second.is_exit_requested = true;
     update_availability(entry->second);
   }
-  const TimePoint deadline = get_time() + kStartSlice;
-  while (router_.get_worker_count() < requested_count &&
-         try_start(get_role_name(Role::kWorker), worker_backoff_,
-                   [this] { return start_in_slot(Role::kWorker, worker_backoff_); })) {
-    if (get_time() >= deadline) return true;
-  }
-  return false;
+  const std::size_t missing_count = requested_count - router_.get_worker_count();
+  const auto start = [&] { return start_workers(std::min(missing_count, kMaxWorkersPerStart)); };
+  return missing_count != 0 && try_start(get_role_name(Role::kWorker), worker_backoff_, start) &&
+         router_.get_worker_count() < requested_count;
 }
 
 bool ServerProcesses::try_start(std::string_view name, RestartBackoff& backoff,
@@ -86,33 +83,86 @@ Status ServerProcesses::start_auxiliary(std::size_t index) {
   return {};
 }
 
-Status ServerProcesses::start_in_slot(Role role, RestartBackoff& backoff) {
+Result<SlotIndex> ServerProcesses::reserve_child_slot(Role role) const {
   const std::optional<SlotIndex> slot_index =
       reserve_slot(instance_.shared, role, /*pid=*/0, /*wake_pipe_descriptor=*/-1);
   if (!slot_index) return make_error(ErrorCode::kResourceExhausted, "all process slots are in use");
-  ProcessSlot& slot = instance_.shared.slots[*slot_index];
-  const Result<int> pid =
-      role == Role::kWorker
-          ? fork_worker(*slot_index)
-          : fork_process(define_service(instance_, role, *slot_index), log_descriptor_);
+  return *slot_index;
+}
+
+// Frees the slot if `pid` is an error.
+Status ServerProcesses::register_child(SlotIndex slot_index, const Result<int>& pid,
+                                       RestartBackoff& backoff) {
+  ProcessSlot& slot = instance_.shared.slots[slot_index];
   if (!pid) {
     free_slot(slot);
     return Failure(pid.error());
   }
   PAGEPOOL_FAILPOINT("supervisor.after_fork");
   slot.pid.store(*pid);
+  const Role role = slot.role.load();
   children_[*pid] = {std::string(get_role_name(role)), &backoff, get_time(), role, slot_index};
   return {};
 }
 
-Result<int> ServerProcesses::fork_worker(SlotIndex slot_index) {
-  PAGEPOOL_ASSIGN(const auto descriptors, router_.add_worker(slot_index));
-  instance_.shared.slots[slot_index].wake_pipe_descriptor.store(descriptors.wake_pipe);
-  Result<int> pid = fork_process(define_worker(instance_, slot_index, descriptors.wake_pipe,
-                                               descriptors.control_socket.get(), passwords_),
-                                 log_descriptor_);
-  if (!pid) router_.remove_worker(slot_index);
-  return pid;
+Status ServerProcesses::start_service(Role role) {
+  PAGEPOOL_ASSIGN(const SlotIndex slot_index, reserve_child_slot(role));
+  const Result<int> pid =
+      fork_process(define_service(instance_, role, slot_index), log_descriptor_);
+  return register_child(slot_index, pid, get_service(role).backoff);
+}
+
+struct ServerProcesses::NewWorker {
+  SlotIndex slot_index;
+  ConnectionRouter::WorkerDescriptors descriptors;
+  ProcessDefinition definition;
+  Result<int> pid;
+};
+
+Result<ServerProcesses::NewWorker> ServerProcesses::prepare_worker() {
+  PAGEPOOL_ASSIGN(const SlotIndex slot_index, reserve_child_slot(Role::kWorker));
+  ProcessSlot& slot = instance_.shared.slots[slot_index];
+  auto descriptors = router_.add_worker(slot_index);
+  if (!descriptors) {
+    free_slot(slot);
+    return Failure(descriptors.error());
+  }
+  slot.wake_pipe_descriptor.store(descriptors->supervisor_wake_pipe);
+  ProcessDefinition definition = define_worker(instance_, slot_index, descriptors->wake_pipe.get(),
+                                               descriptors->control_socket.get(), passwords_);
+  return NewWorker{slot_index, std::move(*descriptors), std::move(definition)};
+}
+
+// Starts fewer workers, but at least one, if slots or descriptors are short.
+Status ServerProcesses::start_workers(std::size_t max_count) {
+  std::vector<NewWorker> workers;
+  int max_descriptor = log_descriptor_;
+  while (workers.size() < max_count) {
+    Result<NewWorker> worker = prepare_worker();
+    if (!worker && workers.empty()) return Failure(worker.error());
+    if (!worker) break;
+    max_descriptor = std::max(max_descriptor, std::ranges::max(worker->definition.descriptors));
+    workers.push_back(std::move(*worker));
+  }
+
+  const auto fork_workers = [&] {
+    for (NewWorker& worker : workers) worker.pid = fork_process(worker.definition, log_descriptor_);
+  };
+  // On a busy host a new thread waits longer for a CPU than one fork with all descriptors takes.
+  if (workers.size() == 1) {
+    fork_workers();
+  } else if (const Status status = run_with_low_descriptors(max_descriptor, fork_workers);
+             !status) {
+    for (NewWorker& worker : workers) worker.pid = Failure(status.error());
+  }
+
+  Status first_error;
+  for (const NewWorker& worker : workers) {
+    if (!worker.pid) router_.remove_worker(worker.slot_index);
+    const Status status = register_child(worker.slot_index, worker.pid, worker_backoff_);
+    if (first_error) first_error = status;
+  }
+  return first_error;
 }
 
 std::vector<SlotIndex> ServerProcesses::reap_children() {

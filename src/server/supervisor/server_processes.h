@@ -20,7 +20,7 @@ class ServerProcesses {
                   ConnectionRouter& router, std::vector<ProcessDefinition> auxiliaries,
                   int log_descriptor);
 
-  // Starts missing processes and retires surplus workers, for a few milliseconds at most. Returns
+  // Retires surplus workers and starts a bounded number of missing processes. Returns
   // true if it has more to do at once.
   bool adjust_processes();
 
@@ -74,8 +74,12 @@ class ServerProcesses {
   bool try_start(std::string_view name, RestartBackoff& backoff,
                  const std::function<Status()>& start);
   Status start_auxiliary(std::size_t index);
-  Status start_in_slot(Role role, RestartBackoff& backoff);
-  Result<int> fork_worker(SlotIndex slot_index);
+  Result<SlotIndex> reserve_child_slot(Role role) const;
+  Status register_child(SlotIndex slot_index, const Result<int>& pid, RestartBackoff& backoff);
+  Status start_service(Role role);
+  struct NewWorker;
+  Result<NewWorker> prepare_worker();
+  Status start_workers(std::size_t max_count);
   void handle_exit(const siginfo_t& event, const Child& child);
   void update_availability(const Child& child);
   Singleton& get_service(Role role);
