@@ -162,3 +162,11 @@ def test_restart_frees_the_pool_that_an_idle_process_still_maps(server):
     assert get_segment_memory_bytes(old_pid) < 16 * MIB
     assert ctypes.string_at(page, PAGE_SIZE_BYTES) == make_page(1)
     library.pagepool_detach(handle)
+
+
+def test_workers_do_not_copy_the_supervisors_descriptor_table(start_server):
+    server = start_server(workers=192)
+    for pid in server.get_pids("worker"):
+        with open(f"/proc/{pid}/status") as lines:
+            [table_size] = [int(line.split()[1]) for line in lines if line.startswith("FDSize:")]
+        assert table_size <= 128

@@ -1,0 +1,35 @@
+"""Adjacent pages share one disk read, but not its failure or its delay."""
+
+import errno
+
+import pytest
+
+from fault.target_volume import TargetVolume
+
+PAGE_COUNT = 512
+
+
+@pytest.fixture
+def uncached_volume(create_fuse_server):
+    server = create_fuse_server().start()
+    volume = TargetVolume(server, PAGE_COUNT)
+    volume.write_pages(write_id=1)
+    server.execute_command("POOL.CHECKPOINT")
+    server.restart(kill=True)
+    return volume
+
+
+def test_adjacent_pages_share_a_read(file_system, uncached_volume):
+    rule = file_system.add_rule("read", "*.pages", "delay", 0, count=None)
+    assert uncached_volume.find_damaged_pages() == []
+    assert rule.get_fire_count() == PAGE_COUNT // 16
+
+
+@pytest.mark.parametrize(("action", "argument"), [("fail", errno.EIO), ("delay", 3_600_000)])
+def test_pages_of_a_failed_or_stuck_read_are_read_again(
+    file_system, uncached_volume, action, argument
+):
+    rule = file_system.add_rule("read", "*.pages", action, argument)
+    assert uncached_volume.find_damaged_pages() == []
+    assert rule.get_fire_count() == 1
+    rule.remove()
