@@ -19,6 +19,12 @@ class LivenessLock {
   // Returns false, and changes nothing, if the calling thread is not the holder.
   bool release();
 
+  // Call it once the holder's process has exited. The kernel skips the lock if the OOM reaper has
+  // freed the thread's robust list, or if the thread locked 2,048 other robust mutexes later.
+  void release_after_exit() {
+    __atomic_store_n(&mutex_.__data.__lock, FUTEX_OWNER_DIED, __ATOMIC_SEQ_CST);
+  }
+
   [[nodiscard]] bool is_held() const { return get_holder_thread_id() != 0; }
 
   // Returns 0 if the lock is not held.

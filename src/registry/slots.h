@@ -21,6 +21,12 @@ inline void cancel_reservation(ProcessSlot& slot) {
   slot.state.compare_and_swap(SlotState::kReserved, SlotState::kFenced);
 }
 
+// Makes has_owner_ended() true for a slot whose process has exited.
+inline void record_owner_exit(ProcessSlot& slot) {
+  cancel_reservation(slot);
+  slot.liveness.release_after_exit();
+}
+
 // Frees a slot whose frames have been reclaimed. Close its wake pipe only afterwards.
 void free_slot(ProcessSlot& slot);
 

@@ -2,6 +2,7 @@
 
 import ctypes
 import grp
+import multiprocessing
 import os
 import pwd
 import re
@@ -106,6 +107,29 @@ def test_ended_owner_loses_its_pins_and_its_write_takes_effect(server, ending):
             if ending != "thread_exit":  # The main thread is still attached.
                 wait_until(lambda: driver.pid not in server.get_pids("attached"))
             resize_repeatedly(server, 1)
+
+
+@with_options(pin_timeout_action="refuse")
+def test_exit_frees_a_slot_whose_robust_mutex_the_kernel_did_not_release(server):
+    def pin_page_and_exit():
+        libc = ctypes.CDLL(None)
+        handle = Handle(server.socket_path)
+        handle.pin_page(MAIN_PAGE_COUNT - 1)
+        attributes = ctypes.c_int64()
+        libc.pthread_mutexattr_setrobust(ctypes.byref(attributes), 1)
+        # The kernel releases only the ROBUST_LIST_LIMIT mutexes that a thread locked last.
+        mutexes = (ctypes.c_int64 * 8 * 2048)()
+        for mutex in mutexes:
+            libc.pthread_mutex_init(mutex, ctypes.byref(attributes))
+            assert libc.pthread_mutex_lock(mutex) == 0
+        os._exit(0)
+
+    process = multiprocessing.get_context("fork").Process(target=pin_page_and_exit)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
+    wait_until(lambda: process.pid not in server.get_pids("attached"))
+    resize_repeatedly(server, 1)
 
 
 @pytest.mark.parametrize("scenario", ["stall_in_call", "hold_pins"])

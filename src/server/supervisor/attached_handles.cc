@@ -119,6 +119,7 @@ Status AttachedHandles::watch_handle(SlotIndex slot_index) {
                   loop_.watch_descriptor(handle.socket.get(),
                                          [this, slot_index] { handle_socket_input(slot_index); }));
   const auto handle_exit = [this, slot_index, &handle] {
+    record_owner_exit(instance_.shared.slots[slot_index]);
     handle_hangup(slot_index, handle.process_watch);
   };
   PAGEPOOL_ASSIGN(handle.process_watch, loop_.watch_descriptor(handle.process.get(), handle_exit));

@@ -192,7 +192,7 @@ void ServerProcesses::handle_exit(const siginfo_t& event, const Child& child) {
     auxiliaries_[*child.auxiliary_index].is_running = false;
     server_.auxiliary_processes[*child.auxiliary_index].pid.store(0);
   }
-  if (child.slot_index) cancel_reservation(instance_.shared.slots[*child.slot_index]);
+  if (child.slot_index) record_owner_exit(instance_.shared.slots[*child.slot_index]);
   if (child.is_exit_requested) return;
 
   const bool has_exit_code = event.si_code == CLD_EXITED;
