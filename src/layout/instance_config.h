@@ -55,6 +55,7 @@ struct InstanceConfig {
   PageBacking pool_backing = PageBacking::kTransparentHugePages;
   // Backing of the page table and the frame descriptors; never kHugetlb.
   PageBacking metadata_backing = PageBacking::kTransparentHugePages;
+  bool requires_huge_pages = false;  // For frames: getting small pages instead is an error.
   std::int32_t supervisor_pid = 0;
 
   IoBackend io_backend = IoBackend::kAuto;

@@ -24,6 +24,11 @@ struct Population::Work {
           offset_bytes, std::min(kHugePageSizeBytes, region.range.size() - offset_bytes));
       PAGEPOOL_ASSIGN(const std::uint64_t missing_bytes, populate_memory(chunk, region.backing));
       if (missing_bytes != 0 && &region == &frames) {
+        if (requires_huge_pages) {
+          return make_error(ErrorCode::kResourceExhausted,
+                            "--huge-pages is require, and the kernel has no free transparent huge "
+                            "page; free or compact memory (vm.compact_memory), or use hugetlb");
+        }
         missing_huge_page_counts[offset_bytes / extent_size_bytes].fetch_add(1);
         small_page_bytes.fetch_add(missing_bytes);
       }
@@ -50,6 +55,7 @@ struct Population::Work {
   Region frames;
   std::uint64_t extent_size_bytes;
   bool is_paced;
+  bool requires_huge_pages;
   std::vector<Atomic<std::uint8_t>> missing_huge_page_counts;  // By extent of `frames`.
   Atomic<std::uint64_t> small_page_bytes;
   Atomic<bool> is_cancelled;
@@ -69,6 +75,7 @@ Population::Population(const SharedState& shared, ExtentRange extents, std::span
   work_->frames.backing = config.pool_backing;
   work_->extent_size_bytes = config.extent_size_bytes;
   work_->is_paced = is_paced;
+  work_->requires_huge_pages = config.requires_huge_pages;
   work_->missing_huge_page_counts = std::vector<Atomic<std::uint8_t>>(extents.get_count());
   for (BackgroundTask& task : tasks_) {
     task.start([work = work_] { return work->populate_regions(); }, [] {});

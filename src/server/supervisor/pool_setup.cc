@@ -25,6 +25,7 @@ bool has_transparent_huge_pages() {
 Status choose_backing(HugePagePolicy policy, const MemoryLimits& limits, std::uint64_t pool_bytes,
                       InstanceConfig& config) {
   config.pool_backing = config.metadata_backing = PageBacking::kSmallPages;
+  config.requires_huge_pages = policy == HugePagePolicy::kRequire;
   if (policy == HugePagePolicy::kOff) return {};
   if (has_transparent_huge_pages()) {
     config.pool_backing = config.metadata_backing = PageBacking::kTransparentHugePages;

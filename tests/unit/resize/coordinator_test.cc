@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/prctl.h>
 
 #include <filesystem>
 #include <random>
@@ -29,6 +30,19 @@ TEST_F(CoordinatorTest, GrowKeepsEveryPageAndAddsCapacity) {
   expect_pool(2, 5);
   for (; page_count_ < 5 * kExtentFrameCount; ++page_count_) access_page(page_count_);
   EXPECT_EQ(count_cached_pages(), page_count_);
+}
+
+TEST_F(CoordinatorTest, GrowIsRefusedIfRequiredHugePagesAreMissing) {
+  start_instance(2);
+  shared_.header->config.pool_backing = PageBacking::kTransparentHugePages;
+  shared_.header->config.requires_huge_pages = true;
+  ASSERT_EQ(::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0), 0);
+  restart_instance();  // The coordinator inherits the setting.
+  ASSERT_EQ(::prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0), 0);
+  EXPECT_THAT(
+      run_request(make_request(5)),
+      AllOf(StartsWith("REFUSED reason_code=insufficient_memory"), HasSubstr("--huge-pages")));
+  expect_pool(1, 2);
 }
 
 TEST_F(CoordinatorTest, ShrinkKeepsExactlyTheHottestPages) {
