@@ -16,6 +16,7 @@ std::uint64_t assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.access_samples, config.hint_capacity);
   regions.assign_array(state.free_ring, config.hint_capacity);
   regions.assign_array(state.volume_name_hashes, config.volume_capacity);
+  regions.assign_array(state.volume_name_buckets, divide_rounding_up(config.volume_capacity, 2));
   regions.assign_array(state.volumes, config.volume_capacity);
   regions.assign_array(state.held_frames, config.slot_capacity);
   regions.assign_array(state.pin_groups, std::uint64_t{config.slot_capacity} * kPinGroupsPerSlot);

@@ -83,6 +83,7 @@ struct SharedState {
   std::array<std::span<Atomic<std::uint64_t>>, kServiceCount> ready_channels;
   std::span<VolumeSlot> volumes;
   std::span<VolumeNameHashes> volume_name_hashes;
+  std::span<VolumeNameBucket> volume_name_buckets;
   std::span<Atomic<PageKey>> log_index;
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
   std::span<Atomic<std::uint64_t>> access_samples;  // PageKeyHash; bit 0 is set for a write.

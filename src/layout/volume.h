@@ -32,6 +32,9 @@ struct alignas(64) VolumeSlot {
 // Hashes of VolumeSlot::names, kept in their own array so that a search by name is one dense scan.
 using VolumeNameHashes = std::array<Atomic<std::uint32_t>, 2>;
 
+// Hints: 1 plus the index of each volume whose name hashes to this bucket, as far as they fit.
+using VolumeNameBucket = std::array<Atomic<std::uint32_t>, 8>;
+
 enum class VolumeOperation : std::uint8_t { kCreate, kResize, kRename, kDelete };
 
 // A control request for ServiceId::kCheckpointer. The reply's value is the volume's id.

@@ -35,17 +35,50 @@ std::optional<VolumeStatus> VolumeTable::find_volume(std::string_view name) {
     cached_names_.erase(cached);
   }
   const std::uint32_t hash = hash_name(name);
+  const auto has_hash = [&](std::uint32_t index) {
+    const VolumeNameHashes& hashes = shared_.volume_name_hashes[index];
+    return hashes[0].load() == hash || hashes[1].load() == hash;
+  };
+  for (const Atomic<std::uint32_t>& element : get_bucket(hash)) {
+    const std::uint32_t hint = element.load();
+    if (hint == 0 || !has_hash(hint - 1)) continue;
+    if (const auto volume = match_slot(hint - 1, name)) return volume;
+  }
   const std::uint32_t volume_count = shared_.header->used_volume_count.load();
   for (std::uint32_t index = 0; index < volume_count; ++index) {
-    const VolumeNameHashes& hashes = shared_.volume_name_hashes[index];
-    if (hashes[0].load() != hash && hashes[1].load() != hash) continue;
-    const auto [volume, name_version] = read_slot(index);
-    if (volume.id == 0 || volume.name != name) continue;
-    if (cached_names_.size() == kMaxCachedNameCount) cached_names_.clear();
-    cached_names_.emplace(name, CachedName{volume.id, name_version});
-    return VolumeStatus{volume.id, volume.page_count};
+    if (!has_hash(index)) continue;
+    if (const auto volume = match_slot(index, name)) return volume;
   }
   return std::nullopt;
+}
+
+// Returns the volume at `index`, and caches its name, if it is called `name`.
+std::optional<VolumeStatus> VolumeTable::match_slot(std::uint32_t index, std::string_view name) {
+  const auto [volume, name_version] = read_slot(index);
+  if (volume.id == 0 || volume.name != name) return std::nullopt;
+  if (cached_names_.size() == kMaxCachedNameCount) cached_names_.clear();
+  cached_names_.emplace(name, CachedName{volume.id, name_version});
+  return VolumeStatus{volume.id, volume.page_count};
+}
+
+VolumeNameBucket& VolumeTable::get_bucket(std::uint32_t hash) const {
+  // A CRC is linear, so its low bits alone spread numbered names unevenly.
+  const std::uint32_t mixed_hash = hash * 0x9e3779b9U;
+  return shared_.volume_name_buckets[mixed_hash * shared_.volume_name_buckets.size() >> 32];
+}
+
+void VolumeTable::add_name_hint(std::uint32_t index, std::uint32_t hash) {
+  VolumeNameBucket& bucket = get_bucket(hash);
+  for (const Atomic<std::uint32_t>& element : bucket) {
+    if (element.load() == index + 1) return;
+  }
+  for (Atomic<std::uint32_t>& element : bucket) {
+    const VolumeInfo volume =
+        element.load() == 0 ? VolumeInfo() : read_slot(element.load() - 1).volume;
+    if (volume.id == 0 || &get_bucket(hash_name(volume.name)) != &bucket) {
+      return element.store(index + 1);
+    }
+  }
 }
 
 std::optional<VolumeInfo> VolumeTable::get_volume(VolumeId volume_id) const {
@@ -56,10 +89,11 @@ std::optional<VolumeInfo> VolumeTable::get_volume(VolumeId volume_id) const {
   return volume;
 }
 
-std::vector<VolumeInfo> VolumeTable::list_volumes() const {
+std::vector<VolumeInfo> VolumeTable::list_volumes(std::uint32_t first_index,
+                                                  std::uint32_t end_index) const {
   std::vector<VolumeInfo> volumes;
-  const std::uint32_t volume_count = shared_.header->used_volume_count.load();
-  for (std::uint32_t index = 0; index < volume_count; ++index) {
+  end_index = std::min(end_index, shared_.header->used_volume_count.load());
+  for (std::uint32_t index = first_index; index < end_index; ++index) {
     VolumeInfo volume = read_slot(index).volume;
     if (volume.id != 0) volumes.push_back(std::move(volume));
   }
@@ -77,6 +111,7 @@ void VolumeTable::publish_volume(const VolumeInfo& volume) {
     shared_.volume_name_hashes[index][(name_version + 1) % 2].store(hash_name(volume.name));
     slot.name_version.store(name_version + 1);
   }
+  add_name_hint(index, hash_name(volume.name));
   slot.status.store({volume.id, volume.page_count});
 }
 

@@ -33,7 +33,9 @@ class VolumeTable {
 
   [[nodiscard]] std::optional<VolumeStatus> find_volume(std::string_view name);
   [[nodiscard]] std::optional<VolumeInfo> get_volume(VolumeId volume_id) const;
-  [[nodiscard]] std::vector<VolumeInfo> list_volumes() const;
+  // Returns the volumes whose index is in [first_index, end_index).
+  [[nodiscard]] std::vector<VolumeInfo> list_volumes(std::uint32_t first_index = 0,
+                                                     std::uint32_t end_index = UINT32_MAX) const;
 
   // For recovery and the checkpointer. Both can be repeated after a kill.
   void publish_volume(const VolumeInfo& volume);
@@ -50,6 +52,9 @@ class VolumeTable {
   };
 
   [[nodiscard]] Snapshot read_slot(std::uint32_t index) const;
+  [[nodiscard]] std::optional<VolumeStatus> match_slot(std::uint32_t index, std::string_view name);
+  [[nodiscard]] VolumeNameBucket& get_bucket(std::uint32_t hash) const;
+  void add_name_hint(std::uint32_t index, std::uint32_t hash);
 
   const SharedState& shared_;
   std::map<std::string, CachedName, std::less<>> cached_names_;
