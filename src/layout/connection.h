@@ -13,8 +13,8 @@ namespace pagepool {
 inline constexpr std::uint32_t kMaxSpillBytes = 256 * kMiB;
 // Twice the limit, so that the input can always move to offset 0 without overlapping itself.
 inline constexpr std::uint32_t kInputCapacityBytes = 2 * kMaxSpillBytes;
-// Holds the largest reply that is not streamed.
-inline constexpr std::uint32_t kOutputCapacityBytes = 32 * kMiB;
+// Holds the largest reply that is not streamed: VOLUME.LIST, with up to 45 MiB.
+inline constexpr std::uint32_t kOutputCapacityBytes = 48 * kMiB;
 // The prefix of each buffer that is never returned to the kernel.
 inline constexpr std::uint32_t kRetainedBufferBytes = 64 * kKiB;
 

@@ -12,6 +12,7 @@
 #include "layout/connection_table.h"
 #include "pool/volume_table.h"
 #include "server/commands/passwords.h"
+#include "server/status/status_json.h"
 
 namespace pagepool {
 
@@ -41,6 +42,7 @@ struct CommandEnvironment {
 // Unless a command returns kComplete, it runs again with the same arguments and RequestState.
 enum class CommandStatus : std::uint8_t {
   kComplete,
+  kYielding,  // It continues after the worker's other connections have run.
   kWaitingForOutputSpace,
   kWaitingForRead,     // For PageReader::process_completions().
   kWaitingForChannel,  // For the result of its write or control request.
@@ -67,6 +69,7 @@ struct Request {
   CommandEnvironment& environment;
   ChannelIndex channel_index;
   ConnectionState& state;
+  VolumeListFormatter& volume_list;  // Private to the worker: a successor starts the list again.
   char* output_buffer;
   Arguments arguments;  // arguments[0] is the command name.
 };

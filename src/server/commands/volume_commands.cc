@@ -47,7 +47,9 @@ CommandResult run_volume_operation(Request& request, VolumeOperation operation) 
 }  // namespace
 
 CommandResult run_volume_list(Request& request) {
-  return request.write_bulk_string(format_volumes_json(request.environment.shared));
+  const std::optional<std::string> text =
+      request.volume_list.format_slice(request.environment.shared);
+  return text ? request.write_bulk_string(*text) : CommandStatus::kYielding;
 }
 
 CommandResult run_volume_create(Request& request) {

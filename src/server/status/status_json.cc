@@ -76,14 +76,12 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
 // A document tree of 100,000 rows would take several times as long, during which the worker's
 // other connections wait.
 template <typename Row, typename RowFormatter>
-std::string format_json_array(const std::vector<Row>& rows, const RowFormatter& format_row) {
-  std::string text = "[";
+void append_json_rows(std::string& open_array, const std::vector<Row>& rows,
+                      const RowFormatter& format_row) {
   for (const Row& row : rows) {
-    if (text.size() > 1) text += ',';
-    text += format_row(row);
+    if (open_array.size() > 1) open_array += ',';
+    open_array += format_row(row);
   }
-  text += ']';
-  return text;
 }
 
 }  // namespace
@@ -104,21 +102,29 @@ std::string format_status_info(const SharedState& shared, const ConnectionTable&
 }
 
 std::string format_processes_json(const SharedState& shared, const ConnectionTable& connections) {
-  return format_json_array(list_processes(shared, connections), [](const ProcessSnapshot& process) {
+  std::string text = "[";
+  append_json_rows(text, list_processes(shared, connections), [](const ProcessSnapshot& process) {
     return fmt::format(
         R"({{"pid":{},"role":"{}","generation":{},"mapped_generation":{},"slot_count":{}}})",
         process.pid, process.role, process.generation, process.mapped_generation,
         process.slot_count);
   });
+  return text + ']';
 }
 
-std::string format_volumes_json(const SharedState& shared) {
+std::optional<std::string> VolumeListFormatter::format_slice(const SharedState& shared) {
+  constexpr std::uint32_t kSliceVolumeCount = 1024;
+  const auto volumes =
+      VolumeTable(shared).list_volumes(next_index_, next_index_ + kSliceVolumeCount);
   const std::uint64_t page_size_bytes = shared.get_config().page_size_bytes;
-  return format_json_array(VolumeTable(shared).list_volumes(), [&](const VolumeInfo& volume) {
+  append_json_rows(text_, volumes, [&](const VolumeInfo& volume) {
     return fmt::format(R"({{"name":{},"id":{},"page_count":{},"size_bytes":{}}})",
                        serialize_json(volume.name), volume.id, volume.page_count,
                        volume.page_count * page_size_bytes);
   });
+  next_index_ += kSliceVolumeCount;
+  if (next_index_ < shared.header->used_volume_count.load()) return std::nullopt;
+  return std::exchange(*this, {}).text_ + ']';
 }
 
 }  // namespace pagepool

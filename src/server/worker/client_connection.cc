@@ -120,8 +120,9 @@ bool ClientConnection::run_first_request() {
       parse_request(stream_.get_input(),
                     state_.access_level == AccessLevel::kFull ? kRequestLimits : kRestrictedLimits,
                     environment_.argument_buffer, parse_progress_);
-  Request request{environment_, channel_index_, state_, stream_.get_output_buffer(),
-                  parsed.arguments};
+  Request request{
+      environment_,    channel_index_, state_, volume_list_, stream_.get_output_buffer(),
+      parsed.arguments};
   if (!parsed.is_complete()) {
     if (parsed.status == ParseStatus::kProtocolError) {
       request.write_error_line(fmt::format("ERR Protocol error: {}", parsed.error));

@@ -33,7 +33,8 @@ class ClientConnection {
   [[nodiscard]] bool is_runnable() const;
   // Whether the first request waits for a read, for the channel or for the next poll.
   [[nodiscard]] bool is_waiting() const {
-    return status_ != CommandStatus::kComplete && status_ != CommandStatus::kWaitingForOutputSpace;
+    return status_ != CommandStatus::kComplete && status_ != CommandStatus::kYielding &&
+           status_ != CommandStatus::kWaitingForOutputSpace;
   }
   [[nodiscard]] CommandStatus get_status() const { return status_; }
   [[nodiscard]] bool has_channel_result() const;
@@ -66,6 +67,7 @@ class ClientConnection {
   ConnectionState& state_;
   RequestProgress parse_progress_;
   Lookahead lookahead_;
+  VolumeListFormatter volume_list_;
   CommandStatus status_ = CommandStatus::kComplete;  // Of the last request that ran.
   bool needs_input_ = false;                         // The input holds no complete request.
   bool is_output_shut_down_ = false;

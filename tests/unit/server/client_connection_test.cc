@@ -39,6 +39,26 @@ class ClientConnectionTest : public ConnectionFixture {
   const std::string echo_request = make_request({"ECHO", make_page(7)});
 };
 
+TEST_F(ClientConnectionTest, LargestVolumeListTakesSeveralBatchesAndSurvivesATakeover) {
+  for (std::uint32_t index = 0; index < kMaxVolumeCount; ++index) {
+    // JSON replaces each byte that is not UTF-8 with three bytes.
+    std::string name = std::to_string(index);
+    name.resize(kMaxVolumeNameLength, '\xff');
+    VolumeTable(shared).publish_volume({kVolumeId + index, UINT32_MAX, name});
+  }
+  std::string_view requests = "VOLUME.LIST\r\nPING\r\n";
+  send_available(requests);
+  take_over_connection();
+  connection->run_batch();
+  EXPECT_EQ(receive_available().size(), 0U);
+  EXPECT_TRUE(connection->is_runnable());
+
+  take_over_connection();
+  const std::string replies = exchange_bytes();
+  EXPECT_EQ(std::ranges::count(replies, '{'), kMaxVolumeCount);
+  EXPECT_TRUE(replies.ends_with("}]\r\n+PONG\r\n"));
+}
+
 TEST_F(ClientConnectionTest, SubmitsConsecutiveWritesButNoneBehindARead) {
   const std::string requests = make_request({"SET", "main:1", make_page(1)}) +
                                make_request({"MSET", "main:1", make_page(2)}) + "GET main:1\r\n" +
