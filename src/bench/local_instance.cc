@@ -13,6 +13,7 @@
 #include "platform/memory_limits.h"
 #include "platform/text_file.h"
 #include "server/supervisor/fork_process.h"
+#include "storage/data_paths.h"
 
 namespace pagepool::bench {
 
@@ -99,7 +100,7 @@ Status LocalInstance::restart_server() {
 
 Status LocalInstance::restart_with_empty_pool() {
   reap_server();
-  PAGEPOOL_TRY(remove_file(directory_ + "/data/hot_pages"));
+  PAGEPOOL_TRY(remove_file(DataPaths{directory_ + "/data"}.get_hot_pages_path()));
   return start_server();
 }
 
