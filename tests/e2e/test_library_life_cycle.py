@@ -236,3 +236,17 @@ def test_handle_refuses_another_instance_on_its_socket(server):
         assert result == Code.PROTOCOL_ERROR
         assert "another instance" in get_last_error()
         assert server.execute_command("GET", "main:0") == ZERO_PAGE
+
+
+def test_restart_marks_a_supervisor_whose_robust_mutex_the_kernel_did_not_release(server):
+    libc = ctypes.CDLL(None)
+    libc.shmat.restype = ctypes.c_void_p
+    with Handle(server.socket_path) as handle:
+        header_address = libc.shmat(int((server.data_directory / "segment").read_text()), None, 0)
+        live_header = ctypes.string_at(header_address, 8192)  # Includes supervisor_liveness.
+        server.kill()
+        ctypes.memmove(header_address, live_header, len(live_header))
+        libc.shmdt(ctypes.c_void_p(header_address))
+        server.start()
+        server.execute_command("SET", "main:3", make_page(3, 2))
+        assert handle.read_pages([3]).has_sequence(2)

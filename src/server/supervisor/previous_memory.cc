@@ -2,6 +2,8 @@
 
 #include <sys/shm.h>
 
+#include <cerrno>
+#include <csignal>
 #include <set>
 
 #include "base/log.h"
@@ -26,6 +28,13 @@ Result<SharedSegment> attach_recorded_segment(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const std::string text, read_text_file(get_record_path(paths)));
   PAGEPOOL_ASSIGN(const std::uint64_t segment_id, parse_unsigned(trim_whitespace(text)));
   return SharedSegment::attach(static_cast<int>(segment_id));
+}
+
+// False if the pid belongs to another PID namespace, where it cannot be checked.
+bool has_creator_exited(const SharedSegment& segment, int creator_pid) {
+  shmid_ds attributes{};
+  return ::shmctl(segment.get_id(), IPC_STAT, &attributes) == 0 &&
+         attributes.shm_cpid == creator_pid && ::kill(creator_pid, 0) != 0 && errno == ESRCH;
 }
 
 // Returns the offsets of the huge pages in which a live process has pinned a frame.
@@ -87,11 +96,12 @@ void release_previous_memory(const DataPaths& paths, const InstanceId& instance_
   const Result<SharedSegment> control = attach_recorded_segment(paths);
   if (!control) return;
   const Result<SharedState> shared = SharedState::open(control->get_range());
+  if (!shared || shared->get_config().instance_id != instance_id) return;
+  LivenessLock& liveness = shared->header->supervisor_liveness;
+  if (has_creator_exited(*control, shared->get_config().supervisor_pid))
+    liveness.release_after_exit();
   // The supervisor is alive if the directory is a copy of a running instance's.
-  if (!shared || shared->get_config().instance_id != instance_id ||
-      shared->header->supervisor_liveness.is_held()) {
-    return;
-  }
+  if (liveness.is_held()) return;
   for (const Status& status : {release_frames(*shared), release_page_table(*shared)}) {
     if (!status) log_warning("cannot free the previous pool: {}", status.error().message);
   }
