@@ -15,7 +15,9 @@ def uncached_volume(create_fuse_server):
     volume = TargetVolume(server, PAGE_COUNT)
     volume.write_pages(write_id=1)
     server.execute_command("POOL.CHECKPOINT")
-    server.restart(kill=True)
+    server.stop()
+    (server.data_directory / "hot_pages").unlink(missing_ok=True)
+    server.start()
     return volume
 
 
