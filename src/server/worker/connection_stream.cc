@@ -11,6 +11,11 @@ namespace {
 constexpr std::uint32_t kMaxReceiveBytes = 256 * kKiB;
 constexpr std::uint32_t kMaxEarlyCompactionBytes = 2 * kMiB;
 constexpr std::uint32_t kMaxTrimBytes = 32 * kMiB;
+// Freeing shared memory visits every worker's mapping. If connections did that after each short
+// backlog, the cost would cause the next backlog. So a buffer in use keeps this much until it
+// has been too large in this many trims in a row.
+constexpr std::uint32_t kBusyBufferBytes = 8 * kMiB;
+constexpr std::uint32_t kBusyTrimDelayCount = 30;
 
 template <typename Transfer>
 TransferStatus run_system_call(ConnectionRecord& record, const Transfer& transfer) {
@@ -127,8 +132,11 @@ void ConnectionStream::Buffer::trim_memory(std::uint32_t used_bytes) {
   const std::uint32_t min_size_bytes =
       std::max(allocated_bytes.load(), kMaxTrimBytes) - kMaxTrimBytes;
   // Twice the peak is kept, so that a varying load does not free and fault the same pages.
+  const std::uint32_t needed_bytes = std::max(2 * peak_bytes, kRetainedBufferBytes);
+  oversize_count = allocated_bytes.load() > needed_bytes ? oversize_count + 1 : 0;
+  const bool is_busy = peak_bytes != 0 && oversize_count < kBusyTrimDelayCount;
   trim_buffer(bytes, allocated_bytes,
-              std::max({2 * peak_bytes, kRetainedBufferBytes, min_size_bytes}));
+              std::max({needed_bytes, is_busy ? kBusyBufferBytes : 0, min_size_bytes}));
   peak_bytes = 0;
   record_use(used_bytes);
 }

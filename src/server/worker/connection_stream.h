@@ -54,6 +54,7 @@ class ConnectionStream {
     std::span<char> bytes;
     Atomic<std::uint32_t>& allocated_bytes;
     std::uint32_t peak_bytes = 0;  // Since the last trim, in multiples of kRetainedBufferBytes.
+    std::uint32_t oversize_count = 0;
   };
 
   void compact_input();

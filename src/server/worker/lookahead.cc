@@ -9,7 +9,7 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint64_t kPrefetchPageCount = 256;
-// Each request counts as this many pages, because it has to be parsed again for every prefetch.
+// Each request counts as this many pages, which bounds the requests that are parsed ahead.
 constexpr std::uint64_t kMinRequestPageCount = 4;
 
 struct LaterRequest {
@@ -54,9 +54,16 @@ void Lookahead::prefetch_reads(const Request& request, std::string_view input) {
   const std::tuple position(state.request_sequence, state.request.step_index, input.size());
   if (std::exchange(prefetch_position_, position) == position) return;
 
-  input.remove_prefix(submitted_bytes_);
-  std::uint64_t first_page_index = state.request.step_index;
-  for (std::uint64_t remaining_count = kPrefetchPageCount; remaining_count > 0;) {
+  const std::uint64_t first_sequence = state.request_sequence + submitted_write_count_;
+  if (prefetched_sequence_ <= first_sequence) {
+    prefetched_sequence_ = first_sequence;
+    prefetched_bytes_ = submitted_bytes_;
+  }
+  input.remove_prefix(prefetched_bytes_);
+  std::uint64_t first_page_index = prefetched_bytes_ == 0 ? state.request.step_index : 0;
+  std::uint64_t remaining_count =
+      kPrefetchPageCount - (prefetched_sequence_ - first_sequence) * kMinRequestPageCount;
+  for (bool is_prefix = true; remaining_count > 0;) {
     const LaterRequest later = parse_later_request(request.environment, input);
     if (later.command == nullptr) return;
     const std::uint64_t page_count =
@@ -65,6 +72,12 @@ void Lookahead::prefetch_reads(const Request& request, std::string_view input) {
             : later.command->prefetch(request.environment, later.arguments, first_page_index,
                                       remaining_count);
     remaining_count -= std::min(std::max(page_count, kMinRequestPageCount), remaining_count);
+    // A request of several pages is visited again, as is one that found no buffer.
+    is_prefix = is_prefix && page_count <= 1 && remaining_count > 0;
+    if (is_prefix) {
+      ++prefetched_sequence_;
+      prefetched_bytes_ += later.size_bytes;
+    }
     first_page_index = 0;
     input.remove_prefix(later.size_bytes);
   }

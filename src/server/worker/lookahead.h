@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
@@ -29,6 +30,7 @@ class Lookahead {
 
   // Call it when the first request, of `size_bytes`, leaves the input.
   void remove_request(std::size_t size_bytes) {
+    prefetched_bytes_ -= std::min(prefetched_bytes_, size_bytes);
     if (submitted_write_count_ == 0) return;
     --submitted_write_count_;
     submitted_bytes_ -= size_bytes;
@@ -38,6 +40,9 @@ class Lookahead {
   // The input is known to start with this many submitted writes.
   std::uint64_t submitted_write_count_ = 0;
   std::size_t submitted_bytes_ = 0;
+  // Requests below this sequence, which take up this much input, need no further prefetch.
+  std::uint64_t prefetched_sequence_ = 0;
+  std::size_t prefetched_bytes_ = 0;
   // The request sequence, step index and input size at the last prefetch.
   std::tuple<std::uint64_t, std::uint64_t, std::size_t> prefetch_position_;
 };
