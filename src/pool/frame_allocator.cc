@@ -88,7 +88,7 @@ bool FrameAllocator::is_on_probation(FrameIndex index, FrameIndex frame_count) c
 
 std::optional<FrameReference> FrameAllocator::claim_free_frame(FrameIndex frame_count) {
   for (std::uint32_t attempt = 0; attempt < kMaxFreeHintCount; ++attempt) {
-    const std::optional<FrameIndex> index = take_free_frame_hint(shared_, /*reserved_count=*/0);
+    const std::optional<FrameIndex> index = take_free_frame_hint(shared_);
     if (!index) break;
     if (*index >= frame_count ||
         shared_.descriptors[*index].status.load().state != FrameState::kFree) {

@@ -18,12 +18,11 @@ void free_frame(const SharedState& shared, FrameReference frame, FrameState expe
   allocator.free_push_count.compare_and_swap(push_count, push_count + 1);
 }
 
-std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared,
-                                               std::uint64_t reserved_count) {
+std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared) {
   AllocatorState& allocator = shared.header->allocator;
   while (true) {
     const std::uint64_t pop_count = allocator.free_pop_count.load();
-    if (allocator.free_push_count.load() - pop_count <= reserved_count) break;
+    if (allocator.free_push_count.load() == pop_count) break;
     const FrameIndex index = shared.free_ring[pop_count % shared.free_ring.size()].load();
     if (allocator.free_pop_count.compare_and_swap(pop_count, pop_count + 1)) return index;
   }

@@ -11,10 +11,9 @@ namespace pagepool {
 // call. No entry may reference the frame.
 void free_frame(const SharedState& shared, FrameReference frame, FrameState expected_state);
 
-// Returns a frame that is probably free, unless `reserved_count` or fewer hints are left. A lost
-// hint only delays reuse until the clock hand reaches the frame.
-[[nodiscard]] std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared,
-                                                             std::uint64_t reserved_count);
+// Returns a frame that is probably free. A lost hint only delays reuse until the clock hand reaches
+// the frame.
+[[nodiscard]] std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared);
 
 // Makes frames [first_index, end_index) free and empty, at the start or in a grow. They must be at
 // or above the allocation limit. `seed` must differ for each grow: it selects their first
