@@ -62,6 +62,23 @@ class PageClient:
         if isinstance(reply, int) and reply <= version:
             self._recorder.violations.append(f"{key} went from version {version} to {reply}")
 
+    def run_pipeline(self, shared_page, private_page, expected_errors=()):
+        """Each read of the private page must return the write directly before it."""
+        write_ids = [next(self._write_ids) for _ in range(2)]
+        pages = shared_page, private_page
+        commands = []
+        for write_id in write_ids:
+            commands += [("SET", make_key(page), make_page(page, write_id)) for page in pages]
+            commands.append(("GET", make_key(private_page)))
+        replies = iter(self._connection.execute_pipeline(commands, expected_errors))
+        for write_id in write_ids:
+            shared_reply, private_reply, page = itertools.islice(replies, 3)
+            self._record_writes([shared_page], write_id, shared_reply)
+            self._record_writes([private_page], write_id, private_reply)
+            read_ids = self._record_reads([private_page], [page])
+            if private_reply == b"OK" and read_ids not in ([], [write_id]):
+                self._recorder.violations.append(f"pipeline wrote {write_id} and read {read_ids}")
+
     def _record_reads(self, page_numbers, pages):
         request = self._connection.last_request
         write_ids = []
@@ -117,7 +134,10 @@ class _MixedWorkload(BackgroundLoop):
         elif draw < 0.85:
             pages = self._choose_pages(1 if draw < 0.8 else 4)
             self._client.write_pages(pages, self._write_errors)
-        elif draw < 0.92:
+        elif draw < 0.88:
+            [shared_page] = self._choose_pages(1)
+            self._client.run_pipeline(shared_page, self._private_page, self._write_errors)
+        elif draw < 0.93:
             self._client.update_private_page(self._private_page, self._write_errors)
         else:
             self._client.write_pages(self._group, self._write_errors)

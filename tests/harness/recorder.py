@@ -12,6 +12,8 @@ from harness.wait import wait_until
 
 MAX_REQUEST_DURATION_S = 2.0  # P4
 IO_ERRORS = ("IOERR", "UNKNOWN")
+# The duration of these commands depends on the amount of data.
+_UNBOUNDED_COMMANDS = ("POOL.RESIZE", "POOL.CHECKPOINT", "PAGE.SCAN")
 
 
 class Request(NamedTuple):
@@ -121,23 +123,29 @@ class RecordedConnection:
     def execute_command(self, *arguments, expected_errors=()):
         """Returns the reply or the exception. `expected_errors` are prefixes of error replies that
         are not failures. After a disconnect, it returns once the server answers again."""
-        start_time = time.monotonic()
-        failure = None
-        try:
-            self._connection.send_command(*arguments)
-            reply = self._connection.read_response()
-        except redis.RedisError as error:
-            reply = error
-            failure = None if str(error).startswith(expected_errors) else error
-        self.last_request = Request(
-            arguments[0], self._connect_time, start_time, time.monotonic(), failure
-        )
-        # The duration of these commands depends on the amount of data.
-        if failure or arguments[0] not in ("POOL.RESIZE", "POOL.CHECKPOINT", "PAGE.SCAN"):
-            self._recorder.requests.append(self.last_request)
-        if isinstance(reply, redis.ConnectionError | redis.TimeoutError):
-            self._connect()
+        [reply] = self.execute_pipeline([arguments], expected_errors)
         return reply
+
+    def execute_pipeline(self, commands, expected_errors=()):
+        """Like execute_command, with one reply per command. All are sent before any is read."""
+        start_time = time.monotonic()
+        replies = []
+        try:
+            self._connection.send_packed_command(self._connection.pack_commands(commands))
+            for _ in commands:
+                replies.append(self._read_reply())
+        except redis.RedisError as error:
+            replies += [error] * (len(commands) - len(replies))
+        name = commands[0][0]
+        self.last_request = Request(name, self._connect_time, start_time, time.monotonic(), None)
+        if name not in _UNBOUNDED_COMMANDS:
+            self._recorder.requests.append(self.last_request)
+        for reply in replies:
+            if isinstance(reply, Exception) and not str(reply).startswith(expected_errors):
+                self._recorder.requests.append(self.last_request._replace(error=reply))
+        if isinstance(replies[-1], redis.ConnectionError | redis.TimeoutError):
+            self._connect()
+        return replies
 
     def record_size(self, document):
         """Records the generation and size in `document`, which is the last reply."""
@@ -145,6 +153,12 @@ class RecordedConnection:
         self._recorder.size_observations.append(
             SizeObservation(document["generation"], document["pool_bytes"], *times)
         )
+
+    def _read_reply(self):
+        try:
+            return self._connection.read_response()
+        except redis.ResponseError as error:
+            return error
 
     def _connect(self):
         def try_connect():
