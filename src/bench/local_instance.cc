@@ -1,7 +1,5 @@
 #include "bench/local_instance.h"
 
-#include <sys/wait.h>
-
 #include <cerrno>
 #include <csignal>
 #include <filesystem>
@@ -12,13 +10,12 @@
 #include "platform/file.h"
 #include "platform/memory_limits.h"
 #include "platform/text_file.h"
-#include "server/supervisor/fork_process.h"
 #include "storage/data_paths.h"
 
 namespace pagepool::bench {
 
 LocalInstance::~LocalInstance() {
-  reap_server();
+  server_.reset();
   std::error_code ignored_error;
   if (!directory_.empty()) std::filesystem::remove_all(directory_, ignored_error);
 }
@@ -41,71 +38,56 @@ Status LocalInstance::create_server(const BenchOptions& options) {
       options.uses_library() ? count_usable_cpus() : scale.process_count);
   const std::uint64_t pool_bytes =
       options.shrinks_first ? scale.large_pool_bytes : scale.small_pool_bytes;
-  command_line_ = {options.server_executable,
-                   "serve",
-                   "--init",
-                   fmt::format("--data-dir={}/data", directory_),
-                   fmt::format("--listen={}", format_socket_address(tcp_address)),
-                   fmt::format("--page-size={}", options.page_size_bytes),
-                   fmt::format("--pool-size={}", pool_bytes),
-                   fmt::format("--wal-size={}", scale.log_bytes),
-                   fmt::format("--workers={}", worker_count)};
-  command_line_.insert(command_line_.end(), options.server_arguments.begin(),
-                       options.server_arguments.end());
+  std::vector<std::string> arguments = {
+      "serve",
+      "--init",
+      fmt::format("--data-dir={}/data", directory_),
+      fmt::format("--listen={}", format_socket_address(tcp_address)),
+      fmt::format("--page-size={}", options.page_size_bytes),
+      fmt::format("--pool-size={}", pool_bytes),
+      fmt::format("--wal-size={}", scale.log_bytes),
+      fmt::format("--workers={}", worker_count)};
+  arguments.insert(arguments.end(), options.server_arguments.begin(),
+                   options.server_arguments.end());
+  server_options_ = {.executable_path = options.server_executable,
+                     .arguments = std::move(arguments),
+                     .log_path = directory_ + "/server.log",
+                     .exit_signal = SIGKILL};
   return start_server();
 }
 
-Status LocalInstance::execute_server() const {
-  PAGEPOOL_ASSIGN(const File log, File::open_path(get_log_path(), O_WRONLY | O_CREAT | O_APPEND));
-  ::dup2(log.get_descriptor(), STDOUT_FILENO);
-  ::dup2(log.get_descriptor(), STDERR_FILENO);
-  std::vector<char*> arguments(command_line_.size() + 1);
-  std::ranges::transform(command_line_, arguments.begin(),
-                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
-  ::execv(arguments.front(), arguments.data());
-  return make_system_error(errno, "cannot execute {}", command_line_.front());
-}
-
 Status LocalInstance::start_server() {
-  PAGEPOOL_ASSIGN(pid_,
-                  fork_process({"serve", {}, [this] { return execute_server(); }}, STDERR_FILENO));
+  PAGEPOOL_ASSIGN(ChildProcess server, ChildProcess::spawn(server_options_));
+  server_.emplace(std::move(server));
   const TimePoint deadline = get_time() + std::chrono::minutes(10);
   while (get_time() < deadline) {
     PAGEPOOL_TRY(check_interrupt());
     // Unlike the TCP port, this socket cannot belong to another server.
     Result<Client> client = Client::connect({.address = get_unix_address()});
     if (client && client->run_command({"PING"})) return {};
-    if (::waitpid(pid_, nullptr, WNOHANG) == pid_) {
-      pid_ = 0;
-      break;
-    }
+    if (server_->poll_exit_code()) break;
     sleep_for(std::chrono::milliseconds(5));
   }
   return make_error(ErrorCode::kUnavailable, "the server did not start: {}", read_log_tail());
 }
 
 void LocalInstance::kill_server() const {
-  if (pid_ != 0) ::kill(pid_, SIGKILL);
-}
-
-void LocalInstance::reap_server() {
-  kill_server();
-  if (pid_ != 0) ::waitpid(std::exchange(pid_, 0), nullptr, 0);
+  if (server_) server_->request_exit();
 }
 
 Status LocalInstance::restart_server() {
-  reap_server();
+  server_.reset();
   return start_server();
 }
 
 Status LocalInstance::restart_with_empty_pool() {
-  reap_server();
+  server_.reset();
   PAGEPOOL_TRY(remove_file(DataPaths{directory_ + "/data"}.get_hot_pages_path()));
   return start_server();
 }
 
 std::string LocalInstance::read_log_tail() const {
-  std::string log = read_text_file(get_log_path(), kGiB).value_or("");
+  std::string log = read_text_file(server_options_.log_path, kGiB).value_or("");
   log.erase(0, log.size() - std::min(log.size(), 4 * kKiB));
   return std::string(trim_whitespace(log));
 }

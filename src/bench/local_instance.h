@@ -1,9 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "bench/options.h"
+#include "platform/child_process.h"
 
 namespace pagepool::bench {
 
@@ -30,17 +31,14 @@ class LocalInstance {
 
  private:
   Status start_server();
-  Status execute_server() const;
-  void reap_server();
-  [[nodiscard]] std::string get_log_path() const { return directory_ + "/server.log"; }
   [[nodiscard]] SocketAddress get_unix_address() const {
     return {.path = directory_ + "/data/pagepool.sock"};
   }
 
   std::string directory_;
-  std::vector<std::string> command_line_;
+  ChildOptions server_options_;
   SocketAddress address_;
-  int pid_ = 0;
+  std::optional<ChildProcess> server_;
 };
 
 }  // namespace pagepool::bench

@@ -11,9 +11,9 @@
 
 #include "base/log.h"
 #include "client/client.h"
-#include "fleet/child_process.h"
 #include "fleet/hosts_file.h"
 #include "fleet/signal_waiter.h"
+#include "platform/child_process.h"
 #include "platform/text_file.h"
 
 namespace pagepool {
@@ -36,9 +36,7 @@ Result<SocketAddress> choose_address(const LocalFleetOptions& options, std::size
   if (options.first_port != 0)
     address.port = static_cast<std::uint16_t>(options.first_port + index);
   // Also shows that no other server would answer in place of the new instance.
-  PAGEPOOL_ASSIGN(const FileDescriptor socket, listen_on_address(address));
-  PAGEPOOL_ASSIGN(address.port, get_local_port(socket.get()));
-  return address;
+  return find_free_address(address);
 }
 
 Status start_instance(const LocalFleetOptions& options, std::list<Instance>& instances) {
@@ -57,7 +55,8 @@ Status start_instance(const LocalFleetOptions& options, std::list<Instance>& ins
                                      fmt::format("--wal-size={}", options.wal_bytes),
                                      fmt::format("--workers={}", options.worker_count)};
   arguments.insert(arguments.end(), options.serve_arguments.begin(), options.serve_arguments.end());
-  PAGEPOOL_ASSIGN(ChildProcess process, ChildProcess::spawn(arguments, log_path));
+  PAGEPOOL_ASSIGN(ChildProcess process,
+                  ChildProcess::spawn({.arguments = arguments, .log_path = log_path}));
   instances.push_back(
       {address, log_path, std::move(process), std::chrono::steady_clock::now() + kStartTimeout});
   return {};

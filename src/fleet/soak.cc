@@ -4,9 +4,9 @@
 #include <filesystem>
 
 #include "base/log.h"
-#include "fleet/child_process.h"
 #include "fleet/hosts_file.h"
 #include "fleet/signal_waiter.h"
+#include "platform/child_process.h"
 
 namespace pagepool {
 namespace {
@@ -52,7 +52,8 @@ Result<std::vector<std::string>> run_soak(
                                        "--report=" + report_paths.back()};
     arguments.insert(arguments.end(), options.bench_arguments.begin(),
                      options.bench_arguments.end());
-    PAGEPOOL_ASSIGN(ChildProcess run, ChildProcess::spawn(arguments, path_prefix + ".log"));
+    PAGEPOOL_ASSIGN(ChildProcess run, ChildProcess::spawn({.arguments = arguments,
+                                                           .log_path = path_prefix + ".log"}));
     runs.push_back(std::move(run));
   }
   wait_for_runs(runs, signals, report_progress);

@@ -223,6 +223,12 @@ Result<std::uint16_t> get_local_port(int socket) {
   return ntohs(is_ipv6 ? endpoint.ipv6.sin6_port : endpoint.ipv4.sin_port);
 }
 
+Result<SocketAddress> find_free_address(SocketAddress address) {
+  PAGEPOOL_ASSIGN(const FileDescriptor socket, listen_on_address(address));
+  PAGEPOOL_ASSIGN(address.port, get_local_port(socket.get()));
+  return address;
+}
+
 Result<FileDescriptor> connect_to_address(const SocketAddress& address, Duration timeout) {
   const Clock::time_point deadline = Clock::now() + timeout;
   PAGEPOOL_ASSIGN(const std::vector<Endpoint> endpoints, resolve_address(address));

@@ -1,4 +1,4 @@
-#include "fleet/child_process.h"
+#include "platform/child_process.h"
 
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -6,7 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <csignal>
+#include <cstdio>
 #include <filesystem>
 
 #include "base/text.h"
@@ -15,30 +15,31 @@
 
 namespace pagepool {
 
-Result<ChildProcess> ChildProcess::spawn(const std::vector<std::string>& arguments,
-                                         const std::string& log_path) {
-  PAGEPOOL_ASSIGN(const File log, File::open_path(log_path, O_WRONLY | O_CREAT | O_APPEND));
+Result<ChildProcess> ChildProcess::spawn(const ChildOptions& options) {
+  PAGEPOOL_ASSIGN(const File log, File::open_path(options.log_path, O_WRONLY | O_CREAT | O_APPEND));
+  // The resolved path gives the child its name. /proc/self/exe has none once the file is replaced.
   std::error_code error;
-  std::string executable_path = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (error) return make_system_error(error.value(), "cannot read /proc/self/exe");
+  std::string executable_path = std::filesystem::canonical(options.executable_path, error);
+  if (error) executable_path = options.executable_path;
   std::vector<char*> argument_pointers{executable_path.data()};
-  for (const std::string& argument : arguments) {
+  for (const std::string& argument : options.arguments) {
     argument_pointers.push_back(const_cast<char*>(argument.c_str()));
   }
   argument_pointers.push_back(nullptr);
 
   const pid_t parent_pid = ::getpid();
   const pid_t pid = ::fork();
-  if (pid < 0) return make_system_error(errno, "cannot start pagepool {}: fork", arguments.front());
-  if (pid > 0) return ChildProcess(pid, log_path);
+  if (pid < 0) return make_system_error(errno, "cannot start {}: fork", executable_path);
+  if (pid > 0) return ChildProcess(pid, options);
   sigset_t no_signals;
   ::sigemptyset(&no_signals);
   ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   ::setpgid(0, 0);  // A terminal's SIGINT reaches only the parent, which stops the child once.
-  ::prctl(PR_SET_PDEATHSIG, SIGTERM);
+  ::prctl(PR_SET_PDEATHSIG, options.exit_signal);
   if (::getppid() == parent_pid && ::dup2(log.get_descriptor(), STDOUT_FILENO) >= 0 &&
       ::dup2(log.get_descriptor(), STDERR_FILENO) >= 0) {
     ::execv(executable_path.c_str(), argument_pointers.data());
+    ::dprintf(STDERR_FILENO, "cannot execute %s: %m\n", executable_path.c_str());
   }
   ::_exit(127);
 }
@@ -67,7 +68,7 @@ std::string ChildProcess::describe_exit() const {
 
 void ChildProcess::request_exit() const {
   if (is_reaped()) return;
-  ::kill(pid_, SIGTERM);
+  ::kill(pid_, exit_signal_);
   ::kill(pid_, SIGCONT);
 }
 

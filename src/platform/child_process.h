@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <optional>
 #include <string>
 #include <utility>
@@ -11,17 +12,23 @@
 
 namespace pagepool {
 
-// A process that runs this executable with other arguments. It receives SIGTERM when the thread
-// that spawned it exits, and from the destructor, which then waits for it.
+struct ChildOptions {
+  std::string executable_path = "/proc/self/exe";
+  std::vector<std::string> arguments;
+  std::string log_path;  // The child appends its stdout and stderr to this file.
+  int exit_signal = SIGTERM;
+};
+
+// A process that receives `exit_signal` when the thread that spawned it exits, and from the
+// destructor, which then waits for it.
 class ChildProcess {
  public:
-  // The child appends its stdout and stderr to the file at `log_path`.
-  static Result<ChildProcess> spawn(const std::vector<std::string>& arguments,
-                                    const std::string& log_path);
+  static Result<ChildProcess> spawn(const ChildOptions& options);
 
   ChildProcess(ChildProcess&& other) noexcept
       : pid_(std::exchange(other.pid_, 0)),
         log_path_(std::move(other.log_path_)),
+        exit_signal_(other.exit_signal_),
         exit_code_(other.exit_code_) {}
   ChildProcess& operator=(ChildProcess&&) = delete;
   ~ChildProcess();
@@ -34,15 +41,17 @@ class ChildProcess {
   // Requires an exit code. Returns text that has it and the last lines of the log.
   [[nodiscard]] std::string describe_exit() const;
 
-  // Sends SIGTERM, and SIGCONT in case the child is stopped.
+  // Sends `exit_signal`, and SIGCONT in case the child is stopped.
   void request_exit() const;
 
  private:
-  ChildProcess(pid_t pid, std::string log_path) : pid_(pid), log_path_(std::move(log_path)) {}
+  ChildProcess(pid_t pid, const ChildOptions& options)
+      : pid_(pid), log_path_(options.log_path), exit_signal_(options.exit_signal) {}
   [[nodiscard]] bool is_reaped() const { return pid_ == 0 || exit_code_.has_value(); }
 
   pid_t pid_;  // 0 after a move.
   std::string log_path_;
+  int exit_signal_;
   std::optional<int> exit_code_;
 };
 
