@@ -1,33 +1,15 @@
-"""Runs the pagepool command line, and instances through `pagepool fleet up`."""
+"""Runs instances through `pagepool fleet up`."""
 
 import contextlib
-import json
-import os
 import re
 import shutil
-import signal
-import subprocess
 
 import redis
 
-from harness.binaries import BUILD_DIRECTORY, run_cli
+from harness.binaries import query_json
+from harness.pages import MIB
+from harness.processes import pause_processes, start_cli
 from harness.wait import wait_until
-
-MIB = 1 << 20
-
-
-def query_json(*arguments, expected_exit_code=0):
-    return json.loads(run_cli(*arguments, "--json", expected_exit_code=expected_exit_code).stdout)
-
-
-@contextlib.contextmanager
-def start_cli(*arguments, stderr=None):
-    command = [BUILD_DIRECTORY / "pagepool", *map(str, arguments)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=stderr, text=True) as process:
-        try:
-            yield process
-        finally:
-            process.terminate()
 
 
 class LocalFleet:
@@ -56,15 +38,6 @@ class LocalFleet:
         """The supervisor stops first and continues last, so that it kills no process."""
         supervisor_pid = self.supervisor_pids[host_index]
         return pause_processes([supervisor_pid, *set(self.get_pids(host_index)) - {supervisor_pid}])
-
-
-@contextlib.contextmanager
-def pause_processes(pids):
-    with contextlib.ExitStack() as stack:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-            stack.callback(os.kill, pid, signal.SIGCONT)
-        yield
 
 
 @contextlib.contextmanager

@@ -7,8 +7,10 @@ import subprocess
 
 import pytest
 
-from e2e.local_fleet import MIB, pause_processes, query_json, start_cli, start_fleet
-from harness.binaries import run_cli
+from e2e.local_fleet import start_fleet
+from harness.binaries import query_json, run_cli
+from harness.pages import MIB
+from harness.processes import pause_processes, start_cli
 from harness.wait import wait_until
 
 

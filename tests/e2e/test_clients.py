@@ -9,17 +9,16 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from harness.pages import MIB, PAGE_SIZE_BYTES
 from harness.server import send_signal
 from harness.wait import wait_until
 
-MIB = 1 << 20
-PAGE_SIZE = 8192
 PAGE_COUNT = 16384  # Twice the pool, so that reads miss.
 
 
 @pytest.fixture
 def server(start_server):
-    return start_server(volume=f"key={PAGE_COUNT * PAGE_SIZE}", pool_size="64MiB")
+    return start_server(volume=f"key={PAGE_COUNT * PAGE_SIZE_BYTES}", pool_size="64MiB")
 
 
 def connect_client(server):
@@ -37,7 +36,7 @@ def run_redis_tool(server, program, *arguments, input_bytes=b""):
 def run_checked_pipeline(client, page_numbers, command_count):
     """Checks each reply of one random pipeline, and returns the number of pages that it wrote."""
     generator = random.Random(page_numbers.start)
-    pages = dict.fromkeys(page_numbers, bytes(PAGE_SIZE))
+    pages = dict.fromkeys(page_numbers, bytes(PAGE_SIZE_BYTES))
     pipeline = client.pipeline(transaction=False)
     expected_replies = []
     written_page_count = 0
@@ -48,7 +47,7 @@ def run_checked_pipeline(client, page_numbers, command_count):
         )
         numbers = range(first_number, first_number + (1 if command in ("SET", "GET") else 8))
         if command in ("SET", "MSET"):
-            pages.update({number: generator.randbytes(PAGE_SIZE) for number in numbers})
+            pages.update({number: generator.randbytes(PAGE_SIZE_BYTES) for number in numbers})
             arguments = [value for number in numbers for value in (f"key:{number}", pages[number])]
             expected_replies.append(True)
             written_page_count += len(numbers)
@@ -64,7 +63,7 @@ def run_checked_pipeline(client, page_numbers, command_count):
 
 
 def test_redis_cli(server):
-    page = random.Random(1).randbytes(PAGE_SIZE)
+    page = random.Random(1).randbytes(PAGE_SIZE_BYTES)
     assert run_redis_tool(server, "redis-cli", "-x", "SET", "key:1", input_bytes=page) == b"OK\n"
     assert run_redis_tool(server, "redis-cli", "-3", "GET", "key:1") == page + b"\n"
     assert run_redis_tool(server, "redis-cli", input_bytes=b"select 0\nping\n") == b"OK\nPONG\n"
@@ -73,14 +72,14 @@ def test_redis_cli(server):
 
 
 def test_redis_benchmark(server):
-    options = f"-q -t ping,set,get,mset -n 1600 -P 16 -d {PAGE_SIZE} -r {PAGE_COUNT}"
+    options = f"-q -t ping,set,get,mset -n 1600 -P 16 -d {PAGE_SIZE_BYTES} -r {PAGE_COUNT}"
     assert run_redis_tool(server, "redis-benchmark", *options.split()).count(b"per second") == 5
     assert connect_client(server).info()["written_page_count"] >= 1600 * 11
 
 
 def test_redis_py_sends_a_long_pipeline_before_it_reads(server):
     client = connect_client(server)
-    assert run_checked_pipeline(client, range(PAGE_COUNT), 12_000) * PAGE_SIZE > 80 * MIB
+    assert run_checked_pipeline(client, range(PAGE_COUNT), 12_000) * PAGE_SIZE_BYTES > 80 * MIB
     wait_until(lambda: client.info()["connection_buffer_bytes"] < MIB)
 
 

@@ -9,12 +9,11 @@ import socket
 import pytest
 import redis
 
+from harness.pages import MIB, PAGE_SIZE_BYTES
 from harness.server import Server
 
-MIB = 1 << 20
-PAGE_SIZE = 8192
-ZERO_PAGE = bytes(PAGE_SIZE)
-PAGE = b"\r\n$1" * (PAGE_SIZE // 4)
+ZERO_PAGE = bytes(PAGE_SIZE_BYTES)
+PAGE = b"\r\n$1" * (PAGE_SIZE_BYTES // 4)
 
 
 @pytest.fixture(scope="module")
@@ -128,11 +127,11 @@ def test_volume_keeps_its_pages_through_a_rename_and_loses_truncated_ones(client
     name = 'größe "1"'
     client.mset({"test:0": PAGE, "test:1": PAGE})
     client.execute_command("VOLUME.RENAME", "test", name)
-    client.execute_command("VOLUME.RESIZE", name, PAGE_SIZE)
-    client.execute_command("VOLUME.RESIZE", name, PAGE_SIZE + 1)
+    client.execute_command("VOLUME.RESIZE", name, PAGE_SIZE_BYTES)
+    client.execute_command("VOLUME.RESIZE", name, PAGE_SIZE_BYTES + 1)
     volumes = {volume["name"]: volume for volume in query_json(client, "VOLUME.LIST")}
     assert "test" not in volumes
-    assert volumes[name]["size_bytes"] == 2 * PAGE_SIZE
+    assert volumes[name]["size_bytes"] == 2 * PAGE_SIZE_BYTES
     assert client.mget(f"{name}:0", f"{name}:1") == [PAGE, ZERO_PAGE]
     client.execute_command("VOLUME.RENAME", name, "test")
 

@@ -13,15 +13,10 @@ import pytest
 
 from harness.binaries import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
 from harness.pages import PAGE_SIZE_BYTES
+from harness.processes import start_process
 from harness.server import send_signal
 from harness.wait import wait_until
-from library.scenario import (
-    SERVER_OPTIONS,
-    finish_process,
-    repeat_in_background,
-    resize_repeatedly,
-    start_process,
-)
+from library.scenario import SERVER_OPTIONS, finish_process, repeat_in_background, resize_repeatedly
 
 EXAMPLE_DIRECTORY = BUILD_DIRECTORY / "examples"
 BACKEND_COUNT = 12

@@ -5,8 +5,10 @@ import json
 import random
 import threading
 
-from e2e.local_fleet import MIB, query_json, start_cli, start_fleet
-from harness.binaries import run_cli
+from e2e.local_fleet import start_fleet
+from harness.binaries import query_json, run_cli
+from harness.pages import MIB
+from harness.processes import start_cli
 from harness.wait import wait_until
 
 # The memory of the machine that runs the tests must not affect the decisions.

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from e2e.local_fleet import query_json, start_fleet
-from harness.binaries import REPOSITORY_DIRECTORY, run_cli
+from e2e.local_fleet import start_fleet
+from harness.binaries import REPOSITORY_DIRECTORY, query_json, run_cli
 
 LOAD_OPTIONS = ["--data-size=8MiB", "--read-rate=500", "--write-rate=100", "--warmup=300ms"]
 RESIZE_OPTIONS = ["--resizes=2", "--large-pool=128MiB", "--resize-interval=1s", "--control=0"]

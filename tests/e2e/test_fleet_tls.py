@@ -5,7 +5,9 @@ import subprocess
 
 import pytest
 
-from e2e.local_fleet import MIB, query_json, start_fleet
+from e2e.local_fleet import start_fleet
+from harness.binaries import query_json
+from harness.pages import MIB
 
 
 def create_certificate(path, subject_alternative_name):

@@ -18,6 +18,7 @@ import redis
 
 from harness.binaries import BUILD_DIRECTORY
 from harness.pages import MIB, PAGE_SIZE_BYTES, ZERO_PAGE
+from harness.processes import start_process
 from harness.wait import wait_until
 from library.binding import Code, Handle, Info, Operation, get_last_error, make_page
 from library.scenario import (
@@ -27,7 +28,6 @@ from library.scenario import (
     pause_wal_writer,
     resize_repeatedly,
     start_driver,
-    start_process,
 )
 
 

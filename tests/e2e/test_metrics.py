@@ -12,9 +12,9 @@ from urllib.parse import quote
 
 import pytest
 
-from e2e.local_fleet import pause_processes
 from harness.binaries import REPOSITORY_DIRECTORY
 from harness.pages import MIB, make_page
+from harness.processes import pause_processes
 from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
 

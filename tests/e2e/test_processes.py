@@ -12,10 +12,10 @@ from pathlib import Path
 
 import pytest
 
-from e2e.local_fleet import pause_processes
 from harness.binaries import BUILD_DIRECTORY
 from harness.load import VerifiedLoad
 from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
+from harness.processes import pause_processes
 from harness.server_log import wait_for_log
 from harness.wait import wait_until
 

@@ -9,6 +9,7 @@ import pytest
 
 from harness.pages import read_write_ids, write_pages
 from harness.server import Server
+from harness.server_log import wait_for_log
 from harness.wait import wait_until
 
 SMALL_POOL_FRAME_COUNT = 8192
@@ -52,10 +53,6 @@ def server(saved_instance):
     server.log_path.write_text("")
     yield server
     server.kill()
-
-
-def wait_for_log(server, text):
-    wait_until(lambda: text in server.read_log(), text)
 
 
 def count_read_misses(server, page_numbers):

@@ -1,5 +1,6 @@
 """Locations of the built programs, and a runner for the command line."""
 
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -25,3 +26,7 @@ def run_cli(*arguments, expected_exit_code=0, timeout_s=60.0, **run_options):
         f"{result.stdout}{result.stderr}"
     )
     return result
+
+
+def query_json(*arguments, expected_exit_code=0):
+    return json.loads(run_cli(*arguments, "--json", expected_exit_code=expected_exit_code).stdout)

@@ -41,9 +41,6 @@ class FailpointRule(ctypes.Structure):
         wait_until(lambda: self.fire_count == self.max_fire_count, self.name.decode(), timeout_s)
         return self.last_fired_pid
 
-    def disarm(self):
-        self.action = Action.DISARMED
-
 
 class _FailpointTable(ctypes.Structure):
     _fields_ = [("rule_count", ctypes.c_uint32), ("rules", FailpointRule * 256)]

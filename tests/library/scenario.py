@@ -2,12 +2,11 @@
 
 import contextlib
 import itertools
-import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from e2e.local_fleet import pause_processes
 from harness.binaries import BUILD_DIRECTORY
+from harness.processes import pause_processes, start_process
 
 MAIN_PAGE_COUNT = 16384
 # The volume fits in the initial pool, and is twice as large as the smallest one.
@@ -29,16 +28,6 @@ def resize_repeatedly(server, resize_count):
     for size in itertools.islice(itertools.cycle(["64MiB", "192MiB"]), resize_count):
         outcome = server.resize_pool(size)
         assert (outcome["outcome"], outcome["killed_pids"]) == ("committed", [])
-
-
-@contextlib.contextmanager
-def start_process(*command, **options):
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([str(word) for word in command], text=True, **pipes | options) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
 
 
 @contextlib.contextmanager
