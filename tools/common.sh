@@ -6,9 +6,19 @@ fail() {
   exit 1
 }
 
+run_apt_get() {
+  local sudo_command=()
+  if ((EUID != 0)); then
+    command -v sudo >/dev/null || fail "apt-get $1 needs root, and sudo is not installed"
+    sudo_command=(sudo)
+  fi
+  "${sudo_command[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
+}
+
 # Installs the missing packages from the given sections of tools/packages.txt.
 install_packages() {
-  local alternatives missing_packages=() sudo_command=()
+  local alternatives missing_packages=()
   command -v dpkg-query >/dev/null ||
     fail "this script needs Debian; install the equivalents of tools/packages.txt and use cmake"
   while read -ra alternatives; do
@@ -19,22 +29,20 @@ install_packages() {
     /^\[/ { selected = index(sections, substr($1, 2, length($1) - 2)); next }
     selected && /^[a-z0-9]/ { gsub(/\|/, " "); print }' tools/packages.txt)
   ((${#missing_packages[@]} > 0)) || return 0
-  if ((EUID != 0)); then
-    command -v sudo >/dev/null ||
-      fail "packages are missing; run as root: apt-get install ${missing_packages[*]}"
-    sudo_command=(sudo)
-  fi
   echo "Installing ${missing_packages[*]}"
-  "${sudo_command[@]}" apt-get update -qq
-  "${sudo_command[@]}" env DEBIAN_FRONTEND=noninteractive \
-    apt-get install -qq -o DPkg::Lock::Timeout=300 --no-install-recommends --no-remove \
-    "${missing_packages[@]}"
+  run_apt_get update
+  run_apt_get install --no-install-recommends --no-remove "${missing_packages[@]}"
+}
+
+# Usage: configure_build BUILD_DIRECTORY [CMAKE_OPTION]...
+configure_build() {
+  # The variable, unlike -G, leaves the generator of an existing build directory unchanged.
+  CMAKE_GENERATOR=Ninja cmake -B "$1" --log-level=WARNING "${@:2}"
 }
 
 # Usage: build_target BUILD_DIRECTORY TARGET [CMAKE_OPTION]...
 build_target() {
-  # The variable, unlike -G, leaves the generator of an existing build directory unchanged.
-  CMAKE_GENERATOR=Ninja cmake -B "$1" --log-level=WARNING "${@:3}"
+  configure_build "$1" "${@:3}"
   cmake --build "$1" --target "$2" --parallel "$job_count"
 }
 

@@ -16,7 +16,7 @@
 namespace pagepool::bench {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kFaultPollInterval = std::chrono::milliseconds(2);
 // Listing 1,500 processes for every fault would add load of its own.
 constexpr Duration kProcessListLifetime = std::chrono::milliseconds(200);
 
@@ -70,7 +70,7 @@ class FaultInjector {
         advance_schedule(schedule);
       }
       continue_processes(get_time());
-      sleep_for(kPollInterval);
+      sleep_for(kFaultPollInterval);
     }
     continue_processes(TimePoint::max());
   }

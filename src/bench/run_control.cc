@@ -9,7 +9,7 @@
 namespace pagepool::bench {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kControlPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kProgressInterval = std::chrono::seconds(10);
 constexpr std::uint32_t kChunkPageCount = 65'536;
 
@@ -25,7 +25,7 @@ Status RunControl::wait_for(Duration duration) {
     if (context_.state.is_paused() && context_.state.get_epoch() > 0) PAGEPOOL_TRY(end_outage());
     const Duration remaining = deadline - get_time();
     if (remaining <= Duration::zero()) return {};
-    sleep_for(std::min(remaining, kPollInterval));
+    sleep_for(std::min(remaining, kControlPollInterval));
   }
 }
 
@@ -34,7 +34,7 @@ Status RunControl::run_with_reconnect(const std::function<Status()>& operation) 
   const TimePoint deadline = get_time() + context_.options.reconnect_timeout;
   while (!status && context_.options.reconnects && get_time() < deadline) {
     PAGEPOOL_TRY(check_interrupt());
-    sleep_for(kPollInterval);
+    sleep_for(kControlPollInterval);
     status = operation();
   }
   return status;

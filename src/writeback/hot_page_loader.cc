@@ -8,7 +8,7 @@ namespace {
 // Reads in flight, depending on whether a client missed during the last pacing interval.
 constexpr std::size_t kIdleReadDepth = 24;
 constexpr std::size_t kYieldingReadDepth = 4;
-constexpr Duration kPacingInterval = std::chrono::milliseconds(10);
+constexpr Duration kLoadPacingInterval = std::chrono::milliseconds(10);
 constexpr std::uint32_t kMaxPagesPerStep = 1024;
 
 }  // namespace
@@ -43,7 +43,7 @@ Duration HotPageLoader::run_step() {
 
 std::size_t HotPageLoader::select_read_depth() {
   if (const TimePoint now = get_time(); now >= next_pacing_time_) {
-    next_pacing_time_ = now + kPacingInterval;
+    next_pacing_time_ = now + kLoadPacingInterval;
     std::uint64_t miss_count = 0;
     for (const ProcessSlot& slot : shared_.get_used_slots()) miss_count += slot.miss_count.load();
     has_client_misses_ = std::exchange(client_miss_count_, miss_count) != miss_count;

@@ -11,7 +11,7 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kMaxConsecutiveFailureCount = 5;
-constexpr Duration kRetryDelay = std::chrono::milliseconds(40);
+constexpr Duration kAppendRetryDelay = std::chrono::milliseconds(40);
 
 }  // namespace
 
@@ -125,7 +125,7 @@ void LogAppender::handle_failure(int system_errno, bool is_current_attempt, Time
   if (is_current_attempt && ++consecutive_failure_count_ == kMaxConsecutiveFailureCount) {
     permanent_errno_ = system_errno;
   }
-  retry_time_ = permanent_errno_ == 0 ? now + kRetryDelay : TimePoint::max();
+  retry_time_ = permanent_errno_ == 0 ? now + kAppendRetryDelay : TimePoint::max();
 }
 
 void LogAppender::release_published_images() {

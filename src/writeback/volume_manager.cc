@@ -12,7 +12,7 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(500);
-constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kVolumeRetryDelay = std::chrono::milliseconds(200);
 constexpr std::uint32_t kMaxClearedEntriesPerStep = 65536;
 
 }  // namespace
@@ -190,7 +190,7 @@ void VolumeManager::handle_task_result(const Status& result) {
     log_warning("repeating a volume operation: {}", result.error().message);
   }
   stage_ = Stage::kIdle;
-  retry_time_ = get_time() + kRetryDelay;
+  retry_time_ = get_time() + kVolumeRetryDelay;
 }
 
 void VolumeManager::publish_operation() {

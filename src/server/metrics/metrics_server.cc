@@ -14,7 +14,7 @@ namespace {
 
 namespace http = boost::beast::http;
 
-constexpr std::size_t kMaxConnectionCount = 64;
+constexpr std::size_t kMaxHttpConnectionCount = 64;
 
 struct HttpResponse {
   std::string_view status;
@@ -99,7 +99,7 @@ class HttpConnection final : public PeerConnection {
 
 Status run_metrics_server(int listener, const SharedState& shared,
                           const ConnectionTable& connections) {
-  return serve_peers(listener, kMaxConnectionCount, [&](FileDescriptor socket) {
+  return serve_peers(listener, kMaxHttpConnectionCount, [&](FileDescriptor socket) {
     return std::make_unique<HttpConnection>(std::move(socket), shared, connections);
   });
 }

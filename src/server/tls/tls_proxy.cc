@@ -10,7 +10,7 @@
 namespace pagepool {
 namespace {
 
-constexpr std::size_t kMaxConnectionCount = 256;
+constexpr std::size_t kMaxTlsConnectionCount = 256;
 
 // Bytes that were read from one side and not yet written to the other.
 struct RelayBuffer {
@@ -127,7 +127,7 @@ Result<TlsContext> load_server_tls_context(const TlsFiles& files) {
 
 Status run_tls_proxy(int listener, int supervisor_socket, const TlsFiles& files) {
   PAGEPOOL_ASSIGN(const TlsContext context, load_server_tls_context(files));
-  return serve_peers(listener, kMaxConnectionCount, [&](FileDescriptor socket) {
+  return serve_peers(listener, kMaxTlsConnectionCount, [&](FileDescriptor socket) {
     return std::make_unique<TlsConnection>(std::move(socket), context.get(), supervisor_socket);
   });
 }
