@@ -36,3 +36,18 @@ stalls that coincide with it. The probes are only printed.
   because it needs the ring to wrap.
 - A test waited for the reply to `POOL.WORKERS` while it kept the new worker stopped. That reply waits for
   the worker to join.
+
+## 3,000 resizes with starts and exits
+
+`pytest tests/fault/test_soak.py --full-size -k every_resize`, on an 8-vCPU VM that other jobs kept at a
+load average of about 35. Each run committed 3,002 of 3,002 resizes, and the watchdog killed nobody. The
+starved test process stayed below the intended 50 events a second.
+
+| Processes | Modes | Ends per second | Slowest request | Longest gap of the scheduling probe |
+|---|---|---|---|---|
+| Workers | io_uring, blocking, log | 41 | 1.93 s | 1.92 s |
+| Workers | AIO, concurrent, checkpoint | 44 | 1.01 s | 0.99 s |
+| Attached | io_uring, blocking, log | 49 | 0.85 s | 0.83 s |
+| Attached | AIO, concurrent, checkpoint | 48 | 0.79 s | 0.78 s |
+
+The last two columns agree, so these maxima measure pauses of the test process and not of the server.
