@@ -28,12 +28,17 @@ struct CommittedSize {
 
 static_assert(sizeof(Barrier) == 8 && sizeof(CommittedSize) == 8);
 
+inline constexpr std::uint32_t kAllSlotsAdmitted = UINT32_MAX;
+
 // Written by the supervisor at the start, and then by the coordinator.
 struct alignas(64) BarrierState {
   Atomic<Barrier> current;
   Atomic<CommittedSize> committed;
   // Incremented after each change of `current`. Paused processes wait on it as a futex.
   Atomic<std::uint32_t> change_count;
+  // Only the slots below this index act on `current`; the others keep serving under the previous
+  // barrier. The coordinator raises it gradually, because changes of access share a kernel lock.
+  Atomic<std::uint32_t> admitted_slot_count;
 };
 
 }  // namespace pagepool

@@ -10,8 +10,10 @@ namespace pagepool {
 // Publishes a barrier under a new epoch and resumes paused processes; it wakes no sleeping one.
 // One resize publishes kStart (old size), kSwitch (new size) and kNone (new size), and kNone again
 // after the commit, which makes attached processes revoke a removed range. A rollback publishes
-// kNone with the old size.
-Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count);
+// kNone with the old size. With `is_staggered`, no slot is admitted yet, and a WakeRound must
+// follow.
+Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count,
+                        bool is_staggered = false);
 
 // Returns the active slots that have not arrived at `barrier`, which must be the published one.
 // Arrives on behalf of each attached process that is at a safe point. The barrier is complete as

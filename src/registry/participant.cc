@@ -30,10 +30,13 @@ bool Participant::leave() {
 }
 
 void Participant::follow_resize() {
-  arrive_at_current_barrier();
-  if (shared_.get_config().barrier_mode == BarrierMode::kBlocking &&
-      (role_ == Role::kWorker || role_ == Role::kAttached)) {
-    pause_during_barriers();
+  // The old mapping stays usable: get_frame_data() extends it, and no page is in a drained frame.
+  if (slot_index_ < shared_.header->barrier.admitted_slot_count.load()) {
+    arrive_at_current_barrier();
+    if (shared_.get_config().barrier_mode == BarrierMode::kBlocking &&
+        (role_ == Role::kWorker || role_ == Role::kAttached)) {
+      pause_during_barriers();
+    }
   }
   if (has_unmap_work()) {
     mapping_.unmap_drained_extents();

@@ -10,8 +10,13 @@ namespace {
 
 // The CPU time of one wake-up, in the waker and the woken process together.
 constexpr Duration kWakeCost = std::chrono::microseconds(40);
-// A round takes at most this share of --stall-timeout, however many processes there are.
-constexpr int kWakeRoundsPerStallTimeout = 10;
+// A change of access holds the segment's mapping lock for about 10 us. If all processes ask for it
+// at once, they queue for 6 to 300 ms (journal/resize-latency.md).
+constexpr Duration kAdmissionInterval = std::chrono::microseconds(100);
+// A poll that comes late admits no more processes than this.
+constexpr int kMaxAdmissionBurst = 16;
+// Processes that make no step within this time are too few per second to form a queue.
+constexpr Duration kMaxRevocationWait = std::chrono::milliseconds(40);
 // An unmap round ends once the processes together spend less than a tenth of this window on
 // unmapping: the release, which has a CPU of its own, then drops their entries much sooner.
 constexpr Duration kUnmapWindow = std::chrono::milliseconds(10);
@@ -19,40 +24,64 @@ constexpr std::uint32_t kMinRequestsPerWindow = kUnmapWindow / 10 / kUnmapSlice;
 
 }  // namespace
 
-WakeRound::WakeRound(const SharedState& shared, Waker& waker)
+WakeRound::WakeRound(const SharedState& shared, Waker& waker, bool includes_server_processes)
     : shared_(shared),
       waker_(waker),
+      includes_server_processes_(includes_server_processes),
+      slot_count_(shared.get_used_slots().size()),
       barrier_(shared.header->barrier.current.load()),
-      start_time_(get_time()),
-      wakes_per_second_(std::max(get_resize_cpu_count() / to_seconds(kWakeCost),
-                                 shared.get_used_slots().size() * kWakeRoundsPerStallTimeout /
-                                     to_seconds(shared.get_config().stall_timeout))) {}
+      next_admission_time_(get_time() - kPollInterval) {}
+
+bool WakeRound::has_barrier_work(const ProcessSlot& slot) const {
+  if (slot.state.load() != SlotState::kActive) return false;
+  if (slot.role.load() == Role::kAttached) {
+    return barrier_.kind == BarrierKind::kNone ||
+           barrier_.extent_count > shared_.header->barrier.committed.load().extent_count;
+  }
+  return includes_server_processes_ && slot.arrived_epoch.load() < barrier_.epoch;
+}
 
 ActivityState WakeRound::run_step() {
   const bool is_paced = shared_.get_config().barrier_mode == BarrierMode::kConcurrent ||
                         barrier_.kind == BarrierKind::kNone;
   const TimePoint now = get_time();
-  const double max_wake_count = to_seconds(now - start_time_ + kPollInterval) * wakes_per_second_;
-  ActivityState state{.waiting_slots = collect_pending_slots(shared_, barrier_)};
+  next_admission_time_ =
+      std::max(next_admission_time_, now - kMaxAdmissionBurst * kAdmissionInterval);
+  Atomic<std::uint32_t>& admitted_slot_count = shared_.header->barrier.admitted_slot_count;
   // A process that joins later arrives by itself, so one pass over the slots is enough.
-  for (const SlotIndex slot_index : state.waiting_slots) {
-    if (slot_index < next_slot_index_) continue;
-    if (is_paced && wake_count_ >= max_wake_count) return state;
-    if (shared_.slots[slot_index].role.load() != Role::kAttached) waker_.wake_slot(slot_index);
-    ++wake_count_;
-    next_slot_index_ = slot_index + 1;
+  while (next_slot_index_ < slot_count_) {
+    if (is_paced && next_admission_time_ > now) return {};
+    const SlotIndex slot_index = next_slot_index_++;
+    const ProcessSlot& slot = shared_.slots[slot_index];
+    if (!has_barrier_work(slot)) continue;
+    next_admission_time_ += kAdmissionInterval;
+    admitted_slot_count.store_maximum(next_slot_index_);
+    if (slot.role.load() != Role::kAttached) waker_.wake_slot(slot_index);
     if (get_time() - now >= kWorkSlice) {
-      state.sleep_duration = is_paced ? kSlicePause : Duration::zero();
-      return state;
+      return {.sleep_duration = is_paced ? kSlicePause : Duration::zero()};
     }
   }
-  state.is_complete = true;
-  return state;
+  admitted_slot_count.store_maximum(kAllSlotsAdmitted);
+  return {.is_complete = true};
+}
+
+ActivityState RevocationWait::run_step() {
+  ActivityState state = wake_round_.run_step();
+  if (!state.is_complete) return state;
+  deadline_ = std::min(deadline_, get_time() + kMaxRevocationWait);
+  const std::uint64_t generation = shared_.header->barrier.committed.load().generation;
+  const auto is_pending = [generation](const ProcessSlot& slot) {
+    return slot.state.load() == SlotState::kActive && slot.mapped_generation.load() < generation;
+  };
+  return {.is_complete = get_time() >= deadline_ ||
+                         std::ranges::none_of(shared_.get_used_slots(), is_pending)};
 }
 
 ActivityState BarrierWait::run_step() {
   ActivityState state = wake_round_.run_step();
-  const bool are_all_woken = std::exchange(state.is_complete, state.waiting_slots.empty());
+  state.waiting_slots = collect_pending_slots(shared_, shared_.header->barrier.current.load());
+  const bool are_all_woken = state.is_complete;
+  state.is_complete = are_all_woken && state.waiting_slots.empty();
   shared_.header->resize.is_barrier_due.store(are_all_woken && !state.is_complete);
   state.completed_share = 1 - 1.0 * state.waiting_slots.size() / shared_.get_used_slots().size();
   return state;

@@ -9,23 +9,25 @@
 
 namespace pagepool {
 
-// Wakes the server processes that have not arrived at the published barrier. It is complete when
-// each has been woken, whether or not it has arrived. With BarrierMode::kConcurrent the wake-ups
-// are spread out, so that busy processes keep their CPUs.
+// Admits each slot to the published barrier, and wakes the server processes that have not arrived.
+// It does not wait for arrivals. With BarrierMode::kConcurrent the slots are spread over time, so
+// that busy processes keep their CPUs and do not queue for the segment's mapping lock.
 class WakeRound : public Activity {
  public:
-  WakeRound(const SharedState& shared, Waker& waker);
+  WakeRound(const SharedState& shared, Waker& waker, bool includes_server_processes = true);
 
-  // The state's `waiting_slots` are all that have not arrived, also after completion.
   ActivityState run_step() override;
 
  private:
+  // Whether the owner of `slot` needs a wake-up or may have to change its access.
+  [[nodiscard]] bool has_barrier_work(const ProcessSlot& slot) const;
+
   const SharedState& shared_;
   Waker& waker_;
+  bool includes_server_processes_;
+  SlotIndex slot_count_;
   Barrier barrier_;
-  TimePoint start_time_;
-  double wakes_per_second_;
-  std::uint32_t wake_count_ = 0;
+  TimePoint next_admission_time_;
   SlotIndex next_slot_index_ = 0;
 };
 
@@ -41,6 +43,21 @@ class BarrierWait : public Activity {
  private:
   const SharedState& shared_;
   WakeRound wake_round_;
+};
+
+// After the commit of a shrink, lets the busy attached processes revoke the removed range before
+// its release begins. During the release, each of them would wait for a hole punch.
+class RevocationWait : public Activity {
+ public:
+  RevocationWait(const SharedState& shared, Waker& waker)
+      : shared_(shared), wake_round_(shared, waker, /*includes_server_processes=*/false) {}
+
+  ActivityState run_step() override;
+
+ private:
+  const SharedState& shared_;
+  WakeRound wake_round_;
+  TimePoint deadline_ = TimePoint::max();
 };
 
 // After a drain, lets the processes drop their own page table entries beyond

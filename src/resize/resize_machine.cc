@@ -161,8 +161,9 @@ void ResizeMachine::plan_phase() {
       return plan_commit();
     case kRelease:
       add_action([] { PAGEPOOL_FAILPOINT("coordinator.release"); });
-      if (!operation_.is_grow()) plan_release();
-      return;
+      if (operation_.is_grow()) return;
+      add_activity<RevocationWait>("revoke_access", std::ref(shared_), std::ref(waker_));
+      return plan_release();
     case kRollback:
       return plan_rollback();
     case kRecord:
@@ -199,7 +200,9 @@ void ResizeMachine::plan_barrier(BarrierKind kind, std::uint32_t extent_count) {
   add_action([this, kind, extent_count] {
     // A successor keeps the epoch, so that no process pauses twice in one resize.
     if (shared_.header->barrier.current.load().kind != kind) {
-      publish_barrier(shared_, kind, extent_count);
+      const bool is_concurrent = shared_.get_config().barrier_mode == BarrierMode::kConcurrent;
+      publish_barrier(shared_, kind, extent_count,
+                      /*is_staggered=*/is_concurrent && kind == BarrierKind::kSwitch);
     }
     if (kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("coordinator.start_barrier");
     if (kind == BarrierKind::kSwitch) PAGEPOOL_FAILPOINT("coordinator.switch_barrier");
@@ -241,7 +244,8 @@ void ResizeMachine::publish_commit() {
   shared_.header->barrier.committed.store({operation_.old_size.generation + 1U, extent_count});
   PAGEPOOL_FAILPOINT("coordinator.after_publish");
   set_allocation_limit(shared_, shared_.get_config().get_frame_count(extent_count));
-  publish_barrier(shared_, BarrierKind::kNone, extent_count);
+  publish_barrier(shared_, BarrierKind::kNone, extent_count,
+                  /*is_staggered=*/!operation_.is_grow());
 }
 
 void ResizeMachine::plan_release() {
