@@ -20,13 +20,15 @@ Status advise_memory(std::span<std::byte> range, int advice, const char* operati
                            operation, format_size(range.size()));
 }
 
-// Works under shmem_enabled=never, provided that one small page of the range exists.
-bool collapse_huge_page(std::span<std::byte> huge_page) {
-  if (::madvise(huge_page.data(), 1, MADV_POPULATE_WRITE) != 0) return false;
+// Works under shmem_enabled=never, provided that one small page of each huge page exists.
+bool collapse_huge_pages(std::span<std::byte> range) {
+  for (std::size_t offset = 0; offset < range.size(); offset += kHugePageSizeBytes) {
+    if (::madvise(&range[offset], 1, MADV_POPULATE_WRITE) != 0) return false;
+  }
   // To collapse a page that is mapped, the kernel would search every process that has the segment.
-  ::madvise(huge_page.data(), 1, MADV_DONTNEED);
+  ::madvise(range.data(), range.size(), MADV_DONTNEED);
   for (int attempt = 0; attempt < kCollapseAttemptCount; ++attempt) {
-    if (::madvise(huge_page.data(), huge_page.size(), MADV_COLLAPSE) == 0) return true;
+    if (::madvise(range.data(), range.size(), MADV_COLLAPSE) == 0) return true;
     if (errno != EAGAIN) break;
   }
   return false;
@@ -98,10 +100,12 @@ Result<std::uint64_t> populate_memory(std::span<std::byte> range, PageBacking ba
     PAGEPOOL_TRY(advise_memory(range, MADV_POPULATE_WRITE, "allocate"));
     return 0;
   }
+  // Each call interrupts other CPUs, whatever its size.
+  if (collapse_huge_pages(range)) return 0;
   std::uint64_t small_page_bytes = 0;
   for (std::size_t offset = 0; offset < range.size(); offset += kHugePageSizeBytes) {
     const std::span<std::byte> huge_page = range.subspan(offset, kHugePageSizeBytes);
-    if (collapse_huge_page(huge_page)) continue;
+    if (collapse_huge_pages(huge_page)) continue;
     PAGEPOOL_TRY(advise_memory(huge_page, MADV_POPULATE_WRITE, "allocate"));
     small_page_bytes += kHugePageSizeBytes;
   }

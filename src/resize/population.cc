@@ -6,6 +6,12 @@
 #include "resize/pacing.h"
 
 namespace pagepool {
+namespace {
+
+// Transparent huge pages are created this many bytes at a time. It divides the size of an extent.
+constexpr std::uint64_t kCollapseBytes = 16 * kMiB;
+
+}  // namespace
 
 // Shared with the threads, which may outlive the Population.
 struct Population::Work {
@@ -16,12 +22,14 @@ struct Population::Work {
   };
 
   Status populate_region(Region& region) {
+    const std::uint64_t chunk_bytes =
+        region.backing == PageBacking::kTransparentHugePages ? kCollapseBytes : kHugePageSizeBytes;
     TimePoint slice_end = get_time() + kWorkSlice;
     while (!is_cancelled.load()) {
-      const std::uint64_t offset_bytes = region.claimed_bytes.fetch_add(kHugePageSizeBytes);
+      const std::uint64_t offset_bytes = region.claimed_bytes.fetch_add(chunk_bytes);
       if (offset_bytes >= region.range.size()) break;
       const std::span<std::byte> chunk = region.range.subspan(
-          offset_bytes, std::min(kHugePageSizeBytes, region.range.size() - offset_bytes));
+          offset_bytes, std::min(chunk_bytes, region.range.size() - offset_bytes));
       PAGEPOOL_ASSIGN(const std::uint64_t missing_bytes, populate_memory(chunk, region.backing));
       if (missing_bytes != 0 && &region == &frames) {
         if (requires_huge_pages) {
@@ -29,7 +37,8 @@ struct Population::Work {
                             "--huge-pages is require, and the kernel has no free transparent huge "
                             "page; free or compact memory (vm.compact_memory), or use hugetlb");
         }
-        missing_huge_page_counts[offset_bytes / extent_size_bytes].fetch_add(1);
+        missing_huge_page_counts[offset_bytes / extent_size_bytes].fetch_add(missing_bytes /
+                                                                             kHugePageSizeBytes);
         small_page_bytes.fetch_add(missing_bytes);
       }
       // Otherwise each change of access at a barrier would rewrite millions of entries in one step.
