@@ -45,7 +45,7 @@ PopulateActivity::PopulateActivity(Participant& participant, ExtentRange extents
     : shared_(participant.get_shared_state()),
       extents_(extents),
       population_(shared_, extents, make_accessible(participant.get_mapping(), extents),
-                  get_resize_cpu_count(), /*is_paced=*/true),
+                  get_population_thread_count(), /*is_paced=*/true),
       next_check_time_(get_time() + kMemoryCheckInterval) {}
 
 bool PopulateActivity::stop_threads() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -18,6 +19,12 @@ inline constexpr Duration kPollInterval = std::chrono::microseconds(500);
 // Returns how many CPUs a resize may occupy, in all processes together.
 [[nodiscard]] inline std::uint32_t get_resize_cpu_count() {
   return divide_rounding_up(count_usable_cpus(), 4);
+}
+
+// Returns how many threads populate a grow. Beyond 4 they mostly spin on the segment's page cache
+// lock with interrupts disabled, which delays requests (journal/resize-latency.md).
+[[nodiscard]] inline std::uint32_t get_population_thread_count() {
+  return std::min(get_resize_cpu_count(), 4U);
 }
 
 }  // namespace pagepool

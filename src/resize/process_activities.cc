@@ -93,7 +93,9 @@ UnmapRound::UnmapRound(const SharedState& shared, Waker& waker, std::uint32_t re
       waker_(waker),
       retained_extent_count_(retained_extent_count),
       deadline_(deadline),
-      cpu_count_(get_resize_cpu_count()),
+      // With hugetlb, unmapping holds the segment's mapping lock exclusively.
+      cpu_count_(
+          shared.get_config().pool_backing == PageBacking::kHugetlb ? 1 : get_resize_cpu_count()),
       last_poll_time_(get_time() - kPollInterval),
       window_start_time_(get_time()) {}
 
