@@ -27,6 +27,7 @@ stalls that coincide with it. The probes are only printed.
 | After 1 s of stalls the watchdog used a 250 ms timeout, and each kill under it prolonged that state. A coordinator with one 400 ms step was killed every 300 ms until the resize timed out after 60 s | A sleep failpoint, which was there only to force rollbacks | The short timeout ends after 1 s, and applies only to workers and the wal_writer |
 | The disk dropped or tore one write of a checksum block. Pages written for the first time kept a valid "never written" record, and were zeros after a restart. Rewritten pages gave `CORRUPT`, so a test that fills the volume first misses this | FUSE, `tear` | The checkpointer reads checksum blocks back, and repeats the round on a mismatch |
 | A killed worker in uninterruptible sleep kept its connections and was not replaced. One client waited until its 90 s timeout, although the worker had never taken over that connection | `READ_FILE` failpoint on a delayed FUSE file | A flag marks the connection that is in a system call. All others move as soon as the worker is fenced |
+| A write that found the log full because checkpoints fail got `ERR`, like an invalid request. The test often ended the fault before that reply, which comes after 1 s | FUSE, `fail` | The reply is `IOERR`, and the test waits for it |
 
 ## Tests that were wrong
 

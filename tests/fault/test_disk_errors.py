@@ -84,6 +84,7 @@ def test_full_log_holds_writes_back_until_a_checkpoint_succeeds(file_system, cre
         with load.expect_outage(allows_disconnect=False):
             rule = file_system.add_rule("write", "*.pages", "fail", errno.EIO, count=None)
             wait_until(is_log_full, "a full log", timeout_s=80)
+            load.wait_for_progress()  # The writes that wait for space get their errors.
             assert_reads_are_served(server)
             rule.remove()
             wait_for_checkpoint(load)
