@@ -1,3 +1,10 @@
+# These tests fork thousands of times, at a cost proportional to resident memory, so they run in a
+# process of their own. A child lives for at most 1 ms and frees less than ASan's quarantine holds.
+set(fork_test_filter ConnectionTakeoverTest.*)
+add_test(NAME connection_takeover_test COMMAND server_test --gtest_filter=${fork_test_filter})
+set_tests_properties(connection_takeover_test
+                     PROPERTIES ENVIRONMENT ASAN_OPTIONS=quarantine_size_mb=4)
+
 # tests/unit/<module>/*.cc becomes the executable <module>_test, linked with pagepool_<module>.
 file(GLOB entries CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
 foreach(module ${entries})
@@ -9,7 +16,7 @@ foreach(module ${entries})
     target_compile_definitions(${module}_test
                                PRIVATE PAGEPOOL_FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")
     target_link_libraries(${module}_test PRIVATE pagepool_${module} GTest::gmock_main rapidcheck)
-    add_test(NAME ${module}_test COMMAND ${module}_test)
+    add_test(NAME ${module}_test COMMAND ${module}_test --gtest_filter=-${fork_test_filter})
     set_tests_properties(${module}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
   endif()
 endforeach()

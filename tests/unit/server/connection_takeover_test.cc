@@ -4,7 +4,9 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
+#include <list>
 #include <random>
 
 #include "server/worker/fault_attribution.h"
@@ -46,7 +48,14 @@ class ConnectionTakeoverTest : public ConnectionFixture {
     return wait_status;
   }
 
+  // fork() copies the page table entries of private memory, but not those of shared memory.
+  std::string_view move_to_shared_memory(std::string text) {
+    char* const address = reinterpret_cast<char*>(mappings_.emplace_back(text.size()).range.data());
+    return {address, std::ranges::copy(text, address).out};
+  }
+
  private:
+  std::list<Mapping> mappings_;
   pid_t worker_pid_ = 0;
   SlotIndex slot_index_ = 0;
 };
@@ -75,9 +84,11 @@ TEST_F(ConnectionTakeoverTest, RepliesAreExactAndWritesHappenOnceThroughRandomKi
     }
   }
 
-  std::string_view unsent_requests = requests;
+  const std::size_t reply_size_bytes = expected_replies.size();
+  std::string_view unsent_requests = move_to_shared_memory(std::move(requests));
+  std::string_view remaining_replies = move_to_shared_memory(std::move(expected_replies));
   int kill_count = 0;
-  for (std::string_view remaining_replies = expected_replies; !remaining_replies.empty();) {
+  while (!remaining_replies.empty()) {
     ASSERT_LT(++kill_count, 50'000) << "the connection makes no progress";
     ASSERT_NO_FATAL_FAILURE(start_worker(std::chrono::microseconds(1 + random() % 1000)));
     bool is_exact = true;
@@ -90,7 +101,7 @@ TEST_F(ConnectionTakeoverTest, RepliesAreExactAndWritesHappenOnceThroughRandomKi
       if (is_exact) remaining_replies.remove_prefix(replies.size());
     }
     ASSERT_EQ(WTERMSIG(reap_worker()), SIGKILL);
-    ASSERT_TRUE(is_exact) << "after byte " << expected_replies.size() - remaining_replies.size();
+    ASSERT_TRUE(is_exact) << "after byte " << reply_size_bytes - remaining_replies.size();
   }
   EXPECT_EQ(write_tags, expected_tags);
   RecordProperty("kill_count", kill_count);
