@@ -12,6 +12,7 @@ foreach(module ${entries})
     file(GLOB sources CONFIGURE_DEPENDS ${module}/*.cc)
     add_executable(${module}_test ${sources})
     target_compile_options(${module}_test PRIVATE -O0)  # Halves the compile time of matchers.
+    set_target_properties(${module}_test PROPERTIES UNITY_BUILD ON)  # Parses GoogleMock once.
     target_include_directories(${module}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_compile_definitions(${module}_test
                                PRIVATE PAGEPOOL_FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")
