@@ -15,18 +15,20 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-ROW_COUNT = 500_000
+DEFAULT_ROW_COUNT = 500_000
 PAYLOAD_BYTES = 200
 SCAN_ROW_COUNT = 1000
 ZIPF_EXPONENT = 0.99
 KEYS_PER_PROCESS = 50_000
+
+table_row_count = DEFAULT_ROW_COUNT  # Set by main() before it forks the clients.
 
 # Runs one transaction on a row id, checks its result, and returns the number of rows incremented.
 Transaction = Callable[[sqlite3.Connection, int], int]
 
 
 def increment_rows(connection: sqlite3.Connection, row_id: int, row_count: int) -> int:
-    first_id = min(row_id, ROW_COUNT - row_count)
+    first_id = min(row_id, table_row_count - row_count)
     cursor = connection.execute(
         "UPDATE items SET counter = counter + 1 WHERE id >= ? AND id < ?",
         (first_id, first_id + row_count),
@@ -44,7 +46,7 @@ def update_range(connection: sqlite3.Connection, row_id: int) -> int:
 
 
 def update_table(connection: sqlite3.Connection, row_id: int) -> int:
-    return increment_rows(connection, row_id, ROW_COUNT)
+    return increment_rows(connection, row_id, table_row_count)
 
 
 def read_one_row(connection: sqlite3.Connection, row_id: int) -> int:
@@ -54,7 +56,7 @@ def read_one_row(connection: sqlite3.Connection, row_id: int) -> int:
 
 
 def read_range(connection: sqlite3.Connection, row_id: int) -> int:
-    first_id = min(row_id, ROW_COUNT - SCAN_ROW_COUNT)
+    first_id = min(row_id, table_row_count - SCAN_ROW_COUNT)
     rows = connection.execute(
         "SELECT sum(id_copy = id) FROM items WHERE id >= ? AND id < ?",
         (first_id, first_id + SCAN_ROW_COUNT),
@@ -74,7 +76,7 @@ WORKLOADS = [
     Workload("Update 1 row, 1 process", [update_one_row]),
     Workload("Update 1 row, 64 processes", [update_one_row] * 64),
     Workload("Update 1,000 rows", [update_range]),
-    Workload("Update 500,000 rows", [update_table]),
+    Workload("Update every row", [update_table]),
     Workload("Read 1 row, 1 process", [read_one_row]),
     Workload("Read 1 row, 4 processes", [read_one_row] * 4),
     Workload("Read 1,000 rows", [read_range]),
@@ -95,7 +97,7 @@ def create_table(uri: str, journal_mode: str) -> None:
         connection.executescript(
             f"""PRAGMA journal_mode = {journal_mode};
                 CREATE TABLE items (id INTEGER PRIMARY KEY, id_copy, counter, payload);
-                WITH ids(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {ROW_COUNT})
+                WITH ids(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {table_row_count})
                 INSERT INTO items SELECT id, id, 1 << 24, randomblob({PAYLOAD_BYTES}) FROM ids"""
         )
 
@@ -141,9 +143,9 @@ def measure_rate(uri: str, workload: Workload, row_ids: list[int], seconds: floa
 
 
 def draw_row_ids() -> list[int]:
-    shuffled_ids = random.sample(range(ROW_COUNT), ROW_COUNT)
-    weights = [rank**-ZIPF_EXPONENT for rank in range(1, ROW_COUNT + 1)]
-    return random.choices(shuffled_ids, weights, k=ROW_COUNT)
+    shuffled_ids = random.sample(range(table_row_count), table_row_count)
+    weights = [rank**-ZIPF_EXPONENT for rank in range(1, table_row_count + 1)]
+    return random.choices(shuffled_ids, weights, k=table_row_count)
 
 
 @contextlib.contextmanager
@@ -168,13 +170,18 @@ def format_rates(rates: list[float]) -> str:
 
 
 def main() -> None:
+    global table_row_count
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build-dir", type=Path, default=Path(__file__).parents[1] / "build")
     parser.add_argument("--data-dir", default="/var/tmp", help="a directory on the disk to measure")
     parser.add_argument("--seconds", type=float, default=3, help="duration of one run")
     parser.add_argument("--repeats", type=int, default=3, help="alternating runs of each system")
     parser.add_argument("--workload", default="", help="a part of the names of the workloads")
+    parser.add_argument("--rows", type=int, default=DEFAULT_ROW_COUNT, help="rows in the table")
     options = parser.parse_args()
+    if options.rows < SCAN_ROW_COUNT:
+        parser.error(f"--rows must be at least {SCAN_ROW_COUNT}")
+    table_row_count = options.rows
     with open_database("file::memory:") as connection:
         connection.enable_load_extension(True)
         connection.load_extension(str(options.build_dir.resolve() / "pagepool_sqlite"))

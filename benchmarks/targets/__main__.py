@@ -9,7 +9,7 @@ import signal
 import sys
 from pathlib import Path
 
-from targets import memory_overhead, resize_targets, serving_targets, traces
+from targets import memory_overhead, operations, resize_targets, serving_targets, traces
 from targets.environment import BUILD_DIRECTORY, SCALES, Environment
 from targets.scenario import run_scenario
 
@@ -29,7 +29,12 @@ TARGETS = {
     "T13": traces.define_trace_replay,
     "T14": memory_overhead.define_memory_overhead,
     "T15": serving_targets.define_restart,
+    "operations": operations.define_operations,
 }
+
+
+def normalize_target_name(name: str) -> str:
+    return name.upper() if name.upper() in TARGETS else name.lower()
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -40,7 +45,13 @@ def create_parser() -> argparse.ArgumentParser:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     add = parser.add_argument
-    add("targets", nargs="+", type=str.upper, choices=[*TARGETS, "ALL"], metavar="T1..T15|all")
+    add(
+        "targets",
+        nargs="+",
+        type=normalize_target_name,
+        choices=[*TARGETS, "all"],
+        metavar="T1..T15|operations|all",
+    )
     add("--scale", choices=SCALES, default="workstation")
     add("--rounds", type=int, default=3)
     add(
@@ -69,7 +80,7 @@ def main() -> int:
         arguments.bench_flags,
         arguments.server_flags,
     )
-    targets = list(TARGETS) if "ALL" in arguments.targets else arguments.targets
+    targets = list(TARGETS) if "all" in arguments.targets else arguments.targets
     scenarios = {target: TARGETS[target](environment) for target in targets}
     for target, scenario in scenarios.items():
         variants = scenario.variants

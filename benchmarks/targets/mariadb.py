@@ -5,8 +5,6 @@ import re
 import time
 from pathlib import Path
 
-import psutil
-
 from targets.environment import GIB, Environment, MeasurementError, run_program
 from targets.scenario import Metrics
 from targets.servers import start_server
@@ -59,6 +57,8 @@ class Database:
 
 
 def time_shrink(database: Database, pid: int, pool_bytes: int) -> Metrics:
+    import psutil
+
     removed_bytes = pool_bytes - pool_bytes // 6
     dirty_percent = database.get_dirty_percent()
     process = psutil.Process(pid)

@@ -5,8 +5,6 @@ import statistics
 from functools import partial
 from pathlib import Path
 
-import psutil
-
 from targets.environment import MIB, Environment
 from targets.scenario import Goal, Metrics, Round, Scenario, Variants
 
@@ -29,6 +27,8 @@ def read_segment_bytes(creator_pids: set[int]) -> int:
 
 
 def read_overhead(bench_pid: int, pool_bytes: int) -> Metrics:
+    import psutil
+
     processes = psutil.Process(bench_pid).children(recursive=True)
     client_pids = {process.pid for process in processes if process.name() == "pp:bench_client"}
     server_pids = {process.pid for process in processes} - client_pids

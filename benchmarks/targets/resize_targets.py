@@ -14,7 +14,6 @@ from targets.environment import (
     run_program,
 )
 from targets.mariadb import DIRTY_PERCENT, measure_mariadb_shrink
-from targets.plot import plot_resizes
 from targets.scenario import Goal, Metrics, Round, Scenario
 
 KINDS = ("read", "write")
@@ -62,6 +61,8 @@ def get_control_p999(report: Report) -> Metrics:
 
 
 def measure_resize_impact(environment: Environment, transport: str) -> Metrics:
+    from targets.plot import plot_resizes
+
     report = run_resizes(environment, transport)
     plot_resizes(report, environment.get_output_path(".png"))
     send_delay_ms = report["control"]["send_delay"]["p999_ms"]

@@ -8,8 +8,6 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-import redis
-
 from targets.environment import BUILD_DIRECTORY, Environment, MeasurementError, merge_flags
 
 START_TIMEOUT_SECONDS = 600
@@ -48,6 +46,8 @@ def connect_to_port(port: int) -> None:
 
 
 def send_command(port: int, *arguments: str) -> bytes:
+    import redis
+
     with redis.Redis("127.0.0.1", port, socket_timeout=START_TIMEOUT_SECONDS) as client:
         return client.execute_command(*arguments)
 
@@ -57,6 +57,8 @@ def start_server(
     environment: Environment, command: list[str], probe_server: Callable[[], object]
 ) -> Iterator[subprocess.Popen]:
     """Enters once `probe_server` raises no error, and sends SIGKILL on exit."""
+    import redis
+
     log_path = environment.get_output_path(".log")
     with log_path.open("a") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
         try:
