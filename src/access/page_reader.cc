@@ -6,6 +6,7 @@
 
 #include "access/access_sampling.h"
 #include "base/log.h"
+#include "platform/page_copy.h"
 #include "pool/pins.h"
 #include "pool/volume_table.h"
 
@@ -61,8 +62,8 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
     }
     FrameDescriptor& descriptor = shared_.descriptors[observed.get_frame().index];
     const Lsn lsn = descriptor.lsn.load();
-    copy_shared_bytes(destination, mapping_.get_frame_data(observed.get_frame().index),
-                      page_size_bytes_);
+    copy_shared_page(destination, mapping_.get_frame_data(observed.get_frame().index),
+                     page_size_bytes_);
     if (entry->load_after_copy() == observed) {
       record_resident_read(key, descriptor, mode);
       result = ReadResult{.version = lsn};
