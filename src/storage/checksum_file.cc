@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#ifdef __x86_64__
+#include <nmmintrin.h>
+#endif
+
 #include "base/checksum.h"
 #include "storage/encoding.h"
 
@@ -21,7 +25,22 @@ struct EncodedVersion {
 
 static_assert(sizeof(EncodedVersion) * kChecksumsPerBlock == kBlockSizeBytes);
 
+#ifdef __x86_64__
+// A 2 TB volume has 244 million records, and the general routine is slow for 16 bytes.
+[[gnu::target("sse4.2")]] std::uint32_t compute_crc32c_of_words(std::uint64_t first_word,
+                                                                std::uint64_t second_word) {
+  return ~static_cast<std::uint32_t>(
+      _mm_crc32_u64(_mm_crc32_u64(UINT32_MAX, first_word), second_word));
+}
+#endif
+
 std::uint32_t compute_record_checksum(VolumeId volume_id, EncodedVersion record) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("sse4.2")) {
+    return compute_crc32c_of_words(record.tagged_lsn,
+                                   std::uint64_t{volume_id} << 32 | record.page_checksum);
+  }
+#endif
   record.check_value = volume_id;
   return compute_crc32c(get_record_bytes(record));
 }

@@ -27,7 +27,7 @@ Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest
   }
   reader.tail_lsn_ = manifest.tail_lsn;
   PAGEPOOL_ASSIGN(reader.pipeline_, IoPipeline::create());
-  reader.buffer_ = AlignedBuffer(kPagesPerChunk * manifest.instance.page_size_bytes);
+  reader.buffer_ = allocate_huge_buffer(kPagesPerChunk * manifest.instance.page_size_bytes);
   return reader;
 }
 

@@ -242,10 +242,11 @@ Status VolumeStore::extend_files(const LockedVolumeFiles& files, const CatalogEn
   const std::uint64_t old_size_bytes = std::uint64_t{old_entry.page_count} * page_size_bytes_;
   PAGEPOOL_TRY(files.pages.allocate_range(
       old_size_bytes, std::uint64_t{page_count} * page_size_bytes_ - old_size_bytes));
-  PAGEPOOL_TRY(files.pages.sync_data());
-  return write_checksum_blocks(files.checksums, old_entry.id,
-                               old_entry.page_count / kChecksumsPerBlock, page_count,
-                               retained_versions);
+  PAGEPOOL_TRY(write_checksum_blocks(files.checksums, old_entry.id,
+                                     old_entry.page_count / kChecksumsPerBlock, page_count,
+                                     retained_versions));
+  // Last, so that one commit of the file system's journal covers both files.
+  return files.pages.sync_data();
 }
 
 Status VolumeStore::truncate_files(const LockedVolumeFiles& files, std::uint32_t page_count) const {
