@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <future>
 
 #include "base/failpoint.h"
 #include "platform/wait.h"
@@ -41,8 +42,8 @@ Result<OpenInstance> open_storage(const ServerOptions& options) {
   return open_instance(instance_options);
 }
 
-// Populates the pool, and commits its size as a new generation if it has changed.
-Status create_pool(const RunningInstance& instance, PoolRecord record) {
+// Populates the pool beside recovery, and commits its size as a new generation if it has changed.
+Status recover_and_create_pool(const RunningInstance& instance, PoolRecord record) {
   const PoolRecord& previous = instance.storage.pool;
   if (record.pool_bytes != previous.pool_bytes) {
     ++record.generation;
@@ -50,7 +51,10 @@ Status create_pool(const RunningInstance& instance, PoolRecord record) {
   }
   const CommittedSize size{record.generation, record.pool_bytes / kExtentSizeBytes};
   const std::span<std::byte> range = instance.pool_segment.get_range();
-  PAGEPOOL_TRY(create_initial_pool(instance.shared, range, size));
+  std::future<Status> population =
+      std::async([&] { return create_initial_pool(instance.shared, range, size); });
+  PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
+  PAGEPOOL_TRY(population.get());
   // The supervisor uses no frame, and its entries would slow every release and its own exit.
   PAGEPOOL_TRY(drop_page_table_entries(range.first(record.pool_bytes)));
   if (record.generation != previous.generation ||
@@ -118,8 +122,7 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   instance.shared = SharedState::initialize(instance.control_segment.get_range(), config);
   instance.connections = ConnectionTable::open(instance.connection_segment.get_range(), config);
   instance.connections.server->requested_worker_count.store(options.worker_count);
-  PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
-  PAGEPOOL_TRY(create_pool(instance, pool.record));
+  PAGEPOOL_TRY(recover_and_create_pool(instance, pool.record));
   PAGEPOOL_TRY(open_descriptors(instance));
   PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
   record_control_segment(instance.storage.paths, instance.control_segment.get_id());
