@@ -116,13 +116,18 @@ def define_durable_writes(environment: Environment) -> Scenario:
     return scenario
 
 
+def get_log_used_percent(port: int) -> float:
+    status = json.loads(servers.send_command(port, "POOL.STATUS"))
+    return 100 * status["log_used_bytes"] / status["log_bytes"]
+
+
 def measure_restart(environment: Environment, name: str) -> Metrics:
     log_bytes = 4 * environment.scale.peer_data_bytes
     port = servers.choose_port()
     server_flag = f"--server=127.0.0.1:{port}"
     metrics = {}
     with environment.create_directory() as directory:
-        if name == "pagepool":
+        if name != "valkey":
             flags = (
                 f"--wal-size={log_bytes} --pool-size={log_bytes // 4} --checkpoint-start-percent=90"
             )
@@ -133,13 +138,21 @@ def measure_restart(environment: Environment, name: str) -> Metrics:
         with servers.start_server(
             environment, command, partial(servers.send_command, port, "PING")
         ):
+            data_bytes = log_bytes * (5 if name == "small-batches" else 85) // 100
+            # Each run of unpipelined writes fills about 5% of the log, and keeps its volume.
+            while name == "small-batches" and get_log_used_percent(port) < 77:
+                environment.run_bench(
+                    f"{server_flag} --preset=quick --data-size={data_bytes} --warmup=0 "
+                    "--no-preload --connections=64 --read-rate=0 --write-rate=16000 "
+                    f"--duration={log_bytes / 3e9:.2f} --no-read-back --save-record={record_path}"
+                )
+                (directory / "record").unlink()
             report = environment.run_bench(
-                f"{server_flag} --preset=quick --data-size={log_bytes * 85 // 100} --warmup=0 "
+                f"{server_flag} --preset=quick --data-size={data_bytes} --warmup=0 "
                 f"--duration=0 --no-read-back --save-record={record_path}"
             )
-            if name == "pagepool":
-                status = json.loads(servers.send_command(port, "POOL.STATUS"))
-                metrics["log used%"] = 100 * status["log_used_bytes"] / status["log_bytes"]
+            if name != "valkey":
+                metrics["log used%"] = get_log_used_percent(port)
         read_page = partial(
             servers.send_command, port, "GET", report["configuration"]["volume"] + ":0"
         )
@@ -152,7 +165,8 @@ def measure_restart(environment: Environment, name: str) -> Metrics:
 
 def define_restart(environment: Environment) -> Scenario:
     """First page after SIGKILL and restart, with a full log"""
-    names = ("pagepool", "valkey")
+    names = ("pagepool", "small-batches", "valkey")
     scenario = Scenario({name: partial(measure_restart, environment, name) for name in names})
     scenario.require_ratio("ms", "valkey", "pagepool", 2)
+    scenario.require_ratio("ms", "valkey", "small-batches", 2)
     return scenario

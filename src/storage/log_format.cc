@@ -51,13 +51,15 @@ std::uint32_t compute_header_checksum(std::span<const std::byte> encoded, std::s
       encoded.first(get_encoded_size(page_count)).subspan(offsetof(EncodedPrefix, format_version)));
 }
 
+bool is_valid_prefix(const EncodedPrefix& prefix) {
+  return prefix.magic == kBatchMagic && prefix.format_version == kFormatVersion &&
+         prefix.page_count <= kMaxBatchPageCount;
+}
+
 std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
                                         std::size_t copy_offset_bytes) {
   const auto prefix = load_record<EncodedPrefix>(blocks.subspan(copy_offset_bytes));
-  if (prefix.magic != kBatchMagic || prefix.format_version != kFormatVersion ||
-      prefix.page_count > kMaxBatchPageCount) {
-    return std::nullopt;
-  }
+  if (!is_valid_prefix(prefix)) return std::nullopt;
   const std::size_t block_count = get_header_block_count(prefix.page_count);
   if (blocks.size() < block_count * kBlockSizeBytes) return std::nullopt;
   EncodedHeader encoded;
@@ -65,17 +67,7 @@ std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
     std::memcpy(&encoded[index * kFragmentSizeBytes],
                 &blocks[index * kBlockSizeBytes + copy_offset_bytes], kFragmentSizeBytes);
   }
-  if (compute_header_checksum(encoded, prefix.page_count) != prefix.checksum) return std::nullopt;
-
-  DecodedBatch batch{{prefix.instance_id, prefix.epoch, prefix.lsn, prefix.next_lsn,
-                      prefix.durable_lsn, prefix.previous_checksum},
-                     prefix.checksum};
-  batch.header.pages.reserve(prefix.page_count);
-  for (std::size_t index = 0; index < prefix.page_count; ++index) {
-    const auto page = load_record<EncodedPage>(std::span(encoded).subspan(get_encoded_size(index)));
-    batch.header.pages.push_back({{page.volume_id, page.page_number}, page.checksum});
-  }
-  return batch;
+  return decode_packed_header(encoded);
 }
 
 }  // namespace
@@ -94,13 +86,10 @@ Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
          page_index * (page_size_bytes / kBlockSizeBytes);
 }
 
-std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks) {
+std::size_t get_packed_header_size(std::size_t page_count) { return get_encoded_size(page_count); }
+
+std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byte> encoded) {
   const auto page_count = static_cast<std::uint32_t>(header.pages.size());
-  const std::size_t block_count = get_header_block_count(page_count);
-  PAGEPOOL_CHECK(page_count <= kMaxBatchPageCount && blocks.size() >= block_count * kBlockSizeBytes,
-                 "page_count={} buffer_size_bytes={}", page_count, blocks.size());
-  EncodedHeader encoded;
-  std::memset(encoded.data(), 0, block_count * kFragmentSizeBytes);
   EncodedPrefix prefix{.magic = kBatchMagic,
                        .format_version = kFormatVersion,
                        .page_count = page_count,
@@ -118,11 +107,41 @@ std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte
   }
   prefix.checksum = compute_header_checksum(encoded, page_count);
   store_record(prefix, encoded);
+  return prefix.checksum;
+}
+
+std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> encoded) {
+  if (encoded.size() < sizeof(EncodedPrefix)) return std::nullopt;
+  const auto prefix = load_record<EncodedPrefix>(encoded);
+  if (!is_valid_prefix(prefix) || encoded.size() < get_encoded_size(prefix.page_count)) {
+    return std::nullopt;
+  }
+  if (compute_header_checksum(encoded, prefix.page_count) != prefix.checksum) return std::nullopt;
+
+  DecodedBatch batch{{prefix.instance_id, prefix.epoch, prefix.lsn, prefix.next_lsn,
+                      prefix.durable_lsn, prefix.previous_checksum},
+                     prefix.checksum};
+  batch.header.pages.reserve(prefix.page_count);
+  for (std::size_t index = 0; index < prefix.page_count; ++index) {
+    const auto page = load_record<EncodedPage>(std::span(encoded).subspan(get_encoded_size(index)));
+    batch.header.pages.push_back({{page.volume_id, page.page_number}, page.checksum});
+  }
+  return batch;
+}
+
+std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks) {
+  const auto page_count = static_cast<std::uint32_t>(header.pages.size());
+  const std::size_t block_count = get_header_block_count(page_count);
+  PAGEPOOL_CHECK(page_count <= kMaxBatchPageCount && blocks.size() >= block_count * kBlockSizeBytes,
+                 "page_count={} buffer_size_bytes={}", page_count, blocks.size());
+  EncodedHeader encoded;
+  std::memset(encoded.data(), 0, block_count * kFragmentSizeBytes);
+  const std::uint32_t checksum = encode_packed_header(header, encoded);
   for (std::size_t index = 0; index < 2 * block_count; ++index) {
     std::memcpy(&blocks[index * kFragmentSizeBytes], &encoded[index / 2 * kFragmentSizeBytes],
                 kFragmentSizeBytes);
   }
-  return prefix.checksum;
+  return checksum;
 }
 
 std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks) {

@@ -49,6 +49,15 @@ struct DecodedBatch {
 [[nodiscard]] Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
                                 std::uint32_t page_size_bytes);
 
+// A packed header is one contiguous copy of the header's bytes, without padding.
+[[nodiscard]] std::size_t get_packed_header_size(std::size_t page_count);
+
+// Fills the first get_packed_header_size() bytes of `encoded` and returns the header's checksum.
+std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byte> encoded);
+
+// Returns nothing unless `encoded` starts with a complete and intact packed header.
+[[nodiscard]] std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> encoded);
+
 // Fills the first get_header_block_count() blocks of `blocks` and returns the header's checksum.
 std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks);
 

@@ -4,11 +4,11 @@
 #include <deque>
 
 #include "base/checksum.h"
+#include "storage/log_summary.h"
 
 namespace pagepool {
 namespace {
 
-constexpr std::uint64_t kSegmentBlockCount = 8 * kMiB / kBlockSizeBytes;
 // One read covers this many blocks where the next header is unknown or batches are small.
 constexpr std::uint64_t kWindowBlockCount = 64;
 // After a larger batch, only the block of the next header is read.
@@ -20,9 +20,10 @@ constexpr std::uint64_t kLookaheadBatchCount = 4;
 // the ring into segments, searches each for its first header, and follows all chains concurrently.
 class LogScanner {
  public:
-  LogScanner(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline)
+  LogScanner(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline, const File* summary_file)
       : ring_(ring),
         pipeline_(pipeline),
+        summary_file_(summary_file),
         first_lsn_(first_lsn),
         limit_lsn_(first_lsn + ring.instance.log_block_count),
         lookahead_block_count_(
@@ -48,9 +49,46 @@ class LogScanner {
     while (pipeline_.has_capacity()) {
       const Lsn lsn = segments_.empty() ? first_lsn_ : segments_.back().end_lsn;
       if (lsn >= std::min(limit_lsn_, highest_next_lsn_ + lookahead_block_count_)) return;
-      segments_.push_back({lsn, std::min(limit_lsn_, lsn + kSegmentBlockCount)});
-      enqueue_read(segments_.back(), kWindowBlockCount);
+      segments_.push_back({lsn, std::min(limit_lsn_, round_up(lsn + 1, kScanSegmentBlockCount))});
+      if (!enqueue_summary_check(segments_.back())) {
+        enqueue_read(segments_.back(), kWindowBlockCount);
+      }
     }
+  }
+
+  // Compares the last header of the segment's summary with the log, and then scans the rest of the
+  // segment, or all of it if they differ. Returns false if the segment has no summary.
+  bool enqueue_summary_check(Segment& segment) {
+    if (summary_file_ == nullptr) return false;
+    std::vector<DecodedBatch> batches =
+        read_log_summary(*summary_file_, ring_.instance.log_block_count,
+                         round_down(segment.position, kScanSegmentBlockCount));
+    if (batches.empty() || batches.back().header.lsn < segment.position) return false;
+    segment.batches = std::move(batches);
+    const Lsn last_lsn = segment.batches.back().header.lsn;
+    // The next segments start without waiting for this read. A wrong value only widens the search.
+    highest_next_lsn_ = std::max(highest_next_lsn_, last_lsn);
+    const auto check_header = [this, &segment, last_lsn](std::span<const std::byte> blocks) {
+      const std::optional<DecodedBatch> batch = ring_.decode_header(last_lsn, blocks);
+      if (batch && batch->header == segment.batches.back().header) {
+        segment.batches.pop_back();
+        segment.position = last_lsn;
+        continue_segment(segment, parse_window(segment, blocks));
+      } else {
+        segment.batches.clear();
+        continue_segment(segment, kWindowBlockCount);
+      }
+      return Status();
+    };
+    pipeline_.enqueue_read(ring_.file, ring_.get_offset_bytes(last_lsn),
+                           ring_.get_max_header_block_count(last_lsn) * kBlockSizeBytes,
+                           check_header);
+    return true;
+  }
+
+  void continue_segment(Segment& segment, std::uint64_t block_count) {
+    if (segment.position < segment.end_lsn) enqueue_read(segment, block_count);
+    start_segments();
   }
 
   void enqueue_read(Segment& segment, std::uint64_t block_count) {
@@ -58,10 +96,7 @@ class LogScanner {
         std::min(block_count, ring_.count_blocks_until_wrap(segment.position)) * kBlockSizeBytes;
     pipeline_.enqueue_read(ring_.file, ring_.get_offset_bytes(segment.position), size_bytes,
                            [this, &segment](std::span<const std::byte> window) -> Status {
-                             const std::uint64_t next_block_count = parse_window(segment, window);
-                             if (segment.position < segment.end_lsn)
-                               enqueue_read(segment, next_block_count);
-                             start_segments();
+                             continue_segment(segment, parse_window(segment, window));
                              return {};
                            });
   }
@@ -107,6 +142,7 @@ class LogScanner {
 
   const LogRing& ring_;
   IoPipeline& pipeline_;
+  const File* summary_file_;  // May be null.
   const Lsn first_lsn_;
   const Lsn limit_lsn_;
   const std::uint64_t lookahead_block_count_;
@@ -157,8 +193,10 @@ bool LogRing::has_intact_images(const BatchHeader& header,
   return true;
 }
 
-Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline) {
-  return LogScanner(ring, first_lsn, pipeline).scan_ring();
+Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline,
+                         const std::string& summary_path) {
+  const Result<File> summary_file = File::open_path(summary_path, O_RDONLY);
+  return LogScanner(ring, first_lsn, pipeline, summary_file ? &*summary_file : nullptr).scan_ring();
 }
 
 }  // namespace pagepool

@@ -54,7 +54,9 @@ struct LogScan {
   std::uint64_t epoch = 0;
 };
 
-// Reads the batch headers from `first_lsn`, which is a batch boundary, to the end of the log.
-Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline);
+// Reads the batch headers from `first_lsn`, which is a batch boundary, to the end of the log. It
+// takes those that it can from the log summary at `summary_path`, which need not exist.
+Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline,
+                         const std::string& summary_path = "");
 
 }  // namespace pagepool

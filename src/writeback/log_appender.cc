@@ -54,6 +54,7 @@ std::uint32_t LogAppender::prepare_batch(const BatchRecord& batch) {
     copy_shared_bytes(&bytes[(lsn - batch.lsn) * kBlockSizeBytes],
                       mapping_.get_frame_data(page.frame.index), page_size_bytes);
   });
+  summary_writer_.add_header(header_);
   return encode_batch_header(header_, bytes.first(header_bytes));
 }
 

@@ -12,6 +12,7 @@
 #include "platform/io_engine.h"
 #include "registry/pool_mapping.h"
 #include "storage/log_format.h"
+#include "writeback/log_summary_writer.h"
 
 namespace pagepool {
 
@@ -67,6 +68,7 @@ class LogAppender {
   PoolMapping& mapping_;
   File log_file_;
   BatchHeader header_;
+  LogSummaryWriter summary_writer_{shared_.get_config()};
   std::map<Lsn, BatchImage> images_;           // Unpublished, or with a write in flight.
   std::map<std::uint64_t, Attempt> attempts_;  // By I/O tag.
   std::uint64_t next_tag_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "storage/log_summary.h"
 #include "storage/witness.h"
 
 namespace pagepool {
@@ -51,7 +52,8 @@ Result<LogScan> recover_log(const DataPaths& paths, const Manifest& manifest, Ls
                             IoPipeline& pipeline) {
   LogRing ring{.instance = manifest.instance};
   PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(paths.get_log_path()));
-  PAGEPOOL_ASSIGN(LogScan log, scan_log(ring, manifest.tail_lsn, pipeline));
+  PAGEPOOL_ASSIGN(LogScan log, scan_log(ring, manifest.tail_lsn, pipeline,
+                                        get_log_summary_path(paths.data_directory)));
   PAGEPOOL_ASSIGN(const Lsn witness_lsn, check_witness(paths, manifest.instance, log.end_lsn));
   if (log.epoch > manifest.instance.start_epoch) {
     return make_error(ErrorCode::kCorruption,
