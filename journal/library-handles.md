@@ -37,7 +37,7 @@ frames from precomputed addresses. Each row has at least two runs.
 The guess that the fence was the cost was wrong, and no variant was kept. `perf` puts 83% of the
 samples of `PageReader::read_page` on two loads: the frame descriptor (50%) and the page table entry
 (33%). The C entry point with all its checks has a tenth as many samples. The copies probably evict
-both lines between uses. Not tried: a usage count in the entry, so that a hit reads no descriptor.
+both lines between uses. [The read path](read-path.md) has the later attempts.
 
 ## Bugs and checks
 
