@@ -49,7 +49,11 @@ Result<ConnectionRouter::WorkerDescriptors> ConnectionRouter::add_worker(SlotInd
 void ConnectionRouter::remove_worker(SlotIndex slot_index) {
   // Its unread messages can be dropped: a successor reports a closed connection again.
   const auto& channel_indexes = workers_.at(slot_index).channel_indexes;
-  for (const ChannelIndex index : channel_indexes) unassigned_indexes_.push_front(index);
+  for (const ChannelIndex index : channel_indexes) {
+    // Otherwise a successor that is fenced before it takes the connection would keep it.
+    table_.records[index].is_in_system_call.store(false);
+    unassigned_indexes_.push_front(index);
+  }
   workers_by_load_.erase({channel_indexes.size(), slot_index});
   workers_with_unsent_messages_.erase(slot_index);
   workers_.erase(slot_index);

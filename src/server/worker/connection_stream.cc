@@ -35,7 +35,6 @@ ConnectionStream::ConnectionStream(const ConnectionTable& table, ChannelIndex ch
       state_(get_commit().state),
       input_{table.get_input_buffer(channel_index), record_.allocated_input_bytes},
       output_{table.get_output_buffer(channel_index), record_.allocated_output_bytes} {
-  record_.is_in_system_call.store_release(false);
   state_.input_end += get_commit().received.get_size_bytes();
   advance_output(get_commit().sent.get_size_bytes());
 }
