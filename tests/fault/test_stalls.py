@@ -150,6 +150,7 @@ def test_process_stopped_at_its_start_joins_after_a_shrink(start_server, modes, 
             ]
 
         wait_until(has_joined, f"pid {new_pid} on generation {generation}")
+        assert client.connection.read_response() == b"OK"
         send_signal(old_pid, signal.SIGKILL)  # Its connections move to the new worker.
     assert new_pid in server.get_pids("worker")
 
