@@ -1,5 +1,6 @@
 """Options, start, restart and stop of `pagepool serve`."""
 
+import contextlib
 import fcntl
 import os
 import shutil
@@ -13,6 +14,7 @@ import pytest
 import redis
 
 from harness.pages import MIB, make_key, make_page, read_write_ids, write_pages
+from harness.processes import pause_processes
 from harness.server import is_process_alive
 from harness.server_log import wait_for_log
 from harness.wait import wait_until
@@ -174,6 +176,38 @@ def test_no_process_outlives_the_supervisor(server, signal_number):
     server.process.wait(60)
     assert read_write_ids(server.start().connect(), [1]) == [1]
     wait_until(lambda: not any(map(is_process_alive, child_pids)))
+
+
+def test_start_kills_a_child_that_was_stopped_directly_after_its_fork(server):
+    def list_child_pids():
+        pids = set()
+        # A short-lived thread forks the workers.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for path in Path(f"/proc/{server.process.pid}/task").glob("*/children"):
+                pids.update(map(int, path.read_text().split()))
+        return pids
+
+    old_pids = set(server.get_pids())
+    client = server.connect()
+    client.connection.send_command("POOL.WORKERS", 36)
+    deadline = time.monotonic() + 60
+    while not (new_pids := list_child_pids() - old_pids):  # A sleep would miss the window.
+        assert time.monotonic() < deadline
+    for pid in new_pids:
+        os.kill(pid, signal.SIGSTOP)
+    server.process.kill()
+    server.process.wait(60)
+
+    server.launch()
+    wait_until(lambda: not any(map(is_process_alive, new_pids)))
+    server.wait_until_ready()
+
+
+def test_second_server_kills_no_process_of_a_paused_instance(server, create_server):
+    pids = server.get_pids()
+    with pause_processes(pids):
+        assert_start_fails(create_server(data_dir=server.data_directory), 3, "is locked")
+        assert all(map(is_process_alive, pids))
 
 
 def test_blocked_stderr_blocks_neither_requests_nor_the_stop(create_server):

@@ -164,7 +164,7 @@ void StallMonitor::fence_killed_processes() {
   for (const SlotIndex index : killed_slots_) {
     // A thread that sleeps with SIGKILL pending does not return to user space.
     if (shared_.slots[index].state.load() == SlotState::kActive &&
-        !is_thread_runnable(get_thread_id(kFirstSlotIndex + index))) {
+        is_thread_off_cpu(get_thread_id(kFirstSlotIndex + index))) {
       shared_.slots[index].state.compare_and_swap(SlotState::kActive, SlotState::kFenced);
     }
   }

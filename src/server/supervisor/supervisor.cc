@@ -14,6 +14,7 @@
 #include "server/supervisor/acceptor.h"
 #include "server/supervisor/listeners.h"
 #include "server/supervisor/log_pipe.h"
+#include "server/supervisor/orphaned_processes.h"
 #include "server/supervisor/resource_limits.h"
 #include "server/supervisor/roles.h"
 #include "server/supervisor/stall_monitor.h"
@@ -235,6 +236,7 @@ Status run_server(const ServerOptions& options) {
   open_standard_descriptors();
   PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
   PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));
+  kill_orphaned_processes(options.instance.paths);
   Listeners listeners;
   PAGEPOOL_TRY(listeners.open_outside_data_directory(options));
   PAGEPOOL_ASSIGN(LogPipe log_pipe, LogPipe::create());

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <charconv>
+#include <sstream>
 
 #include "platform/text_file.h"
 
@@ -22,11 +23,16 @@ std::int64_t read_first_number(int thread_id, std::string_view name, std::int64_
   return number;
 }
 
-char read_state_letter(int thread_id) {
+// Returns the fields from the state letter on, or "?".
+std::string read_stat_fields(int thread_id) {
   const std::string text = read_thread_file(thread_id, "stat");
   const std::size_t name_end = text.rfind(") ");  // The name itself can contain any character.
-  return name_end == std::string::npos ? '?' : text[name_end + 2];
+  return name_end == std::string::npos ? "?" : text.substr(name_end + 2);
 }
+
+char read_state_letter(int thread_id) { return read_stat_fields(thread_id)[0]; }
+
+bool is_stopped_letter(char letter) { return letter == 'T' || letter == 't'; }
 
 ThreadState classify_uninterruptible_sleep(int thread_id) {
   switch (read_first_number(thread_id, "syscall", /*default_value=*/-1)) {
@@ -53,12 +59,28 @@ ThreadSample sample_thread(int thread_id) {
   ThreadSample sample{.cpu_time = Duration(read_first_number(thread_id, "schedstat", 0))};
   const char letter = read_state_letter(thread_id);
   if (letter == 'R') sample.state = ThreadState::kRunnable;
-  if (letter == 'T' || letter == 't') sample.state = ThreadState::kStopped;
+  if (is_stopped_letter(letter)) sample.state = ThreadState::kStopped;
   if (letter == 'D') sample.state = classify_uninterruptible_sleep(thread_id);
   return sample;
 }
 
-bool is_thread_runnable(int thread_id) { return read_state_letter(thread_id) == 'R'; }
+std::optional<int> find_parent_of_stopped_fork(int pid) {
+  constexpr std::int64_t kForkWithoutExecFlag = 0x40;  // PF_FORKNOEXEC
+  std::istringstream fields(read_stat_fields(pid));
+  char letter = '?';
+  std::array<std::int64_t, 6> numbers{};  // From ppid to flags; see proc(5).
+  fields >> letter;
+  for (std::int64_t& number : numbers) fields >> number;
+  if (!is_stopped_letter(letter) || (numbers.back() & kForkWithoutExecFlag) == 0) {
+    return std::nullopt;
+  }
+  return static_cast<int>(numbers.front());
+}
+
+bool is_thread_off_cpu(int thread_id) {
+  const char letter = read_state_letter(thread_id);
+  return letter != 'R' && letter != '?';
+}
 
 std::string_view describe_thread_state(ThreadState state) {
   constexpr std::array kDescriptions = {"running", "stopped", "waiting for a kernel memory lock",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "base/units.h"
@@ -23,8 +24,11 @@ struct ThreadSample {
 // Reads the scheduler's view of a thread from /proc.
 [[nodiscard]] ThreadSample sample_thread(int thread_id);
 
-// Whether the thread is on a CPU or waiting for one.
-[[nodiscard]] bool is_thread_runnable(int thread_id);
+// Returns the parent's pid if the process is stopped and has not called exec since its fork.
+[[nodiscard]] std::optional<int> find_parent_of_stopped_fork(int pid);
+
+// Whether the thread is neither on a CPU nor waiting for one. False if its state cannot be read.
+[[nodiscard]] bool is_thread_off_cpu(int thread_id);
 
 [[nodiscard]] std::string_view describe_thread_state(ThreadState state);
 
