@@ -50,6 +50,9 @@ prefetch is as fast as the non-temporal one and does not ask the processor to dr
 SSE2 loses to glibc, so a processor without AVX2 keeps `memcpy`, and `target_clones` is not used.
 The cause of the slow third run with uniform reads, in which every variant lost 13 to 20 points, is unknown.
 
+By wall time with 8 processes, `benchmarks/run T11 --scale small-host` then gave 88% (83 to 90%) for the copy, which misses
+the target, and 2.7 (1.4 to 3.2) times LMDB for a pin, in three rounds at a load average near 40.
+
 Not tried: a shorter radix walk and huge pages for the header, whose lines and translations every read reuses,
 and a usage count in the entry, which could only remove the descriptor's miss.
 
