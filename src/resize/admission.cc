@@ -12,7 +12,7 @@ namespace {
 // resize, whereas one that is too low only lets it run into the timeout.
 constexpr double kPopulateSecondsPerGib = 0.15;  // On one CPU.
 constexpr double kDrainSecondsPerFrame = 100e-9;
-constexpr double kBarrierSecondsPerProcess = 20e-6;
+constexpr double kBarrierSecondsPerProcess = 150e-6;
 constexpr double kReleaseSecondsPerGib = 0.02;
 // Until the checkpointer has measured a forced checkpoint.
 constexpr std::uint64_t kAssumedCheckpointPagesPerSecond = 50'000;

@@ -23,7 +23,7 @@ struct Population::Work {
 
   Status populate_region(Region& region) {
     const std::uint64_t chunk_bytes =
-        region.backing == PageBacking::kTransparentHugePages ? kCollapseBytes : kHugePageSizeBytes;
+        region.backing == PageBacking::kTransparentHugePages ? collapse_bytes : kHugePageSizeBytes;
     TimePoint slice_end = get_time() + kWorkSlice;
     while (!is_cancelled.load()) {
       const std::uint64_t offset_bytes = region.claimed_bytes.fetch_add(chunk_bytes);
@@ -63,6 +63,7 @@ struct Population::Work {
   Region descriptors;
   Region frames;
   std::uint64_t extent_size_bytes;
+  std::uint64_t collapse_bytes;
   bool is_paced;
   bool requires_huge_pages;
   std::vector<Atomic<std::uint8_t>> missing_huge_page_counts;  // By extent of `frames`.
@@ -83,6 +84,8 @@ Population::Population(const SharedState& shared, ExtentRange extents, std::span
   work_->frames.range = frames;
   work_->frames.backing = config.pool_backing;
   work_->extent_size_bytes = config.extent_size_bytes;
+  // A host with one population thread has no idle CPU, so requests would wait for a whole chunk.
+  work_->collapse_bytes = thread_count > 1 ? kCollapseBytes : kHugePageSizeBytes;
   work_->is_paced = is_paced;
   work_->requires_huge_pages = config.requires_huge_pages;
   work_->missing_huge_page_counts = std::vector<Atomic<std::uint8_t>>(extents.get_count());
