@@ -45,7 +45,8 @@ runs: the release took 452 to 889 ms with the unmap round and 1,539 to 4,471 ms 
 resize took 4.2 to 4.9 s both ways. That comparison says little, because other jobs saturated the
 machine (load average 25 to 190), the load ended before the resize did, and p99.9 was above 27 ms
 before the resize began. It did expose that a request budget per poll collapses when polls come late;
-the budget now follows elapsed time. The effect on T1 is not measured yet.
+the budget now follows elapsed time. [resize-latency.md](resize-latency.md) has the later
+measurements on 32 CPUs, and the pacing that replaced the one described here.
 
 With 1,500 idle workers, a paced barrier takes 31 to 38 ms and a blocking one 12 to 33 ms. The first
 one after a start takes 45 to 71 ms, while the coordinator opens the wake pipes.

@@ -1,0 +1,103 @@
+# Request latency during a resize with 1,500 processes
+
+[baseline.md](baseline.md) has the machine, the commands and the final figures. Unless stated, the
+load here is 1,500 attached processes, 50 forks per second, 250,000 reads and 2,000 writes per second,
+no preload, and resizes between 6.5 and 40 GiB. A latency is the read p99.9 of the worst second, one
+value per resize; the control's is 0.5 to 1.0 ms. Variants alternated within one run.
+
+## Roofline for 33.5 GiB
+
+| Work | Lower bound | Measured |
+|---|---|---|
+| Grow: zero the memory | 2.5 CPU-s, so 0.6 s on 4 threads | 2.8 s |
+| Grow: collapse 17,152 huge pages | 2.5 to 2.7 s on an idle host (`population_speed`), plus 1.8 CPU-s to visit 1,500 mappings | included above |
+| Change of access | 1,500 x 10 µs under one lock: 15 ms | 153 ms, paced |
+| Shrink: count 5.2 M and retire 4.4 M descriptors, unmap | not computed; at most 6.5 GiB of hot pages to copy | 0.45 s; 1.1 s with a fuller pool |
+| Shrink: punch | 13 ms per GiB in 64 MiB slices: 0.44 s | 0.4 s; 0.6 to 1.5 s with a fuller pool |
+
+A grow takes 3.0 s, 1.17x the time of populating alone (T6). That is with warm memory: the VM needs
+30 s for the first touch of 117 GiB on 30 threads and 2.6 s for the second. The only cold grow was
+interrupted after 9 s.
+
+## The largest cause: simultaneous `mprotect` calls
+
+Concurrent barriers alone left 170 to 230 ms in a shrink. The CPU profile showed nothing, because the
+processes slept; the 100 ms series put the peak at the start of the release. Every `mprotect` takes the
+segment's `i_mmap_rwsem` exclusively, and each hole punch takes it shared.
+
+| Variant | Shrink, ms | Grow, ms |
+|---|---|---|
+| All processes at once | 168, 231 | 6.3, 6.4, 6.8 |
+| `SCHED_IDLE` threads and no unmap round | 327, 294 | 5.8, 7.7 |
+| No `mprotect`, as a bound | 0.7, 0.7 | 1.2, 1.2 |
+| The same with 2 population threads and unmapping on 1 CPU | 0.6, 0.7 | 0.7, 0.6 (takes 6.9 s) |
+| One process per 25 µs; 8 threads, 64 MiB chunks | 45, 7.5 | 1.7, 1.6 (2.5 s) |
+| One per 50 µs; 8 threads, 16 MiB | 12.6, 1.0 | 7.5, 1.7, 3.3 (2.5 s) |
+| One per 100 µs; 8 threads, 2 MiB | 1.0, 1.6 | 1.1, 1.3 (3.3 s) |
+| One per 100 µs; 4 threads, 16 MiB, unmapping on 2 CPUs | 2.3, 1.0 | 1.3, 0.9 (3.2 s) |
+| Chosen: 100 µs, up to 40 ms before the punch; 4 threads, 16 MiB | median of 10: 0.56 | 0.87 (3.0 s) |
+
+Omitting `mprotect` was rejected: a stray access to a released range would silently allocate memory.
+
+## Population
+
+- Eight threads caused 70,000 function call interrupts per second, against 4,000 without a grow.
+  Collapsing 16 MiB per call alone gives 48,000 and a prepare phase of 2.4 s instead of 3.4 s, but no
+  better latency: 2.6 CPUs then run with interrupts disabled. Four threads give 25,000.
+- On 2 CPUs, 16 MiB chunks gave 2.0 to 2.2 ms and 2 MiB chunks 1.0 to 1.8 ms, for a 15% longer grow.
+  A single thread therefore keeps 2 MiB.
+- `SCHED_IDLE` was a wrong guess: 1.2 to 1.6 ms during population, against 0.8 to 1.1 ms.
+- T1 and T6 conflict. Two threads bring a grow close to the control and take 2.7x as long as
+  populating alone. Four threads meet T6 and add 0.4 ms to the read p99.9.
+
+## Barrier modes
+
+RESP, 50,000 + 2,000 requests per second, 8 resizes between 512 and 640 MiB at intervals of 0.3 s.
+Read p99.9 in ms over the whole phase, one run each; the controls are 0.75 to 1.2 ms. "Stalled" adds
+`--stop worker=1 --stalled-threshold 0.7s`.
+
+| Processes | Concurrent | Blocking | Concurrent, stalled | Blocking, stalled | Shrink duration: concurrent, blocking |
+|---|---|---|---|---|---|
+| 100 | 1.0 | 3.2 | 126 (p99 0.5) | 503 | 24, 14 ms |
+| 300 | 1.0 | 6.8 | 1.5 | 512 | 53, 24 ms |
+| 1,500 | 1.1 | 36 | 1.2 | 638 | 229, 84 ms |
+| 5,000 | 1.4 | 120 | 1.5 | 520 | 808, 293 ms |
+
+The 126 ms probably come from the stopped workers' own clients: each is 1% of the load, and a delay
+below the threshold is not reported separately.
+
+## Page sizes
+
+6.25 to 1 GiB and back, 1,500 attached processes with `--touch-pool`, 100,000 + 2,000 requests per
+second, data on tmpfs, 8 population threads, one run each. "Idle" has 16 busy processes.
+
+| Pages | Shrink, busy | Shrink, idle | Grow | Read p99.9: busy, idle (controls 0.2 to 0.45 ms) |
+|---|---|---|---|---|
+| Transparent huge | 1.07 s | 3.16 s | 0.49 s | 0.59, 1.2 ms |
+| hugetlb, unmapping on 8 CPUs | 0.69 s | 0.60 s | 0.32 s | 90, 2.8 ms |
+| hugetlb, on 1 CPU (chosen; 4 population threads) | 1.30 s | not run | 0.40 s | 0.80 ms |
+| 4 KiB | 6.6 s | 14.5 s | 1.5 s | 4.9, 42 ms |
+
+Unmapping hugetlb pages takes the same lock exclusively, hence the single CPU. Scaled linearly, which
+overstates the fixed costs, that shrink would take 83 s from 400 to 64 GB and miss T5's 30 s.
+
+## Drain modes
+
+With 34.6% of 40 GiB dirty, the log drain returns the memory in 2.65 s through RESP, which extrapolates
+to 27 s for 400 to 64 GB. The later cost: 84,861 reads from the log by the end of the run, 12 s later,
+and 14.3 GiB still to checkpoint. Two checkpoint drain runs were interrupted without a figure. Under
+16,000 skewed writes per second, a shrink takes 0.93 s against the baseline's 3.7 s.
+
+## Open problems
+
+- **The full production rates are not sustained on this disk.** With the preload, they need 370 MiB/s
+  of reads and 330 MiB/s of log writes before checkpoints. The disk delivered 300 to 930 MiB/s in
+  total; the library served 214,000 + 34,000 per second, with queues of up to 13 s and 21 idle CPUs.
+  T8 held in that run: 84.5% hits after a shrink against 82.7%.
+- **RESP reads miss T1** at 3.1x and 3.4x. A shrink causes 50 MiB/s of disk reads where that control
+  has 8; the grow's share was not isolated. Workers at nice 0 instead of 5 do not improve the steady
+  state: 1.6 to 1.7 ms against 1.3 to 1.6 ms.
+- **One preloaded RESP run at 40% of the rates failed the 2 s limit with no injected fault.** The host
+  stole 5 to 6 CPUs. Requests queued for 6 s before any resize and for 3 s in the first shrink, and the
+  server killed 280 processes. No reply was wrong or failed. The cause is not isolated.
+- A rollback after the switch still admits all processes at once.
