@@ -59,4 +59,6 @@ workers has not been measured.
 | An attached slot was freed while its writes were pending, so a wait for a dead process's writes could return early | Comparing the library's assumptions with the supervisor |
 | The short timeout sustained itself. A coordinator whose step took 400 ms was killed at 250 ms, each successor too, and those stalls kept the window full for 60 s. The short timeout now ends after one timeout with an empty window, and applies only to workers and the wal_writer | A failpoint that delays a rollback |
 | A kill was recorded after the signal, so a resize that it completed could omit it from `killed_pids` | Reading the supervisor against the coordinator |
+| Asynchronous reads are not always asynchronous: with the device's queue full, `io_uring_enter` sleeps until a tag is free. A device stall of a few seconds got 3,900 workers killed, since each successor blocked too. Beyond 64 reads in flight, kernel threads now submit them, and several processes waiting for the disk are no stall | 280 kills in a benchmark without faults; reproduced on a frozen loop device. FUSE has no such queue |
+| After a wal_writer was stopped for 1 s, a host with no idle CPU needed up to 2 s more for the backlog. It now gets 0.5 s while writes wait | The soak of 300 hosts |
 | A non-breaking space in the config file gave an error that looked as if it rejected a valid size | Generated variants of a config file |

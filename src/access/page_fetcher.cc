@@ -10,6 +10,8 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kMaxPrefetchCount = kMaxFetchCount * 3 / 4;
+// With the checkpointer's and the log's writes, this many reads fit a device queue of 128.
+constexpr std::int32_t kMaxDirectReadCount = 64;
 constexpr std::size_t kMaxOpenVolumeCount = 16;
 // After this time a failed fetch is repeated, and an unread page gives way to a new prefetch.
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);
@@ -178,6 +180,12 @@ Result<std::shared_ptr<const File>> PageFetcher::open_volume_file(VolumeId volum
   return volume_files_[volume_id] = std::make_shared<const File>(std::move(file));
 }
 
+// Returns the new total of all processes.
+std::int32_t PageFetcher::count_disk_reads(std::int32_t increment) {
+  slot_.disk_read_count.add_as_owner(increment);
+  return shared_.header->disk_read_count.fetch_add(increment) + increment;
+}
+
 void PageFetcher::submit_reads() {
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   // Before any request is enqueued, so that the call can be repeated after a failed allocation.
@@ -194,7 +202,8 @@ void PageFetcher::submit_reads() {
          .descriptor = file.get_descriptor(),
          .offset_bytes = read->offset_bytes,
          .buffer = read->buffer.get_bytes().first(read->page_count * page_size_bytes),
-         .tag = read->fetches.front().read_index});
+         .tag = read->fetches.front().read_index,
+         .is_device_busy = count_disk_reads(1) > kMaxDirectReadCount});
   }
   unsubmitted_reads_.clear();
   if (in_flight_count_ != 0) engine_->submit_requests();
@@ -250,6 +259,7 @@ bool PageFetcher::poll_fetches() {
   if (!engine_) return has_progress;
 
   engine_->reap_completions(completions_);
+  if (!completions_.empty()) count_disk_reads(-static_cast<std::int32_t>(completions_.size()));
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   for (const IoCompletion& completion : completions_) {
     DiskRead& read = reads_[completion.tag];

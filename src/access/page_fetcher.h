@@ -51,8 +51,8 @@ struct Fetch {
 // available until it is released or its buffer is needed.
 class PageFetcher {
  public:
-  PageFetcher(const SharedState& shared, const PageFiles& files)
-      : shared_(shared), files_(files), page_table_(shared) {
+  PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files)
+      : shared_(shared), slot_(slot), files_(files), page_table_(shared) {
     reads_.reserve(kMaxFetchCount);  // Keeps pointers to elements valid.
   }
 
@@ -106,6 +106,7 @@ class PageFetcher {
   void append_fetch(DiskRead& read, Fetch fetch);
   [[nodiscard]] DiskRead* allocate_read();
   void release_stale_fetches();
+  std::int32_t count_disk_reads(std::int32_t increment);
   void start_read(DiskRead& read, const Fetch& fetch, std::uint32_t max_page_count);
   Status prepare_read(DiskRead& read);
   Result<std::shared_ptr<const File>> open_volume_file(VolumeId volume_id);
@@ -114,6 +115,7 @@ class PageFetcher {
   void free_merged_buffers();
 
   const SharedState& shared_;
+  ProcessSlot& slot_;
   const PageFiles& files_;
   PageTable page_table_;
   std::vector<DiskRead> reads_;

@@ -46,7 +46,7 @@ PageReader::PageReader(Participant& participant, const PageFiles& files)
       page_table_(shared_),
       holder_(participant),
       allocator_(shared_, holder_),
-      fetcher_(shared_, files) {}
+      fetcher_(shared_, slot_, files) {}
 
 ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode mode) {
   for (std::optional<ReadResult> result;;) {

@@ -59,6 +59,8 @@ struct alignas(64) ProcessSlot {
   Atomic<std::uint64_t> miss_count;
   Atomic<std::uint64_t> log_read_count;
   Atomic<std::uint64_t> read_error_count;
+  // The owner's part of ControlHeader::disk_read_count.
+  Atomic<std::int32_t> disk_read_count;
 
   alignas(64) Waiter waiter;
   // The last barrier epoch, and its generation, that the owner arrived at or that the coordinator

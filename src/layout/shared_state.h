@@ -44,6 +44,9 @@ struct ControlHeader {
   Atomic<std::uint32_t> used_pin_group_count;
   Atomic<NodeIndex> last_node_index;
 
+  // Hint: the disk reads in flight in all processes. Reclaiming a slot counts them again.
+  alignas(64) Atomic<std::int32_t> disk_read_count;
+
   BarrierState barrier;
   AllocatorState allocator;
   AccessSampling sampling;

@@ -23,6 +23,9 @@ struct IoRequest {
   std::uint64_t offset_bytes;
   std::span<std::byte> buffer;
   std::uint64_t tag;
+  // Submission blocks while the device's queue is full. With this, io_uring leaves it to a kernel
+  // thread, at the cost of a context switch. Linux AIO has no such option.
+  bool is_device_busy = false;
 };
 
 struct IoCompletion {

@@ -1,10 +1,14 @@
 #include <liburing.h>
 #include <unistd.h>
 
+#include <array>
+
 #include "platform/io_engine.h"
 
 namespace pagepool {
 namespace {
+
+constexpr unsigned kMaxKernelThreadCount = 4;
 
 void prepare_entry(io_uring_sqe* entry, const IoRequest& request) {
   const auto size_bytes = static_cast<unsigned>(request.buffer.size());
@@ -24,6 +28,7 @@ void prepare_entry(io_uring_sqe* entry, const IoRequest& request) {
       break;
   }
   entry->user_data = request.tag;
+  if (request.is_device_busy) entry->flags |= IOSQE_ASYNC;
 }
 
 class IoUringEngine final : public IoEngine {
@@ -44,6 +49,7 @@ class IoUringEngine final : public IoEngine {
 
   void submit_requests() override {
     for (; !queued_requests_.empty() && in_flight_count_ < queue_depth_; ++in_flight_count_) {
+      if (queued_requests_.front().is_device_busy) limit_kernel_threads();
       prepare_entry(::io_uring_get_sqe(&ring_), queued_requests_.front());
       queued_requests_.pop_front();
     }
@@ -63,9 +69,17 @@ class IoUringEngine final : public IoEngine {
   [[nodiscard]] int get_descriptor() const override { return ring_.ring_fd; }
 
  private:
+  // One thread per blocked request, in 1,500 processes, would exhaust kernel.pid_max.
+  void limit_kernel_threads() {
+    if (std::exchange(has_thread_limit_, true)) return;
+    std::array<unsigned, 2> limits = {kMaxKernelThreadCount, 0};
+    ::io_uring_register_iowq_max_workers(&ring_, limits.data());
+  }
+
   io_uring ring_;
   std::uint32_t queue_depth_;
   std::uint32_t in_flight_count_ = 0;
+  bool has_thread_limit_ = false;
   pid_t creator_pid_ = ::getpid();
 };
 

@@ -179,6 +179,12 @@ void reclaim_slot_frames(const SharedState& shared, SlotIndex slot_index) {
   held.count.store(0);
   held.submitting_count.store(0);
   clear_pins(shared, slot_index);
+
+  shared.slots[slot_index].disk_read_count.store(0);
+  std::int32_t disk_read_count = 0;
+  for (const ProcessSlot& slot : shared.get_used_slots())
+    disk_read_count += slot.disk_read_count.load();
+  shared.header->disk_read_count.store(disk_read_count);
 }
 
 }  // namespace pagepool

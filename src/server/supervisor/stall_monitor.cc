@@ -79,6 +79,7 @@ std::vector<SlotIndex> StallMonitor::observe_slots() {
     const bool is_in_step = slot.step_count.load() % 2 == 1;
     if (role == Role::kWalWriter) {
       process.kind = ProcessKind::kWalWriter;
+      process.blocks_all_writers = shared_.header->log.unpublished_page_count.load() > 0;
     } else if (role == Role::kAttached) {
       process.kind = ProcessKind::kAttached;
       process.has_work = is_in_step;

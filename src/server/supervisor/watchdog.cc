@@ -21,9 +21,13 @@ WatchdogActions Watchdog::check_processes(TimePoint now,
                                           std::span<const ProcessObservation> processes) {
   advance_clock(now);
   update_short_timeout();
+  is_disk_congested_ =
+      std::count_if(histories_.begin(), histories_.end(), [](const History& history) {
+        return history.last_sample && history.last_sample->state == ThreadState::kDiskWait;
+      }) > 1;
   WatchdogActions actions;
   for (const ProcessObservation& process : processes) {
-    check_process(process, get_timeout(process.kind), actions);
+    check_process(process, get_timeout(process), actions);
     if (is_suspect(process.index) && !histories_[process.index].is_waiting_for_resource) {
       ++actions.stalled_count;
     }
@@ -52,9 +56,14 @@ void Watchdog::update_short_timeout() {
   }
 }
 
-Duration Watchdog::get_timeout(ProcessKind kind) const {
-  if (is_on_request_path(kind)) return short_timeout_end_ ? stall_timeout_ / 4 : stall_timeout_;
-  return is_service(kind) ? stall_timeout_ : std::max(stall_timeout_, kAttachedStallTimeout);
+Duration Watchdog::get_timeout(const ProcessObservation& process) const {
+  if (is_on_request_path(process.kind)) {
+    if (short_timeout_end_) return stall_timeout_ / 4;
+    // Every connection builds a backlog then, and a busy host needs time to work that off.
+    return process.blocks_all_writers ? stall_timeout_ / 2 : stall_timeout_;
+  }
+  return is_service(process.kind) ? stall_timeout_
+                                  : std::max(stall_timeout_, kAttachedStallTimeout);
 }
 
 void Watchdog::check_process(const ProcessObservation& process, Duration timeout,
@@ -105,7 +114,7 @@ void Watchdog::account_sample(ProcessKind kind, ThreadSample sample, History& hi
     stalled = std::clamp(sample.cpu_time - previous.cpu_time, Duration::zero(), elapsed);
   } else if (was_in_state(ThreadState::kMemoryWait)) {
     stalled = elapsed / kMemoryWaitDivisor;
-  } else if (was_in_state(ThreadState::kDiskWait) && is_service(kind)) {
+  } else if (was_in_state(ThreadState::kDiskWait) && (is_service(kind) || is_disk_congested_)) {
     stalled = Duration::zero();  // Its successor would wait for the same disk.
   }
   history.stall_duration += stalled;

@@ -34,6 +34,7 @@ struct ProcessObservation {
   std::uint64_t progress_count = 0;  // Changes whenever the process advances.
   ProcessKind kind = ProcessKind::kWorker;
   bool has_work = false;  // Once true, it counts until progress_count changes.
+  bool blocks_all_writers = false;
 };
 
 struct Stall {
@@ -89,7 +90,7 @@ class Watchdog {
   void check_process(const ProcessObservation& process, Duration timeout, WatchdogActions& actions);
   [[nodiscard]] bool is_sample_due(const History& history, Duration timeout) const;
   void account_sample(ProcessKind kind, ThreadSample sample, History& history) const;
-  [[nodiscard]] Duration get_timeout(ProcessKind kind) const;
+  [[nodiscard]] Duration get_timeout(const ProcessObservation& process) const;
   void update_short_timeout();
   void record_stall(Duration duration);
   [[nodiscard]] Duration get_recent_stall_duration();
@@ -101,6 +102,7 @@ class Watchdog {
   std::vector<History> histories_;
   std::deque<Interval> recent_stalls_;  // Disjoint and sorted.
   std::optional<Duration> short_timeout_end_;
+  bool is_disk_congested_ = false;  // Several processes wait for the disk.
 };
 
 }  // namespace pagepool

@@ -78,6 +78,20 @@ TEST_F(WatchdogTest, StalledProcessIsKilledAfterItsTimeout) {
   }
 }
 
+TEST_F(WatchdogTest, WalWriterGetsHalfTheTimeoutWhileWritesWait) {
+  Process& process = add_process(ProcessKind::kWalWriter, ThreadState::kStopped);
+  process.observation.blocks_all_writers = true;
+  run_checks(1s);
+  EXPECT_THAT(process.lifetime, Optional(AllOf(Ge(500ms), Le(550ms))));
+}
+
+TEST_F(WatchdogTest, WorkersAreNotKilledWhileSeveralWaitForTheDisk) {
+  EXPECT_LE(run_until_killed(ProcessKind::kWorker, ThreadState::kDiskWait), 1050ms);
+  for (int count = 0; count < 2; ++count) add_process(ProcessKind::kWorker, ThreadState::kDiskWait);
+  run_checks(30s);
+  EXPECT_FALSE(processes[1].lifetime || processes[2].lifetime);
+}
+
 TEST_F(WatchdogTest, AttachedProcessGetsTwoSecondsEvenAfterAnotherStall) {
   run_until_killed(ProcessKind::kWorker);
   EXPECT_THAT(run_until_killed(ProcessKind::kAttached), AllOf(Ge(2s), Le(2050ms)));
