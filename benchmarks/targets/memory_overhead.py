@@ -48,7 +48,7 @@ def measure_overhead(
     metrics: Metrics = {}
     environment.run_bench(
         f"--transport=library --touch-pool --clients={process_count} --small-pool={pool_bytes} "
-        f"--data-size={data_bytes} --read-rate={20 * process_count} "
+        f"--data-size={data_bytes} --wal-size=256MiB --read-rate={20 * process_count} "
         f"--write-rate={3 * process_count} --duration={environment.scale.phase_seconds}",
         observe_measurement=lambda pid: metrics.update(read_overhead(pid, pool_bytes)),
     )
@@ -75,16 +75,17 @@ def define_memory_overhead(environment: Environment) -> Scenario:
     base_bytes = environment.scale.peer_data_bytes
     base_count = environment.scale.process_count // 4
     measure = partial(measure_overhead, environment)
+    # Every variant has misses and wraps the log, so that those fixed costs are not extrapolated.
     variants: Variants = {
-        "base": partial(measure, base_bytes, base_bytes, base_count),
-        "4x-processes": partial(measure, base_bytes, base_bytes, 4 * base_count),
-        "8x-pool-and-data": partial(measure, 8 * base_bytes, 8 * base_bytes, base_count),
-        "8x-data": partial(measure, base_bytes, 8 * base_bytes, base_count),
+        "base": partial(measure, base_bytes, 2 * base_bytes, base_count),
+        "4x-processes": partial(measure, base_bytes, 2 * base_bytes, 4 * base_count),
+        "8x-pool-and-data": partial(measure, 8 * base_bytes, 9 * base_bytes, base_count),
+        "8x-data": partial(measure, base_bytes, 16 * base_bytes, base_count),
     }
     step_counts = {
         "4x-processes": (TARGET_PROCESS_COUNT - base_count) / (3 * base_count),
         "8x-pool-and-data": (TARGET_POOL_BYTES - base_bytes) / (7 * base_bytes),
-        "8x-data": (TARGET_DATA_BYTES - TARGET_POOL_BYTES) / (7 * base_bytes),
+        "8x-data": (TARGET_DATA_BYTES - TARGET_POOL_BYTES) / (14 * base_bytes),
     }
     name = "% of 200 GB with 1,500 processes and 2 TB, extrapolated"
     return Scenario(variants, [Goal(name, partial(extrapolate_percent, step_counts), "<=", 4)])
