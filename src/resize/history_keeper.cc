@@ -78,7 +78,11 @@ void HistoryKeeper::finish_load() {
   history_.loaded_kill_count.store(history_.kills.get_count());
   const RequestId request_id(files->pool_record.request_id.get_text());
   if (!request_id.get_text().empty() && !find_request(request_id)) {
-    history_.resizes.append_element(make_recovered_entry(files->pool_record));
+    const std::uint64_t entry_count = history_.resizes.get_count();
+    const auto last_entry =
+        entry_count == 0 ? std::nullopt : history_.resizes.load_element(entry_count - 1);
+    history_.resizes.append_element(
+        make_recovered_entry(files->pool_record, last_entry.value_or(HistoryEntry{})));
   }
   PAGEPOOL_FAILPOINT("coordinator.during_history_load");
   history_.is_loaded.store(true);

@@ -159,15 +159,24 @@ HistoryEntry make_resize_entry(const SharedState& shared, const ResizeOperation&
   return make_entry(fields);
 }
 
-HistoryEntry make_recovered_entry(const PoolRecord& record) {
-  return make_entry({{"type", "resize"},
-                     {"unix_time_ms", to_milliseconds(get_unix_time())},
-                     {"outcome", "committed"},
-                     {"generation", record.generation},
-                     {"pool_bytes", record.pool_bytes},
-                     {"duration_ms", 0},
-                     {"request_id", record.request_id.get_text()},
-                     {"message", "the resize committed just before the instance stopped"}});
+HistoryEntry make_recovered_entry(const PoolRecord& record, const HistoryEntry& last_entry) {
+  auto last_fields =
+      ordered_json::parse(last_entry.json.get_text(), nullptr, /*allow_exceptions=*/false);
+  const bool has_previous_size =
+      last_fields.is_object() && last_fields["generation"] == record.generation - 1;
+  return make_entry(
+      {{"type", "resize"},
+       {"unix_time_ms", to_milliseconds(get_unix_time())},
+       {"outcome", "committed"},
+       {"generation", record.generation},
+       {"pool_bytes", record.pool_bytes},
+       {"previous_pool_bytes", has_previous_size ? last_fields["pool_bytes"] : ordered_json()},
+       {"requested_bytes", nullptr},
+       {"duration_ms", 0},
+       {"phase_ms", ordered_json::object()},
+       {"killed_pids", ordered_json::array()},
+       {"request_id", record.request_id.get_text()},
+       {"message", "the resize committed just before the instance stopped"}});
 }
 
 HistoryEntry make_kill_entry(const KillRecord& kill) {

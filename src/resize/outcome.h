@@ -24,8 +24,9 @@ namespace pagepool {
 [[nodiscard]] HistoryEntry make_resize_entry(const SharedState& shared,
                                              const ResizeOperation& operation);
 // For a resize that the manifest shows as committed, although the instance stopped before it was
-// added to the history.
-[[nodiscard]] HistoryEntry make_recovered_entry(const PoolRecord& record);
+// added to the history. `last_entry` is the newest resize in the history, or empty.
+[[nodiscard]] HistoryEntry make_recovered_entry(const PoolRecord& record,
+                                                const HistoryEntry& last_entry);
 [[nodiscard]] HistoryEntry make_kill_entry(const KillRecord& kill);
 // Returns an empty entry unless `json` is the text of one.
 [[nodiscard]] HistoryEntry parse_history_entry(std::string_view json);
