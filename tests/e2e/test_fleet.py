@@ -1,5 +1,6 @@
 """`fleet up`, `fleet status` and `fleet resize` on real instances."""
 
+import json
 import os
 import signal
 
@@ -29,6 +30,19 @@ def test_status_lists_independent_instances_in_file_order(fleet):
     assert len({host["status"]["instance_id"] for host in hosts}) == 3
     text = run_cli("fleet", "status", "--hosts", fleet.hosts_path).stdout
     assert "3 of 3 hosts answered; their pools total 192 MiB" in text
+
+
+def test_watch_follows_a_resize(fleet):
+    arguments = ("--hosts", fleet.hosts_path, "--watch", "--json", "--interval=20ms")
+    with start_cli("fleet", "status", *arguments) as watch:
+
+        def read_generations():
+            hosts = json.loads(watch.stdout.readline())["hosts"]
+            return [host["status"]["generation"] for host in hosts]
+
+        assert read_generations() == [1, 1, 1]
+        run_cli("resize", "128MiB", "--server", fleet.addresses[1])
+        wait_until(lambda: read_generations() == [1, 2, 1])
 
 
 def test_resize_reports_each_host_and_survives_a_restart(tmp_path):
