@@ -186,3 +186,20 @@ def test_miss_ratio_curve_predicts_the_ratio_after_a_shrink(start_server):
     assert estimates[192] == pytest.approx(0, abs=0.03)
     server.resize_pool("64MiB")
     assert estimates[64] == pytest.approx(measure_miss_ratio(30_000), abs=0.03)
+
+
+def test_outcome_that_the_history_lacks_is_rebuilt_with_every_field(server):
+    history_path = server.data_directory / "history"
+    server.resize_pool("64MiB")
+    earlier_history = history_path.read_bytes()
+    expected_outcome = server.resize_pool("192MiB", "ID", "grow")
+    server.stop()
+    history_path.write_bytes(earlier_history)
+
+    outcome = server.start().resize_pool("64MiB", "ID", "grow")
+
+    assert outcome.keys() == expected_outcome.keys()
+    assert outcome["requested_bytes"] is None
+    for name in ("outcome", "generation", "pool_bytes", "previous_pool_bytes"):
+        assert outcome[name] == expected_outcome[name]
+    assert "committed" in server.run_cli("resize", "64MiB", "--request-id", "grow").stdout
