@@ -39,6 +39,16 @@ The test does not check the 2 s bound. A second test shows that the counter dete
 Not fixed: a start that changes the pool size replaces the request id in the manifest. If the instance
 had stopped between that commit and its history entry, the id is forgotten.
 
+## Result after the fixes
+
+`pytest tests/fault/test_documented_behavior.py --full-size` on the sources of commit 0113c19, with the
+same workload, seed and assertions, found no violation. Each run took under 90 s on a shared 8-vCPU VM.
+
+| Modes | Restarts | SIGKILL | SIGSTOP | Resizes | `PAGE.SET` | Largest `MSET` | Backups |
+|---|---|---|---|---|---|---|---|
+| io_uring, concurrent, log | 18 | 823 | 74 | 436 | 22,437 | 138 | 18 |
+| AIO, blocking, checkpoint | 18 | 838 | 65 | 394 | 15,950 | 125 | 18 |
+
 ## Review of earlier changes
 
 **The handover from a fenced worker** loses and repeats no byte or write. The flag covers each call that
