@@ -1,5 +1,5 @@
 # These tests fork thousands of times, at a cost proportional to resident memory, so they run in a
-# process of their own. A child lives for at most 1 ms and frees less than ASan's quarantine holds.
+# process of their own. A child lives for at most 3 ms and frees less than ASan's quarantine holds.
 set(fork_test_filter ConnectionTakeoverTest.*)
 add_test(NAME connection_takeover_test COMMAND server_test --gtest_filter=${fork_test_filter})
 set_tests_properties(connection_takeover_test

@@ -15,6 +15,13 @@
 namespace pagepool {
 namespace {
 
+// Either value gives about 1,600 kills. Under ASan, few workers send a reply within 1 ms.
+#ifdef __SANITIZE_ADDRESS__
+constexpr int kMaxLifetimeMicroseconds = 3000;
+#else
+constexpr int kMaxLifetimeMicroseconds = 1000;
+#endif
+
 class ConnectionTakeoverTest : public ConnectionFixture {
  protected:
   // A timer sends SIGKILL, so that it interrupts the running worker even on a single CPU.
@@ -90,7 +97,8 @@ TEST_F(ConnectionTakeoverTest, RepliesAreExactAndWritesHappenOnceThroughRandomKi
   int kill_count = 0;
   while (!remaining_replies.empty()) {
     ASSERT_LT(++kill_count, 50'000) << "the connection makes no progress";
-    ASSERT_NO_FATAL_FAILURE(start_worker(std::chrono::microseconds(1 + random() % 1000)));
+    ASSERT_NO_FATAL_FAILURE(
+        start_worker(std::chrono::microseconds(1 + random() % kMaxLifetimeMicroseconds)));
     bool is_exact = true;
     while (is_exact && !has_owner_ended(shared.slots[0])) {
       ::sched_yield();
