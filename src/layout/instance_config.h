@@ -15,8 +15,7 @@ namespace pagepool {
 // The pool grows and shrinks by whole extents.
 inline constexpr std::uint64_t kExtentSizeBytes = 64 * kMiB;
 inline constexpr std::uint64_t kMaxPoolSizeBytes = 4 * kTiB;
-// A page size is a power of two in this range.
-inline constexpr std::uint32_t kMinPageSizeBytes = 4 * kKiB;
+// A page size is a power of two from 4 KiB to this.
 inline constexpr std::uint32_t kMaxPageSizeBytes = 32 * kKiB;
 // The most pages in one atomic write.
 inline constexpr std::uint32_t kMaxWritePageCount = 1024;
