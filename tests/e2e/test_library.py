@@ -281,3 +281,16 @@ def test_signals_do_not_interrupt_calls(uncached_handle):
             sender.kill()
     signal.signal(signal.SIGUSR1, old_handler)
     assert signal_numbers
+
+
+def test_process_without_transparent_huge_pages_is_named_in_the_log(server, handle):
+    pr_set_thp_disable = 41
+    prctl = ctypes.CDLL(None).prctl
+    prctl.argtypes = [c_int] + [c_uint64] * 4
+    assert "PR_SET_THP_DISABLE" not in server.read_log()
+    assert prctl(pr_set_thp_disable, 1, 0, 0, 0) == 0
+    try:
+        with Handle(server.socket_path):
+            wait_until(lambda: f"{os.getpid()} has PR_SET_THP_DISABLE" in server.read_log())
+    finally:
+        prctl(pr_set_thp_disable, 0, 0, 0, 0)

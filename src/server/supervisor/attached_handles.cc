@@ -8,6 +8,8 @@
 #include <csignal>
 
 #include "base/failpoint.h"
+#include "base/log.h"
+#include "platform/text_file.h"
 #include "platform/wait.h"
 #include "registry/slots.h"
 
@@ -103,6 +105,7 @@ Status AttachedHandles::register_handle(FileDescriptor& socket) {
   }
   shared.channels[*channel_index].owner_slot_index.store(*slot_index);
   handles_.emplace(*slot_index, Handle{*channel_index, std::move(socket), std::move(process)});
+  check_huge_page_use(pid);
   PAGEPOOL_FAILPOINT("supervisor.before_attach_reply");
   if (const Status status = watch_handle(*slot_index); !status) {
     cancel_reservation(shared.slots[*slot_index]);
@@ -111,6 +114,21 @@ Status AttachedHandles::register_handle(FileDescriptor& socket) {
     answer_request(*slot_index, request);
   }
   return {};
+}
+
+// Warns only once, because a database's backends all inherit the setting.
+void AttachedHandles::check_huge_page_use(int pid) {
+  if (has_warned_of_small_pages_ ||
+      instance_.shared.get_config().pool_backing != PageBacking::kTransparentHugePages) {
+    return;
+  }
+  const std::string status = read_text_file(fmt::format("/proc/{}/status", pid)).value_or("");
+  if (status.find("THP_enabled:\t0") == std::string::npos) return;
+  has_warned_of_small_pages_ = true;
+  log_warning(
+      "attached process {} has PR_SET_THP_DISABLE set, so it needs up to 2 MiB of page tables per "
+      "GiB of pool; clear that flag or use hugetlb",
+      pid);
 }
 
 Status AttachedHandles::watch_handle(SlotIndex slot_index) {

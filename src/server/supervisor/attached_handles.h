@@ -46,6 +46,7 @@ class AttachedHandles {
   Status register_handle(FileDescriptor& socket);
   Status watch_handle(SlotIndex slot_index);
   void answer_request(SlotIndex slot_index, const Result<AttachRequest>& request);
+  void check_huge_page_use(int pid);
   void handle_socket_input(SlotIndex slot_index);
   void handle_hangup(SlotIndex slot_index, EventLoop::Watch& watch);
 
@@ -54,6 +55,7 @@ class AttachedHandles {
   ChannelAllocator& channels_;
   std::function<void(SlotIndex)> on_hangup_;
   std::unordered_map<SlotIndex, Handle> handles_;
+  bool has_warned_of_small_pages_ = false;
 };
 
 // Sends the AttachReply of a failed request.
