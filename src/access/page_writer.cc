@@ -84,12 +84,12 @@ std::string describe_write_error(const SharedState& shared, const WriteResult& r
     case ErrorCode::kOutOfRange:
       return "the page is past the end of the volume";
     case ErrorCode::kResourceExhausted:
-      if (const int checkpoint_errno = log.checkpoint_errno.load(); checkpoint_errno != 0) {
-        return fmt::format("the log is full because checkpoints fail ({}); nothing was written",
-                           std::generic_category().message(checkpoint_errno));
-      }
-      return "the log or the page table is full; nothing was written";
+      return "the page table cannot grow; nothing was written";
     default:
+      if (result.checkpoint_errno != 0) {
+        return fmt::format("the log is full because checkpoints fail ({}); nothing was written",
+                           std::generic_category().message(result.checkpoint_errno));
+      }
       return fmt::format(
           "the log cannot be written ({}); {}; repair the disk and restart the server",
           std::generic_category().message(log.write_errno.load()),

@@ -38,6 +38,7 @@ struct WriteResult {
   // kOk: the version of the first page; page i has lsn + i * get_blocks_per_page().
   // kConflict: the current version of the failed page.
   Lsn lsn;
+  std::int32_t checkpoint_errno;  // For kIo, if failing checkpoints have filled the log.
 };
 
 // One atomic write of one or more pages.

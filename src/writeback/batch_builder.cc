@@ -91,7 +91,7 @@ WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& r
   return {ErrorCode::kOk};
 }
 
-void BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, ErrorCode rejection) {
+void BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection) {
   std::uint32_t page_count = 0;
   while (const WriteRequest* request = find_next_write()) {
     const ChannelIndex channel_index = channel_queue_.front();
@@ -99,15 +99,15 @@ void BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, ErrorCode rejec
     const Lsn new_next_lsn = batch.lsn + count_blocks(new_page_count);
     if (batch.write_count == kMaxBatchWriteCount ||
         (page_count != 0 && new_page_count > kMaxGroupedPageCount) ||
-        (rejection == ErrorCode::kOk && new_next_lsn > limit_lsn)) {
+        (rejection.code == ErrorCode::kOk && new_next_lsn > limit_lsn)) {
       return;
     }
     BatchedWrite& write = batch.writes[batch.write_count++];
     write = {.channel_index = channel_index,
              .position = cursors_[channel_index].batched_count++,
-             .result = rejection == ErrorCode::kOk
+             .result = rejection.code == ErrorCode::kOk
                            ? validate_write(shared_.channels[channel_index], *request)
-                           : WriteResult{rejection}};
+                           : rejection};
     if (write.result.code == ErrorCode::kOk) {
       write.result.lsn =
           new_next_lsn - Lsn{request->page_count} * shared_.get_config().get_blocks_per_page();

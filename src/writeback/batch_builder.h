@@ -28,8 +28,8 @@ class BatchBuilder {
   [[nodiscard]] std::uint64_t poll_next_write();
 
   // Adds writes to the empty `batch` while they fit below `limit_lsn`, and sets its next_lsn.
-  // Unless `rejection` is kOk, every write gets that result.
-  void fill_batch(BatchRecord& batch, Lsn limit_lsn, ErrorCode rejection);
+  // Unless the code of `rejection` is kOk, every write gets that result.
+  void fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection);
 
  private:
   struct ChannelCursor {

@@ -125,12 +125,13 @@ class WalWriter final : public Service {
       }
       const std::uint64_t free_count = count_free_blocks();
       const std::uint64_t contiguous_count = log_block_count_ - head_lsn_ % log_block_count_;
-      ErrorCode rejection = ErrorCode::kOk;
+      WriteResult rejection{ErrorCode::kOk};
       if (is_stopped) {
-        rejection = ErrorCode::kIo;
+        rejection.code = ErrorCode::kIo;
       } else if (free_count < std::min(required_count, contiguous_count)) {
-        if (should_wait_for_space(now)) break;
-        rejection = ErrorCode::kResourceExhausted;
+        request_log_space(now);
+        rejection = {.code = ErrorCode::kIo, .checkpoint_errno = log_.checkpoint_errno.load()};
+        if (rejection.checkpoint_errno == 0 || now - full_log_time_ < kFullLogTimeout) break;
       } else if (required_count > contiguous_count) {
         record_empty_batch(contiguous_count);  // A batch never wraps.
         continue;
@@ -138,7 +139,7 @@ class WalWriter final : public Service {
         const TimePoint resume_time = last_batch_time_ + get_throttle_delay(free_count);
         if (now < resume_time) return std::min(timeout, resume_time - now);
       }
-      if (rejection == ErrorCode::kOk) full_log_time_ = TimePoint::max();
+      if (rejection.code == ErrorCode::kOk) full_log_time_ = TimePoint::max();
       if (!record_writes(std::min(free_count, contiguous_count), rejection, now)) {
         timeout = Duration::zero();  // No I/O completion will follow.
       }
@@ -151,12 +152,11 @@ class WalWriter final : public Service {
            static_cast<std::int64_t>(free_block_count + last_batch_block_count_);
   }
 
-  bool should_wait_for_space(TimePoint now) {
+  void request_log_space(TimePoint now) {
     full_log_time_ = std::min(full_log_time_, now);
     log_.requested_tail_lsn.store_maximum(
         std::min(log_.tail_lsn.load() + 1, log_.published_lsn.load()));
     waker_.wake_service(ServiceId::kCheckpointer);
-    return log_.checkpoint_errno.load() == 0 || now - full_log_time_ < kFullLogTimeout;
   }
 
   void handle_idle_log(TimePoint now) {
@@ -168,7 +168,7 @@ class WalWriter final : public Service {
   }
 
   // Returns false if the batch has nothing to log.
-  bool record_writes(std::uint64_t max_block_count, ErrorCode rejection, TimePoint now) {
+  bool record_writes(std::uint64_t max_block_count, const WriteResult& rejection, TimePoint now) {
     BatchRecord& batch = begin_batch();
     builder_.fill_batch(batch, head_lsn_ + max_block_count, rejection);
     commit_batch(batch);

@@ -54,10 +54,7 @@ Status parse_page_writes(CommandEnvironment& environment, Arguments arguments) {
 Failure convert_write_failure(const Request& request, const WriteRequest& write) {
   const std::size_t page_index =
       std::min<std::size_t>(write.result.failed_page_index, write.page_count - 1);
-  // A client must be able to tell a failing disk from an invalid request.
-  const bool is_disk_failure = write.result.code == ErrorCode::kResourceExhausted &&
-                               request.environment.shared.header->log.checkpoint_errno.load() != 0;
-  return make_error(is_disk_failure ? ErrorCode::kIo : write.result.code, "cannot write {}: {}",
+  return make_error(write.result.code, "cannot write {}: {}",
                     quote_argument(request.arguments[1 + 2 * page_index]),
                     describe_write_error(request.environment.shared, write.result));
 }
