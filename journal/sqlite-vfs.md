@@ -50,6 +50,7 @@ The writer loses half its rate and the readers gain a factor of 80, so the secon
 | A multi-database commit that failed in `SQLITE_FCNTL_SYNC` was stored anyway. The other database's rollback had deleted the super-journal, so SQLite skipped this rollback and then synced the buffered pages. The super-journal record is now stored or left incomplete. | `test_transaction_that_also_writes_another_vfs_is_refused` |
 | A client that started during a server restart could not open its database. An open now waits. | The test with 64 processes |
 | A journal stored under a RESERVED lock by a killed writer undid the next commit, if that commit opened no journal. Taking RESERVED now deletes it. | Review, then a failing test |
+| A transaction over two databases was rolled back in one and committed in the other. The writer was killed after it submitted the deletion of the super-journal, and the fence waited only for page writes, so the deletion took effect between the two hot-journal checks. Both fence functions now wait for volume operations too. | `test_journaled_transactions_are_atomic_under_random_kills`, once in about eight runs on a slow machine. `test_reader_waits_for_the_super_journal_deletion_of_a_killed_writer` reproduces it by stopping the checkpointer. |
 
 The fault tests fail when the journal flush, the write fence or the closing of lock descriptors
 after `fork` is removed; all three were removed in one run.

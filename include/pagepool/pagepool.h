@@ -132,14 +132,14 @@ int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_
 
 /* Write fences */
 
-/* Waits for every write that any process, dead or alive, submitted before this call. A submitted
- * write takes effect even if its process is killed, so call this after taking over the lock of a
- * dead process, as on EOWNERDEAD. */
+/* Waits for every write and volume operation that any process, dead or alive, submitted before this
+ * call. Both take effect even if their process is killed, so call this after taking over the lock
+ * of a dead process, as on EOWNERDEAD. */
 int pagepool_wait_for_writes(pagepool_handle* handle);
 
 /* For file locks, which do not report a holder's death: call this after each acquisition. It waits
- * for the writes of every process, thread and handle that has ended. If none has ended recently,
- * it makes no system call. */
+ * for the writes and volume operations of every process, thread and handle that has ended. If none
+ * has ended recently, it makes no system call. */
 int pagepool_wait_for_orphaned_writes(pagepool_handle* handle);
 
 /* Returns a new read-only, close-on-exec descriptor for F_OFD_SETLK, which the caller closes. It

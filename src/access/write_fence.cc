@@ -11,17 +11,27 @@ WriteFence::WriteFence(const SharedState& shared, const Waker& waker) {
     const Channel& channel = shared.channels[index];
     const std::uint64_t submitted_count = channel.submitted_count.load();
     if (channel.completed_count.load() >= submitted_count) continue;
-    pending_channels_.push_back({&channel, submitted_count});
+    pending_queues_.push_back({&channel.completed_count, submitted_count});
     // The submitter may have been killed or stopped before its own notification.
     notify_service(shared, waker, ServiceId::kWalWriter, index);
   }
 }
 
+void WriteFence::add_volume_operations(const SharedState& shared, const Waker& waker) {
+  const std::uint32_t channel_count = shared.header->used_channel_count.load();
+  for (ChannelIndex index = 0; index < channel_count; ++index) {
+    const Mailbox& mailbox = shared.channels[index].mailbox;
+    if (!has_control_request(mailbox, ServiceId::kCheckpointer)) continue;
+    pending_queues_.push_back({&mailbox.completed_count, mailbox.submitted_count.load()});
+    notify_service(shared, waker, ServiceId::kCheckpointer, index);
+  }
+}
+
 bool WriteFence::is_complete() {
-  std::erase_if(pending_channels_, [](const PendingChannel& pending) {
-    return pending.channel->completed_count.load() >= pending.submitted_count;
+  std::erase_if(pending_queues_, [](const PendingQueue& pending) {
+    return pending.completed_count->load() >= pending.submitted_count;
   });
-  return pending_channels_.empty();
+  return pending_queues_.empty();
 }
 
 bool may_have_orphaned_writes(const SharedState& shared) {

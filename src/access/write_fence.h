@@ -14,20 +14,25 @@ class WriteFence {
  public:
   WriteFence(const SharedState& shared, const Waker& waker);
 
-  // Whether all of those writes have completed.
+  // Also tracks the volume operations submitted so far. The checkpointer, which runs them, must not
+  // call this.
+  void add_volume_operations(const SharedState& shared, const Waker& waker);
+
+  // Whether all tracked requests have completed.
   [[nodiscard]] bool is_complete();
 
  private:
-  struct PendingChannel {
-    const Channel* channel;
+  struct PendingQueue {
+    const Atomic<std::uint64_t>* completed_count;
     std::uint64_t submitted_count;
   };
 
-  std::vector<PendingChannel> pending_channels_;
+  std::vector<PendingQueue> pending_queues_;
 };
 
-// False if every attached process, thread or handle that has ended has no incomplete write. It only
-// reads the slots: the supervisor frees an attached slot once the writes of its channel are done.
+// False if every attached process, thread or handle that has ended has no incomplete write or
+// volume operation. It only reads the slots: the supervisor frees an attached slot once the
+// requests of its channel are done.
 [[nodiscard]] bool may_have_orphaned_writes(const SharedState& shared);
 
 // Forces a checkpoint of every write completed so far. It is done once LogState::tail_lsn reaches

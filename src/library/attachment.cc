@@ -199,6 +199,7 @@ Status Attachment::prefetch_pages(PageKey first_key, std::size_t page_count) {
 Status Attachment::wait_for_writes() {
   PAGEPOOL_TRY(get_live_session());
   WriteFence fence(session_->get_shared_state(), session_->get_instance().waker);
+  fence.add_volume_operations(session_->get_shared_state(), session_->get_instance().waker);
   while (!fence.is_complete() && session_->is_server_alive()) sleep_for(kPollingInterval);
   // Recovery decides the outcome of every write to a server that has stopped.
   PAGEPOOL_TRY(get_live_session());

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.processes import pause_processes
 from harness.wait import wait_until
 from library.scenario import (
     SERVER_OPTIONS,
@@ -79,6 +80,48 @@ def test_reader_waits_for_the_submitted_commit_of_a_killed_writer(start_server):
             query = executor.submit(get_revisions, connection)
             assert not wait([query], timeout=0.3).done
         assert query.result() == {1: 100}
+
+
+def test_reader_waits_for_the_super_journal_deletion_of_a_killed_writer(start_server):
+    server = start_server(**SERVER_OPTIONS, stall_timeout="60s")
+    attach_statement = f"ATTACH '{make_uri(server, 'other')}' AS other"
+    tables = ["main.items", "other.items"]
+    updates = "".join(f"UPDATE {table} SET revision = 1;" for table in tables)
+    [checkpointer_pid] = server.get_pids("checkpointer")
+
+    def has_super_journal():
+        return any(name.startswith("test-mj") for name in get_volume_sizes(server))
+
+    with open_database(server) as connection, ThreadPoolExecutor() as executor:
+        connection.execute(attach_statement)
+        for table in tables:
+            create_rows(connection, 10, table)
+        stored_page = server.execute_command("GET", "sqlite.other:1")
+
+        def advance_commit():
+            """Runs volume operations and writes in turn. True once both databases are stored."""
+            with pause_wal_writer(server):
+                if server.execute_command("GET", "sqlite.other:1") != stored_page:
+                    return True
+                os.kill(checkpointer_pid, signal.SIGCONT)
+                time.sleep(0.05)
+                os.kill(checkpointer_pid, signal.SIGSTOP)
+            time.sleep(0.05)
+            return False
+
+        with pause_processes([checkpointer_pid]):
+            script = f"{attach_statement}; BEGIN; {updates} COMMIT"
+            writer = start_child(run_script_and_pause, server, script)
+            wait_until(advance_commit)
+            time.sleep(0.2)  # Lets the writer submit the deletion, which is the commit point.
+            wait_until(lambda: "futex" in Path(f"/proc/{writer.pid}/wchan").read_text())
+            kill_child(writer)
+            time.sleep(0.2)  # Lets the supervisor reclaim what it can.
+            assert has_super_journal()
+            query = executor.submit(get_revisions, connection)
+            assert not wait([query], timeout=0.3).done
+        wait_until(lambda: not has_super_journal())
+        assert [query.result(), get_revisions(connection, "other.items")] == [{1: 10}, {1: 10}]
 
 
 def test_unused_journal_of_a_killed_writer_does_not_undo_a_later_commit(server):
