@@ -55,6 +55,7 @@ struct ControlHeader {
   ResizeState resize;
   LogState log;
 };
+static_assert(sizeof(ControlHeader) == 1468416, "increment kLayoutVersion");
 
 // This process's view of the control segment, which holds everything shared except the frames.
 struct SharedState {
