@@ -38,7 +38,23 @@ of it. The run of 50 had no violation, except for the 10 s pauses of whole hosts
 Of the 286 hosts that were not paused, six had requests over 2 s. We examined four. On three, the
 wal_writer had been stopped just before: 1 s of stall, and then a backlog on a host with no idle CPU. The
 wal_writer's timeout is now halved while writes wait. On the fourth the generator itself was 2 to 3 s
-late throughout. The run of 300 was not repeated after that change.
+late throughout.
+
+After that change T3 passed on five 8-vCPU VMs. The VM that had given 1,530, 2,474 and 3,007 ms gave
+1,679 ms with the worst run's seed; its second round could not allocate the log and gave no figure. We
+repeated only the 33 hosts at the full rate, not all 300. Four still exceeded 2 s, against five before,
+so the timeout was not their main cause. The worst one had a median send delay of 84 ms over the whole
+run. The next experiment is the same load from a remote generator, with a control that does not resize.
+
+## Two failures that only the slower VMs showed
+
+A write that failed on a full log could name the wrong cause, because the cause was looked up after the
+failure. It is now stored in the write's result.
+
+`pagepool_attach` aborted with "slot_index is not reserved". We looked for a race in the supervisor, and
+75,000 attachments did not reproduce it. The cause was the build: the `benchmarks` target did not rebuild
+the library, and `ControlHeader` had grown with no new layout version. A library from before that change
+aborts on each attach. The target now builds the library, and the header's size has a `static_assert`.
 
 ## Memory overhead
 
