@@ -100,4 +100,7 @@ and 14.3 GiB still to checkpoint. Two checkpoint drain runs were interrupted wit
 - **One preloaded RESP run at 40% of the rates failed the 2 s limit with no injected fault.** The host
   stole 5 to 6 CPUs. Requests queued for 6 s before any resize and for 3 s in the first shrink, and the
   server killed 280 processes. No reply was wrong or failed. The cause is not isolated.
+- **With the preload, T1 is much worse than in the runs that we tuned on:** 6.6x for a shrink and 12.5x
+  for a grow, through the library at 40% of the rates with 25 kills per second. One grow took 37 s. That
+  run has no profile. The first suspects are the misses after a shrink and memory that the VM had not touched.
 - A rollback after the switch still admits all processes at once.
