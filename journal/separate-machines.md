@@ -44,7 +44,12 @@ After that change T3 passed on five 8-vCPU VMs. The VM that had given 1,530, 2,4
 1,679 ms with the worst run's seed; its second round could not allocate the log and gave no figure. We
 repeated only the 33 hosts at the full rate, not all 300. Four still exceeded 2 s, against five before,
 so the timeout was not their main cause. The worst one had a median send delay of 84 ms over the whole
-run. The next experiment is the same load from a remote generator, with a control that does not resize.
+run.
+
+We expected plain overload, unrelated to resizes. Two controls of 30 hosts each suggest otherwise: no host
+exceeded 2 s without resizes, and none with resizes and the generator on other CPUs. They ran ten minutes
+later on other VMs. So the CPU time of continuous resizing probably overloads a host that has none to
+spare. This is not fixed. The candidate is to slow population while requests queue, at the cost of T6.
 
 ## Two failures that only the slower VMs showed
 
