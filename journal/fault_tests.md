@@ -37,6 +37,10 @@ stalls that coincide with it. The probes are only printed.
   because it needs the ring to wrap.
 - A test waited for the reply to `POOL.WORKERS` while it kept the new worker stopped. That reply waits for
   the worker to join.
+- The fault file system counted a `cut_power` rule as fired before it had cut the power. Once, in CI, the
+  test killed the server and restored the power within that gap, so the cut came last and the next start
+  got `EIO` from a disk without power. The count now waits for the cut. The power-loss tests are unchanged,
+  and a new test of the file system fails without that wait.
 
 ## 3,000 resizes with starts and exits
 

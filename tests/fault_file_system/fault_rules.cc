@@ -43,7 +43,8 @@ void FaultRules::remove_rule(std::size_t index) {
 }
 
 std::uint64_t FaultRules::get_fire_count(std::size_t index) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  power_loss_end_.wait(lock, [this] { return pending_power_loss_count_ == 0; });
   return rules_.at(index).fire_count;
 }
 
@@ -56,11 +57,18 @@ FaultRule* FaultRules::fire_rule(FileOperation operation, const std::string& pat
     }
     if (rule.skip_count == 0) {
       ++rule.fire_count;
+      if (rule.action == FaultAction::kCutPower) ++pending_power_loss_count_;
       return &rule;
     }
     --rule.skip_count;
   }
   return nullptr;
+}
+
+void FaultRules::finish_power_loss() {
+  const std::lock_guard lock(mutex_);
+  --pending_power_loss_count_;
+  power_loss_end_.notify_all();
 }
 
 void FaultRules::wait_for_delay(FaultRule& rule, std::size_t size_bytes) {

@@ -46,10 +46,13 @@ class FaultRules {
  public:
   std::size_t add_rule(const FaultRule& rule);
   void remove_rule(std::size_t index);
+  // Waits for power losses that have fired, so that a later restore_power cannot precede them.
   std::uint64_t get_fire_count(std::size_t index);
 
   // Returns the first rule that fires for this operation, or nullptr.
   FaultRule* fire_rule(FileOperation operation, const std::string& path);
+  // Must follow each firing of a kCutPower rule.
+  void finish_power_loss();
 
   // Blocks for the rule's delay, or until the rule is removed.
   void wait_for_delay(FaultRule& rule, std::size_t size_bytes);
@@ -57,7 +60,9 @@ class FaultRules {
  private:
   std::mutex mutex_;
   std::condition_variable removal_;
+  std::condition_variable power_loss_end_;
   std::deque<FaultRule> rules_;
+  int pending_power_loss_count_ = 0;
 };
 
 }  // namespace pagepool

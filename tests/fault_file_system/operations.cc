@@ -58,6 +58,7 @@ int run_with_faults(FileOperation operation, const OpenFile& file, Access access
       access.is_interrupted = true;
       execute(access);
       disk.cut_power(rule->argument);
+      rules.finish_power_loss();
       break;
   }
   return -EIO;

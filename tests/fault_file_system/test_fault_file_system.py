@@ -94,3 +94,16 @@ def test_power_loss_keeps_only_what_was_synced(file_system, descriptor):
     file_system.cut_power(seed=0)
     assert read_stored_data(file_system) == NEW_DATA[:1024] + OLD_DATA[1024:]
     assert os.listdir(file_system.backing_directory) == ["file"]
+
+
+def test_power_loss_is_complete_once_its_rule_has_fired(file_system):
+    path = file_system.mount_directory / "file"
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for _ in range(100):
+            rule = file_system.add_rule("write", "*", "cut_power")
+            write = executor.submit(path.write_bytes, NEW_DATA * 128)
+            while rule.get_fire_count() == 0:
+                pass
+            file_system.restore_power()
+            assert write.exception().errno == errno.EIO
+            assert os.listdir(file_system.mount_directory) == []
