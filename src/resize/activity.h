@@ -24,6 +24,7 @@ struct ActivityState {
   double completed_share = 0;
   std::vector<SlotIndex> waiting_slots;
   std::uint64_t released_bytes = 0;
+  Duration cpu_wait_time{};  // Left to requests since the last step. It extends a default timeout.
 };
 
 // One part of a phase. All of its state is local to the coordinator, whose successor starts the

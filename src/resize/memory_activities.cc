@@ -75,9 +75,12 @@ ActivityState PopulateActivity::run_step() {
     next_check_time_ = get_time() + kMemoryCheckInterval;
   }
   if (!status) return {.failure = {{ReasonCode::kInsufficientMemory, status.error().message}}};
-  return {
-      .is_complete = result.has_value(),
-      .completed_share = 1 - 1.0 * population_.count_remaining_extents() / extents_.get_count()};
+  return {.is_complete = result.has_value(),
+          // Each wake-up costs CPU time too, so a long population is polled less often.
+          .sleep_duration =
+              std::clamp((get_time() - start_time_) / 64, kPollInterval, kMemoryCheckInterval / 2),
+          .completed_share = 1 - 1.0 * population_.count_remaining_extents() / extents_.get_count(),
+          .cpu_wait_time = population_.take_cpu_wait_time()};
 }
 
 ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents)

@@ -27,6 +27,7 @@ class PopulateActivity : public Activity {
   const SharedState& shared_;
   ExtentRange extents_;
   Population population_;
+  TimePoint start_time_ = get_time();
   TimePoint next_check_time_;
 };
 

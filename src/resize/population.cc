@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "platform/clock.h"
-#include "resize/pacing.h"
+#include "resize/cpu_budget.h"
 
 namespace pagepool {
 namespace {
@@ -24,7 +23,7 @@ struct Population::Work {
   Status populate_region(Region& region) {
     const std::uint64_t chunk_bytes =
         region.backing == PageBacking::kTransparentHugePages ? collapse_bytes : kHugePageSizeBytes;
-    TimePoint slice_end = get_time() + kWorkSlice;
+    CpuBudget cpu_budget;
     while (!is_cancelled.load()) {
       const std::uint64_t offset_bytes = region.claimed_bytes.fetch_add(chunk_bytes);
       if (offset_bytes >= region.range.size()) break;
@@ -45,9 +44,8 @@ struct Population::Work {
       if (missing_bytes != 0 || region.backing == PageBacking::kSmallPages) {
         PAGEPOOL_TRY(drop_page_table_entries(chunk));
       }
-      if (is_paced && get_time() >= slice_end) {
-        sleep_for(kSlicePause);
-        slice_end = get_time() + kWorkSlice;
+      if (is_paced) {
+        cpu_wait_nanoseconds.fetch_add(cpu_budget.pause_after_slice(is_cancelled).count());
       }
     }
     return {};
@@ -68,6 +66,7 @@ struct Population::Work {
   bool requires_huge_pages;
   std::vector<Atomic<std::uint8_t>> missing_huge_page_counts;  // By extent of `frames`.
   Atomic<std::uint64_t> small_page_bytes;
+  Atomic<std::int64_t> cpu_wait_nanoseconds;
   Atomic<bool> is_cancelled;
 };
 
@@ -84,8 +83,8 @@ Population::Population(const SharedState& shared, ExtentRange extents, std::span
   work_->frames.range = frames;
   work_->frames.backing = config.pool_backing;
   work_->extent_size_bytes = config.extent_size_bytes;
-  // A host with one population thread has no idle CPU, so requests would wait for a whole chunk.
-  work_->collapse_bytes = thread_count > 1 ? kCollapseBytes : kHugePageSizeBytes;
+  // A small host rarely has an idle CPU, so requests would wait for a whole chunk.
+  work_->collapse_bytes = thread_count > 2 ? kCollapseBytes : kHugePageSizeBytes;
   work_->is_paced = is_paced;
   work_->requires_huge_pages = config.requires_huge_pages;
   work_->missing_huge_page_counts = std::vector<Atomic<std::uint8_t>>(extents.get_count());
@@ -113,6 +112,10 @@ std::uint32_t Population::count_remaining_extents() const {
   const std::uint64_t size_bytes = work_->frames.range.size();
   return (size_bytes - std::min(size_bytes, work_->frames.claimed_bytes.load())) /
          work_->extent_size_bytes;
+}
+
+Duration Population::take_cpu_wait_time() {
+  return Duration(work_->cpu_wait_nanoseconds.exchange(0)) / std::max(std::ssize(tasks_), 1L);
 }
 
 std::uint64_t Population::get_small_page_bytes() const { return work_->small_page_bytes.load(); }

@@ -22,7 +22,7 @@ namespace pagepool {
 // shortage that the kernel reports is an error and never a signal.
 class Population {
  public:
-  // `frames` are the accessible addresses of `extents`. Paced threads sleep after each kWorkSlice.
+  // `frames` are the accessible addresses of `extents`. Each paced thread has a CpuBudget.
   Population(const SharedState& shared, ExtentRange extents, std::span<std::byte> frames,
              std::uint32_t thread_count, bool is_paced);
 
@@ -35,6 +35,8 @@ class Population {
   // Returns the number of extents of which nothing has been allocated.
   [[nodiscard]] std::uint32_t count_remaining_extents() const;
   [[nodiscard]] std::uint64_t get_small_page_bytes() const;
+  // Returns how long the average thread has waited for an idle CPU since the last call.
+  [[nodiscard]] Duration take_cpu_wait_time();
 
  private:
   struct Work;

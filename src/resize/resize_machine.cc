@@ -102,6 +102,10 @@ Duration ResizeMachine::run_step() {
     return Duration::zero();
   }
   ActivityState state = activity_->run_step();
+  if (state.cpu_wait_time != Duration::zero() && !operation_.request.timeout) {
+    operation_.timeout += state.cpu_wait_time;
+    state_.operation.store(operation_);
+  }
   if (!state.failure) state.failure = find_denied_kill(state.waiting_slots);
   publish_progress(plan_.front().name, state);
   if (state.failure) {

@@ -6,6 +6,7 @@
 
 #include "platform/aligned_buffer.h"
 #include "platform/atomic.h"
+#include "platform/cpu_load.h"
 #include "platform/memory_limits.h"
 #include "platform/shared_memory.h"
 #include "simulation/scheduler.h"
@@ -114,5 +115,9 @@ Result<MemoryLimits> read_memory_limits(const std::string& /*root_directory*/) {
 }
 
 std::uint32_t count_usable_cpus() { return 8; }
+
+bool is_host_saturated() { return false; }
+
+Duration get_thread_cpu_time() { return {}; }
 
 }  // namespace pagepool

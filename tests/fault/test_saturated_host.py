@@ -1,0 +1,49 @@
+"""A grow leaves the CPUs of a saturated host to the requests (P4)."""
+
+import os
+import subprocess
+import time
+
+import psutil
+import pytest
+
+
+@pytest.fixture
+def saturated_server(start_server):
+    """It has one population thread. The busy processes have a priority that delays no request."""
+    cpu_list = ",".join(map(str, sorted(os.sched_getaffinity(0))[:4]))
+    server = start_server(max_pool_size="3GiB", command_prefix=("taskset", "-c", cpu_list))
+    command = ["nice", "-n", "19", "sh", "-c", "while :; do :; done"]
+    processes = [subprocess.Popen(command) for _ in range(os.cpu_count())]
+    yield server
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def start_grow(server, *arguments):
+    """Returns the status of the grow before and after 1 s, and its CPU time in that second."""
+    (pid,) = server.get_pids("coordinator")
+    server.execute_command("POOL.RESIZE", "3GiB", "NOWAIT", *arguments)
+    time.sleep(0.3)
+    first_status = server.get_status()["resize"]
+    start_cpu_s = sum(psutil.Process(pid).cpu_times()[:2])
+    time.sleep(1)
+    cpu_s = sum(psutil.Process(pid).cpu_times()[:2]) - start_cpu_s
+    return first_status, server.get_status()["resize"], cpu_s
+
+
+def test_grow_waits_for_an_idle_cpu_and_extends_the_default_timeout(saturated_server):
+    first_status, last_status, cpu_s = start_grow(saturated_server)
+    assert cpu_s < 0.5
+    assert last_status["activity"] == "populate"
+    assert last_status["timeout_ms"] > first_status["timeout_ms"]
+
+
+def test_explicit_timeout_includes_the_wait_for_an_idle_cpu(saturated_server):
+    _, last_status, _ = start_grow(saturated_server, "TIMEOUT", 50_000)
+    assert last_status["timeout_ms"] == 50_000
+
+
+def test_grow_commits_on_a_host_that_is_never_idle(saturated_server):
+    assert saturated_server.resize_pool("512MiB")["outcome"] == "committed"
