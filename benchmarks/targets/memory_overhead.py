@@ -1,4 +1,4 @@
-"""T14: the memory beyond the frames, extrapolated from four configurations."""
+"""T14: the memory beyond the frames, by component, extrapolated from four configurations."""
 
 import re
 import statistics
@@ -11,6 +11,19 @@ from targets.scenario import Goal, Metrics, Round, Scenario, Variants
 TARGET_POOL_BYTES = 200e9
 TARGET_DATA_BYTES = 2e12
 TARGET_PROCESS_COUNT = 1500
+MAX_PERCENT = 4
+
+SMALL_PAGE_BYTES = 4096
+ENTRIES_PER_PAGE_TABLE = 512
+SAMPLED_PROCESS_COUNT = 24
+
+SEGMENTS = "shared segments MiB"
+SERVER_PROCESSES = "server processes MiB"
+PAGE_TABLES = "page tables KiB/process"
+PRIVATE = "private KiB/process"
+# The load generator's record of writes, 8 bytes per page of data, is not part of pagepool.
+GENERATOR_PAGE_TABLES = "generator's page tables KiB/process"
+PRODUCT_METRICS = [SEGMENTS, SERVER_PROCESSES, PAGE_TABLES, PRIVATE]
 
 
 def read_process_kib(pid: int) -> tuple[int, int]:
@@ -18,6 +31,22 @@ def read_process_kib(pid: int) -> tuple[int, int]:
     text = "".join(Path(f"/proc/{pid}/{name}").read_text() for name in ("status", "smaps_rollup"))
     page_table_kib, private_kib = map(int, re.findall(r"(?:VmPTE|Pss_Anon):\s+(\d+)", text))
     return page_table_kib, private_kib
+
+
+def read_generator_page_table_kib(pid: int) -> int:
+    """Counts the page tables of shared anonymous mappings, which the library does not create."""
+    maps = Path(f"/proc/{pid}/maps").read_text()
+    table_numbers: set[int] = set()
+    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
+        for addresses in re.findall(r"^(\w+)-(\w+) .* /dev/zero \(deleted\)$", maps, re.MULTILINE):
+            first_page, end_page = (int(address, 16) // SMALL_PAGE_BYTES for address in addresses)
+            pagemap.seek(first_page * 8)
+            high_bytes = pagemap.read((end_page - first_page) * 8)[7::8]
+            table_numbers.update(
+                (first_page + present_page.start()) // ENTRIES_PER_PAGE_TABLE
+                for present_page in re.finditer(rb"[\x80-\xff]", high_bytes)
+            )
+    return len(table_numbers) * SMALL_PAGE_BYTES // 1024
 
 
 def read_segment_bytes(creator_pids: set[int]) -> int:
@@ -32,13 +61,19 @@ def read_overhead(bench_pid: int, pool_bytes: int) -> Metrics:
     processes = psutil.Process(bench_pid).children(recursive=True)
     client_pids = {process.pid for process in processes if process.name() == "pp:bench_client"}
     server_pids = {process.pid for process in processes} - client_pids
-    server_bytes = read_segment_bytes(server_pids) - pool_bytes
-    server_bytes += 1024 * sum(sum(read_process_kib(pid)) for pid in server_pids)
-    client_sizes = [read_process_kib(pid) for pid in client_pids]
+    client_sizes = [
+        (*read_process_kib(pid), read_generator_page_table_kib(pid))
+        for pid in sorted(client_pids)[-SAMPLED_PROCESS_COUNT:]
+    ]
+    page_table_kib, private_kib, generator_kib = map(
+        statistics.mean, zip(*client_sizes, strict=True)
+    )
     return {
-        "server MiB": server_bytes / MIB,
-        "page tables KiB/process": statistics.mean(sizes[0] for sizes in client_sizes),
-        "private KiB/process": statistics.mean(sizes[1] for sizes in client_sizes),
+        SEGMENTS: (read_segment_bytes(server_pids) - pool_bytes) / MIB,
+        SERVER_PROCESSES: sum(sum(read_process_kib(pid)) for pid in server_pids) / 1024,
+        PAGE_TABLES: page_table_kib - generator_kib,
+        PRIVATE: private_kib,
+        GENERATOR_PAGE_TABLES: generator_kib,
     }
 
 
@@ -55,19 +90,19 @@ def measure_overhead(
     return metrics
 
 
-def extrapolate_percent(step_counts: dict[str, float], runs: Round) -> float:
-    """`step_counts` says how often each variant's increase over the base applies."""
+def extrapolate_percent(step_counts: dict[str, float], metrics: list[str], runs: Round) -> float:
+    """Adds up `metrics`. `step_counts` says how often each variant's increase applies."""
 
-    def extrapolate_metric(metric: str) -> float:
+    def extrapolate_bytes(metric: str) -> float:
         base = runs["base"][metric]
-        return base + sum(
+        value = base + sum(
             count * max(0, runs[variant][metric] - base) for variant, count in step_counts.items()
         )
+        if metric == PRIVATE:
+            value = max(run[metric] for run in runs.values())
+        return value * (MIB if metric.endswith("MiB") else TARGET_PROCESS_COUNT * 1024)
 
-    process_kib = extrapolate_metric("page tables KiB/process")
-    process_kib += max(metrics["private KiB/process"] for metrics in runs.values())
-    total_bytes = extrapolate_metric("server MiB") * MIB + TARGET_PROCESS_COUNT * process_kib * 1024
-    return 100 * total_bytes / TARGET_POOL_BYTES
+    return 100 * sum(map(extrapolate_bytes, metrics)) / TARGET_POOL_BYTES
 
 
 def define_memory_overhead(environment: Environment) -> Scenario:
@@ -87,5 +122,10 @@ def define_memory_overhead(environment: Environment) -> Scenario:
         "8x-pool-and-data": (TARGET_POOL_BYTES - base_bytes) / (7 * base_bytes),
         "8x-data": (TARGET_DATA_BYTES - TARGET_POOL_BYTES) / (14 * base_bytes),
     }
-    name = "% of 200 GB with 1,500 processes and 2 TB, extrapolated"
-    return Scenario(variants, [Goal(name, partial(extrapolate_percent, step_counts), "<=", 4)])
+    sums = {f"% of 200 GB from {metric}": [metric] for metric in PRODUCT_METRICS}
+    sums["% of 200 GB with 1,500 processes and 2 TB, extrapolated"] = PRODUCT_METRICS
+    goals = [
+        Goal(name, partial(extrapolate_percent, step_counts, metrics), "<=", MAX_PERCENT)
+        for name, metrics in sums.items()
+    ]
+    return Scenario(variants, goals)

@@ -6,6 +6,7 @@
 
 #include "base/fixed_string.h"
 #include "base/result.h"
+#include "layout/fingerprint.h"
 #include "layout/shared_state.h"
 
 // A library handle connects to a Unix socket of the server and sends an AttachRequest. The
@@ -23,10 +24,10 @@ namespace pagepool {
 // No RESP request starts with the first byte.
 inline constexpr std::array<char, 8> kAttachMagic = {'\xff', 'A', 'T', 'T', 'A', 'C', 'H', '\n'};
 
-// Both messages keep their sizes and offsets in every layout version.
+// Both messages keep their sizes and offsets in every layout.
 struct AttachRequest {
   std::array<char, 8> magic = kAttachMagic;
-  std::uint32_t layout_version = kLayoutVersion;
+  std::uint32_t layout_fingerprint = get_layout_fingerprint();
   std::uint32_t needs_wake_pipe = 0;  // 0 or 1.
 };
 

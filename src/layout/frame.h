@@ -57,7 +57,7 @@ struct alignas(32) FrameDescriptor {
   Atomic<bool> may_be_pinned;
 };
 
-static_assert(sizeof(FrameDescriptor) == 32, "increment kLayoutVersion");
+static_assert(sizeof(FrameDescriptor) == 32, "a descriptor must not cross a cache line");
 
 // Cursors of frame allocation. All but `allocation_limit` are hints that any process advances.
 struct AllocatorState {

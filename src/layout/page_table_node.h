@@ -46,8 +46,8 @@ class PageEntry {
 };
 
 // Index into the node array; 0 means that the node does not exist. Only recovery and the
-// wal_writer add nodes. A node keeps its position in the tree until the instance stops, so a
-// pointer to an entry never dangles.
+// wal_writer add nodes. A node that leaves its tree is reused only after all running steps have
+// ended, so a pointer to an entry is valid until the end of the step.
 using NodeIndex = std::uint32_t;
 
 inline constexpr int kLeafBitCount = 9;
@@ -71,6 +71,13 @@ union PageTableNode {
   PageTableBranch branch;
 };
 
-static_assert(sizeof(PageTableNode) == 6144, "increment kLayoutVersion");
+// An empty leaf is also an empty branch, because a checksum counts only with a written entry.
+static_assert(sizeof(PageTableBranch) == sizeof(PageTableLeaf::entries));
+
+// Stacks of empty nodes, linked through SharedState::next_nodes. The checkpointer adds to both.
+struct NodeLists {
+  Atomic<NodeIndex> first_unlinked;  // A running step may still use these.
+  Atomic<NodeIndex> first_free;      // The wal_writer takes these.
+};
 
 }  // namespace pagepool

@@ -77,8 +77,6 @@ struct alignas(64) ProcessSlot {
   Atomic<bool> is_unmap_requested;
 };
 
-static_assert(sizeof(ProcessSlot) == 192, "increment kLayoutVersion");
-
 // The frames that a slot's owner holds or is about to claim, so that reclaiming them takes no scan
 // of the pool. An element counts only if the frame's status shows that slot and version.
 struct alignas(64) HeldFrames {

@@ -1,5 +1,6 @@
 #include "layout/shared_state.h"
 
+#include "layout/fingerprint.h"
 #include "layout/region_allocator.h"
 
 namespace pagepool {
@@ -25,8 +26,11 @@ std::uint64_t assign_arrays(SharedState& state, const InstanceConfig& config) {
   // The segments of the tail and the head are both partial, and must not share an element.
   regions.assign_array(state.log_segment_page_counts,
                        config.log_block_count / kLogSegmentBlockCount + 3);
-  regions.assign_array(state.probation_ring, max_frame_count);
-  regions.assign_array(state.descriptors, max_frame_count, kHugePageSizeBytes);
+  regions.assign_array(state.next_nodes, config.page_table_node_capacity);
+  regions.assign_array(state.frame_groups, divide_rounding_up(max_frame_count, kFramesPerGroup),
+                       kHugePageSizeBytes);
+  state.descriptors = {state.frame_groups, max_frame_count};
+  state.probation_ring = {state.frame_groups, max_frame_count};
   regions.assign_array(state.nodes, config.page_table_node_capacity, kHugePageSizeBytes);
   return regions.get_size();
 }
@@ -41,7 +45,7 @@ std::uint64_t SharedState::compute_size(const InstanceConfig& config) {
 SharedState SharedState::initialize(std::span<std::byte> memory, const InstanceConfig& config) {
   SharedState state{.header = reinterpret_cast<ControlHeader*>(memory.data())};
   state.header->magic = kLayoutMagic;
-  state.header->layout_version = kLayoutVersion;
+  state.header->layout_fingerprint = get_layout_fingerprint();
   state.header->config = config;
   assign_arrays(state, config);
   return state;
@@ -52,12 +56,8 @@ Result<SharedState> SharedState::open(std::span<std::byte> memory) {
   if (memory.size() < sizeof(ControlHeader) || state.header->magic != kLayoutMagic) {
     return make_error(ErrorCode::kInvalidArgument, "the segment is not a pagepool control segment");
   }
-  if (state.header->layout_version != kLayoutVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the server has shared-memory layout version {}, but this program has "
-                      "version {}; use the same release for both",
-                      state.header->layout_version, kLayoutVersion);
-  }
+  PAGEPOOL_TRY(
+      check_layout_fingerprints(state.header->layout_fingerprint, get_layout_fingerprint()));
   assign_arrays(state, state.header->config);
   return state;
 }
@@ -65,8 +65,9 @@ Result<SharedState> SharedState::open(std::span<std::byte> memory) {
 std::span<std::byte> SharedState::get_descriptor_memory(FrameIndex first_index,
                                                         FrameIndex end_index) const {
   const auto get_boundary = [this](FrameIndex index) {
-    return reinterpret_cast<std::byte*>(descriptors.data()) +
-           round_up(index * sizeof(FrameDescriptor), kHugePageSizeBytes);
+    return reinterpret_cast<std::byte*>(frame_groups.data()) +
+           round_up(divide_rounding_up(index, kFramesPerGroup) * sizeof(FrameGroup),
+                    kHugePageSizeBytes);
   };
   return {get_boundary(first_index), get_boundary(end_index)};
 }

@@ -7,7 +7,7 @@
 
 #include "layout/barrier_state.h"
 #include "layout/channel.h"
-#include "layout/frame.h"
+#include "layout/frame_table.h"
 #include "layout/instance_config.h"
 #include "layout/log_state.h"
 #include "layout/page_table_node.h"
@@ -18,8 +18,6 @@
 namespace pagepool {
 
 inline constexpr std::uint64_t kLayoutMagic = 0x6c6f6f7065676170;  // "pagepool"
-// Increment after any change to a struct in this directory that a release contains.
-inline constexpr std::uint32_t kLayoutVersion = 1;
 
 struct alignas(64) ServiceWaiter : Waiter {};
 
@@ -32,8 +30,8 @@ struct AccessSampling {
 
 // The start of the control segment.
 struct ControlHeader {
-  std::uint64_t magic;  // These two fields keep their offsets in every layout version.
-  std::uint32_t layout_version;
+  std::uint64_t magic;  // These two fields keep their offsets in every layout.
+  std::uint32_t layout_fingerprint;
   InstanceConfig config;
 
   alignas(64) LivenessLock supervisor_liveness;
@@ -43,6 +41,7 @@ struct ControlHeader {
   Atomic<std::uint32_t> used_volume_count;
   Atomic<std::uint32_t> used_pin_group_count;
   Atomic<NodeIndex> last_node_index;
+  NodeLists node_lists;
 
   // Hint: the disk reads in flight in all processes. Reclaiming a slot counts them again.
   alignas(64) Atomic<std::int32_t> disk_read_count;
@@ -55,7 +54,6 @@ struct ControlHeader {
   ResizeState resize;
   LogState log;
 };
-static_assert(sizeof(ControlHeader) == 1468416, "increment kLayoutVersion");
 
 // This process's view of the control segment, which holds everything shared except the frames.
 struct SharedState {
@@ -63,7 +61,7 @@ struct SharedState {
   // Writes the header into `memory`, which is compute_size(config) zero bytes.
   [[nodiscard]] static SharedState initialize(std::span<std::byte> memory,
                                               const InstanceConfig& config);
-  // Fails if `memory` is not a control segment of this layout version.
+  // Fails if `memory` is not a control segment with this build's layout.
   static Result<SharedState> open(std::span<std::byte> memory);
 
   [[nodiscard]] const InstanceConfig& get_config() const { return header->config; }
@@ -73,7 +71,7 @@ struct SharedState {
   [[nodiscard]] Waiter& get_waiter(ServiceId service) const {
     return header->service_waiters[static_cast<std::size_t>(service)];
   }
-  // Returns the whole huge pages that only a pool of `end_index` frames needs for its descriptors,
+  // Returns the whole huge pages that only a pool of `end_index` frames needs of `frame_groups`,
   // beyond those of a pool of `first_index` frames.
   [[nodiscard]] std::span<std::byte> get_descriptor_memory(FrameIndex first_index,
                                                            FrameIndex end_index) const;
@@ -92,8 +90,10 @@ struct SharedState {
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
   std::span<Atomic<std::uint64_t>> access_samples;  // PageKeyHash; bit 0 is set for a write.
   std::span<Atomic<FrameIndex>> free_ring;
-  std::span<Atomic<std::uint32_t>> probation_ring;  // A frame index plus 1, or 0.
-  std::span<FrameDescriptor> descriptors;
+  std::span<FrameGroup> frame_groups;
+  FrameArray<&FrameGroup::descriptors> descriptors;
+  FrameArray<&FrameGroup::probation_ring> probation_ring;
+  std::span<Atomic<NodeIndex>> next_nodes;  // By node index: its successor in one of NodeLists.
   std::span<PageTableNode> nodes;
 };
 

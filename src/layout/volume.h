@@ -19,10 +19,10 @@ struct alignas(8) VolumeStatus {
   std::uint32_t page_count;
 };
 
-// One element of the volume table. Recovery and then the checkpointer write it, except `roots`.
+// One element of the volume table. Recovery and then the checkpointer write it. The wal_writer also
+// adds to `roots`.
 struct alignas(64) VolumeSlot {
   Atomic<VolumeStatus> status;
-  // The tree outlives a deleted volume, with every entry cleared, and serves the next one.
   std::array<Atomic<NodeIndex>, kRootsPerVolume> roots;
   // names[name_version % 2] is current. The writer fills the other one and then increments this.
   Atomic<std::uint32_t> name_version;

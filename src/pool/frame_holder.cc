@@ -83,10 +83,10 @@ bool FrameHolder::install_frame(FrameReference frame, PageKey key, Lsn lsn) {
   FrameDescriptor& descriptor = shared_.descriptors[frame.index];
   descriptor.key.store_release(key);
   descriptor.lsn.store_release(lsn);
-  Atomic<PageEntry>& entry = *page_table_.find_record(key).entry;
-  const PageEntry observed = entry.load();
-  if (!observed.is_stored_at(lsn) ||
-      !entry.compare_and_swap(observed, PageEntry::make_resident(frame))) {
+  Atomic<PageEntry>* entry = page_table_.find_record(key).entry;  // Null if the page was removed.
+  const PageEntry observed = entry == nullptr ? PageEntry() : entry->load();
+  if (entry == nullptr || !observed.is_stored_at(lsn) ||
+      !entry->compare_and_swap(observed, PageEntry::make_resident(frame))) {
     free_last_frame(frame);
     return false;
   }
@@ -116,8 +116,9 @@ bool FrameHolder::move_page(FrameReference source, FrameReference target) {
   target_descriptor.lsn.store_release(source_descriptor.lsn.load());
   target_descriptor.usage_count.store_release(source_descriptor.usage_count.load());
   target_descriptor.probation_index.store_release(kNoProbationIndex);
-  return page_table_.find_record(key).entry->compare_and_swap(get_previous_entry(source),
-                                                              PageEntry::make_resident(target));
+  Atomic<PageEntry>* entry = page_table_.find_record(key).entry;
+  return entry != nullptr &&
+         entry->compare_and_swap(get_previous_entry(source), PageEntry::make_resident(target));
 }
 
 bool FrameHolder::retire_frame(FrameIndex index, std::optional<FrameReference> target) {

@@ -1,8 +1,11 @@
 #include "pool/page_table.h"
 
+#include "pool/node_reclaimer.h"
+
 namespace pagepool {
 
 NodeIndex PageTable::allocate_node() {
+  if (const NodeIndex free_index = take_free_node(shared_); free_index != 0) return free_index;
   const NodeIndex index = shared_.header->last_node_index.load() + 1;
   if (index >= shared_.nodes.size()) return 0;
   const std::uint64_t populated_bytes =

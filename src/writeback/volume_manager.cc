@@ -25,6 +25,7 @@ VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const Data
       paths_(paths),
       checkpoint_writer_(checkpoint_writer),
       volume_table_(shared),
+      node_reclaimer_(shared),
       ready_channels_(shared, ServiceId::kCheckpointer) {
   // A predecessor may have died between a reply and its wake-up.
   const Channel& channel = shared.channels[operation_.channel_index];
@@ -43,6 +44,11 @@ VolumeId VolumeManager::get_excluded_volume() const {
 }
 
 Duration VolumeManager::run_step() {
+  const Duration timeout = advance_operation();
+  return node_reclaimer_.free_nodes() ? Duration::zero() : timeout;
+}
+
+Duration VolumeManager::advance_operation() {
   if (const std::optional<Status> result = task_.take_result()) handle_task_result(*result);
   if (task_.is_pending() || get_time() < retry_time_) return kMaxServiceSleep;
   switch (stage_) {
@@ -226,6 +232,7 @@ void VolumeManager::clear_entries() {
       free_frame(shared_, old_entry.get_frame(), FrameState::kResident);
     }
   }
+  if (!node_reclaimer_.unlink_nodes(id, operation_.request.page_count)) return;
   start_task(Stage::kRelease, [store = store_.get(), id] { return store->release_space(id); });
 }
 

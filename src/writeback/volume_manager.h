@@ -8,6 +8,7 @@
 #include "access/write_fence.h"
 #include "platform/background_task.h"
 #include "platform/clock.h"
+#include "pool/node_reclaimer.h"
 #include "pool/volume_table.h"
 #include "registry/channels.h"
 #include "storage/volume_store.h"
@@ -17,7 +18,7 @@ namespace pagepool {
 
 // Runs volume operations, one at a time, in the checkpointer. Each is made durable in the catalog
 // and then published. A truncation or deletion then waits for the writes in progress, clears the
-// removed pages' entries and frees the disk space.
+// removed pages' entries, and frees their page table nodes and their disk space.
 class VolumeManager {
  public:
   VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
@@ -32,6 +33,7 @@ class VolumeManager {
  private:
   enum class Stage : std::uint8_t { kIdle, kOpen, kPrepare, kCommit, kFence, kClear, kRelease };
 
+  Duration advance_operation();
   Duration start_next_request();
   Status resolve_request(VolumeRequest& request, std::uint32_t& old_page_count);
   Duration start_commit();
@@ -48,6 +50,7 @@ class VolumeManager {
   const DataPaths& paths_;
   const VolumeFileWriter& checkpoint_writer_;
   VolumeTable volume_table_;
+  NodeReclaimer node_reclaimer_;
   ReadyChannels ready_channels_;
   std::deque<ChannelIndex> channel_queue_;
   std::unique_ptr<VolumeStore> store_;  // Belongs to the task while one is pending.

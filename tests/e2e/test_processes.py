@@ -15,7 +15,7 @@ import pytest
 from harness.binaries import BUILD_DIRECTORY
 from harness.load import VerifiedLoad
 from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
-from harness.processes import pause_processes
+from harness.processes import get_segment_memory_bytes, pause_processes
 from harness.server_log import wait_for_log
 from harness.wait import wait_until
 
@@ -134,18 +134,28 @@ def test_crash_loop_is_slowed_down_and_ends_with_its_cause(server, tmp_path):
     write_pages(server.connect(), [1])
 
 
-def test_attach_with_another_layout_version_is_refused_while_workers_are_stopped(start_server):
+def test_attach_with_another_layout_is_refused_while_workers_are_stopped(start_server):
     server = start_server(stall_timeout="1h")
     with pause_processes(server.get_pids("worker")), socket.socket(socket.AF_UNIX) as connection:
         connection.connect(str(server.socket_path))
-        connection.sendall(b"\xffATTACH\n" + struct.pack("II", 999, 0))
-        assert b"but the library has version 999" in connection.recv(1024)
+        connection.sendall(b"\xffATTACH\n" + struct.pack("II", 0x999, 0))
+        assert b"but the library has layout 00000999" in connection.recv(1024)
 
 
-def get_segment_memory_bytes(creator_pid):
-    header, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
-    segments = [dict(zip(header, map(int, row), strict=True)) for row in rows]
-    return sum(segment["rss"] for segment in segments if segment["cpid"] == creator_pid)
+def test_library_with_another_layout_gets_an_error_and_no_slot(server):
+    library = ctypes.CDLL(str(BUILD_DIRECTORY / "libpagepool_other_layout.so"))
+    library.pagepool_get_last_error.restype = ctypes.c_char_p
+    handle = ctypes.c_void_p()
+    unsupported_version = -14
+
+    error_code = library.pagepool_attach(bytes(server.socket_path), ctypes.byref(handle))
+
+    assert (error_code, handle.value) == (unsupported_version, None)
+    assert (
+        b"use the libpagepool that was built with the server" in library.pagepool_get_last_error()
+    )
+    assert server.get_pids("attached") == []
+    write_pages(server.connect(), [1])
 
 
 def test_restart_frees_the_pool_that_an_idle_process_still_maps(server):

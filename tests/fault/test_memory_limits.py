@@ -15,6 +15,7 @@ from harness.background import BackgroundLoop
 from harness.failpoints import Action
 from harness.load import VerifiedLoad
 from harness.pages import MIB, PAGE_SIZE_BYTES, read_write_ids
+from harness.processes import get_segment_memory_bytes
 from harness.resizer import Resizer
 from harness.wait import wait_until
 
@@ -49,22 +50,15 @@ def cgroup():
     cgroup.directory.rmdir()
 
 
-def get_shared_memory_bytes(server):
-    """Returns what the kernel has allocated for the server's System V segments."""
-    names, *rows = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
-    segments = [dict(zip(names, map(int, row), strict=True)) for row in rows]
-    return sum(segment["rss"] for segment in segments if segment["cpid"] == server.process.pid)
-
-
 @contextlib.contextmanager
 def expect_memory_refusal(server):
     pids = sorted(server.get_pids())
     generation = server.get_status()["generation"]
-    allocated_bytes = get_shared_memory_bytes(server)
+    allocated_bytes = get_segment_memory_bytes(server.process.pid)
     with pytest.raises(redis.ResponseError, match="^REFUSED reason_code=insufficient_memory"):
         yield
     # The margin is for the buffers of new connections.
-    assert 128 * MIB <= get_shared_memory_bytes(server) <= allocated_bytes + 8 * MIB
+    assert 128 * MIB <= get_segment_memory_bytes(server.process.pid) <= allocated_bytes + 8 * MIB
     assert sorted(server.get_pids()) == pids
     assert server.resize_pool(192 * MIB)["generation"] == generation + 1
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 from harness.binaries import BUILD_DIRECTORY
 
@@ -30,3 +31,9 @@ def pause_processes(pids):
             os.kill(pid, signal.SIGSTOP)
             stack.callback(os.kill, pid, signal.SIGCONT)
         yield
+
+
+def get_segment_memory_bytes(creator_pid):
+    header, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
+    segments = [dict(zip(header, map(int, row), strict=True)) for row in rows]
+    return sum(segment["rss"] for segment in segments if segment["cpid"] == creator_pid)

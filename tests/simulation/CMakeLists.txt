@@ -6,6 +6,8 @@ endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})
 add_library(pagepool_simulated_modules STATIC ${production_sources})
 target_compile_definitions(pagepool_simulated_modules PUBLIC PAGEPOOL_SIMULATION)
+set_source_files_properties(${PROJECT_SOURCE_DIR}/src/layout/fingerprint.cc PROPERTIES
+                            COMPILE_DEFINITIONS PAGEPOOL_LAYOUT_SOURCE_HASH=0)
 target_include_directories(pagepool_simulated_modules PUBLIC ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(pagepool_simulated_modules PUBLIC fmt isal)
 

@@ -1,5 +1,7 @@
 #include "simulation/scenario.h"
 
+#include <set>
+
 #include "access/write_fence.h"
 #include "base/log.h"
 #include "platform/wait.h"
@@ -57,6 +59,31 @@ void check_frames(const SharedState& shared) {
   for (const ProcessSlot& slot : shared.slots) {
     SIMULATION_REQUIRE(slot.state.load() == SlotState::kFree || slot.liveness.is_held(),
                        "the slot of pid {} leaked", slot.pid.load());
+  }
+}
+
+// A node that is listed or linked twice would serve two volumes.
+void check_nodes(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  std::set<NodeIndex> indexes;
+  const auto add_node = [&](NodeIndex index) {
+    SIMULATION_REQUIRE(indexes.insert(index).second, "page table node {} is used twice", index);
+  };
+  const NodeLists& lists = shared.header->node_lists;
+  for (NodeIndex index : {lists.first_unlinked.load(), lists.first_free.load()}) {
+    for (; index != 0; index = shared.next_nodes[index].load()) {
+      add_node(index);
+      for (const Atomic<PageEntry>& entry : shared.nodes[index].leaf.entries) {
+        SIMULATION_REQUIRE(entry.load() == PageEntry(), "free node {} is not empty", index);
+      }
+    }
+  }
+  for (const VolumeSlot& volume : shared.volumes) {  // Each has at most one leaf.
+    NodeIndex index = volume.roots[0].load();
+    for (int level = 0; level < 3 && index != 0; ++level) {
+      add_node(index);
+      index = shared.nodes[index].branch.children[0].load();
+    }
   }
 }
 
@@ -198,6 +225,7 @@ class Scenario {
           }
           sleep_for(20ms);
           check_frames(instance.shared);
+          check_nodes(instance.shared);
         },
         "the last resizes");
     supervisor.verify_pages();

@@ -27,12 +27,7 @@ Result<AttachRequest> receive_request(const FileDescriptor& socket) {
   if (size_bytes != sizeof(request) || request.magic != kAttachMagic) {
     return make_error(ErrorCode::kProtocol, "invalid attach request of {} bytes", size_bytes);
   }
-  if (request.layout_version != kLayoutVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the server has shared-memory layout version {}, but the library has version "
-                      "{}; use the same release for both",
-                      kLayoutVersion, request.layout_version);
-  }
+  PAGEPOOL_TRY(check_layout_fingerprints(get_layout_fingerprint(), request.layout_fingerprint));
   return request;
 }
 

@@ -79,7 +79,7 @@ Status release_page_table(const SharedState& shared) {
   for (const ProcessSlot& slot : shared.get_used_slots()) {
     if (slot.liveness.is_held() && slot.step_count.load() % 2 == 1) return {};
   }
-  PAGEPOOL_TRY(release_memory(std::as_writable_bytes(shared.descriptors)));
+  PAGEPOOL_TRY(release_memory(std::as_writable_bytes(shared.frame_groups)));
   return release_memory(std::as_writable_bytes(shared.nodes));
 }
 

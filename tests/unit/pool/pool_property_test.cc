@@ -27,9 +27,11 @@ class PoolProperty : public PoolFixture {
   }
 
   std::uint32_t count_frames(FrameState state) {
-    return std::ranges::count_if(
-        shared_.descriptors.first(kExtentFrameCount),
-        [&](const FrameDescriptor& frame) { return frame.status.load().state == state; });
+    std::uint32_t frame_count = 0;
+    for (FrameIndex index = 0; index < kExtentFrameCount; ++index) {
+      frame_count += shared_.descriptors[index].status.load().state == state ? 1 : 0;
+    }
+    return frame_count;
   }
 };
 

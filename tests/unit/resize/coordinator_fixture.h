@@ -140,8 +140,8 @@ class CoordinatorTest : public PoolFixture {
     const FrameIndex frame_count = extent_count * kExtentFrameCount;
     EXPECT_EQ(shared_.header->allocator.allocation_limit.load(), frame_count);
     EXPECT_EQ(count_allocated_bytes(), extent_count * kExtentBytes);
-    for (const FrameDescriptor& descriptor : shared_.descriptors.first(frame_count)) {
-      const FrameState state = descriptor.status.load().state;
+    for (FrameIndex index = 0; index < frame_count; ++index) {
+      const FrameState state = shared_.descriptors[index].status.load().state;
       ASSERT_TRUE(state == FrameState::kFree || state == FrameState::kResident);
     }
     for (std::uint32_t number = 0; number < page_count_; ++number) {

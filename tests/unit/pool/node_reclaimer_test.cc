@@ -1,0 +1,107 @@
+#include "pool/node_reclaimer.h"
+
+#include "support/pool_fixture.h"
+
+namespace pagepool {
+namespace {
+
+class NodeReclaimerTest : public PoolFixture {
+ protected:
+  static constexpr VolumeId kOtherVolumeId = kVolumeId + 1;
+
+  NodeReclaimerTest() {
+    config_.volume_capacity = 2;
+    config_.page_table_node_capacity = 8192;
+    create_pool(/*extent_count=*/1);
+  }
+
+  void write_leaves(VolumeId volume_id, std::uint32_t leaf_count) {
+    for (std::uint32_t index = 0; index < leaf_count; ++index) {
+      ASSERT_TRUE(page_table_.restore_version({volume_id, index * kPagesPerLeaf}, {kFirstLsn}));
+    }
+  }
+
+  // Removes the pages of write_leaves() from `page_count` on.
+  void truncate_volume(VolumeId volume_id, std::uint32_t page_count) {
+    for (PageKey key{volume_id, static_cast<std::uint32_t>(round_up(page_count, kPagesPerLeaf))};
+         page_table_.find_record(key).entry != nullptr; key.page_number += kPagesPerLeaf) {
+      page_table_.find_record(key).entry->store({});
+    }
+    while (!reclaimer_.unlink_nodes(volume_id, page_count)) {
+    }
+  }
+
+  // Runs `reclaimer` until it is idle, and then empties the free list.
+  std::uint32_t take_free_nodes(NodeReclaimer& reclaimer) {
+    while (reclaimer.free_nodes()) {
+    }
+    std::uint32_t node_count = 0;
+    while (take_free_node(shared_) != 0) ++node_count;
+    return node_count;
+  }
+
+  PageTable page_table_{shared_};
+  NodeReclaimer reclaimer_{shared_};
+};
+
+TEST_F(NodeReclaimerTest, AnotherVolumeReusesTheNodesOfADeletedOne) {
+  constexpr std::uint32_t kLeafCount = 5000;  // Over half of the capacity, and of several steps.
+  for (const VolumeId volume_id : {kVolumeId, kOtherVolumeId}) {
+    write_leaves(volume_id, kLeafCount);
+    EXPECT_EQ(page_table_.load_lsn({volume_id, 1}), kUnwrittenLsn);
+    truncate_volume(volume_id, /*page_count=*/0);
+    while (reclaimer_.free_nodes()) {
+    }
+    EXPECT_EQ(shared_.header->last_node_index.load(), kLeafCount + 6);
+  }
+}
+
+TEST_F(NodeReclaimerTest, TruncationKeepsTheLeafOfTheLastPage) {
+  write_leaves(kVolumeId, /*leaf_count=*/1030);
+  truncate_volume(kVolumeId, /*page_count=*/kPagesPerLeaf + 1);
+
+  EXPECT_EQ(take_free_nodes(reclaimer_), 1028 + 1);  // The second lower branch too.
+  EXPECT_EQ(page_table_.load_lsn({kVolumeId, 0}), kFirstLsn);
+  EXPECT_EQ(page_table_.load_lsn({kVolumeId, kPagesPerLeaf}), kFirstLsn);
+}
+
+TEST_F(NodeReclaimerTest, NodesStayUnusedUntilARunningStepEndsEvenForASuccessor) {
+  write_leaves(kVolumeId, /*leaf_count=*/1);
+  participant_->begin_step();
+  truncate_volume(kVolumeId, /*page_count=*/0);
+  EXPECT_EQ(take_free_nodes(reclaimer_), 0);
+  NodeReclaimer successor(shared_);
+  EXPECT_EQ(take_free_nodes(successor), 0);
+  participant_->end_step();
+
+  const ScopedStep later_step(*participant_);
+  EXPECT_EQ(take_free_nodes(successor), 3);
+}
+
+TEST_F(NodeReclaimerTest, NodesUnlinkedDuringAGracePeriodWaitForTheNextOne) {
+  write_leaves(kVolumeId, /*leaf_count=*/1);
+  write_leaves(kOtherVolumeId, /*leaf_count=*/10);
+  truncate_volume(kVolumeId, /*page_count=*/0);
+  ASSERT_TRUE(reclaimer_.free_nodes());
+  participant_->begin_step();
+  truncate_volume(kOtherVolumeId, /*page_count=*/0);
+
+  const std::uint32_t early_node_count = take_free_nodes(reclaimer_);
+  EXPECT_LE(early_node_count, 3);
+  participant_->end_step();
+  EXPECT_EQ(early_node_count + take_free_nodes(reclaimer_), 3 + 12);
+}
+
+TEST_F(NodeReclaimerTest, RollbackFreesTheRetiredFrameOfADeletedVolume) {
+  access_page(/*page_number=*/0);
+  const FrameIndex frame_index = find_frame(/*page_number=*/0).value();
+  FrameHolder holder(*participant_);
+  ASSERT_TRUE(holder.retire_frame(frame_index, std::nullopt));
+  truncate_volume(kVolumeId, /*page_count=*/0);
+
+  holder.restore_frame(frame_index);
+  EXPECT_EQ(shared_.descriptors[frame_index].status.load().state, FrameState::kFree);
+}
+
+}  // namespace
+}  // namespace pagepool
