@@ -37,3 +37,17 @@ others do, so it adds transitions but no reachable state, and safety cannot depe
 ## Results
 
 The model found no bug in the protocol. Each of the three safety mutants fails within 1,700 states.
+
+## Paced admission
+
+The coordinator lets slots act on the switch barrier, and on the barrier after a shrink's commit, one by
+one. The model has `admitted_slot_count`, its store before the barrier's, and a separate load of it.
+
+This needed a weaker assertion. The coordinator can arrive for an attached process that it has not
+admitted, and during the release of a shrink that process can then run a step with its old, larger
+mapping. The model now asserts that only an attached process does so, that no step is deferred once the
+resize has completed, and as before that no access touches released memory. Without the wake round in the
+release, the second assertion fails after 1,452 states.
+
+The three searches of CI grew to 1,070,638, 3,305,755 and 416,487 states in concurrent mode, and to
+901,078, 2,487,588 and 353,527 in blocking mode. They found no error. The 2, 2, 2 search was not repeated.

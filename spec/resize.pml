@@ -31,7 +31,8 @@ mtype:Phase = { IDLE, PREPARE, START_BARRIER, SWITCH_BARRIER, COMMIT, RELEASE, R
 mtype:BarrierKind = { NO_BARRIER, START, SWITCH };
 mtype:SlotState = { SLOT_FREE, RESERVED, ACTIVE, FENCED, ENDED };
 mtype:FrameState = { FRAME_FREE, HELD, RESIDENT, RETIRED };
-mtype:Position = { JOIN, SAFE_POINT, LOAD_BARRIER, MAP, ARRIVE, PAUSE, IN_STEP, CLAIM, ACCESS };
+mtype:Position = { JOIN, SAFE_POINT, LOAD_ADMISSION, LOAD_BARRIER, MAP, ARRIVE, PAUSE, IN_STEP,
+                   CLAIM, ACCESS };
 
 typedef Slot {
   mtype:SlotState state = SLOT_FREE;
@@ -44,6 +45,7 @@ typedef Slot {
   bit has_loaded_barrier; /* The barrier that it loaded last is current. */
   bit loaded_size;
   bit holds_frame;
+  bit is_deferred; /* The step began before the slot was admitted, and keeps the old mapping. */
   mtype:Position position = JOIN;
   byte mapped_generation
 };
@@ -54,6 +56,7 @@ mtype:BarrierKind barrier_kind = NO_BARRIER;
 mtype:FrameState frame_state = RETIRED;
 bit barrier_size, committed_size, allocation_limit, is_populated;
 byte committed_generation, manifest_generation;
+byte admitted_slot_count = SLOT_COUNT;
 
 /* ResizeOperation, which outlives a coordinator. */
 mtype:Phase phase = IDLE;
@@ -66,7 +69,19 @@ byte action_index, scan_index;
 byte started_resize_count, fault_count;
 hidden byte loop_index;
 
+#define IS_DUE(expected_phase, index) (phase == expected_phase && action_index == index)
+
+/* The publications after which slots are admitted one by one. A separate step has stored the 0. */
+#ifdef BLOCKING
+#define IS_SWITCH_STAGGERED false
+#else
+#define IS_SWITCH_STAGGERED (IS_DUE(SWITCH_BARRIER, 0) && barrier_kind != SWITCH)
+#endif
+#define IS_STAGGERED (IS_SWITCH_STAGGERED || IS_DUE(COMMIT, 4) && target_size == SMALL)
+#define MAY_PUBLISH (!IS_STAGGERED || admitted_slot_count == 0)
+
 inline publish_barrier(kind, size) {
+  admitted_slot_count = (IS_STAGGERED -> 0 : SLOT_COUNT);
   barrier_kind = kind;
   barrier_size = size;
   for (loop_index : 0 .. SLOT_COUNT - 1) {
@@ -99,7 +114,12 @@ end:
 #ifndef WITHOUT_STEP_FENCE
        slot.is_in_step = true;
 #endif
-       slot.position = LOAD_BARRIER }
+       slot.position = LOAD_ADMISSION }
+  :: d_step { IS_AT(LOAD_ADMISSION) ->
+       slot.is_deferred = (slot_index >= admitted_slot_count);
+       assert(!slot.is_deferred || phase != IDLE); /* P2: not once the resize has completed. */
+       slot.is_in_step = slot.is_in_step || slot.is_deferred;
+       slot.position = (slot.is_deferred -> IN_STEP : LOAD_BARRIER) }
   :: d_step { IS_AT(LOAD_BARRIER) ->
        slot.position = (slot.has_loaded_barrier -> PAUSE : MAP);
        slot.has_loaded_barrier = true;
@@ -122,7 +142,9 @@ end:
        slot.position = IN_STEP }
   /* A request: a hit, or a miss that may allocate the frame, or one that needs neither. */
   :: atomic { IS_AT(IN_STEP) ->
-       assert(slot.mapped_generation >= committed_generation); /* P2, P3 */
+       /* P2, P3. The coordinator may have arrived for an attached process that it has not admitted. */
+       assert(slot.mapped_generation >= committed_generation || slot.is_deferred && slot.is_attached);
+       slot.is_deferred = false;
        if
        :: frame_state == RESIDENT -> slot.position = ACCESS
        :: allocation_limit == LARGE -> slot.position = CLAIM
@@ -143,7 +165,6 @@ end:
   od
 }
 
-#define IS_DUE(expected_phase, index) (phase == expected_phase && action_index == index)
 #define IS_SCANNING (IS_DUE(START_BARRIER, 1) || IS_DUE(SWITCH_BARRIER, 1))
 #define IS_PROXYING (IS_DUE(START_BARRIER, 2) || IS_DUE(SWITCH_BARRIER, 2))
 #define scanned slots[scan_index]
@@ -167,7 +188,12 @@ end:
        action_index++ }
   :: d_step { IS_DUE(PREPARE, 2) -> enter_phase(START_BARRIER) }
 
-  :: d_step { IS_DUE(START_BARRIER, 0) || IS_DUE(SWITCH_BARRIER, 0) ->
+  :: d_step { !MAY_PUBLISH -> admitted_slot_count = 0 }
+  /* WakeRound */
+  :: d_step { (IS_SCANNING || IS_DUE(RELEASE, 0)) && admitted_slot_count < SLOT_COUNT ->
+       admitted_slot_count++ }
+
+  :: d_step { (IS_DUE(START_BARRIER, 0) || IS_DUE(SWITCH_BARRIER, 0)) && MAY_PUBLISH ->
        if
        :: phase == START_BARRIER && barrier_kind != START -> publish_barrier(START, committed_size)
        :: phase == SWITCH_BARRIER && barrier_kind != SWITCH -> publish_barrier(SWITCH, target_size)
@@ -189,10 +215,10 @@ end:
        scanned.has_arrived = true;
        scan_index++;
        action_index-- }
-  :: d_step { IS_SCANNING && scan_index == SLOT_COUNT ->
+  :: d_step { IS_SCANNING && scan_index == SLOT_COUNT && admitted_slot_count == SLOT_COUNT ->
        enter_phase((phase == START_BARRIER -> SWITCH_BARRIER : COMMIT)) }
 
-  :: d_step { IS_DUE(COMMIT, 0) || IS_DUE(COMMIT, 4) ->
+  :: d_step { (IS_DUE(COMMIT, 0) || IS_DUE(COMMIT, 4)) && MAY_PUBLISH ->
        publish_barrier(NO_BARRIER, target_size);
        action_index++ }
   :: d_step { IS_DUE(COMMIT, 1) -> manifest_generation = old_generation + 1; action_index++ }
@@ -203,7 +229,11 @@ end:
        action_index++ }
   :: d_step { IS_DUE(COMMIT, 3) -> allocation_limit = target_size; action_index++ }
   :: d_step { IS_DUE(COMMIT, 5) -> enter_phase(RELEASE) }
-  :: d_step { IS_DUE(RELEASE, 0) -> is_populated = (target_size == LARGE); action_index++ }
+  :: d_step { (IS_DUE(RELEASE, 0)
+#ifndef WITHOUT_REVOCATION_WAIT
+              && admitted_slot_count == SLOT_COUNT
+#endif
+       ) -> is_populated = (target_size == LARGE); action_index++ }
 
   :: d_step { IS_DUE(ROLLBACK, 0) -> publish_barrier(NO_BARRIER, !target_size); action_index++ }
   :: d_step { IS_DUE(ROLLBACK, 1) ->
@@ -242,6 +272,7 @@ end:
        slot.has_loaded_barrier = false;
        slot.loaded_size = SMALL;
        slot.holds_frame = false;
+       slot.is_deferred = false;
        slot.position = JOIN;
        slot.mapped_generation = 0 }
   od

@@ -1,5 +1,6 @@
 """Checks spec/resize.pml exhaustively with Spin, and shows that the check finds planted bugs."""
 
+import re
 import subprocess
 
 import pytest
@@ -56,6 +57,11 @@ def test_mutant_lets_a_process_serve_from_an_old_generation(tmp_path, mode, muta
     report = check_model(tmp_path, mode, mutant)
     assert "assertion violated" in report
     assert "mapped_generation>=committed_generation" in report
+
+
+def test_mutant_completes_a_shrink_before_every_process_is_admitted(tmp_path):
+    report = check_model(tmp_path, "WITHOUT_REVOCATION_WAIT")
+    assert re.search(r"assertion violated.*is_deferred.*phase", report)
 
 
 def test_mutant_without_a_watchdog_never_ends_a_resize(tmp_path):
