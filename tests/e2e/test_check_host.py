@@ -1,6 +1,5 @@
 """pagepool check-host, on this host and under reduced limits."""
 
-import ctypes
 import json
 import resource
 import signal
@@ -9,8 +8,7 @@ import tempfile
 import pytest
 
 from harness.binaries import run_cli
-
-PR_SET_THP_DISABLE = 41
+from harness.processes import disable_transparent_huge_pages
 
 
 def check_host(directory, *arguments, pool_size="64MiB", **options):
@@ -60,9 +58,7 @@ def test_low_limit_is_reported_with_its_remedy(tmp_path, limit, value, name, out
 
 
 def test_disabled_transparent_huge_pages_are_detected(tmp_path):
-    report = check_host(
-        tmp_path, preexec_fn=lambda: ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
-    )
+    report = check_host(tmp_path, preexec_fn=disable_transparent_huge_pages)
     check = report["huge_pages"]
     assert check["outcome"] == ("ok" if check["message"] == "hugetlb pages" else "warning")
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import sqlite3
@@ -69,6 +70,42 @@ def test_sqlite_database_with_a_partial_last_page_is_exported_identically(stoppe
     assert "has data after that offset" in result.stderr
     run_volume_command(stopped_server, "export", *arguments, "--size", len(contents))
     assert path.read_bytes() == contents
+
+
+def run_postgres_program(*command, sql=""):
+    # PostgreSQL refuses to run as root.
+    prefix = ["unshare", "--map-user=1"] if os.geteuid() == 0 else []
+    return subprocess.check_output([*prefix, *command], input=sql, text=True)
+
+
+def test_postgresql_heap_file_is_served_and_exported_identically(stopped_server, tmp_path):
+    cluster_directory = tmp_path / "cluster"
+
+    def query_value(sql):
+        output = run_postgres_program(
+            "postgres", "--single", "-D", cluster_directory, "postgres", sql=sql
+        )
+        return re.search(r'value = "(.*)"', output)[1]
+
+    run_postgres_program(
+        "initdb", "--no-sync", "--no-locale", "--data-checksums", cluster_directory
+    )
+    heap_path = cluster_directory / query_value(
+        "CREATE TABLE items AS SELECT n, md5(n::text) FROM generate_series(1, 100000) AS n\n"
+        "SELECT pg_relation_filepath('items') AS value\n"
+    )
+    contents = heap_path.read_bytes()
+    assert len(contents) > 500 * PAGE_SIZE_BYTES
+
+    run_volume_command(stopped_server, "adopt", "heap", heap_path)
+    assert not heap_path.exists()
+    keys = [f"heap:{page_number}" for page_number in range(len(contents) // PAGE_SIZE_BYTES)]
+    assert b"".join(stopped_server.start().connect().mget(keys)) == contents
+    stopped_server.stop()
+    run_volume_command(stopped_server, "export", "heap", heap_path)
+
+    assert heap_path.read_bytes() == contents
+    assert query_value("SELECT count(*) AS value FROM items WHERE md5 = md5(n::text)\n") == "100000"
 
 
 def test_invalid_arguments_change_no_file(stopped_server, input_path, tmp_path):

@@ -1,7 +1,9 @@
 """Refusals and rollbacks leave neither memory allocated nor frames unusable (P5)."""
 
 import contextlib
+import fcntl
 import functools
+import mmap
 import os
 import signal
 from pathlib import Path
@@ -15,7 +17,7 @@ from harness.background import BackgroundLoop
 from harness.failpoints import Action
 from harness.load import VerifiedLoad
 from harness.pages import MIB, PAGE_SIZE_BYTES, read_write_ids
-from harness.processes import get_segment_memory_bytes
+from harness.processes import disable_transparent_huge_pages, get_segment_memory_bytes
 from harness.resizer import Resizer
 from harness.wait import wait_until
 
@@ -100,6 +102,52 @@ def test_grow_beyond_the_host_memory_is_refused(start_server, modes):
         server.resize_pool(size_bytes, "DRYRUN")
     with VerifiedLoad(server), expect_memory_refusal(server):
         server.resize_pool(size_bytes)
+
+
+HUGETLB_DIRECTORY = Path("/sys/kernel/mm/hugepages/hugepages-2048kB")
+HUGE_PAGE_BYTES = 2 * MIB
+
+
+def read_hugetlb_bytes(name):
+    return int((HUGETLB_DIRECTORY / name).read_text()) * HUGE_PAGE_BYTES
+
+
+@pytest.fixture
+def preallocated_huge_pages():
+    """Other servers ignore these pages, because they prefer transparent huge pages."""
+    count_path = HUGETLB_DIRECTORY / "nr_hugepages"
+    with count_path.open() as count_file:
+        fcntl.flock(count_file, fcntl.LOCK_EX)
+        page_count = int(count_file.read())
+        count_path.write_text(str(page_count + 256 * MIB // HUGE_PAGE_BYTES))
+        yield
+        count_path.write_text(str(page_count))
+
+
+def test_grow_beyond_the_hugetlb_pages_is_refused(preallocated_huge_pages, create_server):
+    server = create_server(failpoints=True, stall_timeout="60s")
+    server.start(preexec_fn=disable_transparent_huge_pages)
+    assert server.get_status()["page_backing"] == "hugetlb"
+    available_bytes = sum(map(read_hugetlb_bytes, ["free_hugepages", "nr_overcommit_hugepages"]))
+    map_hugetlb = 0x40000
+
+    with VerifiedLoad(server) as load:
+        with expect_memory_refusal(server):
+            server.resize_pool(128 * MIB + available_bytes + 64 * MIB)
+        server.resize_pool(128 * MIB)
+
+        # Another program reserves all but 32 MiB after the grow was admitted.
+        client = server.connect()
+        rule = server.failpoints.arm("coordinator.prepare", Action.STOP)
+        with expect_memory_refusal(server):
+            client.connection.send_command("POOL.RESIZE", 256 * MIB)
+            coordinator = psutil.Process(rule.wait_until_fired())
+            wait_until(lambda: coordinator.status() == psutil.STATUS_STOPPED)
+            with mmap.mmap(-1, available_bytes - 32 * MIB, mmap.MAP_PRIVATE | map_hugetlb):
+                coordinator.resume()
+                client.connection.read_response()
+        load.write_all_pages()
+    assert server.get_status()["restart_count"] == 0
 
 
 def count_cacheable_pages(server, page_count):

@@ -1,6 +1,7 @@
 """Starts and pauses processes for the duration of a `with` block."""
 
 import contextlib
+import ctypes
 import os
 import signal
 import subprocess
@@ -37,3 +38,8 @@ def get_segment_memory_bytes(creator_pid):
     header, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
     segments = [dict(zip(header, map(int, row), strict=True)) for row in rows]
     return sum(segment["rss"] for segment in segments if segment["cpid"] == creator_pid)
+
+
+def disable_transparent_huge_pages():
+    pr_set_thp_disable = 41
+    assert ctypes.CDLL(None).prctl(pr_set_thp_disable, 1, 0, 0, 0) == 0
