@@ -1,7 +1,10 @@
 """T14: the memory beyond the frames, by component, extrapolated from four configurations."""
 
+import os
 import re
+import signal
 import statistics
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
@@ -15,15 +18,18 @@ MAX_PERCENT = 4
 
 SMALL_PAGE_BYTES = 4096
 ENTRIES_PER_PAGE_TABLE = 512
-SAMPLED_PROCESS_COUNT = 24
+PAGES_PER_DIRECTORY = ENTRIES_PER_PAGE_TABLE**2  # A directory is a page table of the second level.
+PRESENT_BIT_PATTERN = re.compile(rb"[\x80-\xff]")  # In the high byte of an entry of pagemap.
+SAMPLED_PROCESS_COUNT = 4
 
 SEGMENTS = "shared segments MiB"
 SERVER_PROCESSES = "server processes MiB"
-PAGE_TABLES = "page tables KiB/process"
+SEGMENT_PAGE_TABLES = "segment page tables KiB/process"
+# With the remaining page tables, whose number varies with address space randomization.
 PRIVATE = "private KiB/process"
 # The load generator's record of writes, 8 bytes per page of data, is not part of pagepool.
-GENERATOR_PAGE_TABLES = "generator's page tables KiB/process"
-PRODUCT_METRICS = [SEGMENTS, SERVER_PROCESSES, PAGE_TABLES, PRIVATE]
+GENERATOR_PAGE_TABLES = "generator page tables KiB/process"
+PRODUCT_METRICS = [SEGMENTS, SERVER_PROCESSES, SEGMENT_PAGE_TABLES, PRIVATE]
 
 
 def read_process_kib(pid: int) -> tuple[int, int]:
@@ -33,20 +39,46 @@ def read_process_kib(pid: int) -> tuple[int, int]:
     return page_table_kib, private_kib
 
 
-def read_generator_page_table_kib(pid: int) -> int:
-    """Counts the page tables of shared anonymous mappings, which the library does not create."""
-    maps = Path(f"/proc/{pid}/maps").read_text()
-    table_numbers: set[int] = set()
+def find_mapped_tables(pid: int, first_page: int, end_page: int) -> Iterator[int]:
+    """Yields the number of each 2 MiB range that has a present page."""
     with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pagemap:
-        for addresses in re.findall(r"^(\w+)-(\w+) .* /dev/zero \(deleted\)$", maps, re.MULTILINE):
-            first_page, end_page = (int(address, 16) // SMALL_PAGE_BYTES for address in addresses)
-            pagemap.seek(first_page * 8)
-            high_bytes = pagemap.read((end_page - first_page) * 8)[7::8]
-            table_numbers.update(
-                (first_page + present_page.start()) // ENTRIES_PER_PAGE_TABLE
-                for present_page in re.finditer(rb"[\x80-\xff]", high_bytes)
-            )
-    return len(table_numbers) * SMALL_PAGE_BYTES // 1024
+        for start_page in range(first_page, end_page, PAGES_PER_DIRECTORY):
+            pagemap.seek(start_page * 8)
+            high_bytes = pagemap.read(min(end_page - start_page, PAGES_PER_DIRECTORY) * 8)[7::8]
+            index = len(high_bytes) if high_bytes.isascii() else 0
+            while present_page := PRESENT_BIT_PATTERN.search(high_bytes, index):
+                table_number = (start_page + present_page.start()) // ENTRIES_PER_PAGE_TABLE
+                yield table_number
+                index = (table_number + 1) * ENTRIES_PER_PAGE_TABLE - start_page
+
+
+def read_page_table_kib(pid: int, path_prefix: str) -> int:
+    """Returns the size of the two lowest levels of page tables for mappings with such a path."""
+    pattern = rf"^(\w+)-(\w+) r.* {path_prefix}.*\n((?:[A-Z].*\n)+)"
+    table_numbers: set[int] = set()
+    huge_page_count = 0
+    for *addresses, fields in re.findall(pattern, Path(f"/proc/{pid}/smaps").read_text(), re.M):
+        page_numbers = (int(address, 16) // SMALL_PAGE_BYTES for address in addresses)
+        table_numbers.update(find_mapped_tables(pid, *page_numbers))
+        huge_kib = sum(map(int, re.findall(r"(?:PmdMapped|_Hugetlb):\s+(\d+)", fields)))
+        huge_page_count += huge_kib // 2048
+    directory_count = len({number // ENTRIES_PER_PAGE_TABLE for number in table_numbers})
+    return (len(table_numbers) - huge_page_count + directory_count) * SMALL_PAGE_BYTES // 1024
+
+
+def read_client_kib(pid: int) -> Metrics:
+    os.kill(pid, signal.SIGSTOP)  # Otherwise it maps pages between the reads of two files.
+    try:
+        segment_kib = read_page_table_kib(pid, "/SYSV")
+        generator_kib = read_page_table_kib(pid, "/dev/zero")
+        private_kib = sum(read_process_kib(pid)) - segment_kib - generator_kib
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    return {
+        SEGMENT_PAGE_TABLES: segment_kib,
+        PRIVATE: private_kib,
+        GENERATOR_PAGE_TABLES: generator_kib,
+    }
 
 
 def read_segment_bytes(creator_pids: set[int]) -> int:
@@ -61,20 +93,11 @@ def read_overhead(bench_pid: int, pool_bytes: int) -> Metrics:
     processes = psutil.Process(bench_pid).children(recursive=True)
     client_pids = {process.pid for process in processes if process.name() == "pp:bench_client"}
     server_pids = {process.pid for process in processes} - client_pids
-    client_sizes = [
-        (*read_process_kib(pid), read_generator_page_table_kib(pid))
-        for pid in sorted(client_pids)[-SAMPLED_PROCESS_COUNT:]
-    ]
-    page_table_kib, private_kib, generator_kib = map(
-        statistics.mean, zip(*client_sizes, strict=True)
-    )
+    clients = [read_client_kib(pid) for pid in sorted(client_pids)[-SAMPLED_PROCESS_COUNT:]]
     return {
         SEGMENTS: (read_segment_bytes(server_pids) - pool_bytes) / MIB,
         SERVER_PROCESSES: sum(sum(read_process_kib(pid)) for pid in server_pids) / 1024,
-        PAGE_TABLES: page_table_kib - generator_kib,
-        PRIVATE: private_kib,
-        GENERATOR_PAGE_TABLES: generator_kib,
-    }
+    } | {metric: statistics.mean(client[metric] for client in clients) for metric in clients[0]}
 
 
 def measure_overhead(
@@ -85,6 +108,7 @@ def measure_overhead(
         f"--transport=library --touch-pool --clients={process_count} --small-pool={pool_bytes} "
         f"--data-size={data_bytes} --wal-size=256MiB --read-rate={20 * process_count} "
         f"--write-rate={3 * process_count} --duration={environment.scale.phase_seconds}",
+        allows_slow_requests=True,  # Of the stopped clients.
         observe_measurement=lambda pid: metrics.update(read_overhead(pid, pool_bytes)),
     )
     return metrics
