@@ -1,12 +1,15 @@
-"""Times SQLite on the pagepool VFS beside stock SQLite in WAL mode with synchronous=FULL."""
+"""Times SQLite on the pagepool VFS in both journal modes, beside stock SQLite in WAL mode."""
 
 import argparse
 import contextlib
 import dataclasses
 import itertools
+import math
 import multiprocessing
+import multiprocessing.synchronize
 import os
 import random
+import signal
 import sqlite3
 import statistics
 import subprocess
@@ -151,7 +154,8 @@ def draw_row_ids() -> list[int]:
 @contextlib.contextmanager
 def start_server(build_directory: Path, data_directory: Path) -> Iterator[None]:
     command = [str(build_directory / "pagepool"), "serve", "--data-dir", str(data_directory)]
-    command += ["--init", "--pool-size", "512MiB", "--workers", "1", "--listen", "127.0.0.1:0"]
+    pool_size = f"{512 * math.ceil(table_row_count / DEFAULT_ROW_COUNT)}MiB"
+    command += ["--init", "--pool-size", pool_size, "--workers", "1", "--listen", "127.0.0.1:0"]
     with subprocess.Popen(command) as server:
         try:
             while not (data_directory / "pagepool.sock").exists() and server.poll() is None:
@@ -159,6 +163,28 @@ def start_server(build_directory: Path, data_directory: Path) -> Iterator[None]:
             yield
         finally:
             server.terminate()
+
+
+def run_idle_client(uris: list[str], ready: multiprocessing.synchronize.Semaphore) -> None:
+    with contextlib.ExitStack() as stack:
+        for uri in uris:
+            read_one_row(stack.enter_context(open_database(uri)), 0)
+        ready.release()
+        signal.pause()
+
+
+@contextlib.contextmanager
+def keep_idle_connections(uris: list[str], process_count: int) -> Iterator[None]:
+    context = multiprocessing.get_context("fork")
+    ready = context.Semaphore(0)
+    with contextlib.ExitStack() as stack:
+        for _ in range(process_count):
+            process = context.Process(target=run_idle_client, args=(uris, ready))
+            process.start()
+            stack.callback(process.kill)
+            if not ready.acquire(timeout=60):
+                raise TimeoutError("an idle process did not open the databases within 60 s")
+        yield
 
 
 def format_rates(rates: list[float]) -> str:
@@ -178,6 +204,9 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="alternating runs of each system")
     parser.add_argument("--workload", default="", help="a part of the names of the workloads")
     parser.add_argument("--rows", type=int, default=DEFAULT_ROW_COUNT, help="rows in the table")
+    parser.add_argument(
+        "--idle-processes", type=int, default=0, help="others with the databases open"
+    )
     options = parser.parse_args()
     if options.rows < SCAN_ROW_COUNT:
         parser.error(f"--rows must be at least {SCAN_ROW_COUNT}")
@@ -191,19 +220,25 @@ def main() -> None:
         tempfile.TemporaryDirectory(dir=options.data_dir) as directory,
         start_server(options.build_dir, Path(directory, "pool")),
     ):
-        pagepool_uri = f"file:speed?vfs=pagepool&socket={directory}/pool/pagepool.sock"
+        socket_path = f"{directory}/pool/pagepool.sock"
         stock_uri = f"file:{directory}/stock.db"
-        create_table(pagepool_uri, "DELETE")
-        create_table(stock_uri, "WAL")
-        print("| Transactions per second | pagepool | Stock WAL | Ratio |\n|---|---|---|---|")
-        for workload in (entry for entry in WORKLOADS if options.workload in entry.name):
-            rates: dict[str, list[float]] = {pagepool_uri: [], stock_uri: []}
-            row_ids = draw_row_ids()
-            for _, uri in itertools.product(range(options.repeats), rates):
-                rates[uri].append(measure_rate(uri, workload, row_ids, options.seconds))
-            ratio = statistics.median(rates[pagepool_uri]) / statistics.median(rates[stock_uri])
-            cells = [workload.name, *map(format_rates, rates.values()), f"{ratio:.2g}"]
-            print(f"| {' | '.join(cells)} |", flush=True)
+        journal_modes = {
+            f"file:{mode}?vfs=pagepool&socket={socket_path}": mode for mode in ("WAL", "DELETE")
+        } | {stock_uri: "WAL"}
+        for uri, journal_mode in journal_modes.items():
+            create_table(uri, journal_mode)
+        print("| Transactions per second | WAL | DELETE | Stock WAL | WAL ratio | DELETE ratio |")
+        print("|---|---|---|---|---|---|")
+        row_ids = draw_row_ids()
+        with keep_idle_connections(list(journal_modes), options.idle_processes):
+            for workload in (entry for entry in WORKLOADS if options.workload in entry.name):
+                rates: dict[str, list[float]] = {uri: [] for uri in journal_modes}
+                for _, uri in itertools.product(range(options.repeats), rates):
+                    rates[uri].append(measure_rate(uri, workload, row_ids, options.seconds))
+                *medians, stock_median = map(statistics.median, rates.values())
+                cells = [workload.name, *map(format_rates, rates.values())]
+                cells += [f"{median / stock_median:.2f}" for median in medians]
+                print(f"| {' | '.join(cells)} |", flush=True)
     print(f"load at the end: {os.getloadavg()[0]:.1f}")
 
 

@@ -196,7 +196,7 @@ def measure_small_volumes(instance: Instance, volume_count: int) -> None:
 
 
 def measure_sqlite(instance: Instance, row_count: int) -> None:
-    """Records the ratio column of sqlite_speed.py: the rate over that of stock SQLite."""
+    """Records the ratio columns of sqlite_speed.py: the rate over that of stock SQLite."""
     environment = instance.environment
     table = run_program(
         sys.executable,
@@ -208,7 +208,9 @@ def measure_sqlite(instance: Instance, row_count: int) -> None:
     )
     environment.get_output_path(".md").write_text(table)
     rows = [line.strip("| ").split(" | ") for line in table.splitlines() if line.startswith("| ")]
-    instance.metrics.update({f"{row[0]}: x stock": float(row[-1]) for row in rows[1:]})
+    for name, *_, wal_ratio, delete_ratio in rows[1:]:
+        instance.metrics[f"{name}, WAL: x stock"] = float(wal_ratio)
+        instance.metrics[f"{name}, DELETE: x stock"] = float(delete_ratio)
 
 
 def measure_operation(

@@ -1,5 +1,7 @@
 #include "sqlite/io_methods.h"
 
+#include <atomic>
+
 namespace pagepool::sqlite {
 namespace {
 
@@ -79,8 +81,33 @@ int get_device_characteristics(sqlite3_file* /*slot*/) {
   return SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_POWERSAFE_OVERWRITE | SQLITE_IOCAP_BATCH_ATOMIC;
 }
 
+int map_wal_index(sqlite3_file* slot, int region_index, int region_bytes, int /*may_extend*/,
+                  void volatile** region) {
+  *region = nullptr;
+  return convert_exceptions(SQLITE_IOERR_SHMMAP, [&] {
+    *region = get_database_file(slot).map_wal_index(region_index, region_bytes);
+    return SQLITE_OK;
+  });
+}
+
+int change_wal_locks(sqlite3_file* slot, int first_index, int lock_count, int flags) {
+  return convert_exceptions(SQLITE_IOERR_SHMLOCK, [&] {
+    return get_database_file(slot).change_wal_locks(first_index, lock_count, flags) ? SQLITE_OK
+                                                                                    : SQLITE_BUSY;
+  });
+}
+
+void order_memory_accesses(sqlite3_file* /*slot*/) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+int unmap_wal_index(sqlite3_file* slot, int /*should_delete*/) {
+  get_database_file(slot).unmap_wal_index();
+  return SQLITE_OK;
+}
+
 constexpr sqlite3_io_methods kIoMethods = {
-    .iVersion = 1,
+    .iVersion = 2,
     .xClose = close_file,
     .xRead = read_file,
     .xWrite = write_file,
@@ -93,6 +120,10 @@ constexpr sqlite3_io_methods kIoMethods = {
     .xFileControl = control_file,
     .xSectorSize = get_sector_size,
     .xDeviceCharacteristics = get_device_characteristics,
+    .xShmMap = map_wal_index,
+    .xShmLock = change_wal_locks,
+    .xShmBarrier = order_memory_accesses,
+    .xShmUnmap = unmap_wal_index,
 };
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "sqlite/open_file.h"
+#include "sqlite/database_file.h"
 
 namespace pagepool::sqlite {
 

@@ -3,6 +3,8 @@
 
 #include "sqlite/file_path.h"
 #include "sqlite/io_methods.h"
+#include "sqlite/journal_file.h"
+#include "sqlite/wal_file.h"
 
 SQLITE_EXTENSION_INIT1
 
@@ -24,6 +26,10 @@ std::unique_ptr<OpenFile> create_file(const char* full_path, int flags) {
   if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
     return std::make_unique<JournalFile>(get_database_file(sqlite3_database_file_object(full_path)),
                                          path.volume_name, flags);
+  }
+  if ((flags & SQLITE_OPEN_WAL) != 0) {
+    return std::make_unique<WalFile>(get_database_file(sqlite3_database_file_object(full_path)),
+                                     path.volume_name);
   }
   if ((flags & SQLITE_OPEN_SUPER_JOURNAL) != 0) {
     return std::make_unique<SuperJournalFile>(ThreadHandle(path.socket_path), path.volume_name);
@@ -83,7 +89,7 @@ Result call_system_vfs(sqlite3_vfs* /*vfs*/, Arguments... arguments) {
 
 int register_vfs() {
   system_vfs = sqlite3_vfs_find(nullptr);
-  DatabaseLock::install_fork_handlers();
+  LockDescriptor::install_fork_handlers();
   static sqlite3_vfs vfs = {
       .iVersion = 2,
       .szOsFile = std::max<int>(sizeof(FileSlot), system_vfs->szOsFile),

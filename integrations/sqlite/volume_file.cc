@@ -158,8 +158,8 @@ void VolumeFile::discard_changes() noexcept {
   metadata_.reset();
 }
 
-std::uint64_t VolumeFile::get_used_page_count() {
-  return 1 + divide_rounding_up(get_size(), page_size_bytes_);
+std::uint64_t VolumeFile::count_pages(std::uint64_t size_bytes) const {
+  return 1 + divide_rounding_up(size_bytes, page_size_bytes_);
 }
 
 void VolumeFile::reserve_pages(std::uint64_t page_count) {

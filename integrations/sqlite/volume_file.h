@@ -34,6 +34,12 @@ class VolumeFile {
   void flush_changes();
   // Also forgets the size and the volume, so the next call sees what other processes have stored.
   void discard_changes() noexcept;
+  // Makes the next call see the stored size, unless there are changes.
+  void refresh_size() {
+    if (!has_changes()) metadata_.reset();
+  }
+  // Extends the volume, so that storing a file of `size_bytes` needs no more disk space.
+  void reserve_bytes(std::uint64_t size_bytes) { reserve_pages(count_pages(size_bytes)); }
 
   // Creates the volume unless it exists, and returns its id. The name is not looked up again, so
   // the deletion of the volume becomes an error.
@@ -50,7 +56,8 @@ class VolumeFile {
   Metadata& get_metadata();
   // Returns the private copy of a page, which has the page's contents if `needs_contents`.
   std::byte* get_changed_page(std::uint64_t page_number, bool needs_contents);
-  [[nodiscard]] std::uint64_t get_used_page_count();
+  [[nodiscard]] std::uint64_t count_pages(std::uint64_t size_bytes) const;
+  [[nodiscard]] std::uint64_t get_used_page_count() { return count_pages(get_size()); }
   void reserve_pages(std::uint64_t page_count);
 
   ThreadHandle handle_;

@@ -124,23 +124,13 @@ def test_commit_rollback_and_savepoint_at_both_sizes(server, journal_mode, locki
     assert set(get_volume_sizes(server)) == {"small", "large"}
 
 
-@pytest.mark.parametrize("locking_mode", ["normal", "exclusive"])
-def test_wal_mode_is_refused(server, connection, locking_mode):
-    connection.execute(f"PRAGMA locking_mode = {locking_mode}")
-    for spelling in ["WAL", "'w'"]:
-        with pytest.raises(sqlite3.OperationalError, match="does not support journal_mode=WAL"):
-            connection.execute(f"PRAGMA journal_mode = {spelling}")
-    assert query_value(connection, "PRAGMA journal_mode") == "delete"
-
-
-def test_wal_database_is_imported_by_vacuum_and_not_by_backup(server, connection, tmp_path):
+def test_wal_database_is_imported_by_vacuum_and_by_backup(server, connection, tmp_path):
     create_rows(connection, 3)
     with open_uri(f"file:{tmp_path}/source.db") as source:
         source.execute("PRAGMA journal_mode = WAL")
         create_rows(source, 100)
-        with pytest.raises(sqlite3.OperationalError):
-            source.backup(connection)
-        assert get_revisions(connection) == {0: 3}
+        source.backup(connection)
+        assert get_revisions(connection) == {0: 100}
         source.execute("VACUUM INTO ?", [make_uri(server, "imported")])
     with open_database(server, "imported") as imported:
         imported.execute("VACUUM INTO ?", [f"file:{tmp_path}/exported.db?vfs=unix"])

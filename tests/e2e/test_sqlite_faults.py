@@ -29,6 +29,7 @@ from library.sqlite_client import (
     make_uri,
     open_database,
     query_value,
+    run_script_and_pause,
     start_child,
 )
 
@@ -39,12 +40,6 @@ ACCOUNT_COUNT = 2000
 @pytest.fixture
 def server(start_server):
     return start_server(**SERVER_OPTIONS)
-
-
-def run_script_and_pause(server, script):
-    with open_database(server) as connection:
-        connection.executescript(script)
-        signal.pause()
 
 
 @pytest.mark.parametrize(
@@ -237,8 +232,10 @@ def verify_transfers(connection, acknowledged_sequences):
     assert_integrity(connection)
 
 
-def test_64_processes_lose_no_commit_through_resizes_kills_and_crashes(server):
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+def test_64_processes_lose_no_commit_through_resizes_kills_and_crashes(server, journal_mode):
     with open_database(server) as connection:
+        assert query_value(connection, f"PRAGMA journal_mode = {journal_mode}") == journal_mode
         create_rows(connection, ACCOUNT_COUNT)
         create_rows(connection, 80_000, "filler")  # More than the smaller pool holds.
         connection.execute(

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import multiprocessing
+import signal
 import sqlite3
 
 from harness.binaries import BUILD_DIRECTORY
@@ -61,6 +62,12 @@ def get_volume_sizes(server):
         for volume in server.execute_json_command("VOLUME.LIST")
         if volume["name"] != "main"
     }
+
+
+def run_script_and_pause(server, script):
+    with open_database(server) as connection:
+        connection.executescript(script)
+        signal.pause()
 
 
 def start_child(function, *arguments):

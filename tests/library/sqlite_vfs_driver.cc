@@ -42,6 +42,21 @@ class DatabaseFile {
   int read_bytes(std::size_t offset_bytes, std::string& bytes) {
     return file_->pMethods->xRead(file_, bytes.data(), bytes.size(), offset_bytes);
   }
+  volatile char& map_wal_index() {
+    volatile void* region = nullptr;
+    EXPECT_EQ(file_->pMethods->xShmMap(file_, 0, 32768, 1, &region), SQLITE_OK);
+    return *static_cast<volatile char*>(region);
+  }
+  int lock_wal(int first_index, int lock_count, int mode) {
+    return file_->pMethods->xShmLock(file_, first_index, lock_count, SQLITE_SHM_LOCK | mode);
+  }
+  void unlock_wal(int index, int mode) {
+    EXPECT_EQ(file_->pMethods->xShmLock(file_, index, 1, SQLITE_SHM_UNLOCK | mode), SQLITE_OK);
+  }
+  void delete_volume() {
+    sqlite3_vfs* vfs = sqlite3_vfs_find("pagepool");
+    EXPECT_EQ(vfs->xDelete(vfs, sqlite3_db_filename(connection_, "main"), 0), SQLITE_OK);
+  }
   bool is_reserved() {
     int result = 0;
     EXPECT_EQ(file_->pMethods->xCheckReservedLock(file_, &result), SQLITE_OK);
@@ -164,6 +179,65 @@ TEST(VfsTest, ContendedLocksAreMutuallyExclusive) {
   };
   std::vector<std::jthread> threads(3);
   for (std::jthread& thread : threads) thread = std::jthread(contend_for_locks);
+}
+
+TEST(VfsTest, WalIndexIsSharedAndEndsWithItsLastConnection) {
+  {
+    DatabaseFile first;
+    first.map_wal_index() = 7;
+    EXPECT_EQ(+DatabaseFile().map_wal_index(), 7);
+  }
+  EXPECT_EQ(+DatabaseFile().map_wal_index(), 0);
+}
+
+TEST(VfsTest, RefusedRangeOfWalLocksLeavesNoneHeld) {
+  DatabaseFile reader;
+  DatabaseFile writer;
+  reader.map_wal_index() = 0;
+  writer.map_wal_index() = 0;
+  ASSERT_EQ(reader.lock_wal(5, 1, SQLITE_SHM_SHARED), SQLITE_OK);
+  EXPECT_EQ(writer.lock_wal(4, 4, SQLITE_SHM_EXCLUSIVE), SQLITE_BUSY);
+  EXPECT_EQ(reader.lock_wal(4, 1, SQLITE_SHM_EXCLUSIVE), SQLITE_OK);
+  EXPECT_EQ(writer.lock_wal(4, 1, SQLITE_SHM_SHARED), SQLITE_BUSY);
+  EXPECT_EQ(writer.lock_wal(5, 1, SQLITE_SHM_SHARED), SQLITE_OK);
+}
+
+TEST(VfsTest, ContendedWalLocksAreMutuallyExclusive) {
+  constexpr int kExclusiveWeight = 100;
+  std::atomic<int> held_weight = 0;
+  std::vector<DatabaseFile> files(4);
+  std::vector<std::jthread> threads;
+  for (DatabaseFile& file : files) {
+    file.map_wal_index() = 0;
+    threads.emplace_back([&] {
+      for (int count = 0; count < 200'000; ++count) {
+        const bool is_exclusive = count % 3 == 0;
+        const int mode = is_exclusive ? SQLITE_SHM_EXCLUSIVE : SQLITE_SHM_SHARED;
+        if (file.lock_wal(4, 1, mode) != SQLITE_OK) continue;
+        const int weight = is_exclusive ? kExclusiveWeight : 1;
+        ASSERT_LT(held_weight.fetch_add(weight), is_exclusive ? 1 : kExclusiveWeight);
+        held_weight -= weight;
+        file.unlock_wal(4, mode);
+      }
+    });
+  }
+}
+
+TEST(VfsTest, ConnectionCannotRecordACheckpointThatFailedAtItsEnd) {
+  DatabaseFile checkpointer;
+  DatabaseFile reader;
+  volatile char& backfill_count = checkpointer.map_wal_index();
+  backfill_count = 1;
+  ASSERT_EQ(checkpointer.write_bytes(0, "page"), SQLITE_OK);
+  checkpointer.delete_volume();
+
+  EXPECT_NE(checkpointer.control_file(SQLITE_FCNTL_CKPT_DONE), SQLITE_OK);
+  backfill_count = 2;
+
+  EXPECT_EQ(+reader.map_wal_index(), 1);
+  EXPECT_EQ(checkpointer.lock_wal(0, 1, SQLITE_SHM_EXCLUSIVE), SQLITE_IOERR);
+  EXPECT_EQ(checkpointer.acquire_lock(SQLITE_LOCK_EXCLUSIVE), SQLITE_IOERR);  // Keeps the WAL.
+  EXPECT_EQ(reader.lock_wal(0, 1, SQLITE_SHM_EXCLUSIVE), SQLITE_OK);
 }
 
 }  // namespace

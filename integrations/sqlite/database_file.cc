@@ -1,0 +1,181 @@
+#include "sqlite/database_file.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace pagepool::sqlite {
+namespace {
+
+// The locks of xShmLock, as SQLite's "WAL-mode File Format" numbers them. Those below the read
+// locks are for writing, checkpointing and recovery.
+constexpr int kWalWriteLockIndex = 0;
+constexpr int kFirstWalReadLockIndex = 3;
+
+}  // namespace
+
+DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name, bool may_create)
+    : OpenFile(std::move(handle), volume_name),
+      volume_id_(open_volume(volume_name, may_create)),
+      lock_(get_handle(), volume_id_),
+      journal_name_(volume_name + "-journal") {}
+
+std::uint32_t DatabaseFile::open_volume(const std::string& volume_name, bool may_create) {
+  if (!may_create && !get_contents().has_volume()) {
+    throw SqliteError(SQLITE_CANTOPEN, "volume '" + volume_name + "' does not exist");
+  }
+  return get_contents().bind_volume();
+}
+
+// SQLite reads the database header once before it takes any lock. In WAL mode, the SHARED lock does
+// not exclude the checkpoints of other connections.
+void DatabaseFile::refresh_unless_locked() {
+  require_usable_connection();
+  if (lock_.get_level() == SQLITE_LOCK_NONE || wal_ != nullptr) get_contents().refresh_size();
+}
+
+std::size_t DatabaseFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
+  refresh_unless_locked();
+  return OpenFile::read_bytes(offset_bytes, destination);
+}
+
+std::uint64_t DatabaseFile::get_size() {
+  refresh_unless_locked();
+  return OpenFile::get_size();
+}
+
+void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+  if (wal_ == nullptr) return get_contents().write_bytes(offset_bytes, source);
+  refresh_unless_locked();
+  // Here SQLite can still be told of a full disk.
+  get_contents().reserve_bytes(offset_bytes + source.size());
+  get_contents().write_bytes(offset_bytes, source);
+}
+
+void DatabaseFile::set_size(std::uint64_t size_bytes) {
+  if (wal_ == nullptr) return OpenFile::set_size(size_bytes);
+  refresh_unless_locked();
+  OpenFile::set_size(size_bytes);
+  get_contents().flush_changes();
+}
+
+void DatabaseFile::prepare_spill() {
+  if (is_in_atomic_write_) {
+    // SQLite reacts to an I/O error by repeating the commit with a journal.
+    throw SqliteError(SQLITE_IOERR_WRITE, "the transaction does not fit in one atomic write");
+  }
+  if (journal_ != nullptr) journal_->flush_changes();
+}
+
+void DatabaseFile::sync_file() {
+  if (!get_contents().has_changes()) return;
+  if (journal_ != nullptr && journal_->has_volume()) journal_->flush_changes();
+  get_contents().flush_changes();
+}
+
+int DatabaseFile::control_file(int opcode, void* argument) {
+  switch (opcode) {
+    case SQLITE_FCNTL_SYNC:                      // Sent with synchronous=OFF too.
+      if (argument != nullptr) prepare_spill();  // The transaction has a super-journal.
+      sync_file();
+      return SQLITE_OK;
+    case SQLITE_FCNTL_BEGIN_ATOMIC_WRITE:
+      if (get_contents().has_changes()) return SQLITE_IOERR_BEGIN_ATOMIC;
+      is_in_atomic_write_ = true;
+      return SQLITE_OK;
+    case SQLITE_FCNTL_COMMIT_ATOMIC_WRITE:
+    case SQLITE_FCNTL_COMMIT_PHASETWO:  // A commit truncates the file after its last sync.
+      is_in_atomic_write_ = false;
+      sync_file();
+      return SQLITE_OK;
+    case SQLITE_FCNTL_ROLLBACK_ATOMIC_WRITE:
+      is_in_atomic_write_ = false;
+      get_contents().discard_changes();
+      return SQLITE_OK;
+    case SQLITE_FCNTL_CKPT_DONE:
+      finish_checkpoint();
+      return SQLITE_OK;
+    case SQLITE_FCNTL_VFSNAME:
+      *static_cast<char**>(argument) = sqlite3_mprintf("pagepool");
+      return SQLITE_OK;
+    default:
+      return SQLITE_NOTFOUND;
+  }
+}
+
+bool DatabaseFile::raise_lock(int level) {
+  require_usable_connection();
+  const int old_level = lock_.get_level();
+  if (!lock_.raise_level(level)) return false;
+  if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
+  // The previous writer may have been killed with a request in flight: for the database before a
+  // SHARED lock, and for its journal before a higher one.
+  try {
+    throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
+    // A writer that was killed during this SHARED lock has not changed the database. Its journal
+    // would later undo a commit that opens no journal.
+    if (level == SQLITE_LOCK_RESERVED) VolumeFile(get_handle(), journal_name_).delete_volume();
+  } catch (const std::exception&) {
+    lock_.lower_level(old_level);
+    throw;
+  }
+  if (old_level == SQLITE_LOCK_NONE) get_contents().discard_changes();
+  return true;
+}
+
+void DatabaseFile::lower_lock(int level) {
+  // Changes that remain belong to a transaction that failed, and must not reach other connections.
+  if (get_contents().has_changes()) get_contents().discard_changes();
+  lock_.lower_level(level);
+}
+
+void DatabaseFile::require_usable_connection() const {
+  if (has_failed_checkpoint_) {
+    throw SqliteError(SQLITE_IOERR, "a checkpoint of this connection has failed; open a new one");
+  }
+  if (wal_index_ && wal_index_->is_inherited()) {
+    throw SqliteError(SQLITE_IOERR, "a WAL connection cannot be used after fork(); open a new one");
+  }
+}
+
+// SQLite ignores the result, and then records in the WAL index that the pages are in the database.
+// After a failure no connection may act on that record. The pages are still in the WAL.
+void DatabaseFile::finish_checkpoint() {
+  try {
+    get_contents().flush_changes();
+  } catch (const std::exception&) {
+    has_failed_checkpoint_ = true;
+    get_contents().discard_changes();
+    if (wal_index_) wal_index_->isolate_regions();
+    throw;
+  }
+}
+
+void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
+  require_usable_connection();
+  if (!wal_index_) wal_index_.emplace(get_handle(), volume_id_);
+  return wal_index_->get_region(region_index, region_bytes);
+}
+
+bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) {
+  const bool is_release = (flags & SQLITE_SHM_UNLOCK) != 0;
+  if (!is_release) require_usable_connection();
+  if (wal_index_.value().is_inherited()) return true;
+  if (is_release && first_index == kWalWriteLockIndex) has_wal_write_lock_ = false;
+  // Changes that remain belong to a checkpoint or a transaction that did not complete.
+  get_contents().discard_changes();
+  if (!has_wal_write_lock_ && wal_ != nullptr) wal_->discard_changes();
+
+  WalLocks& locks = wal_index_->get_locks();
+  if (!locks.change_locks(first_index, lock_count, flags)) return false;
+  if (is_release || first_index >= kFirstWalReadLockIndex) return true;
+  try {  // The previous holder may have been killed with a request in flight.
+    throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
+  } catch (const std::exception&) {
+    std::ignore = locks.change_locks(first_index, lock_count, SQLITE_SHM_UNLOCK);
+    throw;
+  }
+  if (first_index == kWalWriteLockIndex) has_wal_write_lock_ = true;
+  return true;
+}
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+
+#include "sqlite/database_lock.h"
+#include "sqlite/open_file.h"
+#include "sqlite/wal_index.h"
+
+// A transaction that fits in one write of the pool is atomic by itself, so its rollback journal
+// never leaves private memory and its commit is one durable round trip. A journal gets a volume
+// only before a part of its transaction is stored, and loses it when the transaction ends.
+//
+// Invariant: the stored database is a committed state, or the stored journal or WAL restores one.
+
+namespace pagepool::sqlite {
+
+class DatabaseFile final : public OpenFile {
+ public:
+  DatabaseFile(ThreadHandle handle, const std::string& volume_name, bool may_create);
+
+  std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
+  void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
+  std::uint64_t get_size() override;
+  void set_size(std::uint64_t size_bytes) override;
+  void sync_file() override;
+  int control_file(int opcode, void* argument) override;
+
+  [[nodiscard]] bool raise_lock(int level);
+  void lower_lock(int level);
+  [[nodiscard]] bool is_reserved() { return lock_.is_reserved(); }
+
+  void set_journal(VolumeFile* journal) { journal_ = journal; }
+  void set_wal(VolumeFile* wal) { wal_ = wal; }
+
+  // xShmMap, xShmLock and xShmUnmap.
+  [[nodiscard]] void* map_wal_index(int region_index, int region_bytes);
+  [[nodiscard]] bool change_wal_locks(int first_index, int lock_count, int flags);
+  void unmap_wal_index() { wal_index_.reset(); }
+
+  // Throws if SQLite's state of the WAL can no longer be trusted in this connection.
+  void require_usable_connection() const;
+
+ private:
+  [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
+  void prepare_spill() override;
+  void refresh_unless_locked();
+  void finish_checkpoint();
+
+  std::uint32_t volume_id_;
+  DatabaseLock lock_;
+  std::string journal_name_;
+  VolumeFile* journal_ = nullptr;
+  bool is_in_atomic_write_ = false;
+  VolumeFile* wal_ = nullptr;
+  std::optional<WalIndex> wal_index_;
+  bool has_wal_write_lock_ = false;
+  bool has_failed_checkpoint_ = false;
+};
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "sqlite/database_file.h"
+
+namespace pagepool::sqlite {
+
+// The rollback journal of `database`, which SQLite closes after it.
+class JournalFile final : public OpenFile {
+ public:
+  JournalFile(DatabaseFile& database, std::string volume_name, int open_flags);
+  ~JournalFile() override { database_.set_journal(nullptr); }
+
+  std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
+  void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
+  void set_size(std::uint64_t size_bytes) override;
+
+ private:
+  void finish_super_journal_record(std::uint64_t magic_offset);
+
+  DatabaseFile& database_;
+  bool is_read_only_;
+};
+
+// The list of the journals of a transaction that changes several databases.
+class SuperJournalFile final : public OpenFile {
+ public:
+  using OpenFile::OpenFile;
+
+  void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
+  void sync_file() override { get_contents().flush_changes(); }
+};
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,88 @@
+#include "sqlite/lock_descriptor.h"
+
+#include <pthread.h>
+
+#include <cerrno>
+#include <mutex>
+#include <set>
+#include <system_error>
+
+namespace pagepool::sqlite {
+namespace {
+
+// A child's copy of a descriptor would keep the locks of a killed parent, so the child closes it.
+// The set is never destroyed: connections may close in atexit.
+constinit std::set<LockDescriptor*>* all_descriptors = nullptr;
+
+}  // namespace
+
+void LockDescriptor::install_fork_handlers() {
+  all_descriptors = new std::set<LockDescriptor*>;
+  const auto close_descriptors = [] {
+    for (LockDescriptor* descriptor : *all_descriptors) descriptor->descriptor_.reset();
+    table_mutex.unlock();
+  };
+  if (::pthread_atfork([] { table_mutex.lock(); }, [] { table_mutex.unlock(); },
+                       close_descriptors) != 0) {
+    throw std::bad_alloc();
+  }
+}
+
+LockDescriptor::LockDescriptor(ThreadHandle handle) : handle_(std::move(handle)) {
+  const std::lock_guard guard(table_mutex);
+  all_descriptors->insert(this);
+}
+
+LockDescriptor::~LockDescriptor() {
+  const std::lock_guard guard(table_mutex);
+  all_descriptors->erase(this);
+  descriptor_.reset();
+}
+
+int LockDescriptor::get_descriptor() {
+  if (!is_open()) {
+    pagepool_handle* const handle = handle_->get();
+    const std::lock_guard guard(table_mutex);
+    int descriptor = -1;
+    throw_on_error(pagepool_open_lock_descriptor(handle, &descriptor));
+    descriptor_.reset(descriptor);
+  }
+  return descriptor_.get();
+}
+
+struct flock LockDescriptor::control_lock(int command, short type, off_t offset, off_t byte_count) {
+  struct flock request = {
+      .l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = byte_count};
+  if (::fcntl(get_descriptor(), command, &request) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot change a database lock");
+  }
+  return request;
+}
+
+void LockDescriptor::lock_bytes(off_t offset, off_t byte_count) {
+  control_lock(F_OFD_SETLK, F_RDLCK, offset, byte_count);
+}
+
+void LockDescriptor::unlock_bytes(off_t offset, off_t byte_count) {
+  control_lock(F_OFD_SETLK, F_UNLCK, offset, byte_count);
+}
+
+std::optional<off_t> LockDescriptor::find_other_lock(off_t offset, off_t byte_count) {
+  const struct flock lock = control_lock(F_OFD_GETLK, F_WRLCK, offset, byte_count);
+  if (lock.l_type == F_UNLCK) return std::nullopt;
+  return lock.l_start;
+}
+
+bool LockDescriptor::try_lock_byte(off_t offset, off_t conflicting_offset) {
+  // After a conflict the test comes first, so a polling connection does not disturb the holder,
+  // and two contenders that both gave way do not both fail.
+  while (!has_conflict_ || !find_other_lock(conflicting_offset)) {
+    lock_bytes(offset);
+    has_conflict_ = find_other_lock(conflicting_offset).has_value();
+    if (!has_conflict_) return true;
+    unlock_bytes(offset);
+  }
+  return false;
+}
+
+}  // namespace pagepool::sqlite

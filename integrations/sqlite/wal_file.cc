@@ -1,0 +1,56 @@
+#include "sqlite/wal_file.h"
+
+#include <algorithm>
+
+namespace pagepool::sqlite {
+namespace {
+
+constexpr std::size_t kFrameHeaderBytes = 24;
+
+// The second word of a frame header, the database size, is 0 except in a commit frame.
+bool is_commit_frame_header(std::span<const std::byte> bytes) {
+  return bytes.size() == kFrameHeaderBytes &&
+         std::ranges::count(bytes.subspan(4, 4), std::byte{0}) != 4;
+}
+
+}  // namespace
+
+WalFile::WalFile(DatabaseFile& database, std::string volume_name)
+    : OpenFile(database.get_handle(), std::move(volume_name)), database_(database) {
+  database_.set_wal(&get_contents());
+}
+
+VolumeFile& WalFile::get_current_contents() {
+  database_.require_usable_connection();
+  VolumeFile& contents = get_contents();
+  contents.refresh_size();
+  if (!has_bound_volume_ && contents.has_volume()) {
+    contents.bind_volume();
+    has_bound_volume_ = true;
+  }
+  return contents;
+}
+
+std::size_t WalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
+  return get_current_contents().read_bytes(offset_bytes, destination);
+}
+
+// A commit ends with the page of its commit frame. If the transaction has overwritten one of its
+// own frames, SQLite then writes the frame headers again with new checksums, the commit frame's
+// last.
+void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+  VolumeFile& contents = get_current_contents();
+  contents.write_bytes(offset_bytes, source);
+  const bool is_end_of_commit =
+      is_commit_frame_header(source)
+          ? std::exchange(commit_frame_offset_, offset_bytes) == offset_bytes
+          : commit_frame_offset_ == offset_bytes - kFrameHeaderBytes;
+  if (is_end_of_commit) contents.flush_changes();
+}
+
+void WalFile::set_size(std::uint64_t size_bytes) {
+  get_current_contents().set_size(size_bytes);
+  get_contents().flush_changes();
+}
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "sqlite/database_file.h"
+
+namespace pagepool::sqlite {
+
+// The write-ahead log of `database`, which SQLite closes after it. A transaction's frames are
+// stored when its commit frame is complete, whatever PRAGMA synchronous says, because other
+// connections read them as soon as SQLite has updated the WAL index.
+class WalFile final : public OpenFile {
+ public:
+  WalFile(DatabaseFile& database, std::string volume_name);
+  ~WalFile() override { database_.set_wal(nullptr); }
+
+  std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
+  void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
+  std::uint64_t get_size() override { return get_current_contents().get_size(); }
+  void set_size(std::uint64_t size_bytes) override;
+  void sync_file() override { get_current_contents().flush_changes(); }
+
+ private:
+  // Returns the contents with the size that other connections have given them.
+  [[nodiscard]] VolumeFile& get_current_contents();
+
+  DatabaseFile& database_;
+  bool has_bound_volume_ = false;
+  std::optional<std::uint64_t> commit_frame_offset_;  // Of the last commit frame written.
+};
+
+}  // namespace pagepool::sqlite

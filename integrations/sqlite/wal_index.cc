@@ -1,0 +1,124 @@
+#include "sqlite/wal_index.h"
+
+#include <sys/mman.h>
+#include <sys/shm.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/check.h"
+#include "sqlite/sqlite_error.h"
+
+namespace pagepool::sqlite {
+namespace {
+
+constexpr std::uint64_t kLockTableBytes = round_up(sizeof(WalLockTable), kHugePageSizeBytes);
+constexpr std::uint64_t kAllRegionsBytes = 256 * kMiB;  // For 33 million frames.
+
+// One byte per volume id, held while a connection looks for the segment or creates it.
+constexpr off_t kFirstOpeningOffset = off_t{1} << 40;
+// Per volume id, one range for the upper half of the segment id and one for the lower half: both
+// ids together have more bits than an offset.
+constexpr off_t kFirstSegmentIdOffset = off_t{1} << 52;
+constexpr off_t kHalfIdLimit = 1 << 16;
+
+// The gaps between the ranges keep the kernel from merging two locks.
+constexpr off_t get_half_id_offset(std::uint32_t volume_id, bool is_upper_half) {
+  return kFirstSegmentIdOffset + (4 * off_t{volume_id} + (is_upper_half ? 2 : 0)) * kHalfIdLimit;
+}
+
+std::optional<int> find_segment_id(LockDescriptor& descriptor, std::uint32_t volume_id) {
+  const auto upper = descriptor.find_other_lock(get_half_id_offset(volume_id, true), kHalfIdLimit);
+  const auto lower = descriptor.find_other_lock(get_half_id_offset(volume_id, false), kHalfIdLimit);
+  if (!upper || !lower) return std::nullopt;
+  return static_cast<int>(*upper % kHalfIdLimit * kHalfIdLimit + *lower % kHalfIdLimit);
+}
+
+void publish_segment_id(LockDescriptor& descriptor, std::uint32_t volume_id, int segment_id) {
+  descriptor.lock_bytes(get_half_id_offset(volume_id, true) + segment_id / kHalfIdLimit);
+  descriptor.lock_bytes(get_half_id_offset(volume_id, false) + segment_id % kHalfIdLimit);
+}
+
+SharedSegment require_segment(Result<SharedSegment> segment) {
+  if (segment) return std::move(*segment);
+  throw SqliteError(SQLITE_IOERR_SHMOPEN, "cannot open the WAL index: " + segment.error().message);
+}
+
+SharedSegment attach_segment(int segment_id) {
+  Result<SharedSegment> segment = SharedSegment::attach(segment_id);
+  if (!segment &&
+      (segment.error().system_errno == EINVAL || segment.error().system_errno == EIDRM)) {
+    throw SqliteError(SQLITE_BUSY, "the last user of the WAL index is closing it");
+  }
+  return require_segment(std::move(segment));
+}
+
+void require_success(int return_code, const char* operation) {
+  if (return_code != 0) throw std::system_error(errno, std::generic_category(), operation);
+}
+
+}  // namespace
+
+WalIndex::WalIndex(ThreadHandle handle, std::uint32_t volume_id)
+    : descriptor_(std::move(handle)),
+      segment_(open_segment(volume_id)),
+      locks_(*reinterpret_cast<WalLockTable*>(segment_.get_range().data()), segment_.get_id(),
+             descriptor_) {}
+
+// An exception closes the descriptor, which releases all of its locks at once.
+SharedSegment WalIndex::open_segment(std::uint32_t volume_id) {
+  const off_t opening_offset = kFirstOpeningOffset + volume_id;
+  if (!descriptor_.try_lock_byte(opening_offset, opening_offset)) {
+    throw SqliteError(SQLITE_BUSY, "another connection is opening the WAL index");
+  }
+  const std::optional<int> segment_id = find_segment_id(descriptor_, volume_id);
+  SharedSegment segment = segment_id ? attach_segment(*segment_id) : create_segment();
+  // The kernel can reuse the id of a segment whose last user has left.
+  if (segment_id && !find_segment_id(descriptor_, volume_id)) {
+    throw SqliteError(SQLITE_BUSY, "the last user of the WAL index has closed it");
+  }
+  // SQLite reads the index before it calls a method that could refuse an inherited connection.
+  require_success(::madvise(segment.get_range().data(), segment.get_range().size(), MADV_DOFORK),
+                  "cannot keep the WAL index across fork");
+  publish_segment_id(descriptor_, volume_id, segment.get_id());
+  descriptor_.unlock_bytes(opening_offset);
+  return segment;
+}
+
+// Gives access to the users who can read the lock inode: the server's, and its --socket-group.
+SharedSegment WalIndex::create_segment() {
+  SharedSegment segment = require_segment(
+      SharedSegment::create(kLockTableBytes + kAllRegionsBytes, PageBacking::kSmallPages));
+  struct stat inode {};
+  require_success(::fstat(descriptor_.get_descriptor(), &inode), "cannot stat the lock inode");
+  shmid_ds attributes{};
+  attributes.shm_perm.uid = inode.st_uid;
+  attributes.shm_perm.gid = inode.st_gid;
+  attributes.shm_perm.mode = (inode.st_mode & S_IRGRP) != 0 ? 0660 : 0600;
+  require_success(::shmctl(segment.get_id(), IPC_SET, &attributes), "cannot share the WAL index");
+  return segment;
+}
+
+std::span<std::byte> WalIndex::get_regions() const {
+  return segment_.get_range().subspan(kLockTableBytes);
+}
+
+void* WalIndex::get_region(int region_index, int region_bytes) const {
+  const std::uint64_t offset_bytes = std::int64_t{region_index} * region_bytes;
+  if (offset_bytes + region_bytes > kAllRegionsBytes) {
+    throw SqliteError(SQLITE_IOERR_SHMSIZE,
+                      "the WAL index is full at 33 million frames; end long read transactions and "
+                      "run a checkpoint");
+  }
+  return &get_regions()[offset_bytes];
+}
+
+void WalIndex::isolate_regions() {
+  const std::span<std::byte> regions = get_regions();
+  const void* address = ::mmap(regions.data(), regions.size(), PROT_READ | PROT_WRITE,
+                               MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  PAGEPOOL_CHECK(address == regions.data(), "cannot isolate the WAL index: errno={}", errno);
+}
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "platform/shared_memory.h"
+#include "sqlite/wal_locks.h"
+
+namespace pagepool::sqlite {
+
+// One connection's attachment to the memory that SQLite shares in WAL mode. The segment belongs to
+// the connections and not to the server, so it outlasts a restart. It disappears with the last of
+// them, and SQLite then rebuilds the index from its log. Each connection publishes the segment's id
+// as the position of a lock.
+class WalIndex {
+ public:
+  // Throws SQLITE_BUSY, which SQLite answers by trying again, if another connection interferes.
+  WalIndex(ThreadHandle handle, std::uint32_t volume_id);
+
+  // Returns a region of xShmMap, which is all zeros at first.
+  [[nodiscard]] void* get_region(int region_index, int region_bytes) const;
+  [[nodiscard]] WalLocks& get_locks() { return locks_; }
+
+  // Replaces the regions with private memory, so that later stores reach no other connection.
+  void isolate_regions();
+
+  // True in a child of fork(), which holds none of the locks.
+  [[nodiscard]] bool is_inherited() const { return !descriptor_.is_open(); }
+
+ private:
+  [[nodiscard]] SharedSegment open_segment(std::uint32_t volume_id);
+  [[nodiscard]] SharedSegment create_segment();
+  [[nodiscard]] std::span<std::byte> get_regions() const;
+
+  LockDescriptor descriptor_;
+  SharedSegment segment_;
+  WalLocks locks_;
+};
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <sqlite3ext.h>
+
+#include <array>
+#include <cstdint>
+
+#include "platform/atomic.h"
+#include "sqlite/lock_descriptor.h"
+
+namespace pagepool::sqlite {
+
+// The locks of one WAL index, in shared memory. All-zero bytes represent no connection.
+struct WalLockTable {
+  // A connection id above SQLITE_SHM_NLOCK bits, one for each shared lock that it holds; or 0.
+  struct alignas(64) Connection : Atomic<std::uint64_t> {};
+
+  Atomic<std::uint64_t> last_connection_id;  // Ids are never reused.
+  Atomic<std::uint32_t> used_connection_count;
+  // The connection that holds or requests each exclusive lock, or 0. It stores this and then loads
+  // `connections`; a shared request does the reverse. At least one observes the other.
+  alignas(64) std::array<Atomic<std::uint64_t>, SQLITE_SHM_NLOCK> exclusive_owner_ids;
+  std::array<Connection, 65536> connections;
+};
+
+// One connection's side of xShmLock. A request without a conflict makes no system call. Each
+// connection keeps a byte of the lock inode locked, so a conflict with a dead one removes its
+// locks.
+class WalLocks {
+ public:
+  // `table_id` identifies the table among those that exist. The references outlive the object.
+  WalLocks(WalLockTable& table, int table_id, LockDescriptor& descriptor);
+  WalLocks(const WalLocks&) = delete;
+  WalLocks& operator=(const WalLocks&) = delete;
+  ~WalLocks();
+
+  // Takes the arguments of xShmLock. Returns false, with none of the locks, after a conflict.
+  [[nodiscard]] bool change_locks(int first_index, int lock_count, int flags);
+
+ private:
+  [[nodiscard]] off_t get_liveness_offset(std::uint64_t connection_id) const;
+  [[nodiscard]] bool is_alive(std::uint64_t connection_id);
+  // Frees `connection` if `observed`, a value of it, names a dead connection. Returns true then.
+  bool remove_if_dead(WalLockTable::Connection& connection, std::uint64_t observed);
+  [[nodiscard]] bool has_live_exclusive_owner(int index);
+  [[nodiscard]] bool acquire_shared_lock(int index);
+  [[nodiscard]] bool acquire_exclusive_lock(int index);
+  void release_lock(int index);
+
+  WalLockTable& table_;
+  int table_id_;
+  LockDescriptor& descriptor_;
+  std::uint64_t id_;
+  WalLockTable::Connection* connection_ = nullptr;
+};
+
+}  // namespace pagepool::sqlite
