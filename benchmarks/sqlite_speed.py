@@ -235,7 +235,7 @@ def main() -> None:
                 rates: dict[str, list[float]] = {uri: [] for uri in journal_modes}
                 for _, uri in itertools.product(range(options.repeats), rates):
                     rates[uri].append(measure_rate(uri, workload, row_ids, options.seconds))
-                *medians, stock_median = map(statistics.median, rates.values())
+                *medians, stock_median = (statistics.median(values) for values in rates.values())
                 cells = [workload.name, *map(format_rates, rates.values())]
                 cells += [f"{median / stock_median:.2f}" for median in medians]
                 print(f"| {' | '.join(cells)} |", flush=True)
