@@ -21,8 +21,10 @@ void WriteFence::add_volume_operations(const SharedState& shared, const Waker& w
   const std::uint32_t channel_count = shared.header->used_channel_count.load();
   for (ChannelIndex index = 0; index < channel_count; ++index) {
     const Mailbox& mailbox = shared.channels[index].mailbox;
+    // Loaded later, this could count a following request, such as a resize that takes minutes.
+    const std::uint64_t submitted_count = mailbox.submitted_count.load();
     if (!has_control_request(mailbox, ServiceId::kCheckpointer)) continue;
-    pending_queues_.push_back({&mailbox.completed_count, mailbox.submitted_count.load()});
+    pending_queues_.push_back({&mailbox.completed_count, submitted_count});
     notify_service(shared, waker, ServiceId::kCheckpointer, index);
   }
 }
