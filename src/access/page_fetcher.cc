@@ -283,6 +283,7 @@ bool PageFetcher::poll_fetches() {
 
 Duration PageFetcher::get_sleep_limit() const {
   if (has_scheduled_retry_) return kRetryInterval;
+  if (in_flight_count_ == 0) return Duration::max();
   TimePoint oldest_start_time = TimePoint::max();
   for (const DiskRead& read : reads_) {
     if (read.state == DiskRead::State::kInFlight) {

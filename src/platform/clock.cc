@@ -1,10 +1,16 @@
 #include "platform/clock.h"
 
+#include <ctime>
 #include <thread>
 
 namespace pagepool {
 
-TimePoint get_time() { return std::chrono::steady_clock::now(); }
+// std::chrono::steady_clock would touch three more pages; see journal/request-cost.md.
+TimePoint get_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
 
 Duration get_unix_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 

@@ -59,7 +59,9 @@ class IoUringEngine final : public IoEngine {
 
   void reap_completions(std::vector<IoCompletion>& completions) override {
     completions.clear();
-    for (io_uring_cqe* entry = nullptr; ::io_uring_peek_cqe(&ring_, &entry) == 0;) {
+    // An idle ring is not touched, which saves a TLB miss in each step.
+    for (io_uring_cqe* entry = nullptr;
+         in_flight_count_ != 0 && ::io_uring_peek_cqe(&ring_, &entry) == 0;) {
       completions.push_back({.tag = entry->user_data, .result = entry->res});
       ::io_uring_cqe_seen(&ring_, entry);
       --in_flight_count_;

@@ -1,11 +1,14 @@
 #include "platform/socket_transfer.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <cerrno>
 
 namespace pagepool {
 namespace {
 
-TransferStatus get_transfer_status(int message_count, const TransferRecord& record) {
+TransferStatus get_transfer_status(long message_count, const TransferRecord& record) {
   if (message_count < 0) {
     return errno == EAGAIN ? TransferStatus::kWouldBlock : TransferStatus::kFailed;
   }
@@ -14,17 +17,19 @@ TransferStatus get_transfer_status(int message_count, const TransferRecord& reco
 
 }  // namespace
 
+// The C library's wrappers are cancellation points, which costs two atomic operations per call.
 TransferStatus receive_bytes(int socket, std::span<char> buffer, TransferRecord& record) {
   iovec vector{.iov_base = buffer.data(), .iov_len = buffer.size()};
   record.message.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
-  return get_transfer_status(::recvmmsg(socket, &record.message, 1, MSG_DONTWAIT, nullptr), record);
+  return get_transfer_status(
+      ::syscall(SYS_recvmmsg, socket, &record.message, 1, MSG_DONTWAIT, nullptr), record);
 }
 
 TransferStatus send_bytes(int socket, std::span<char> bytes, TransferRecord& record) {
   iovec vector{.iov_base = bytes.data(), .iov_len = bytes.size()};
   record.message.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
-  return get_transfer_status(::sendmmsg(socket, &record.message, 1, MSG_DONTWAIT | MSG_NOSIGNAL),
-                             record);
+  return get_transfer_status(
+      ::syscall(SYS_sendmmsg, socket, &record.message, 1, MSG_DONTWAIT | MSG_NOSIGNAL), record);
 }
 
 void shut_down_output(int socket) { ::shutdown(socket, SHUT_WR); }

@@ -1,6 +1,8 @@
 #include "server/worker/worker.h"
 
 #include <sys/epoll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <cerrno>
@@ -165,12 +167,14 @@ class Worker {
     int timeout_ms = get_sleep_limit_ms();
     if (timeout_ms != 0 && !ticket.arm_descriptor()) timeout_ms = 0;
     std::array<epoll_event, kMaxEventCount> events;
-    const int event_count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+    // Unlike the C library's wrapper, this is not a cancellation point.
+    const long event_count = ::syscall(SYS_epoll_pwait, epoll_.get(), events.data(), events.size(),
+                                       timeout_ms, nullptr, 0);
     if (event_count < 0 && errno != EINTR) return make_system_error(errno, "epoll_wait failed");
     ticket.disarm_descriptor();
 
     bool has_messages = false;
-    for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+    for (const epoll_event& event : std::span(events).first(std::max(event_count, 0L))) {
       const std::uint64_t source = event.data.u64;
       if (source == kWakePipe) {
         drain_wake_descriptor(resources_.wake_pipe);
