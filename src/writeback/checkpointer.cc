@@ -32,14 +32,16 @@ constexpr std::uint64_t kMinRatePageCount = 256;
 class Checkpointer final : public Service {
  public:
   Checkpointer(Participant& participant, Waker& waker, const DataPaths& paths,
-               const PageFiles& files, std::unique_ptr<IoEngine> engine)
+               const PageFiles& files, std::unique_ptr<IoEngine> read_engine,
+               std::unique_ptr<IoEngine> write_engine)
       : participant_(participant),
         shared_(participant.get_shared_state()),
         log_(shared_.header->log),
         waker_(waker),
         paths_(paths),
         reader_(participant, files),
-        writer_(paths, std::move(engine)),
+        log_reader_(shared_, files.log, std::move(read_engine)),
+        writer_(paths, std::move(write_engine)),
         volume_manager_(shared_, waker, paths, writer_),
         witness_writer_(shared_, paths.witness_path),
         hot_page_loader_(participant, files, paths.get_hot_pages_path()),
@@ -49,14 +51,17 @@ class Checkpointer final : public Service {
     witness_writer_.run_step();
     if (hot_page_loader_.is_finished()) hot_page_saver_.run_step();
     reader_.process_completions();
+    log_reader_.process_completions();
     const Duration checkpoint_timeout = advance_checkpoint();
     reader_.submit_reads();
+    log_reader_.submit_reads();
     return std::min({checkpoint_timeout, volume_manager_.run_step(), reader_.get_sleep_limit(),
                      hot_page_loader_.run_step()});
   }
 
   void append_io_descriptors(std::vector<int>& descriptors) const override {
     descriptors.push_back(reader_.get_io_descriptor());
+    descriptors.push_back(log_reader_.get_io_descriptor());
     descriptors.push_back(writer_.get_io_descriptor());
     descriptors.push_back(hot_page_loader_.get_io_descriptor());
   }
@@ -114,7 +119,8 @@ class Checkpointer final : public Service {
     while (end_lsn < published_lsn && LogIndex(shared_).get_key(end_lsn) != kBatchStartKey) {
       ++end_lsn;
     }
-    round_ = std::make_unique<CheckpointRound>(participant_, reader_, writer_, tail_lsn, end_lsn);
+    round_ = std::make_unique<CheckpointRound>(participant_, reader_, log_reader_, writer_,
+                                               early_checkpoints_, tail_lsn, end_lsn);
     forced_start_time_ = is_forced() ? std::optional(now) : std::nullopt;
   }
 
@@ -143,6 +149,7 @@ class Checkpointer final : public Service {
           static_cast<std::uint64_t>(static_cast<double>(round->get_written_page_count()) /
                                      to_seconds(now - *forced_start_time_)));
     }
+    round->update_early_checkpoints();
     log_.checkpoint_errno.store(0);
     log_.tail_lsn.store(round->get_end_lsn());
     waker_.wake_service(ServiceId::kWalWriter);
@@ -155,11 +162,13 @@ class Checkpointer final : public Service {
   Waker& waker_;
   const DataPaths& paths_;
   PageReader reader_;
+  LogReadAhead log_reader_;
   VolumeFileWriter writer_;
   VolumeManager volume_manager_;
   WitnessWriter witness_writer_;
   HotPageLoader hot_page_loader_;
   HotPageSaver hot_page_saver_;
+  EarlyCheckpoints early_checkpoints_{shared_.get_config().log_block_count};
   std::unique_ptr<CheckpointRound> round_;
   BackgroundTask tail_task_;
   std::optional<TimePoint> forced_start_time_;
@@ -174,8 +183,10 @@ Result<std::unique_ptr<Service>> create_checkpointer(Participant& participant, W
                                                      const DataPaths& paths,
                                                      const PageFiles& files) {
   const IoBackend backend = participant.get_shared_state().get_config().io_backend;
-  PAGEPOOL_ASSIGN(auto engine, create_io_engine(backend, 2 * kMaxVolumeWriteDepth));
-  return std::make_unique<Checkpointer>(participant, waker, paths, files, std::move(engine));
+  PAGEPOOL_ASSIGN(auto read_engine, create_io_engine(backend, LogReadAhead::kWindowCount));
+  PAGEPOOL_ASSIGN(auto write_engine, create_io_engine(backend, 2 * kMaxVolumeWriteDepth));
+  return std::make_unique<Checkpointer>(participant, waker, paths, files, std::move(read_engine),
+                                        std::move(write_engine));
 }
 
 }  // namespace pagepool

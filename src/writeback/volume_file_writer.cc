@@ -6,6 +6,12 @@
 #include "base/failpoint.h"
 
 namespace pagepool {
+namespace {
+
+// The disk works on these writes while the caller prepares the next ones.
+constexpr std::uint64_t kWritesPerSubmission = 8;
+
+}  // namespace
 
 bool VolumeFileWriter::open_volume(VolumeId volume_id) {
   Result<bool> is_open = open_files(volume_id);
@@ -39,7 +45,8 @@ void VolumeFileWriter::advance_closing(VolumeIterator volume) {
     PAGEPOOL_FAILPOINT("checkpointer.before_sync");
     volume->state = OpenVolume::State::kSyncing;
     for (const File* file : {&volume->pages, &volume->checksums}) {
-      enqueue_request(volume, *file, IoOperation::kSyncData, /*offset_bytes=*/0, /*size_bytes=*/0);
+      enqueue_request(volume, *file, IoOperation::kSyncData, /*offset_bytes=*/0,
+                      get_buffer().first(0));
     }
   }
 }
@@ -47,28 +54,33 @@ void VolumeFileWriter::advance_closing(VolumeIterator volume) {
 std::span<std::byte> VolumeFileWriter::get_buffer() {
   if (unused_request_indexes_.empty()) {
     unused_request_indexes_.push_back(requests_.size());
-    requests_.push_back({.buffer = AlignedBuffer(kMaxVolumeWriteBytes)});
+    if (unassigned_bytes_.empty()) {
+      huge_buffers_.push_back(allocate_huge_buffer(kMaxVolumeWriteBytes));
+      unassigned_bytes_ = huge_buffers_.back().get_bytes();
+    }
+    requests_.push_back({.buffer = unassigned_bytes_.first(kMaxVolumeWriteBytes)});
+    unassigned_bytes_ = unassigned_bytes_.subspan(kMaxVolumeWriteBytes);
   }
-  return requests_[unused_request_indexes_.back()].buffer.get_bytes();
+  return requests_[unused_request_indexes_.back()].buffer;
 }
 
 void VolumeFileWriter::write_buffer(FileKind kind, std::uint64_t offset_bytes,
-                                    std::size_t size_bytes) {
+                                    std::span<std::byte> bytes) {
   const auto volume = std::prev(volumes_.end());
   enqueue_request(volume, kind == FileKind::kPages ? volume->pages : volume->checksums,
-                  IoOperation::kWrite, offset_bytes, size_bytes);
+                  IoOperation::kWrite, offset_bytes, bytes);
+  if (++write_count_ % kWritesPerSubmission == 0) submit_requests();
 }
 
 void VolumeFileWriter::enqueue_request(VolumeIterator volume, const File& file,
                                        IoOperation operation, std::uint64_t offset_bytes,
-                                       std::size_t size_bytes) {
-  const std::span<std::byte> buffer = get_buffer().first(size_bytes);
+                                       std::span<std::byte> bytes) {
   const std::size_t request_index = unused_request_indexes_.back();
   unused_request_indexes_.pop_back();
   Request& request = requests_[request_index];
   request.volume = volume;
   request.file = &file;
-  request.io = {operation, file.get_descriptor(), offset_bytes, buffer, request_index};
+  request.io = {operation, file.get_descriptor(), offset_bytes, bytes, request_index};
   ++volume->in_flight_count;
   engine_->enqueue_request(request.io);
 }

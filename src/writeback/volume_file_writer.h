@@ -16,7 +16,8 @@
 
 namespace pagepool {
 
-inline constexpr std::uint32_t kMaxVolumeWriteDepth = 32;
+// With the log and the reads that processes submit directly, this fits a device queue of 128.
+inline constexpr std::uint32_t kMaxVolumeWriteDepth = 48;
 inline constexpr std::size_t kMaxVolumeWriteBytes = 128 * kKiB;
 
 // Writes to the files of one volume after another, asynchronously, and syncs each volume that is
@@ -37,7 +38,8 @@ class VolumeFileWriter {
 
   // Returns the kMaxVolumeWriteBytes from which the next write takes its data.
   [[nodiscard]] std::span<std::byte> get_buffer();
-  void write_buffer(FileKind kind, std::uint64_t offset_bytes, std::size_t size_bytes);
+  // `bytes` is a part of that buffer.
+  void write_buffer(FileKind kind, std::uint64_t offset_bytes, std::span<std::byte> bytes);
 
   void submit_requests() { engine_->submit_requests(); }
   void process_completions();
@@ -66,7 +68,7 @@ class VolumeFileWriter {
   };
   using VolumeIterator = std::list<OpenVolume>::iterator;
   struct Request {
-    AlignedBuffer buffer;
+    std::span<std::byte> buffer;
     VolumeIterator volume;
     const File* file = nullptr;
     IoRequest io{};
@@ -75,15 +77,18 @@ class VolumeFileWriter {
 
   Result<bool> open_files(VolumeId volume_id);
   void enqueue_request(VolumeIterator volume, const File& file, IoOperation operation,
-                       std::uint64_t offset_bytes, std::size_t size_bytes);
+                       std::uint64_t offset_bytes, std::span<std::byte> bytes);
   void handle_completion(const IoCompletion& completion);
   void advance_closing(VolumeIterator volume);
 
   const DataPaths& paths_;
   std::list<OpenVolume> volumes_;  // The current one is last.
+  std::vector<AlignedBuffer> huge_buffers_;
+  std::span<std::byte> unassigned_bytes_;  // Of the last huge buffer.
   std::vector<Request> requests_;
   std::vector<std::size_t> unused_request_indexes_;
   std::vector<IoCompletion> completions_;
+  std::uint64_t write_count_ = 0;
   std::optional<Error> error_;
   std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.
 };

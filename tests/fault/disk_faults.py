@@ -1,6 +1,20 @@
-"""Brings a server back from a fault of its disk."""
+"""Damages a server's files, and brings a server back from a fault of its disk."""
 
 from harness.wait import wait_until
+
+
+def flip_bit(path, offset_bytes):
+    with path.open("r+b") as file:
+        file.seek(offset_bytes)
+        [byte] = file.read(1)
+        file.seek(offset_bytes)
+        file.write(bytes([byte ^ 4]))
+
+
+def restart_with_empty_pool(server):
+    server.stop()
+    (server.data_directory / "hot_pages").unlink(missing_ok=True)
+    server.start()
 
 
 def wait_for_checkpoint(load):

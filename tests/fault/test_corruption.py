@@ -4,7 +4,7 @@ import errno
 
 import pytest
 
-from fault.disk_faults import wait_for_checkpoint
+from fault.disk_faults import flip_bit, wait_for_checkpoint
 from fault.process_faults import crash_and_restart
 from fault.target_volume import TargetVolume
 from harness.load import VerifiedLoad
@@ -20,14 +20,6 @@ SILENT_WRITE_FAULTS = [
     pytest.param("tear", 512, id="torn"),
     pytest.param("misplace", PAGE_SIZE_BYTES, id="misplaced"),
 ]
-
-
-def flip_bit(path, offset_bytes):
-    with path.open("r+b") as file:
-        file.seek(offset_bytes)
-        [byte] = file.read(1)
-        file.seek(offset_bytes)
-        file.write(bytes([byte ^ 4]))
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import errno
 
 import pytest
 
+from fault.disk_faults import restart_with_empty_pool
 from fault.target_volume import TargetVolume
 
 PAGE_COUNT = 512
@@ -15,9 +16,7 @@ def uncached_volume(create_fuse_server):
     volume = TargetVolume(server, PAGE_COUNT)
     volume.write_pages(write_id=1)
     server.execute_command("POOL.CHECKPOINT")
-    server.stop()
-    (server.data_directory / "hot_pages").unlink(missing_ok=True)
-    server.start()
+    restart_with_empty_pool(server)
     return volume
 
 

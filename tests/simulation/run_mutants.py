@@ -59,6 +59,16 @@ MUTANTS = {
         "{&volume->pages, &volume->checksums}",
         "{&volume->checksums}",
     ),
+    "checkpoint_writes_a_page_twice": (
+        "writeback/checkpoint_round.cc",
+        "|| is_copied(key)",
+        "",
+    ),
+    "early_checkpoint_outlives_its_log_position": (
+        "writeback/checkpoint_round.cc",
+        "early_checkpoints_.remove_range(first_lsn_, end_lsn_);",
+        "",
+    ),
     "proxy_arrival_inside_a_call": (
         "registry/barrier.cc",
         "slot.step_count.load() % 2 == 0",
