@@ -49,7 +49,39 @@ run.
 We expected plain overload, unrelated to resizes. Two controls of 30 hosts each suggest otherwise: no host
 exceeded 2 s without resizes, and none with resizes and the generator on other CPUs. They ran ten minutes
 later on other VMs. So the CPU time of continuous resizing probably overloads a host that has none to
-spare. This is not fixed. The candidate is to slow population while requests queue, at the cost of T6.
+spare.
+
+## A CPU budget for population
+
+In the four failing records, the generator's own delay rose by 0.1 to 0.3 s per second during a long
+grow, and a 1 s stall then came on top of it. `perf` on two such hosts gave the coordinator 6 and 23% of
+both CPUs, four fifths of it in the kernel's zeroing of pages. These VMs return freed memory to their
+host after 2 s, so every grow faults it in again. Workers had 32%, the generator 15%, and the guest's
+`kdamond` 7 to 9%.
+
+A backlog drains whenever a CPU is idle. So the harm of population is the CPU time that it takes between
+two idle moments, not its share. Each thread now samples the runnable count of `/proc/loadavg` after a
+slice, and has a budget until it next sees an idle CPU; beyond that it gets a sixteenth of a CPU. Each
+run below is one of 14 hosts for 200 s, with a seed and fault schedule of the failed test.
+
+| Rate | Budget | Runs | Read p99 in ms: median, worst host | Resizes, median | Grows that timed out | Slowest request |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100% | Unlimited | 28 | 158, 419 | 65 | 0 | 1.45 s |
+| 100% | 0 | 28 | 115, 277 | 11 | 26 | 1.47 s |
+| 100% | 50 ms (chosen) | 14 | 123, 294 | 48 | 0 | 1.47 s |
+| 100% | 150 ms | 14 | 133, 327 | 60 | 0 | 1.40 s |
+| 120% | Unlimited | 28 | 202, 3,288 | 69 | 0 | 4.13 s |
+| 120% | 50 ms | 28 | 170, 721 | 38 | 1 | 1.79 s |
+
+Our first design was the budget of 0. It starved grows on exactly the hosts that need memory, and it
+would have passed the test by hardly resizing. None of these 14 VMs was slow enough to fail at 100%, so
+we reproduced the failure at 120%. In the last row, the wait for an idle CPU also extends the default
+timeout.
+
+On 8 vCPUs at the workstation rates, through the library, the budget and 2 MiB chunks together took a
+grow's read p99.9 from 3.9 and 4.7 times the control to 1.0 and 0.5 on one VM, and its duration from 5 s
+to 9 and 14 s. On a slower VM they did not help: 2.6 and 2.4 before, 4.6 in one run after, and 36 s
+instead of 4.5 and 9.5 s. The controls varied from 13 to 63 ms, so these ratios are rough.
 
 ## Two failures that only the slower VMs showed
 
