@@ -23,9 +23,8 @@ alignas(kBlockSizeBytes) constexpr std::array<std::byte, kMaxPageSizeBytes> kZer
 std::string describe_read_error(const ReadResult& result) {
   switch (result.code) {
     case ErrorCode::kNotFound:
-      return "the volume does not exist";
     case ErrorCode::kOutOfRange:
-      return "the page is past the end of the volume";
+      return describe_key_error(result.code);
     case ErrorCode::kCorruption:
       return "the stored page does not match its checksum; write the page again or restore a "
              "backup";

@@ -5,6 +5,7 @@
 #include "access/access_sampling.h"
 #include "base/check.h"
 #include "base/checksum.h"
+#include "pool/volume_table.h"
 #include "registry/channels.h"
 
 namespace pagepool {
@@ -80,9 +81,8 @@ std::string describe_write_error(const SharedState& shared, const WriteResult& r
     case ErrorCode::kConflict:
       return fmt::format("the page has version {}", result.lsn);
     case ErrorCode::kNotFound:
-      return "the volume does not exist";
     case ErrorCode::kOutOfRange:
-      return "the page is past the end of the volume";
+      return describe_key_error(result.code);
     case ErrorCode::kResourceExhausted:
       return "the page table cannot grow; nothing was written";
     default:

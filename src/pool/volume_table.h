@@ -26,6 +26,12 @@ struct VolumeInfo {
   return key.page_number < status.page_count ? ErrorCode::kOk : ErrorCode::kOutOfRange;
 }
 
+// Returns the cause of an error of check_page_key(), as a clause.
+[[nodiscard]] inline const char* describe_key_error(ErrorCode code) {
+  return code == ErrorCode::kNotFound ? "the volume does not exist"
+                                      : "the page is past the end of the volume";
+}
+
 // The names and sizes of the volumes, for one thread. It needs no slot and no step.
 class VolumeTable {
  public:

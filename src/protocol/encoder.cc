@@ -7,24 +7,11 @@
 namespace pagepool {
 namespace {
 
-char* encode_line(char* output, char type_byte, std::string_view text) {
-  const auto is_line_break = [](char character) { return character == '\r' || character == '\n'; };
-  *output = type_byte;
-  return encode_terminator(
-      std::replace_copy_if(text.begin(), text.end(), output + 1, is_line_break, ' '));
-}
-
 template <typename Integer>
 char* encode_number(char* output, char type_byte, Integer value) {
   constexpr std::size_t kMaxNumberBytes = 20;
   *output++ = type_byte;
   return encode_terminator(std::to_chars(output, output + kMaxNumberBytes, value).ptr);
-}
-
-void append_line(std::string& output, char type_byte, std::string_view text) {
-  const std::size_t offset = output.size();
-  output.resize(offset + text.size() + kMaxFramingBytes);
-  output.resize(encode_line(output.data() + offset, type_byte, text) - output.data());
 }
 
 template <typename Integer>
@@ -35,11 +22,12 @@ void append_number(std::string& output, char type_byte, Integer value) {
 
 }  // namespace
 
-char* encode_simple_string(char* output, std::string_view text) {
-  return encode_line(output, '+', text);
+char* encode_error(char* output, std::string_view text) {
+  const auto is_line_break = [](char character) { return character == '\r' || character == '\n'; };
+  *output = '-';
+  return encode_terminator(
+      std::replace_copy_if(text.begin(), text.end(), output + 1, is_line_break, ' '));
 }
-
-char* encode_error(char* output, std::string_view text) { return encode_line(output, '-', text); }
 
 char* encode_integer(char* output, std::int64_t value) { return encode_number(output, ':', value); }
 
@@ -59,14 +47,6 @@ char* encode_bulk_header(char* output, std::size_t size_bytes) {
 char* encode_terminator(char* output) {
   return std::copy(kLineTerminator.begin(), kLineTerminator.end(), output);
 }
-
-void append_simple_string(std::string& output, std::string_view text) {
-  append_line(output, '+', text);
-}
-
-void append_error(std::string& output, std::string_view text) { append_line(output, '-', text); }
-
-void append_integer(std::string& output, std::int64_t value) { append_number(output, ':', value); }
 
 void append_array_header(std::string& output, std::size_t element_count) {
   append_number(output, '*', element_count);

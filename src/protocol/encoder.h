@@ -18,8 +18,7 @@ inline constexpr std::string_view kNullReply = "$-1\r\n";
 inline constexpr std::size_t kMaxFramingBytes = 32;
 
 // Each encode function writes at `output`, which has room for the text plus kMaxFramingBytes, and
-// returns the end of what it wrote. Simple strings and errors get a space for each CR and LF.
-[[nodiscard]] char* encode_simple_string(char* output, std::string_view text);
+// returns the end of what it wrote. An error gets a space for each CR and LF.
 [[nodiscard]] char* encode_error(char* output, std::string_view text);
 [[nodiscard]] char* encode_integer(char* output, std::int64_t value);
 [[nodiscard]] char* encode_array_header(char* output, std::size_t element_count);
@@ -29,9 +28,6 @@ inline constexpr std::size_t kMaxFramingBytes = 32;
 [[nodiscard]] char* encode_bulk_header(char* output, std::size_t size_bytes);
 [[nodiscard]] char* encode_terminator(char* output);
 
-void append_simple_string(std::string& output, std::string_view text);
-void append_error(std::string& output, std::string_view text);
-void append_integer(std::string& output, std::int64_t value);
 void append_array_header(std::string& output, std::size_t element_count);
 void append_bulk_string(std::string& output, std::string_view text);
 

@@ -21,8 +21,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                      "wrong result for prefix_bytes={}", prefix_bytes);
     }
   }
-  std::string encoded;
-  append_error(encoded, input);
+  std::string encoded(input.size() + kMaxFramingBytes, '\0');
+  encoded.resize(encode_error(encoded.data(), input) - encoded.data());
   const ParsedReply error = parse_reply(encoded);
   PAGEPOOL_CHECK(error.is_complete() && error.size_bytes == encoded.size(),
                  "an error reply is not one element");

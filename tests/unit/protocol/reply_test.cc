@@ -12,19 +12,16 @@ namespace {
 constexpr std::string_view kEncodedReply =
     "*4\r\n+OK\r\n-ERR a  b\r\n:-9223372036854775808\r\n$3\r\na\r\n\r\n";
 
-TEST(EncoderTest, AppendsEachTypeAndReplacesLineBreaksInErrors) {
-  std::string output;
-  append_array_header(output, 4);
-  append_simple_string(output, "OK");
-  append_error(output, "ERR a\r\nb");
-  append_integer(output, INT64_MIN);
-  append_bulk_string(output, "a\r\n");
-  EXPECT_EQ(output, kEncodedReply);
+TEST(EncoderTest, AppendsARequest) {
+  std::string output = "+";
+  append_request(output, {"ECHO", "a\r\n"});
+  EXPECT_EQ(output, "+*2\r\n$4\r\nECHO\r\n$3\r\na\r\n\r\n");
 }
 
-TEST(EncoderTest, WritesTheSameBytesIntoABuffer) {
+TEST(EncoderTest, EncodesEachTypeAndReplacesLineBreaksInErrors) {
   std::array<char, 5 * kMaxFramingBytes> buffer;
-  char* end = encode_simple_string(encode_array_header(buffer.data(), 4), "OK");
+  char* end = encode_array_header(buffer.data(), 4);
+  end += kOkReply.copy(end, kOkReply.size());
   end = encode_integer(encode_error(end, "ERR a\r\nb"), INT64_MIN);
   EXPECT_EQ(std::string(buffer.data(), encode_bulk_string(end, "a\r\n")), kEncodedReply);
 }
