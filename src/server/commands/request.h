@@ -10,6 +10,7 @@
 #include "access/page_reader.h"
 #include "access/page_writer.h"
 #include "layout/connection_table.h"
+#include "platform/aligned_buffer.h"
 #include "pool/volume_table.h"
 #include "server/commands/passwords.h"
 #include "server/status/status_json.h"
@@ -34,8 +35,11 @@ struct CommandEnvironment {
   std::function<void()> report_worker_count_change;
 
   VolumeTable volumes{shared};
-  // Reused, so that a request allocates nothing.
-  std::vector<std::string_view> argument_buffer{kMaxArgumentCount};
+  // Reused, so that a request allocates nothing. A vector would touch 16 pages in every worker.
+  AlignedBuffer argument_memory{kMaxArgumentCount * sizeof(std::string_view),
+                                alignof(std::string_view)};
+  std::span<std::string_view> argument_buffer{
+      reinterpret_cast<std::string_view*>(argument_memory.get_bytes().data()), kMaxArgumentCount};
   std::vector<PageWrite> page_writes;
 };
 
