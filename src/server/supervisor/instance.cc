@@ -42,6 +42,15 @@ Result<OpenInstance> open_storage(const ServerOptions& options) {
   return open_instance(instance_options);
 }
 
+// Every request touches the header, a slot and the rings. Huge pages save TLB misses there.
+Status populate_control_header(const RunningInstance& instance) {
+  const std::span<std::byte> range = instance.control_segment.get_range();
+  const auto* last_byte = reinterpret_cast<const std::byte*>(&instance.shared.free_ring.back());
+  PAGEPOOL_TRY(populate_memory(range.first(round_up(last_byte - range.data(), kHugePageSizeBytes)),
+                               instance.shared.get_config().metadata_backing));
+  return {};
+}
+
 // Populates the pool beside recovery, and commits its size as a new generation if it has changed.
 Status recover_and_create_pool(const RunningInstance& instance, PoolRecord record) {
   const PoolRecord& previous = instance.storage.pool;
@@ -120,6 +129,7 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   RunningInstance instance{std::move(storage), std::move(pool.segment), std::move(control_segment),
                            std::move(connection_segment)};
   instance.shared = SharedState::initialize(instance.control_segment.get_range(), config);
+  PAGEPOOL_TRY(populate_control_header(instance));
   instance.connections = ConnectionTable::open(instance.connection_segment.get_range(), config);
   instance.connections.server->requested_worker_count.store(options.worker_count);
   PAGEPOOL_TRY(recover_and_create_pool(instance, pool.record));
