@@ -67,7 +67,7 @@ run below is one of 14 hosts for 200 s, with a seed and fault schedule of the fa
 | Rate | Budget | Runs | Read p99 in ms: median, worst host | Resizes, median | Grows that timed out | Slowest request |
 | --- | --- | --- | --- | --- | --- | --- |
 | 100% | Unlimited | 28 | 158, 419 | 65 | 0 | 1.45 s |
-| 100% | 0 | 28 | 115, 277 | 11 | 26 | 1.47 s |
+| 100% | 0 | 28 | 115, 277 | 11 | 31 | 1.47 s |
 | 100% | 50 ms (chosen) | 14 | 123, 294 | 48 | 0 | 1.47 s |
 | 100% | 150 ms | 14 | 133, 327 | 60 | 0 | 1.40 s |
 | 120% | Unlimited | 28 | 202, 3,288 | 69 | 0 | 4.13 s |
