@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kLineSizeBytes = 64;
 constexpr std::size_t kPrefetchDistanceBytes = 1024;
+constexpr int kNonTemporal = 0;  // The locality argument of __builtin_prefetch.
 
 [[gnu::target("avx2")]] void copy_line(std::byte* destination, const std::byte* source) {
   auto* output = reinterpret_cast<__m256i_u*>(destination);
@@ -23,8 +24,8 @@ constexpr std::size_t kPrefetchDistanceBytes = 1024;
 [[gnu::target("avx2")]] void copy_halves(std::byte* destination, const std::byte* source,
                                          std::size_t half_bytes) {
   const auto prefetch_lines = [=](std::size_t offset) {
-    __builtin_prefetch(source + offset);
-    __builtin_prefetch(source + half_bytes + offset);
+    __builtin_prefetch(source + offset, /*rw=*/0, kNonTemporal);
+    __builtin_prefetch(source + half_bytes + offset, /*rw=*/0, kNonTemporal);
   };
   for (std::size_t offset = 0; offset < kPrefetchDistanceBytes; offset += kLineSizeBytes) {
     prefetch_lines(offset);
