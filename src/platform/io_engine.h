@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/uio.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -28,8 +26,6 @@ struct IoRequest {
   // Submission blocks while the device's queue is full. With this, io_uring leaves it to a kernel
   // thread, at the cost of a context switch. Linux AIO has no such option.
   bool is_device_busy = false;
-  // For a write with io_uring: if not empty, the source instead of `buffer`.
-  std::span<const iovec> vectors;
 };
 
 struct IoCompletion {

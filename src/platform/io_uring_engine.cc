@@ -21,10 +21,6 @@ void prepare_entry(io_uring_sqe* entry, const IoRequest& request) {
     case IoOperation::kDurableWrite:
       ::io_uring_prep_write(entry, request.descriptor, request.buffer.data(), size_bytes,
                             request.offset_bytes);
-      if (!request.vectors.empty()) {
-        ::io_uring_prep_writev(entry, request.descriptor, request.vectors.data(),
-                               request.vectors.size(), request.offset_bytes);
-      }
       if (request.operation == IoOperation::kDurableWrite) entry->rw_flags = RWF_DSYNC;
       break;
     case IoOperation::kSyncData:

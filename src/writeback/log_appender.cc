@@ -50,14 +50,7 @@ std::uint32_t LogAppender::prepare_batch(const BatchRecord& batch) {
   image.size_bytes = header_bytes + header_.pages.size() * page_size_bytes;
   image.buffer = take_buffer(image.size_bytes);
   const std::span<std::byte> bytes = image.buffer.get_bytes();
-  // For measurement only: nothing keeps the frames unchanged for an attempt that ends late.
-  if (!has_predecessor_io_ && shared_.get_config().io_backend == IoBackend::kIoUring) {
-    image.vectors.push_back({bytes.data(), header_bytes});
-  }
   visit_logged_pages(shared_, batch, [&](const StagedPage& page, Lsn lsn) {
-    if (!image.vectors.empty()) {
-      return image.vectors.push_back({mapping_.get_frame_data(page.frame.index), page_size_bytes});
-    }
     copy_shared_bytes(&bytes[(lsn - batch.lsn) * kBlockSizeBytes],
                       mapping_.get_frame_data(page.frame.index), page_size_bytes);
   });
@@ -88,8 +81,7 @@ void LogAppender::enqueue_request(IoOperation operation, std::span<std::byte> bu
        .descriptor = log_file_.get_descriptor(),
        .offset_bytes = shared_.get_config().get_log_offset_bytes(attempt.batch_lsn),
        .buffer = buffer,
-       .tag = next_tag_,
-       .vectors = images_.at(attempt.batch_lsn).vectors});
+       .tag = next_tag_});
   attempts_.emplace(next_tag_++, std::move(attempt));
 }
 

@@ -44,7 +44,6 @@ class LogAppender {
  private:
   struct BatchImage {
     AlignedBuffer buffer;
-    std::vector<iovec> vectors;  // The header and the frames, unless the pages are copied.
     std::size_t size_bytes = 0;
     std::uint32_t in_flight_count = 0;
     std::uint32_t attempt_count = 0;  // Since the last failure of any write.
