@@ -58,13 +58,8 @@ SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t 
   }
   channel.get_write(position) = write;
   holder_.submit_held_frames(channel_index, position + 1);
-  const std::int64_t page_count =
-      unpublished_page_count.fetch_add(write.page_count) + write.page_count;
-  mark_channel_ready(shared_, ServiceId::kWalWriter, channel_index);
-  const std::int64_t wake_page_count = shared_.header->log.wake_page_count.load();
-  if (wake_page_count == 0 || page_count >= wake_page_count) {
-    waker_.wake_service(ServiceId::kWalWriter);
-  }
+  unpublished_page_count.fetch_add(write.page_count);
+  notify_service(shared_, waker_, ServiceId::kWalWriter, channel_index);
   for (const PageWrite& page : pages) sample_access(shared_, page.key, /*is_write=*/true);
   return SubmitStatus::kSubmitted;
 }

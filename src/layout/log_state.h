@@ -54,10 +54,6 @@ struct LogState {
 
   // Hint: pages submitted and not completed. The wal_writer resets it when it is idle.
   alignas(64) Atomic<std::int64_t> unpublished_page_count;
-  // If not 0, a batch is in flight, and a write needs to wake the wal_writer only once
-  // unpublished_page_count reaches this. A submitter marks its channel and then loads this; the
-  // wal_writer stores 0 and then polls the channels. At least one observes the other.
-  Atomic<std::int64_t> wake_page_count;
 
   // The wal_writer writes the rest. Everything below this LSN is durable and in the page table.
   alignas(64) Atomic<Lsn> published_lsn;

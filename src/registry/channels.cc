@@ -5,14 +5,10 @@
 
 namespace pagepool {
 
-void mark_channel_ready(const SharedState& shared, ServiceId service, ChannelIndex channel_index) {
-  shared.ready_channels[static_cast<std::size_t>(service)][channel_index / 64].fetch_or(
-      std::uint64_t{1} << channel_index % 64);
-}
-
 void notify_service(const SharedState& shared, const Waker& waker, ServiceId service,
                     ChannelIndex channel_index) {
-  mark_channel_ready(shared, service, channel_index);
+  shared.ready_channels[static_cast<std::size_t>(service)][channel_index / 64].fetch_or(
+      std::uint64_t{1} << channel_index % 64);
   waker.wake_service(service);
 }
 

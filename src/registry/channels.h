@@ -11,9 +11,6 @@
 
 namespace pagepool {
 
-// Makes `service` find the channel's new request in its next step, without waking it.
-void mark_channel_ready(const SharedState& shared, ServiceId service, ChannelIndex channel_index);
-
 // Tells `service` that the channel has a new request.
 void notify_service(const SharedState& shared, const Waker& waker, ServiceId service,
                     ChannelIndex channel_index);

@@ -13,10 +13,6 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kMaxInFlightBatchCount = 4;
-// Beside a batch in flight, another starts only with the pages that arrive in about this time.
-// That saves syncs and wake-ups at high rates, and delays nothing below 2,000 writes per second.
-constexpr Duration kGroupingInterval = std::chrono::microseconds(500);
-constexpr std::int64_t kMaxDeferredPageCount = 16;
 // After this long without writes, an empty batch records that the last one was durable.
 constexpr Duration kIdleMarkerDelay = std::chrono::milliseconds(20);
 // Writes wait this long for log space before a failing checkpoint fails them too.
@@ -116,27 +112,12 @@ class WalWriter final : public Service {
            head_lsn_;
   }
 
-  // Returns true if the next batch waits for more writes, or for the batches in flight.
-  bool defer_small_batch() {
-    const std::uint32_t blocks_per_page = shared_.get_config().get_blocks_per_page();
-    const auto page_rate = static_cast<std::int64_t>(log_.block_rate.load() / blocks_per_page);
-    const std::int64_t group_page_count =
-        std::min(page_rate * kGroupingInterval / std::chrono::seconds(1), kMaxDeferredPageCount);
-    const auto in_flight_page_count =
-        static_cast<std::int64_t>((head_lsn_ - log_.published_lsn.load()) / blocks_per_page);
-    const bool is_grouping = group_page_count != 0 && count_unpublished_batches() != 0;
-    const std::int64_t wake_page_count = is_grouping ? in_flight_page_count + group_page_count : 0;
-    log_.wake_page_count.store(wake_page_count);
-    return is_grouping && log_.unpublished_page_count.load() < wake_page_count;
-  }
-
   // Returns how long the wal_writer can sleep.
   Duration record_batches(TimePoint now) {
     Duration timeout = kMaxServiceSleep;
     const bool is_stopped = log_.write_errno.load() != 0;
     while (count_unpublished_batches() < kMaxUnpublishedBatchCount &&
            (is_stopped || appender_.count_undurable_batches() < kMaxInFlightBatchCount)) {
-      if (defer_small_batch()) break;
       const std::uint64_t required_count = builder_.poll_next_write();
       if (required_count == 0) {
         if (count_unpublished_batches() == 0) handle_idle_log(now);
