@@ -22,9 +22,10 @@ namespace {
 constexpr std::uint64_t kRoundsPerLog = 8;
 constexpr std::uint64_t kMaxRoundBlockCount = 1 << 20;  // Keeps the sort under 50 ms.
 // The write depth rises from the minimum to the maximum as the round falls this far behind.
-constexpr std::uint32_t kMinWriteDepth = 2;
+constexpr std::uint32_t kMinWriteDepth = 8;
 constexpr std::uint64_t kMaxDepthLagPercent = 20;
-constexpr Duration kPacingInterval = std::chrono::milliseconds(1);
+// The target moves this often, so that the writes of an interval share wake-ups and system calls.
+constexpr Duration kPacingInterval = std::chrono::milliseconds(8);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 // A forced round with fewer pages measures the syncs rather than the write rate.
 constexpr std::uint64_t kMinRatePageCount = 256;
@@ -92,8 +93,11 @@ class Checkpointer final : public Service {
     if (tail_task_.is_pending() || now < retry_time_) return kMaxServiceSleep;
 
     const Lsn published_lsn = log_.published_lsn.load();
-    if (std::exchange(observed_lsn_, published_lsn) != published_lsn) last_write_time_ = now;
-    const Lsn target_lsn = get_target_lsn(published_lsn);
+    if (now >= next_pacing_time_) {
+      next_pacing_time_ = now + kPacingInterval;
+      if (std::exchange(observed_lsn_, published_lsn) != published_lsn) last_write_time_ = now;
+    }
+    const Lsn target_lsn = get_target_lsn(observed_lsn_);
     if (!round_ && std::min(target_lsn, published_lsn) > log_.tail_lsn.load()) {
       start_round(published_lsn, now);
     }
@@ -108,7 +112,7 @@ class Checkpointer final : public Service {
       }
     }
     const bool is_active = is_forced() || now - last_write_time_ < kMaxServiceSleep;
-    return is_active ? kPacingInterval : kMaxServiceSleep;
+    return is_active ? next_pacing_time_ - now : kMaxServiceSleep;
   }
 
   void start_round(Lsn published_lsn, TimePoint now) {
@@ -173,6 +177,7 @@ class Checkpointer final : public Service {
   BackgroundTask tail_task_;
   std::optional<TimePoint> forced_start_time_;
   TimePoint retry_time_;
+  TimePoint next_pacing_time_;
   Lsn observed_lsn_ = 0;
   TimePoint last_write_time_;
 };
