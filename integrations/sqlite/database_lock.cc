@@ -12,8 +12,7 @@ constexpr Duration kWaitBackoff = 10 * kMaxReaderWait;
 }  // namespace
 
 bool DatabaseLock::wait_until_unlocked(LockByte byte, Duration timeout) {
-  for (const TimePoint deadline = get_time() + timeout;
-       descriptor_.find_other_lock(get_offset(byte));) {
+  for (const TimePoint deadline = get_time() + timeout; descriptor_.find_other_lock(byte);) {
     if (get_time() >= deadline) return false;
     sleep_for(kPollingInterval);
   }
@@ -21,12 +20,12 @@ bool DatabaseLock::wait_until_unlocked(LockByte byte, Duration timeout) {
 }
 
 bool DatabaseLock::acquire_shared_lock() {
-  if (try_lock_byte(kSharedByte, kPendingByte)) return true;
+  if (descriptor_.try_lock_byte(kSharedByte, kPendingByte)) return true;
   if (get_time() < next_wait_time_) return false;
-  descriptor_.lock_bytes(get_offset(kWaitingByte));
+  descriptor_.lock_bytes(kWaitingByte);
   const bool has_commit_ended = wait_until_unlocked(kPendingByte, kMaxReaderWait);
-  const bool is_locked = has_commit_ended && try_lock_byte(kSharedByte, kPendingByte);
-  descriptor_.unlock_bytes(get_offset(kWaitingByte));
+  const bool is_locked = has_commit_ended && descriptor_.try_lock_byte(kSharedByte, kPendingByte);
+  descriptor_.unlock_bytes(kWaitingByte);
   if (!has_commit_ended) next_wait_time_ = get_time() + kWaitBackoff;
   return is_locked;
 }
@@ -35,10 +34,11 @@ bool DatabaseLock::raise_level(int level) {
   level_ = get_level();
   if (level <= level_) return true;
   if (level == SQLITE_LOCK_SHARED && !acquire_shared_lock()) return false;
-  if (level == SQLITE_LOCK_RESERVED && !try_lock_byte(kReservedByte, kReservedByte)) return false;
+  if (level == SQLITE_LOCK_RESERVED && !descriptor_.try_lock_byte(kReservedByte, kReservedByte))
+    return false;
   if (level >= SQLITE_LOCK_PENDING && level_ < SQLITE_LOCK_PENDING) {
     wait_until_unlocked(kWaitingByte, kMaxWriterWait);
-    if (!try_lock_byte(kPendingByte, kPendingByte)) return false;
+    if (!descriptor_.try_lock_byte(kPendingByte, kPendingByte)) return false;
     level_ = SQLITE_LOCK_PENDING;
   }
   if (level == SQLITE_LOCK_EXCLUSIVE && !wait_until_unlocked(kSharedByte, kMaxWriterWait))
@@ -50,13 +50,13 @@ bool DatabaseLock::raise_level(int level) {
 void DatabaseLock::lower_level(int level) {
   if (level >= get_level()) return;
   const LockByte first_byte = level == SQLITE_LOCK_NONE ? kSharedByte : kReservedByte;
-  descriptor_.unlock_bytes(get_offset(first_byte), kLockByteCount - first_byte);
+  descriptor_.unlock_bytes(first_byte, kEndByte - first_byte);
   level_ = level;
 }
 
 bool DatabaseLock::is_reserved() {
   level_ = get_level();
-  return level_ >= SQLITE_LOCK_RESERVED || descriptor_.find_other_lock(get_offset(kReservedByte));
+  return level_ >= SQLITE_LOCK_RESERVED || descriptor_.find_other_lock(kReservedByte);
 }
 
 }  // namespace pagepool::sqlite

@@ -9,14 +9,14 @@
 
 namespace pagepool::sqlite {
 
-// SQLite's five lock levels for one connection, on four bytes of the instance's lock inode.
+// SQLite's five lock levels for one connection, on four bytes of the database's volume file.
 //
 // SQLite's busy handler only sleeps and tries again, so consecutive commits would starve readers.
 // A reader therefore waits briefly for a commit to end, and the next commit lets it go first.
 class DatabaseLock {
  public:
   DatabaseLock(ThreadHandle handle, std::uint32_t volume_id)
-      : descriptor_(std::move(handle)), volume_id_(volume_id) {}
+      : descriptor_(std::move(handle), volume_id) {}
 
   // Returns false if another connection prevents it. The level may then be SQLITE_LOCK_PENDING.
   [[nodiscard]] bool raise_level(int level);
@@ -28,26 +28,19 @@ class DatabaseLock {
   [[nodiscard]] bool is_reserved();
 
  private:
-  enum LockByte : std::uint8_t {
-    kSharedByte,
+  enum LockByte : off_t {
+    kSharedByte = kFirstDatabaseLockOffset,
     kReservedByte,
     kPendingByte,
     kWaitingByte,
-    kLockByteCount
+    kEndByte
   };
 
-  [[nodiscard]] off_t get_offset(LockByte byte) const {
-    return off_t{volume_id_} * kLockByteCount + byte;
-  }
-  [[nodiscard]] bool try_lock_byte(LockByte byte, LockByte conflicting_byte) {
-    return descriptor_.try_lock_byte(get_offset(byte), get_offset(conflicting_byte));
-  }
   // Returns false if another connection still has `byte` locked after `timeout`.
   bool wait_until_unlocked(LockByte byte, Duration timeout);
   [[nodiscard]] bool acquire_shared_lock();
 
   LockDescriptor descriptor_;
-  std::uint32_t volume_id_;
   int level_ = SQLITE_LOCK_NONE;  // Obsolete in a child of fork(), until it uses the descriptor.
   TimePoint next_wait_time_;
 };

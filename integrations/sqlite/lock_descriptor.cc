@@ -7,6 +7,8 @@
 #include <set>
 #include <system_error>
 
+#include "storage/data_paths.h"
+
 namespace pagepool::sqlite {
 namespace {
 
@@ -28,7 +30,8 @@ void LockDescriptor::install_fork_handlers() {
   }
 }
 
-LockDescriptor::LockDescriptor(ThreadHandle handle) : handle_(std::move(handle)) {
+LockDescriptor::LockDescriptor(ThreadHandle handle, std::uint32_t volume_id)
+    : handle_(std::move(handle)), volume_id_(volume_id) {
   const std::lock_guard guard(table_mutex);
   all_descriptors->insert(this);
 }
@@ -45,6 +48,14 @@ int LockDescriptor::get_descriptor() {
     const std::lock_guard guard(table_mutex);
     int descriptor = -1;
     throw_on_error(pagepool_open_lock_descriptor(handle, &descriptor));
+    const FileDescriptor volume_directory(descriptor);
+    const std::string name = get_pages_file_name(volume_id_);
+    descriptor = ::fstat(volume_directory.get(), &directory_status_) == 0
+                     ? ::openat(volume_directory.get(), name.c_str(), O_RDONLY | O_CLOEXEC)
+                     : -1;
+    if (descriptor < 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot open the database's volume");
+    }
     descriptor_.reset(descriptor);
   }
   return descriptor_.get();

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
+#include <cstdint>
 #include <optional>
 
 #include "platform/file_descriptor.h"
@@ -9,17 +11,21 @@
 
 namespace pagepool::sqlite {
 
-// Open file description locks on bytes of the instance's lock inode. The kernel releases them when
-// the process dies, and a server restart does not affect them. A child of fork() starts without
-// any.
+// The server locks bytes below 2^32 of the same file, as File::try_lock() numbers them.
+inline constexpr off_t kFirstDatabaseLockOffset = off_t{1} << 32;
+inline constexpr off_t kWalIndexOpeningOffset = off_t{2} << 32;
+inline constexpr off_t kFirstSegmentIdOffset = off_t{3} << 32;
+inline constexpr off_t kFirstLivenessOffset = off_t{4} << 32;
+
+// Open file description locks on bytes of a volume's file. The kernel releases them when the
+// process dies, and a server restart does not affect them. A child of fork() starts without any.
+// Each call scans all locks of the file, so databases do not share one.
 //
 // The descriptor is read-only and so permits only read locks. A process sets its own lock and then
 // tests for those of others, so that of two contenders at least one sees the other.
-//
-// DatabaseLock uses the offsets below 2^34, and the WAL index those from 2^40 on.
 class LockDescriptor {
  public:
-  explicit LockDescriptor(ThreadHandle handle);
+  LockDescriptor(ThreadHandle handle, std::uint32_t volume_id);
   LockDescriptor(const LockDescriptor&) = delete;
   LockDescriptor& operator=(const LockDescriptor&) = delete;
   ~LockDescriptor();
@@ -33,17 +39,20 @@ class LockDescriptor {
 
   // False before the first use in this process.
   [[nodiscard]] bool is_open() const { return descriptor_.is_valid(); }
-  // Opens the descriptor unless it is open.
-  [[nodiscard]] int get_descriptor();
+  // Returns the owner and mode of the volume directory, once the descriptor is open.
+  [[nodiscard]] const struct stat& get_directory_status() const { return directory_status_; }
 
   // Call it once, before any object exists.
   static void install_fork_handlers();
 
  private:
+  [[nodiscard]] int get_descriptor();
   struct flock control_lock(int command, short type, off_t offset, off_t byte_count);
 
   ThreadHandle handle_;
+  std::uint32_t volume_id_;
   FileDescriptor descriptor_;
+  struct stat directory_status_ {};
   bool has_conflict_ = false;  // The last try_lock_byte() failed.
 };
 

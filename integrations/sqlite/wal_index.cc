@@ -16,28 +16,12 @@ namespace {
 constexpr std::uint64_t kLockTableBytes = round_up(sizeof(WalLockTable), kHugePageSizeBytes);
 constexpr std::uint64_t kAllRegionsBytes = 256 * kMiB;  // For 33 million frames.
 
-// One byte per volume id, held while a connection looks for the segment or creates it.
-constexpr off_t kFirstOpeningOffset = off_t{1} << 40;
-// Per volume id, one range for the upper half of the segment id and one for the lower half: both
-// ids together have more bits than an offset.
-constexpr off_t kFirstSegmentIdOffset = off_t{1} << 52;
-constexpr off_t kHalfIdLimit = 1 << 16;
+constexpr off_t kSegmentIdCount = off_t{1} << 31;
 
-// The gaps between the ranges keep the kernel from merging two locks.
-constexpr off_t get_half_id_offset(std::uint32_t volume_id, bool is_upper_half) {
-  return kFirstSegmentIdOffset + (4 * off_t{volume_id} + (is_upper_half ? 2 : 0)) * kHalfIdLimit;
-}
-
-std::optional<int> find_segment_id(LockDescriptor& descriptor, std::uint32_t volume_id) {
-  const auto upper = descriptor.find_other_lock(get_half_id_offset(volume_id, true), kHalfIdLimit);
-  const auto lower = descriptor.find_other_lock(get_half_id_offset(volume_id, false), kHalfIdLimit);
-  if (!upper || !lower) return std::nullopt;
-  return static_cast<int>(*upper % kHalfIdLimit * kHalfIdLimit + *lower % kHalfIdLimit);
-}
-
-void publish_segment_id(LockDescriptor& descriptor, std::uint32_t volume_id, int segment_id) {
-  descriptor.lock_bytes(get_half_id_offset(volume_id, true) + segment_id / kHalfIdLimit);
-  descriptor.lock_bytes(get_half_id_offset(volume_id, false) + segment_id % kHalfIdLimit);
+std::optional<int> find_segment_id(LockDescriptor& descriptor) {
+  const auto offset = descriptor.find_other_lock(kFirstSegmentIdOffset, kSegmentIdCount);
+  if (!offset) return std::nullopt;
+  return static_cast<int>(*offset - kFirstSegmentIdOffset);
 }
 
 SharedSegment require_segment(Result<SharedSegment> segment) {
@@ -61,41 +45,39 @@ void require_success(int return_code, const char* operation) {
 }  // namespace
 
 WalIndex::WalIndex(ThreadHandle handle, std::uint32_t volume_id)
-    : descriptor_(std::move(handle)),
-      segment_(open_segment(volume_id)),
-      locks_(*reinterpret_cast<WalLockTable*>(segment_.get_range().data()), segment_.get_id(),
-             descriptor_) {}
+    : descriptor_(std::move(handle), volume_id),
+      segment_(open_segment()),
+      locks_(*reinterpret_cast<WalLockTable*>(segment_.get_range().data()), descriptor_) {}
 
 // An exception closes the descriptor, which releases all of its locks at once.
-SharedSegment WalIndex::open_segment(std::uint32_t volume_id) {
-  const off_t opening_offset = kFirstOpeningOffset + volume_id;
-  if (!descriptor_.try_lock_byte(opening_offset, opening_offset)) {
+SharedSegment WalIndex::open_segment() {
+  if (!descriptor_.try_lock_byte(kWalIndexOpeningOffset, kWalIndexOpeningOffset)) {
     throw SqliteError(SQLITE_BUSY, "another connection is opening the WAL index");
   }
-  const std::optional<int> segment_id = find_segment_id(descriptor_, volume_id);
+  const std::optional<int> segment_id = find_segment_id(descriptor_);
   SharedSegment segment = segment_id ? attach_segment(*segment_id) : create_segment();
   // The kernel can reuse the id of a segment whose last user has left.
-  if (segment_id && !find_segment_id(descriptor_, volume_id)) {
+  if (segment_id && !find_segment_id(descriptor_)) {
     throw SqliteError(SQLITE_BUSY, "the last user of the WAL index has closed it");
   }
   // SQLite reads the index before it calls a method that could refuse an inherited connection.
   require_success(::madvise(segment.get_range().data(), segment.get_range().size(), MADV_DOFORK),
                   "cannot keep the WAL index across fork");
-  publish_segment_id(descriptor_, volume_id, segment.get_id());
-  descriptor_.unlock_bytes(opening_offset);
+  descriptor_.lock_bytes(kFirstSegmentIdOffset + segment.get_id());
+  descriptor_.unlock_bytes(kWalIndexOpeningOffset);
   return segment;
 }
 
-// Gives access to the users who can read the lock inode: the server's, and its --socket-group.
+// Gives access to the users who can read the volume directory: the server's, and its
+// --socket-group.
 SharedSegment WalIndex::create_segment() {
   SharedSegment segment = require_segment(
       SharedSegment::create(kLockTableBytes + kAllRegionsBytes, PageBacking::kSmallPages));
-  struct stat inode {};
-  require_success(::fstat(descriptor_.get_descriptor(), &inode), "cannot stat the lock inode");
+  const struct stat& directory = descriptor_.get_directory_status();
   shmid_ds attributes{};
-  attributes.shm_perm.uid = inode.st_uid;
-  attributes.shm_perm.gid = inode.st_gid;
-  attributes.shm_perm.mode = (inode.st_mode & S_IRGRP) != 0 ? 0660 : 0600;
+  attributes.shm_perm.uid = directory.st_uid;
+  attributes.shm_perm.gid = directory.st_gid;
+  attributes.shm_perm.mode = (directory.st_mode & S_IRGRP) != 0 ? 0660 : 0600;
   require_success(::shmctl(segment.get_id(), IPC_SET, &attributes), "cannot share the WAL index");
   return segment;
 }

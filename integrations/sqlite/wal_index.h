@@ -28,7 +28,7 @@ class WalIndex {
   [[nodiscard]] bool is_inherited() const { return !descriptor_.is_open(); }
 
  private:
-  [[nodiscard]] SharedSegment open_segment(std::uint32_t volume_id);
+  [[nodiscard]] SharedSegment open_segment();
   [[nodiscard]] SharedSegment create_segment();
   [[nodiscard]] std::span<std::byte> get_regions() const;
 

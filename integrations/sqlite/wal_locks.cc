@@ -7,20 +7,18 @@
 namespace pagepool::sqlite {
 namespace {
 
-constexpr off_t kFirstLivenessOffset = off_t{1} << 61;
-constexpr int kLivenessBitCount = 30;
 // Each new connection checks this many others, which removes dead ones faster than they appear.
 constexpr std::uint64_t kProbeCount = 2;
 
+constexpr off_t get_liveness_offset(std::uint64_t connection_id) {
+  return kFirstLivenessOffset + static_cast<off_t>(connection_id);
+}
 constexpr std::uint64_t get_lock_bit(int index) { return std::uint64_t{1} << index; }
 
 }  // namespace
 
-WalLocks::WalLocks(WalLockTable& table, int table_id, LockDescriptor& descriptor)
-    : table_(table),
-      table_id_(table_id),
-      descriptor_(descriptor),
-      id_(table.last_connection_id.fetch_add(1) + 1) {
+WalLocks::WalLocks(WalLockTable& table, LockDescriptor& descriptor)
+    : table_(table), descriptor_(descriptor), id_(table.last_connection_id.fetch_add(1) + 1) {
   descriptor_.lock_bytes(get_liveness_offset(id_));
   for (std::uint64_t position = id_ * kProbeCount; position < (id_ + 1) * kProbeCount; ++position) {
     auto& connection =
@@ -41,11 +39,6 @@ WalLocks::WalLocks(WalLockTable& table, int table_id, LockDescriptor& descriptor
 
 WalLocks::~WalLocks() {
   if (descriptor_.is_open()) connection_->store(0);  // After fork() it belongs to the parent.
-}
-
-off_t WalLocks::get_liveness_offset(std::uint64_t connection_id) const {
-  return kFirstLivenessOffset + (off_t{table_id_} << kLivenessBitCount) +
-         static_cast<off_t>(connection_id % (1U << kLivenessBitCount));
 }
 
 bool WalLocks::is_alive(std::uint64_t connection_id) {

@@ -24,12 +24,12 @@ struct WalLockTable {
 };
 
 // One connection's side of xShmLock. A request without a conflict makes no system call. Each
-// connection keeps a byte of the lock inode locked, so a conflict with a dead one removes its
+// connection keeps a byte of the volume file locked, so a conflict with a dead one removes its
 // locks.
 class WalLocks {
  public:
-  // `table_id` identifies the table among those that exist. The references outlive the object.
-  WalLocks(WalLockTable& table, int table_id, LockDescriptor& descriptor);
+  // The references outlive the object.
+  WalLocks(WalLockTable& table, LockDescriptor& descriptor);
   WalLocks(const WalLocks&) = delete;
   WalLocks& operator=(const WalLocks&) = delete;
   ~WalLocks();
@@ -38,7 +38,6 @@ class WalLocks {
   [[nodiscard]] bool change_locks(int first_index, int lock_count, int flags);
 
  private:
-  [[nodiscard]] off_t get_liveness_offset(std::uint64_t connection_id) const;
   [[nodiscard]] bool is_alive(std::uint64_t connection_id);
   // Frees `connection` if `observed`, a value of it, names a dead connection. Returns true then.
   bool remove_if_dead(WalLockTable::Connection& connection, std::uint64_t observed);
@@ -48,7 +47,6 @@ class WalLocks {
   void release_lock(int index);
 
   WalLockTable& table_;
-  int table_id_;
   LockDescriptor& descriptor_;
   std::uint64_t id_;
   WalLockTable::Connection* connection_ = nullptr;

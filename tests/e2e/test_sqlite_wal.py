@@ -81,6 +81,12 @@ def test_commit_is_durable_even_if_it_overwrote_its_own_frames(server, synchrono
     assert set(get_volume_sizes(server)) == {"test"}
 
 
+def test_open_transaction_does_not_block_the_checkpointer(server, connection):
+    connection.execute("BEGIN IMMEDIATE")
+    server.execute_command("POOL.CHECKPOINT")
+    assert server.get_status()["dirty_bytes"] == 0
+
+
 def test_frames_of_a_rolled_back_transaction_never_replace_a_later_commit(server, connection):
     connection.executescript(
         "PRAGMA cache_size = 5; BEGIN; UPDATE items SET revision = 9; ROLLBACK"

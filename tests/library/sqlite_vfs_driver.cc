@@ -227,7 +227,7 @@ TEST(VfsTest, ConnectionCannotRecordACheckpointThatFailedAtItsEnd) {
   DatabaseFile checkpointer;
   DatabaseFile reader;
   volatile char& backfill_count = checkpointer.map_wal_index();
-  backfill_count = 1;
+  reader.map_wal_index() = 1;
   ASSERT_EQ(checkpointer.write_bytes(0, "page"), SQLITE_OK);
   checkpointer.delete_volume();
 
