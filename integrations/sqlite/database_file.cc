@@ -94,6 +94,10 @@ int DatabaseFile::control_file(int opcode, void* argument) {
     case SQLITE_FCNTL_CKPT_DONE:
       finish_checkpoint();
       return SQLITE_OK;
+    case SQLITE_FCNTL_PERSIST_WAL:  // Queried before the last connection deletes the WAL.
+      if (!has_failed_checkpoint_) return SQLITE_NOTFOUND;
+      *static_cast<int*>(argument) = 1;
+      return SQLITE_OK;
     case SQLITE_FCNTL_VFSNAME:
       *static_cast<char**>(argument) = sqlite3_mprintf("pagepool");
       return SQLITE_OK;
