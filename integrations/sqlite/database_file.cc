@@ -44,6 +44,7 @@ std::uint64_t DatabaseFile::get_size() {
 }
 
 void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+  require_usable_connection();
   if (wal_ == nullptr) return get_contents().write_bytes(offset_bytes, source);
   refresh_unless_locked();
   // Here SQLite can still be told of a full disk.
