@@ -40,3 +40,19 @@ first; the second also had 5% writes in its load.
 So T8 holds here with 0.7 points. The coordinator used 1.0 to 1.1% of one core in these runs, and
 0.27% when idle beside 1,500 workers. It consumes at most 512 samples per step and suspends sampling
 while it is behind, so that neither its cost nor the contention on the sample ring grows with the load.
+
+## Cost
+
+The VM has no instruction counters. One process therefore loaded three copies of the library: the normal
+one, and two with an empty `sample_access()`. It alternated between them in 600 batches of a few
+milliseconds each and took the thread's CPU time. The pool had 1 GiB, which gives the highest sampling
+rate, 1/8; the data had 512 MiB, read with Zipf 0.99. Mean nanoseconds per hit, in three runs:
+
+| | With sampling | Without | Without, second copy |
+|---|---|---|---|
+| Copy | 684.3, 618.4, 589.6 | 691.0, 619.4, 591.4 | 687.8, 619.9, 585.8 |
+| Pin | 220.5, 204.8, 204.3 | 222.2, 203.9, 204.7 | 221.6, 204.2, 205.6 |
+
+The difference is -1.0% to +0.5%, and that between the identical copies -0.9% to +0.5%. The coordinator used
+1.62 to 1.73% of a core in these runs and 0.21% when idle: 0.19% of 8 cores for the curve, or 0.75% of two.
+Contention between many readers for the sample ring was not measured.

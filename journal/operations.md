@@ -24,3 +24,21 @@ file, and `verify` reads into huge pages. The noise hid any effect of the three 
   stock SQLite, and at 0.57 times with 1,500 attached handles. A bitmap of the slots with outstanding requests would remove the scan.
 - The lookup of a missing volume name, as SQLite makes for its journal, scans all volumes: 9 µs with 10,000.
 - SQLite readers wait for the whole durable write of a commit. Avoiding that needs snapshots of old page versions.
+
+## The unit under systemd
+
+One run by hand, with Debian 12's systemd as process 1 of new namespaces and the Debian package installed.
+Its cgroup had no CPU or memory controller, so `CPUWeight` and `OOMPolicy` were not exercised.
+
+| Step | Result |
+|---|---|
+| `systemd-analyze verify` | No message |
+| Start with an empty data directory | Fails with the remedy; systemd gives up after five starts |
+| `--init`, `enable --now`, a write and a grow | Work, with transparent huge pages |
+| Two users of the group share a SQLite WAL database across `systemctl restart` | Works; a third user gets "Permission denied" |
+| SIGKILL of the supervisor | One restart, and the page is intact |
+| An unknown config key | Exit code 2 and no restart |
+| `stop`; removal of the package | No process remains; the service stops and the data stays |
+
+The dashboard has not been opened in Grafana, which Debian 12 does not package. An end-to-end test runs
+each panel's query against a real Prometheus.

@@ -24,7 +24,7 @@ that start another program. CI calls the batch methods directly.
 | Lock words in the control segment | They vanish at a restart, which would abort every open transaction. |
 | A lock file beside the socket | An instance can have two sockets, and so two sets of locks. |
 | Write locks on the volume file | Members of `--socket-group` can only read it. |
-| Read locks on the volume directory, then `F_OFD_GETLK` (chosen) | Needs no write permission and survives restarts. A write with an unknown outcome is repeated under the same lock. |
+| Read locks, then `F_OFD_GETLK` (chosen) | Needs no write permission and survives restarts. A write with an unknown outcome is repeated under the same lock. |
 
 The first version returned `SQLITE_BUSY` at once, and a continuous writer starved the readers, whose
 busy handlers sleep. Now a reader announces that it waits, and the next commit lets it go first.
@@ -37,8 +37,41 @@ Medians per second of three 1 s runs, at a load average of 45 on 8 vCPUs:
 
 The writer loses half its rate and the readers gain a factor of 80, so the second version stays.
 
+The locks were first on the volume directory, for all databases. Each `fcntl` scans every lock of its
+inode, so 1,500 idle connections to one WAL database slowed another database to 3,475 reads and 566
+commits per second. On each database's own volume file these are 82,953 and 1,887.
+
+## WAL mode
+
+With a rollback journal, readers are excluded for the whole durable write of each commit, and ran at 0.14
+times stock WAL's rate beside a writer.
+
+| Option | Verdict |
+|---|---|
+| Store the commit elsewhere first, and lock only to install it | The installation is a durable write too. Not built |
+| Let readers copy the old pages of a commit in flight | A second snapshot protocol, which SQLite knows nothing of. Not built |
+| WAL mode, with the index in a file | Members of `--socket-group` have no common writable directory, and any user can create a name in `/dev/shm`. Not built |
+| WAL mode, with the index in a System V segment whose id is the position of a lock (chosen) | 2.2 to 2.6 times stock in three invocations |
+
+The index's locks are words in that segment, and a file lock per connection only shows that it is alive. A
+read transaction therefore makes no system call, and its cost does not grow with the connections.
+
+`perf record -e cpu-clock` of one client, one run each:
+
+| Transaction | Wall, CPU time | Kernel | SQLite | Python | VFS and library | libc |
+|---|---|---|---|---|---|---|
+| Read 1 row, `DELETE`, locks on the directory | 7.1, 7.1 µs | 29% | 19% | 16% | 16% | 14% |
+| Read 1 row, `WAL` | 3.1, 3.1 µs | under 3% | 35% | 33% | 14% | 15% |
+| Update 1 row, `WAL` | 525, 88 µs | 45% | 21% | 11% | 12% | 7% |
+
+The remaining gap is the single-row commit: 0.53, 0.81 and 0.88 times stock in three invocations, and 0.79,
+0.38 and 0.74 beside four readers. The VFS takes about 10 of its 525 µs, and 437 are the wait for the
+wal_writer and the disk. The table for 5,000,000 rows in the manual predates the move of the locks.
+
 ## Assumptions about SQLite
 
+- A WAL frame header arrives as a write of 24 bytes. With `synchronous=NORMAL` or `OFF` nothing else marks
+  a commit before other connections can read it.
 - `xFullPathname` reads the `socket` parameter. SQLite documents URI parameters for `xOpen` only,
   but passes the same buffer. Super-journal names have no parameters, so the path must hold the socket.
 - The magic that ends a super-journal record arrives as a write of its own.
@@ -51,6 +84,11 @@ The writer loses half its rate and the readers gain a factor of 80, so the secon
 | A client that started during a server restart could not open its database. An open now waits. | The test with 64 processes |
 | A journal stored under a RESERVED lock by a killed writer undid the next commit, if that commit opened no journal. Taking RESERVED now deletes it. | Review, then a failing test |
 | A transaction over two databases was rolled back in one and committed in the other. The writer was killed after it submitted the deletion of the super-journal, and the fence waited only for page writes, so the deletion took effect between the two hot-journal checks. Both fence functions now wait for volume operations too. | `test_journaled_transactions_are_atomic_under_random_kills`, once in about eight runs on a slow machine. `test_reader_waits_for_the_super_journal_deletion_of_a_killed_writer` reproduces it by stopping the checkpointer. |
+| SQLite ignores the result of `SQLITE_FCNTL_CKPT_DONE`, so after a failure there the connection gets a private WAL index. The last connection then took its closing checkpoint for complete and deleted the WAL, with every commit in it. The VFS now answers `SQLITE_FCNTL_PERSIST_WAL`. | An independent check, with `test_failed_checkpoint_keeps_the_wal` |
+| The first locks on the volume file used byte 0, which the checkpointer locks exclusively. | The SQLite tests hung |
+
+The WAL tests fail without the flush after rewritten frame headers, the discarding of rolled-back frames, the
+write fence or the private index; each was removed by itself.
 
 The fault tests fail when the journal flush, the write fence or the closing of lock descriptors
 after `fork` is removed; all three were removed in one run.

@@ -1,0 +1,54 @@
+# Memory beyond the frames
+
+**Problem.** T14 extrapolated to 5.2% of a 200 GB pool, against a goal of 4%. The sizes of the structs
+predict 2.5% before private memory.
+
+## The excess was in the measurement
+
+Two errors, each multiplied by 120 steps of data size and by 1,500 processes:
+
+- The load generator keeps 8 bytes per page of data in small pages. Each client's page tables for them
+  grew by 32 KiB per step, which extrapolates to 2.9%. They are now reported apart.
+- Address space randomization moves a process's page tables by about 20 KiB between runs, and all forked
+  clients share one layout. With only the first correction, two runs gave 3.44% and 5.19%. The tables of the
+  segments are now counted from `pagemap`, and repeat exactly; the others count as private memory.
+
+`benchmarks/run T14 --bench-flags='--duration=15 --no-read-back'` on 8 vCPUs with transparent huge pages, in
+percent of 200 GB with 1,500 processes and 2 TB of data:
+
+| Component | From the struct sizes | Before the changes below, one run | After, three runs |
+|---|---|---|---|
+| Shared segments | 1.46 for the radix tree, 0.44 for descriptors and the probation ring | 1.99 | 1.97 (1.96 to 1.97) |
+| Clients' page tables for the segments | 0.57 for the frames | 0.61 | 0.60 |
+| Server processes | | 0.68 | 0.64 (0.41 to 0.72) |
+| Clients' private memory | | 0.22 | 0.22 |
+| Total | | 3.49 | 3.43 (3.19 to 3.50) |
+
+The largest component is the radix tree, with 12 bytes per page. It was not reduced. Leaving the checksums on
+disk would save 0.49 points and add a disk read to every miss.
+
+## The probation ring
+
+The ring had small pages, and a shrink did not return them. It is now interleaved with the descriptors, 16
+elements after 16 descriptors, so the existing population and release cover it. A process that had missed
+all over a 200 GB pool would have had 190 KiB of page tables for it (calculated; T14 is too short to show it).
+
+| Option | Verdict |
+|---|---|
+| An element inside each descriptor | 36 bytes no longer divide a cache line. Not built |
+| A second range to populate and release | A second huge page for small pools, and a third range in each resize. Not built |
+| Interleaved (chosen) | A pin takes 205.7, 212.9 and 217.7 ns, against 205.1, 206.9 and 214.1. A copy is within 0.5% |
+
+## Nodes of removed pages
+
+A volume index kept every node that it had ever used. If a small volume took the index of a deleted large
+one, the next large one built another tree, without a bound: 11 such rounds with 512 MiB added 8.1 MiB.
+
+| Option | Verdict |
+|---|---|
+| Give a new volume the index with the best-fitting tree | Truncation still leaks |
+| Reuse at once, and let readers walk the tree again after the copy | A second walk in every hit |
+| Reuse after the running steps have ended (chosen) | No cost in a read; the step counts already exist |
+
+Nothing waits for the grace period, so a process that is stopped inside a step delays only the reuse. Free
+nodes are not returned to the kernel, because 341 of them share a huge page.
