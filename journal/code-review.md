@@ -51,7 +51,7 @@ them: at 5,000 workers, `close_range` took about 10 s of CPU time.
 
 A thread per fork was slower than the original, apparently because the supervisor waits for each new
 thread to get a CPU. A single replacement is therefore still forked directly. CPU time is now nearly
-linear. Wall time on the overloaded machine is not, and the cause of that wait was not measured.
+linear. Wall time on the overloaded machine is not, and [a quiet one](request-cost.md#starting-5000-workers) shows one cause.
 
 ## Found and not changed
 

@@ -43,17 +43,27 @@ same frames (510 to 1,100 ns), over that of the variant, in three runs. Each row
 | The same, 1 KiB | 98, 97, 82 | 93, 97, 100 |
 | The same, 2 KiB | 98, 99, 81 | 94, 103, 100 |
 | The same, 1 KiB, to an unaligned destination | 97, 96, 80 | 91, 96, 98 |
-| **Two streams, ordinary prefetch 1 KiB ahead (chosen)** | 98, 98, 78 | 95, 99, 99 |
+| Two streams, ordinary prefetch 1 KiB ahead | 98, 98, 78 | 95, 99, 99 |
 
 The profile was misleading: the descriptor's load collects samples but already overlaps the copy. The ordinary
-prefetch is as fast as the non-temporal one and does not ask the processor to drop hot pages from its caches.
+prefetch seemed as fast as the non-temporal one.
 SSE2 loses to glibc, so a processor without AVX2 keeps `memcpy`, and `target_clones` is not used.
 The cause of the slow third run with uniform reads, in which every variant lost 13 to 20 points, is unknown.
 
 By wall time with 8 processes, `benchmarks/run T11 --scale small-host` then gave 88% (83 to 90%) for the copy, which misses
 the target, and 2.7 (1.4 to 3.2) times LMDB for a pin, in three rounds at a load average near 40.
 
-Not tried: a shorter radix walk and huge pages for the header, whose lines and translations every read reuses,
+On a quiet VM, 8 processes on 4 GiB switched together between the variants every 20 ms. That resolves 1%:
+
+| Percent of `memcpy`, by wall time | Uniform | Zipf 0.99 | 16 MiB; 128 MiB, one run |
+|---|---|---|---|
+| Ordinary prefetch | 92.2, 88.9, 88.7 | 95.1, 94.4, 93.0 | 95.3; 102.9 |
+| **Non-temporal prefetch (chosen)** | 93.4, 90.1, 89.7 | 97.5, 96.5, 94.4 | 98.0; 104.7 |
+| Ordinary prefetch and the late descriptor | 92.9, 89.4, 88.6 | 96.4, 94.9, 93.3 | 95.5; 103.7 |
+
+`memcpy` then moves 50 to 57 GB/s, at 1.15 to 1.3 µs per page. The remaining 80 to 140 ns are less than one memory latency, which the entry costs.
+
+Not tried: a shorter radix walk, whose lines and translations every read reuses,
 and a usage count in the entry, which could only remove the descriptor's miss.
 
 ## Pins

@@ -46,9 +46,15 @@ the rest.
 
 ## Private copy or frames
 
-Writing the frames themselves would save the copy, at most 7% of the wal_writer's time. It would turn
-one disk segment into up to 128, which is what the huge buffers removed for a gain of 18%, and a write
-that is stuck for 30 s would hold frames against a shrink. We did not build it.
+The commit "Write the log from the frames, for a measurement" has the vectored write.
+
+| Source | 300 writers, 1,000 writes/s | wal_writer, µs per write | RESP 64 x 16, 1,000 requests/s |
+| --- | --- | --- | --- |
+| A private copy (kept) | 97, 101, 116 | 11.1 to 12.6 | 373, 464, 510 |
+| The frames | 100, 109, 114 | 10.7 to 12.0 | 396, 435, 492 |
+
+The difference is within the noise, and a write from the frames that is stuck for 30 s would have to hold
+them against a shrink.
 
 ## Batches in flight
 
@@ -57,6 +63,19 @@ that is stuck for 30 s would hold frames against a shrink. We did not build it.
 | 1 | 188, 208, 210 | 358, 388, 412 | |
 | 2 | 196, 208, 213 | 387, 395, 396 | 0.37, 0.37, 0.38 |
 | 4 (kept) | 189, 200, 219 | 406, 462, 469 | 0.32, 0.34, 0.34 |
+
+The commit "Defer a small batch while another is in flight" starts a further batch only with the pages
+of 0.5 ms, and spares the writers their wake-ups until then. It halves the syncs and helps the tail of a
+busy server, but costs a few synchronous writers too much:
+
+| Load | 1,000 requests/s: at once (kept) | Deferred | p99.9 of writes, ms: at once | Deferred |
+| --- | --- | --- | --- | --- |
+| 4 library writers | 10.3, 10.4, 10.4 | 7.2, 7.8, 8.6 | 1.2 to 1.6 | 1.0 to 2.5 |
+| 16 library writers | 26, 30, 30 | 24, 25, 25 | 2.5 to 2.9 | 2.9 to 3.3 |
+| RESP 64 x 1 | 206, 219, 227 | 191, 218, 228 | 7.5 to 7.6 | 5.2 to 6.2 |
+| RESP 1,500 x 1 | 190, 192, 198 | 193, 211, 217 | | |
+
+[The order of a checkpoint](checkpoint-order.md) covers uniform writes.
 
 ## Without effect
 
