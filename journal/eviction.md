@@ -59,6 +59,13 @@ rewrite now evicts from an oversized probation ring first. Its costs against A:
 - The ring touches 4 bytes per frame instead of 0.4, in 4 KiB pages that a shrink does not release. By
   calculation that is 200 MB at 400 GB, and up to 400 kB of page tables per process.
 
+## Free frames after a volume is deleted
+
+A benchmark that deleted a cached 4 GiB volume and wrote a new one fell from 6.4 million to 60,000 reads
+per second. The free ring holds 65,536 frames, and we had relied on the clock hand to find the others. But
+while new pages are only on probation the hand does not move, so most of the pool stayed empty. A frame
+that does not fit into the ring now moves a scan cursor back, and that scan precedes any eviction.
+
 ## Warm-up
 
 The checkpointer runs it, because it already has the files and a reader. The frame descriptors are

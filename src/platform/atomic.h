@@ -63,6 +63,13 @@ class Atomic {
   }
   // Adds without a locked instruction. Only for a variable that has a single writer.
   void add_as_owner(T increment) { store_release(value_.load() + increment); }
+  // Stores `value` unless the variable is already at most that large.
+  void store_minimum(T value) {
+    for (T current = load(); value < current && !compare_and_swap(current, value);) {
+      current = load();
+    }
+  }
+
   // Stores `value` unless the variable is already at least that large.
   void store_maximum(T value) {
     for (T current = load(); current < value && !compare_and_swap(current, value);) {

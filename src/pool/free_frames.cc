@@ -3,6 +3,30 @@
 #include <algorithm>
 
 namespace pagepool {
+namespace {
+
+// Bounds the latency of one allocation; the next one continues the scan.
+constexpr FrameIndex kMaxScannedFrameCount = 4096;
+
+std::optional<FrameIndex> scan_for_free_frame(const SharedState& shared) {
+  AllocatorState& allocator = shared.header->allocator;
+  while (true) {
+    const FrameIndex first_index = allocator.free_scan_index.load();
+    const FrameIndex end_index =
+        std::min(allocator.allocation_limit.load(), first_index + kMaxScannedFrameCount);
+    if (first_index >= end_index) return std::nullopt;
+    FrameIndex index = first_index;
+    while (index < end_index &&
+           shared.descriptors[index].status.load().state != FrameState::kFree) {
+      ++index;
+    }
+    if (allocator.free_scan_index.compare_and_swap(first_index, std::min(index + 1, end_index))) {
+      return index < end_index ? std::optional(index) : std::nullopt;
+    }
+  }
+}
+
+}  // namespace
 
 void free_frame(const SharedState& shared, FrameReference frame, FrameState expected_state) {
   Atomic<FrameStatus>& status = shared.descriptors[frame.index].status;
@@ -13,7 +37,10 @@ void free_frame(const SharedState& shared, FrameReference frame, FrameState expe
   }
   AllocatorState& allocator = shared.header->allocator;
   const std::uint64_t push_count = allocator.free_push_count.load();
-  if (push_count - allocator.free_pop_count.load() >= shared.free_ring.size()) return;
+  if (push_count - allocator.free_pop_count.load() >= shared.free_ring.size()) {
+    allocator.free_scan_index.store_minimum(frame.index);
+    return;
+  }
   shared.free_ring[push_count % shared.free_ring.size()].store_release(frame.index);
   allocator.free_push_count.compare_and_swap(push_count, push_count + 1);
 }
@@ -26,11 +53,7 @@ std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared) {
     const FrameIndex index = shared.free_ring[pop_count % shared.free_ring.size()].load();
     if (allocator.free_pop_count.compare_and_swap(pop_count, pop_count + 1)) return index;
   }
-  while (true) {
-    const FrameIndex index = allocator.first_unused_index.load();
-    if (index >= allocator.allocation_limit.load()) return std::nullopt;
-    if (allocator.first_unused_index.compare_and_swap(index, index + 1)) return index;
-  }
+  return scan_for_free_frame(shared);
 }
 
 void initialize_frames(const SharedState& shared, FrameIndex first_index, FrameIndex end_index,
@@ -49,10 +72,7 @@ void initialize_frames(const SharedState& shared, FrameIndex first_index, FrameI
 void set_allocation_limit(const SharedState& shared, FrameIndex frame_count) {
   AllocatorState& allocator = shared.header->allocator;
   const FrameIndex old_frame_count = allocator.allocation_limit.load();
-  if (frame_count > old_frame_count) {
-    allocator.first_unused_index.store(
-        std::min(allocator.first_unused_index.load(), old_frame_count));
-  }
+  if (frame_count > old_frame_count) allocator.free_scan_index.store_minimum(old_frame_count);
   allocator.allocation_limit.store(frame_count);
 }
 
