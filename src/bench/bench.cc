@@ -38,19 +38,29 @@ Result<ServerProperties> identify_server(const BenchOptions& options, const Clie
   return ServerProperties{ServerKind::kPagepool, status->page_size_bytes};
 }
 
+Result<PageChecker> load_instance_record(const LocalInstance& instance, std::uint32_t page_count) {
+  PAGEPOOL_ASSIGN(PageChecker checker, PageChecker::load_record(instance.get_record_path()));
+  if (checker.get_data_set().page_count == page_count) return checker;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the volume in --instance-dir has {} pages and this run needs {}; use the same "
+                    "--data-size or another directory",
+                    checker.get_data_set().page_count, page_count);
+}
+
 Result<PageChecker> create_checker(const BenchOptions& options, std::uint32_t page_size_bytes,
-                                   const Trace& trace) {
+                                   const Trace& trace, const LocalInstance& instance) {
   if (!options.verified_record_path.empty()) {
     return PageChecker::load_record(options.verified_record_path);
   }
+  const std::uint32_t page_count =
+      trace.page_count > 0 ? trace.page_count : options.scale.data_bytes / page_size_bytes;
+  if (instance.is_reused()) return load_instance_record(instance, page_count);
   // Independent of --seed, so that the pages of an earlier run are never valid in this one.
   std::random_device device;
   const std::uint64_t content_seed = std::uniform_int_distribution<std::uint64_t>()(device);
   const std::string name = options.volume_name.empty()
                                ? fmt::format("bench-{:010x}", content_seed >> 24)
                                : options.volume_name;
-  const std::uint32_t page_count =
-      trace.page_count > 0 ? trace.page_count : options.scale.data_bytes / page_size_bytes;
   return PageChecker::create({FixedString<255>(name), content_seed, page_size_bytes, page_count});
 }
 
@@ -92,12 +102,17 @@ void delete_volume(const LoadContext& context) {
 Result<ordered_json> run_on_server(const LoadContext& context, LocalInstance& instance,
                                    const Trace& trace) {
   PAGEPOOL_TRY(check_fault_roles(context));
-  const std::string& record_path = context.options.saved_record_path;
+  const std::string record_path = context.options.instance_directory.empty()
+                                      ? context.options.saved_record_path
+                                      : instance.get_record_path();
+  // The first write makes the old record invalid.
+  if (instance.is_reused()) PAGEPOOL_TRY(remove_file(record_path));
   std::optional<File> record_file;
   if (!record_path.empty()) {
     PAGEPOOL_ASSIGN(record_file, File::open_path(record_path, O_WRONLY | O_CREAT | O_EXCL));
   }
-  const Result<bool> is_new_volume = prepare_volume(context);
+  const Result<bool> is_new_volume =
+      instance.is_reused() ? Result<bool>(false) : prepare_volume(context);
   if (!is_new_volume && record_file) PAGEPOOL_TRY(remove_file(record_path));
   PAGEPOOL_TRY(is_new_volume);
 
@@ -139,7 +154,8 @@ Result<ordered_json> run_bench(const BenchOptions& options) {
   log_info("server {}, seed {}", format_socket_address(server.address), options.seed);
   PAGEPOOL_TRY(raise_resource_limits(/*worker_count=*/0));
   PAGEPOOL_ASSIGN(const ServerProperties properties, identify_server(options, server));
-  PAGEPOOL_ASSIGN(PageChecker checker, create_checker(options, properties.page_size_bytes, trace));
+  PAGEPOOL_ASSIGN(PageChecker checker,
+                  create_checker(options, properties.page_size_bytes, trace, instance));
   PAGEPOOL_ASSIGN(const SharedArray<RunState> state, SharedArray<RunState>::create(1));
   state[0].set_latency_limit(options.max_latency);
   return run_on_server({options, server, properties.kind, checker, state[0]}, instance, trace);

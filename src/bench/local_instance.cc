@@ -1,11 +1,16 @@
 #include "bench/local_instance.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <cerrno>
 #include <csignal>
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "base/text.h"
 #include "bench/interrupt.h"
+#include "client/control.h"
 #include "platform/clock.h"
 #include "platform/file.h"
 #include "platform/memory_limits.h"
@@ -17,16 +22,30 @@ namespace pagepool::bench {
 LocalInstance::~LocalInstance() {
   server_.reset();
   std::error_code ignored_error;
-  if (!directory_.empty()) std::filesystem::remove_all(directory_, ignored_error);
+  if (is_temporary_) std::filesystem::remove_all(directory_, ignored_error);
 }
 
-Status LocalInstance::create_server(const BenchOptions& options) {
+Status LocalInstance::prepare_directory(const BenchOptions& options) {
+  if (!options.instance_directory.empty()) {
+    directory_ = options.instance_directory;
+    is_reused_ = ::access(get_record_path().c_str(), F_OK) == 0;
+    if (is_reused_ || ::mkdir(directory_.c_str(), 0700) == 0) return {};
+    return make_system_error(
+        errno, "--instance-dir {} has no record of an earlier run, and cannot be created",
+        directory_);
+  }
   std::string directory = options.parent_directory + "/pagepool-bench-XXXXXX";
   if (::mkdtemp(directory.data()) == nullptr) {
     return make_system_error(errno, "cannot create a directory in --temp-dir {}",
                              options.parent_directory);
   }
   directory_ = directory;
+  is_temporary_ = true;
+  return {};
+}
+
+Status LocalInstance::create_server(const BenchOptions& options) {
+  PAGEPOOL_TRY(prepare_directory(options));
   SocketAddress tcp_address{.host = "127.0.0.1"};
   {
     PAGEPOOL_ASSIGN(const FileDescriptor socket, listen_on_address(tcp_address));
@@ -53,7 +72,12 @@ Status LocalInstance::create_server(const BenchOptions& options) {
                      .arguments = std::move(arguments),
                      .log_path = directory_ + "/server.log",
                      .exit_signal = SIGKILL};
-  return start_server();
+  if (!is_reused_) return start_server();
+  PAGEPOOL_TRY(restart_with_empty_pool());
+  // The server starts with the size at which the earlier run ended.
+  PAGEPOOL_TRY(run_long_command({.address = get_unix_address()}, make_resize_command({pool_bytes}),
+                                std::chrono::seconds(1)));
+  return {};
 }
 
 Status LocalInstance::start_server() {

@@ -88,6 +88,9 @@ Status validate_options(const BenchOptions& options) {
       {!options.trace_path.empty() &&
            (options.resize_count > 0 || has_faults || options.reconnects),
        "--trace excludes --resizes, --reconnect and faults"},
+      {!options.instance_directory.empty() &&
+           (!options.has_own_instance() || options.skips_preload || !options.volume_name.empty()),
+       "--instance-dir excludes --server, --no-preload and --volume"},
       {options.allows_overwrite && options.skips_preload,
        "--overwrite excludes --no-preload, because existing pages cannot be checked"},
   };

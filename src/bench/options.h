@@ -70,6 +70,7 @@ struct BenchOptions {
 
   // The instance that the run starts if `server` has no address.
   std::string parent_directory = "/var/tmp";
+  std::string instance_directory;  // If it is set, the instance is kept for later runs.
   std::string server_executable = "/proc/self/exe";
   std::optional<std::uint64_t> worker_count;
   std::vector<std::string> server_arguments;

@@ -142,6 +142,7 @@ class ReportBuilder {
       fields["pool_bytes"] = sample->status.pool_bytes;
       fields["dirty_bytes"] = sample->status.dirty_bytes;
       fields["resize_phase"] = sample->status.resize_phase;
+      fields["resize_activity"] = sample->status.resize_activity;
       fields["host_shared_memory_bytes"] = convert_optional(sample->host_shared_memory_bytes);
     }
     return fields;

@@ -18,6 +18,7 @@ Result<PoolStatus> fetch_status(Client& client) try {
                     .generation = fields.at("generation"),
                     .pool_bytes = fields.at("pool_bytes"),
                     .resize_phase = resize.is_null() ? "" : resize.at("phase"),
+                    .resize_activity = resize.is_null() ? "" : resize.at("activity"),
                     .hit_count = fields.at("hit_count"),
                     .miss_count = fields.at("miss_count"),
                     .dirty_bytes = fields.at("dirty_bytes"),

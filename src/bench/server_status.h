@@ -14,6 +14,7 @@ struct PoolStatus {
   std::uint64_t generation = 0;
   std::uint64_t pool_bytes = 0;
   std::string resize_phase;  // Empty if no resize is in progress.
+  std::string resize_activity;
   std::uint64_t hit_count = 0;
   std::uint64_t miss_count = 0;
   std::uint64_t dirty_bytes = 0;

@@ -72,6 +72,8 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
                   "Page size, unless --server reports its own");
   add_text_option(command, "--temp-dir", options.parent_directory,
                   "Where the started server's temporary directory is created");
+  add_text_option(command, "--instance-dir", options.instance_directory,
+                  "Keep the started server's data here; later runs with it need no preload");
   add_text_option(command, "--server-executable", options.server_executable,
                   "The pagepool build to start");
   add_count_option(command, "--workers", options.worker_count,

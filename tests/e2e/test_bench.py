@@ -231,6 +231,25 @@ def test_saved_record_detects_a_page_that_changed_after_the_run(server, client, 
     assert report["violations"]["lost"] == 1
 
 
+def test_kept_instance_is_checked_against_the_writes_of_earlier_runs(
+    run_with_own_instance, tmp_path_factory
+):
+    directory = tmp_path_factory.mktemp("kept") / "instance"
+    flags = f"--instance-dir {directory} --duration 0.2"
+    run_with_own_instance(f"{flags} --resizes 1 --resize-interval 0")
+    first_record = (directory / "record").read_bytes()
+    other_flags = f"{flags} --data-size 8MiB --wal-size 64MiB".split()
+    assert "the same --data-size" in run_cli("bench", *other_flags, expected_exit_code=1).stderr
+    report = run_with_own_instance(flags)
+    assert report["verified_page_count"] == PAGE_COUNT
+    assert report["server_status"]["pool_bytes"] == 64 << 20
+    # A preload would hide the writes that this record lacks.
+    (directory / "record").write_bytes(first_record)
+    assert get_violation_kinds(run_with_own_instance(flags, exit_code=1))
+    (directory / "record").unlink()
+    assert "has no record of an earlier run" in run_with_own_instance(flags, exit_code=1)
+
+
 @pytest.mark.parametrize(
     ("flags", "exit_code", "expected_message"),
     [
