@@ -77,7 +77,9 @@ hidden byte loop_index;
 #else
 #define IS_SWITCH_STAGGERED (IS_DUE(SWITCH_BARRIER, 0) && barrier_kind != SWITCH)
 #endif
-#define IS_STAGGERED (IS_SWITCH_STAGGERED || IS_DUE(COMMIT, 4) && target_size == SMALL)
+/* A rollback is staggered only after the switch; admitting at once is a special case of this. */
+#define IS_STAGGERED \
+  (IS_SWITCH_STAGGERED || IS_DUE(COMMIT, 4) && target_size == SMALL || IS_DUE(ROLLBACK, 0))
 #define MAY_PUBLISH (!IS_STAGGERED || admitted_slot_count == 0)
 
 inline publish_barrier(kind, size) {
@@ -190,7 +192,8 @@ end:
 
   :: d_step { !MAY_PUBLISH -> admitted_slot_count = 0 }
   /* WakeRound */
-  :: d_step { (IS_SCANNING || IS_DUE(RELEASE, 0)) && admitted_slot_count < SLOT_COUNT ->
+  :: d_step { (IS_SCANNING || IS_DUE(RELEASE, 0) || IS_DUE(ROLLBACK, 1)) &&
+              admitted_slot_count < SLOT_COUNT ->
        admitted_slot_count++ }
 
   :: d_step { (IS_DUE(START_BARRIER, 0) || IS_DUE(SWITCH_BARRIER, 0)) && MAY_PUBLISH ->
@@ -235,8 +238,10 @@ end:
 #endif
        ) -> is_populated = (target_size == LARGE); action_index++ }
 
-  :: d_step { IS_DUE(ROLLBACK, 0) -> publish_barrier(NO_BARRIER, !target_size); action_index++ }
-  :: d_step { IS_DUE(ROLLBACK, 1) ->
+  :: d_step { IS_DUE(ROLLBACK, 0) && MAY_PUBLISH ->
+       publish_barrier(NO_BARRIER, !target_size);
+       action_index++ }
+  :: d_step { IS_DUE(ROLLBACK, 1) && admitted_slot_count == SLOT_COUNT ->
        is_populated = (target_size == SMALL);
        frame_state = (is_populated && frame_state == RETIRED -> RESIDENT : frame_state);
        action_index++ }

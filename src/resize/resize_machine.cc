@@ -259,11 +259,17 @@ void ResizeMachine::plan_release() {
 }
 
 void ResizeMachine::plan_rollback() {
-  add_action([this] {
+  const bool has_switched =
+      operation_.phase_durations[static_cast<int>(kSwitchBarrier)] != Duration::zero();
+  add_action([this, has_switched] {
     PAGEPOOL_FAILPOINT("coordinator.rollback");
-    publish_barrier(shared_, BarrierKind::kNone, operation_.old_size.extent_count);
+    publish_barrier(shared_, BarrierKind::kNone, operation_.old_size.extent_count,
+                    /*is_staggered=*/has_switched);
     PAGEPOOL_FAILPOINT("coordinator.after_rollback_barrier");
   });
+  // The processes change their access back first. Later, each would wait for a hole punch, or all
+  // would meet the same restored page at once.
+  if (has_switched) add_activity<WakeRound>("wake_processes", std::ref(shared_), std::ref(waker_));
   if (const std::shared_ptr<Activity> activity = std::move(activity_)) {
     add_wait("stop_threads", [activity] { return activity->stop_threads(); });
   }
@@ -276,10 +282,6 @@ void ResizeMachine::plan_rollback() {
       PAGEPOOL_FAILPOINT("coordinator.after_restore");
       set_allocation_limit(shared_, get_end_frame());
     });
-  }
-  // Sleeping processes that have switched would otherwise keep the abandoned size mapped.
-  if (operation_.phase_durations[static_cast<int>(kSwitchBarrier)] != Duration::zero()) {
-    add_activity<WakeRound>("wake_processes", std::ref(shared_), std::ref(waker_));
   }
 }
 
