@@ -19,6 +19,9 @@ Result<Duration> measure_population(std::string_view size_text, std::string_view
   const std::uint64_t chunk_count = divide_rounding_up(size_bytes, kHugePageSizeBytes);
   PAGEPOOL_ASSIGN(const SharedSegment segment,
                   SharedSegment::create(chunk_count * kHugePageSizeBytes, backing));
+  if (backing == PageBacking::kTransparentHugePages) {
+    PAGEPOOL_TRY(request_huge_pages(segment.get_range()));
+  }
   std::atomic<std::uint64_t> next_index = 0;
   const auto populate_chunks = [&]() -> Status {
     for (std::uint64_t index = next_index++; index < chunk_count; index = next_index++) {

@@ -95,6 +95,10 @@ Status SharedSegment::grant_group_access(std::uint32_t group_id) const {
   return make_system_error(errno, "cannot give group {} access to segment {}", group_id, id_);
 }
 
+Status request_huge_pages(std::span<std::byte> range) {
+  return advise_memory(range, MADV_HUGEPAGE, "request huge pages for");
+}
+
 Result<std::uint64_t> populate_memory(std::span<std::byte> range, PageBacking backing) {
   if (backing != PageBacking::kTransparentHugePages) {
     PAGEPOOL_TRY(advise_memory(range, MADV_POPULATE_WRITE, "allocate"));

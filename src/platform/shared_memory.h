@@ -44,6 +44,9 @@ class SharedSegment {
   std::span<std::byte> range_;  // Empty after a move.
 };
 
+// Lets populate_memory() allocate transparent huge pages directly if shmem_enabled is advise.
+Status request_huge_pages(std::span<std::byte> range);
+
 // Allocates the memory behind an accessible `range`, and keeps its contents. Returns how many
 // bytes of it did not get the huge pages that `backing` asks for.
 Result<std::uint64_t> populate_memory(std::span<std::byte> range, PageBacking backing);

@@ -53,6 +53,9 @@ struct Population::Work {
 
   Status populate_regions() {
     Status status = populate_region(descriptors);
+    if (status && frames.backing == PageBacking::kTransparentHugePages) {
+      status = request_huge_pages(frames.range);
+    }
     if (status) status = populate_region(frames);
     if (!status) is_cancelled.store(true);
     return status;

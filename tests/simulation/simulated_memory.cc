@@ -81,6 +81,8 @@ AlignedBuffer allocate_huge_buffer(std::size_t min_size_bytes) {
   return AlignedBuffer(min_size_bytes);
 }
 
+Status request_huge_pages(std::span<std::byte> /*range*/) { return {}; }
+
 Result<std::uint64_t> populate_memory(std::span<std::byte> range, PageBacking /*backing*/) {
   if (const std::optional<std::uint64_t> offset_bytes = find_pool_offset(range.data())) {
     if (*offset_bytes + range.size() >
