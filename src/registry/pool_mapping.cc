@@ -2,11 +2,18 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/check.h"
 #include "platform/clock.h"
 
 namespace pagepool {
+namespace {
+
+// Bounds the one call that crosses from an unused range into one with an entry for every huge page.
+constexpr std::uint32_t kMaxUnmapExtentCount = 8;
+
+}  // namespace
 
 PoolMapping::PoolMapping(const SharedState& shared, std::span<std::byte> range)
     : barrier_(shared.header->barrier),
@@ -45,14 +52,23 @@ void PoolMapping::unmap_drained_extents() {
       std::uint64_t{allocator_.allocation_limit.load()} * page_size_bytes_ / extent_size_bytes_;
   // With hugetlb, one call drops a shared page table of 1 GiB.
   const std::uint64_t alignment = backing_ == PageBacking::kHugetlb ? kGiB / extent_size_bytes_ : 1;
-  const TimePoint deadline = get_time() + kUnmapSlice;
+  TimePoint call_time = get_time();
+  const TimePoint deadline = call_time + kUnmapSlice;
+  // Each call interrupts other CPUs, so the calls grow while they find few entries.
+  std::uint32_t call_extent_count = 1;
   while (touched_extent_count_ > retained_extent_count) {
-    const std::uint32_t first_extent =
-        std::max(retained_extent_count, round_down(touched_extent_count_ - 1, alignment));
+    call_extent_count =
+        std::min({call_extent_count, touched_extent_count_.load(), kMaxUnmapExtentCount});
+    const std::uint32_t first_extent = std::max(
+        retained_extent_count, round_down(touched_extent_count_ - call_extent_count, alignment));
     // This fails in a process that has called mlockall. The release then drops the entries instead.
     std::ignore = drop_page_table_entries(get_extents(first_extent, touched_extent_count_));
     touched_extent_count_ = first_extent;
-    if (get_time() >= deadline) break;
+    const TimePoint now = get_time();
+    const Duration duration = now - std::exchange(call_time, now);
+    if (now + duration / 2 >= deadline) break;
+    if (now + 2 * duration <= deadline && backing_ != PageBacking::kSmallPages)
+      call_extent_count *= 2;
   }
 }
 

@@ -35,7 +35,7 @@ std::optional<ResizeFailure> estimate_duration(const SharedState& shared,
   double seconds = count_active_slots(shared) * kBarrierSecondsPerProcess;
   std::string detail;
   if (operation.is_grow()) {
-    seconds += size_gib * kPopulateSecondsPerGib / get_population_thread_count();
+    seconds += size_gib * kPopulateSecondsPerGib / get_population_thread_count(config.pool_backing);
   } else {
     seconds += config.get_frame_count(extent_count) * kDrainSecondsPerFrame;
     if (config.drain_mode == DrainMode::kCheckpoint) {

@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(20);
 constexpr std::uint64_t kMaxPunchBytes = 64 * kMiB;
+// Visiting this many mappings takes about as long as freeing one huge page. On a busy host every
+// punch appears slow, and with smaller slices the visits would multiply the release's CPU time.
+constexpr std::uint32_t kProcessesPerPunchedPage = 200;
 
 std::span<std::byte> make_accessible(PoolMapping& mapping, ExtentRange extents) {
   mapping.extend_access(extents.end);
@@ -19,9 +22,12 @@ std::span<std::byte> make_accessible(PoolMapping& mapping, ExtentRange extents) 
 
 // A hole punch delays every attach, exit and change of access in other processes, so each must be
 // short. It also visits every process's mapping whatever its size, so it should not be smaller
-// than necessary. The size therefore starts at 2 MiB and doubles while that is cheap.
-Status punch_in_slices(std::span<std::byte> range, Atomic<std::uint64_t>& released_bytes) {
-  std::uint64_t slice_bytes = kHugePageSizeBytes;
+// than necessary. The size therefore starts at a minimum and doubles while that is cheap.
+Status punch_in_slices(std::span<std::byte> range, std::uint32_t process_count,
+                       Atomic<std::uint64_t>& released_bytes) {
+  const std::uint64_t min_slice_bytes =
+      std::min((process_count / kProcessesPerPunchedPage + 1) * kHugePageSizeBytes, kMaxPunchBytes);
+  std::uint64_t slice_bytes = min_slice_bytes;
   Duration fixed_cost = Duration::max();
   while (!range.empty()) {
     const std::span<std::byte> slice = range.first(std::min(slice_bytes, range.size()));
@@ -33,7 +39,7 @@ Status punch_in_slices(std::span<std::byte> range, Atomic<std::uint64_t>& releas
     range = range.subspan(slice.size());
     fixed_cost = std::min(fixed_cost, duration);
     slice_bytes = std::clamp(duration - fixed_cost < kWorkSlice ? slice_bytes * 2 : slice_bytes / 2,
-                             kHugePageSizeBytes, kMaxPunchBytes);
+                             min_slice_bytes, kMaxPunchBytes);
     sleep_for(kSlicePause);
   }
   return {};
@@ -45,7 +51,8 @@ PopulateActivity::PopulateActivity(Participant& participant, ExtentRange extents
     : shared_(participant.get_shared_state()),
       extents_(extents),
       population_(shared_, extents, make_accessible(participant.get_mapping(), extents),
-                  get_population_thread_count(), /*is_paced=*/true),
+                  get_population_thread_count(shared_.get_config().pool_backing),
+                  /*is_paced=*/true),
       next_check_time_(get_time() + kMemoryCheckInterval) {}
 
 bool PopulateActivity::stop_threads() {
@@ -89,9 +96,10 @@ ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents)
       task_("release memory",
             [frames = frames_,
              descriptors = get_descriptor_memory(participant.get_shared_state(), extents),
+             process_count = count_active_slots(participant.get_shared_state()),
              released_bytes = released_bytes_]() -> Status {
-              PAGEPOOL_TRY(punch_in_slices(frames, *released_bytes));
-              return punch_in_slices(descriptors, *released_bytes);
+              PAGEPOOL_TRY(punch_in_slices(frames, process_count, *released_bytes));
+              return punch_in_slices(descriptors, process_count, *released_bytes);
             }) {}
 
 ActivityState ReleaseActivity::run_step() {

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "platform/memory_limits.h"
+#include "platform/shared_memory.h"
 
 namespace pagepool {
 
@@ -22,9 +23,10 @@ inline constexpr Duration kPollInterval = std::chrono::microseconds(500);
 }
 
 // Returns how many threads populate a grow. Beyond 4 they mostly spin on the segment's page cache
-// lock with interrupts disabled, which delays requests (journal/resize-latency.md).
-[[nodiscard]] inline std::uint32_t get_population_thread_count() {
-  return std::min(get_resize_cpu_count(), 4U);
+// lock with interrupts disabled, which delays requests. With hugetlb, 2 reach the same speed, and 4
+// zero memory fast enough to delay requests too (journal/resize-latency.md).
+[[nodiscard]] inline std::uint32_t get_population_thread_count(PageBacking backing) {
+  return std::min(get_resize_cpu_count(), backing == PageBacking::kHugetlb ? 2U : 4U);
 }
 
 }  // namespace pagepool

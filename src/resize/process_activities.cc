@@ -17,10 +17,11 @@ constexpr Duration kAdmissionInterval = std::chrono::microseconds(100);
 constexpr int kMaxAdmissionBurst = 16;
 // Processes that make no step within this time are too few per second to form a queue.
 constexpr Duration kMaxRevocationWait = std::chrono::milliseconds(40);
-// An unmap round ends once the processes together spend less than a tenth of this window on
+// An unmap round ends once the processes together spend less than a tenth of a window on
 // unmapping: the release, which has a CPU of its own, then drops their entries much sooner.
-constexpr Duration kUnmapWindow = std::chrono::milliseconds(10);
-constexpr std::uint32_t kMinRequestsPerWindow = kUnmapWindow / 10 / kUnmapSlice;
+constexpr Duration kMinUnmapWindow = std::chrono::milliseconds(10);
+// The window grows with the remaining work, so that one short stall does not end a long round.
+constexpr Duration kUnmapWindowPerExtent = std::chrono::nanoseconds(100);
 
 }  // namespace
 
@@ -103,7 +104,7 @@ ActivityState UnmapRound::run_step() {
   // On a busy host the polls come late, so the budget follows the elapsed time.
   const TimePoint now = get_time();
   const Duration interval =
-      std::clamp(now - std::exchange(last_poll_time_, now), kPollInterval, kUnmapWindow / 2);
+      std::clamp(now - std::exchange(last_poll_time_, now), kPollInterval, kMinUnmapWindow / 2);
   const std::uint32_t max_request_count = cpu_count_ * interval / (kUnmapSlice + kWakeCost);
   const std::span<ProcessSlot> slots = shared_.get_used_slots();
   const SlotIndex first_slot_index = next_slot_index_;
@@ -126,9 +127,10 @@ ActivityState UnmapRound::run_step() {
 
   if (remaining_extent_count == 0 || now >= deadline_) return {.is_complete = true};
   window_request_count_ += request_count;
+  const Duration window = kMinUnmapWindow + kUnmapWindowPerExtent * remaining_extent_count;
   // A poll that reached its limit shows that the coordinator was the slow party.
-  if (now - window_start_time_ >= kUnmapWindow && request_count < max_request_count) {
-    if (window_request_count_ < kMinRequestsPerWindow) return {.is_complete = true};
+  if (now - window_start_time_ >= window && request_count < max_request_count) {
+    if (window_request_count_ < window / 10 / kUnmapSlice) return {.is_complete = true};
     window_start_time_ = now;
     window_request_count_ = 0;
   }
