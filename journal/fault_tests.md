@@ -41,6 +41,8 @@ stalls that coincide with it. The probes are only printed.
   test killed the server and restored the power within that gap, so the cut came last and the next start
   got `EIO` from a disk without power. The count now waits for the cut. The power-loss tests are unchanged,
   and a new test of the file system fails without that wait.
+- The recorder exempts resizes, checkpoints and scans from the 2 s bound, but applied it when one of them
+  ended in a planned crash. The independent check found that; their errors are still checked.
 
 ## 3,000 resizes with starts and exits
 

@@ -39,6 +39,7 @@ Status poll_statuses(const std::stop_token& stop, const LoadContext& context, Ti
       if (violation) context.state.report_violation(*violation);
     }
     samples.push_back({get_time(), status});
+    PAGEPOOL_ASSIGN(samples.back().host_steal_time, read_host_steal_time());
     if (context.options.has_own_instance()) {
       PAGEPOOL_ASSIGN(samples.back().host_shared_memory_bytes, read_host_shared_memory());
     }

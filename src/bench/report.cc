@@ -144,6 +144,7 @@ class ReportBuilder {
       fields["resize_phase"] = sample->status.resize_phase;
       fields["resize_activity"] = sample->status.resize_activity;
       fields["host_shared_memory_bytes"] = convert_optional(sample->host_shared_memory_bytes);
+      fields["host_steal_seconds"] = to_seconds(sample->host_steal_time);
     }
     return fields;
   }

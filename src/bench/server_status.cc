@@ -1,5 +1,8 @@
 #include "bench/server_status.h"
 
+#include <unistd.h>
+
+#include <array>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <sstream>
@@ -52,6 +55,16 @@ Result<std::uint64_t> read_host_shared_memory() {
   for (std::string name, unit; lines >> name; std::getline(lines, unit)) lines >> values[name];
   const std::uint64_t huge_page_count = values["HugePages_Total:"] - values["HugePages_Free:"];
   return (values["Shmem:"] + huge_page_count * values["Hugepagesize:"]) * kKiB;
+}
+
+Result<Duration> read_host_steal_time() {
+  PAGEPOOL_ASSIGN(const std::string text, read_text_file("/proc/stat"));
+  std::istringstream fields(text);
+  std::string name;
+  std::array<double, 8> tick_counts{};  // From user to steal; see proc_stat(5).
+  fields >> name;
+  for (double& tick_count : tick_counts) fields >> tick_count;
+  return from_seconds(tick_counts.back() / ::sysconf(_SC_CLK_TCK));
 }
 
 }  // namespace pagepool::bench

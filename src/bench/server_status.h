@@ -36,4 +36,7 @@ Result<std::vector<ServerProcess>> fetch_processes(Client& client);
 // Returns the shared memory and the hugetlb pages in use on this host, from /proc/meminfo.
 Result<std::uint64_t> read_host_shared_memory();
 
+// Returns how long this virtual machine's CPUs, together, have waited for a physical CPU.
+Result<Duration> read_host_steal_time();
+
 }  // namespace pagepool::bench

@@ -37,6 +37,7 @@ struct StatusSample {
   TimePoint time;
   PoolStatus status;
   std::optional<std::uint64_t> host_shared_memory_bytes;
+  Duration host_steal_time{};
 };
 
 // The samples of a run in the order of time.

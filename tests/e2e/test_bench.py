@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
 from harness.binaries import run_cli
@@ -140,6 +141,7 @@ def test_open_loop_charges_a_stall_to_every_request_that_was_due_during_it():
 
 @pytest.mark.parametrize("transport", ["resp", "library-pin"])
 def test_report_has_t1_for_grows_and_shrinks(run_with_own_instance, transport):
+    initial_steal_s = psutil.cpu_times().steal
     report = run_with_own_instance(
         f"--transport {transport} --control 2 --resizes 2 --resize-interval 3 --scan-rate 500"
     )
@@ -150,6 +152,9 @@ def test_report_has_t1_for_grows_and_shrinks(run_with_own_instance, transport):
             expected_ratio = pytest.approx(impact["worst_p999_ms"] / impact["control_p999_ms"])
             assert report[resize["direction"]]["t1"][kind]["ratio"]["median"] == expected_ratio
     assert {row["pool_bytes"] >> 20 for row in report["series_100ms"]} == {64, 128}
+    steal_seconds = [row["host_steal_seconds"] for row in report["series_100ms"]]
+    assert steal_seconds == sorted(steal_seconds)
+    assert initial_steal_s - 0.01 <= steal_seconds[-1] <= psutil.cpu_times().steal + 0.01
     scan_counts = [row["scan"]["count"] for row in report["series_1s"] if "scan" in row]
     assert sum(scan_counts) == report["total"]["scan"]["count"] > 0
 
@@ -243,9 +248,11 @@ def test_kept_instance_is_checked_against_the_writes_of_earlier_runs(
     report = run_with_own_instance(flags)
     assert report["verified_page_count"] == PAGE_COUNT
     assert report["server_status"]["pool_bytes"] == 64 << 20
-    # A preload would hide the writes that this record lacks.
+    # A preload, or new writes with the same ids, would hide the writes that this record lacks.
     (directory / "record").write_bytes(first_record)
-    assert get_violation_kinds(run_with_own_instance(flags, exit_code=1))
+    read_flags = f"{flags} --data-size 4MiB --wal-size 64MiB --large-pool 128MiB --write-rate 0"
+    result = run_cli("bench", "--json", *read_flags.split(), expected_exit_code=1)
+    assert get_violation_kinds(json.loads(result.stdout))
     (directory / "record").unlink()
     assert "has no record of an earlier run" in run_with_own_instance(flags, exit_code=1)
 

@@ -83,6 +83,8 @@ class Recorder:
         for request in self.requests:
             if request.error and not any(entry.excuses_error(request) for entry in self.exemptions):
                 yield f"request failed: {request}"
+            if request.command in _UNBOUNDED_COMMANDS:
+                continue
             if (duration_s := self.get_duration_s(request)) > MAX_REQUEST_DURATION_S:
                 start_time = time.gmtime(request.start_time + time.time() - time.monotonic())
                 yield (
