@@ -95,6 +95,9 @@ struct ResizeOperation {
     const std::uint32_t new_count = target_extent_count;
     return {std::min(old_count, new_count), std::max(old_count, new_count)};
   }
+  [[nodiscard]] ExtentRange get_unpopulated_extents() const {
+    return {get_changed_extents().first + populated_extent_count, get_changed_extents().end};
+  }
 
   ResizePhase phase = ResizePhase::kIdle;
   ResizeRequest request;
@@ -102,6 +105,8 @@ struct ResizeOperation {
   std::uint64_t request_position = 0;  // In the channel's mailbox.
   CommittedSize old_size{};
   std::uint64_t target_extent_count = 0;
+  // A replacement coordinator keeps this many extents of a grow. It is less than their number.
+  std::uint32_t populated_extent_count = 0;
 
   TimePoint start_time;
   TimePoint phase_start_time;

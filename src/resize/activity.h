@@ -25,6 +25,7 @@ struct ActivityState {
   std::vector<SlotIndex> waiting_slots;
   std::uint64_t released_bytes = 0;
   Duration cpu_wait_time{};  // Left to requests since the last step. It extends a default timeout.
+  std::uint32_t populated_extent_count = 0;  // Since the last step.
 };
 
 // One part of a phase. All of its state is local to the coordinator, whose successor starts the

@@ -87,7 +87,8 @@ ActivityState PopulateActivity::run_step() {
           .sleep_duration =
               std::clamp((get_time() - start_time_) / 64, kPollInterval, kMemoryCheckInterval / 2),
           .completed_share = 1 - 1.0 * population_.count_remaining_extents() / extents_.get_count(),
-          .cpu_wait_time = population_.take_cpu_wait_time()};
+          .cpu_wait_time = population_.take_cpu_wait_time(),
+          .populated_extent_count = population_.take_populated_extents()};
 }
 
 ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents)

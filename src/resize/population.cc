@@ -1,6 +1,7 @@
 #include "resize/population.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "resize/cpu_budget.h"
 
@@ -44,6 +45,10 @@ struct Population::Work {
       if (missing_bytes != 0 || region.backing == PageBacking::kSmallPages) {
         PAGEPOOL_TRY(drop_page_table_entries(chunk));
       }
+      auto& completed_bytes = &region == &frames
+                                  ? completed_frame_bytes[offset_bytes / extent_size_bytes]
+                                  : completed_descriptor_bytes;
+      completed_bytes.fetch_add(chunk.size());
       if (is_paced) {
         cpu_wait_nanoseconds.fetch_add(cpu_budget.pause_after_slice(is_cancelled).count());
       }
@@ -68,6 +73,8 @@ struct Population::Work {
   bool is_paced;
   bool requires_huge_pages;
   std::vector<Atomic<std::uint8_t>> missing_huge_page_counts;  // By extent of `frames`.
+  std::vector<Atomic<std::uint64_t>> completed_frame_bytes;    // The same.
+  Atomic<std::uint64_t> completed_descriptor_bytes;
   Atomic<std::uint64_t> small_page_bytes;
   Atomic<std::int64_t> cpu_wait_nanoseconds;
   Atomic<bool> is_cancelled;
@@ -91,6 +98,7 @@ Population::Population(const SharedState& shared, ExtentRange extents, std::span
   work_->is_paced = is_paced;
   work_->requires_huge_pages = config.requires_huge_pages;
   work_->missing_huge_page_counts = std::vector<Atomic<std::uint8_t>>(extents.get_count());
+  work_->completed_frame_bytes = std::vector<Atomic<std::uint64_t>>(extents.get_count());
   for (BackgroundTask& task : tasks_) {
     task.start([work = work_] { return work->populate_regions(); }, [] {});
   }
@@ -115,6 +123,18 @@ std::uint32_t Population::count_remaining_extents() const {
   const std::uint64_t size_bytes = work_->frames.range.size();
   return (size_bytes - std::min(size_bytes, work_->frames.claimed_bytes.load())) /
          work_->extent_size_bytes;
+}
+
+std::uint32_t Population::take_populated_extents() {
+  if (work_->completed_descriptor_bytes.load() != work_->descriptors.range.size()) return 0;
+  std::uint32_t index = taken_extent_count_;
+  for (; index + 1 < extents_.get_count() &&
+         work_->completed_frame_bytes[index].load() == work_->extent_size_bytes &&
+         work_->missing_huge_page_counts[index].load() == 0;
+       ++index) {
+    shared_.header->resize.missing_huge_page_counts.at(extents_.first + index).store_release(0);
+  }
+  return index - std::exchange(taken_extent_count_, index);
 }
 
 Duration Population::take_cpu_wait_time() {

@@ -37,6 +37,9 @@ class Population {
   [[nodiscard]] std::uint64_t get_small_page_bytes() const;
   // Returns how long the average thread has waited for an idle CPU since the last call.
   [[nodiscard]] Duration take_cpu_wait_time();
+  // Returns how many more of the first extents are complete, with all of their huge pages, than at
+  // the last call. The last extent never counts.
+  [[nodiscard]] std::uint32_t take_populated_extents();
 
  private:
   struct Work;
@@ -46,6 +49,7 @@ class Population {
   std::shared_ptr<Work> work_;
   std::vector<BackgroundTask> tasks_;
   Status result_;
+  std::uint32_t taken_extent_count_ = 0;
 };
 
 }  // namespace pagepool

@@ -56,8 +56,10 @@ ResizeMachine::ResizeMachine(Participant& participant, Waker& waker, const DataP
       operation_(state_.operation.load()) {
   if (operation_.phase == kIdle) return;
   log_info("continuing a resize in phase {}", get_phase_name(operation_.phase));
-  // The memory checks cannot tell what a predecessor has populated, so that is released first.
-  if (operation_.phase == kPrepare && operation_.is_grow()) plan_release();
+  // The memory checks cannot tell what a predecessor left incomplete, so that is released first.
+  if (operation_.phase == kPrepare && operation_.is_grow()) {
+    plan_release(operation_.get_unpopulated_extents());
+  }
   plan_phase();
 }
 
@@ -102,8 +104,9 @@ Duration ResizeMachine::run_step() {
     return Duration::zero();
   }
   ActivityState state = activity_->run_step();
-  if (state.cpu_wait_time != Duration::zero() && !operation_.request.timeout) {
-    operation_.timeout += state.cpu_wait_time;
+  if (state.cpu_wait_time != Duration::zero() || state.populated_extent_count != 0) {
+    if (!operation_.request.timeout) operation_.timeout += state.cpu_wait_time;
+    operation_.populated_extent_count += state.populated_extent_count;
     state_.operation.store(operation_);
   }
   if (!state.failure) state.failure = find_denied_kill(state.waiting_slots);
@@ -167,7 +170,7 @@ void ResizeMachine::plan_phase() {
       add_action([] { PAGEPOOL_FAILPOINT("coordinator.release"); });
       if (operation_.is_grow()) return;
       add_activity<RevocationWait>("revoke_access", std::ref(shared_), std::ref(waker_));
-      return plan_release();
+      return plan_release(operation_.get_changed_extents());
     case kRollback:
       return plan_rollback();
     case kRecord:
@@ -181,7 +184,7 @@ void ResizeMachine::plan_phase() {
 void ResizeMachine::plan_grow() {
   add_predecessor_wait();
   add_activity<PopulateActivity>("populate", std::ref(participant_),
-                                 operation_.get_changed_extents());
+                                 operation_.get_unpopulated_extents());
   const std::uint64_t seed = shared_.header->barrier.current.load().epoch;
   add_activity<FrameSweep>(
       "initialize_frames", get_first_frame(), get_end_frame(),
@@ -252,10 +255,9 @@ void ResizeMachine::publish_commit() {
                   /*is_staggered=*/!operation_.is_grow());
 }
 
-void ResizeMachine::plan_release() {
+void ResizeMachine::plan_release(ExtentRange extents) {
   add_predecessor_wait();
-  add_activity<ReleaseActivity>("release_memory", std::ref(participant_),
-                                operation_.get_changed_extents());
+  add_activity<ReleaseActivity>("release_memory", std::ref(participant_), extents);
 }
 
 void ResizeMachine::plan_rollback() {
@@ -274,7 +276,7 @@ void ResizeMachine::plan_rollback() {
     add_wait("stop_threads", [activity] { return activity->stop_threads(); });
   }
   if (operation_.is_grow()) {
-    plan_release();
+    plan_release(operation_.get_changed_extents());
   } else {
     add_activity<FrameSweep>("restore_frames", get_first_frame(), get_end_frame(),
                              [this](FrameIndex index) { holder_.restore_frame(index); });

@@ -46,7 +46,7 @@ class ResizeMachine {
   void plan_drain();
   void plan_barrier(BarrierKind kind, std::uint32_t extent_count);
   void plan_commit();
-  void plan_release();
+  void plan_release(ExtentRange extents);
   void plan_rollback();
   void plan_record();
 
