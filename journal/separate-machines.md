@@ -31,7 +31,7 @@ memory back. A user on such a VM would see the same.
 
 ## 10, 50 and 300 hosts
 
-[Performance](../docs/performance.md#fleet) has the result for 300. With 10 hosts we saw that a
+The first run of 300 had 42,436 resizes and broke only P4. With 10 hosts we saw that a
 generator on the same two cores saturates them at the full small-host rate, so most hosts then got half
 of it. The run of 50 had no violation, except for the 10 s pauses of whole hosts.
 
@@ -82,6 +82,40 @@ On 8 vCPUs at the workstation rates, through the library, the budget and 2 MiB c
 grow's read p99.9 from 3.9 and 4.7 times the control to 1.0 and 0.5 on one VM, and its duration from 5 s
 to 9 and 14 s. On a slower VM they did not help: 2.6 and 2.4 before, 4.6 in one run after, and 36 s
 instead of 4.5 and 9.5 s. The controls varied from 13 to 63 ms, so these ratios are rough.
+
+The budget caused a regression that only T3 showed. A replacement coordinator released all that its
+predecessor had populated. With a kill or stop every 5 s and grows of 50 s, every grow that we saw timed
+out. A successor now keeps the complete extents, and the same scenario commits.
+
+## The second run of 300 hosts
+
+It ran d35598b, and replayed each host's rate, seed and schedule of process faults from the first run's
+records. The first run had not recorded its disk throttle or the times of its network faults, so we chose
+those again. [Performance](../docs/performance.md#fleet) has the result. None of the 33 saturated hosts
+exceeded 2 s, against five and four before.
+
+One host at half of the rates did: for 19 s it served about half of its load, and the backlog reached
+8.2 s. That began 3 s before the only resize in the interval, a shrink by 64 MiB, and went on for 15 s
+after it. The generator sent 7.8 s late; on no other such host was it over 0.3 s late. We did not repeat
+the run. We injected three candidates for 19 s instead, with that host's seed and faults:
+
+| Injected | Read median | Median send delay |
+| --- | --- | --- |
+| Two processes in an endless loop, as a bug of ours could be | 1 to 3 ms | 1 ms at most |
+| A disk limited to 800 operations a second | Up to 10.5 s | 0 |
+| 60% of both CPUs taken at real-time priority | 21 to 235 ms | 12 to 164 ms |
+| 80% taken | 0.7 to 2.4 s | 0.6 to 2.3 s |
+
+Only the last matches, so we infer that the VM lost over 80% of its CPUs. Its total steal time, 24 s, was
+within the range of other hosts (6 to 39 s) and proves nothing. Reports now have the steal time of each
+second.
+
+We stopped five of the twelve power-loss servers before their clients had finished the last read-back, and
+so lost those reports. A separate run of all twelve, with 36 power losses, read every page back without a
+violation.
+
+The first run's T17 compared different VMs, whose speeds differ by a factor of two. The second compares
+three VMs with themselves.
 
 ## Two failures that only the slower VMs showed
 
