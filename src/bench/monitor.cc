@@ -56,6 +56,8 @@ void sample_statuses(const std::stop_token& stop, const LoadContext& context, Ti
     context.state.report_disconnection(*epoch, context.options.reconnects, status.error().message,
                                        0);
   }
+  // A short load can end before this thread first runs. Its hit ratio needs a last sample too.
+  if (samples.size() == 1) std::ignore = poll_statuses(stop, context, origin, samples);
 }
 
 }  // namespace
@@ -66,8 +68,11 @@ Monitor::Monitor(const LoadContext& context, Timeline& timeline) {
                                  std::ref(timeline.latencies));
   if (context.server_kind != ServerKind::kPagepool) return;
   // The first sample precedes the first request, so that a hit ratio can cover all of them.
-  if (const auto status = fetch_status(context.server))
-    timeline.statuses.push_back({origin, *status});
+  if (const auto status = fetch_status(context.server)) {
+    timeline.statuses.push_back({.time = origin,
+                                 .status = *status,
+                                 .host_steal_time = read_host_steal_time().value_or(Duration())});
+  }
   status_thread_ =
       std::jthread(sample_statuses, std::cref(context), origin, std::ref(timeline.statuses));
 }
