@@ -88,6 +88,72 @@ to 27 s for 400 to 64 GB. The later cost: 84,861 reads from the log by the end o
 and 14.3 GiB still to checkpoint. Two checkpoint drain runs were interrupted without a figure. Under
 16,000 skewed writes per second, a shrink takes 0.93 s against the baseline's 3.7 s.
 
+## The preloaded workload
+
+A preloaded run at 40% of the rates gave 6.6x for a shrink and 12.5x for a grow. We suspected the misses
+after a shrink, which was wrong: the hit ratio is then 0.2 to 0.6 points above the control's. From here
+on, a latency is the median read p99.9 of the 100 ms samples, grouped by `resize_activity`.
+
+| Three runs, ms | Control | Grow | Shrink |
+|---|---|---|---|
+| Library | 7.1 to 14 | 7.9 to 8.9 | 6.9 to 8.3 |
+| RESP | 6.3 to 10 | 7.2 to 9.4 | 7.5 to 8.9 |
+| `baseline`, RESP | 7.7 to 12 | 3,087 to 3,691 | 1,342 to 3,758 |
+
+The checkpointer's writes set the latency. In alternating runs without resizes, the whole run's p99.9 was
+4.5 and 1.6 ms with the checkpointer idle, and 570 and 1,309 ms with it active. The old control ended
+about when the checkpointer starts. With the checkpointer active in both phases, T1 ranges from 0.07 to
+5.3, depending on where the stalls fall.
+
+A first fio test on a 4 GiB file seemed to rule out scattered writes. On 24 GiB, 2,000 to 12,000 of
+them per second raise the read p99.9 from 1 to 3 ms to 5 to 15 ms. fio did not reproduce the stalls of
+seconds. The 37 s grow matches memory that the VM had not touched, which takes 1.05 to 1.14 s per GiB.
+
+## Population, second attempt
+
+No preload; two grows per variant, alternating in one run. RESP runs at 100,000 + 2,000 per second.
+
+| Variant | Grow | Library, ms (control 0.27) | RESP, ms (control 0.69) |
+|---|---|---|---|
+| 4 threads, 16 MiB (kept) | 2.5 s | 0.40 | 0.95 |
+| `SCHED_IDLE` | 2.6 s | 0.48 | 1.11 |
+| Nice 19 | 2.6 s | 0.40 | 0.84 |
+| Pinned to 5 CPUs, with and without pauses | 3.8, 3.6 s | 0.38, 0.39 | 0.98, 1.03 |
+| 2 MiB | 3.6 s | 0.37 | 0.95 |
+| 2 threads | 3.8 s | 0.39 | 0.75 |
+
+In a second run the default gave 0.84 through RESP, and nice 5, nice 10, `SCHED_BATCH` and a 100 ms time
+slice gained nothing. The delay follows the rate at which memory is zeroed, whatever the scheduling:
+
+| Library, 1, 2 and 4 threads | Grow | Latency (controls 0.30 to 0.34) |
+|---|---|---|
+| `shmem_enabled=advise`, which needed `MADV_HUGEPAGE` | 3.2, 1.8, 1.3 s | 0.41, 0.42, 0.50 ms |
+| hugetlb, with 0.8 CPUs stolen; 2 threads chosen | 4.4, 2.6, 1.6 s | 0.46, 0.59, 1.47 ms |
+
+On untouched memory, 16 MiB, 2 MiB and 2 MiB with `SCHED_IDLE` all gave 0.41 to 0.61 ms.
+
+## Unmapping and release, second attempt
+
+One call per GiB instead of per 64 MiB cut the unmap round from 0.2 s to under 0.1 s, but only because
+the page tables were almost empty. With `--touch-pool` on 16 GiB (controls 0.23 to 0.31 ms, one run each):
+
+| Size of a call, CPUs | Shrink | Latency while unmapping |
+|---|---|---|
+| 64 MiB, 8 | 2.1 s | 0.70 ms |
+| 256 MiB, 8 | 1.7 s | 0.95 ms |
+| 1 GiB, on 8, 4 and 2 | 1.2, 1.8, 2.5 s | 3.2, 1.28, 0.79 ms |
+| Doubling within 100 µs, on 8 (chosen) and 3 | 2.0, 4.2 s | 0.82, 0.50 ms |
+
+On a host that stole 10 to 16 CPUs, a release took 7 s and once 57 s. By our reading every punch seemed
+slow, so the slices fell to 2 MiB, where visiting 1,500 mappings dominates, and one 10 ms stall ended the
+unmap round. The smallest slice now grows with the process count, and the round's window with the
+remaining work. The 16 MiB minimum costs nothing on a quiet host; neither change was measured again on
+such a busy one. Work slices of 100 µs lowered the release's latency by up to 0.1 ms for a 50% longer
+shrink, and were rejected.
+
+A rollback after the switch now admits one process per 100 µs before it releases or restores anything.
+The model covers this; its latency is not measured.
+
 ## Open problems
 
 - **The full production rates are not sustained on this disk.** With the preload, they need 370 MiB/s
@@ -100,7 +166,8 @@ and 14.3 GiB still to checkpoint. Two checkpoint drain runs were interrupted wit
 - **One preloaded RESP run at 40% of the rates failed the 2 s limit with no injected fault.** The host
   stole 5 to 6 CPUs. Requests queued for 6 s before any resize and for 3 s in the first shrink, and the
   server killed 280 processes. No reply was wrong or failed. The cause is not isolated.
-- **With the preload, T1 is much worse than in the runs that we tuned on:** 6.6x for a shrink and 12.5x
-  for a grow, through the library at 40% of the rates with 25 kills per second. One grow took 37 s. That
-  run has no profile. The first suspects are the misses after a shrink and memory that the VM had not touched.
-- A rollback after the switch still admits all processes at once.
+- **Checkpoint traffic stalls requests for up to 3.7 s on this disk**, at 40% of the rates and with no fault.
+- **On tmpfs at the full rates, a shrink's T1 is 10 (8.5 to 11) through the library.** Its median sample
+  equals the control's; single samples of 3 to 19 ms decide. They have no profile yet.
+- With 26 of 32 CPUs busy, a grow was unfinished after 27 s. The CPU budget of a grow is the suspect.
+- With hugetlb and 1,500 workers, the unmap round took 9.1 s of a 12.2 s shrink, in one run.
