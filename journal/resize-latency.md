@@ -154,6 +154,24 @@ shrink, and were rejected.
 A rollback after the switch now admits one process per 100 µs before it releases or restores anything.
 The model covers this; its latency is not measured.
 
+## The delays under checkpoints
+
+We ran the library at 40% of the rates for 30 s with `--checkpoint-start-percent 2` and no resize, beside an
+independent direct read every 5 ms and the device's counters. Our guess was that the whole device stalls.
+It does not:
+
+| Second | Slowest read of ours | Of the probe | Flushes per second | Per flush | Written |
+|---|---|---|---|---|---|
+| The fastest | 4 to 10 ms | 1 ms | 3,700 to 5,800 | 0.11 to 0.17 ms | 243 to 309 MiB/s |
+| Before the four highest peaks | 0.9 to 1.2 s | 20 to 69 ms | 52 to 105 | 4.7 to 8.7 ms | 43 to 125 MiB/s |
+
+Flushes become about 40 times slower. The log then gets less than the 125 MiB/s that it needs, and reads
+wait behind their own client's writes. Each flush carried only about 1.2 MiB, so the wal_writer's limit on
+bytes in flight is the next suspect. It is not tested yet.
+
+Deferring checkpoints for 300 ms whenever a batch took over 16 ms (59e4bfd) did not help: the read p99.9
+was 721, 147 and 973 ms, against 285, 403 and 671 ms in alternating runs. We did not keep it.
+
 ## Open problems
 
 - **The full production rates are not sustained on this disk.** With the preload, they need 370 MiB/s
@@ -169,5 +187,6 @@ The model covers this; its latency is not measured.
 - **Checkpoint traffic stalls requests for up to 3.7 s on this disk**, at 40% of the rates and with no fault.
 - **On tmpfs at the full rates, a shrink's T1 is 10 (8.5 to 11) through the library.** Its median sample
   equals the control's; single samples of 3 to 19 ms decide. They have no profile yet.
+- On 8 vCPUs the latency has a peak every 1.1 s, in the plot of one run. Its cause is not known, and it lowers T1's ratio.
 - With 26 of 32 CPUs busy, a grow was unfinished after 27 s. The CPU budget of a grow is the suspect.
 - With hugetlb and 1,500 workers, the unmap round took 9.1 s of a 12.2 s shrink, in one run.
