@@ -97,7 +97,18 @@ class Checkpointer final : public Service {
       next_pacing_time_ = now + kPacingInterval;
       if (std::exchange(observed_lsn_, published_lsn) != published_lsn) last_write_time_ = now;
     }
-    const Lsn target_lsn = get_target_lsn(observed_lsn_);
+    if (getenv("PP_YIELD") && now >= next_probe_time_) {
+      next_probe_time_ = now + std::chrono::milliseconds(atoi(getenv("PP_YIELD")));
+      if (log_.durable_batch_count.load() < probe_count_) pause_end_time_ = now + std::chrono::milliseconds(300);
+      probe_count_ = log_.recorded_batch_count.load();
+    }
+    Lsn target_lsn = get_target_lsn(observed_lsn_);
+    if (!is_forced()) {
+      const Lsn step = target_lsn - std::min(target_lsn, std::exchange(last_target_, target_lsn));
+      const Lsn max_lag = shared_.get_config().log_block_count * kMaxDepthLagPercent / 100;
+      deferred_ = now < pause_end_time_ ? std::min(max_lag, deferred_ + step) : deferred_ - std::min(deferred_, step / 2);
+      target_lsn -= std::min(target_lsn, deferred_);
+    }
     if (!round_ && std::min(target_lsn, published_lsn) > log_.tail_lsn.load()) {
       start_round(published_lsn, now);
     }
@@ -160,6 +171,9 @@ class Checkpointer final : public Service {
     waker_.wake_service(ServiceId::kCoordinator);
   }
 
+  TimePoint next_probe_time_, pause_end_time_;
+  std::uint64_t probe_count_ = 0;
+  Lsn last_target_ = 0, deferred_ = 0;
   Participant& participant_;
   const SharedState& shared_;
   LogState& log_;
