@@ -166,8 +166,8 @@ It does not:
 | Before the four highest peaks | 0.9 to 1.2 s | 20 to 69 ms | 52 to 105 | 4.7 to 8.7 ms | 43 to 125 MiB/s |
 
 Flushes become about 40 times slower. The log then gets less than the 125 MiB/s that it needs, and reads
-wait behind their own client's writes. Each flush carried only about 1.2 MiB, so the wal_writer's limit on
-bytes in flight is the next suspect. It is not tested yet.
+wait behind their own client's writes. Each flush carried only about 1.2 MiB, so the wal_writer's limits (4
+batches in flight, 256 writes each) are the next suspect. It is not tested yet.
 
 Deferring checkpoints for 300 ms whenever a batch took over 16 ms (59e4bfd) did not help: the read p99.9
 was 721, 147 and 973 ms, against 285, 403 and 671 ms in alternating runs. We did not keep it.
