@@ -18,7 +18,7 @@ import redis
 
 from harness.binaries import BUILD_DIRECTORY
 from harness.pages import MIB, PAGE_SIZE_BYTES, ZERO_PAGE
-from harness.processes import start_process
+from harness.processes import list_segments, start_process
 from harness.wait import wait_until
 from library.binding import Code, Handle, Info, Operation, get_last_error, make_page
 from library.scenario import (
@@ -49,9 +49,7 @@ def server(request, start_server):
 
 def get_resident_sizes(creator_pid):
     """Returns the resident bytes of each System V segment of `creator_pid`, by segment size."""
-    names, *rows = [line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines()]
-    segments = [dict(zip(names, map(int, row), strict=True)) for row in rows]
-    return {entry["size"]: entry["rss"] for entry in segments if entry["cpid"] == creator_pid}
+    return {entry["size"]: entry["rss"] for entry in list_segments(creator_pid)}
 
 
 def test_hits_make_no_system_call(server, tmp_path):

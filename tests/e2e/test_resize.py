@@ -11,6 +11,7 @@ import pytest
 import redis
 
 from harness.pages import MIB, PAGE_SIZE_BYTES, read_write_ids, write_pages
+from harness.processes import list_segments
 from harness.wait import wait_until
 
 EXTENT_PAGE_COUNT = 64 * MIB // PAGE_SIZE_BYTES
@@ -18,10 +19,9 @@ EXTENT_PAGE_COUNT = 64 * MIB // PAGE_SIZE_BYTES
 
 def get_resident_pool_bytes(server):
     """Returns the memory that the kernel has allocated for the server's pool segment."""
-    header, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
-    segments = [dict(zip(header, map(int, row), strict=True)) for row in rows]
-    identity = (server.process.pid, server.get_status()["max_pool_bytes"])
-    [pool] = [segment for segment in segments if (segment["cpid"], segment["size"]) == identity]
+    segments = list_segments(server.process.pid)
+    max_pool_bytes = server.get_status()["max_pool_bytes"]
+    [pool] = [segment for segment in segments if segment["size"] == max_pool_bytes]
     return pool["rss"]
 
 

@@ -34,10 +34,15 @@ def pause_processes(pids):
         yield
 
 
-def get_segment_memory_bytes(creator_pid):
+def list_segments(creator_pid):
+    """Returns the rows of /proc/sysvipc/shm for the segments of `creator_pid`."""
     header, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
     segments = [dict(zip(header, map(int, row), strict=True)) for row in rows]
-    return sum(segment["rss"] for segment in segments if segment["cpid"] == creator_pid)
+    return [segment for segment in segments if segment["cpid"] == creator_pid]
+
+
+def get_segment_memory_bytes(creator_pid):
+    return sum(segment["rss"] for segment in list_segments(creator_pid))
 
 
 def disable_transparent_huge_pages():
