@@ -19,7 +19,7 @@
 #include "platform/clock.h"
 #include "platform/file.h"
 #include "platform/shared_memory.h"
-#include "server/supervisor/fork_process.h"
+#include "supervisor/fork_process.h"
 
 namespace pagepool::bench {
 namespace {

@@ -14,16 +14,17 @@ LAYERS = [
     ["registry"],
     ["pool"],
     ["access"],
-    ["resize", "writeback"],
+    ["wal"],
+    ["resize", "checkpoint", "recovery"],
     ["library", "client"],
-    ["server"],
-    ["bench"],
-    ["fleet"],
+    ["server", "offline"],
+    ["supervisor"],
+    ["bench", "fleet"],
     ["cli"],
 ]
 LAYER_INDEXES = {module: index for index, layer in enumerate(LAYERS) for module in layer}
 # The library runs inside users' processes, which never coordinate a resize or write to disk.
-FORBIDDEN_DEPENDENCIES = {("library", "resize"), ("library", "writeback")}
+FORBIDDEN_DEPENDENCIES = {("library", name) for name in ("wal", "resize", "checkpoint", "recovery")}
 INCLUDE_PATTERN = re.compile(r'\s*#\s*include\s+["<](?:\.\./)*(\w+)/')
 
 

@@ -1,1 +1,1 @@
-pagepool_add_module(bench pagepool_client pagepool_library pagepool_server)
+pagepool_add_module(bench pagepool_client pagepool_library pagepool_supervisor)

@@ -8,8 +8,8 @@
 #include "bench/report.h"
 #include "bench/run_phases.h"
 #include "client/control.h"
-#include "server/supervisor/resource_limits.h"
 #include "storage/manifest.h"
+#include "supervisor/resource_limits.h"
 
 namespace pagepool::bench {
 namespace {

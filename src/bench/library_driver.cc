@@ -7,7 +7,7 @@
 
 #include "bench/attached_client.h"
 #include "bench/distributions.h"
-#include "server/supervisor/fork_process.h"
+#include "supervisor/fork_process.h"
 
 namespace pagepool::bench {
 namespace {

@@ -9,7 +9,7 @@
 #include <future>
 
 #include "bench/interrupt.h"
-#include "server/supervisor/scheduling.h"
+#include "supervisor/scheduling.h"
 
 namespace pagepool::bench {
 namespace {

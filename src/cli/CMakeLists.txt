@@ -4,8 +4,5 @@ add_executable(pagepool ${sources})
 target_compile_options(pagepool PRIVATE -O0)
 # Otherwise each forked process resolves the same symbols again, and copies the pages that hold them.
 target_link_options(pagepool PRIVATE LINKER:-z,now)
-target_link_libraries(pagepool PRIVATE pagepool_server)
-target_link_libraries(pagepool PRIVATE pagepool_client)
-target_link_libraries(pagepool PRIVATE pagepool_fleet)
-target_link_libraries(pagepool PRIVATE pagepool_writeback)
-target_link_libraries(pagepool PRIVATE pagepool_bench)
+target_link_libraries(pagepool PRIVATE pagepool_bench pagepool_client pagepool_fleet pagepool_offline
+                      pagepool_supervisor)

@@ -7,7 +7,7 @@
 #include "cli/options.h"
 #include "cli/output.h"
 #include "platform/memory_limits.h"
-#include "server/host_check/host_check.h"
+#include "supervisor/host_check/host_check.h"
 
 namespace pagepool {
 namespace {

@@ -8,12 +8,12 @@
 #include "cli/output.h"
 #include "cli/progress_line.h"
 #include "client/control.h"
+#include "offline/backup.h"
+#include "offline/offline_reader.h"
+#include "offline/restore.h"
+#include "offline/volume_adoption.h"
+#include "offline/volume_export.h"
 #include "storage/manifest.h"
-#include "writeback/backup.h"
-#include "writeback/offline_reader.h"
-#include "writeback/restore.h"
-#include "writeback/volume_adoption.h"
-#include "writeback/volume_export.h"
 
 namespace pagepool {
 namespace {

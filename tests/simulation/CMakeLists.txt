@@ -1,6 +1,6 @@
 # The production modules, compiled with preemption points. The simulation replaces src/platform.
 set(production_patterns)
-foreach(module base storage layout registry pool access writeback resize)
+foreach(module base storage layout registry pool access wal checkpoint recovery resize)
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${module}/*.cc)
 endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})

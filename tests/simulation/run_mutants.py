@@ -40,32 +40,32 @@ MUTANTS = {
         "(false &&",
     ),
     "log_write_without_sync": (
-        "writeback/log_appender.cc",
+        "wal/log_appender.cc",
         "IoOperation::kDurableWrite",
         "IoOperation::kWrite",
     ),
     "log_reuse_ignores_late_writes": (
-        "writeback/log_appender.cc",
+        "wal/log_appender.cc",
         "log_file_.is_locked_by_others().value_or(true)",
         "false",
     ),
     "conflict_check_ignores_pending_writes": (
-        "writeback/batch_builder.cc",
+        "wal/batch_builder.cc",
         "unpublished_versions_.find(key)",
         "unpublished_versions_.end()",
     ),
     "checkpoint_syncs_only_checksums": (
-        "writeback/volume_file_writer.cc",
+        "checkpoint/volume_file_writer.cc",
         "{&volume->pages, &volume->checksums}",
         "{&volume->checksums}",
     ),
     "checkpoint_writes_a_page_twice": (
-        "writeback/checkpoint_round.cc",
+        "checkpoint/checkpoint_round.cc",
         "|| is_copied(key)",
         "",
     ),
     "early_checkpoint_outlives_its_log_position": (
-        "writeback/checkpoint_round.cc",
+        "checkpoint/checkpoint_round.cc",
         "early_checkpoints_.remove_range(first_lsn_, end_lsn_);",
         "",
     ),

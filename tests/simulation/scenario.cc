@@ -7,11 +7,11 @@
 #include "platform/wait.h"
 #include "pool/pins.h"
 #include "pool/volume_table.h"
+#include "recovery/recovery.h"
 #include "resize/initial_pool.h"
 #include "simulation/disk.h"
 #include "simulation/simulated_memory.h"
 #include "simulation/supervisor_model.h"
-#include "writeback/recovery.h"
 
 namespace pagepool::simulation {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/checkpointer.h"
 #include "platform/wait.h"
 #include "pool/frame_holder.h"
 #include "registry/channels.h"
@@ -9,7 +10,7 @@
 #include "resize/coordinator.h"
 #include "resize/kill_requests.h"
 #include "resize/resize_status.h"
-#include "writeback/services.h"
+#include "wal/wal_writer.h"
 
 namespace pagepool::simulation {
 namespace {

@@ -7,12 +7,12 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "recovery/recovery.h"
+#include "recovery/version_recovery.h"
 #include "storage/log_format.h"
 #include "storage/private_version_table.h"
 #include "storage/volume_store.h"
 #include "support/temporary_directory.h"
-#include "writeback/recovery.h"
-#include "writeback/version_recovery.h"
 
 namespace pagepool {
 

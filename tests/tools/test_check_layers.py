@@ -13,7 +13,7 @@ SCRIPT_PATH = Path(__file__).parents[2] / "tools" / "check_layers.py"
         ("pool", "base", ""),
         ("pool", "pool", ""),
         ("base", "pool", "file.cc:1: module base must not include module pool"),
-        ("resize", "writeback", "module resize must not include module writeback"),
+        ("resize", "checkpoint", "module resize must not include module checkpoint"),
         ("library", "resize", "module library must not include module resize"),
         ("unlisted", "base", "module unlisted has no layer"),
     ],

@@ -1,0 +1,97 @@
+#include "checkpoint/hot_page_loader.h"
+
+#include "base/log.h"
+
+namespace pagepool {
+namespace {
+
+// Reads in flight, depending on whether a client missed during the last pacing interval.
+constexpr std::size_t kIdleReadDepth = 24;
+constexpr std::size_t kYieldingReadDepth = 4;
+constexpr Duration kLoadPacingInterval = std::chrono::milliseconds(10);
+constexpr std::uint32_t kMaxPagesPerStep = 1024;
+
+}  // namespace
+
+HotPageLoader::HotPageLoader(Participant& participant, const PageFiles& files, std::string path)
+    : shared_(participant.get_shared_state()),
+      mapping_(participant.get_mapping()),
+      reader_(participant, files),
+      holder_(participant),
+      list_(std::make_shared<HotPageList>()),
+      buffer_(shared_.get_config().page_size_bytes) {
+  task_.start(
+      [list = list_, path = std::move(path), id = shared_.get_config().instance_id]() -> Status {
+        PAGEPOOL_ASSIGN(*list, load_hot_page_file(path, id));
+        return {};
+      },
+      [] {});
+}
+
+Duration HotPageLoader::run_step() {
+  if (const std::optional<Status> result = task_.take_result(); result && !*result) {
+    if (result->error().code != ErrorCode::kNotFound) {
+      log_warning("ignoring the hot page list: {}", result->error().message);
+    }
+    list_.reset();
+  }
+  reader_.process_completions();  // A repeated read can end after the warm-up.
+  const bool has_work = !is_finished() && !task_.is_pending() && advance_reads();
+  reader_.submit_reads();
+  return has_work ? Duration::zero() : reader_.get_sleep_limit();
+}
+
+std::size_t HotPageLoader::select_read_depth() {
+  if (const TimePoint now = get_time(); now >= next_pacing_time_) {
+    next_pacing_time_ = now + kLoadPacingInterval;
+    std::uint64_t miss_count = 0;
+    for (const ProcessSlot& slot : shared_.get_used_slots()) miss_count += slot.miss_count.load();
+    has_client_misses_ = std::exchange(client_miss_count_, miss_count) != miss_count;
+  }
+  return has_client_misses_ ? kYieldingReadDepth : kIdleReadDepth;
+}
+
+std::optional<HotPageLoader::HotPage> HotPageLoader::take_next_page() {
+  while (next_key_index_ == (*list_)[next_usage_count_].size()) {
+    if (next_usage_count_ == 0) return std::nullopt;
+    --next_usage_count_;
+    next_key_index_ = 0;
+  }
+  return HotPage{(*list_)[next_usage_count_][next_key_index_++], next_usage_count_};
+}
+
+bool HotPageLoader::advance_reads() {
+  std::erase_if(pending_pages_, [this](HotPage page) { return try_load_page(page); });
+  const std::size_t read_depth = select_read_depth();
+  for (std::uint32_t page_index = 0; page_index < kMaxPagesPerStep; ++page_index) {
+    if (pending_pages_.size() >= read_depth) return false;
+    const std::optional<HotPage> page = has_free_frames_ ? take_next_page() : std::nullopt;
+    if (!page && pending_pages_.empty()) {
+      log_info("warm-up loaded {} of {} listed pages in {}", loaded_count_, count_hot_pages(*list_),
+               format_duration(get_time() - start_time_));
+      list_.reset();
+    }
+    if (!page) return false;
+    if (!try_load_page(*page)) pending_pages_.push_back(*page);
+  }
+  return true;
+}
+
+bool HotPageLoader::try_load_page(HotPage page) {
+  if (PageTable(shared_).load_entry(page.key).is_resident()) return true;
+  const ReadResult result = reader_.read_page(page.key, buffer_.data(), ReadMode::kMaintenance);
+  if (result.is_pending()) return false;
+  if (result.code != ErrorCode::kOk || result.version == kUnwrittenLsn) return true;
+
+  const std::optional<FrameReference> frame =
+      FrameAllocator(shared_, holder_).allocate_free_frame(page.usage_count);
+  if (!frame) {
+    has_free_frames_ = false;
+    return true;
+  }
+  copy_shared_bytes(mapping_.get_frame_data(frame->index), buffer_.data(), buffer_.size());
+  if (holder_.install_frame(*frame, page.key, result.version)) ++loaded_count_;
+  return true;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,66 @@
+#include "checkpoint/log_read_ahead.h"
+
+#include <algorithm>
+
+#include "access/page_fetcher.h"
+
+namespace pagepool {
+namespace {
+
+// A log write can queue behind all windows, so together they take about 1 ms at 2 GB/s.
+constexpr std::uint64_t kWindowBlockCount = 256 * kKiB / kBlockSizeBytes;
+
+}  // namespace
+
+// Starts reading the window, unless its buffer has it already or is in flight. A window includes
+// the whole of each image that starts in it.
+LogReadAhead::Window& LogReadAhead::load_window(std::uint64_t window_number) {
+  Window& window = windows_[window_number % kWindowCount];
+  const Lsn first_lsn = window_number * kWindowBlockCount;
+  const Lsn published_lsn = shared_.header->log.published_lsn.load();
+  if (window.first_lsn == first_lsn || window.is_in_flight || first_lsn >= published_lsn) {
+    return window;
+  }
+  const InstanceConfig& config = shared_.get_config();
+  const std::uint64_t max_block_count = kWindowBlockCount + config.get_blocks_per_page() - 1;
+  if (!window.first_lsn) window.buffer = AlignedBuffer(max_block_count * kBlockSizeBytes);
+  const std::uint64_t block_count =
+      std::min({max_block_count, published_lsn - first_lsn,
+                config.log_block_count - first_lsn % config.log_block_count});
+  window.first_lsn = first_lsn;
+  window.bytes = window.buffer.get_bytes().first(block_count * kBlockSizeBytes);
+  window.is_in_flight = true;
+  window.start_time = get_time();
+  engine_->enqueue_request({.operation = IoOperation::kRead,
+                            .descriptor = log_file_.get_descriptor(),
+                            .offset_bytes = config.get_log_offset_bytes(first_lsn),
+                            .buffer = window.bytes,
+                            .tag = window_number % kWindowCount});
+  return window;
+}
+
+std::optional<std::span<const std::byte>> LogReadAhead::read_image(Lsn lsn) {
+  const std::uint64_t window_number = lsn / kWindowBlockCount;
+  const Window& window = load_window(window_number);
+  for (std::uint32_t distance = 1; distance < kWindowCount; ++distance) {
+    load_window(window_number + distance);
+  }
+  if (window.is_in_flight && get_time() - window.start_time < kIoReissueDelay) return std::nullopt;
+  const std::size_t offset_bytes = lsn % kWindowBlockCount * kBlockSizeBytes;
+  const std::size_t size_bytes = shared_.get_config().page_size_bytes;
+  if (window.is_in_flight || offset_bytes + size_bytes > window.bytes.size()) {
+    return std::span<const std::byte>();
+  }
+  return window.bytes.subspan(offset_bytes, size_bytes);
+}
+
+void LogReadAhead::process_completions() {
+  engine_->reap_completions(completions_);
+  for (const IoCompletion& completion : completions_) {
+    Window& window = windows_[completion.tag];
+    window.is_in_flight = false;
+    if (completion.get_errno(window.bytes.size()) != 0) window.bytes = {};
+  }
+}
+
+}  // namespace pagepool

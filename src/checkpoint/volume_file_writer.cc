@@ -1,0 +1,130 @@
+#include "checkpoint/volume_file_writer.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/failpoint.h"
+
+namespace pagepool {
+namespace {
+
+// The disk works on these writes while the caller prepares the next ones.
+constexpr std::uint64_t kWritesPerSubmission = 8;
+
+}  // namespace
+
+bool VolumeFileWriter::open_volume(VolumeId volume_id) {
+  Result<bool> is_open = open_files(volume_id);
+  if (!is_open && !error_) error_ = is_open.error();
+  return is_open.value_or(false);
+}
+
+Result<bool> VolumeFileWriter::open_files(VolumeId volume_id) {
+  constexpr int kFlags = O_RDWR | O_DIRECT;
+  OpenVolume volume{.id = volume_id};
+  PAGEPOOL_ASSIGN(volume.pages, File::open_path(paths_.get_pages_path(volume_id), kFlags));
+  PAGEPOOL_ASSIGN(volume.checksums, File::open_path(paths_.get_checksums_path(volume_id), kFlags));
+  for (const File* file : {&volume.pages, &volume.checksums}) {
+    PAGEPOOL_ASSIGN(const bool is_locked, file->try_lock(File::LockMode::kExclusive));
+    if (!is_locked) return false;
+  }
+  volumes_.push_back(std::move(volume));
+  return true;
+}
+
+void VolumeFileWriter::close_volume() {
+  volumes_.back().state = OpenVolume::State::kClosing;
+  advance_closing(std::prev(volumes_.end()));
+}
+
+void VolumeFileWriter::advance_closing(VolumeIterator volume) {
+  if (volume->in_flight_count != 0) return;
+  if (volume->state == OpenVolume::State::kSyncing) {
+    volumes_.erase(volume);
+  } else if (volume->state == OpenVolume::State::kClosing) {
+    PAGEPOOL_FAILPOINT("checkpointer.before_sync");
+    volume->state = OpenVolume::State::kSyncing;
+    for (const File* file : {&volume->pages, &volume->checksums}) {
+      enqueue_request(volume, *file, IoOperation::kSyncData, /*offset_bytes=*/0,
+                      get_buffer().first(0));
+    }
+  }
+}
+
+std::span<std::byte> VolumeFileWriter::get_buffer() {
+  if (unused_request_indexes_.empty()) {
+    unused_request_indexes_.push_back(requests_.size());
+    if (unassigned_bytes_.empty()) {
+      huge_buffers_.push_back(allocate_huge_buffer(kMaxVolumeWriteBytes));
+      unassigned_bytes_ = huge_buffers_.back().get_bytes();
+    }
+    requests_.push_back({.buffer = unassigned_bytes_.first(kMaxVolumeWriteBytes)});
+    unassigned_bytes_ = unassigned_bytes_.subspan(kMaxVolumeWriteBytes);
+  }
+  return requests_[unused_request_indexes_.back()].buffer;
+}
+
+void VolumeFileWriter::write_buffer(FileKind kind, std::uint64_t offset_bytes,
+                                    std::span<std::byte> bytes) {
+  const auto volume = std::prev(volumes_.end());
+  enqueue_request(volume, kind == FileKind::kPages ? volume->pages : volume->checksums,
+                  IoOperation::kWrite, offset_bytes, bytes);
+  if (++write_count_ % kWritesPerSubmission == 0) submit_requests();
+}
+
+void VolumeFileWriter::enqueue_request(VolumeIterator volume, const File& file,
+                                       IoOperation operation, std::uint64_t offset_bytes,
+                                       std::span<std::byte> bytes) {
+  const std::size_t request_index = unused_request_indexes_.back();
+  unused_request_indexes_.pop_back();
+  Request& request = requests_[request_index];
+  request.volume = volume;
+  request.file = &file;
+  request.io = {operation, file.get_descriptor(), offset_bytes, bytes, request_index};
+  ++volume->in_flight_count;
+  engine_->enqueue_request(request.io);
+}
+
+void VolumeFileWriter::process_completions() {
+  engine_->reap_completions(completions_);
+  for (const IoCompletion& completion : completions_) handle_completion(completion);
+}
+
+// A lost or misplaced page write fails its checksum later. A lost checksum write would leave
+// records that say "never written", and so give zeros. Checksum blocks are therefore read back.
+void VolumeFileWriter::handle_completion(const IoCompletion& completion) {
+  Request& request = requests_[completion.tag];
+  IoRequest& io = request.io;
+  int system_errno = completion.get_errno(io.buffer.size());
+  if (system_errno == 0 && io.operation == IoOperation::kWrite &&
+      request.file == &request.volume->checksums) {
+    request.expected_checksum = compute_crc32c(io.buffer);
+    io.operation = IoOperation::kRead;
+    return engine_->enqueue_request(io);
+  }
+  if (system_errno == 0 && io.operation == IoOperation::kRead &&
+      compute_crc32c(io.buffer) != request.expected_checksum) {
+    system_errno = EIO;
+  }
+  if (system_errno != 0 && !error_) {
+    error_ = make_system_error(system_errno, "cannot {} '{}'",
+                               io.operation == IoOperation::kSyncData ? "sync" : "write",
+                               request.file->get_path())
+                 .value();
+  }
+  unused_request_indexes_.push_back(completion.tag);
+  --request.volume->in_flight_count;
+  advance_closing(request.volume);
+}
+
+VolumeId VolumeFileWriter::get_current_volume() const {
+  const bool has_current = !is_idle() && volumes_.back().state == OpenVolume::State::kCurrent;
+  return has_current ? volumes_.back().id : 0;
+}
+
+bool VolumeFileWriter::is_volume_open(VolumeId volume_id) const {
+  return std::any_of(volumes_.begin(), volumes_.end(),
+                     [&](const OpenVolume& volume) { return volume.id == volume_id; });
+}
+
+}  // namespace pagepool

@@ -1,0 +1,263 @@
+// A backup copies the volume files while it applies the log to the copy.
+//
+// Let T be a log tail that the follower has passed without a gap. The newest version of a page is
+// either at or above T, and then the follower delivers it, or below T, and then it stays in the
+// volume file with a matching checksum record. So after one pass over each volume, the copy is
+// consistent whenever the follower reaches the end of the log. Volume operations are not logged:
+// a truncation requires another pass, and the backup ends only when the catalog is the same before
+// and after the follower reaches the end. Later passes copy only pages whose versions differ.
+
+#include "offline/backup.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "offline/backup_writer.h"
+#include "offline/log_follower.h"
+#include "platform/clock.h"
+#include "recovery/instance_directory.h"
+#include "recovery/instance_id.h"
+#include "storage/checksum_file.h"
+#include "storage/log_file.h"
+#include "storage/volume_reader.h"
+
+namespace pagepool {
+namespace {
+
+constexpr Duration kLogPollInterval = std::chrono::milliseconds(5);
+constexpr std::uint32_t kMaxOverrunCount = 100;
+constexpr Duration kCatalogStabilityTimeout = std::chrono::minutes(5);
+// Stands for the truncation sequence of a volume that has had no pass.
+constexpr std::int64_t kNotCopied = -1;
+
+class Backup {
+ public:
+  Backup(const BackupOptions& options, const DataPaths& source, LogFollower follower,
+         BackupWriter& writer, const VolumeObserver& observer)
+      : options_(options),
+        source_(source),
+        follower_(std::move(follower)),
+        writer_(writer),
+        observer_(observer),
+        page_size_bytes_(follower_.get_manifest().instance.page_size_bytes),
+        buffer_(kPagesPerChunk * page_size_bytes_) {}
+
+  Result<VolumeSummary> copy_instance() {
+    PAGEPOOL_TRY(invalidate_passes());
+    TimePoint deadline = TimePoint::max();
+    while (get_time() < deadline) {
+      PAGEPOOL_ASSIGN(const Catalog previous_catalog, read_catalog());
+      PAGEPOOL_TRY(follow_log());
+      PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
+      std::vector<CatalogEntry> volumes = catalog.list_volumes();
+      std::erase_if(volumes, [&](const CatalogEntry& volume) { return is_copied(volume); });
+      if (volumes.empty() && catalog.has_same_entries(previous_catalog))
+        return commit_backup(catalog);
+
+      // A pass needs a tail that was read while the volume's truncation sequence was constant.
+      std::erase_if(volumes, [&](const CatalogEntry& volume) {
+        return !has_same_pages(previous_catalog, volume);
+      });
+      const std::uint32_t overrun_count = overrun_count_;
+      PAGEPOOL_TRY(copy_volumes(volumes));
+      if (deadline == TimePoint::max() || overrun_count_ != overrun_count) {
+        PAGEPOOL_TRY(follower_.find_durable_lsn());
+        deadline = overrun_count_ == overrun_count ? get_time() + kCatalogStabilityTimeout
+                                                   : TimePoint::max();
+      }
+    }
+    return make_error(ErrorCode::kTimeout,
+                      "cannot complete the backup: volumes were created, resized or deleted "
+                      "without a pause for {}",
+                      format_duration(kCatalogStabilityTimeout));
+  }
+
+ private:
+  static bool has_same_pages(const Catalog& catalog, const CatalogEntry& volume) {
+    const CatalogEntry* entry = catalog.find_volume(volume.id);
+    return entry != nullptr && entry->truncation_sequence == volume.truncation_sequence;
+  }
+
+  // The follower has seen every write to a volume that was created after it started.
+  [[nodiscard]] bool is_copied(const CatalogEntry& volume) const {
+    const auto pass = copied_sequences_.find(volume.id);
+    return volume.truncation_sequence == (pass == copied_sequences_.end() ? 0 : pass->second);
+  }
+
+  Result<Catalog> read_catalog() const {
+    return Catalog::open_read_only(source_, follower_.get_manifest().instance.instance_id);
+  }
+
+  Status invalidate_passes() {
+    PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
+    for (const CatalogEntry& volume : catalog.list_volumes())
+      copied_sequences_[volume.id] = kNotCopied;
+    return {};
+  }
+
+  Status follow_log() {
+    const auto store_image = [&](PageKey key, PageVersion version, std::span<const std::byte> image,
+                                 bool is_intact) -> Status {
+      PAGEPOOL_TRY(writer_.write_pages(key, image));
+      return writer_.set_version(key, version, is_intact);
+    };
+    while (true) {
+      PAGEPOOL_ASSIGN(const LogFollower::Outcome outcome, follower_.read_batches(store_image));
+      if (outcome == LogFollower::Outcome::kReachedEnd) break;
+      if (++overrun_count_ > kMaxOverrunCount) {
+        return make_error(ErrorCode::kResourceExhausted,
+                          "cannot complete the backup: the server overwrote unread parts of the "
+                          "log {} times; use a faster backup disk or a larger --wal-size",
+                          kMaxOverrunCount);
+      }
+      log_warning("the server overwrote an unread part of the log; comparing the volumes again");
+      PAGEPOOL_TRY(invalidate_passes());
+    }
+    next_poll_time_ = get_time() + kLogPollInterval;
+    return {};
+  }
+
+  // Follows the log until the rate limit allows the next read.
+  Status wait_for_next_read(std::uint64_t read_bytes) {
+    if (options_.max_bytes_per_second != 0) {
+      next_read_time_ += from_seconds(static_cast<double>(read_bytes) /
+                                      static_cast<double>(options_.max_bytes_per_second));
+    }
+    while (true) {
+      if (get_time() >= next_poll_time_) PAGEPOOL_TRY(follow_log());
+      const TimePoint now = get_time();
+      if (now >= next_read_time_) break;
+      sleep_for(std::min(next_read_time_ - now, kLogPollInterval));
+    }
+    next_read_time_ = get_time();
+    return {};
+  }
+
+  // Returns early after an overrun, which invalidates the tail that the passes use.
+  Status copy_volumes(std::span<const CatalogEntry> volumes) {
+    const Lsn tail_lsn = follower_.get_manifest().tail_lsn;
+    const std::uint32_t overrun_count = overrun_count_;
+    const std::uint64_t total_bytes = summarize_volumes(volumes, 0).page_count * page_size_bytes_;
+    std::uint64_t completed_bytes = 0;
+    for (const CatalogEntry& volume : volumes) {
+      writer_.discard_truncated_pages(volume, tail_lsn);
+      for (std::uint64_t first_page = 0; first_page < volume.page_count;
+           first_page += kPagesPerChunk) {
+        const std::uint64_t page_count =
+            std::min<std::uint64_t>(kPagesPerChunk, volume.page_count - first_page);
+        const Result<std::uint64_t> read_bytes =
+            copy_chunk({volume.id, static_cast<std::uint32_t>(first_page)}, page_count, tail_lsn);
+        if (!read_bytes) {
+          PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
+          if (has_same_pages(catalog, volume)) return Failure(read_bytes.error());
+          break;  // The volume was truncated or deleted, so is_copied() disregards this pass.
+        }
+        observer_.report_progress(completed_bytes += page_count * page_size_bytes_, total_bytes);
+        PAGEPOOL_TRY(wait_for_next_read(*read_bytes));
+        if (overrun_count_ != overrun_count) return {};
+      }
+      copied_sequences_[volume.id] = volume.truncation_sequence;
+    }
+    return {};
+  }
+
+  Result<std::vector<PageVersion>> read_versions(PageKey first_key,
+                                                 std::uint32_t page_count) const {
+    PAGEPOOL_ASSIGN(const auto file,
+                    open_for_direct_reads(source_.get_checksums_path(first_key.volume_id)));
+    std::uint32_t block_index = first_key.page_number / kChecksumsPerBlock;
+    auto blocks = buffer_.get_bytes().first(get_checksum_file_size(page_count));
+    PAGEPOOL_TRY(file->read_at(block_index * kBlockSizeBytes, blocks));
+    std::vector<PageVersion> versions;
+    for (; !blocks.empty(); blocks = blocks.subspan(kBlockSizeBytes)) {
+      std::ranges::copy(decode_checksum_block(first_key.volume_id, block_index++, blocks),
+                        std::back_inserter(versions));
+    }
+    versions.resize(page_count);
+    return versions;
+  }
+
+  // Copies the versions below `tail_lsn` that the backup lacks. Returns the number of bytes read.
+  Result<std::uint64_t> copy_chunk(PageKey first_key, std::uint32_t page_count, Lsn tail_lsn) {
+    PAGEPOOL_ASSIGN(const std::vector<PageVersion> versions, read_versions(first_key, page_count));
+    std::vector<VersionedPage> pages;
+    for (PageKey key = first_key; const PageVersion& version : versions) {
+      const Lsn copied_lsn = writer_.get_version(key).lsn;
+      if (version.lsn != copied_lsn && std::max(version.lsn, copied_lsn) < tail_lsn) {
+        pages.push_back({key, version});
+      }
+      ++key.page_number;
+    }
+    return pages.empty() ? 0 : copy_pages(pages);
+  }
+
+  // A page that fails its checksum was either superseded, and then the follower replaces it, or is
+  // damaged.
+  Result<std::uint64_t> copy_pages(std::span<const VersionedPage> pages) {
+    const PageKey first_key = pages.front().key;
+    const auto get_bytes = [&](PageKey first, PageKey last) {
+      return buffer_.get_bytes().subspan(
+          (first.page_number - first_key.page_number) * page_size_bytes_,
+          (last.page_number - first.page_number + 1) * page_size_bytes_);
+    };
+    PAGEPOOL_ASSIGN(const auto file,
+                    open_for_direct_reads(source_.get_pages_path(first_key.volume_id)));
+    const std::span<std::byte> bytes = get_bytes(first_key, pages.back().key);
+    const auto is_readable =
+        read_stored_pages(*file, page_size_bytes_, first_key.page_number, bytes);
+    for (auto run = pages.begin(); run != pages.end();) {
+      auto last = run;
+      while (last + 1 != pages.end() && last[1].key.page_number == last->key.page_number + 1)
+        ++last;
+      PAGEPOOL_TRY(writer_.write_pages(run->key, get_bytes(run->key, last->key)));
+      run = last + 1;
+    }
+    for (const auto& [key, version] : pages) {
+      const bool is_intact = version.lsn != kDamagedLsn &&
+                             is_readable[key.page_number - first_key.page_number] &&
+                             compute_crc32c(get_bytes(key, key)) == version.checksum;
+      PAGEPOOL_TRY(writer_.set_version(key, version, is_intact || version.lsn == kUnwrittenLsn));
+    }
+    return bytes.size();
+  }
+
+  Result<VolumeSummary> commit_backup(const Catalog& catalog) {
+    const Manifest& manifest = follower_.get_manifest();
+    BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool,
+                        get_instance_age(manifest.instance.instance_id).count()};
+    record.instance.log_directory = {};
+    return writer_.commit_backup(catalog, record, observer_);
+  }
+
+  const BackupOptions& options_;
+  const DataPaths& source_;
+  LogFollower follower_;
+  BackupWriter& writer_;
+  const VolumeObserver& observer_;
+  const std::uint32_t page_size_bytes_;
+  const AlignedBuffer buffer_;
+  // The truncation sequence of each volume during its last complete pass since the last overrun.
+  std::map<VolumeId, std::int64_t> copied_sequences_;
+  std::uint32_t overrun_count_ = 0;
+  TimePoint next_poll_time_;
+  TimePoint next_read_time_ = get_time();
+};
+
+}  // namespace
+
+Result<VolumeSummary> create_backup(const BackupOptions& options, const VolumeObserver& observer) {
+  DataPaths source{.data_directory = options.data_directory};
+  PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(source));
+  source.log_directory = get_log_directory(source.data_directory, manifest.instance);
+  PAGEPOOL_TRY(check_log_file(source.get_log_path(), manifest.instance));
+  PAGEPOOL_ASSIGN(LogFollower follower, LogFollower::create(source, manifest));
+  PAGEPOOL_ASSIGN(BackupWriter writer, BackupWriter::create(options.backup_directory,
+                                                            manifest.instance.page_size_bytes));
+  auto summary = Backup(options, source, std::move(follower), writer, observer).copy_instance();
+  if (!summary) writer.remove_files();
+  return summary;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+#include "offline/volume_observer.h"
+
+namespace pagepool {
+
+struct BackupOptions {
+  std::string data_directory;
+  std::string backup_directory;  // Must be empty or missing.
+  // Limits reads of the volume files, not of the log. 0 means no limit.
+  std::uint64_t max_bytes_per_second = 200 * kMiB;
+};
+
+// Copies a running or stopped instance as it is at one LSN, near the end of the call. It only reads
+// the instance's files and takes no lock. A failed backup removes the files that it wrote.
+Result<VolumeSummary> create_backup(const BackupOptions& options, const VolumeObserver& observer);
+
+}  // namespace pagepool

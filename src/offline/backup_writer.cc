@@ -1,0 +1,109 @@
+#include "offline/backup_writer.h"
+
+#include <filesystem>
+
+#include "storage/durable_file.h"
+#include "storage/volume_store.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::size_t kMaxOpenFileCount = 256;
+
+}  // namespace
+
+Result<BackupWriter> BackupWriter::create(const std::string& directory,
+                                          std::uint32_t page_size_bytes) {
+  PAGEPOOL_TRY(create_directory_durably(directory));
+  PAGEPOOL_ASSIGN(std::vector<std::string> names, list_directory(directory));
+  std::erase(names, "lost+found");
+  if (!names.empty()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "cannot write a backup to '{}': it is not empty; choose a new directory",
+                      directory);
+  }
+  BackupWriter writer;
+  writer.paths_.data_directory = directory;
+  writer.page_size_bytes_ = page_size_bytes;
+  // Fails at once for a concurrent backup to this directory, or a file system without O_DIRECT.
+  PAGEPOOL_TRY(
+      File::open_path(writer.paths_.get_catalog_path(0), O_RDWR | O_CREAT | O_EXCL | O_DIRECT));
+  PAGEPOOL_TRY(create_directory(writer.paths_.get_volume_directory()));
+  return writer;
+}
+
+// Buffered, so that the kernel merges the repeated writes of a frequently written page.
+Result<const File*> BackupWriter::open_pages_file(VolumeId volume_id) {
+  if (const auto open = open_files_.find(volume_id); open != open_files_.end())
+    return &open->second;
+  if (open_files_.size() == kMaxOpenFileCount) open_files_.clear();
+  PAGEPOOL_ASSIGN(File file, File::open_path(paths_.get_pages_path(volume_id), O_WRONLY | O_CREAT,
+                                             kVolumeFilePermissions));
+  created_volumes_.insert(volume_id);
+  return &(open_files_[volume_id] = std::move(file));
+}
+
+Status BackupWriter::write_pages(PageKey first_key, std::span<const std::byte> bytes) {
+  PAGEPOOL_ASSIGN(const File* file, open_pages_file(first_key.volume_id));
+  return file->write_at(first_key.page_number * page_size_bytes_, bytes);
+}
+
+Status BackupWriter::set_version(PageKey key, PageVersion version, bool is_intact) {
+  if (is_intact) {
+    damaged_pages_.erase(key);
+  } else {
+    damaged_pages_.insert(key);
+  }
+  return versions_.set_version(key, version);
+}
+
+void BackupWriter::discard_truncated_pages(const CatalogEntry& volume, Lsn lsn) {
+  for (PageVersion& version : versions_.get_versions_past_end(volume)) {
+    if (version.lsn < lsn) version = {};
+  }
+}
+
+Status BackupWriter::finish_volume(const CatalogEntry& volume, VolumeSummary& summary,
+                                   const VolumeObserver& observer) {
+  const std::span<PageVersion> versions = versions_.get_versions(volume);
+  for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number) {
+    PageVersion& version = versions[key.page_number];
+    if (version.lsn != kDamagedLsn && !volume.contains_image(key, version.lsn)) version = {};
+    if (version.lsn != kUnwrittenLsn && damaged_pages_.contains(key)) {
+      version = {kDamagedLsn};
+      ++summary.damaged_page_count;
+      observer.report_damaged_page(volume.name.get_text(), key.page_number);
+    }
+  }
+  PAGEPOOL_ASSIGN(const File* file, open_pages_file(volume.id));
+  PAGEPOOL_TRY(file->set_size(volume.page_count * page_size_bytes_));
+  PAGEPOOL_TRY(file->sync_data());
+  return create_checksum_file(paths_, volume.id, versions);
+}
+
+Result<VolumeSummary> BackupWriter::commit_backup(const Catalog& catalog,
+                                                  const BackupRecord& record,
+                                                  const VolumeObserver& observer) {
+  const std::vector<CatalogEntry> volumes = catalog.list_volumes();
+  VolumeSummary summary = summarize_volumes(volumes, record.lsn);
+  for (const VolumeId id : created_volumes_) {
+    if (catalog.find_volume(id) == nullptr) PAGEPOOL_TRY(remove_file(paths_.get_pages_path(id)));
+  }
+  for (const CatalogEntry& volume : volumes) PAGEPOOL_TRY(finish_volume(volume, summary, observer));
+  PAGEPOOL_TRY(Catalog::create_files(paths_, record.instance.instance_id, catalog.get_entries()));
+  PAGEPOOL_TRY(sync_directory(paths_.get_volume_directory()));
+  PAGEPOOL_TRY(sync_directory(paths_.data_directory));
+  PAGEPOOL_TRY(persist_backup_record(paths_.data_directory, record));
+  return summary;
+}
+
+void BackupWriter::remove_files() {
+  std::error_code ignored_error;
+  for (const std::string& path :
+       {get_backup_record_path(paths_.data_directory), paths_.get_volume_directory(),
+        paths_.get_catalog_path(1), paths_.get_catalog_path(0)}) {
+    std::filesystem::remove_all(path, ignored_error);
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,122 @@
+#include "offline/log_follower.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace pagepool {
+namespace {
+
+// The first read of a call is small, because the follower is normally near the end of the log.
+constexpr std::uint64_t kMinWindowBlockCount = 32;
+constexpr std::uint64_t kMaxWindowBlockCount = 2048;
+
+}  // namespace
+
+Result<LogFollower> LogFollower::create(const DataPaths& paths, const Manifest& manifest) {
+  LogFollower follower;
+  follower.paths_ = paths;
+  follower.manifest_ = manifest;
+  follower.ring_.instance = manifest.instance;
+  PAGEPOOL_ASSIGN(follower.ring_.file, open_for_direct_reads(paths.get_log_path()));
+  const std::uint64_t max_batch_block_count =
+      get_batch_block_count(kMaxBatchPageCount, manifest.instance.page_size_bytes);
+  follower.buffer_ =
+      AlignedBuffer(std::max(kMaxWindowBlockCount, max_batch_block_count) * kBlockSizeBytes);
+  follower.next_lsn_ = manifest.tail_lsn;
+  follower.durable_lsn_ = manifest.instance.epoch_start_lsn;
+  return follower;
+}
+
+Result<LogFollower::Outcome> LogFollower::read_batches(const ImageVisitor& visit_image) {
+  for (std::uint64_t block_count = kMinWindowBlockCount;;
+       block_count = std::min(2 * block_count, kMaxWindowBlockCount)) {
+    PAGEPOOL_ASSIGN(auto window, read_window(block_count));
+    PAGEPOOL_ASSIGN(const bool is_exhausted, visit_window(window, /*durable_lsn=*/0, visit_image));
+    if (is_exhausted) continue;
+
+    // The batch was written before the read if the tail had passed it by then, and it cannot have
+    // been overwritten if the tail has not passed it by now.
+    const bool was_below_tail = next_lsn_ < manifest_.tail_lsn;
+    PAGEPOOL_TRY(reload_manifest());
+    if (was_below_tail) {
+      next_lsn_ = manifest_.tail_lsn;
+      previous_checksum_.reset();
+      return Outcome::kOverrun;
+    }
+    if (next_lsn_ < manifest_.tail_lsn) continue;
+    if (next_lsn_ >= durable_lsn_) return Outcome::kReachedEnd;
+    const Lsn corrupt_lsn = next_lsn_;
+    PAGEPOOL_TRY(visit_window(window, durable_lsn_, visit_image));
+    if (next_lsn_ == corrupt_lsn) {
+      return make_error(ErrorCode::kCorruption,
+                        "the batch header at lsn={} in '{}' is corrupt; run 'pagepool checkpoint' "
+                        "before the server stops, and then repeat the backup",
+                        next_lsn_, paths_.get_log_path());
+    }
+  }
+}
+
+Status LogFollower::find_durable_lsn() {
+  PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
+  PAGEPOOL_ASSIGN(const LogScan log, scan_log(ring_, next_lsn_, pipeline));
+  durable_lsn_ = std::max(durable_lsn_, log.durable_lsn);
+  return {};
+}
+
+// Reads more than `block_count` blocks if the next batch is larger.
+Result<std::span<const std::byte>> LogFollower::read_window(std::uint64_t block_count) {
+  block_count = std::min(block_count, ring_.count_blocks_until_wrap(next_lsn_));
+  const std::span<std::byte> window = buffer_.get_bytes().first(block_count * kBlockSizeBytes);
+  PAGEPOOL_TRY(ring_.file->read_at(ring_.get_offset_bytes(next_lsn_), window));
+  const std::optional<DecodedBatch> batch = decode_next_header(window);
+  if (batch && count_blocks(batch->header) > block_count) {
+    return read_window(count_blocks(batch->header));
+  }
+  return window;
+}
+
+Result<bool> LogFollower::visit_window(std::span<const std::byte>& window, Lsn durable_lsn,
+                                       const ImageVisitor& visit_image) {
+  while (const std::optional<DecodedBatch> batch = decode_next_header(window)) {
+    const BatchHeader& header = batch->header;
+    if (count_blocks(header) * kBlockSizeBytes > window.size()) return true;
+    const bool is_intact = ring_.has_intact_images(header, window);
+    if (!is_intact && header.lsn >= durable_lsn) return false;
+    for (std::size_t index = 0; index < header.pages.size(); ++index) {
+      const auto& [key, checksum] = header.pages[index];
+      const auto image = ring_.get_image(header, index, window);
+      const Lsn lsn = get_image_lsn(header, index, ring_.instance.page_size_bytes);
+      PAGEPOOL_TRY(
+          visit_image(key, {lsn, checksum}, image, is_intact || compute_crc32c(image) == checksum));
+    }
+    window =
+        window.subspan(std::min((header.next_lsn - header.lsn) * kBlockSizeBytes, window.size()));
+    next_lsn_ = header.next_lsn;
+    previous_checksum_ = batch->checksum;
+  }
+  return window.size() < ring_.get_max_header_block_count(next_lsn_) * kBlockSizeBytes;
+}
+
+std::optional<DecodedBatch> LogFollower::decode_next_header(
+    std::span<const std::byte> window) const {
+  std::optional<DecodedBatch> batch = ring_.decode_header(next_lsn_, window);
+  if (batch && !ring_.is_successor(batch->header, next_lsn_, previous_checksum_)) batch.reset();
+  return batch;
+}
+
+std::uint64_t LogFollower::count_blocks(const BatchHeader& header) const {
+  return get_batch_block_count(header.pages.size(), ring_.instance.page_size_bytes);
+}
+
+Status LogFollower::reload_manifest() {
+  PAGEPOOL_ASSIGN(manifest_, read_manifest(paths_));
+  if (manifest_.instance.start_epoch != ring_.instance.start_epoch) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the instance in '{}' was started during the backup; repeat the backup",
+                      paths_.data_directory);
+  }
+  return {};
+}
+
+}  // namespace pagepool

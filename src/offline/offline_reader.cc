@@ -1,0 +1,83 @@
+#include "offline/offline_reader.h"
+
+#include "base/log.h"
+#include "recovery/version_recovery.h"
+#include "storage/backup_record.h"
+
+namespace pagepool {
+
+Result<OfflineReader> OfflineReader::create(const DataPaths& paths, const Manifest& manifest) {
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, manifest.instance.instance_id));
+  if (manifest.needs_repair || catalog.needs_repair()) {
+    log_warning("one copy of the {} in '{}' is damaged or outdated; the other copy is used",
+                manifest.needs_repair ? "manifest" : "catalog", paths.data_directory);
+  }
+  OfflineReader reader(std::move(catalog));
+  reader.page_size_bytes_ = manifest.instance.page_size_bytes;
+  PAGEPOOL_ASSIGN(reader.reader_, VolumeReader::create(paths, manifest));
+  return reader;
+}
+
+Result<OfflineReader> OfflineReader::open(const DataPaths& paths) {
+  if (File::open_path(get_backup_record_path(paths.data_directory), O_RDONLY)) {
+    return open_backup(paths.data_directory);
+  }
+  PAGEPOOL_ASSIGN(LockedDirectory directory, lock_directory(paths, /*allow_creation=*/false));
+  PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
+  PAGEPOOL_ASSIGN(OfflineReader reader, create(instance.paths, instance.manifest));
+  reader.directory_ = std::move(directory);
+  PAGEPOOL_ASSIGN(const LogScan log, recover_versions(instance.paths, instance.manifest,
+                                                      reader.catalog_, reader.versions_));
+  reader.summary_.lsn = log.end_lsn;
+  return reader;
+}
+
+Result<OfflineReader> OfflineReader::open_backup(const std::string& backup_directory) {
+  const DataPaths paths{.data_directory = backup_directory};
+  PAGEPOOL_ASSIGN(const BackupRecord backup, read_backup_record(backup_directory));
+  PAGEPOOL_ASSIGN(OfflineReader reader, create(paths, {backup.instance, backup.lsn}));
+  PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
+  PAGEPOOL_ASSIGN(const auto newer_pages,
+                  load_checksum_files(paths, reader.catalog_.list_volumes(), backup.lsn,
+                                      reader.versions_, pipeline));
+  if (!newer_pages.empty()) {
+    return make_error(ErrorCode::kCorruption, "'{}' belongs to a later backup than lsn={}",
+                      paths.get_checksums_path(newer_pages.front().key.volume_id), backup.lsn);
+  }
+  reader.summary_.lsn = backup.lsn;
+  return reader;
+}
+
+void OfflineReader::begin_pass(std::span<const CatalogEntry> volumes,
+                               const VolumeObserver& observer) {
+  observer_ = observer;
+  summary_ = summarize_volumes(volumes, summary_.lsn);
+  completed_page_count_ = 0;
+}
+
+Status OfflineReader::read_volume(const CatalogEntry& volume, const ChunkVisitor& visit_chunk) {
+  const std::span<PageVersion> versions = versions_.get_versions(volume);
+  return reader_.read_volume(volume.id, versions, [&](const PageChunk& chunk) {
+    for (const std::uint32_t page_number : chunk.damaged_page_numbers) {
+      versions[page_number] = {kDamagedLsn};
+      ++summary_.damaged_page_count;
+      observer_.report_damaged_page(volume.name.get_text(), page_number);
+    }
+    completed_page_count_ += chunk.page_count;
+    observer_.report_progress(completed_page_count_ * page_size_bytes_,
+                              summary_.page_count * page_size_bytes_);
+    return visit_chunk(chunk);
+  });
+}
+
+Result<VolumeSummary> verify_pages(const DataPaths& paths, const VolumeObserver& observer) {
+  PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open(paths));
+  const std::vector<CatalogEntry> volumes = reader.get_catalog().list_volumes();
+  reader.begin_pass(volumes, observer);
+  for (const CatalogEntry& volume : volumes) {
+    PAGEPOOL_TRY(reader.read_volume(volume, [](const PageChunk&) { return Status(); }));
+  }
+  return reader.get_summary();
+}
+
+}  // namespace pagepool

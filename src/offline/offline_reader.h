@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+
+#include "offline/volume_observer.h"
+#include "recovery/instance_directory.h"
+#include "storage/private_version_table.h"
+#include "storage/volume_reader.h"
+
+namespace pagepool {
+
+// The pages of a stopped instance, which stays locked, or of a backup.
+class OfflineReader {
+ public:
+  using ChunkVisitor = std::function<Status(const PageChunk&)>;
+
+  // paths.data_directory is a data directory or a backup.
+  static Result<OfflineReader> open(const DataPaths& paths);
+  static Result<OfflineReader> open_backup(const std::string& backup_directory);
+
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  [[nodiscard]] std::uint64_t get_page_size() const { return page_size_bytes_; }
+  [[nodiscard]] const VolumeSummary& get_summary() const { return summary_; }
+  // After read_volume(), each damaged page of `volume` is kDamagedLsn.
+  [[nodiscard]] std::span<const PageVersion> get_versions(const CatalogEntry& volume) {
+    return versions_.get_versions(volume);
+  }
+
+  // Declares the volumes that will be read, which determine the total of the progress reports.
+  void begin_pass(std::span<const CatalogEntry> volumes, const VolumeObserver& observer);
+  Status read_volume(const CatalogEntry& volume, const ChunkVisitor& visit_chunk);
+
+ private:
+  explicit OfflineReader(Catalog catalog) : catalog_(std::move(catalog)) {}
+  static Result<OfflineReader> create(const DataPaths& paths, const Manifest& manifest);
+
+  LockedDirectory directory_;
+  Catalog catalog_;
+  std::uint32_t page_size_bytes_ = 0;
+  PrivateVersionTable versions_;
+  VolumeReader reader_;
+  VolumeObserver observer_;
+  VolumeSummary summary_;
+  std::uint64_t completed_page_count_ = 0;
+};
+
+// Reads every page of a stopped instance or a backup.
+Result<VolumeSummary> verify_pages(const DataPaths& paths, const VolumeObserver& observer);
+
+}  // namespace pagepool

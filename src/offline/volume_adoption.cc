@@ -1,0 +1,138 @@
+#include "offline/volume_adoption.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/checksum.h"
+#include "base/failpoint.h"
+#include "recovery/instance_directory.h"
+#include "storage/durable_file.h"
+#include "storage/volume_reader.h"
+#include "storage/volume_store.h"
+
+namespace pagepool {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_same_file(const std::string& first_path, const std::string& second_path) {
+  std::error_code error;
+  return fs::equivalent(first_path, second_path, error);
+}
+
+// Returns the size of the input file, if it can become a volume.
+Result<std::uint64_t> inspect_input(const AdoptionOptions& options, const DataPaths& paths,
+                                    std::uint32_t page_size_bytes) {
+  const std::string& path = options.input_path;
+  const auto refuse_input = [&](const std::string& reason) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot adopt '{}': {}", path, reason);
+  };
+  std::error_code error;
+  const fs::file_status status = fs::symlink_status(path, error);
+  if (error) return make_system_error(error.value(), "cannot adopt '{}'", path);
+  if (!fs::is_regular_file(status)) return refuse_input("it is not a regular file");
+  if (fs::hard_link_count(path, error) != 1) {
+    return refuse_input("it has other hard links, which would see every write; adopt a copy");
+  }
+  const std::array instance_paths{paths.get_manifest_path(), paths.get_log_path(),
+                                  paths.get_catalog_path(0), paths.get_catalog_path(1),
+                                  paths.get_history_path(),  paths.get_lock_path()};
+  if (is_same_file(get_parent_directory(path), paths.get_volume_directory()) ||
+      std::ranges::any_of(instance_paths, std::bind_front(is_same_file, path))) {
+    return refuse_input("it is a file of this instance");
+  }
+  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR));
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
+  if (size_bytes % page_size_bytes != 0 && !options.allow_padding) {
+    return refuse_input(fmt::format(
+        "its {0} bytes are not a whole number of {1}-byte pages; pass --pad to append zeros, and "
+        "later --size {0} to 'volume export'",
+        size_bytes, page_size_bytes));
+  }
+  return size_bytes;
+}
+
+Status link_input(const std::string& input_path, const std::string& pages_path) {
+  std::error_code error;
+  fs::create_hard_link(input_path, pages_path, error);
+  if (error == std::errc::cross_device_link) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot adopt '{}': it is not on the file system of the data directory; copy "
+                      "it to that file system first",
+                      input_path);
+  }
+  if (error)
+    return make_system_error(error.value(), "cannot link '{}' to '{}'", input_path, pages_path);
+  return {};
+}
+
+Result<std::vector<PageVersion>> compute_versions(const File& file, std::uint32_t page_count,
+                                                  std::uint64_t page_size_bytes,
+                                                  const VolumeObserver& observer) {
+  std::vector<PageVersion> versions;
+  versions.reserve(page_count);
+  const AlignedBuffer buffer(kPagesPerChunk * page_size_bytes);
+  while (versions.size() < page_count) {
+    auto bytes = buffer.get_bytes().first(
+        std::min<std::size_t>(kPagesPerChunk, page_count - versions.size()) * page_size_bytes);
+    PAGEPOOL_TRY(file.read_at(versions.size() * page_size_bytes, bytes));
+    for (; !bytes.empty(); bytes = bytes.subspan(page_size_bytes)) {
+      versions.push_back({kAdoptedLsn, compute_crc32c(bytes.first(page_size_bytes))});
+    }
+    observer.report_progress(versions.size() * page_size_bytes, page_count * page_size_bytes);
+  }
+  return versions;
+}
+
+// The mode changes last: until then, the file is still reachable outside the volume directory.
+Status finish_move(const std::string& input_path, const std::string& pages_path) {
+  if (Status removed = remove_file(input_path); !removed) {
+    return make_error(
+        removed.error().code,
+        "the volume exists, but its file still has its old name: {}; remove that name",
+        removed.error().message);
+  }
+  PAGEPOOL_TRY(sync_directory(get_parent_directory(input_path)));
+  PAGEPOOL_TRY(File::open_path(pages_path, O_RDWR | O_CREAT, kVolumeFilePermissions));
+  return {};
+}
+
+}  // namespace
+
+Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observer) {
+  PAGEPOOL_TRY(validate_volume_name(options.volume_name));
+  PAGEPOOL_ASSIGN(const auto directory, lock_directory(options.paths, /*allow_creation=*/false));
+  PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(options.paths));
+  const DataPaths& paths = instance.paths;
+  const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;
+  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, page_size_bytes));
+  PAGEPOOL_TRY(store.remove_orphan_files());
+
+  if (const CatalogEntry* existing = store.get_catalog().find_volume(options.volume_name)) {
+    const std::string pages_path = paths.get_pages_path(existing->id);
+    if (is_same_file(options.input_path, pages_path) &&
+        !is_same_file(get_parent_directory(options.input_path), paths.get_volume_directory())) {
+      return finish_move(options.input_path, pages_path);
+    }
+    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", options.volume_name);
+  }
+
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, inspect_input(options, paths, page_size_bytes));
+  PAGEPOOL_ASSIGN(const std::uint32_t page_count, count_volume_pages(size_bytes, page_size_bytes));
+  PAGEPOOL_ASSIGN(const VolumeId id, store.choose_volume_id());
+  const std::string pages_path = paths.get_pages_path(id);
+  PAGEPOOL_TRY(store.import_volume(id, options.volume_name, page_count, [&]() -> Status {
+    PAGEPOOL_TRY(link_input(options.input_path, pages_path));
+    PAGEPOOL_ASSIGN(const File pages, File::open_path(pages_path, O_RDWR | O_DIRECT));
+    // Fills holes and pads the last page, so that no later write needs disk space.
+    PAGEPOOL_TRY(pages.allocate_range(0, std::uint64_t{page_count} * page_size_bytes));
+    PAGEPOOL_TRY(pages.sync_data());
+    PAGEPOOL_ASSIGN(const auto versions,
+                    compute_versions(pages, page_count, page_size_bytes, observer));
+    return create_checksum_file(paths, id, versions);
+  }));
+  PAGEPOOL_FAILPOINT("adoption.after_commit");
+  return finish_move(options.input_path, pages_path);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,207 @@
+#include "recovery/instance_directory.h"
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+#include "storage/durable_file.h"
+#include "storage/log_file.h"
+#include "storage/log_scanner.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint32_t kServerLockIndex = 0;
+constexpr std::uint32_t kWriterLockIndex = 1;
+// A supervisor that was just killed needs a moment to exit and release its lock.
+constexpr Duration kServerLockTimeout = std::chrono::seconds(1);
+
+// Returns whether the directory has an instance, and fails if one cannot be created there.
+Result<bool> inspect_directory(const DataPaths& paths, bool allow_creation) {
+  auto names = list_directory(paths.data_directory);
+  if (!names && names.error().code != ErrorCode::kNotFound) return Failure(names.error());
+  bool is_interrupted = false;
+  std::string unrelated_name;
+  for (const std::string& name : std::move(names).value_or(std::vector<std::string>())) {
+    const std::string path = paths.data_directory + "/" + name;
+    if (path == paths.get_manifest_path()) return true;
+    is_interrupted |= path == get_staging_path(paths.get_manifest_path());
+    if (name != "lost+found" && path != paths.get_lock_path() && path != paths.get_socket_path() &&
+        path != paths.log_directory) {
+      unrelated_name = name;
+    }
+  }
+  if (!is_interrupted && !unrelated_name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is not empty and is not a pagepool data directory: it contains '{}' "
+                      "but no manifest; use an empty directory, or correct --data-dir",
+                      paths.data_directory, unrelated_name);
+  }
+  if (!allow_creation) {
+    return make_error(
+        ErrorCode::kNotFound,
+        "the data directory '{}' {}; create an instance with 'pagepool serve "
+        "--init', or run 'pagepool restore' if its disk was lost",
+        paths.data_directory,
+        is_interrupted ? "holds an interrupted creation or restore" : "is empty or missing");
+  }
+  return false;
+}
+
+Failure make_log_exists_error(const DataPaths& paths) {
+  return make_error(ErrorCode::kAlreadyExists,
+                    "cannot create the log: '{}' exists and does not belong to '{}'; choose "
+                    "another --wal-dir, or remove that file",
+                    paths.get_log_path(), paths.data_directory);
+}
+
+Status set_log_directory(const DataPaths& paths, InstanceRecord& record) {
+  if (paths.log_directory.size() > kMaxLogDirectoryLength) {
+    return make_error(ErrorCode::kInvalidArgument, "--wal-dir has {} bytes; the limit is {}",
+                      paths.log_directory.size(), kMaxLogDirectoryLength);
+  }
+  record.log_directory = FixedString<kMaxLogDirectoryLength>(
+      paths.log_directory == paths.data_directory ? "" : paths.log_directory);
+  return {};
+}
+
+Status remove_volume_files(const DataPaths& paths) {
+  const std::string prefix = paths.get_volume_directory() + "/";
+  PAGEPOOL_ASSIGN(const auto names, list_directory(paths.get_volume_directory()));
+  for (const std::string& name : names) PAGEPOOL_TRY(remove_file(prefix + name));
+  return {};
+}
+
+// A staged log becomes the log when the manifest commits its epoch. Any other is left over.
+Status resolve_staged_log(const std::string& log_path, const InstanceRecord& record) {
+  const Result<LogIdentity> staged = read_log_identity(get_staging_path(log_path));
+  if (!staged && staged.error().code == ErrorCode::kNotFound) return {};
+  if (staged && staged->instance_id == record.instance_id && staged->epoch == record.start_epoch) {
+    return commit_staged_file(log_path);
+  }
+  // After a read error, the staged file could be the only log.
+  return check_log_file(log_path, record) ? remove_file(get_staging_path(log_path)) : Status();
+}
+
+Result<Lsn> find_log_end(const DataPaths& paths, const Manifest& manifest) {
+  PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
+  PAGEPOOL_ASSIGN(const SharedFile file, open_for_direct_reads(paths.get_log_path()));
+  PAGEPOOL_ASSIGN(const auto log, scan_log({file, manifest.instance}, manifest.tail_lsn, pipeline));
+  return log.end_lsn;
+}
+
+// Uses the log that the operator moved or copied to requested.log_directory.
+Status accept_moved_log(StoppedInstance& instance, const DataPaths& requested) {
+  PAGEPOOL_ASSIGN(const Lsn end_lsn, find_log_end(requested, instance.manifest));
+  if (find_log_end(instance.paths, instance.manifest).value_or(0) > end_lsn) {
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' is an outdated copy of the log '{}'; remove the copy and start again",
+                      requested.get_log_path(), instance.paths.get_log_path());
+  }
+  instance.paths = requested;
+  return set_log_directory(requested, instance.manifest.instance);
+}
+
+}  // namespace
+
+Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creation) {
+  // The first inspection keeps a lock file out of a directory that is refused.
+  PAGEPOOL_TRY(inspect_directory(paths, allow_creation));
+  PAGEPOOL_TRY(create_directory_durably(paths.data_directory));
+  LockedDirectory directory;
+  PAGEPOOL_ASSIGN(directory.lock, File::open_path(paths.get_lock_path(), O_RDWR | O_CREAT));
+  if (Status locked = wait_for_lock(directory.lock, kServerLockIndex, kServerLockTimeout);
+      !locked) {
+    if (locked.error().code != ErrorCode::kTimeout) return Failure(locked.error());
+    return make_error(ErrorCode::kBusy,
+                      "the data directory '{}' is locked: another pagepool process is using it; "
+                      "stop that process first",
+                      paths.data_directory);
+  }
+  PAGEPOOL_ASSIGN(directory.writer_lock, File::open_path(paths.get_lock_path(), O_RDWR));
+  PAGEPOOL_TRY(wait_for_lock(directory.writer_lock, kWriterLockIndex));
+  // A killed creation may have renamed the manifest without syncing the directory.
+  PAGEPOOL_TRY(sync_directory(paths.data_directory));
+  PAGEPOOL_ASSIGN(directory.has_instance, inspect_directory(paths, allow_creation));
+  return directory;
+}
+
+Status create_instance(DataPaths paths, Manifest manifest,
+                       std::span<const CatalogEntry> catalog_entries,
+                       const std::function<Status()>& create_volume_files) {
+  if (paths.log_directory.empty()) paths.log_directory = paths.data_directory;
+  // A restored instance has the id of the original, whose log must not be replaced either.
+  if (File::open_path(paths.get_log_path(), O_RDONLY)) return make_log_exists_error(paths);
+  // The staged manifest comes first: it tells the next attempt that it may replace the other files.
+  const std::string staged_manifest_path = get_staging_path(paths.get_manifest_path());
+  PAGEPOOL_TRY(File::open_path(staged_manifest_path, O_RDWR | O_CREAT));
+  PAGEPOOL_TRY(sync_directory(paths.data_directory));
+
+  PAGEPOOL_TRY(create_directory(paths.get_volume_directory()));
+  PAGEPOOL_TRY(remove_volume_files(paths));
+  PAGEPOOL_TRY(stage_log(paths, manifest.instance));
+  PAGEPOOL_TRY(Catalog::create_files(paths, manifest.instance.instance_id, catalog_entries));
+  PAGEPOOL_TRY(create_volume_files());
+  PAGEPOOL_TRY(sync_directory(paths.get_volume_directory()));
+  PAGEPOOL_TRY(write_manifest(staged_manifest_path, manifest));
+  PAGEPOOL_TRY(sync_directory(paths.data_directory));
+  PAGEPOOL_FAILPOINT("creation.before_commit");
+  PAGEPOOL_TRY(commit_staged_file(paths.get_manifest_path()));
+  PAGEPOOL_FAILPOINT("creation.after_commit");
+  return commit_staged_file(paths.get_log_path());
+}
+
+Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
+  PAGEPOOL_TRY(wait_for_manifest_writers(paths));
+  StoppedInstance instance{paths};
+  PAGEPOOL_ASSIGN(instance.manifest, read_manifest(paths));
+  const InstanceRecord& record = instance.manifest.instance;
+  instance.paths.log_directory = get_log_directory(paths.data_directory, record);
+  PAGEPOOL_TRY(resolve_staged_log(instance.paths.get_log_path(), record));
+  if (!paths.log_directory.empty() && paths.log_directory != instance.paths.log_directory &&
+      check_log_file(paths.get_log_path(), record)) {
+    PAGEPOOL_TRY(accept_moved_log(instance, paths));
+  }
+  PAGEPOOL_TRY(check_log_file(instance.paths.get_log_path(), record));
+
+  PAGEPOOL_ASSIGN(const File log,
+                  File::open_path(instance.paths.get_log_path(), O_RDWR | O_DIRECT));
+  PAGEPOOL_TRY(wait_for_lock(log));
+  PAGEPOOL_TRY(log.sync_data());
+  PAGEPOOL_TRY(sync_directory(instance.paths.log_directory));
+  return instance;
+}
+
+Status validate_log_size(std::uint64_t size_bytes, std::uint32_t page_size_bytes,
+                         std::optional<std::uint64_t> min_size_bytes) {
+  const std::uint64_t min_bytes = min_size_bytes.value_or(round_up(
+      4 * get_batch_block_count(kMaxBatchPageCount, page_size_bytes) * kBlockSizeBytes, kMiB));
+  if (size_bytes < min_bytes || size_bytes > kMaxLogSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --wal-size {}: with {} pages it must be between {} and {}",
+                      format_size(size_bytes), format_size(page_size_bytes), format_size(min_bytes),
+                      format_size(kMaxLogSizeBytes));
+  }
+  return {};
+}
+
+Status stage_log(const DataPaths& paths, InstanceRecord& record) {
+  PAGEPOOL_TRY(set_log_directory(paths, record));
+  PAGEPOOL_TRY(create_directory_durably(paths.log_directory));
+  const Result<LogIdentity> existing = read_log_identity(paths.get_log_path());
+  // A restored copy has the same id, but a distant epoch. Each replacement adds 2 to the epoch, so
+  // this admits the current log and one that an interrupted replacement did not remove.
+  constexpr std::uint64_t kMaxEpochDistance = 4;
+  if (existing ? existing->instance_id != record.instance_id ||
+                     record.start_epoch - existing->epoch > kMaxEpochDistance
+               : existing.error().code != ErrorCode::kNotFound) {
+    return make_log_exists_error(paths);
+  }
+  return create_log_file(get_staging_path(paths.get_log_path()), record);
+}
+
+std::string get_log_directory(const std::string& data_directory, const InstanceRecord& record) {
+  const std::string_view recorded = record.log_directory.get_text();
+  return recorded.empty() ? data_directory : std::string(recorded);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,198 @@
+#include "recovery/recovery.h"
+
+#include "base/check.h"
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "platform/clock.h"
+#include "pool/log_index.h"
+#include "pool/page_table.h"
+#include "pool/volume_table.h"
+#include "recovery/instance_directory.h"
+#include "recovery/instance_id.h"
+#include "recovery/log_replacement.h"
+#include "recovery/version_recovery.h"
+#include "storage/log_file.h"
+#include "storage/volume_store.h"
+#include "storage/witness.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint32_t kDefaultPageSizeBytes = 8 * kKiB;
+constexpr std::uint64_t kDefaultLogSizeBytes = kGiB;
+
+class SharedVersionTable final : public VersionTable {
+ public:
+  explicit SharedVersionTable(const SharedState& shared) : page_table_(shared) {}
+
+  [[nodiscard]] PageVersion get_version(PageKey key) const override {
+    return page_table_.load_version(key);
+  }
+  Status set_version(PageKey key, PageVersion version) override {
+    return page_table_.restore_version(key, version);
+  }
+
+ private:
+  PageTable page_table_;
+};
+
+Status validate_options(const InstanceOptions& options, std::uint32_t page_size_bytes) {
+  if (!is_valid_page_size(page_size_bytes)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --page-size of {} bytes: it must be 4, 8, 16 or 32 KiB",
+                      page_size_bytes);
+  }
+  if (options.page_size_bytes.value_or(page_size_bytes) != page_size_bytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cannot change the page size of '{}' from {} to {} bytes; pass --page-size {}",
+        options.paths.data_directory, page_size_bytes, *options.page_size_bytes, page_size_bytes);
+  }
+  if (options.log_size_bytes) {
+    PAGEPOOL_TRY(
+        validate_log_size(*options.log_size_bytes, page_size_bytes, options.min_log_size_bytes));
+  }
+  if (options.paths.witness_path.starts_with(options.paths.data_directory + "/")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --witness-file '{}': it would be lost with the data directory; "
+                      "choose a path on another file system",
+                      options.paths.witness_path);
+  }
+  for (const auto& [name, size_bytes] : options.volumes) {
+    PAGEPOOL_TRY(validate_volume_name(name));
+    PAGEPOOL_TRY(count_volume_pages(size_bytes, page_size_bytes));
+  }
+  return {};
+}
+
+Status create_empty_instance(const InstanceOptions& options) {
+  const std::uint32_t page_size_bytes = options.page_size_bytes.value_or(kDefaultPageSizeBytes);
+  PAGEPOOL_TRY(validate_options(options, page_size_bytes));
+  PAGEPOOL_ASSIGN(const auto witness, read_witness(options.paths.witness_path));
+  if (witness) {
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' is empty, but the witness file '{}' records an instance; run 'pagepool "
+                      "restore', or remove the witness file to create an empty instance",
+                      options.paths.data_directory, options.paths.witness_path);
+  }
+  const Manifest manifest{
+      .instance = {.instance_id =
+                       options.instance_id ? *options.instance_id : generate_instance_id(),
+                   .page_size_bytes = page_size_bytes,
+                   .log_block_count =
+                       options.log_size_bytes.value_or(kDefaultLogSizeBytes) / kBlockSizeBytes},
+      .pool = {.generation = 1,
+               .pool_bytes = options.pool_bytes,
+               .configured_pool_bytes = options.pool_bytes}};
+  log_info("creating an instance in '{}'", options.paths.data_directory);
+  return create_instance(options.paths, manifest, {}, [] { return Status(); });
+}
+
+Status prepare_volumes(const DataPaths& paths, std::uint32_t page_size_bytes,
+                       const std::vector<InitialVolume>& volumes) {
+  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, page_size_bytes));
+  PAGEPOOL_TRY(store.remove_orphan_files());
+  for (const auto& [name, size_bytes] : volumes) {
+    if (store.get_catalog().find_volume(name) != nullptr) continue;
+    PAGEPOOL_ASSIGN(const VolumeId volume_id, store.choose_volume_id());
+    PAGEPOOL_ASSIGN(const auto page_count, count_volume_pages(size_bytes, page_size_bytes));
+    PAGEPOOL_TRY(store.create_volume(volume_id, name, page_count));
+  }
+  return {};
+}
+
+Status publish_volumes(const Catalog& catalog, const SharedState& shared) {
+  VolumeTable volume_table(shared);
+  for (const CatalogEntry& volume : catalog.list_volumes()) {
+    if (get_volume_index(volume.id) >= shared.volumes.size()) {
+      return make_error(ErrorCode::kResourceExhausted, "volume_id={} exceeds volume_capacity={}",
+                        volume.id, shared.volumes.size());
+    }
+    volume_table.publish_volume(
+        {volume.id, volume.page_count, std::string(volume.name.get_text())});
+  }
+  return {};
+}
+
+void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
+                 const SharedState& shared) {
+  LogState& state = shared.header->log;
+  state.tail_lsn.store(tail_lsn);
+  LogIndex log_index(shared);
+  for (const auto& [header, checksum] : log.batches) {
+    log_index.add_batch(header.lsn, header.next_lsn);
+    for (std::size_t index = 0; index < header.pages.size(); ++index) {
+      const PageKey key = header.pages[index].key;
+      const Lsn lsn = get_image_lsn(header, index, shared.get_config().page_size_bytes);
+      if (check_page_key(shared, key) == ErrorCode::kOk && versions.get_version(key).lsn == lsn) {
+        log_index.add_page(key, lsn);
+      }
+    }
+    state.recovered_header_checksum = checksum;
+  }
+  state.published_lsn.store(log.end_lsn);
+  state.oldest_in_flight_lsn.store(log.end_lsn);
+}
+
+Status begin_epoch(const DataPaths& paths, const InstanceRecord& record) {
+  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record));
+  PAGEPOOL_FAILPOINT("recovery.before_epoch_commit");
+  PAGEPOOL_TRY(persist_instance_record(paths, record));
+  PAGEPOOL_FAILPOINT("recovery.after_epoch_commit");
+  return persist_witness(paths.witness_path,
+                         {record.instance_id, record.start_epoch, record.epoch_start_lsn});
+}
+
+}  // namespace
+
+Result<OpenInstance> open_instance(const InstanceOptions& options) {
+  PAGEPOOL_ASSIGN(LockedDirectory directory, lock_directory(options.paths, options.allow_creation));
+  if (!directory.has_instance) PAGEPOOL_TRY(create_empty_instance(options));
+
+  PAGEPOOL_ASSIGN(StoppedInstance instance, load_stopped_instance(options.paths));
+  InstanceRecord& record = instance.manifest.instance;
+  PAGEPOOL_TRY(validate_options(options, record.page_size_bytes));
+  if (instance.manifest.needs_repair) {
+    PAGEPOOL_TRY(write_manifest(instance.paths.get_manifest_path(), instance.manifest));
+  }
+  PAGEPOOL_TRY(prepare_volumes(instance.paths, record.page_size_bytes, options.volumes));
+
+  const std::uint64_t block_count =
+      options.log_size_bytes ? *options.log_size_bytes / kBlockSizeBytes : record.log_block_count;
+  const std::string log_directory = options.paths.log_directory.empty()
+                                        ? instance.paths.log_directory
+                                        : options.paths.log_directory;
+  if (block_count != record.log_block_count || log_directory != instance.paths.log_directory) {
+    PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
+  }
+  ++record.start_epoch;
+  return OpenInstance{std::move(directory.lock), std::move(directory.writer_lock), instance.paths,
+                      record, instance.manifest.pool};
+}
+
+Status recover_instance(const OpenInstance& instance, const SharedState& shared) {
+  const TimePoint start_time = get_time();
+  const DataPaths& paths = instance.paths;
+  PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
+  PAGEPOOL_ASSIGN(const auto catalog, Catalog::open_read_only(paths, instance.record.instance_id));
+  PAGEPOOL_TRY(publish_volumes(catalog, shared));
+  SharedVersionTable versions(shared);
+  PAGEPOOL_ASSIGN(const LogScan log, recover_versions(paths, manifest, catalog, versions,
+                                                      shared.get_config().io_backend));
+  publish_log(log, manifest.tail_lsn, versions, shared);
+
+  InstanceRecord record = instance.record;
+  record.start_epoch = shared.get_config().start_epoch;
+  record.epoch_start_lsn = log.end_lsn;
+  PAGEPOOL_CHECK(record.start_epoch == manifest.instance.start_epoch + 1,
+                 "config.start_epoch={} must be OpenInstance::record.start_epoch={}",
+                 record.start_epoch, instance.record.start_epoch);
+  PAGEPOOL_TRY(begin_epoch(paths, record));
+  log_info("recovered {} of log in {}: epoch={} tail_lsn={} durable_lsn={}",
+           format_size((log.end_lsn - manifest.tail_lsn) * kBlockSizeBytes),
+           format_duration(get_time() - start_time), record.start_epoch, manifest.tail_lsn,
+           log.end_lsn);
+  return {};
+}
+
+}  // namespace pagepool

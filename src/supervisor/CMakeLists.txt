@@ -1,0 +1,3 @@
+pagepool_add_module(supervisor pagepool_checkpoint pagepool_recovery pagepool_server pagepool_wal)
+# It includes a kernel header that conflicts with <sched.h>.
+set_source_files_properties(scheduling.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "supervisor/attached_handles.h"
+#include "supervisor/connection_router.h"
+
+namespace pagepool {
+
+// Accepts sockets, and passes each to the router or, if it is a library handle's, to `handles`.
+class Acceptor {
+ public:
+  Acceptor(EventLoop& loop, ConnectionRouter& router, AttachedHandles& handles,
+           const ServerState& server);
+
+  // The listeners must outlive this object.
+  Status watch_tcp_listener(const FileDescriptor& listener, AccessLevel access_level);
+  // Whoever can open a Unix socket can map the pool, so its connections need no password.
+  Status watch_unix_listener(const FileDescriptor& listener);
+
+  // Receives the plain-text sockets of the TLS proxy.
+  Status watch_tls_proxy(const FileDescriptor& proxy_socket);
+
+  // Returns the largest worker count that the descriptor limit allows beside the current clients.
+  [[nodiscard]] std::uint32_t get_max_worker_count() const;
+
+ private:
+  Status watch_listener(const FileDescriptor& listener,
+                        std::function<void(FileDescriptor)> handler);
+  void add_connection(FileDescriptor socket, AccessLevel access_level);
+  void wait_for_first_byte(FileDescriptor socket);
+  void classify_socket(int descriptor);
+  [[nodiscard]] bool has_spare_descriptors() const;
+
+  struct SilentSocket {
+    FileDescriptor socket;
+    EventLoop::Watch watch;
+  };
+
+  EventLoop& loop_;
+  ConnectionRouter& router_;
+  AttachedHandles& handles_;
+  const ServerState& server_;
+  std::vector<EventLoop::Watch> listener_watches_;
+  std::unordered_map<int, SilentSocket> silent_sockets_;  // By descriptor.
+};
+
+}  // namespace pagepool

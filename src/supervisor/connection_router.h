@@ -1,0 +1,102 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "server/event_loop.h"
+#include "server/worker/worker.h"
+#include "supervisor/channel_allocator.h"
+#include "supervisor/instance.h"
+
+namespace pagepool {
+
+// Keeps the socket of every RESP connection, and decides which worker serves it. No call blocks.
+class ConnectionRouter {
+ public:
+  struct Callbacks {
+    std::function<bool(SlotIndex)> is_responsive;  // Whether a worker may receive connections.
+    std::function<void(SlotIndex)> on_hangup;      // The worker's control socket has ended.
+  };
+
+  ConnectionRouter(const RunningInstance& instance, EventLoop& loop, ChannelAllocator& channels,
+                   Callbacks callbacks)
+      : table_(instance.connections),
+        loop_(loop),
+        channels_(channels),
+        callbacks_(std::move(callbacks)) {}
+
+  struct WorkerDescriptors {
+    int supervisor_wake_pipe;  // Open until remove_worker().
+    FileDescriptor wake_pipe;  // These two are the worker's, and have the lowest free numbers.
+    FileDescriptor control_socket;
+  };
+  Result<WorkerDescriptors> add_worker(SlotIndex slot_index);
+
+  // Takes back the connections of a worker that has ended and whose frames have been reclaimed.
+  void remove_worker(SlotIndex slot_index);
+
+  // Stops counting a worker that is fenced but has not ended, so that it gets a replacement, and
+  // takes back the connections that its last system call cannot change. May be called repeatedly.
+  void abandon_worker(SlotIndex slot_index);
+
+  // Asks the worker with the fewest connections to exit, and returns it.
+  SlotIndex retire_worker();
+
+  // Makes the worker run a step.
+  void wake_worker(SlotIndex slot_index) const;
+
+  void add_connection(FileDescriptor socket, AccessLevel access_level);
+
+  // Assigns waiting connections and sends queued messages. Returns false if some remain.
+  bool dispatch_connections();
+
+  // Frees the buffers of one closed connection. Returns true if others remain.
+  bool release_closed_buffers();
+
+  // Starts moving connections, one at a time, until the workers' counts differ by at most 1.
+  void balance_connections();
+
+  // Returns the workers that have connections, and an unread wake-up, message or request.
+  [[nodiscard]] std::vector<SlotIndex> find_unread_input() const;
+
+  [[nodiscard]] std::size_t get_link_count() const { return workers_.size(); }
+  // Unlike get_link_count(), excludes the workers that were asked to exit.
+  [[nodiscard]] std::size_t get_worker_count() const { return workers_by_load_.size(); }
+  [[nodiscard]] std::size_t get_connection_count() const { return sockets_.size(); }
+
+ private:
+  struct WorkerLink {
+    FileDescriptor wake_pipe;
+    FileDescriptor control_socket;
+    EventLoop::Watch watch;
+    std::unordered_set<ChannelIndex> channel_indexes;
+    std::vector<WorkerMessage> unsent_messages;
+    std::optional<ChannelIndex> releasing_index;
+  };
+
+  void receive_messages(SlotIndex slot_index);
+  void queue_message(SlotIndex slot_index, WorkerMessage message);
+  bool flush_messages(SlotIndex slot_index);
+  void set_ownership(SlotIndex slot_index, ChannelIndex channel_index, bool is_owner);
+  void close_connection(ChannelIndex channel_index);
+  [[nodiscard]] std::optional<SlotIndex> find_least_loaded_worker() const;
+
+  const ConnectionTable& table_;
+  EventLoop& loop_;
+  ChannelAllocator& channels_;
+  Callbacks callbacks_;
+  std::unordered_map<ChannelIndex, FileDescriptor> sockets_;
+  std::deque<ChannelIndex> unassigned_indexes_;
+  std::set<ChannelIndex> closed_indexes_with_large_buffers_;
+  std::unordered_map<SlotIndex, WorkerLink> workers_;
+  std::set<std::pair<std::size_t, SlotIndex>> workers_by_load_;  // By connection count.
+  std::set<SlotIndex> workers_with_unsent_messages_;
+};
+
+// Sends the error reply that stock clients expect from a full server. `limit` names the cause.
+void refuse_connection(const FileDescriptor& socket, std::string_view limit);
+
+}  // namespace pagepool

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "supervisor/server_options.h"
+
+namespace pagepool {
+
+enum class CheckOutcome : std::uint8_t {
+  kOk,
+  kWarning,  // The server runs, but is slower or less protected than it could be.
+  kFailed,   // The server cannot run this workload, or cannot keep its data.
+};
+
+struct HostCheck {
+  std::string name;
+  CheckOutcome outcome = CheckOutcome::kOk;
+  std::string message;
+  std::string remedy;  // Applies unless the outcome is kOk.
+};
+
+constexpr CheckOutcome warn_unless(bool is_met) {
+  return is_met ? CheckOutcome::kOk : CheckOutcome::kWarning;
+}
+constexpr CheckOutcome fail_unless(bool is_met) {
+  return is_met ? CheckOutcome::kOk : CheckOutcome::kFailed;
+}
+
+// Checks whether the calling user, in its current cgroup, could run a server with `options` whose
+// pool `process_count` processes map. It raises the soft resource limits, as the server does.
+Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options,
+                                                    std::uint32_t process_count);
+
+// Checks the file system of `paths.data_directory` with a temporary file of 2 MiB.
+[[nodiscard]] std::vector<HostCheck> check_host_disk(const DataPaths& paths);
+
+}  // namespace pagepool

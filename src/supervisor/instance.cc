@@ -1,0 +1,142 @@
+#include "supervisor/instance.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <future>
+
+#include "base/failpoint.h"
+#include "platform/wait.h"
+#include "recovery/instance_directory.h"
+#include "resize/initial_pool.h"
+#include "storage/volume_store.h"
+#include "supervisor/pool_setup.h"
+#include "supervisor/previous_memory.h"
+
+namespace pagepool {
+namespace {
+
+// Finds the errors that would otherwise leave a new directory or instance behind.
+Status check_new_instance(const ServerOptions& options) {
+  InstanceConfig config = options.config;
+  config.page_size_bytes = options.instance.page_size_bytes.value_or(config.page_size_bytes);
+  for (const InitialVolume& volume : options.instance.volumes) {
+    PAGEPOOL_TRY(validate_volume_name(volume.name));
+    PAGEPOOL_TRY(count_volume_pages(volume.size_bytes, config.page_size_bytes));
+  }
+  if (options.instance.log_size_bytes) {
+    PAGEPOOL_TRY(validate_log_size(*options.instance.log_size_bytes, config.page_size_bytes));
+  }
+  PAGEPOOL_TRY(reserve_pool(options, PoolRecord{}, config));
+  return {};
+}
+
+Result<OpenInstance> open_storage(const ServerOptions& options) {
+  InstanceOptions instance_options = options.instance;
+  instance_options.pool_bytes = get_configured_pool_bytes(options);
+  if (instance_options.allow_creation &&
+      ::access(instance_options.paths.get_manifest_path().c_str(), F_OK) != 0) {
+    PAGEPOOL_TRY(check_new_instance(options));
+  }
+  return open_instance(instance_options);
+}
+
+// Every request touches the header, a slot and the rings. Huge pages save TLB misses there.
+Status populate_control_header(const RunningInstance& instance) {
+  const std::span<std::byte> range = instance.control_segment.get_range();
+  const auto* last_byte = reinterpret_cast<const std::byte*>(&instance.shared.free_ring.back());
+  PAGEPOOL_TRY(populate_memory(range.first(round_up(last_byte - range.data(), kHugePageSizeBytes)),
+                               instance.shared.get_config().metadata_backing));
+  return {};
+}
+
+// Populates the pool beside recovery, and commits its size as a new generation if it has changed.
+Status recover_and_create_pool(const RunningInstance& instance, PoolRecord record) {
+  const PoolRecord& previous = instance.storage.pool;
+  if (record.pool_bytes != previous.pool_bytes) {
+    ++record.generation;
+    record.request_id = {};
+  }
+  const CommittedSize size{record.generation, record.pool_bytes / kExtentSizeBytes};
+  const std::span<std::byte> range = instance.pool_segment.get_range();
+  std::future<Status> population =
+      std::async([&] { return create_initial_pool(instance.shared, range, size); });
+  PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
+  PAGEPOOL_TRY(population.get());
+  // The supervisor uses no frame, and its entries would slow every release and its own exit.
+  PAGEPOOL_TRY(drop_page_table_entries(range.first(record.pool_bytes)));
+  if (record.generation != previous.generation ||
+      record.configured_pool_bytes != previous.configured_pool_bytes) {
+    PAGEPOOL_FAILPOINT("supervisor.before_size_commit");
+    PAGEPOOL_TRY(persist_pool_record(instance.storage.paths, record));
+  }
+  return {};
+}
+
+Status open_descriptors(RunningInstance& instance) {
+  const DataPaths& paths = instance.storage.paths;
+  PAGEPOOL_ASSIGN(instance.files.log, File::open_path(paths.get_log_path(), O_RDONLY | O_DIRECT));
+  PAGEPOOL_ASSIGN(instance.files.volume_directory,
+                  File::open_path(paths.get_volume_directory(), O_RDONLY | O_DIRECTORY));
+  for (FileDescriptor& event : instance.service_events) {
+    PAGEPOOL_ASSIGN(event, create_wake_event());
+  }
+  return {};
+}
+
+// Without `group_id`, revokes the access that an earlier start granted.
+Status set_group_access(const RunningInstance& instance, std::optional<std::uint32_t> group_id) {
+  const File& directory = instance.files.volume_directory;
+  if ((group_id && ::fchown(directory.get_descriptor(), -1, *group_id) != 0) ||
+      ::fchmod(directory.get_descriptor(), group_id ? 0750 : 0700) != 0) {
+    return make_system_error(errno, "cannot set the group and mode of '{}'", directory.get_path());
+  }
+  if (!group_id) return {};
+  PAGEPOOL_TRY(instance.control_segment.grant_group_access(*group_id));
+  return instance.pool_segment.grant_group_access(*group_id);
+}
+
+}  // namespace
+
+std::vector<int> RunningInstance::list_common_descriptors() const {
+  const ServiceDescriptors events = get_service_descriptors();
+  std::vector<int> descriptors(events.begin(), events.end());
+  descriptors.push_back(files.log.get_descriptor());
+  descriptors.push_back(files.volume_directory.get_descriptor());
+  return descriptors;
+}
+
+Result<RunningInstance> start_instance(const ServerOptions& options) {
+  PAGEPOOL_ASSIGN(OpenInstance storage, open_storage(options));
+  release_previous_memory(storage.paths, storage.record.instance_id);
+
+  InstanceConfig config = options.config;
+  config.instance_id = storage.record.instance_id;
+  config.start_epoch = storage.record.start_epoch;
+  config.page_size_bytes = storage.record.page_size_bytes;
+  config.log_block_count = storage.record.log_block_count;
+  config.data_directory = decltype(config.data_directory)(storage.paths.data_directory);
+  config.supervisor_pid = ::getpid();
+  PAGEPOOL_ASSIGN(ReservedPool pool, reserve_pool(options, storage.pool, config));
+  PAGEPOOL_ASSIGN(
+      SharedSegment control_segment,
+      SharedSegment::create(SharedState::compute_size(config), config.metadata_backing));
+  PAGEPOOL_ASSIGN(
+      SharedSegment connection_segment,
+      SharedSegment::create(ConnectionTable::compute_size(config), PageBacking::kSmallPages));
+
+  RunningInstance instance{std::move(storage), std::move(pool.segment), std::move(control_segment),
+                           std::move(connection_segment)};
+  instance.shared = SharedState::initialize(instance.control_segment.get_range(), config);
+  PAGEPOOL_TRY(populate_control_header(instance));
+  instance.connections = ConnectionTable::open(instance.connection_segment.get_range(), config);
+  instance.connections.server->requested_worker_count.store(options.worker_count);
+  PAGEPOOL_TRY(recover_and_create_pool(instance, pool.record));
+  PAGEPOOL_TRY(open_descriptors(instance));
+  PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
+  record_control_segment(instance.storage.paths, instance.control_segment.get_id());
+  return instance;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+
+#include "access/page_files.h"
+#include "layout/connection_table.h"
+#include "registry/waker.h"
+#include "supervisor/server_options.h"
+
+namespace pagepool {
+
+// The locks, memory and files of a running instance. The supervisor owns them. A child of fork()
+// can use the ids, paths and descriptors, but not `shared` or `connections`.
+struct RunningInstance {
+  [[nodiscard]] ServiceDescriptors get_service_descriptors() const {
+    return {service_events[0].get(), service_events[1].get(), service_events[2].get()};
+  }
+  // Returns the descriptors that every process with a slot needs, in the order of an AttachReply.
+  [[nodiscard]] std::vector<int> list_common_descriptors() const;
+
+  OpenInstance storage;
+  SharedSegment pool_segment;
+  SharedSegment control_segment;
+  SharedSegment connection_segment;
+  SharedState shared;
+  ConnectionTable connections;
+  PageFiles files;
+  std::array<FileDescriptor, kServiceCount> service_events;
+};
+
+// Opens or creates the data directory, allocates the pool and recovers.
+Result<RunningInstance> start_instance(const ServerOptions& options);
+
+}  // namespace pagepool

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/socket_pair.h"
+#include "supervisor/server_options.h"
+
+namespace pagepool {
+
+// The listening sockets of a server. The destructor removes the socket files.
+class Listeners {
+ public:
+  Listeners() = default;
+  Listeners(const Listeners&) = delete;
+  Listeners& operator=(const Listeners&) = delete;
+  ~Listeners() { close_sockets(); }
+
+  // Call it before anything is changed, so that an address in use is a harmless error.
+  Status open_outside_data_directory(const ServerOptions& options);
+  // Call it once the data directory exists and is locked.
+  Status open_inside_data_directory(const ServerOptions& options);
+
+  void close_sockets();
+
+  FileDescriptor tcp_socket;
+  std::vector<FileDescriptor> unix_sockets;
+  FileDescriptor metrics_socket;  // This and the following are invalid unless configured.
+  FileDescriptor tls_socket;
+  SocketPair tls_proxy_sockets;  // The proxy passes its connections through the remote end.
+
+ private:
+  Status open_unix_socket(const std::string& path, std::optional<std::uint32_t> group_id);
+
+  std::vector<std::string> socket_paths_;
+};
+
+}  // namespace pagepool

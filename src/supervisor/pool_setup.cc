@@ -1,0 +1,101 @@
+#include "supervisor/pool_setup.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "platform/clock.h"
+#include "resize/memory_budget.h"
+
+namespace pagepool {
+namespace {
+
+constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(250);
+
+std::uint64_t clamp_pool_bytes(const ServerOptions& options, std::uint64_t size_bytes) {
+  return round_down(std::clamp(size_bytes, options.min_pool_bytes, options.max_pool_bytes),
+                    kExtentSizeBytes);
+}
+
+bool has_transparent_huge_pages() {
+  constexpr PageBacking kBacking = PageBacking::kTransparentHugePages;
+  const Result<SharedSegment> probe = SharedSegment::create(kHugePageSizeBytes, kBacking);
+  return probe && populate_memory(probe->get_range(), kBacking).value_or(1) == 0;
+}
+
+Status choose_backing(HugePagePolicy policy, const MemoryLimits& limits, std::uint64_t pool_bytes,
+                      InstanceConfig& config) {
+  config.pool_backing = config.metadata_backing = PageBacking::kSmallPages;
+  config.requires_huge_pages = policy == HugePagePolicy::kRequire;
+  if (policy == HugePagePolicy::kOff) return {};
+  if (has_transparent_huge_pages()) {
+    config.pool_backing = config.metadata_backing = PageBacking::kTransparentHugePages;
+  }
+  // A shrink returns only surplus hugetlb pages to the kernel, so preallocated ones come last.
+  const bool prefers_hugetlb = limits.hugetlb_available_bytes > limits.hugetlb_free_bytes ||
+                               config.pool_backing == PageBacking::kSmallPages;
+  if (prefers_hugetlb && limits.hugetlb_available_bytes >= pool_bytes &&
+      SharedSegment::create(kHugePageSizeBytes, PageBacking::kHugetlb)) {
+    config.pool_backing = PageBacking::kHugetlb;
+  }
+  if (policy == HugePagePolicy::kRequire && config.pool_backing == PageBacking::kSmallPages) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "--huge-pages require: neither hugetlb nor transparent huge pages are "
+                      "available for {}; set vm.nr_overcommit_hugepages and vm.hugetlb_shm_group",
+                      format_size(pool_bytes));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::uint64_t get_configured_pool_bytes(const ServerOptions& options) {
+  return clamp_pool_bytes(options, options.pool_bytes.value_or(kDefaultPoolSizeBytes));
+}
+
+Result<ReservedPool> reserve_pool(const ServerOptions& options, const PoolRecord& previous,
+                                  InstanceConfig& config) {
+  const std::uint64_t configured_bytes = get_configured_pool_bytes(options);
+  const bool is_new_size =
+      previous.generation == 0 ||
+      (options.pool_bytes && configured_bytes != previous.configured_pool_bytes);
+  PoolRecord record = previous;
+  if (is_new_size) record.pool_bytes = record.configured_pool_bytes = configured_bytes;
+  record.pool_bytes = clamp_pool_bytes(options, record.pool_bytes);
+  config.min_extent_count = options.min_pool_bytes / kExtentSizeBytes;
+  config.max_extent_count = options.max_pool_bytes / kExtentSizeBytes;
+
+  PAGEPOOL_ASSIGN(MemoryLimits limits, read_memory_limits());
+  PAGEPOOL_TRY(choose_backing(options.huge_pages, limits, record.pool_bytes, config));
+  const auto check_size = [&] {
+    return check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
+                             options.worker_count + kServiceCount);
+  };
+  // The kernel may still be freeing the pool of an instance that was just killed.
+  for (std::uint64_t earlier_bytes = 0;
+       !check_size() && limits.get_available_bytes() > earlier_bytes + kExtentSizeBytes;) {
+    earlier_bytes = limits.get_available_bytes();
+    sleep_for(kMemoryPollInterval);
+    PAGEPOOL_ASSIGN(limits, read_memory_limits());
+  }
+  if (const Status status = check_size(); !status) {
+    const std::string problem = fmt::format("cannot allocate a pool of {}: {}",
+                                            format_size(record.pool_bytes), status.error().message);
+    record.pool_bytes = std::min(record.pool_bytes, configured_bytes);
+    while (!check_size()) {
+      if (is_new_size || record.pool_bytes <= options.min_pool_bytes) {
+        return make_error(ErrorCode::kResourceExhausted, "{}; reduce {}", problem,
+                          is_new_size ? "--pool-size" : "--min-pool-size or --workers");
+      }
+      record.pool_bytes -= kExtentSizeBytes;
+    }
+    log_warning("{}; starting with {}", problem, format_size(record.pool_bytes));
+  }
+
+  PAGEPOOL_ASSIGN(
+      SharedSegment segment,
+      SharedSegment::create(config.max_extent_count * kExtentSizeBytes, config.pool_backing));
+  config.pool_segment_id = segment.get_id();
+  return ReservedPool{std::move(segment), record};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,111 @@
+#include "supervisor/roles.h"
+
+#include "base/failpoint.h"
+#include "checkpoint/checkpointer.h"
+#include "resize/coordinator.h"
+#include "server/metrics/metrics_server.h"
+#include "server/worker/worker.h"
+#include "supervisor/scheduling.h"
+#include "wal/wal_writer.h"
+
+namespace pagepool {
+namespace {
+
+// Returns only if it fails before the join. The segments stay attached until the process ends, so
+// that the kernel can release the slot's liveness lock.
+Status run_in_slot(const RunningInstance& instance, SlotIndex slot_index,
+                   const std::function<Status(Participant&, Waker&)>& run_role) {
+  PAGEPOOL_FAILPOINT("process.after_fork");
+  PAGEPOOL_ASSIGN(const auto control, SharedSegment::attach(instance.control_segment.get_id()));
+  PAGEPOOL_ASSIGN(const auto pool, SharedSegment::attach(instance.pool_segment.get_id()));
+  PAGEPOOL_ASSIGN(const SharedState shared, SharedState::open(control.get_range()));
+  PoolMapping mapping(shared, pool.get_range(),
+                      /*may_unmap=*/shared.slots[slot_index].role.load() != Role::kCoordinator);
+  Waker waker(shared, instance.get_service_descriptors());
+  Participant participant(shared, mapping, slot_index);
+  exit_process(run_role(participant, waker));
+}
+
+Status run_created_service(Result<std::unique_ptr<Service>> service, ServiceId service_id,
+                           Participant& participant, const Waker& waker) {
+  if (!service) return Failure(service.error());
+  run_service(**service, service_id, participant, waker);
+  exit_process({});  // Background tasks may still refer to the service.
+}
+
+Status run_service_role(const RunningInstance& instance, Role role, Participant& participant,
+                        Waker& waker) {
+  const DataPaths& paths = instance.storage.paths;
+  if (role == Role::kWalWriter) {
+    request_short_time_slice();
+    return run_created_service(create_wal_writer(participant, waker, paths), ServiceId::kWalWriter,
+                               participant, waker);
+  }
+  if (role == Role::kCheckpointer) {
+    return run_created_service(create_checkpointer(participant, waker, paths, instance.files),
+                               ServiceId::kCheckpointer, participant, waker);
+  }
+  return run_created_service(create_coordinator(participant, waker, paths), ServiceId::kCoordinator,
+                             participant, waker);
+}
+
+Status run_metrics_role(const RunningInstance& instance, int listener) {
+  PAGEPOOL_ASSIGN(const auto control, SharedSegment::attach(instance.control_segment.get_id()));
+  PAGEPOOL_ASSIGN(const auto segment, SharedSegment::attach(instance.connection_segment.get_id()));
+  PAGEPOOL_ASSIGN(const SharedState shared, SharedState::open(control.get_range()));
+  return run_metrics_server(listener, shared,
+                            ConnectionTable::open(segment.get_range(), shared.get_config()));
+}
+
+}  // namespace
+
+ProcessDefinition define_service(const RunningInstance& instance, Role role, SlotIndex slot_index) {
+  ProcessDefinition definition{std::string(get_role_name(role)),
+                               instance.list_common_descriptors()};
+  definition.descriptors.push_back(instance.storage.writer_lock.get_descriptor());
+  definition.run = [&instance, role, slot_index] {
+    return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) {
+      return run_service_role(instance, role, participant, waker);
+    });
+  };
+  return definition;
+}
+
+ProcessDefinition define_worker(const RunningInstance& instance, SlotIndex slot_index,
+                                int wake_pipe, int control_socket, const Passwords& passwords) {
+  ProcessDefinition definition{std::string(get_role_name(Role::kWorker)),
+                               instance.list_common_descriptors()};
+  definition.descriptors.insert(definition.descriptors.end(), {wake_pipe, control_socket});
+  definition.run = [=, &instance]() -> Status {
+    PAGEPOOL_ASSIGN(const auto segment,
+                    SharedSegment::attach(instance.connection_segment.get_id()));
+    return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) {
+      lower_worker_priority();
+      const ConnectionTable connections =
+          ConnectionTable::open(segment.get_range(), participant.get_shared_state().get_config());
+      return run_worker(
+          {participant, waker, instance.files, connections, wake_pipe, control_socket, passwords});
+    });
+  };
+  return definition;
+}
+
+std::vector<ProcessDefinition> define_auxiliaries(const RunningInstance& instance,
+                                                  const LogPipe& log_pipe,
+                                                  const Listeners& listeners,
+                                                  const TlsFiles& tls_files) {
+  std::vector<ProcessDefinition> definitions = {log_pipe.define_logger()};
+  if (const int listener = listeners.metrics_socket.get(); listener >= 0) {
+    definitions.push_back(
+        {"metrics", {listener}, [=, &instance] { return run_metrics_role(instance, listener); }});
+  }
+  if (const int listener = listeners.tls_socket.get(); listener >= 0) {
+    const int socket = listeners.tls_proxy_sockets.remote_end.get();
+    definitions.push_back({"tls_proxy", {listener, socket}, [=] {
+                             return run_tls_proxy(listener, socket, tls_files);
+                           }});
+  }
+  return definitions;
+}
+
+}  // namespace pagepool

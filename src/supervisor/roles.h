@@ -1,0 +1,25 @@
+#pragma once
+
+#include "supervisor/fork_process.h"
+#include "supervisor/instance.h"
+#include "supervisor/listeners.h"
+#include "supervisor/log_pipe.h"
+
+namespace pagepool {
+
+// A service or worker attaches the segments and joins in the reserved slot `slot_index`.
+
+[[nodiscard]] ProcessDefinition define_service(const RunningInstance& instance, Role role,
+                                               SlotIndex slot_index);
+
+[[nodiscard]] ProcessDefinition define_worker(const RunningInstance& instance, SlotIndex slot_index,
+                                              int wake_pipe, int control_socket,
+                                              const Passwords& passwords);
+
+// Returns the processes without a slot: the logger first, then those that `listeners` require.
+[[nodiscard]] std::vector<ProcessDefinition> define_auxiliaries(const RunningInstance& instance,
+                                                                const LogPipe& log_pipe,
+                                                                const Listeners& listeners,
+                                                                const TlsFiles& tls_files);
+
+}  // namespace pagepool

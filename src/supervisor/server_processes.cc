@@ -1,0 +1,278 @@
+#include "supervisor/server_processes.h"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "registry/slots.h"
+#include "resize/kill_requests.h"
+#include "supervisor/roles.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::array kServiceRoles = {Role::kWalWriter, Role::kCheckpointer, Role::kCoordinator};
+constexpr std::size_t kMaxWorkersPerStart = 32;  // About 10 ms of forks.
+// A process that fails later than this after its start is not part of a crash loop.
+constexpr Duration kMinHealthyLifetime = std::chrono::seconds(1);
+
+}  // namespace
+
+ServerProcesses::ServerProcesses(const RunningInstance& instance, const Passwords& passwords,
+                                 ConnectionRouter& router,
+                                 std::vector<ProcessDefinition> auxiliaries, int log_descriptor)
+    : instance_(instance),
+      server_(*instance.connections.server),
+      passwords_(passwords),
+      router_(router),
+      auxiliary_definitions_(std::move(auxiliaries)),
+      log_descriptor_(log_descriptor),
+      auxiliaries_(auxiliary_definitions_.size()) {}
+
+bool ServerProcesses::adjust_processes() {
+  for (std::size_t index = 0; index < auxiliaries_.size(); ++index) {
+    Singleton& auxiliary = auxiliaries_[index];
+    if (auxiliary.is_running) continue;
+    auxiliary.is_running = try_start(auxiliary_definitions_[index].name, auxiliary.backoff,
+                                     [&] { return start_auxiliary(index); });
+  }
+  for (const Role role : kServiceRoles) {
+    Singleton& service = get_service(role);
+    if (service.is_running) continue;
+    service.is_running =
+        try_start(get_role_name(role), service.backoff, [&] { return start_service(role); });
+  }
+  const std::uint32_t requested_count = server_.requested_worker_count.load();
+  while (router_.get_worker_count() > requested_count) {
+    const auto entry = children_.find(instance_.shared.slots[router_.retire_worker()].pid.load());
+    if (entry == children_.end()) continue;
+    entry->second.is_exit_requested = true;
+    update_availability(entry->second);
+  }
+  const std::size_t missing_count = requested_count - router_.get_worker_count();
+  const auto start = [&] { return start_workers(std::min(missing_count, kMaxWorkersPerStart)); };
+  return missing_count != 0 && try_start(get_role_name(Role::kWorker), worker_backoff_, start) &&
+         router_.get_worker_count() < requested_count;
+}
+
+bool ServerProcesses::try_start(std::string_view name, RestartBackoff& backoff,
+                                const std::function<Status()>& start) {
+  if (!backoff.allows_start(get_time())) return false;
+  const Status status = start();
+  if (status) return true;
+  const Failure failure = make_error(status.error().code, "cannot start a {} process: {}", name,
+                                     status.error().message);
+  log_error("{}", failure.value().message);
+  backoff.record_failure(get_time());
+  if (first_failure_) first_failure_ = failure;
+  return false;
+}
+
+Status ServerProcesses::start_auxiliary(std::size_t index) {
+  const ProcessDefinition& definition = auxiliary_definitions_[index];
+  PAGEPOOL_ASSIGN(const int pid, fork_process(definition, log_descriptor_));
+  children_[pid] = {.name = definition.name,
+                    .backoff = &auxiliaries_[index].backoff,
+                    .start_time = get_time(),
+                    .auxiliary_index = index};
+  AuxiliaryProcess& published = server_.auxiliary_processes.at(index);
+  published.role = decltype(published.role)(definition.name);
+  published.pid.store(pid);
+  return {};
+}
+
+Result<SlotIndex> ServerProcesses::reserve_child_slot(Role role) const {
+  const std::optional<SlotIndex> slot_index =
+      reserve_slot(instance_.shared, role, /*pid=*/0, /*wake_pipe_descriptor=*/-1);
+  if (!slot_index) return make_error(ErrorCode::kResourceExhausted, "all process slots are in use");
+  return *slot_index;
+}
+
+// Frees the slot if `pid` is an error.
+Status ServerProcesses::register_child(SlotIndex slot_index, const Result<int>& pid,
+                                       RestartBackoff& backoff) {
+  ProcessSlot& slot = instance_.shared.slots[slot_index];
+  if (!pid) {
+    free_slot(slot);
+    return Failure(pid.error());
+  }
+  PAGEPOOL_FAILPOINT("supervisor.after_fork");
+  slot.pid.store(*pid);
+  const Role role = slot.role.load();
+  children_[*pid] = {std::string(get_role_name(role)), &backoff, get_time(), role, slot_index};
+  return {};
+}
+
+Status ServerProcesses::start_service(Role role) {
+  PAGEPOOL_ASSIGN(const SlotIndex slot_index, reserve_child_slot(role));
+  const Result<int> pid =
+      fork_process(define_service(instance_, role, slot_index), log_descriptor_);
+  return register_child(slot_index, pid, get_service(role).backoff);
+}
+
+struct ServerProcesses::NewWorker {
+  SlotIndex slot_index;
+  ConnectionRouter::WorkerDescriptors descriptors;
+  ProcessDefinition definition;
+  Result<int> pid;
+};
+
+Result<ServerProcesses::NewWorker> ServerProcesses::prepare_worker() {
+  PAGEPOOL_ASSIGN(const SlotIndex slot_index, reserve_child_slot(Role::kWorker));
+  ProcessSlot& slot = instance_.shared.slots[slot_index];
+  auto descriptors = router_.add_worker(slot_index);
+  if (!descriptors) {
+    free_slot(slot);
+    return Failure(descriptors.error());
+  }
+  slot.wake_pipe_descriptor.store(descriptors->supervisor_wake_pipe);
+  ProcessDefinition definition = define_worker(instance_, slot_index, descriptors->wake_pipe.get(),
+                                               descriptors->control_socket.get(), passwords_);
+  return NewWorker{slot_index, std::move(*descriptors), std::move(definition)};
+}
+
+// Starts fewer workers, but at least one, if slots or descriptors are short.
+Status ServerProcesses::start_workers(std::size_t max_count) {
+  std::vector<NewWorker> workers;
+  int max_descriptor = log_descriptor_;
+  while (workers.size() < max_count) {
+    Result<NewWorker> worker = prepare_worker();
+    if (!worker && workers.empty()) return Failure(worker.error());
+    if (!worker) break;
+    max_descriptor = std::max(max_descriptor, std::ranges::max(worker->definition.descriptors));
+    workers.push_back(std::move(*worker));
+  }
+
+  const auto fork_workers = [&] {
+    for (NewWorker& worker : workers) worker.pid = fork_process(worker.definition, log_descriptor_);
+  };
+  // On a busy host a new thread waits longer for a CPU than one fork with all descriptors takes.
+  if (workers.size() == 1) {
+    fork_workers();
+  } else if (const Status status = run_with_low_descriptors(max_descriptor, fork_workers);
+             !status) {
+    for (NewWorker& worker : workers) worker.pid = Failure(status.error());
+  }
+
+  Status first_error;
+  for (const NewWorker& worker : workers) {
+    if (!worker.pid) router_.remove_worker(worker.slot_index);
+    const Status status = register_child(worker.slot_index, worker.pid, worker_backoff_);
+    if (first_error) first_error = status;
+  }
+  return first_error;
+}
+
+std::vector<SlotIndex> ServerProcesses::reap_children() {
+  std::vector<SlotIndex> ended_slots;
+  for (siginfo_t event{};
+       ::waitid(P_ALL, 0, &event, WEXITED | WSTOPPED | WCONTINUED | WNOHANG) == 0 &&
+       event.si_pid != 0;) {
+    const auto entry = children_.find(event.si_pid);
+    if (entry == children_.end()) continue;  // As pid 1 of a container, it also reaps orphans.
+    Child& child = entry->second;
+    if (event.si_code == CLD_STOPPED || event.si_code == CLD_CONTINUED) {
+      // A second stop implies a continuation that the kernel no longer reports.
+      if (std::exchange(child.is_stopped, event.si_code == CLD_STOPPED)) ++child.continue_count;
+      if (child.role && !child.slot_index) ::kill(event.si_pid, SIGKILL);
+      update_availability(child);
+      continue;
+    }
+    handle_exit(event, child);
+    if (child.slot_index) ended_slots.push_back(*child.slot_index);
+    children_.erase(entry);
+  }
+  return ended_slots;
+}
+
+void ServerProcesses::handle_exit(const siginfo_t& event, const Child& child) {
+  if (child.auxiliary_index) {
+    auxiliaries_[*child.auxiliary_index].is_running = false;
+    server_.auxiliary_processes[*child.auxiliary_index].pid.store(0);
+  }
+  if (child.slot_index) record_owner_exit(instance_.shared.slots[*child.slot_index]);
+  if (child.is_exit_requested) return;
+
+  const bool has_exit_code = event.si_code == CLD_EXITED;
+  const std::string cause =
+      fmt::format("{}_{}", has_exit_code ? "exit_code" : "signal", event.si_status);
+  log_warning("{} {} ended and is replaced: reason_code={}", child.name, event.si_pid, cause);
+  server_.restart_count.add_as_owner(1);
+  if (child.role) record_kill(instance_.shared, event.si_pid, *child.role, cause);
+  const bool was_killed =
+      !has_exit_code && (event.si_status == SIGKILL || event.si_status == SIGTERM);
+  if (was_killed) return;
+  if (get_time() - child.start_time < kMinHealthyLifetime)
+    child.backoff->record_failure(get_time());
+  if (first_failure_) {
+    first_failure_ =
+        make_error(ErrorCode::kIo, "a {} process failed: reason_code={}", child.name, cause);
+  }
+}
+
+void ServerProcesses::update_availability(const Child& child) {
+  if (child.role != Role::kWorker || !child.slot_index) return;
+  if (child.is_stopped || child.is_exit_requested) {
+    unavailable_slots_.insert(*child.slot_index);
+  } else {
+    unavailable_slots_.erase(*child.slot_index);
+  }
+}
+
+void ServerProcesses::release_slot(SlotIndex slot_index) {
+  const ProcessSlot& slot = instance_.shared.slots[slot_index];
+  if (const auto entry = children_.find(slot.pid.load()); entry != children_.end()) {
+    entry->second.slot_index.reset();
+    if (entry->second.is_stopped) ::kill(entry->first, SIGKILL);  // The watchdog no longer sees it.
+  }
+  unavailable_slots_.erase(slot_index);
+  if (slot.role.load() == Role::kWorker) {
+    router_.remove_worker(slot_index);
+  } else {
+    get_service(slot.role.load()).is_running = false;
+  }
+}
+
+void ServerProcesses::kill_child(int pid) {
+  const auto entry = children_.find(pid);
+  if (entry == children_.end()) return;
+  entry->second.is_exit_requested = true;
+  update_availability(entry->second);
+  ::kill(pid, SIGKILL);
+}
+
+void ServerProcesses::kill_children(const std::function<bool(std::string_view)>& is_selected) {
+  for (const auto& [pid, child] : children_) {
+    if (is_selected(child.name)) kill_child(pid);
+  }
+}
+
+const ServerProcesses::Child* ServerProcesses::find_child(int pid) const {
+  const auto entry = children_.find(pid);
+  return entry == children_.end() ? nullptr : &entry->second;
+}
+
+bool ServerProcesses::are_all_running() const {
+  const std::size_t active_count =
+      std::ranges::count_if(instance_.shared.get_used_slots(), [](const ProcessSlot& slot) {
+        return slot.state.load() == SlotState::kActive && slot.role.load() != Role::kAttached;
+      });
+  return active_count >= server_.requested_worker_count.load() + kServiceCount;
+}
+
+bool ServerProcesses::has_crash_loop() const {
+  const TimePoint now = get_time();
+  const auto is_failing = [now](const Singleton& process) {
+    return process.backoff.has_crash_loop(now);
+  };
+  return worker_backoff_.has_crash_loop(now) || std::ranges::any_of(services_, is_failing) ||
+         std::ranges::any_of(auxiliaries_, is_failing);
+}
+
+ServerProcesses::Singleton& ServerProcesses::get_service(Role role) {
+  return services_.at(std::ranges::find(kServiceRoles, role) - kServiceRoles.begin());
+}
+
+}  // namespace pagepool

@@ -1,0 +1,199 @@
+#include "supervisor/stall_monitor.h"
+
+#include "base/log.h"
+#include "registry/slots.h"
+#include "resize/kill_requests.h"
+
+namespace pagepool {
+namespace {
+
+// The watchdog's indexes are those of the auxiliary processes, followed by those of the slots.
+constexpr std::uint32_t kFirstSlotIndex =
+    std::tuple_size_v<decltype(ServerState::auxiliary_processes)>;
+// Polling the sockets finds a sleeping worker that a debugger or the cgroup freezer has stopped.
+constexpr Duration kMinInputCheckInterval = std::chrono::milliseconds(200);
+constexpr Duration kInputCheckIntervalPerConnection = std::chrono::microseconds(400);
+
+std::uint64_t get_progress_count(const ProcessSlot& slot) {
+  return slot.step_count.load() + slot.progress_count.load();
+}
+
+}  // namespace
+
+StallMonitor::StallMonitor(const RunningInstance& instance, Waker& waker,
+                           ServerProcesses& processes, const ConnectionRouter& router,
+                           const AttachedHandles& handles)
+    : shared_(instance.shared),
+      server_(*instance.connections.server),
+      waker_(waker),
+      processes_(processes),
+      router_(router),
+      handles_(handles),
+      watchdog_(shared_.get_config().stall_timeout,
+                [this](std::uint32_t index) { return sample_thread(get_thread_id(index)); }) {}
+
+std::vector<SlotIndex> StallMonitor::check_processes() {
+  observations_.clear();
+  observe_auxiliaries();
+  std::vector<SlotIndex> ended_slots = observe_slots();
+  const WatchdogActions actions = watchdog_.check_processes(get_time(), observations_);
+  server_.stalled_process_count.store(actions.stalled_count);
+  for (const ProcessObservation& process : actions.wakeups) {
+    if (process.kind == ProcessKind::kWorker) router_.wake_worker(process.index - kFirstSlotIndex);
+    if (is_service(process.kind)) waker_.wake_slot(process.index - kFirstSlotIndex);
+  }
+  for (const Stall& stall : actions.kills) kill_stalled_process(stall);
+  for (const SlotIndex slot_index : take_kill_requests(shared_)) {
+    kill_slot_owner(slot_index, "pin_timeout", "it pins a page that a shrink must remove");
+  }
+  fence_killed_processes();
+  return ended_slots;
+}
+
+void StallMonitor::observe_auxiliaries() {
+  for (std::uint32_t index = 0; index < kFirstSlotIndex; ++index) {
+    const int pid = server_.auxiliary_processes[index].pid.load();
+    if (const ServerProcesses::Child* child = processes_.find_child(pid)) {
+      observations_.push_back({index, static_cast<std::uint32_t>(pid), child->continue_count,
+                               ProcessKind::kAuxiliary, /*has_work=*/child->is_stopped});
+    }
+  }
+}
+
+std::vector<SlotIndex> StallMonitor::observe_slots() {
+  // In this order: a sleeping worker is due only once the coordinator has woken it.
+  const std::uint64_t barrier_epoch = shared_.header->barrier.current.load().epoch;
+  const bool is_barrier_due = are_arrivals_due(shared_);
+  const std::vector<bool> has_other_work = find_workers_with_work(get_time());
+
+  std::vector<SlotIndex> ended_slots;
+  for (SlotIndex index = 0; index < has_other_work.size(); ++index) {
+    const ProcessSlot& slot = shared_.slots[index];
+    if (has_owner_ended(slot)) ended_slots.push_back(index);
+    const SlotState state = slot.state.load();
+    const Role role = slot.role.load();
+    if (state == SlotState::kFree || state == SlotState::kFenced) continue;
+    ProcessObservation process{kFirstSlotIndex + index, slot.incarnation.load(),
+                               get_progress_count(slot), ProcessKind::kBackgroundService,
+                               /*has_work=*/true};
+    const bool is_in_step = slot.step_count.load() % 2 == 1;
+    if (role == Role::kWalWriter) {
+      process.kind = ProcessKind::kWalWriter;
+      process.blocks_all_writers = shared_.header->log.unpublished_page_count.load() > 0;
+    } else if (role == Role::kAttached) {
+      process.kind = ProcessKind::kAttached;
+      process.has_work = is_in_step;
+    } else if (role == Role::kWorker) {
+      process.kind = ProcessKind::kWorker;
+      // A worker that has not joined yet is awake too.
+      process.has_work = is_in_step || slot.waiter.mode.load() == WaitMode::kAwake ||
+                         has_other_work[index] ||
+                         (is_barrier_due && slot.arrived_epoch.load() < barrier_epoch);
+    }
+    observations_.push_back(process);
+  }
+  return ended_slots;
+}
+
+// Returns one element per used slot.
+std::vector<bool> StallMonitor::find_workers_with_work(TimePoint now) {
+  std::vector<bool> has_work(shared_.get_used_slots().size());
+  for (const SlotIndex index : processes_.get_unavailable_slots()) has_work[index] = true;
+  if (now < next_input_check_time_) return has_work;
+  next_input_check_time_ =
+      now + std::max<Duration>(kMinInputCheckInterval,
+                               kInputCheckIntervalPerConnection * router_.get_connection_count());
+  for (const SlotIndex index : router_.find_unread_input()) has_work[index] = true;
+  return has_work;
+}
+
+int StallMonitor::get_thread_id(std::uint32_t index) const {
+  if (index < kFirstSlotIndex) return server_.auxiliary_processes[index].pid.load();
+  const ProcessSlot& slot = shared_.slots[index - kFirstSlotIndex];
+  const int thread_id = slot.liveness.get_holder_thread_id();
+  return thread_id != 0 ? thread_id : slot.pid.load();
+}
+
+void StallMonitor::kill_stalled_process(const Stall& stall) {
+  const std::string explanation =
+      fmt::format("it is {} and has made no progress for {}", describe_thread_state(stall.state),
+                  format_duration(stall.duration));
+  if (stall.process.kind == ProcessKind::kAuxiliary) {
+    const AuxiliaryProcess& process = server_.auxiliary_processes[stall.process.index];
+    processes_.kill_child(process.pid.load());
+    server_.kill_count.add_as_owner(1);
+    return log_warning("killed {} {}: reason_code=stall_timeout; {}", process.role.get_text(),
+                       process.pid.load(), explanation);
+  }
+  // The process may have advanced, and gone to sleep, between its observation and its sample.
+  const SlotIndex slot_index = stall.process.index - kFirstSlotIndex;
+  if (get_progress_count(shared_.slots[slot_index]) != stall.process.progress_count) return;
+  kill_slot_owner(slot_index, "stall_timeout", explanation);
+}
+
+void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
+                                   std::string_view explanation) {
+  const ProcessSlot& slot = shared_.slots[slot_index];
+  if (has_owner_ended(slot) || killed_slots_.contains(slot_index) ||
+      is_kill_denied(shared_, slot_index))
+    return;
+  const int pid = slot.pid.load();
+  const Role role = slot.role.load();
+  const bool is_attached = role == Role::kAttached;
+  if (const Status status = is_attached ? handles_.signal_owner(slot_index, 0) : Status();
+      !status) {
+    report_kill_denied(shared_, slot_index);
+    return log_error("cannot kill attached process {}: reason_code={}; {}; {}", pid, cause,
+                     explanation, status.error().message);
+  }
+  server_.kill_count.add_as_owner(1);
+  // First, because the kill can complete a resize, whose outcome lists the recorded kills.
+  record_kill(shared_, pid, role, cause);
+  if (!is_attached) {
+    processes_.kill_child(pid);
+  } else if (!handles_.signal_owner(slot_index, SIGKILL)) {
+    return report_kill_denied(shared_, slot_index);  // It has just changed its credentials.
+  }
+  // The signal ends every handle of the process.
+  for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {
+    if (shared_.slots[index].pid.load() == pid) killed_slots_.insert(index);
+  }
+  log_warning("killed {} {}: reason_code={}; {}", get_role_name(role), pid, cause, explanation);
+}
+
+void StallMonitor::fence_killed_processes() {
+  for (const SlotIndex index : killed_slots_) {
+    // A thread that sleeps with SIGKILL pending does not return to user space.
+    if (shared_.slots[index].state.load() == SlotState::kActive &&
+        is_thread_off_cpu(get_thread_id(kFirstSlotIndex + index))) {
+      shared_.slots[index].state.compare_and_swap(SlotState::kActive, SlotState::kFenced);
+    }
+  }
+}
+
+std::vector<SlotIndex> StallMonitor::list_fenced_workers() const {
+  std::vector<SlotIndex> fenced_slots;
+  for (const SlotIndex index : killed_slots_) {
+    const ProcessSlot& slot = shared_.slots[index];
+    // During a submission, the channel must stay unchanged until the frames are reclaimed.
+    if (slot.role.load() == Role::kWorker && slot.state.load() == SlotState::kFenced &&
+        shared_.held_frames[index].submitting_count.load() == 0) {
+      fenced_slots.push_back(index);
+    }
+  }
+  return fenced_slots;
+}
+
+void StallMonitor::release_slot(SlotIndex slot_index) {
+  killed_slots_.erase(slot_index);
+  watchdog_.forget_process(kFirstSlotIndex + slot_index);
+}
+
+bool StallMonitor::is_responsive(SlotIndex slot_index) const {
+  const ProcessSlot& slot = shared_.slots[slot_index];
+  return slot.state.load() == SlotState::kActive && slot.liveness.is_held() &&
+         !processes_.get_unavailable_slots().contains(slot_index) &&
+         !watchdog_.is_suspect(kFirstSlotIndex + slot_index);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "platform/clock.h"
+#include "supervisor/thread_sample.h"
+
+namespace pagepool {
+
+// Call Watchdog::check_processes() at least this often.
+inline constexpr Duration kMaxWatchdogInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kAttachedStallTimeout = std::chrono::seconds(2);
+
+enum class ProcessKind : std::uint8_t {
+  kWorker,
+  kWalWriter,
+  kBackgroundService,  // The checkpointer or the coordinator.
+  kAttached,
+  kAuxiliary,
+};
+
+constexpr bool is_service(ProcessKind kind) {
+  return kind == ProcessKind::kWalWriter || kind == ProcessKind::kBackgroundService;
+}
+
+struct ProcessObservation {
+  std::uint32_t index = 0;           // Small, and unique among the current processes.
+  std::uint32_t incarnation = 0;     // Differs between successive processes with one index.
+  std::uint64_t progress_count = 0;  // Changes whenever the process advances.
+  ProcessKind kind = ProcessKind::kWorker;
+  bool has_work = false;  // Once true, it counts until progress_count changes.
+  bool blocks_all_writers = false;
+};
+
+struct Stall {
+  ProcessObservation process;
+  ThreadState state;
+  Duration duration;
+};
+
+struct WatchdogActions {
+  std::vector<ProcessObservation> wakeups;  // A healthy process advances once it is woken.
+  std::vector<Stall> kills;
+  std::uint32_t stalled_count = 0;  // Excludes processes that wait for a CPU or the kernel.
+};
+
+// Decides which processes have stalled; docs/processes.md has the rules. It makes no system call.
+class Watchdog {
+ public:
+  using Sampler = std::function<ThreadSample(std::uint32_t index)>;
+
+  // `sampler` is called only for processes that have work and do not advance.
+  Watchdog(Duration stall_timeout, Sampler sampler)
+      : stall_timeout_(stall_timeout), sampler_(std::move(sampler)) {}
+
+  [[nodiscard]] WatchdogActions check_processes(TimePoint now,
+                                                std::span<const ProcessObservation> processes);
+
+  // Whether the process has had work for a while and has not advanced.
+  [[nodiscard]] bool is_suspect(std::uint32_t index) const {
+    return index < histories_.size() && histories_[index].last_sample.has_value();
+  }
+
+  void forget_process(std::uint32_t index) {
+    if (index < histories_.size()) histories_[index] = {};
+  }
+
+ private:
+  // Every time in these two structs is a value of `clock_`.
+  struct History {
+    std::uint32_t incarnation = 0;
+    std::uint64_t progress_count = 0;
+    bool has_work = false;
+    bool is_waiting_for_resource = false;  // At the last sample: a CPU, a kernel lock or the disk.
+    Duration accounted_until{};
+    Duration stall_duration{};
+    std::optional<ThreadSample> last_sample;
+  };
+  struct Interval {
+    Duration begin;
+    Duration end;
+  };
+
+  void advance_clock(TimePoint now);
+  void check_process(const ProcessObservation& process, Duration timeout, WatchdogActions& actions);
+  [[nodiscard]] bool is_sample_due(const History& history, Duration timeout) const;
+  void account_sample(ProcessKind kind, ThreadSample sample, History& history) const;
+  [[nodiscard]] Duration get_timeout(const ProcessObservation& process) const;
+  void update_short_timeout();
+  void record_stall(Duration duration);
+  [[nodiscard]] Duration get_recent_stall_duration();
+
+  Duration stall_timeout_;
+  Sampler sampler_;
+  TimePoint last_check_time_;
+  Duration clock_{};  // Advances only while the caller runs, so a pause of the machine is excluded.
+  std::vector<History> histories_;
+  std::deque<Interval> recent_stalls_;  // Disjoint and sorted.
+  std::optional<Duration> short_timeout_end_;
+  bool is_disk_congested_ = false;  // Several processes wait for the disk.
+  // Processes that first touch the same hugetlb pages wait for one kernel lock.
+  bool has_page_fault_queue_ = false;
+};
+
+}  // namespace pagepool

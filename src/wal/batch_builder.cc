@@ -1,0 +1,139 @@
+#include "wal/batch_builder.h"
+
+#include <algorithm>
+
+#include "pool/volume_table.h"
+#include "storage/log_format.h"
+#include "wal/batch_record.h"
+
+namespace pagepool {
+namespace {
+
+// Only a single larger write exceeds this. Up to here a batch header has one block.
+constexpr std::uint32_t kMaxGroupedPageCount = 128;
+
+}  // namespace
+
+BatchBuilder::ChannelCursor& BatchBuilder::get_cursor(ChannelIndex channel_index) {
+  if (channel_index >= cursors_.size()) cursors_.resize(channel_index + 1);
+  return cursors_[channel_index];
+}
+
+void BatchBuilder::add_unpublished_versions(const BatchedWrite& write) {
+  visit_pages(shared_, write,
+              [this](const StagedPage& page, Lsn lsn) { unpublished_versions_[page.key] = lsn; });
+}
+
+void BatchBuilder::adopt_batch(const BatchRecord& batch) {
+  for (const BatchedWrite& write : get_writes(batch)) {
+    get_cursor(write.channel_index).batched_count = write.position + 1;
+    if (write.result.code == ErrorCode::kOk) add_unpublished_versions(write);
+  }
+}
+
+void BatchBuilder::forget_batch(const BatchRecord& batch) {
+  visit_logged_pages(shared_, batch, [this](const StagedPage& page, Lsn lsn) {
+    const auto version = unpublished_versions_.find(page.key);
+    if (version != unpublished_versions_.end() && version->second == lsn) {
+      unpublished_versions_.erase(version);
+    }
+  });
+}
+
+std::uint64_t BatchBuilder::count_blocks(std::uint32_t page_count) const {
+  return get_header_block_count(page_count) +
+         std::uint64_t{page_count} * shared_.get_config().get_blocks_per_page();
+}
+
+std::uint64_t BatchBuilder::poll_next_write() {
+  for (const ChannelIndex channel_index : ready_channels_.take_channels()) {
+    if (!std::exchange(get_cursor(channel_index).is_queued, true)) {
+      __builtin_prefetch(&shared_.channels[channel_index]);
+      channel_queue_.push_back(channel_index);
+    }
+  }
+  const WriteRequest* request = find_next_write();
+  return request == nullptr ? 0 : count_blocks(request->page_count);
+}
+
+// The write is that of the first channel in the queue, at its batched_count.
+const WriteRequest* BatchBuilder::find_next_write() {
+  for (; !channel_queue_.empty(); channel_queue_.pop_front()) {
+    Channel& channel = shared_.channels[channel_queue_.front()];
+    ChannelCursor& cursor = cursors_[channel_queue_.front()];
+    cursor.batched_count = std::max(cursor.batched_count, channel.completed_count.load());
+    if (cursor.batched_count < channel.submitted_count.load()) {
+      return &channel.get_write(cursor.batched_count);
+    }
+    cursor.is_queued = false;
+  }
+  return nullptr;
+}
+
+bool BatchBuilder::has_full_batch() const {
+  std::uint32_t page_count = 0;
+  for (const ChannelIndex channel_index : channel_queue_) {
+    Channel& channel = shared_.channels[channel_index];
+    const std::uint64_t submitted_count = channel.submitted_count.load();
+    for (std::uint64_t position =
+             std::max(cursors_[channel_index].batched_count, channel.completed_count.load());
+         position < submitted_count; ++position) {
+      page_count += channel.get_write(position).page_count;
+      if (page_count >= kMaxGroupedPageCount) return true;
+    }
+  }
+  return false;
+}
+
+WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& request) {
+  for (std::uint32_t page_index = 0; page_index < request.page_count; ++page_index) {
+    const auto failed_page_index = static_cast<std::uint16_t>(page_index);
+    const auto& [frame, key, expected_version, checksum] = channel.get_page(request, page_index);
+    if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) {
+      return {code, failed_page_index};
+    }
+    // Allocated now, because publishing a durable write must not fail.
+    if (page_table_.create_record(key).entry == nullptr) return {ErrorCode::kResourceExhausted};
+    if (expected_version == kAnyVersion) continue;
+    const auto unpublished = unpublished_versions_.find(key);
+    const Lsn current_version = unpublished == unpublished_versions_.end()
+                                    ? page_table_.load_lsn(key)
+                                    : unpublished->second;
+    if (current_version != expected_version) {
+      return {ErrorCode::kConflict, failed_page_index, current_version};
+    }
+  }
+  return {ErrorCode::kOk};
+}
+
+void BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection) {
+  std::uint32_t page_count = 0;
+  while (const WriteRequest* request = find_next_write()) {
+    const ChannelIndex channel_index = channel_queue_.front();
+    const std::uint32_t new_page_count = page_count + request->page_count;
+    const Lsn new_next_lsn = batch.lsn + count_blocks(new_page_count);
+    if (batch.write_count == kMaxBatchWriteCount ||
+        (page_count != 0 && new_page_count > kMaxGroupedPageCount) ||
+        (rejection.code == ErrorCode::kOk && new_next_lsn > limit_lsn)) {
+      return;
+    }
+    BatchedWrite& write = batch.writes[batch.write_count++];
+    write = {.channel_index = channel_index,
+             .position = cursors_[channel_index].batched_count++,
+             .result = rejection.code == ErrorCode::kOk
+                           ? validate_write(shared_.channels[channel_index], *request)
+                           : rejection};
+    if (write.result.code == ErrorCode::kOk) {
+      write.result.lsn =
+          new_next_lsn - Lsn{request->page_count} * shared_.get_config().get_blocks_per_page();
+      add_unpublished_versions(write);
+      page_count = new_page_count;
+      batch.next_lsn = new_next_lsn;
+    }
+    // One write per turn, so that a deep pipeline does not delay the other channels.
+    channel_queue_.pop_front();
+    channel_queue_.push_back(channel_index);
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,90 @@
+#include "wal/batch_publisher.h"
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+#include "pool/free_frames.h"
+#include "wal/batch_record.h"
+
+namespace pagepool {
+
+void BatchPublisher::publish_batch(const BatchRecord& batch) {
+  Atomic<Lsn>& published_lsn = shared_.header->log.published_lsn;
+  if (published_lsn.load() < batch.next_lsn) {
+    log_index_.add_batch(batch.lsn, batch.next_lsn);
+    visit_logged_pages(shared_, batch,
+                       [this](const StagedPage& page, Lsn lsn) { publish_page(page, lsn); });
+    published_lsn.store(batch.next_lsn);
+  }
+  PAGEPOOL_FAILPOINT("wal_writer.before_acknowledge");
+  for (const BatchedWrite& write : get_writes(batch)) complete_write(write, write.result);
+  PAGEPOOL_FAILPOINT("wal_writer.before_wake");
+  wake_owners();
+}
+
+void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
+  const Lsn old_lsn = page_table_.load_lsn(page.key);
+  if (old_lsn > lsn) return;
+  log_index_.add_page(page.key, lsn);
+  FrameDescriptor& descriptor = shared_.descriptors[page.frame.index];
+  const PageRecord record = page_table_.find_record(page.key);
+  if (old_lsn == lsn) {  // A predecessor replaced the entry, and may have released the frame.
+    if (record.entry->load() != PageEntry::make_resident(page.frame)) return;
+    const FrameStatus status = descriptor.status.load();
+    if (status.state != FrameState::kHeld || status.version != page.frame.version) return;
+  } else {
+    descriptor.lsn.store_release(lsn);
+    const PageEntry old_entry = record.entry->exchange(PageEntry::make_resident(page.frame));
+    PAGEPOOL_FAILPOINT("wal_writer.during_publish");
+    // Not earlier: the checkpointer would pass an image that the entry still refers to.
+    log_index_.remove_page(old_lsn);
+    // After a kill here the old frame stays resident, unreferenced, until it is evicted.
+    if (old_entry.is_resident()) free_frame(shared_, old_entry.get_frame(), FrameState::kResident);
+  }
+  record.checksum->store_release(page.checksum);
+  descriptor.status.store_release({FrameState::kResident, 0, page.frame.version});
+  shared_.header->log.written_page_count.add_as_owner(1);
+}
+
+void BatchPublisher::abandon_batch(const BatchRecord& batch) {
+  for (const BatchedWrite& write : get_writes(batch)) {
+    const bool may_be_logged = write.result.code == ErrorCode::kOk;
+    complete_write(write, {may_be_logged ? ErrorCode::kOutcomeUnknown : ErrorCode::kIo});
+  }
+  wake_owners();
+}
+
+void BatchPublisher::complete_write(const BatchedWrite& write, const WriteResult& result) {
+  Channel& channel = shared_.channels[write.channel_index];
+  if (channel.completed_count.load() == write.position) {
+    if (result.code != ErrorCode::kOk) {
+      visit_pages(shared_, write, [this](const StagedPage& page, Lsn /*lsn*/) {
+        free_frame(shared_, page.frame, FrameState::kHeld);
+      });
+    }
+    WriteRequest& request = channel.get_write(write.position);
+    request.result = result;
+    shared_.header->log.unpublished_page_count.fetch_add(-std::int64_t{request.page_count});
+    channel.completed_count.store(write.position + 1);
+  }
+  owner_slot_indexes_.push_back(channel.owner_slot_index.load());
+}
+
+void BatchPublisher::wake_all_writers() {
+  for (const Channel& channel : shared_.channels.first(shared_.header->used_channel_count.load())) {
+    if (channel.completed_count.load() != 0) {
+      owner_slot_indexes_.push_back(channel.owner_slot_index.load());
+    }
+  }
+  wake_owners();
+}
+
+void BatchPublisher::wake_owners() {
+  std::sort(owner_slot_indexes_.begin(), owner_slot_indexes_.end());
+  wake_dispatcher_.wake_slots(
+      {owner_slot_indexes_.begin(),
+       std::unique(owner_slot_indexes_.begin(), owner_slot_indexes_.end())});
+  owner_slot_indexes_.clear();
+}
+
+}  // namespace pagepool

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "layout/shared_state.h"
+#include "platform/aligned_buffer.h"
+#include "platform/clock.h"
+#include "platform/file.h"
+#include "platform/io_engine.h"
+#include "registry/pool_mapping.h"
+#include "storage/log_format.h"
+#include "wal/log_summary_writer.h"
+
+namespace pagepool {
+
+// Beyond this many batches in flight, only full ones are started, and none is issued again.
+inline constexpr std::uint32_t kNormalLogDepth = 4;
+
+// Writes batches to the log from private copies, so a write that outlives its batch or its process
+// holds no frame and can only store the same bytes again.
+class LogAppender {
+ public:
+  // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
+  LogAppender(const SharedState& shared, PoolMapping& mapping, File log_file,
+              std::unique_ptr<IoEngine> engine);
+
+  // Copies the batch and returns its header checksum. The next submit_writes() writes it, so the
+  // caller records the batch in between.
+  std::uint32_t prepare_batch(const BatchRecord& batch);
+
+  // Starts the writes that are new, overdue or to be repeated after a failure.
+  void submit_writes(TimePoint now);
+
+  // Reaps completions and advances LogState::oldest_in_flight_lsn.
+  void process_completions(TimePoint now);
+
+  [[nodiscard]] bool is_durable(Lsn batch_lsn) const { return images_.at(batch_lsn).is_durable; }
+  [[nodiscard]] std::uint32_t count_undurable_batches() const;
+
+  // Returns the last errno value once repeating the writes has failed too often, and otherwise 0.
+  [[nodiscard]] int get_permanent_errno() const { return permanent_errno_; }
+  [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
+
+ private:
+  struct BatchImage {
+    AlignedBuffer buffer;
+    std::size_t size_bytes = 0;
+    std::uint32_t in_flight_count = 0;
+    TimePoint attempt_time;
+    bool is_durable = false;
+  };
+  struct Attempt {
+    Lsn batch_lsn;
+    std::uint64_t failure_count;  // When it started.
+    bool needs_read_back;
+    AlignedBuffer read_back_buffer;  // Allocated once the write has succeeded.
+  };
+
+  [[nodiscard]] AlignedBuffer take_buffer(std::size_t size_bytes);
+  void enqueue_request(IoOperation operation, std::span<std::byte> buffer, Attempt attempt);
+  void handle_completion(const IoCompletion& completion, TimePoint now);
+  void handle_failure(int system_errno, const Attempt& attempt, TimePoint now);
+  void release_published_images();
+
+  const SharedState& shared_;
+  LogState& log_;
+  PoolMapping& mapping_;
+  File log_file_;
+  BatchHeader header_;
+  LogSummaryWriter summary_writer_{shared_.get_config()};
+  std::map<Lsn, BatchImage> images_;           // Unpublished, or with a write in flight.
+  std::map<std::uint64_t, Attempt> attempts_;  // By I/O tag.
+  std::uint64_t next_tag_ = 0;
+  std::vector<AlignedBuffer> spare_buffers_;
+  std::vector<IoCompletion> completions_;
+  bool has_predecessor_io_ = true;
+  std::uint64_t failure_count_ = 0;
+  // Counts only the attempts that started after the last failure that it counted.
+  std::uint32_t consecutive_failure_count_ = 0;
+  std::uint64_t last_counted_failure_ = 0;  // A value of failure_count_.
+  int permanent_errno_ = 0;
+  TimePoint retry_time_;
+  std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.
+};
+
+}  // namespace pagepool

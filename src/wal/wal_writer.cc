@@ -1,0 +1,256 @@
+#include "wal/wal_writer.h"
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "wal/batch_builder.h"
+#include "wal/batch_publisher.h"
+#include "wal/batch_record.h"
+#include "wal/log_appender.h"
+
+namespace pagepool {
+namespace {
+
+// After this long without writes, an empty batch records that the last one was durable.
+constexpr Duration kIdleMarkerDelay = std::chrono::milliseconds(20);
+// Writes wait this long for log space before a failing checkpoint fails them too.
+constexpr Duration kFullLogTimeout = std::chrono::seconds(1);
+// With less than a quarter of the log free, writes slow to a rate at which the rest lasts until the
+// checkpoint round ends, and at least this long.
+constexpr Duration kMinThrottleHorizon = std::chrono::milliseconds(250);
+constexpr Duration kRateInterval = std::chrono::seconds(1);
+
+class WalWriter final : public Service {
+ public:
+  WalWriter(Participant& participant, Waker& waker, File log_file, std::unique_ptr<IoEngine> engine)
+      : shared_(participant.get_shared_state()),
+        log_(shared_.header->log),
+        log_block_count_(shared_.get_config().log_block_count),
+        waker_(waker),
+        builder_(shared_),
+        publisher_(shared_, waker),
+        appender_(shared_, participant.get_mapping(), std::move(log_file), std::move(engine)) {}
+
+  Duration run_step() override {
+    const TimePoint now = get_time();
+    if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
+    appender_.process_completions(now);
+    complete_batches();
+    const Duration timeout = record_batches(now);
+    appender_.submit_writes(now);
+    update_block_rate(now);
+    return timeout;
+  }
+
+  void append_io_descriptors(std::vector<int>& descriptors) const override {
+    descriptors.push_back(appender_.get_io_descriptor());
+  }
+
+ private:
+  void resume_recorded_batches(TimePoint now) {
+    publish_durable_batches();
+    publisher_.wake_all_writers();
+    const std::uint64_t recorded_count = log_.recorded_batch_count.load();
+    head_lsn_ = log_.published_lsn.load();
+    head_checksum_ = log_.recovered_header_checksum;
+    if (recorded_count != 0) {
+      head_lsn_ = get_batch_record(log_, recorded_count - 1).next_lsn;
+      head_checksum_ = get_batch_record(log_, recorded_count - 1).header_checksum;
+      idle_marker_time_ = now + kIdleMarkerDelay;
+    }
+    rate_start_time_ = now;
+    rate_start_lsn_ = head_lsn_;
+    if (log_.write_errno.load() != 0) return;
+    for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;
+         ++number) {
+      const BatchRecord& batch = get_batch_record(log_, number);
+      builder_.adopt_batch(batch);
+      if (batch.next_lsn != batch.lsn) appender_.prepare_batch(batch);
+    }
+  }
+
+  void complete_batches() {
+    if (const int system_errno = appender_.get_permanent_errno();
+        system_errno != 0 && log_.write_errno.exchange(system_errno) == 0) {
+      log_error("the log cannot be written ({}); all writes fail until the server is restarted",
+                std::generic_category().message(system_errno));
+    }
+    const std::uint64_t recorded_count = log_.recorded_batch_count.load();
+    if (log_.write_errno.load() != 0) {
+      for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;) {
+        publisher_.abandon_batch(get_batch_record(log_, number));
+        log_.published_batch_count.store_release(++number);
+      }
+      return;
+    }
+    for (std::uint64_t number = log_.durable_batch_count.load(); number < recorded_count;) {
+      const BatchRecord& batch = get_batch_record(log_, number);
+      if (batch.next_lsn != batch.lsn && !appender_.is_durable(batch.lsn)) break;
+      PAGEPOOL_FAILPOINT("wal_writer.after_write");
+      log_.durable_batch_count.store_release(++number);
+    }
+    publish_durable_batches();
+  }
+
+  void publish_durable_batches() {
+    const std::uint64_t durable_count = log_.durable_batch_count.load();
+    for (std::uint64_t number = log_.published_batch_count.load(); number < durable_count;) {
+      builder_.forget_batch(get_batch_record(log_, number));
+      publisher_.publish_batch(get_batch_record(log_, number));
+      log_.published_batch_count.store_release(++number);
+    }
+  }
+
+  [[nodiscard]] std::uint64_t count_unpublished_batches() const {
+    return log_.recorded_batch_count.load() - log_.published_batch_count.load();
+  }
+
+  // A position is reused only once it is checkpointed and no earlier write to it is in flight.
+  [[nodiscard]] std::uint64_t count_free_blocks() const {
+    return std::min(log_.tail_lsn.load(), log_.oldest_in_flight_lsn.load()) + log_block_count_ -
+           head_lsn_;
+  }
+
+  // Returns how long the wal_writer can sleep.
+  Duration record_batches(TimePoint now) {
+    Duration timeout = kMaxServiceSleep;
+    const bool is_stopped = log_.write_errno.load() != 0;
+    while (count_unpublished_batches() < kMaxUnpublishedBatchCount) {
+      const std::uint64_t required_count = builder_.poll_next_write();
+      if (required_count == 0) {
+        if (count_unpublished_batches() == 0) handle_idle_log(now);
+        break;
+      }
+      if (!is_stopped && appender_.count_undurable_batches() >= kNormalLogDepth &&
+          !builder_.has_full_batch()) {
+        break;
+      }
+      const std::uint64_t free_count = count_free_blocks();
+      const std::uint64_t contiguous_count = log_block_count_ - head_lsn_ % log_block_count_;
+      WriteResult rejection{ErrorCode::kOk};
+      if (is_stopped) {
+        rejection.code = ErrorCode::kIo;
+      } else if (free_count < std::min(required_count, contiguous_count)) {
+        request_log_space(now);
+        rejection = {.code = ErrorCode::kIo, .checkpoint_errno = log_.checkpoint_errno.load()};
+        if (rejection.checkpoint_errno == 0 || now - full_log_time_ < kFullLogTimeout) break;
+      } else if (required_count > contiguous_count) {
+        record_empty_batch(contiguous_count);  // A batch never wraps.
+        continue;
+      } else if (free_count < log_block_count_ / 4) {
+        const TimePoint resume_time = last_batch_time_ + get_throttle_delay(free_count);
+        if (now < resume_time) return std::min(timeout, resume_time - now);
+      }
+      if (rejection.code == ErrorCode::kOk) full_log_time_ = TimePoint::max();
+      if (!record_writes(std::min(free_count, contiguous_count), rejection, now)) {
+        timeout = Duration::zero();  // No I/O completion will follow.
+      }
+    }
+    return timeout;
+  }
+
+  [[nodiscard]] Duration get_throttle_delay(std::uint64_t free_block_count) const {
+    const Duration horizon = std::max(kMinThrottleHorizon, log_.remaining_round_time.load());
+    return horizon * static_cast<std::int64_t>(last_batch_block_count_) /
+           static_cast<std::int64_t>(free_block_count + last_batch_block_count_);
+  }
+
+  void request_log_space(TimePoint now) {
+    full_log_time_ = std::min(full_log_time_, now);
+    log_.requested_tail_lsn.store_maximum(
+        std::min(log_.tail_lsn.load() + 1, log_.published_lsn.load()));
+    waker_.wake_service(ServiceId::kCheckpointer);
+  }
+
+  void handle_idle_log(TimePoint now) {
+    if (log_.unpublished_page_count.load() != 0) log_.unpublished_page_count.store(0);
+    if (now >= idle_marker_time_ && log_.write_errno.load() == 0 && count_free_blocks() != 0) {
+      idle_marker_time_ = TimePoint::max();
+      record_empty_batch(1);
+    }
+  }
+
+  // Returns false if the batch has nothing to log.
+  bool record_writes(std::uint64_t max_block_count, const WriteResult& rejection, TimePoint now) {
+    BatchRecord& batch = begin_batch();
+    builder_.fill_batch(batch, head_lsn_ + max_block_count, rejection);
+    commit_batch(batch);
+    if (batch.next_lsn == batch.lsn) return false;
+    last_batch_time_ = now;
+    last_batch_block_count_ = batch.next_lsn - batch.lsn;
+    idle_marker_time_ = now + kIdleMarkerDelay;
+    return true;
+  }
+
+  void record_empty_batch(std::uint64_t block_count) {
+    BatchRecord& batch = begin_batch();
+    batch.next_lsn += block_count;
+    commit_batch(batch);
+  }
+
+  BatchRecord& begin_batch() {
+    BatchRecord& batch = get_batch_record(log_, log_.recorded_batch_count.load());
+    batch.lsn = head_lsn_;
+    batch.next_lsn = head_lsn_;
+    batch.durable_lsn = log_.published_lsn.load();
+    batch.previous_checksum = head_checksum_;
+    batch.write_count = 0;
+    return batch;
+  }
+
+  void commit_batch(BatchRecord& batch) {
+    if (batch.next_lsn != batch.lsn) head_checksum_ = appender_.prepare_batch(batch);
+    batch.header_checksum = head_checksum_;
+    head_lsn_ = batch.next_lsn;
+    PAGEPOOL_FAILPOINT("wal_writer.before_record");
+    log_.recorded_batch_count.add_as_owner(1);
+    PAGEPOOL_FAILPOINT("wal_writer.after_record");
+  }
+
+  void update_block_rate(TimePoint now) {
+    if (now - rate_start_time_ < kRateInterval) return;
+    const auto block_count = static_cast<double>(head_lsn_ - rate_start_lsn_);
+    log_.block_rate.store_release(
+        static_cast<std::uint64_t>(block_count / to_seconds(now - rate_start_time_)));
+    rate_start_time_ = now;
+    rate_start_lsn_ = head_lsn_;
+  }
+
+  const SharedState& shared_;
+  LogState& log_;
+  std::uint64_t log_block_count_;
+  Waker& waker_;
+  BatchBuilder builder_;
+  BatchPublisher publisher_;
+  LogAppender appender_;
+  bool has_resumed_ = false;
+  Lsn head_lsn_ = 0;  // Where the next batch starts.
+  std::uint32_t head_checksum_ = 0;
+  TimePoint last_batch_time_;
+  std::uint64_t last_batch_block_count_ = 0;
+  TimePoint idle_marker_time_ = TimePoint::max();
+  TimePoint full_log_time_ = TimePoint::max();  // Since when the log has been full.
+  TimePoint rate_start_time_;
+  Lsn rate_start_lsn_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Waker& waker,
+                                                   const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(File log_file, File::open_path(paths.get_log_path(), O_RDWR | O_DIRECT));
+  PAGEPOOL_ASSIGN(const bool is_locked, log_file.try_lock(File::LockMode::kShared));
+  if (!is_locked) {
+    return make_error(ErrorCode::kBusy, "'{}' is locked by another program", log_file.get_path());
+  }
+  // Deep enough for two attempts per batch, beside attempts that are stuck.
+  constexpr std::uint32_t kQueueDepth = 4 * kMaxUnpublishedBatchCount;
+  PAGEPOOL_ASSIGN(
+      auto engine,
+      create_io_engine(participant.get_shared_state().get_config().io_backend, kQueueDepth));
+  return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine));
+}
+
+}  // namespace pagepool

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "registry/service.h"
+#include "storage/data_paths.h"
+
+namespace pagepool {
+
+// Called in the new process. The service continues where its predecessor stopped. The arguments
+// must outlive it.
+Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Waker& waker,
+                                                   const DataPaths& paths);
+
+}  // namespace pagepool

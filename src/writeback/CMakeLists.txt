@@ -1,1 +1,0 @@
-pagepool_add_module(writeback pagepool_access)
