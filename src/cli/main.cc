@@ -52,7 +52,9 @@ ExitCode report_usage_error(const std::string& message) {
 
 int main(int argument_count, char** arguments) {
   pagepool::set_log_descriptor(STDERR_FILENO);
+  // The write then fails with EPIPE or EFBIG, which its caller reports.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   try {
     return static_cast<int>(pagepool::run_command_line(argument_count, arguments));
   } catch (const std::exception& exception) {

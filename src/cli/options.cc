@@ -34,6 +34,11 @@ Result<double> parse_ratio(std::string_view text) {
                     "invalid ratio '{}': expected a value from 0 to 1, such as 0.05 or 5%", text);
 }
 
+Result<SocketAddress> parse_listen_address(const std::string& text) {
+  if (CLI::detail::to_lower(text) == "none") return SocketAddress{};
+  return parse_socket_address(text);
+}
+
 }  // namespace
 
 CLI::Option* add_flag(CLI::App& command, const std::string& name, bool& value,
@@ -72,6 +77,13 @@ CLI::Option* add_address_option(CLI::App& command, const std::string& name, Sock
   return add_parsed_option(command, name, value, description, parse_socket_address)
       ->type_name("ADDRESS")
       ->default_str(value == SocketAddress{} ? "" : format_socket_address(value));
+}
+
+CLI::Option* add_listen_option(CLI::App& command, const std::string& name, SocketAddress& value,
+                               const std::string& description) {
+  return add_parsed_option(command, name, value, description, parse_listen_address)
+      ->type_name("ADDRESS|none")
+      ->default_str(value == SocketAddress{} ? "none" : format_socket_address(value));
 }
 
 CLI::Option* add_password_file_option(CLI::App& command, const std::string& name,

@@ -29,6 +29,9 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
                                  const std::string& description);
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, SocketAddress& value,
                                 const std::string& description);
+// Also accepts "none", which makes `value` empty.
+CLI::Option* add_listen_option(CLI::App& command, const std::string& name, SocketAddress& value,
+                               const std::string& description);
 
 CLI::Option* add_text_list_option(CLI::App& command, const std::string& name,
                                   std::vector<std::string>& values, const std::string& description);

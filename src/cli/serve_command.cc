@@ -98,7 +98,7 @@ void add_pool_options(CLI::App& command, ServerOptions& options) {
 
 void add_access_options(CLI::App& command, ServeArguments& arguments) {
   ServerOptions& options = arguments.options;
-  add_address_option(command, "--listen", options.listen_address, "HOST:PORT for RESP clients");
+  add_listen_option(command, "--listen", options.listen_address, "HOST:PORT for RESP clients");
   add_text_option(command, "--socket-path", options.socket_path,
                   "Unix socket in addition to DIR/pagepool.sock")
       ->type_name("PATH");
@@ -109,10 +109,10 @@ void add_access_options(CLI::App& command, ServeArguments& arguments) {
                            "File with the password for all commands");
   add_password_file_option(command, "--control-password-file", options.passwords.control,
                            "File with the password for status and resize only");
-  add_address_option(command, "--metrics-listen", options.metrics_address,
-                     "HOST:PORT for /metrics and /healthz, which need no password");
-  add_address_option(command, "--tls-listen", options.tls_address,
-                     "HOST:PORT for control connections over TLS");
+  add_listen_option(command, "--metrics-listen", options.metrics_address,
+                    "HOST:PORT for /metrics and /healthz, which need no password");
+  add_listen_option(command, "--tls-listen", options.tls_address,
+                    "HOST:PORT for control connections over TLS");
   add_text_option(command, "--tls-certificate-file", options.tls_files.certificate_path,
                   "PEM certificate chain for --tls-listen")
       ->type_name("FILE");

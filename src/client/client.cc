@@ -123,7 +123,7 @@ Failure convert_error_reply(const std::string& text) {
   ErrorCode code = ErrorCode::kInvalidArgument;
   if (word == "BUSY" || word == "REFUSED" || word == "ROLLEDBACK") {
     code = ErrorCode::kBusy;
-  } else if (word == "NOAUTH" || word == "NOPERM" || word == "WRONGPASS") {
+  } else if (word == "NOAUTH" || word == "NOPERM" || word == "WRONGPASS" || word == "DENIED") {
     code = ErrorCode::kPermissionDenied;
   } else if (word == "CONFLICT") {
     code = ErrorCode::kConflict;

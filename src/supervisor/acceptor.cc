@@ -17,9 +17,29 @@ Acceptor::Acceptor(EventLoop& loop, ConnectionRouter& router, AttachedHandles& h
                    const ServerState& server)
     : loop_(loop), router_(router), handles_(handles), server_(server) {}
 
-Status Acceptor::watch_tcp_listener(const FileDescriptor& listener, AccessLevel access_level) {
-  return watch_listener(listener, [this, access_level](FileDescriptor socket) {
-    add_connection(std::move(socket), access_level);
+Status Acceptor::watch_listeners(const Listeners& listeners, const ServerOptions& options) {
+  for (const FileDescriptor& socket : listeners.unix_sockets) {
+    PAGEPOOL_TRY(watch_unix_listener(socket));
+  }
+  if (listeners.tls_socket.is_valid()) {
+    PAGEPOOL_TRY(watch_tls_proxy(listeners.tls_proxy_sockets.local_end));
+  }
+  if (!listeners.tcp_socket.is_valid()) return {};
+  return watch_tcp_listener(listeners.tcp_socket, options);
+}
+
+Status Acceptor::watch_tcp_listener(const FileDescriptor& listener, const ServerOptions& options) {
+  if (options.passwords.is_any_set()) {
+    return watch_listener(listener, [this](FileDescriptor socket) {
+      add_connection(std::move(socket), AccessLevel::kNone);
+    });
+  }
+  authorizer_.emplace(loop_, options.socket_group_id, [this](FileDescriptor socket) {
+    add_connection(std::move(socket), AccessLevel::kFull);
+  });
+  return watch_listener(listener, [this](FileDescriptor socket) {
+    if (!has_spare_descriptors()) return refuse_connection(socket, kDescriptorLimitText);
+    authorizer_->authorize_connection(std::move(socket));
   });
 }
 
@@ -83,6 +103,7 @@ void Acceptor::classify_socket(int descriptor) {
 
 std::uint32_t Acceptor::get_max_worker_count() const {
   return count_possible_workers(router_.get_connection_count() + silent_sockets_.size() +
+                                (authorizer_ ? authorizer_->get_descriptor_count() : 0) +
                                 handles_.get_handle_count() *
                                     AttachedHandles::kDescriptorsPerHandle);
 }

@@ -5,6 +5,8 @@
 
 #include "supervisor/attached_handles.h"
 #include "supervisor/connection_router.h"
+#include "supervisor/listeners.h"
+#include "supervisor/peer_authorizer.h"
 
 namespace pagepool {
 
@@ -14,18 +16,18 @@ class Acceptor {
   Acceptor(EventLoop& loop, ConnectionRouter& router, AttachedHandles& handles,
            const ServerState& server);
 
-  // The listeners must outlive this object.
-  Status watch_tcp_listener(const FileDescriptor& listener, AccessLevel access_level);
-  // Whoever can open a Unix socket can map the pool, so its connections need no password.
-  Status watch_unix_listener(const FileDescriptor& listener);
-
-  // Receives the plain-text sockets of the TLS proxy.
-  Status watch_tls_proxy(const FileDescriptor& proxy_socket);
+  // `listeners` must outlive this object.
+  Status watch_listeners(const Listeners& listeners, const ServerOptions& options);
 
   // Returns the largest worker count that the descriptor limit allows beside the current clients.
   [[nodiscard]] std::uint32_t get_max_worker_count() const;
 
  private:
+  Status watch_tcp_listener(const FileDescriptor& listener, const ServerOptions& options);
+  // Whoever can open a Unix socket can map the pool, so its connections need no password.
+  Status watch_unix_listener(const FileDescriptor& listener);
+  // Receives the plain-text sockets of the TLS proxy.
+  Status watch_tls_proxy(const FileDescriptor& proxy_socket);
   Status watch_listener(const FileDescriptor& listener,
                         std::function<void(FileDescriptor)> handler);
   void add_connection(FileDescriptor socket, AccessLevel access_level);
@@ -42,6 +44,7 @@ class Acceptor {
   ConnectionRouter& router_;
   AttachedHandles& handles_;
   const ServerState& server_;
+  std::optional<PeerAuthorizer> authorizer_;  // For a TCP listener without a password.
   std::vector<EventLoop::Watch> listener_watches_;
   std::unordered_map<int, SilentSocket> silent_sockets_;  // By descriptor.
 };

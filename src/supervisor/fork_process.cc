@@ -1,5 +1,6 @@
 #include "supervisor/fork_process.h"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -7,11 +8,14 @@
 #include <cerrno>
 #include <climits>
 #include <csignal>
+#include <cstdio>
 #include <system_error>
 #include <thread>
 
 #include "base/log.h"
 #include "platform/clock.h"
+#include "platform/file_descriptor.h"
+#include "platform/kernel_files.h"
 
 namespace pagepool {
 namespace {
@@ -31,6 +35,16 @@ Status close_other_descriptors(std::vector<int> kept_descriptors) {
   return {};
 }
 
+// Gives up a tenth of the inherited protection from the OOM killer, which then prefers a child to
+// the supervisor: a child is replaced, whereas the supervisor's death ends the instance.
+void reduce_oom_protection() {
+  constexpr const char* kPath = "/proc/self/oom_score_adj";
+  const int adjustment = find_number<int>(read_optional_file(kPath), "").value_or(0);
+  if (adjustment >= 0) return;
+  const FileDescriptor file(::open(kPath, O_WRONLY | O_CLOEXEC));
+  ::dprintf(file.get(), "%d", adjustment - adjustment / 10);
+}
+
 // noexcept: unwinding would run the destructors of the supervisor's objects in the child.
 Status run_child(const ProcessDefinition& definition, int parent_pid, int parent_thread_id,
                  int log_descriptor) noexcept {
@@ -44,6 +58,7 @@ Status run_child(const ProcessDefinition& definition, int parent_pid, int parent
   kept_descriptors.push_back(log_descriptor);
   PAGEPOOL_TRY(close_other_descriptors(std::move(kept_descriptors)));
   ::prctl(PR_SET_NAME, ("pp:" + definition.name).c_str());
+  reduce_oom_protection();
   // A terminal sends SIGINT to the whole process group, and the supervisor handles it.
   std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, SIG_DFL);

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "platform/clock.h"
+#include "platform/socket_owner.h"
 
 namespace pagepool {
 namespace {
@@ -42,6 +43,15 @@ Result<FileDescriptor> listen_on_tcp(const SocketAddress& address, std::string_v
   return socket;
 }
 
+Status check_peer_identification(const FileDescriptor& listener) {
+  const Status status = check_socket_owner_support(listener.get());
+  if (status) return {};
+  return make_error(status.error().code,
+                    "--listen without a password needs CONFIG_INET_DIAG and AF_NETLINK to identify "
+                    "a client's user: {}; add --password-file, or use --listen none",
+                    status.error().message);
+}
+
 std::filesystem::path resolve_path(const std::string& path) {
   std::error_code error;
   return std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
@@ -55,7 +65,10 @@ bool is_socket_in_data_directory(const ServerOptions& options) {
 }  // namespace
 
 Status Listeners::open_outside_data_directory(const ServerOptions& options) {
-  PAGEPOOL_ASSIGN(tcp_socket, listen_on_tcp(options.listen_address, "--listen"));
+  if (!options.listen_address.host.empty()) {
+    PAGEPOOL_ASSIGN(tcp_socket, listen_on_tcp(options.listen_address, "--listen"));
+    if (!options.passwords.is_any_set()) PAGEPOOL_TRY(check_peer_identification(tcp_socket));
+  }
   if (!options.metrics_address.host.empty()) {
     PAGEPOOL_ASSIGN(metrics_socket, listen_on_tcp(options.metrics_address, "--metrics-listen"));
   }

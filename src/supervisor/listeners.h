@@ -23,9 +23,9 @@ class Listeners {
 
   void close_sockets();
 
-  FileDescriptor tcp_socket;
   std::vector<FileDescriptor> unix_sockets;
-  FileDescriptor metrics_socket;  // This and the following are invalid unless configured.
+  FileDescriptor tcp_socket;  // This and the following are invalid unless configured.
+  FileDescriptor metrics_socket;
   FileDescriptor tls_socket;
   SocketPair tls_proxy_sockets;  // The proxy passes its connections through the remote end.
 

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/units.h"
+#include "supervisor/signals.h"
 
 namespace pagepool {
 namespace {
@@ -19,7 +20,7 @@ constexpr int kPipeCapacityBytes = kMiB;
 volatile std::sig_atomic_t supervisor_pid = 0;
 
 void handle_continue_signal(int /*signal_number*/) {
-  if (::getppid() != supervisor_pid) ::alarm(1);
+  if (::getppid() != supervisor_pid) terminate_process_after(std::chrono::seconds(1));
 }
 
 // Discards `text` if stderr fails.

@@ -68,6 +68,7 @@ Status validate_access(const ServerOptions& options) {
                       "--password-file and --control-password-file contain the same password, "
                       "which would give control clients access to pages; use different ones");
   }
+  if (options.listen_address.host.empty()) return {};
   PAGEPOOL_ASSIGN(const bool is_loopback, is_loopback_address(options.listen_address));
   if (is_loopback) return {};
   return make_error(ErrorCode::kInvalidArgument,

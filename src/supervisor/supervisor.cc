@@ -1,10 +1,5 @@
 #include "supervisor/supervisor.h"
 
-#include <sys/signalfd.h>
-
-#include <cerrno>
-#include <csignal>
-
 #include "access/write_fence.h"
 #include "base/failpoint.h"
 #include "base/log.h"
@@ -17,6 +12,8 @@
 #include "supervisor/orphaned_processes.h"
 #include "supervisor/resource_limits.h"
 #include "supervisor/roles.h"
+#include "supervisor/service_manager.h"
+#include "supervisor/signals.h"
 #include "supervisor/stall_monitor.h"
 
 namespace pagepool {
@@ -27,8 +24,6 @@ constexpr Duration kFlushTimeout = std::chrono::milliseconds(500);
 // A process in uninterruptible sleep can outlast this. The next start waits for its file locks.
 constexpr Duration kExitTimeout = std::chrono::seconds(10);
 
-void exit_successfully(int /*signal_number*/) { ::_exit(0); }
-
 // Otherwise a data file could get descriptor 2, and log records would be written into it.
 void open_standard_descriptors() {
   FileDescriptor null_device;
@@ -36,17 +31,6 @@ void open_standard_descriptors() {
     std::ignore = null_device.release();
     null_device.reset(::open("/dev/null", O_RDWR));
   } while (null_device.is_valid() && null_device.get() <= STDERR_FILENO);
-}
-
-Result<FileDescriptor> open_signal_descriptor() {
-  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the children's exits.
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD}) ::sigaddset(&signals, signal_number);
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  FileDescriptor descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
-  if (!descriptor.is_valid()) return make_system_error(errno, "cannot create a signalfd");
-  return descriptor;
 }
 
 // The kernel chooses the port of an address with port 0.
@@ -96,25 +80,14 @@ class Supervisor {
       PAGEPOOL_TRY(processes_.get_first_failure());
     }
     Acceptor acceptor(loop_, router_, handles_, server_);
-    PAGEPOOL_TRY(watch_listeners(acceptor));
+    PAGEPOOL_TRY(acceptor.watch_listeners(listeners_, options_));
     log_readiness();
+    notify_service_manager("READY=1");
     while (!is_stopping_) {
       server_.max_worker_count.store(acceptor.get_max_worker_count());
       run_iteration(kMaxWatchdogInterval);
     }
     return {};
-  }
-
-  Status watch_listeners(Acceptor& acceptor) const {
-    for (const FileDescriptor& socket : listeners_.unix_sockets) {
-      PAGEPOOL_TRY(acceptor.watch_unix_listener(socket));
-    }
-    if (listeners_.tls_socket.is_valid()) {
-      PAGEPOOL_TRY(acceptor.watch_tls_proxy(listeners_.tls_proxy_sockets.local_end));
-    }
-    return acceptor.watch_tcp_listener(listeners_.tcp_socket, options_.passwords.is_any_set()
-                                                                  ? AccessLevel::kNone
-                                                                  : AccessLevel::kFull);
   }
 
   void log_readiness() const {
@@ -126,8 +99,10 @@ class Supervisor {
       log_info("TLS on {}", format_bound_address(options_.tls_address, listeners_.tls_socket));
     }
     const CommittedSize size = shared_.header->barrier.committed.load();
-    log_info("ready on {} and {}: generation {}, pool of {}, {} workers",
-             format_bound_address(options_.listen_address, listeners_.tcp_socket),
+    log_info("ready on {}{}: generation {}, pool of {}, {} workers",
+             listeners_.tcp_socket.is_valid()
+                 ? format_bound_address(options_.listen_address, listeners_.tcp_socket) + " and "
+                 : "",
              options_.instance.paths.get_socket_path(), std::uint64_t{size.generation},
              format_size(size.extent_count * kExtentSizeBytes), options_.worker_count);
   }
@@ -167,9 +142,7 @@ class Supervisor {
   }
 
   void handle_signals() {
-    for (signalfd_siginfo signal{}; ::read(signals_.get(), &signal, sizeof(signal)) > 0;) {
-      is_stopping_ |= signal.ssi_signo != SIGCHLD;
-    }
+    is_stopping_ |= receive_stop_signal(signals_);
     for (const SlotIndex index : processes_.reap_children()) hangup_slots_.push_back(index);
   }
 
@@ -183,6 +156,7 @@ class Supervisor {
   // Every process can be killed at any instruction, so a clean stop needs no cooperation from them.
   void stop_processes() {
     listeners_.close_sockets();
+    notify_service_manager("STOPPING=1");
     processes_.kill_children(
         [](std::string_view name) { return name == get_role_name(Role::kWorker); });
     WriteFence fence(shared_, waker_);
@@ -232,8 +206,7 @@ class Supervisor {
 
 Status run_server(const ServerOptions& options) {
   // The start-up is safe against a crash at any point, and has no children yet.
-  std::signal(SIGTERM, exit_successfully);
-  std::signal(SIGINT, exit_successfully);
+  set_startup_signal_actions();
   open_standard_descriptors();
   PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
   PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));
