@@ -1,7 +1,12 @@
 #include "platform/memory_limits.h"
 
+#include <fcntl.h>
 #include <sched.h>
+#include <unistd.h>
 
+#include <array>
+
+#include "platform/file_descriptor.h"
 #include "platform/kernel_files.h"
 #include "platform/shared_memory.h"
 #include "platform/text_file.h"
@@ -11,6 +16,91 @@ namespace {
 
 std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) {
   return left - std::min(left, right);
+}
+
+struct MemoryCgroups {
+  std::string cache_key;
+  CgroupChain memory;
+  CgroupChain hugetlb;
+};
+
+// /proc/self/mountinfo has thousands of lines on a host with containers, so it is parsed again only
+// after this process has moved to another cgroup.
+const MemoryCgroups& find_memory_cgroups(const std::string& root_directory) {
+  thread_local MemoryCgroups cgroups;
+  std::string cache_key = root_directory + read_optional_file(root_directory + "/proc/self/cgroup");
+  if (cache_key != cgroups.cache_key) {
+    cgroups = {std::move(cache_key), find_cgroup_chain(root_directory, "memory"),
+               find_cgroup_chain(root_directory, "hugetlb")};
+  }
+  return cgroups;
+}
+
+// Parses a list such as "0-2,5".
+std::vector<std::uint32_t> parse_node_list(std::string_view text) {
+  std::vector<std::uint32_t> nodes;
+  for (const std::string_view range : split_text(text, ',')) {
+    const auto first_node = find_number<std::uint32_t>(range, "");
+    // Without a hyphen, npos + 1 is 0.
+    const auto last_node = find_number<std::uint32_t>(range.substr(range.find('-') + 1), "");
+    if (!first_node || !last_node) continue;
+    for (std::uint32_t node = *first_node; node <= *last_node; ++node) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// Returns the effective cpuset.mems, or an empty list on a kernel without cpusets.
+std::vector<std::uint32_t> read_cpuset_nodes(const std::string& root_directory) {
+  constexpr std::string_view kKey = "Mems_allowed_list:";
+  const std::string status = read_optional_file(root_directory + "/proc/self/status");
+  for (const std::string_view line : split_text(status, '\n')) {
+    if (line.starts_with(kKey)) return parse_node_list(line.substr(kKey.size()));
+  }
+  return {};
+}
+
+// Returns the nodes of an MPOL_BIND policy, or an empty list: every other policy falls back to
+// other nodes. Unlike get_mempolicy(), numa_maps resolves relative node numbers, and the default
+// seccomp profile of a container allows it.
+std::vector<std::uint32_t> read_policy_nodes(const std::string& root_directory) {
+  // The kernel walks the page tables of each mapping that is read, so this reads only the first
+  // line, such as "55d0c0a00000 bind=static:0-1 file=...". It also has the policy of the process.
+  std::array<char, 128> buffer{};
+  const FileDescriptor file(
+      ::open((root_directory + "/proc/self/numa_maps").c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid() || ::read(file.get(), buffer.data(), buffer.size() - 1) < 0) return {};
+  const auto fields = split_text(buffer.data(), ' ');
+  if (fields.size() < 2 || !fields[1].starts_with("bind")) return {};
+  return parse_node_list(fields[1].substr(fields[1].find(':') + 1));
+}
+
+std::vector<std::uint32_t> find_excluded_nodes(const std::string& root_directory) {
+  std::vector<std::uint32_t> nodes =
+      parse_node_list(read_optional_file(root_directory + "/sys/devices/system/node/has_memory"));
+  if (nodes.size() < 2) return {};
+  const std::array restrictions = {read_cpuset_nodes(root_directory),
+                                   read_policy_nodes(root_directory)};
+  std::erase_if(nodes, [&](std::uint32_t node) {
+    return std::ranges::all_of(restrictions, [node](const auto& allowed_nodes) {
+      return allowed_nodes.empty() || std::ranges::count(allowed_nodes, node) != 0;
+    });
+  });
+  return nodes;
+}
+
+std::string get_node_directory(const std::string& root_directory, std::uint32_t node) {
+  return fmt::format("{}/sys/devices/system/node/node{}", root_directory, node);
+}
+
+// Returns an upper bound of the node's part of MemAvailable: the kernel's reserves are included.
+std::uint64_t read_node_available_bytes(const std::string& root_directory, std::uint32_t node) {
+  const std::string meminfo =
+      read_optional_file(get_node_directory(root_directory, node) + "/meminfo");
+  std::uint64_t available_kib = 0;
+  for (const char* name : {"MemFree", "Active(file)", "Inactive(file)", "KReclaimable"}) {
+    available_kib += find_number(meminfo, fmt::format("Node {} {}:", node, name)).value_or(0);
+  }
+  return available_kib * kKiB;
 }
 
 std::optional<std::uint64_t> read_memory_headroom(const std::string& directory, bool is_version_1) {
@@ -44,6 +134,12 @@ void read_hugetlb_limits(const std::string& root_directory, const CgroupChain& c
   };
   limits.hugetlb_free_bytes =
       subtract_saturating(read_bytes("free_hugepages"), read_bytes("resv_hugepages"));
+  for (const std::uint32_t node : limits.excluded_numa_nodes) {
+    const auto page_count = read_number(get_node_directory(root_directory, node) +
+                                        "/hugepages/hugepages-2048kB/free_hugepages");
+    limits.hugetlb_free_bytes =
+        subtract_saturating(limits.hugetlb_free_bytes, page_count.value_or(0) * kHugePageSizeBytes);
+  }
   limits.hugetlb_available_bytes =
       limits.hugetlb_free_bytes +
       subtract_saturating(read_bytes("nr_overcommit_hugepages"), read_bytes("surplus_hugepages"));
@@ -71,18 +167,23 @@ Result<MemoryLimits> read_memory_limits(const std::string& root_directory) {
   const std::optional<std::uint64_t> available_kib = find_number(meminfo, "MemAvailable:");
   if (!available_kib) return make_error(ErrorCode::kIo, "{} has no MemAvailable", meminfo_path);
   MemoryLimits limits{.host_available_bytes = *available_kib * kKiB,
-                      .pressure_percent = read_pressure(root_directory + "/proc/pressure/memory")};
+                      .pressure_percent = read_pressure(root_directory + "/proc/pressure/memory"),
+                      .excluded_numa_nodes = find_excluded_nodes(root_directory)};
+  for (const std::uint32_t node : limits.excluded_numa_nodes) {
+    limits.host_available_bytes = subtract_saturating(
+        limits.host_available_bytes, read_node_available_bytes(root_directory, node));
+  }
 
-  const CgroupChain chain = find_cgroup_chain(root_directory, "memory");
-  for (const std::string& directory : chain.directories) {
-    const auto headroom_bytes = read_memory_headroom(directory, chain.is_version_1);
+  const MemoryCgroups& cgroups = find_memory_cgroups(root_directory);
+  for (const std::string& directory : cgroups.memory.directories) {
+    const auto headroom_bytes = read_memory_headroom(directory, cgroups.memory.is_version_1);
     if (!headroom_bytes) continue;
     limits.cgroup_available_bytes =
         std::min(*headroom_bytes, limits.cgroup_available_bytes.value_or(UINT64_MAX));
     limits.pressure_percent =
         std::max(limits.pressure_percent, read_pressure(directory + "/memory.pressure"));
   }
-  read_hugetlb_limits(root_directory, find_cgroup_chain(root_directory, "hugetlb"), limits);
+  read_hugetlb_limits(root_directory, cgroups.hugetlb, limits);
   return limits;
 }
 

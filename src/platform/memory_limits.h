@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -15,7 +16,8 @@ struct MemoryLimits {
     return std::min(host_available_bytes, cgroup_available_bytes.value_or(UINT64_MAX));
   }
 
-  std::uint64_t host_available_bytes = 0;  // Free or reclaimable without swapping.
+  // Free or reclaimable without swapping, on the NUMA nodes from which this process may allocate.
+  std::uint64_t host_available_bytes = 0;
   // The least headroom of this process's cgroup and its ancestors, if any of them has a limit.
   std::optional<std::uint64_t> cgroup_available_bytes;
   // 2 MiB hugetlb pages that are allocated and unused; they are not in `host_available_bytes`.
@@ -25,6 +27,8 @@ struct MemoryLimits {
   std::uint64_t hugetlb_available_bytes = 0;
   // The share of the last 10 s in which a task waited for memory, if the kernel reports it.
   std::optional<double> pressure_percent;
+  // The NUMA nodes with memory that cpuset.mems or the memory policy excludes.
+  std::vector<std::uint32_t> excluded_numa_nodes;
 };
 
 // Reads /proc and /sys, for cgroup v1 or v2. Tests pass a `root_directory` that contains both.

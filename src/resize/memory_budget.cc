@@ -1,5 +1,7 @@
 #include "resize/memory_budget.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "layout/frame.h"
@@ -18,6 +20,12 @@ std::uint64_t estimate_page_tables(PageBacking backing, std::uint64_t size_bytes
       backing == PageBacking::kSmallPages ? 4 * kKiB : kHugePageSizeBytes;
   const std::uint64_t copy_count = backing == PageBacking::kHugetlb ? 1 : process_count;
   return size_bytes / bytes_per_entry * kEntryBytes * copy_count;
+}
+
+std::string describe_excluded_nodes(const MemoryLimits& limits) {
+  if (limits.excluded_numa_nodes.empty()) return "";
+  return fmt::format(" (cpuset.mems or the memory policy excludes NUMA node {})",
+                     fmt::join(limits.excluded_numa_nodes, ","));
 }
 
 }  // namespace
@@ -46,10 +54,11 @@ Status check_pool_memory(const InstanceConfig& config, const MemoryLimits& limit
     const std::uint64_t frame_bytes = extent_count * config.extent_size_bytes;
     if (frame_bytes > limits.hugetlb_available_bytes) {
       return make_error(ErrorCode::kResourceExhausted,
-                        "{} of hugetlb pages are required, but {} are available; raise "
+                        "{} of hugetlb pages are required, but {} are available{}; raise "
                         "vm.nr_overcommit_hugepages or the cgroup's hugetlb limit, or request a "
                         "smaller size",
-                        format_size(frame_bytes), format_size(limits.hugetlb_available_bytes));
+                        format_size(frame_bytes), format_size(limits.hugetlb_available_bytes),
+                        describe_excluded_nodes(limits));
     }
     required_bytes -= std::min(frame_bytes, limits.hugetlb_free_bytes);
   }
@@ -58,9 +67,10 @@ Status check_pool_memory(const InstanceConfig& config, const MemoryLimits& limit
   const bool is_cgroup_limit = limits.get_available_bytes() < limits.host_available_bytes;
   return make_error(ErrorCode::kResourceExhausted,
                     "{} of memory are required, including a reserve and page tables for {} "
-                    "processes, but the {} has {} available; {}{} or request a smaller size",
+                    "processes, but the {} has {} available{}; {}{} or request a smaller size",
                     format_size(required_bytes), process_count, is_cgroup_limit ? "cgroup" : "host",
                     format_size(limits.get_available_bytes()),
+                    is_cgroup_limit ? "" : describe_excluded_nodes(limits),
                     config.pool_backing == PageBacking::kSmallPages ? "enable huge pages, " : "",
                     is_cgroup_limit ? "raise the cgroup's limit" : "free memory");
 }

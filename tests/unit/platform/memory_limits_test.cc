@@ -65,5 +65,58 @@ TEST_F(MemoryLimitsTest, HugetlbCountsFreeAndSurplusPagesWithinTheCgroupLimit) {
   EXPECT_EQ(read_limits().hugetlb_available_bytes, 4 * kMiB);
 }
 
+TEST_F(MemoryLimitsTest, MountsAreParsedAgainOnlyAfterAMoveToAnotherCgroup) {
+  write_file("proc/self/cgroup", "0::/first\n");
+  write_file("proc/self/mountinfo", "30 1 0:2 / /old rw - cgroup2 cgroup2 rw\n");
+  write_file("old/first/memory.max", "1000\n");
+  EXPECT_EQ(read_limits().cgroup_available_bytes, 1000);
+  write_file("proc/self/mountinfo", "30 1 0:2 / /new rw - cgroup2 cgroup2 rw\n");
+  write_file("old/first/memory.max", "2000\n");
+  EXPECT_EQ(read_limits().cgroup_available_bytes, 2000);
+  write_file("proc/self/cgroup", "0::/second\n");
+  write_file("new/second/memory.max", "3000\n");
+  EXPECT_EQ(read_limits().cgroup_available_bytes, 3000);
+}
+
+// Nodes 0, 1, 2 and 5 each have 2 MiB available and one free hugetlb page.
+class NumaLimitsTest : public MemoryLimitsTest {
+ protected:
+  NumaLimitsTest() {
+    write_file("sys/devices/system/node/has_memory", "0-2,5\n");
+    write_file("sys/kernel/mm/hugepages/hugepages-2048kB/free_hugepages", "4\n");
+    for (const int node : {0, 1, 2, 5}) {
+      const std::string directory = fmt::format("sys/devices/system/node/node{}/", node);
+      write_file(directory + "meminfo",
+                 fmt::format("Node {0} MemTotal: 9000 kB\nNode {0} MemFree:   1024 kB\n"
+                             "Node {0} Active(file): 512 kB\nNode {0} Inactive(file): 384 kB\n"
+                             "Node {0} Shmem: 700 kB\nNode {0} KReclaimable: 128 kB\n",
+                             node));
+      write_file(directory + "hugepages/hugepages-2048kB/free_hugepages", "1\n");
+    }
+  }
+
+  MemoryLimits read_restricted_limits(const std::string& cpuset_nodes, const std::string& policy) {
+    write_file("proc/self/status", "Mems_allowed:\tff\nMems_allowed_list:\t" + cpuset_nodes + "\n");
+    write_file("proc/self/numa_maps", "55d0c0a00000 " + policy + " file=/bind:2 N0=1\n");
+    return read_limits();
+  }
+};
+
+TEST_F(NumaLimitsTest, CpusetExcludesTheMemoryAndHugetlbPagesOfOtherNodes) {
+  EXPECT_EQ(read_restricted_limits("0-2,5", "default").get_available_bytes(), 8 * kMiB);
+  const MemoryLimits limits = read_restricted_limits("1,5", "default");
+  EXPECT_EQ(limits.excluded_numa_nodes, (std::vector<std::uint32_t>{0, 2}));
+  EXPECT_EQ(limits.get_available_bytes(), 4 * kMiB);
+  EXPECT_EQ(limits.hugetlb_available_bytes, 4 * kMiB);
+}
+
+TEST_F(NumaLimitsTest, OnlyABindPolicyExcludesNodes) {
+  EXPECT_EQ(read_restricted_limits("0-2,5", "bind:0-2").get_available_bytes(), 6 * kMiB);
+  EXPECT_EQ(read_restricted_limits("0-1", "bind=static:1,5").get_available_bytes(), 2 * kMiB);
+  for (const char* policy : {"interleave:0-1", "prefer:1", "prefer (many):0-1", "local"}) {
+    EXPECT_EQ(read_restricted_limits("0-2,5", policy).get_available_bytes(), 8 * kMiB) << policy;
+  }
+}
+
 }  // namespace
 }  // namespace pagepool

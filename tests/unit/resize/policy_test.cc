@@ -92,6 +92,8 @@ TEST(MemoryBudgetTest, NamesTheLimitThatRefuses) {
   EXPECT_EQ(get_error(kTransparentHugePages, {5 * kGiB}), "");
   EXPECT_THAT(get_error(kTransparentHugePages, {4 * kGiB}), HasSubstr("host has 4 GiB"));
   EXPECT_THAT(get_error(kTransparentHugePages, {9 * kGiB, kGiB}), HasSubstr("cgroup has 1 GiB"));
+  EXPECT_THAT(get_error(kTransparentHugePages, {.excluded_numa_nodes = {1, 3}}),
+              HasSubstr("excludes NUMA node 1,3"));
   EXPECT_THAT(get_error(kSmallPages, {15 * kGiB}), HasSubstr("enable huge pages"));
   EXPECT_THAT(get_error(kHugetlb, {9 * kGiB, {}, 0, kGiB}), HasSubstr("nr_overcommit_hugepages"));
   EXPECT_THAT(get_error(kHugetlb, {kGiB, {}, 0, 4 * kGiB}), HasSubstr("host has 1 GiB"));
