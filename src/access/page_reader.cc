@@ -13,9 +13,6 @@
 namespace pagepool {
 namespace {
 
-// A pin fails if every frame stays held or pinned for this long.
-constexpr Duration kMaxFrameShortage = std::chrono::seconds(2);
-
 alignas(kBlockSizeBytes) constexpr std::array<std::byte, kMaxPageSizeBytes> kZeroPage{};
 
 }  // namespace
@@ -29,8 +26,7 @@ std::string describe_read_error(const ReadResult& result) {
       return "the stored page does not match its checksum; write the page again or restore a "
              "backup";
     case ErrorCode::kResourceExhausted:
-      return fmt::format("the handle has {} pins, or every frame is pinned; unpin pages first",
-                         kMaxPinCount);
+      return fmt::format("the handle has {} pins; unpin pages first", kMaxPinCount);
     default:
       return "the disk read failed: " + std::generic_category().message(result.system_errno);
   }
@@ -42,6 +38,7 @@ PageReader::PageReader(Participant& participant, const PageFiles& files)
       slot_(participant.get_slot()),
       slot_index_(participant.get_slot_index()),
       page_size_bytes_(shared_.get_config().page_size_bytes),
+      frames_per_extent_(shared_.get_config().get_frame_count(/*extent_count=*/1)),
       page_table_(shared_),
       holder_(participant),
       allocator_(shared_, holder_),
@@ -179,17 +176,21 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
     const Atomic<PageEntry>* entry = page_table_.find_record(key).entry;
     const PageEntry observed = entry == nullptr ? PageEntry() : entry->load();
     if (!observed.is_resident()) [[unlikely]] {
-      result = pin_stored_page(key, page);
+      result = pin_stored_page(key, *pin_index, page);
       continue;
     }
     const FrameIndex frame_index = observed.get_frame().index;
+    if (is_frame_reserved(shared_, frame_index, frames_per_extent_)) [[unlikely]] {
+      result = pin_private_copy(key, *pin_index, page);
+      continue;
+    }
     FrameDescriptor& descriptor = shared_.descriptors[frame_index];
     page = mapping_.get_frame_data(frame_index);
     __builtin_prefetch(page);  // Overlaps the caller's first cache miss with the descriptor's.
     pin.store(frame_index + 1);
     if (!descriptor.may_be_pinned.load()) descriptor.may_be_pinned.store(true);
     const Lsn lsn = descriptor.lsn.load();
-    if (entry->load() == observed) {
+    if (entry->load() == observed && !is_frame_reserved(shared_, frame_index, frames_per_extent_)) {
       record_resident_read(key, descriptor, ReadMode::kCached);
       result = ReadResult{.version = lsn};
     } else {
@@ -198,7 +199,8 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
   }
 }
 
-std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, const std::byte*& page) {
+std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, std::uint32_t pin_index,
+                                                      const std::byte*& page) {
   const std::optional<PageVersion> version = load_stored_version(key);
   if (!version) return std::nullopt;
   if (version->lsn == kUnwrittenLsn) {
@@ -209,13 +211,18 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, const std::by
   Fetch* fetch = fetcher_.demand_page(key, *version, /*should_cache=*/true);
   if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
   if (fetch->code != ErrorCode::kOk) return consume_fetch(*fetch, ReadMode::kCached);
-  const bool is_cached = cache_fetch(*fetch, kPrefetchedUsageCount);
-  if (!is_cached && get_time() - fetch->finish_time < kMaxFrameShortage) {
-    fetcher_.schedule_retry();
-    return ReadResult{ErrorCode::kBusy};
-  }
+  if (!cache_fetch(*fetch, kPrefetchedUsageCount)) return pin_private_copy(key, pin_index, page);
   fetcher_.release_fetch(*fetch);
-  return is_cached ? std::nullopt : std::optional(ReadResult{ErrorCode::kResourceExhausted});
+  return std::nullopt;
+}
+
+ReadResult PageReader::pin_private_copy(PageKey key, std::uint32_t pin_index,
+                                        const std::byte*& page) {
+  private_copies_.resize(pinned_pages_.size());
+  AlignedBuffer& copy = private_copies_[pin_index];
+  if (copy.get_bytes().empty()) copy = AlignedBuffer(page_size_bytes_);
+  page = copy.get_bytes().data();
+  return read_page(key, copy.get_bytes().data());
 }
 
 bool PageReader::unpin_page(const std::byte* page) {

@@ -47,8 +47,9 @@ class PageReader {
   [[nodiscard]] ReadResult read_page(PageKey key, std::byte* destination,
                                      ReadMode mode = ReadMode::kCached);
 
-  // Sets `page` to the page's bytes, which stay unchanged until unpin_page(), across steps. A
-  // participant has at most kMaxPinCount pins.
+  // Sets `page` to the page's bytes, which stay unchanged until unpin_page(), across steps. They
+  // are a private copy if the frame is reserved for writes. A participant has at most kMaxPinCount
+  // pins.
   [[nodiscard]] ReadResult pin_page(PageKey key, const std::byte*& page);
 
   // Returns false if `page` is not pinned. It needs no step.
@@ -74,7 +75,10 @@ class PageReader {
   // These return nothing if the entry has changed, so that the caller starts again.
   [[nodiscard]] std::optional<ReadResult> read_stored_page(PageKey key, std::byte* destination,
                                                            ReadMode mode);
-  [[nodiscard]] std::optional<ReadResult> pin_stored_page(PageKey key, const std::byte*& page);
+  [[nodiscard]] std::optional<ReadResult> pin_stored_page(PageKey key, std::uint32_t pin_index,
+                                                          const std::byte*& page);
+  [[nodiscard]] ReadResult pin_private_copy(PageKey key, std::uint32_t pin_index,
+                                            const std::byte*& page);
   [[nodiscard]] ReadResult consume_fetch(Fetch& fetch, ReadMode mode);
   bool cache_fetch(Fetch& fetch, std::uint8_t usage_count);
   void record_resident_read(PageKey key, FrameDescriptor& descriptor, ReadMode mode);
@@ -85,11 +89,13 @@ class PageReader {
   ProcessSlot& slot_;
   SlotIndex slot_index_;
   std::uint32_t page_size_bytes_;
+  FrameIndex frames_per_extent_;
   PageTable page_table_;
   FrameHolder holder_;
   FrameAllocator allocator_;
   PageFetcher fetcher_;
   std::vector<const std::byte*> pinned_pages_;  // By pin index; null if unused.
+  std::vector<AlignedBuffer> private_copies_;   // By pin index; allocated at the first use.
 };
 
 }  // namespace pagepool

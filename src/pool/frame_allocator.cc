@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pool/free_frames.h"
+#include "pool/pins.h"
 
 namespace pagepool {
 namespace {
@@ -41,9 +42,11 @@ std::optional<FrameReference> FrameAllocator::allocate_frame(PageEntry current_e
   }
   const bool is_protected =
       current_entry.is_resident() || was_evicted_recently(current_entry, frame_count);
+  pin_scan_budget_ = std::min(pin_scan_budget_ + 1, kMaxPinScanBudget);
   std::optional<FrameReference> frame = claim_free_frame(frame_count);
   if (!frame) frame = evict_from_probation(frame_count);
   if (!frame) frame = evict_protected(frame_count);
+  if (!frame && pin_scan_budget_ == 0) frame = evict_from_first_extent();
   if (!frame) return std::nullopt;
   reset_hints(frame->index, usage_count);
   if (!is_protected) put_on_probation(frame->index, frame_count);
@@ -86,9 +89,18 @@ bool FrameAllocator::is_on_probation(FrameIndex index, FrameIndex frame_count) c
          shared_.probation_ring[probation_index].load() == index + 1;
 }
 
+std::optional<FrameReference> FrameAllocator::claim_frame(FrameIndex index,
+                                                          std::uint32_t eviction_stamp) {
+  const std::optional<FrameReference> frame = holder_.claim_frame(index, eviction_stamp);
+  if (!frame && pin_scan_budget_ != 0 && shared_.descriptors[index].may_be_pinned.load()) {
+    --pin_scan_budget_;
+  }
+  return frame;
+}
+
 std::optional<FrameReference> FrameAllocator::claim_frame_if_free(FrameIndex index) {
   if (shared_.descriptors[index].status.load().state != FrameState::kFree) return std::nullopt;
-  return holder_.claim_frame(index);
+  return claim_frame(index);
 }
 
 std::optional<FrameReference> FrameAllocator::claim_free_frame(FrameIndex frame_count) {
@@ -102,7 +114,8 @@ std::optional<FrameReference> FrameAllocator::claim_free_frame(FrameIndex frame_
 }
 
 std::optional<FrameReference> FrameAllocator::evict_from_probation(FrameIndex frame_count) {
-  for (std::uint32_t attempt = 0; attempt < kMaxCandidateCount; ++attempt) {
+  for (std::uint32_t attempt = 0; attempt < kMaxCandidateCount && pin_scan_budget_ != 0;
+       ++attempt) {
     const auto [tail, head] = load_probation_range(state_);
     if (head - tail < get_probation_count(frame_count)) break;
     // The clock hand does not move meanwhile, so the tail finds the free frames that have no hint.
@@ -116,8 +129,7 @@ std::optional<FrameReference> FrameAllocator::evict_from_probation(FrameIndex fr
     // Hits soon after a miss say little about later ones, so they earn no turn of the clock hand.
     reset_hints(index, /*usage_count=*/0);
     if (was_used) continue;
-    if (auto frame = holder_.claim_frame(index, get_eviction_stamp(head, frame_count)))
-      return frame;
+    if (auto frame = claim_frame(index, get_eviction_stamp(head, frame_count))) return frame;
   }
   return std::nullopt;
 }
@@ -126,7 +138,7 @@ std::optional<FrameReference> FrameAllocator::evict_protected(FrameIndex frame_c
   const std::uint64_t selective_count = std::min<std::uint64_t>(
       kMaxSelectiveCandidateCount, std::uint64_t{frame_count} * (kMaxClockTurnCount + 1));
   const std::uint64_t candidate_count = selective_count + std::min(kMaxCandidateCount, frame_count);
-  for (std::uint32_t attempt = 0; attempt < candidate_count; ++attempt) {
+  for (std::uint32_t attempt = 0; attempt < candidate_count && pin_scan_budget_ != 0; ++attempt) {
     const FrameIndex index =
         get_interleaved_index(state_.clock_hand.fetch_add(1) % frame_count, frame_count);
     FrameDescriptor& descriptor = shared_.descriptors[index];
@@ -136,6 +148,22 @@ std::optional<FrameReference> FrameAllocator::evict_protected(FrameIndex frame_c
         descriptor.usage_count.store_release(std::min(usage_count, kMaxClockTurnCount) - 1);
         continue;
       }
+    }
+    if (const auto frame = claim_frame(index)) return frame;
+  }
+  return std::nullopt;
+}
+
+std::optional<FrameReference> FrameAllocator::evict_from_first_extent() {
+  const FrameIndex frame_count = shared_.get_config().get_frame_count(/*extent_count=*/1);
+  for (std::uint32_t attempt = 0; attempt < frame_count; ++attempt) {
+    // This also moves the clock hand past a run of pinned frames.
+    const FrameIndex index =
+        get_interleaved_index(state_.clock_hand.fetch_add(1) % frame_count, frame_count);
+    // Concurrent pins can leave the flag on both frames of a pair, although one is not pinned.
+    if (shared_.descriptors[index].may_be_pinned.load() &&
+        !is_frame_reserved(shared_, index, frame_count)) {
+      continue;
     }
     if (const auto frame = holder_.claim_frame(index)) return frame;
   }

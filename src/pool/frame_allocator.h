@@ -24,17 +24,22 @@ class FrameAllocator {
       : shared_(shared), state_(shared.header->allocator), holder_(holder) {}
 
   // Claims a frame for the page whose entry is `current_entry`, and sets its usage count. Fails
-  // after a bounded search if all frames are held or pinned.
+  // after a bounded search if the frames that are not pinned are held.
   [[nodiscard]] std::optional<FrameReference> allocate_frame(PageEntry current_entry);
 
   // Claims a protected frame without evicting a page. Fails if no frame is free.
   [[nodiscard]] std::optional<FrameReference> allocate_free_frame(std::uint8_t usage_count);
 
  private:
+  static constexpr std::uint32_t kMaxPinScanBudget = 16;
+
+  [[nodiscard]] std::optional<FrameReference> claim_frame(FrameIndex index,
+                                                          std::uint32_t eviction_stamp = 0);
   [[nodiscard]] std::optional<FrameReference> claim_frame_if_free(FrameIndex index);
   [[nodiscard]] std::optional<FrameReference> claim_free_frame(FrameIndex frame_count);
   [[nodiscard]] std::optional<FrameReference> evict_from_probation(FrameIndex frame_count);
   [[nodiscard]] std::optional<FrameReference> evict_protected(FrameIndex frame_count);
+  [[nodiscard]] std::optional<FrameReference> evict_from_first_extent();
   void reset_hints(FrameIndex index, std::uint8_t usage_count);
   void put_on_probation(FrameIndex index, FrameIndex frame_count);
   [[nodiscard]] bool is_on_probation(FrameIndex index, FrameIndex frame_count) const;
@@ -43,6 +48,9 @@ class FrameAllocator {
   const SharedState& shared_;
   AllocatorState& state_;
   FrameHolder& holder_;
+  // How many more pinned frames a search may try; each costs a scan of all slots. An allocation
+  // adds 1. At 0, the frame comes from the first extent, where pins are avoided without a scan.
+  std::uint32_t pin_scan_budget_ = kMaxPinScanBudget;
 };
 
 // Counts a hit for the eviction policy. Returns false for the first read of a prefetched page.

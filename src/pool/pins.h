@@ -13,6 +13,22 @@ namespace pagepool {
       .pins[pin_index % kPinsPerGroup];
 }
 
+// No shrink removes the first extent. Its frames form pairs, and at most one frame of a pair is
+// pinned, so the largest write finds enough frames whatever the number of pins and the pool's size.
+// A pinning process sets its frame's `may_be_pinned`, and keeps the pin only if this then returns
+// false. Of two processes that pin the two frames, at least one observes the other's flag.
+[[nodiscard]] inline bool is_frame_reserved(const SharedState& shared, FrameIndex index,
+                                            FrameIndex frames_per_extent) {
+  if (index >= frames_per_extent) [[likely]] {
+    return false;
+  }
+  const FrameIndex pair_count = frames_per_extent / 2;
+  return shared.descriptors[index < pair_count ? index + pair_count : index - pair_count]
+      .may_be_pinned.load();
+}
+
+static_assert(kExtentSizeBytes / kMaxPageSizeBytes / 2 >= kMaxWritePageCount);
+
 // Returns the slots that pin a frame in [first_index, end_index), without duplicates. Once no entry
 // references those frames, an empty result is final.
 [[nodiscard]] std::vector<SlotIndex> find_pinning_slots(const SharedState& shared,
