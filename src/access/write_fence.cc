@@ -46,7 +46,7 @@ bool may_have_orphaned_writes(const SharedState& shared) {
 
 Lsn request_checkpoint(const SharedState& shared, const Waker& waker) {
   const Lsn lsn = shared.header->log.published_lsn.load();
-  shared.header->log.requested_tail_lsn.store_maximum(lsn);
+  shared.header->log.requested_checkpoint_lsn.store_maximum(lsn);
   waker.wake_service(ServiceId::kCheckpointer);
   return lsn;
 }

@@ -35,8 +35,9 @@ class WriteFence {
 // requests of its channel are done.
 [[nodiscard]] bool may_have_orphaned_writes(const SharedState& shared);
 
-// Forces a checkpoint of every write completed so far. It is done once LogState::tail_lsn reaches
-// the returned LSN, and has failed if LogState::failed_checkpoint_count increases first.
+// Forces a checkpoint of every write completed so far. It is done once
+// LogState::checkpointed_lsn reaches the returned LSN, and has failed if
+// LogState::failed_checkpoint_count increases first.
 Lsn request_checkpoint(const SharedState& shared, const Waker& waker);
 
 }  // namespace pagepool

@@ -5,7 +5,6 @@
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
-#include "base/log.h"
 #include "checkpoint/checksum_snapshot.h"
 #include "pool/log_index.h"
 #include "pool/volume_table.h"
@@ -22,25 +21,33 @@ constexpr std::uint32_t kMaxNeighborCount = kPagesPerOperation / 2;
 
 }  // namespace
 
-CheckpointRound::CheckpointRound(Participant& participant, PageReader& reader,
-                                 LogReadAhead& log_reader, VolumeFileWriter& writer,
-                                 EarlyCheckpoints& early_checkpoints, Lsn first_lsn, Lsn end_lsn)
-    : participant_(participant),
-      shared_(participant.get_shared_state()),
+CheckpointRound::CheckpointRound(const CheckpointContext& context, Lsn first_lsn, Lsn end_lsn)
+    : shared_(context.shared),
       page_table_(shared_),
-      reader_(reader),
-      log_reader_(log_reader),
-      writer_(writer),
-      early_checkpoints_(early_checkpoints),
+      reader_(context.reader),
+      copier_(context.copier),
+      log_reader_(context.log_reader),
+      writer_(context.writer),
+      early_checkpoints_(context.early_checkpoints),
+      goal_(context.goal),
       first_lsn_(first_lsn),
       end_lsn_(end_lsn) {
   const LogIndex log_index(shared_);
   for (Lsn lsn = first_lsn; lsn < end_lsn; ++lsn) {
     const PageKey key = log_index.get_key(lsn);
-    if (key.volume_id != 0 && !early_checkpoints.contains(lsn)) pages_.push_back({key, lsn});
+    if (key.volume_id != 0 && !early_checkpoints_.contains(lsn) &&
+        (goal_.includes_lsn(first_lsn) || !log_index.is_superseded(lsn))) {
+      pages_.push_back({key, lsn});
+    }
   }
-  std::sort(pages_.begin(), pages_.end(),
-            [](const DirtyPage& left, const DirtyPage& right) { return left.key < right.key; });
+  std::ranges::sort(pages_, [](const DirtyPage& left, const DirtyPage& right) {
+    return left.key != right.key ? left.key < right.key : left.lsn > right.lsn;
+  });
+  pages_.erase(std::unique(pages_.begin(), pages_.end(),
+                           [](const DirtyPage& left, const DirtyPage& right) {
+                             return left.key == right.key;
+                           }),
+               pages_.end());
   PageKey previous_block{};
   for (const DirtyPage& page : pages_) {
     const PageKey block{page.key.volume_id,
@@ -98,9 +105,12 @@ void CheckpointRound::update_early_checkpoints() {
   for (const Lsn lsn : early_lsns_) early_checkpoints_.add_image(lsn);
 }
 
-bool CheckpointRound::is_newest_version(const DirtyPage& page) const {
-  return page_table_.load_lsn(page.key) == page.lsn &&
-         check_page_key(shared_, page.key) == ErrorCode::kOk;
+// Returns the version that the round must write for `page`, if any.
+std::optional<Lsn> CheckpointRound::find_due_lsn(const DirtyPage& page) const {
+  const Lsn lsn = page_table_.load_lsn(page.key);
+  const bool is_due = (lsn == page.lsn || goal_.needs_successor(first_lsn_, lsn)) &&
+                      check_page_key(shared_, page.key) == ErrorCode::kOk;
+  return is_due ? std::optional(lsn) : std::nullopt;
 }
 
 bool CheckpointRound::advance(const CheckpointPace& pace) {
@@ -135,7 +145,7 @@ bool CheckpointRound::advance_once(const CheckpointPace& pace) {
     return true;
   }
   if (!has_pages) return false;
-  if (!is_newest_version(pages_[next_page_index_])) {
+  if (!find_due_lsn(pages_[next_page_index_])) {
     ++next_page_index_;
     return true;
   }
@@ -164,59 +174,42 @@ bool CheckpointRound::is_copied(PageKey key) const {
   return block != copied_pages_.end() && block->second.test(key.page_number % kChecksumsPerBlock);
 }
 
+bool CheckpointRound::copy_from_log_window(const DirtyPage& page, std::span<const std::byte> image,
+                                           std::span<std::byte> destination) const {
+  if (image.empty()) return false;
+  std::memcpy(destination.data(), image.data(), destination.size());
+  return page_table_.load_version(page.key) == PageVersion{page.lsn, compute_crc32c(destination)};
+}
+
+// A round writes no page twice, because the older write could reach the disk last.
 CheckpointRound::CopyResult CheckpointRound::copy_page(const DirtyPage& page,
                                                        std::span<std::byte> destination) {
-  if (!is_newest_version(page)) return CopyResult::kSkipped;
-  if (!page.is_in_log_order) return read_page(page, destination);
-  const std::optional<std::span<const std::byte>> image = log_reader_.read_image(page.lsn);
-  if (!image) return CopyResult::kPending;
-  if (image->empty()) return read_page(page, destination);
-  std::memcpy(destination.data(), image->data(), destination.size());
-  if (page_table_.load_version(page.key) != PageVersion{page.lsn, compute_crc32c(destination)}) {
-    return read_page(page, destination);
-  }
-  mark_copied(page.key);
-  return CopyResult::kCopied;
-}
-
-CheckpointRound::CopyResult CheckpointRound::read_page(const DirtyPage& page,
-                                                       std::span<std::byte> destination) {
-  const ReadResult result = reader_.read_page(page.key, destination.data(), ReadMode::kMaintenance);
-  if (result.is_pending()) return CopyResult::kPending;
-  const std::uint32_t checksum = page_table_.load_version(page.key).checksum;
-  if (!is_newest_version(page)) return CopyResult::kSkipped;
-  if (result.code == ErrorCode::kCorruption) {
-    // The new checksum, stored without its page, keeps the older version from being served.
-    mark_copied(page.key);
-    return CopyResult::kSkipped;
-  }
-  if (result.code != ErrorCode::kOk) {
-    error_ =
-        make_system_error(result.system_errno, "cannot read the log at lsn={}", page.lsn).value();
-    return CopyResult::kPending;
-  }
-  if (compute_crc32c(destination) != checksum) {
-    // A stray store has damaged the frame. Once it is evicted, the next round reads the log.
-    if (const PageEntry entry = page_table_.load_entry(page.key); entry.is_resident()) {
-      FrameHolder holder(participant_);
-      if (holder.claim_frame(entry.get_frame().index)) holder.free_held_frames();
+  const std::optional<Lsn> lsn = find_due_lsn(page);
+  if (!lsn || is_copied(page.key)) return CopyResult::kSkipped;
+  if (page.is_in_log_order) {
+    const std::optional<std::span<const std::byte>> image = log_reader_.read_image(page.lsn);
+    if (!image) return CopyResult::kPending;
+    if (copy_from_log_window(page, *image, destination)) {
+      mark_copied(page.key);
+      return CopyResult::kCopied;
     }
-    error_ = make_system_error(EBADMSG, "the cached copy of volume_id={} page_number={} is damaged",
-                               page.key.volume_id, page.key.page_number)
-                 .value();
-    return CopyResult::kPending;
   }
+  using enum PageCopier::Outcome;
+  const Result<PageCopier::Outcome> outcome = copier_.copy_page(page.key, *lsn, destination);
+  if (!outcome) error_ = outcome.error();
+  if (!outcome || *outcome == kPending) return CopyResult::kPending;
+  if (*outcome == kSuperseded)
+    return find_due_lsn(page) ? CopyResult::kPending : CopyResult::kSkipped;
   mark_copied(page.key);
-  return CopyResult::kCopied;
+  return *outcome == kCopied ? CopyResult::kCopied : CopyResult::kSkipped;
 }
 
-// Returns the page if it is cached, and a later round would have to write it. A round writes no
-// page twice, because the older write could reach the disk last.
+// Returns the page if it is cached, and a later round would have to write it.
 std::optional<CheckpointRound::DirtyPage> CheckpointRound::find_later_page(PageKey key) const {
   if (!page_table_.load_entry(key).is_resident()) return std::nullopt;
   const Lsn lsn = page_table_.load_lsn(key);
   if (lsn < end_lsn_ || lsn >= shared_.header->log.published_lsn.load() ||
-      early_checkpoints_.contains(lsn) || is_copied(key)) {
+      early_checkpoints_.contains(lsn)) {
     return std::nullopt;
   }
   return DirtyPage{key, lsn};

@@ -7,13 +7,26 @@
 #include <vector>
 
 #include "access/page_reader.h"
+#include "checkpoint/checkpoint_goal.h"
 #include "checkpoint/early_checkpoints.h"
 #include "checkpoint/log_read_ahead.h"
+#include "checkpoint/page_copier.h"
 #include "checkpoint/volume_file_writer.h"
 #include "pool/page_table.h"
 #include "storage/checksum_file.h"
 
 namespace pagepool {
+
+// The parts of the checkpointer that outlive a round.
+struct CheckpointContext {
+  const SharedState& shared;
+  PageReader& reader;
+  PageCopier& copier;
+  LogReadAhead& log_reader;
+  VolumeFileWriter& writer;
+  EarlyCheckpoints& early_checkpoints;
+  const CheckpointGoal& goal;
+};
 
 // How much a round may do now.
 struct CheckpointPace {
@@ -27,9 +40,7 @@ struct CheckpointPace {
 // error the next round simply does the same work again.
 class CheckpointRound {
  public:
-  CheckpointRound(Participant& participant, PageReader& reader, LogReadAhead& log_reader,
-                  VolumeFileWriter& writer, EarlyCheckpoints& early_checkpoints, Lsn first_lsn,
-                  Lsn end_lsn);
+  CheckpointRound(const CheckpointContext& context, Lsn first_lsn, Lsn end_lsn);
 
   // Returns true if it stopped only to keep the step short.
   bool advance(const CheckpointPace& pace);
@@ -53,11 +64,12 @@ class CheckpointRound {
   enum class CopyResult : std::uint8_t { kCopied, kSkipped, kPending };
 
   void choose_page_order(std::span<DirtyPage> volume_pages) const;
-  [[nodiscard]] bool is_newest_version(const DirtyPage& page) const;
+  [[nodiscard]] std::optional<Lsn> find_due_lsn(const DirtyPage& page) const;
   bool advance_once(const CheckpointPace& pace);
   void prefetch_pages();
   [[nodiscard]] CopyResult copy_page(const DirtyPage& page, std::span<std::byte> destination);
-  [[nodiscard]] CopyResult read_page(const DirtyPage& page, std::span<std::byte> destination);
+  [[nodiscard]] bool copy_from_log_window(const DirtyPage& page, std::span<const std::byte> image,
+                                          std::span<std::byte> destination) const;
   [[nodiscard]] std::optional<DirtyPage> find_later_page(PageKey key) const;
   [[nodiscard]] std::uint32_t count_preceding_later_pages(PageKey key) const;
   [[nodiscard]] bool copy_later_page(PageKey key, std::span<std::byte> destination);
@@ -66,13 +78,14 @@ class CheckpointRound {
   bool write_adjacent_pages();
   void write_adjacent_checksum_blocks();
 
-  Participant& participant_;
   const SharedState& shared_;
   PageTable page_table_;
   PageReader& reader_;
+  PageCopier& copier_;
   LogReadAhead& log_reader_;
   VolumeFileWriter& writer_;
   EarlyCheckpoints& early_checkpoints_;
+  const CheckpointGoal& goal_;
   Lsn first_lsn_;
   Lsn end_lsn_;
   std::vector<DirtyPage> pages_;  // By volume, and then as choose_page_order() says.

@@ -37,12 +37,13 @@ class Checkpointer final : public Service {
   Checkpointer(Participant& participant, Waker& waker, const DataPaths& paths,
                const PageFiles& files, std::unique_ptr<IoEngine> read_engine,
                std::unique_ptr<IoEngine> write_engine)
-      : participant_(participant),
-        shared_(participant.get_shared_state()),
+      : shared_(participant.get_shared_state()),
         log_(shared_.header->log),
         waker_(waker),
         paths_(paths),
         reader_(participant, files),
+        copier_(participant, reader_, files,
+                [&waker] { waker.wake_service(ServiceId::kCheckpointer); }),
         log_reader_(shared_, files.log, std::move(read_engine)),
         writer_(paths, std::move(write_engine)),
         volume_manager_(shared_, waker, paths, writer_),
@@ -71,7 +72,8 @@ class Checkpointer final : public Service {
 
  private:
   [[nodiscard]] bool is_forced() const {
-    return log_.requested_tail_lsn.load() > log_.tail_lsn.load();
+    const Lsn tail_lsn = log_.tail_lsn.load();
+    return log_.requested_tail_lsn.load() > tail_lsn || goal_.includes_lsn(tail_lsn);
   }
 
   // Unless forced, the checkpointer follows the log's head at a fixed distance. Its write rate is
@@ -92,6 +94,8 @@ class Checkpointer final : public Service {
   Duration advance_checkpoint() {
     const TimePoint now = get_time();
     if (const std::optional<Status> outcome = tail_task_.take_result()) finish_round(*outcome, now);
+    while (goal_.update_progress(log_.tail_lsn.load()))
+      waker_.wake_service(ServiceId::kCoordinator);
     if (tail_task_.is_pending() || now < retry_time_) return kMaxServiceSleep;
 
     const Lsn published_lsn = log_.published_lsn.load();
@@ -133,8 +137,10 @@ class Checkpointer final : public Service {
     while (end_lsn < published_lsn && LogIndex(shared_).get_key(end_lsn) != kBatchStartKey) {
       ++end_lsn;
     }
-    round_ = std::make_unique<CheckpointRound>(participant_, reader_, log_reader_, writer_,
-                                               early_checkpoints_, tail_lsn, end_lsn);
+    round_ =
+        std::make_unique<CheckpointRound>(CheckpointContext{shared_, reader_, copier_, log_reader_,
+                                                            writer_, early_checkpoints_, goal_},
+                                          tail_lsn, end_lsn);
     forced_start_time_ = is_forced() ? std::optional(now) : std::nullopt;
   }
 
@@ -172,12 +178,12 @@ class Checkpointer final : public Service {
     waker_.wake_service(ServiceId::kCoordinator);
   }
 
-  Participant& participant_;
   const SharedState& shared_;
   LogState& log_;
   Waker& waker_;
   const DataPaths& paths_;
   PageReader reader_;
+  PageCopier copier_;
   LogReadAhead log_reader_;
   VolumeFileWriter writer_;
   VolumeManager volume_manager_;
@@ -185,6 +191,7 @@ class Checkpointer final : public Service {
   HotPageLoader hot_page_loader_;
   HotPageSaver hot_page_saver_;
   EarlyCheckpoints early_checkpoints_{shared_.get_config().log_block_count};
+  CheckpointGoal goal_{log_};
   std::unique_ptr<CheckpointRound> round_;
   RoundTimeEstimator estimator_;
   BackgroundTask tail_task_;

@@ -13,8 +13,8 @@ namespace pagepool {
 inline constexpr std::uint32_t kMaxUnpublishedBatchCount = 16;
 inline constexpr std::uint32_t kMaxBatchWriteCount = 256;
 
-// The log index has one element per log block: the key of the page whose newest image starts
-// there, kBatchStartKey, or zeros.
+// The log index has one element per log block: the key of the page whose image starts there,
+// kBatchStartKey, or zeros.
 inline constexpr PageKey kBatchStartKey = {.volume_id = 0, .page_number = 1};
 // The keys in the log index are also counted per segment of this many blocks.
 inline constexpr std::uint32_t kLogSegmentBlockCount = 1024;
@@ -41,8 +41,12 @@ struct LogState {
   // Written by the checkpointer. Every page version below it is in its volume file, and the
   // manifest says so.
   alignas(64) Atomic<Lsn> tail_lsn;
-  // Any process raises this to force a checkpoint up to it.
+  // The wal_writer raises this when it needs log space.
   Atomic<Lsn> requested_tail_lsn;
+  // Any process raises the first. The checkpointer raises the second once each page that was
+  // written below it has that version, or a later one, in its volume file.
+  Atomic<Lsn> requested_checkpoint_lsn;
+  Atomic<Lsn> checkpointed_lsn;
   // The errno value of the last checkpoint round; 0 if it succeeded.
   Atomic<std::int32_t> checkpoint_errno;
   // Not 0 once the wal_writer has stopped all writes because it cannot write the log.

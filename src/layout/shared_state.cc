@@ -23,6 +23,7 @@ std::uint64_t assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.pin_groups, std::uint64_t{config.slot_capacity} * kPinGroupsPerSlot);
   regions.assign_array(state.channels, config.channel_capacity);
   regions.assign_array(state.log_index, config.log_block_count);
+  regions.assign_array(state.superseded_images, divide_rounding_up(config.log_block_count, 64));
   // The segments of the tail and the head are both partial, and must not share an element.
   regions.assign_array(state.log_segment_page_counts,
                        config.log_block_count / kLogSegmentBlockCount + 3);

@@ -86,6 +86,7 @@ struct SharedState {
   std::span<VolumeNameHashes> volume_name_hashes;
   std::span<VolumeNameBucket> volume_name_buckets;
   std::span<Atomic<PageKey>> log_index;
+  std::span<Atomic<std::uint64_t>> superseded_images;  // One bit per element of `log_index`.
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
   std::span<Atomic<std::uint64_t>> access_samples;  // PageKeyHash; bit 0 is set for a write.
   std::span<Atomic<FrameIndex>> free_ring;

@@ -7,6 +7,7 @@ namespace pagepool {
 void LogIndex::add_batch(Lsn lsn, Lsn next_lsn) {
   for (Lsn position = lsn; position < next_lsn; ++position) {
     get_element(position).store_release(position == lsn ? kBatchStartKey : PageKey{});
+    if (is_superseded(position)) toggle_superseded(position);
     if (position % kLogSegmentBlockCount == 0) get_segment_page_count(position).store_release(0);
   }
 }
@@ -18,8 +19,8 @@ void LogIndex::add_page(PageKey key, Lsn lsn) {
 }
 
 void LogIndex::remove_page(Lsn lsn) {
-  if (lsn < shared_.header->log.tail_lsn.load() || get_key(lsn).volume_id == 0) return;
-  get_element(lsn).store_release({});
+  if (lsn < shared_.header->log.tail_lsn.load() || !is_newest_image(lsn)) return;
+  toggle_superseded(lsn);
   get_segment_page_count(lsn).add_as_owner(-1);
 }
 
@@ -28,7 +29,7 @@ std::uint64_t LogIndex::count_dirty_pages() const {
   Lsn lsn = shared_.header->log.tail_lsn.load();
   std::int64_t page_count = 0;
   for (; lsn < end_lsn && lsn % kLogSegmentBlockCount != 0; ++lsn) {
-    if (get_key(lsn).volume_id != 0) ++page_count;
+    if (is_newest_image(lsn)) ++page_count;
   }
   for (; lsn < end_lsn; lsn += kLogSegmentBlockCount) {
     page_count += get_segment_page_count(lsn).load();

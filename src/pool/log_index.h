@@ -23,11 +23,23 @@ class LogIndex {
 
   // Returns the element for a position in [tail_lsn, published_lsn).
   [[nodiscard]] PageKey get_key(Lsn lsn) const { return get_element(lsn).load(); }
+  [[nodiscard]] bool is_superseded(Lsn lsn) const {
+    const std::uint64_t index = lsn % shared_.log_index.size();
+    return (shared_.superseded_images[index / 64].load() >> index % 64 & 1) != 0;
+  }
 
   // Counts the pages whose newest version is in the log and not in their volume file.
   [[nodiscard]] std::uint64_t count_dirty_pages() const;
 
  private:
+  [[nodiscard]] bool is_newest_image(Lsn lsn) const {
+    return get_key(lsn).volume_id != 0 && !is_superseded(lsn);
+  }
+  void toggle_superseded(Lsn lsn) {
+    const std::uint64_t index = lsn % shared_.log_index.size();
+    Atomic<std::uint64_t>& word = shared_.superseded_images[index / 64];
+    word.store_release(word.load() ^ std::uint64_t{1} << index % 64);
+  }
   [[nodiscard]] Atomic<PageKey>& get_element(Lsn lsn) const {
     return shared_.log_index[lsn % shared_.log_index.size()];
   }

@@ -15,16 +15,16 @@ class CheckpointWait : public Activity {
         target_lsn_(request_checkpoint(shared, waker)) {}
 
   ActivityState run_step() override {
-    const Lsn tail_lsn = log_.tail_lsn.load();
-    if (tail_lsn >= target_lsn_) return {.is_complete = true};
+    if (log_.checkpointed_lsn.load() >= target_lsn_) return {.is_complete = true};
     if (log_.failed_checkpoint_count.load() != failed_count_) {
       const Error error =
           convert_errno(log_.checkpoint_errno.load(), "the checkpoint failed").value();
       return {.failure = {{ReasonCode::kCheckpointFailed,
                            error.message + "; repair the disk or use --drain-mode log"}}};
     }
+    const Lsn tail_lsn = std::min(log_.tail_lsn.load(), target_lsn_);
     return {.sleep_duration = 4 * kPollInterval,
-            .completed_share = 1.0 * (tail_lsn - first_lsn_) / (target_lsn_ - first_lsn_)};
+            .completed_share = 1.0 * (tail_lsn - first_lsn_) / (target_lsn_ + 1 - first_lsn_)};
   }
 
  private:

@@ -24,8 +24,9 @@ std::optional<FaultRule> parse_fault_rule(std::istream& input) {
   FaultRule rule;
   rule.operation = parse_name<FileOperation>(input, {"read", "write", "sync", "allocate"});
   input >> rule.path_pattern;
-  rule.action = parse_name<FaultAction>(input, {"delay", "delay_reply", "throttle", "fail",
-                                                "fail_slowly", "tear", "misplace", "cut_power"});
+  rule.action =
+      parse_name<FaultAction>(input, {"delay", "delay_reply", "throttle", "fail", "fail_slowly",
+                                      "fail_at", "tear", "misplace", "cut_power"});
   input >> rule.argument >> rule.skip_count >> rule.max_fire_count;
   return input ? std::optional(rule) : std::nullopt;
 }

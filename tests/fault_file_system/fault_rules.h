@@ -20,6 +20,7 @@ enum class FaultAction : std::uint8_t {
   kThrottle,    // Bytes per second for all matching operations together.
   kFail,        // The errno. A failed sync discards the file's unsynced data.
   kFailSlowly,  // Milliseconds that each operation, one at a time, takes to fail with EIO.
+  kFailAt,      // An offset. The operations that include it fail with EIO.
   kTear,        // Bytes of a write that are stored. It reports success, so 0 drops the write.
   kMisplace,    // Bytes that are added to the offset.
   kCutPower,    // The seed of a power loss during the operation.

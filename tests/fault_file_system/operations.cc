@@ -50,6 +50,10 @@ int run_with_faults(FileOperation operation, const OpenFile& file, Access access
     case kFailSlowly:
       rules.wait_for_delay(*rule, access.size_bytes);
       return -EIO;
+    case kFailAt:
+      return static_cast<std::size_t>(rule->argument - access.offset_bytes) < access.size_bytes
+                 ? -EIO
+                 : execute(access);
     case kTear:
       access.size_bytes = std::min<std::size_t>(access.size_bytes, rule->argument);
       execute(access);

@@ -142,7 +142,7 @@ CommandResult run_pool_checkpoint(Request& request) {
     state = {.step_index = failure_count + 1,
              .operand = request_checkpoint(environment.shared, environment.waker)};
   }
-  if (log.tail_lsn.load() >= state.operand) return request.write_ok();
+  if (log.checkpointed_lsn.load() >= state.operand) return request.write_ok();
   if (failure_count < state.step_index) return CommandStatus::kPolling;
   return make_error(ErrorCode::kIo,
                     "the checkpoint failed: {}; the pages remain durable in the log",

@@ -1,0 +1,76 @@
+#include "checkpoint/page_copier.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "pool/volume_table.h"
+
+namespace pagepool {
+namespace {
+
+// A disk that fails half of its reads at random gives this sequence once in 10^19 images.
+constexpr std::uint32_t kMaxFailedReadCount = 32;
+
+}  // namespace
+
+Result<PageCopier::Outcome> PageCopier::copy_page(PageKey key, Lsn lsn,
+                                                  std::span<std::byte> destination) {
+  if (const std::optional<Status> probe = probe_task_.take_result(); probe && !*probe) {
+    failed_read_count_ = 0;
+    return Failure(probe->error());
+  }
+  // The checksum of a version that is being published may still be the previous one.
+  if (probe_task_.is_pending() || lsn >= shared_.header->log.published_lsn.load()) {
+    return Outcome::kPending;
+  }
+  const ReadResult result = reader_.read_page(key, destination.data(), ReadMode::kMaintenance);
+  if (result.is_pending()) return Outcome::kPending;
+  const PageVersion version = page_table_.load_version(key);
+  if (version.lsn != lsn || check_page_key(shared_, key) != ErrorCode::kOk) {
+    return Outcome::kSuperseded;
+  }
+  if (result.code == ErrorCode::kCorruption) return Outcome::kLost;
+  if (result.code != ErrorCode::kOk) return handle_read_error(key, lsn, result.system_errno);
+  if (compute_crc32c(destination) == version.checksum) return Outcome::kCopied;
+
+  // A stray store has damaged the frame. Once it is evicted, the next attempt reads the disk.
+  if (const PageEntry entry = page_table_.load_entry(key); entry.is_resident()) {
+    FrameHolder holder(participant_);
+    if (holder.claim_frame(entry.get_frame().index)) holder.free_held_frames();
+  }
+  return make_system_error(EBADMSG, "the cached copy of volume_id={} page_number={} is damaged",
+                           key.volume_id, key.page_number);
+}
+
+// An unreadable image may become readable again, so it fails checkpoints while the log has room.
+// Then it counts as lost, but only if each failure was followed by a successful read elsewhere.
+Result<PageCopier::Outcome> PageCopier::handle_read_error(PageKey key, Lsn lsn, int system_errno) {
+  const LogState& log = shared_.header->log;
+  const std::uint64_t block_count = shared_.get_config().log_block_count;
+  const Lsn tail_lsn = log.tail_lsn.load();
+  const bool needs_space = log.published_lsn.load() - tail_lsn > block_count * 2 / 3 ||
+                           log.requested_tail_lsn.load() > tail_lsn;
+  const bool is_media_error =
+      system_errno == EIO || system_errno == ENODATA || system_errno == EILSEQ;
+  if (!needs_space || !is_media_error) {
+    return make_system_error(system_errno,
+                             "cannot read the image of volume_id={} page_number={} at lsn={}",
+                             key.volume_id, key.page_number, lsn);
+  }
+  if (std::exchange(unreadable_lsn_, lsn) != lsn) failed_read_count_ = 0;
+  if (++failed_read_count_ > kMaxFailedReadCount) {
+    log_error(
+        "volume_id={} page_number={} is damaged: its image at lsn={} is unreadable, and the log "
+        "needs the space; write the page again or restore a backup",
+        key.volume_id, key.page_number, lsn);
+    return Outcome::kLost;
+  }
+  probe_task_.start(
+      [&log_file = files_.log, block_count] {
+        const AlignedBuffer identity_block(kBlockSizeBytes);
+        return log_file.read_at(block_count * kBlockSizeBytes, identity_block.get_bytes());
+      },
+      wake_);
+  return Outcome::kPending;
+}
+
+}  // namespace pagepool
