@@ -19,6 +19,15 @@ bool is_significant_shrink(std::uint64_t pool_bytes, std::uint64_t target_bytes)
   return target_bytes < pool_bytes - pool_bytes / 10;
 }
 
+// Returns reads per second, or nothing if a restart has reset the counters.
+std::optional<double> compute_read_rate(const HostStatus& previous, const HostStatus& current,
+                                        Duration interval) {
+  const std::uint64_t previous_count = previous.hit_count + previous.miss_count;
+  const std::uint64_t current_count = current.hit_count + current.miss_count;
+  if (current_count < previous_count || interval <= Duration::zero()) return std::nullopt;
+  return static_cast<double>(current_count - previous_count) / to_seconds(interval);
+}
+
 }  // namespace
 
 AutoscalePolicy::AutoscalePolicy(const AutoscaleSettings& settings, std::size_t host_count)
@@ -39,10 +48,10 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
   host.min_bytes = std::min(
       host.max_bytes, clamp_to_host_limits(round_up(settings_.min_pool_bytes, kExtentSizeBytes)));
 
-  const bool is_idle = host.status && host.status->hit_count == status.hit_count &&
-                       host.status->miss_count == status.miss_count;
-  host.demand =
-      estimate_demand(status, is_idle, settings_.target_miss_ratio, host.min_bytes, host.max_bytes);
+  const std::optional<double> reads_per_second =
+      host.status ? compute_read_rate(*host.status, status, now - host.status_time) : std::nullopt;
+  host.demand = estimate_demand(status, reads_per_second, settings_.target_miss_ratio,
+                                host.min_bytes, host.max_bytes);
   // An operator or a second autoscaler may have resized the pool. Their decision, and the time in
   // which this process saw nothing, count as demand for the current size.
   const bool was_resized = host.status && host.status->generation != status.generation;
@@ -55,6 +64,7 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
   if (was_resized) host.cooldown_end = now + settings_.cooldown;
   if (is_under_pressure(status)) host.pressure_hold_end = now + settings_.pressure_hold;
   host.status = status;
+  host.status_time = now;
   host.was_polled = true;
   host.is_reachable = true;
   host.requested_bytes = 0;

@@ -56,6 +56,7 @@ class AutoscalePolicy {
  private:
   struct Host {
     std::optional<HostStatus> status;  // The latest reply.
+    TimePoint status_time;
     bool was_polled = false;
     bool is_reachable = false;
     bool has_request_in_flight = false;

@@ -9,6 +9,7 @@ Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status) try {
   HostStatus host{.instance_id = status.at("instance_id"),
                   .generation = status.at("generation"),
                   .durable_lsn = status.at("durable_lsn"),
+                  .page_size_bytes = status.at("page_size_bytes"),
                   .pool_bytes = status.at("pool_bytes"),
                   .min_pool_bytes = status.at("min_pool_bytes"),
                   .max_pool_bytes = status.at("max_pool_bytes"),

@@ -20,6 +20,7 @@ struct HostStatus {
   std::string instance_id;
   std::uint64_t generation = 0;
   std::uint64_t durable_lsn = 0;
+  std::uint64_t page_size_bytes = 0;
   std::uint64_t pool_bytes = 0;
   std::uint64_t min_pool_bytes = 0;
   std::uint64_t max_pool_bytes = 0;

@@ -8,6 +8,18 @@
 namespace pagepool {
 namespace {
 
+// The curve has enough samples only for the sizes that a steady load reads in about 34 minutes. A
+// larger demand therefore comes from a load that has ended, or from no curve at all.
+constexpr std::chrono::minutes kMaxFillTime(35);
+
+PoolDemand pad_demand(std::uint64_t required_bytes, std::uint64_t min_bytes,
+                      std::uint64_t max_bytes) {
+  const auto clamp_size = [&](std::uint64_t size_bytes) {
+    return std::clamp(round_up(size_bytes, kExtentSizeBytes), min_bytes, max_bytes);
+  };
+  return {clamp_size(required_bytes), clamp_size(required_bytes + required_bytes / 10)};
+}
+
 // Interpolates linearly. An empty pool always misses, and the curve is flat after its last point.
 double estimate_miss_ratio(std::span<const CurvePoint> curve, std::uint64_t pool_bytes) {
   const auto upper = std::ranges::upper_bound(curve, pool_bytes, {}, &CurvePoint::pool_bytes);
@@ -36,29 +48,40 @@ std::uint64_t find_required_bytes(std::span<const CurvePoint> curve, double targ
   return min_bytes;
 }
 
-}  // namespace
-
-PoolDemand estimate_demand(const HostStatus& status, bool is_idle, double target_miss_ratio,
-                           std::uint64_t min_bytes, std::uint64_t max_bytes) {
-  if (is_idle) return {min_bytes, min_bytes, "no page was read since the previous status"};
+PoolDemand estimate_demand_from_curve(const HostStatus& status, double target_miss_ratio,
+                                      std::uint64_t min_bytes, std::uint64_t max_bytes) {
   const std::vector<CurvePoint>& curve = status.miss_ratio_curve;
   if (curve.empty()) {
     const std::uint64_t size_bytes = std::clamp(status.pool_bytes, min_bytes, max_bytes);
     return {size_bytes, size_bytes, "the host has no miss ratio curve yet"};
   }
   const std::uint64_t required_bytes = find_required_bytes(curve, target_miss_ratio, max_bytes);
-  const auto clamp_size = [&](std::uint64_t size_bytes) {
-    return std::clamp(round_up(size_bytes, kExtentSizeBytes), min_bytes, max_bytes);
-  };
   const auto describe_size = [&](std::uint64_t size_bytes) {
     return fmt::format("{:.2f}% at {}", estimate_miss_ratio(curve, size_bytes) * 100,
                        format_size(size_bytes));
   };
-  PoolDemand demand{clamp_size(required_bytes), clamp_size(required_bytes + required_bytes / 10)};
+  PoolDemand demand = pad_demand(required_bytes, min_bytes, max_bytes);
   demand.explanation = fmt::format(
       "the estimated miss ratio is {}{} (target {:.2f}%)", describe_size(status.pool_bytes),
       demand.padded_bytes == status.pool_bytes ? "" : " and " + describe_size(demand.padded_bytes),
       target_miss_ratio * 100);
+  return demand;
+}
+
+}  // namespace
+
+PoolDemand estimate_demand(const HostStatus& status, std::optional<double> reads_per_second,
+                           double target_miss_ratio, std::uint64_t min_bytes,
+                           std::uint64_t max_bytes) {
+  PoolDemand demand = estimate_demand_from_curve(status, target_miss_ratio, min_bytes, max_bytes);
+  if (!reads_per_second) return demand;
+  const double fill_bytes =
+      *reads_per_second * to_seconds(kMaxFillTime) * static_cast<double>(status.page_size_bytes);
+  if (fill_bytes >= static_cast<double>(demand.required_bytes)) return demand;
+  demand = pad_demand(static_cast<std::uint64_t>(fill_bytes), min_bytes, demand.padded_bytes);
+  demand.explanation =
+      fmt::format("{:.1f} reads per second fill at most {} in {} min", *reads_per_second,
+                  format_size(demand.required_bytes), kMaxFillTime.count());
   return demand;
 }
 

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 
 #include "base/units.h"
@@ -19,9 +20,10 @@ struct PoolDemand {
 };
 
 // Finds the smallest size from `min_bytes` to `max_bytes` that meets `target_miss_ratio`. If no
-// size does, finds the smallest that is nearly as good as `max_bytes`. An idle host requires the
-// minimum, and one without a curve its current size.
-[[nodiscard]] PoolDemand estimate_demand(const HostStatus& status, bool is_idle,
+// size does, finds the smallest that is nearly as good as `max_bytes`. A host without a curve
+// requires its current size. No host requires more than it can fill at `reads_per_second`.
+[[nodiscard]] PoolDemand estimate_demand(const HostStatus& status,
+                                         std::optional<double> reads_per_second,
                                          double target_miss_ratio, std::uint64_t min_bytes,
                                          std::uint64_t max_bytes);
 

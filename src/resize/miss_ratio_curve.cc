@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <utility>
 
 namespace pagepool {
 namespace {
@@ -50,13 +49,12 @@ void MissRatioCurve::add_sample(std::uint64_t page_hash, bool is_write) {
 void MissRatioCurve::add_reads(double read_count) {
   for (auto& [size, simulation] : simulations_) {
     simulation.expected_read_count += read_count * simulation.sampling_rate;
-    simulation.has_new_reads |= read_count > 0;
   }
 }
 
 void MissRatioCurve::decay_counts() {
   for (auto& [size, simulation] : simulations_) {
-    if (!std::exchange(simulation.has_new_reads, false)) continue;
+    if (simulation.expected_read_count == 0) continue;
     const double factor = std::clamp(kSufficientReadCount / simulation.expected_read_count,
                                      kFastDecayFactor, kSlowDecayFactor);
     simulation.miss_count *= factor;

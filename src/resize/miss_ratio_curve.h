@@ -32,7 +32,7 @@ class MissRatioCurve {
   // Reduces the weight of everything so far. Call it once a second.
   void decay_counts();
 
-  // Returns the sizes that have enough samples, in ascending order.
+  // Returns the sizes that have enough recent samples, in ascending order.
   [[nodiscard]] std::vector<MissRatioPoint> get_points() const;
 
  private:
@@ -42,7 +42,6 @@ class MissRatioCurve {
     MiniatureCache cache;
     double miss_count = 0;
     double expected_read_count = 0;
-    bool has_new_reads = false;
   };
 
   const InstanceConfig& config_;

@@ -21,10 +21,8 @@ void publish_sizing_signals(const SharedState& shared, std::span<const MissRatio
     signals.available_memory_bytes = get_available_pool_memory(shared.get_config(), *limits);
     signals.memory_pressure_percent = limits->pressure_percent;
   }
-  if (!curve.empty()) {  // Otherwise a predecessor's curve is the better estimate.
-    signals.point_count = std::min(curve.size(), signals.miss_ratio_curve.size());
-    std::copy_n(curve.begin(), signals.point_count, signals.miss_ratio_curve.begin());
-  }
+  signals.point_count = std::min(curve.size(), signals.miss_ratio_curve.size());
+  std::copy_n(curve.begin(), signals.point_count, signals.miss_ratio_curve.begin());
   shared.header->resize.sizing_signals.store(signals);
 }
 

@@ -20,6 +20,7 @@ class AutoscalePolicyTest : public ::testing::Test {
     hosts_.push_back({.instance_id = "a",
                       .generation = 1,
                       .durable_lsn = 100,
+                      .page_size_bytes = 8 * kKiB,
                       .pool_bytes = pool_bytes,
                       .min_pool_bytes = 64 * kMiB,
                       .max_pool_bytes = kTiB,
@@ -69,7 +70,7 @@ class AutoscalePolicyTest : public ::testing::Test {
   std::vector<HostStatus> hosts_;
   AutoscalePolicy::TimePoint now_;
   AutoscaleDecision decision_;
-  std::uint64_t reads_per_poll_ = 1000;
+  std::uint64_t reads_per_poll_ = 1'250'000;
   int resize_count_ = 0;
   std::mt19937_64 random_{1};
 };
@@ -145,6 +146,21 @@ TEST_F(AutoscalePolicyTest, HoldsWithoutACurveAndShrinksWhenIdle) {
   reads_per_poll_ = 0;
   run_policy(1h);
   EXPECT_EQ(hosts_[0].pool_bytes, 64 * kMiB);
+}
+
+TEST_F(AutoscalePolicyTest, LowReadRateLimitsTheDemandOfAnOutdatedOrMissingCurve) {
+  add_host(64 * kGiB, 400 * kGiB);
+  add_host(400 * kGiB, 0);
+  hosts_[1].miss_ratio_curve.clear();
+  run_policy(1h);
+  EXPECT_EQ(get_total_bytes(), (220 + 400) * kGiB);
+  reads_per_poll_ = 5000;  // 16 GiB in 35 minutes.
+  run_policy(settings_.shrink_delay + 2 * kPollInterval);
+  for (const HostStatus& host : hosts_) EXPECT_EQ(host.pool_bytes / kGiB, 17);
+  reads_per_poll_ = 10;
+  run_policy(settings_.shrink_delay + 2 * kPollInterval);
+  EXPECT_EQ(get_total_bytes(), 2 * 64 * kMiB);
+  EXPECT_THAT(decision_.explanation, HasSubstr("2.0 reads per second"));
 }
 
 TEST_F(AutoscalePolicyTest, GrowLeavesEnoughMemoryNotToCauseAShrink) {
