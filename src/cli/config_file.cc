@@ -10,6 +10,22 @@ namespace {
 
 constexpr std::string_view kNonBreakingSpace = "\u00a0";
 
+// Returns what an unquoted `value` contains that other programs interpret, or nullptr. Taken
+// literally in a path, it would name a directory that the user did not mean.
+const char* find_ambiguous_syntax(std::string_view value) {
+  if (value.ends_with(';') || value.find(" ;") != std::string_view::npos ||
+      value.find("\t;") != std::string_view::npos) {
+    return "';' does not end a value; start a comment with '#'";
+  }
+  if (value.starts_with('~') || value.starts_with('$')) {
+    return "'~' and variables are not expanded; write the full path";
+  }
+  for (const std::string_view quote : {"\u2018", "\u201c", "\u201d", "\u201e"}) {
+    if (value.starts_with(quote)) return "typographic quotes do not quote a value; remove them";
+  }
+  return nullptr;
+}
+
 // Removes the quotes and the trailing comment.
 Result<std::string> parse_value(std::string_view text) {
   if (const std::string_view quoted = trim_whitespace(text);
@@ -32,6 +48,10 @@ Result<std::string> parse_value(std::string_view text) {
   if (value.starts_with('[') && value.ends_with(']')) {
     return make_error(ErrorCode::kInvalidArgument,
                       "lists are not supported; repeat the key for each value");
+  }
+  if (const char* cause = find_ambiguous_syntax(value)) {
+    return make_error(ErrorCode::kInvalidArgument, "{}, or write \"{}\" for exactly that text",
+                      cause, value);
   }
   return std::string(value);
 }
