@@ -1,7 +1,8 @@
 #include "bench/interrupt.h"
 
 #include <atomic>
-#include <csignal>
+
+#include "platform/exit_signals.h"
 
 namespace pagepool::bench {
 namespace {
@@ -13,8 +14,11 @@ std::atomic<int> received_signal_number;
 void install_interrupt_handler() {
   struct sigaction action {};
   action.sa_handler = [](int signal_number) { received_signal_number = signal_number; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
-  for (const int signal_number : {SIGINT, SIGTERM}) ::sigaction(signal_number, &action, nullptr);
+  for (const int signal_number : list_exit_signals()) {
+    // When a terminal closes, both the shell and the kernel send SIGHUP.
+    action.sa_flags = signal_number == SIGHUP ? SA_RESTART : SA_RESTART | SA_RESETHAND;
+    ::sigaction(signal_number, &action, nullptr);
+  }
 }
 
 Status check_interrupt() {

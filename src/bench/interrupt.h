@@ -4,7 +4,7 @@
 
 namespace pagepool::bench {
 
-// Makes the first SIGINT or SIGTERM end the run in order; a second one ends the process.
+// Makes an exit signal end the run in order. A second SIGINT or SIGTERM ends the process.
 void install_interrupt_handler();
 
 // Fails once such a signal has arrived.

@@ -60,8 +60,7 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
   BenchOptions& options = arguments.options;
   add_address_option(command, "--server", options.server.address,
                      "HOST:PORT or socket path of a running server (default: start one)");
-  add_password_file_option(command, "--password-file", options.server.password,
-                           "File that contains the password of --server");
+  add_password_options(command, options.server);
   add_text_option(command, "--transport", arguments.transport,
                   fmt::format("{}", fmt::join(bench::kTransportNames, "|")));
   add_text_option(command, "--volume", options.volume_name,
@@ -228,9 +227,10 @@ Result<ExitCode> run_bench_command(const BenchArguments& arguments) {
   PAGEPOOL_ASSIGN(const nlohmann::ordered_json report, bench::run_bench(*options));
   const std::string json = format_json(report);
   const std::string summary = bench::format_summary(report);
+  const Status report_status = write_report(std::ios::trunc, json);  // Even if stdout is closed.
   PAGEPOOL_TRY(print_text(arguments.is_json ? json : summary));
   if (arguments.is_json) std::fputs(summary.c_str(), stderr);
-  PAGEPOOL_TRY(write_report(std::ios::trunc, json));
+  PAGEPOOL_TRY(report_status);
   return report.at("passed").get<bool>() ? ExitCode::kSuccess : ExitCode::kError;
 }
 

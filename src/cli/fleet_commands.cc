@@ -1,3 +1,5 @@
+#include <poll.h>
+
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -10,7 +12,7 @@
 #include "fleet/fleet_control.h"
 #include "fleet/hosts_file.h"
 #include "fleet/local_fleet.h"
-#include "fleet/signal_waiter.h"
+#include "supervisor/signals.h"
 
 namespace pagepool {
 namespace {
@@ -112,6 +114,15 @@ void add_autoscale_settings(CLI::App& command, AutoscaleSettings& settings) {
                       "Time for which demand must stay low before a shrink");
 }
 
+void wait_for_stop_signal(const FileDescriptor& signals, std::optional<Duration> timeout) {
+  const auto now = std::chrono::steady_clock::now();
+  const auto deadline = now + std::min(timeout.value_or(Duration::max()),
+                                       std::chrono::steady_clock::time_point::max() - now);
+  while (!receive_stop_signal(signals) && std::chrono::steady_clock::now() < deadline) {
+    std::ignore = wait_for_descriptor(signals.get(), POLLIN, deadline);
+  }
+}
+
 }  // namespace
 
 CommandAction define_fleet_up_command(CLI::App& command) {
@@ -204,12 +215,12 @@ CommandAction define_fleet_autoscale_command(CLI::App& command) {
       return report_usage_error(
           fmt::format("--memory-budget is below --min-pool-size times {} hosts", fleet.size()));
     }
-    const SignalWaiter signals{SIGINT, SIGTERM};
+    PAGEPOOL_ASSIGN(const FileDescriptor signals, open_signal_descriptor());
     const Autoscaler autoscaler(fleet, *options, [&](const AutoscaleEvent& event) {
       // A closed or full stdout is no reason to stop resizing.
       std::ignore = print_text(format_event(event, options->is_json));
     });
-    signals.wait_for_signal(options->duration);
+    wait_for_stop_signal(signals, options->duration);
     return ExitCode::kSuccess;
   };
   return define_fleet_action(command, options->settings.max_concurrent_resizes, run);

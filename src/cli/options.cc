@@ -129,9 +129,15 @@ void add_json_flag(CLI::App& command, bool& is_json) {
   add_flag(command, "--json", is_json, "Print JSON, one value per line");
 }
 
-void add_credential_options(CLI::App& command, ClientOptions& options) {
+void add_password_options(CLI::App& command, ClientOptions& options) {
   add_password_file_option(command, "--password-file", options.password,
                            "File that contains the password");
+  add_flag(command, "--allow-plaintext-password", options.allows_plaintext_password,
+           "Send the password without TLS even to an address other than loopback");
+}
+
+void add_credential_options(CLI::App& command, ClientOptions& options) {
+  add_password_options(command, options);
   add_parsed_option(command, "--tls-ca-file", options.tls_context,
                     "Use TLS, and trust the PEM certificates in this file", load_tls_context)
       ->type_name("FILE");

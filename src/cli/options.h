@@ -54,7 +54,10 @@ CLI::Option* add_password_file_option(CLI::App& command, const std::string& name
 void add_hosts_option(CLI::App& command, std::string& hosts_path);
 void add_json_flag(CLI::App& command, bool& is_json);
 
-// Adds --password-file and --tls-ca-file.
+// Adds --password-file and --allow-plaintext-password.
+void add_password_options(CLI::App& command, ClientOptions& options);
+
+// Adds the password options and --tls-ca-file.
 void add_credential_options(CLI::App& command, ClientOptions& options);
 
 // Adds --server and the credential options.

@@ -1,5 +1,8 @@
 #include "client/client.h"
 
+#include <netdb.h>
+#include <sys/socket.h>
+
 #include <array>
 
 #include "protocol/encoder.h"
@@ -12,7 +15,35 @@ using Clock = std::chrono::steady_clock;
 constexpr int kMaxArrayDepth = 8;
 constexpr std::size_t kMaxReplyBytes = 128 * kMiB;
 
+// A name can resolve differently each time, so the address of the connection decides.
+Status check_connected_transport(ClientOptions options, const FileDescriptor& socket) {
+  if (options.password.empty() || options.address.is_unix()) return {};
+  sockaddr_storage storage{};
+  auto* peer = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size_bytes = sizeof(storage);
+  std::array<char, NI_MAXHOST> host{};
+  if (::getpeername(socket.get(), peer, &size_bytes) != 0 ||
+      ::getnameinfo(peer, size_bytes, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST) != 0) {
+    return make_error(ErrorCode::kUnavailable, "{} reset the connection",
+                      format_socket_address(options.address));
+  }
+  options.address.host = host.data();
+  return check_password_transport(options);
+}
+
 }  // namespace
+
+Status check_password_transport(const ClientOptions& options) {
+  if (options.password.empty() || options.tls_context || options.allows_plaintext_password ||
+      is_loopback_address(options.address).value_or(true)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "the password was not sent, because the connection to {} is not encrypted; use "
+      "TLS (--tls-ca-file) or a tunnel, or pass --allow-plaintext-password on a trusted network",
+      format_socket_address(options.address));
+}
 
 Client::Client(Stream stream, const ClientOptions& options)
     : stream_(std::move(stream)),
@@ -21,7 +52,9 @@ Client::Client(Stream stream, const ClientOptions& options)
 
 Result<Client> Client::connect(const ClientOptions& options) {
   const Clock::time_point deadline = Clock::now() + options.timeout;
+  PAGEPOOL_TRY(check_password_transport(options));
   PAGEPOOL_ASSIGN(FileDescriptor socket, connect_to_address(options.address, options.timeout));
+  PAGEPOOL_TRY(check_connected_transport(options, socket));
   Client client(Stream(std::move(socket)), options);
   if (options.tls_context && !options.address.is_unix()) {
     const Status handshake =

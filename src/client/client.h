@@ -22,7 +22,12 @@ struct ClientOptions {
   std::string password;                         // Sent with AUTH unless it is empty.
   Duration timeout = std::chrono::seconds(10);  // For connecting, and for each command.
   TlsContext tls_context;                       // If set, a TCP connection uses TLS.
+  bool allows_plaintext_password = false;
 };
+
+// Fails with kPermissionDenied if the password would go unencrypted to an address other than
+// loopback, unless the options allow that. A host that cannot be resolved passes.
+Status check_password_transport(const ClientOptions& options);
 
 struct Reply {
   ReplyType type = ReplyType::kNull;

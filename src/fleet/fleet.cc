@@ -17,8 +17,10 @@ Result<Fleet> load_fleet(const std::string& hosts_path, const ClientOptions& sha
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
   Fleet fleet;
-  for (const SocketAddress& address : addresses)
+  for (const SocketAddress& address : addresses) {
     fleet.emplace_back(shared_options).address = address;
+    PAGEPOOL_TRY(check_password_transport(fleet.back()));
+  }
   return fleet;
 }
 

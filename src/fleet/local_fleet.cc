@@ -130,7 +130,7 @@ Result<FileDescriptor> prepare_directory(const std::string& directory,
 
 Status supervise_instances(const LocalFleetOptions& options, const std::string& hosts_path,
                            std::list<Instance>& instances) {
-  const SignalWaiter signals{SIGINT, SIGTERM, SIGCHLD};
+  const SignalWaiter signals;
   for (std::size_t ready_count = 0; ready_count < options.instance_count;) {
     // Each start populates a pool and fills a log with zeros, so only a few run at a time.
     while (instances.size() <
@@ -140,12 +140,12 @@ Status supervise_instances(const LocalFleetOptions& options, const std::string& 
                options.instance_count, format_socket_address(instances.back().address),
                instances.back().process.get_pid());
     }
-    if (is_exit_signal(signals.wait_for_signal(std::chrono::milliseconds(20)))) return {};
+    if (signals.wait_for_exit_signal(std::chrono::milliseconds(20))) return {};
     PAGEPOOL_ASSIGN(ready_count, count_ready_instances(instances));
   }
   PAGEPOOL_TRY(write_hosts_file(hosts_path, instances));
   log_info("all instances are ready; try: pagepool fleet status --hosts {}", hosts_path);
-  while (!is_exit_signal(signals.wait_for_signal())) {
+  while (!signals.wait_for_exit_signal()) {
     instances.remove_if([](Instance& instance) {
       const Status running = check_running(instance);
       if (!running) log_warning("{}", running.error().message);

@@ -22,7 +22,7 @@ struct LocalFleetOptions {
 };
 
 // Starts the instances on loopback, writes the hosts file once all of them answer, and runs until
-// SIGINT or SIGTERM. An instance that exits is reported and not restarted. No instance outlives
+// an exit signal. An instance that exits is reported and not restarted. No instance outlives
 // this process.
 Status run_local_fleet(const LocalFleetOptions& options);
 

@@ -28,7 +28,7 @@ void wait_for_runs(std::vector<ChildProcess>& runs, const SignalWaiter& signals,
     report_progress(fmt::format("{} of {} hosts are under load after {:.0f} s", running_count,
                                 runs.size(),
                                 to_seconds(std::chrono::steady_clock::now() - start_time)));
-    if (is_exit_signal(signals.wait_for_signal(std::chrono::seconds(5)))) {
+    if (signals.wait_for_exit_signal(std::chrono::seconds(5))) {
       for (const ChildProcess& run : runs) run.request_exit();
     }
   }
@@ -41,7 +41,7 @@ Result<std::vector<std::string>> run_soak(
     const std::function<void(const std::string& text)>& report_progress) {
   PAGEPOOL_ASSIGN(const std::vector<SocketAddress> hosts, read_hosts_file(options.hosts_path));
   PAGEPOOL_TRY(create_output_directory(options.output_directory));
-  const SignalWaiter signals{SIGINT, SIGTERM, SIGCHLD};
+  const SignalWaiter signals;
   std::vector<std::string> report_paths;
   std::vector<ChildProcess> runs;
   for (const SocketAddress& host : hosts) {

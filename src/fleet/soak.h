@@ -15,7 +15,7 @@ struct SoakOptions {
 };
 
 // Runs one `pagepool bench` per host, all at once, and returns the paths of their reports in the
-// order of the hosts. A run that could not start leaves no report. SIGINT and SIGTERM end the runs.
+// order of the hosts. A run that could not start leaves no report. An exit signal ends the runs.
 Result<std::vector<std::string>> run_soak(
     const SoakOptions& options,
     const std::function<void(const std::string& text)>& report_progress);

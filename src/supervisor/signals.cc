@@ -52,7 +52,7 @@ bool receive_stop_signal(const FileDescriptor& descriptor) {
     if (number == SIGCHLD) continue;
     const bool is_stop_signal = number == SIGTERM || number == SIGINT;
     log_info("received signal {} ({}) from pid {}: {}", number, ::strsignal(number), signal.ssi_pid,
-             is_stop_signal ? "stopping" : "ignored; SIGTERM stops the server");
+             is_stop_signal ? "stopping" : "ignored; send SIGTERM to stop");
     is_stop_requested |= is_stop_signal;
   }
   return is_stop_requested;

@@ -15,7 +15,7 @@ void set_startup_signal_actions();
 Result<FileDescriptor> open_signal_descriptor();
 
 // Takes the pending signals from that descriptor and logs them. Returns true if one asks the
-// server to stop.
+// process to stop.
 [[nodiscard]] bool receive_stop_signal(const FileDescriptor& descriptor);
 
 // Makes the kernel end the calling process after `timeout`. It is async-signal-safe.
