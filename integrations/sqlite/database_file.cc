@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
+
+#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
@@ -18,7 +21,7 @@ DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name,
     : OpenFile(std::move(handle), volume_name),
       volume_id_(open_volume(volume_name, may_create)),
       lock_(get_handle(), volume_id_),
-      journal_name_(volume_name + "-journal"),
+      journal_name_(volume_name + kSqliteJournalSuffix),
       wal_path_(wal_path) {}
 
 std::uint32_t DatabaseFile::open_volume(const std::string& volume_name, bool may_create) {
@@ -73,11 +76,17 @@ void DatabaseFile::sync_file() {
   get_contents().flush_changes();
 }
 
+void DatabaseFile::sync_transaction(bool has_super_journal) {
+  const std::function<void()> action = std::exchange(after_commit_sync_, {});
+  if (has_super_journal) prepare_spill();
+  sync_file();
+  if (has_super_journal && action) action();
+}
+
 int DatabaseFile::control_file(int opcode, void* argument) {
   switch (opcode) {
-    case SQLITE_FCNTL_SYNC:                      // Sent with synchronous=OFF too.
-      if (argument != nullptr) prepare_spill();  // The transaction has a super-journal.
-      sync_file();
+    case SQLITE_FCNTL_SYNC:  // Sent with synchronous=OFF too.
+      sync_transaction(/*has_super_journal=*/argument != nullptr);
       return SQLITE_OK;
     case SQLITE_FCNTL_BEGIN_ATOMIC_WRITE:
       if (get_contents().has_changes()) return SQLITE_IOERR_BEGIN_ATOMIC;

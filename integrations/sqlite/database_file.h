@@ -33,7 +33,15 @@ class DatabaseFile final : public OpenFile {
   void lower_lock(int level);
   [[nodiscard]] bool is_reserved();
 
-  void set_journal(VolumeFile* journal) { journal_ = journal; }
+  void set_journal(VolumeFile* journal) {
+    journal_ = journal;
+    after_commit_sync_ = {};
+  }
+  // Calls `action` once all pages of the current commit, which has a super-journal, are stored. A
+  // rollback or the closing of the journal cancels the call.
+  void run_after_commit_sync(std::function<void()> action) {
+    after_commit_sync_ = std::move(action);
+  }
   void set_wal(VolumeFile* wal) { wal_ = wal; }
 
   // xShmMap, xShmLock and xShmUnmap.
@@ -44,6 +52,7 @@ class DatabaseFile final : public OpenFile {
  private:
   [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
   void prepare_spill() override;
+  void sync_transaction(bool has_super_journal);
   void refresh_unless_locked();
   void finish_checkpoint();
 
@@ -51,6 +60,7 @@ class DatabaseFile final : public OpenFile {
   DatabaseLock lock_;
   std::string journal_name_;
   VolumeFile* journal_ = nullptr;
+  std::function<void()> after_commit_sync_;
   bool is_in_atomic_write_ = false;
   VolumeFile* wal_ = nullptr;
   std::optional<WalIndex> wal_index_;

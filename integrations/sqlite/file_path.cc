@@ -4,18 +4,13 @@
 
 #include <filesystem>
 
-#include "base/page_key.h"
 #include "sqlite/sqlite_error.h"
+#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
 
 constexpr std::string_view kPathPrefix = "pagepool:";
-// Keeps a database from overwriting a volume of raw pages that has the same name.
-constexpr std::string_view kVolumePrefix = "sqlite.";
-constexpr std::string_view kLongestSuffix = "-mj123456789";  // Of a super-journal.
-constexpr std::size_t kMaxDatabaseNameLength =
-    kMaxVolumeNameLength - kVolumePrefix.size() - kLongestSuffix.size();
 
 }  // namespace
 
@@ -31,11 +26,11 @@ std::string make_full_path(const char* socket_path, const std::string& database_
                                   "ordinary file",
                                   database_name));
   }
-  if (database_name.size() > kMaxDatabaseNameLength ||
+  if (database_name.size() > kMaxSqliteDatabaseNameLength ||
       database_name.find('/') != std::string::npos) {
     throw SqliteError(SQLITE_CANTOPEN,
                       fmt::format("a database name has at most {} bytes and no '/': '{}'",
-                                  kMaxDatabaseNameLength, database_name));
+                                  kMaxSqliteDatabaseNameLength, database_name));
   }
   return fmt::format("{}{}/{}", kPathPrefix, std::filesystem::absolute(socket_path).string(),
                      database_name);
@@ -47,7 +42,7 @@ FilePath parse_full_path(const std::string& path) {
   }
   const std::size_t separator_index = path.rfind('/');
   return {.socket_path = path.substr(kPathPrefix.size(), separator_index - kPathPrefix.size()),
-          .volume_name = std::string(kVolumePrefix) + path.substr(separator_index + 1)};
+          .volume_name = get_sqlite_volume_name(path)};
 }
 
 }  // namespace pagepool::sqlite

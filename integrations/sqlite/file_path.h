@@ -5,8 +5,8 @@
 
 namespace pagepool::sqlite {
 
-// A full path is "pagepool:SOCKET_PATH/NAME". SQLite appends suffixes to it and stores the results
-// in journals without URI parameters, so the path itself has to identify the server.
+// A full path is "pagepool:SOCKET_PATH/NAME". SQLite appends suffixes to it and passes the results
+// without URI parameters, so the path itself has to identify the server.
 struct FilePath {
   std::string socket_path;
   std::string volume_name;

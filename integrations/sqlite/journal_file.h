@@ -17,18 +17,10 @@ class JournalFile final : public OpenFile {
 
  private:
   void finish_super_journal_record(std::uint64_t magic_offset);
+  void store_journal_magic(std::uint64_t magic_offset);
 
   DatabaseFile& database_;
   bool is_read_only_;
-};
-
-// The list of the journals of a transaction that changes several databases.
-class SuperJournalFile final : public OpenFile {
- public:
-  using OpenFile::OpenFile;
-
-  void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
-  void sync_file() override { get_contents().flush_changes(); }
 };
 
 }  // namespace pagepool::sqlite

@@ -1,7 +1,10 @@
 #include "sqlite/thread_handle.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <map>
+#include <system_error>
 
 #include "platform/creation_time.h"
 
@@ -25,6 +28,15 @@ CreationTime get_directory_creation_time(const Handle& handle) {
   return *time;
 }
 
+std::pair<dev_t, ino_t> get_directory_inode(const Handle& handle) {
+  const FileDescriptor directory = open_volume_directory(handle);
+  struct stat status {};
+  if (::fstat(directory.get(), &status) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot identify the volume directory");
+  }
+  return {status.st_dev, status.st_ino};
+}
+
 }  // namespace
 
 FileDescriptor open_volume_directory(const Handle& handle) {
@@ -39,6 +51,13 @@ ThreadHandle::ThreadHandle(const std::string& socket_path) {
   std::weak_ptr<ServerHandles>& entry = (*servers)[socket_path];
   server_ = entry.lock();
   if (!server_) entry = server_ = std::make_shared<ServerHandles>(ServerHandles{socket_path});
+}
+
+const std::string& ThreadHandle::get_socket_path() const { return server_->socket_path; }
+
+bool ThreadHandle::is_same_instance(const std::string& socket_path) {
+  return socket_path == get_socket_path() ||
+         get_directory_inode(*ThreadHandle(socket_path)) == get_directory_inode(**this);
 }
 
 void ThreadHandle::select_handle() {

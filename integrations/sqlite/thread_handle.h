@@ -31,6 +31,10 @@ class ThreadHandle {
   }
   const Handle* operator->() { return &**this; }
 
+  [[nodiscard]] const std::string& get_socket_path() const;
+  // Whether `socket_path` leads to the same data directory. A restored copy is another instance.
+  [[nodiscard]] bool is_same_instance(const std::string& socket_path);
+
  private:
   void select_handle();
 

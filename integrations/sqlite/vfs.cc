@@ -4,6 +4,7 @@
 #include "sqlite/file_path.h"
 #include "sqlite/io_methods.h"
 #include "sqlite/journal_file.h"
+#include "sqlite/super_journal_file.h"
 #include "sqlite/wal_file.h"
 
 SQLITE_EXTENSION_INIT1
@@ -18,7 +19,7 @@ constexpr int kMaxPathBytes = 1024;
 constinit sqlite3_vfs* system_vfs = nullptr;
 
 std::unique_ptr<OpenFile> create_file(const char* full_path, int flags) {
-  const FilePath path = parse_full_path(full_path);
+  const FilePath path = locate_file(full_path);
   if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
     return std::make_unique<DatabaseFile>(ThreadHandle(path.socket_path), path.volume_name,
                                           sqlite3_filename_wal(full_path),
@@ -33,7 +34,7 @@ std::unique_ptr<OpenFile> create_file(const char* full_path, int flags) {
                                      path.volume_name);
   }
   if ((flags & SQLITE_OPEN_SUPER_JOURNAL) != 0) {
-    return std::make_unique<SuperJournalFile>(ThreadHandle(path.socket_path), path.volume_name);
+    return std::make_unique<SuperJournalFile>(path, full_path);
   }
   throw SqliteError(SQLITE_CANTOPEN, "unsupported kind of file: " + path.volume_name);
 }
@@ -57,7 +58,7 @@ int delete_file(sqlite3_vfs* /*vfs*/, const char* full_path, int /*should_sync*/
       throw SqliteError(SQLITE_IOERR_DELETE,
                         "a checkpoint of this connection has failed, so its WAL is kept");
     }
-    const FilePath path = parse_full_path(full_path);
+    const FilePath path = locate_file(full_path);
     VolumeFile(ThreadHandle(path.socket_path), path.volume_name).delete_volume();
     return SQLITE_OK;
   });
@@ -67,7 +68,7 @@ int check_access(sqlite3_vfs* /*vfs*/, const char* path, int flags, int* is_acce
   // PRAGMA temp_store_directory tests an ordinary directory.
   if (!is_full_path(path)) return system_vfs->xAccess(system_vfs, path, flags, is_accessible);
   return convert_exceptions(SQLITE_IOERR_ACCESS, [&] {
-    const FilePath file_path = parse_full_path(path);
+    const FilePath file_path = locate_file(path);
     *is_accessible =
         ThreadHandle(file_path.socket_path)->find_volume(file_path.volume_name) ? 1 : 0;
     return SQLITE_OK;

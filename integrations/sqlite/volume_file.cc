@@ -7,19 +7,11 @@
 
 #include "base/units.h"
 #include "sqlite/sqlite_error.h"
+#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
 
-// The start of page 0. All zeros is an empty file.
-struct FileHeader {
-  bool operator==(const FileHeader&) const = default;
-
-  std::array<char, 16> magic;
-  std::uint64_t size_bytes;
-};
-
-constexpr std::array<char, 16> kMagic = {"pagepool file 1"};
 constexpr std::size_t kMaxChangedPageCount = PAGEPOOL_MAX_BATCH_PAGE_COUNT - 1;  // And page 0.
 constexpr int kMaxAttemptCount = 8;
 
@@ -53,12 +45,13 @@ VolumeFile::Metadata& VolumeFile::get_metadata() {
   if (metadata_) return *metadata_;
   const std::optional<std::uint32_t> volume_id =
       bound_volume_id_ ? bound_volume_id_ : handle_->find_volume(volume_name_);
-  FileHeader header{};
+  SqliteFileHeader header{};
   if (volume_id) std::memcpy(&header, handle_->pin_page(*volume_id, 0).get(), sizeof(header));
-  if (header != FileHeader{} && header.magic != kMagic) {
+  if (header != SqliteFileHeader{} && header.magic != kSqliteFileMagic) {
     throw SqliteError(SQLITE_NOTADB, "volume '" + volume_name_ + "' was not written by this VFS");
   }
-  return metadata_.emplace(Metadata{volume_id, header.size_bytes});
+  return metadata_.emplace(
+      Metadata{volume_id, header.size_bytes, header.names_other_instance != 0});
 }
 
 std::size_t VolumeFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
@@ -132,7 +125,7 @@ void VolumeFile::flush_changes() {
   std::vector<pagepool_page> pages;
   std::vector<std::byte> header_page;
   if (has_new_size_) {
-    const FileHeader header{kMagic, get_size()};
+    const SqliteFileHeader header{kSqliteFileMagic, get_size(), names_other_instance()};
     header_page.resize(page_size_bytes_);
     std::memcpy(header_page.data(), &header, sizeof(header));
     pages.push_back({volume_id, 0, header_page.data()});

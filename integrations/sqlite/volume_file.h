@@ -26,6 +26,10 @@ class VolumeFile {
   [[nodiscard]] bool has_changes() const { return has_new_size_ || !changed_pages_.empty(); }
   [[nodiscard]] std::uint64_t get_size() { return get_metadata().size_bytes; }
 
+  // The field of SqliteFileHeader, which is stored with the next change of the size.
+  [[nodiscard]] bool names_other_instance() { return get_metadata().names_other_instance; }
+  void set_names_other_instance() { get_metadata().names_other_instance = true; }
+
   // Returns how many bytes precede the end of the file, and zeroes the rest of `destination`.
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination);
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source);
@@ -51,6 +55,7 @@ class VolumeFile {
   struct Metadata {
     std::optional<std::uint32_t> volume_id;
     std::uint64_t size_bytes = 0;
+    bool names_other_instance = false;
   };
 
   Metadata& get_metadata();

@@ -1,0 +1,91 @@
+#include "sqlite/super_journal_file.h"
+
+#include <climits>
+
+#include "base/fixed_string.h"
+
+namespace pagepool::sqlite {
+namespace {
+
+// It has no destructor, because atexit handlers may use SQLite.
+struct Recovery {
+  FixedString<PATH_MAX> super_journal_path;  // As it is stored.
+  FixedString<PATH_MAX> socket_path;         // Of the instance that is asked for that file.
+  SuperJournalFile* open_super_journal = nullptr;
+};
+
+constinit thread_local Recovery last_recovery;
+
+FilePath locate_stored_path(ThreadHandle& handle, VolumeFile& contents,
+                            const std::string& stored_path) {
+  FilePath path = parse_full_path(stored_path);
+  // Version 0.1.0 did not set names_other_instance, so a missing database has the same meaning.
+  const std::string database_volume_name = path.volume_name.substr(0, path.volume_name.rfind('-'));
+  if (!contents.names_other_instance() &&
+      (handle->find_volume(database_volume_name) || handle->find_volume(path.volume_name))) {
+    path.socket_path = handle.get_socket_path();
+  }
+  return path;
+}
+
+}  // namespace
+
+void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
+                         const std::string& stored_path) {
+  // After a crash each VFS looks for the other's journals in its own namespace, finds none, and
+  // takes a partial transaction for a committed one.
+  if (!is_full_path(stored_path)) {
+    throw SqliteError(SQLITE_IOERR_WRITE,
+                      "one transaction cannot write to both a pagepool database and a database of "
+                      "another VFS; use separate transactions");
+  }
+  if (!handle.is_same_instance(parse_full_path(stored_path).socket_path)) {
+    contents.set_names_other_instance();
+  }
+}
+
+void begin_recovery(ThreadHandle& handle, VolumeFile& journal,
+                    const std::string& super_journal_path) {
+  last_recovery.socket_path =
+      FixedString<PATH_MAX>(locate_stored_path(handle, journal, super_journal_path).socket_path);
+  last_recovery.super_journal_path = FixedString<PATH_MAX>(super_journal_path);
+}
+
+FilePath locate_file(const std::string& full_path) {
+  FilePath path = parse_full_path(full_path);
+  if (full_path == last_recovery.super_journal_path.get_text()) {
+    path.socket_path = last_recovery.socket_path.get_text();
+  } else if (last_recovery.open_super_journal != nullptr) {
+    path = last_recovery.open_super_journal->locate_journal(full_path);
+  }
+  return path;
+}
+
+SuperJournalFile::SuperJournalFile(const FilePath& location, std::string_view full_path)
+    : OpenFile(ThreadHandle(location.socket_path), location.volume_name) {
+  if (full_path == last_recovery.super_journal_path.get_text()) {
+    last_recovery.open_super_journal = this;
+  }
+}
+
+SuperJournalFile::~SuperJournalFile() {
+  if (last_recovery.open_super_journal == this) last_recovery.open_super_journal = nullptr;
+}
+
+// Each write is the path of one journal and a NUL byte.
+void SuperJournalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+  prepare_stored_path(get_handle(), get_contents(),
+                      {reinterpret_cast<const char*>(source.data()), source.size()});
+  get_contents().write_bytes(offset_bytes, source);
+}
+
+FilePath SuperJournalFile::locate_journal(const std::string& stored_path) {
+  FilePath path = locate_stored_path(get_handle(), get_contents(), stored_path);
+  const std::string own_stored_path(last_recovery.super_journal_path.get_text());
+  if (path.socket_path == parse_full_path(own_stored_path).socket_path) {
+    path.socket_path = get_handle().get_socket_path();
+  }
+  return path;
+}
+
+}  // namespace pagepool::sqlite

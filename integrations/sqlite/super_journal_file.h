@@ -1,0 +1,42 @@
+#pragma once
+
+#include "sqlite/file_path.h"
+#include "sqlite/open_file.h"
+
+// The journals and the super-journal of a transaction over several databases contain each other's
+// full paths. The socket in such a stored path is the one that the writer used. After a restore, a
+// copy or a move, or in another mount namespace, it leads to another instance or to none. So a
+// stored path names a volume of the instance that stores it, unless the writer recorded otherwise.
+//
+// SQLite passes stored paths to xAccess, xOpen and xDelete, which name no connection. But it does
+// so on the thread that has just read them: the super-journal's after reading it from a journal,
+// and the journals' while the super-journal is open.
+
+namespace pagepool::sqlite {
+
+// Throws unless `stored_path` belongs to this VFS, and records in `contents`, a file of the server
+// of `handle`, whether that path is in another instance.
+void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
+                         const std::string& stored_path);
+
+// Declares that this thread has read `super_journal_path` from `journal`.
+void begin_recovery(ThreadHandle& handle, VolumeFile& journal,
+                    const std::string& super_journal_path);
+
+// Returns the server and the volume that `full_path` names on this thread.
+[[nodiscard]] FilePath locate_file(const std::string& full_path);
+
+// The list of the journals of a transaction that changes several databases. While SQLite reads the
+// list, it opens each journal as such a file too.
+class SuperJournalFile final : public OpenFile {
+ public:
+  SuperJournalFile(const FilePath& location, std::string_view full_path);
+  ~SuperJournalFile() override;
+
+  void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
+  void sync_file() override { get_contents().flush_changes(); }
+
+  [[nodiscard]] FilePath locate_journal(const std::string& stored_path);
+};
+
+}  // namespace pagepool::sqlite
