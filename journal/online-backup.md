@@ -28,7 +28,24 @@ shared, so this says nothing reliable about the effect on request latency.
 
 A backup cannot know how far the lost instance got. A fixed jump repeats versions when one backup is restored twice, and so does a
 jump proportional to the backup's age when two different backups are restored in turn. The witness file is optional and lags. So the
-bound is the age of the instance, whose creation time is the first 6 bytes of its id, times a rate that no instance reaches.
+bound is a time multiplied by a rate that no instance reaches.
+
+The first version used the age of the instance, from the creation time in its id, and so trusted three clocks. Under libfaketime, an
+instance created in 1970 was too old to restore, a backup taken in the future was refused until that time, and an instance created in
+the future had a negative age, a bound of 0, and silently repeated its versions. The last was not in any report.
+
+| Option | Objection |
+|---|---|
+| Refuse a creation or a backup under an implausible clock | Does nothing for existing backups, or for a clock that is wrong but plausible |
+| Clamp the creation time | Still trusts a creation time in the future |
+| Record each restore in the backup directory | Backups are read-only and copied |
+| Count from a fixed date | Needs only the clock of the restore, and is never below the old bound of an instance with a correct id. Ends in 2077 |
+
+The last was chosen. When the clock contradicts the backup, nothing tells which of the two is wrong, so the restore jumps 30 days of
+ticks above the known counters, plus the time since the backup or else a random distance. The 51 bits allow several hundred such jumps.
+
+The other uses of the wall clock are labels, except that `POOL.HISTORY` sorted by it. It now merges the resizes and the kills, each in
+its own order.
 
 ## Checks
 

@@ -225,8 +225,9 @@ class Backup {
 
   Result<VolumeSummary> commit_backup(const Catalog& catalog) {
     const Manifest& manifest = follower_.get_manifest();
-    BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool,
-                        get_instance_age(manifest.instance.instance_id).count()};
+    const auto age =
+        get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
+    BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool, age.count()};
     record.instance.log_directory = {};
     return writer_.commit_backup(catalog, record, observer_);
   }

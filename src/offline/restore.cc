@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "offline/counter_bound.h"
 #include "offline/offline_reader.h"
 #include "recovery/instance_id.h"
 #include "storage/backup_record.h"
@@ -11,41 +12,24 @@
 namespace pagepool {
 namespace {
 
-// The backup cannot know how far the lost instance got, so its age bounds its counters: averaged
-// over its life, an instance logs less than 4 MiB, starts less than once and commits less than one
-// resize per millisecond. A restored instance starts on that bound and falls behind it again.
-constexpr std::uint64_t kMaxLogBlocksPerMillisecond = 1024;
-constexpr std::uint64_t kMaxAgeMs = (Lsn{1} << kLsnBitCount) / kMaxLogBlocksPerMillisecond / 4 * 3;
-
-Result<Manifest> make_manifest(const RestoreOptions& options, const BackupRecord& backup) {
+Result<Manifest> make_manifest(const RestoreOptions& options, const BackupRecord& backup,
+                               const WitnessRecord& witness) {
   const InstanceRecord& source = backup.instance;
-  const std::int64_t age_ms = get_instance_age(source.instance_id).count();
-  if (age_ms < backup.instance_age_ms || age_ms > static_cast<std::int64_t>(kMaxAgeMs)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "cannot restore '{}': the system clock is {} s from the time of the backup, "
-                      "and page versions are derived from it; correct the clock",
-                      options.backup_directory, (age_ms - backup.instance_age_ms) / 1000);
-  }
-  PAGEPOOL_ASSIGN(const auto stored_witness, read_witness(options.paths.witness_path));
-  const WitnessRecord witness = stored_witness.value_or(WitnessRecord{source.instance_id});
-  if (witness.instance_id != source.instance_id) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the witness file '{}' belongs to another instance than the backup '{}'",
-                      options.paths.witness_path, options.backup_directory);
-  }
   if (options.log_size_bytes) {
     PAGEPOOL_TRY(validate_log_size(*options.log_size_bytes, source.page_size_bytes));
   }
+  const KnownCounters known{std::max(backup.lsn, witness.durable_lsn),
+                            std::max(source.start_epoch, witness.epoch), backup.pool.generation,
+                            get_instance_creation_time(source.instance_id) +
+                                std::chrono::milliseconds(backup.instance_age_ms)};
+  PAGEPOOL_ASSIGN(const std::uint64_t tick, choose_counter_bound(known, get_unix_milliseconds()));
 
-  const auto bound = static_cast<std::uint64_t>(std::max<std::int64_t>(age_ms, 0));
-  Manifest manifest{source, backup.lsn, backup.pool};
-  manifest.tail_lsn =
-      std::max({bound * kMaxLogBlocksPerMillisecond, backup.lsn, witness.durable_lsn});
+  Manifest manifest{source, tick * kLsnsPerTick, backup.pool};
   manifest.instance.epoch_start_lsn = manifest.tail_lsn;
-  manifest.instance.start_epoch = std::max({bound, source.start_epoch, witness.epoch}) + 2;
+  manifest.instance.start_epoch = tick + 2;
   manifest.instance.log_block_count =
       options.log_size_bytes ? *options.log_size_bytes / kBlockSizeBytes : source.log_block_count;
-  manifest.pool.generation = std::max(bound, backup.pool.generation) + 1;
+  manifest.pool.generation = tick + 1;
   manifest.pool.request_id = {};
   return manifest;
 }
@@ -75,7 +59,9 @@ Status restore_volume(const RestoreOptions& options, OfflineReader& reader,
 Result<VolumeSummary> restore_backup(const RestoreOptions& options,
                                      const VolumeObserver& observer) {
   PAGEPOOL_ASSIGN(const BackupRecord backup, read_backup_record(options.backup_directory));
-  PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup));
+  PAGEPOOL_ASSIGN(const WitnessRecord witness,
+                  read_own_witness(options.paths.witness_path, backup.instance.instance_id));
+  PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness));
   PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open_backup(options.backup_directory));
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(options.paths, /*allow_creation=*/true));
   if (directory.has_instance) {

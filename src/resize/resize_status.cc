@@ -115,20 +115,25 @@ std::string format_resize_status(const SharedState& shared) {
 
 std::string format_history(const SharedState& shared) {
   const ResizeState& state = shared.header->resize;
-  std::vector<HistoryEntry> entries;
+  std::vector<HistoryEntry> kills;
+  std::vector<HistoryEntry> resizes;
   std::uint64_t kill_position = 0;
   if (state.history.is_loaded.load()) {
     kill_position =
-        collect_entries(state.history.kills, entries) - state.history.loaded_kill_count.load();
-    collect_entries(state.history.resizes, entries);
+        collect_entries(state.history.kills, kills) - state.history.loaded_kill_count.load();
+    collect_entries(state.history.resizes, resizes);
   }
   // Kills that the coordinator has not copied yet.
   for (; const auto kill = state.kills.load_element(kill_position); ++kill_position) {
-    entries.push_back(make_kill_entry(*kill));
+    kills.push_back(make_kill_entry(*kill));
   }
-  std::ranges::stable_sort(entries, {}, &HistoryEntry::unix_time_ms);
   std::string text = "[";
-  for (const HistoryEntry& entry : entries) {
+  // The system clock can go back, so it only interleaves the two lists and reorders neither.
+  for (auto kill = kills.begin(), resize = resizes.begin();
+       kill != kills.end() || resize != resizes.end();) {
+    const bool is_kill_next = resize == resizes.end() ||
+                              (kill != kills.end() && kill->unix_time_ms <= resize->unix_time_ms);
+    const HistoryEntry& entry = is_kill_next ? *kill++ : *resize++;
     if (text.size() > 1) text += ',';
     text += entry.json.get_text();
   }
