@@ -20,7 +20,8 @@ namespace {
 
 constexpr std::uint64_t kProgressBarWidth = 30;
 
-// Runs `operation` with an observer that draws a progress bar and prints each damaged page.
+// Runs `operation` with an observer that draws a progress bar and prints each damaged page
+// and note.
 template <typename Operation>
 auto run_with_progress(Operation operation) {
   std::optional<ProgressLine> progress(std::in_place);
@@ -37,6 +38,11 @@ auto run_with_progress(Operation operation) {
           [&](std::string_view volume_name, std::uint32_t page_number) {
             progress.emplace();  // Erases the bar.
             fmt::print("damaged page {}:{}\n", volume_name, page_number);
+          },
+      .report_note =
+          [&](std::string_view text) {
+            progress.emplace();
+            fmt::print("{}\n", text);
           }});
 }
 

@@ -13,6 +13,7 @@ Result<OfflineReader> OfflineReader::create(const DataPaths& paths, const Manife
                 manifest.needs_repair ? "manifest" : "catalog", paths.data_directory);
   }
   OfflineReader reader(std::move(catalog));
+  reader.paths_ = paths;
   reader.page_size_bytes_ = manifest.instance.page_size_bytes;
   PAGEPOOL_ASSIGN(reader.reader_, VolumeReader::create(paths, manifest));
   return reader;
@@ -48,6 +49,15 @@ Result<OfflineReader> OfflineReader::open_backup(const std::string& backup_direc
   return reader;
 }
 
+Status OfflineReader::apply_log(const std::string& log_directory, const InstanceRecord& instance,
+                                const LogRemainder& log) {
+  paths_.log_directory = log_directory;
+  PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, {instance, summary_.lsn}));
+  for (const auto& [key, version] : log.images) PAGEPOOL_TRY(versions_.set_version(key, version));
+  summary_.lsn = log.end_lsn;
+  return {};
+}
+
 void OfflineReader::begin_pass(std::span<const CatalogEntry> volumes,
                                const VolumeObserver& observer) {
   observer_ = observer;
@@ -57,7 +67,7 @@ void OfflineReader::begin_pass(std::span<const CatalogEntry> volumes,
 
 Status OfflineReader::read_volume(const CatalogEntry& volume, const ChunkVisitor& visit_chunk) {
   const std::span<PageVersion> versions = versions_.get_versions(volume);
-  return reader_.read_volume(volume.id, versions, [&](const PageChunk& chunk) {
+  const auto report_chunk = [&](const PageChunk& chunk) {
     for (const std::uint32_t page_number : chunk.damaged_page_numbers) {
       versions[page_number] = {kDamagedLsn};
       ++summary_.damaged_page_count;
@@ -67,7 +77,33 @@ Status OfflineReader::read_volume(const CatalogEntry& volume, const ChunkVisitor
     observer_.report_progress(completed_page_count_ * page_size_bytes_,
                               summary_.page_count * page_size_bytes_);
     return visit_chunk(chunk);
-  });
+  };
+  return catalog_.find_volume(volume.id) != nullptr
+             ? reader_.read_volume(volume.id, versions, report_chunk)
+             : reader_.read_logged_pages(versions, report_chunk);
+}
+
+Status OfflineReader::read_bytes(const CatalogEntry& volume, std::uint64_t offset_bytes,
+                                 std::span<std::byte> destination) {
+  const std::uint64_t first_page = offset_bytes / page_size_bytes_;
+  const std::uint64_t end_page =
+      divide_rounding_up(offset_bytes + destination.size(), page_size_bytes_);
+  std::vector<std::byte> pages((end_page - first_page) * page_size_bytes_);
+  const auto copy_chunk = [&](const PageChunk& chunk) -> Status {
+    if (!chunk.damaged_page_numbers.empty()) {
+      return make_error(ErrorCode::kCorruption, "page {}:{} is damaged", volume.name.get_text(),
+                        chunk.damaged_page_numbers.front());
+    }
+    std::ranges::copy(chunk.bytes,
+                      &pages[(chunk.first_page_number - first_page) * page_size_bytes_]);
+    return {};
+  };
+  PAGEPOOL_TRY(reader_.read_volume(volume.id,
+                                   get_versions(volume).subspan(first_page, end_page - first_page),
+                                   copy_chunk, first_page));
+  std::ranges::copy(std::span(pages).subspan(offset_bytes % page_size_bytes_, destination.size()),
+                    destination.begin());
+  return {};
 }
 
 Result<VolumeSummary> verify_pages(const DataPaths& paths, const VolumeObserver& observer) {

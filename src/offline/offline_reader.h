@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "offline/log_search.h"
 #include "offline/volume_observer.h"
 #include "recovery/instance_directory.h"
 #include "storage/private_version_table.h"
@@ -14,11 +15,16 @@ namespace pagepool {
 // The pages of a stopped instance, which stays locked, or of a backup.
 class OfflineReader {
  public:
-  using ChunkVisitor = std::function<Status(const PageChunk&)>;
+  using ChunkVisitor = VolumeReader::ChunkVisitor;
 
   // paths.data_directory is a data directory or a backup.
   static Result<OfflineReader> open(const DataPaths& paths);
   static Result<OfflineReader> open_backup(const std::string& backup_directory);
+
+  // Adds the images of `log`, whose file `log_directory` and `instance` describe, to a backup.
+  // The other methods then also accept volumes that are larger than in the catalog, or not in it.
+  Status apply_log(const std::string& log_directory, const InstanceRecord& instance,
+                   const LogRemainder& log);
 
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   [[nodiscard]] std::uint64_t get_page_size() const { return page_size_bytes_; }
@@ -31,12 +37,16 @@ class OfflineReader {
   // Declares the volumes that will be read, which determine the total of the progress reports.
   void begin_pass(std::span<const CatalogEntry> volumes, const VolumeObserver& observer);
   Status read_volume(const CatalogEntry& volume, const ChunkVisitor& visit_chunk);
+  // Reads a short range within `volume`, outside any pass. A damaged page is kCorruption.
+  Status read_bytes(const CatalogEntry& volume, std::uint64_t offset_bytes,
+                    std::span<std::byte> destination);
 
  private:
   explicit OfflineReader(Catalog catalog) : catalog_(std::move(catalog)) {}
   static Result<OfflineReader> create(const DataPaths& paths, const Manifest& manifest);
 
   LockedDirectory directory_;
+  DataPaths paths_;
   Catalog catalog_;
   std::uint32_t page_size_bytes_ = 0;
   PrivateVersionTable versions_;

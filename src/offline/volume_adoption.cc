@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
+#include "offline/sqlite_adoption.h"
 #include "recovery/instance_directory.h"
 #include "storage/durable_file.h"
 #include "storage/volume_reader.h"
@@ -20,9 +21,14 @@ bool is_same_file(const std::string& first_path, const std::string& second_path)
   return fs::equivalent(first_path, second_path, error);
 }
 
-// Returns the size of the input file, if it can become a volume.
-Result<std::uint64_t> inspect_input(const AdoptionOptions& options, const DataPaths& paths,
-                                    std::uint32_t page_size_bytes) {
+struct AdoptionInput {
+  std::uint64_t volume_size_bytes = 0;
+  bool is_vfs_database = false;
+};
+
+// Fails unless the input file can become a volume.
+Result<AdoptionInput> inspect_input(const AdoptionOptions& options, const DataPaths& paths,
+                                    std::uint32_t page_size_bytes, const VolumeObserver& observer) {
   const std::string& path = options.input_path;
   const auto refuse_input = [&](const std::string& reason) {
     return make_error(ErrorCode::kInvalidArgument, "cannot adopt '{}': {}", path, reason);
@@ -43,13 +49,16 @@ Result<std::uint64_t> inspect_input(const AdoptionOptions& options, const DataPa
   }
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR));
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
+  PAGEPOOL_ASSIGN(const bool is_vfs_database,
+                  inspect_sqlite_input(options, page_size_bytes, observer));
+  if (is_vfs_database) return AdoptionInput{page_size_bytes + size_bytes, true};
   if (size_bytes % page_size_bytes != 0 && !options.allow_padding) {
     return refuse_input(fmt::format(
         "its {0} bytes are not a whole number of {1}-byte pages; pass --pad to append zeros, and "
         "later --size {0} to 'volume export'",
         size_bytes, page_size_bytes));
   }
-  return size_bytes;
+  return AdoptionInput{size_bytes};
 }
 
 Status link_input(const std::string& input_path, const std::string& pages_path) {
@@ -84,6 +93,16 @@ Result<std::vector<PageVersion>> compute_versions(const File& file, std::uint32_
   return versions;
 }
 
+// Whether an interrupted adoption has copied the input, which has not changed since, to `volume`.
+bool is_unchanged_copy(const AdoptionOptions& options, const StoppedInstance& instance,
+                       const CatalogEntry& volume) {
+  const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;
+  const Result<AdoptionInput> input = inspect_input(options, instance.paths, page_size_bytes, {});
+  return input && input->is_vfs_database &&
+         is_sqlite_database_copy(options.input_path, instance.paths.get_pages_path(volume.id),
+                                 page_size_bytes);
+}
+
 // The mode changes last: until then, the file is still reachable outside the volume directory.
 Status finish_move(const std::string& input_path, const std::string& pages_path) {
   if (Status removed = remove_file(input_path); !removed) {
@@ -110,19 +129,27 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
 
   if (const CatalogEntry* existing = store.get_catalog().find_volume(options.volume_name)) {
     const std::string pages_path = paths.get_pages_path(existing->id);
-    if (is_same_file(options.input_path, pages_path) &&
+    if ((is_same_file(options.input_path, pages_path) ||
+         is_unchanged_copy(options, instance, *existing)) &&
         !is_same_file(get_parent_directory(options.input_path), paths.get_volume_directory())) {
       return finish_move(options.input_path, pages_path);
     }
     return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", options.volume_name);
   }
 
-  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, inspect_input(options, paths, page_size_bytes));
-  PAGEPOOL_ASSIGN(const std::uint32_t page_count, count_volume_pages(size_bytes, page_size_bytes));
+  PAGEPOOL_ASSIGN(const AdoptionInput input,
+                  inspect_input(options, paths, page_size_bytes, observer));
+  if (input.is_vfs_database) {
+    PAGEPOOL_TRY(check_sqlite_volume_name(options.volume_name, store.get_catalog()));
+  }
+  PAGEPOOL_ASSIGN(const std::uint32_t page_count,
+                  count_volume_pages(input.volume_size_bytes, page_size_bytes));
   PAGEPOOL_ASSIGN(const VolumeId id, store.choose_volume_id());
   const std::string pages_path = paths.get_pages_path(id);
   PAGEPOOL_TRY(store.import_volume(id, options.volume_name, page_count, [&]() -> Status {
-    PAGEPOOL_TRY(link_input(options.input_path, pages_path));
+    PAGEPOOL_TRY(input.is_vfs_database
+                     ? copy_sqlite_database(options.input_path, pages_path, page_size_bytes)
+                     : link_input(options.input_path, pages_path));
     PAGEPOOL_ASSIGN(const File pages, File::open_path(pages_path, O_RDWR | O_DIRECT));
     // Fills holes and pads the last page, so that no later write needs disk space.
     PAGEPOOL_TRY(pages.allocate_range(0, std::uint64_t{page_count} * page_size_bytes));

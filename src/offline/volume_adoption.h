@@ -15,6 +15,7 @@ struct AdoptionOptions {
 
 // Moves a flat file of pages into the instance as a new volume, without copying it. The file keeps
 // its old name until the volume is durable. After a crash, the same call completes the move.
+// A database for the SQLite VFS is copied, because its volume starts with a header page.
 Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observer);
 
 }  // namespace pagepool

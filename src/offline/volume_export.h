@@ -16,7 +16,8 @@ struct ExportOptions {
   bool allow_damaged_pages = false;         // Writes zeros for them.
 };
 
-// Writes a volume to a flat file, which appears under its name only when it is complete.
+// Writes a volume to a flat file, which appears under its name only when it is complete. A
+// database of the SQLite VFS becomes an ordinary database, with its journal or WAL beside it.
 Result<VolumeSummary> export_volume(const ExportOptions& options, const VolumeObserver& observer);
 
 }  // namespace pagepool

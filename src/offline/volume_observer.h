@@ -15,6 +15,8 @@ struct VolumeObserver {
       [](std::uint64_t, std::uint64_t) {};
   std::function<void(std::string_view volume_name, std::uint32_t page_number)> report_damaged_page =
       [](std::string_view, std::uint32_t) {};
+  // One line that the operator must read, such as which writes are missing.
+  std::function<void(std::string_view text)> report_note = [](std::string_view) {};
 };
 
 struct VolumeSummary {

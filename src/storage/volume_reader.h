@@ -31,12 +31,23 @@ class VolumeReader {
   // paths.log_directory is empty.
   static Result<VolumeReader> create(const DataPaths& paths, const Manifest& manifest);
 
-  // Calls `visit_chunk` in page order. `versions` has one element per page.
+  using ChunkVisitor = std::function<Status(const PageChunk&)>;
+
+  // Calls `visit_chunk` in page order. `versions` has one element per page from
+  // `first_page_number`.
   Status read_volume(VolumeId volume_id, std::span<const PageVersion> versions,
-                     const std::function<Status(const PageChunk&)>& visit_chunk);
+                     const ChunkVisitor& visit_chunk, std::uint64_t first_page_number = 0);
+  // The same for `versions` that are all unwritten or in the log. It needs no volume file.
+  Status read_logged_pages(std::span<const PageVersion> versions, const ChunkVisitor& visit_chunk) {
+    return read_chunks(nullptr, versions, visit_chunk, 0);
+  }
 
  private:
-  Status read_chunk(const File& file, std::span<const PageVersion> versions, PageChunk& chunk);
+  Status read_chunks(const File* file, std::span<const PageVersion> versions,
+                     const ChunkVisitor& visit_chunk, std::uint64_t first_page_number);
+  Status read_chunk(const File* file, std::span<const PageVersion> versions, PageChunk& chunk);
+  Status read_log_images(std::span<const PageVersion> versions, std::span<std::byte> bytes,
+                         std::vector<bool>& is_readable);
 
   DataPaths paths_;
   LogRing ring_;

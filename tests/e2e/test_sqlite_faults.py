@@ -22,6 +22,7 @@ from library.scenario import (
     restore_server,
 )
 from library.sqlite_client import (
+    advance_commit_until,
     assert_integrity,
     create_rows,
     get_revisions,
@@ -94,21 +95,13 @@ def test_reader_waits_for_the_super_journal_deletion_of_a_killed_writer(start_se
             create_rows(connection, 10, table)
         stored_page = server.execute_command("GET", "sqlite.other:1")
 
-        def advance_commit():
-            """Runs volume operations and writes in turn. True once both databases are stored."""
-            with pause_wal_writer(server):
-                if server.execute_command("GET", "sqlite.other:1") != stored_page:
-                    return True
-                os.kill(checkpointer_pid, signal.SIGCONT)
-                time.sleep(0.05)
-                os.kill(checkpointer_pid, signal.SIGSTOP)
-            time.sleep(0.05)
-            return False
+        def is_stored():
+            return server.execute_command("GET", "sqlite.other:1") != stored_page
 
         with pause_processes([checkpointer_pid]):
             script = f"{attach_statement}; BEGIN; {updates} COMMIT"
             writer = start_child(run_script_and_pause, server, script)
-            wait_until(advance_commit)
+            advance_commit_until(is_stored, server, checkpointer_pid)
             time.sleep(0.2)  # Lets the writer submit the deletion, which is the commit point.
             wait_until(lambda: "futex" in Path(f"/proc/{writer.pid}/wchan").read_text())
             kill_child(writer)

@@ -3,10 +3,14 @@
 import contextlib
 import functools
 import multiprocessing
+import os
 import signal
 import sqlite3
+import time
 
 from harness.binaries import BUILD_DIRECTORY
+from harness.wait import wait_until
+from library.scenario import pause_wal_writer
 
 EXTENSION_PATH = BUILD_DIRECTORY / "pagepool_sqlite"
 
@@ -68,6 +72,22 @@ def run_script_and_pause(server, script):
     with open_database(server) as connection:
         connection.executescript(script)
         signal.pause()
+
+
+def advance_commit_until(condition, server, checkpointer_pid):
+    """Runs volume operations and writes in turn. The checkpointer is stopped before and after."""
+
+    def advance_commit():
+        with pause_wal_writer(server):
+            if condition():
+                return True
+            os.kill(checkpointer_pid, signal.SIGCONT)
+            time.sleep(0.05)
+            os.kill(checkpointer_pid, signal.SIGSTOP)
+        time.sleep(0.05)
+        return False
+
+    wait_until(advance_commit)
 
 
 def start_child(function, *arguments):

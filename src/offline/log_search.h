@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/checksum_loader.h"
+#include "storage/log_scanner.h"
+
+namespace pagepool {
+
+struct LsnRange {
+  Lsn first_lsn = 0;
+  Lsn end_lsn = 0;
+};
+
+// What a log file still contains at or above some LSN.
+struct LogRemainder {
+  std::vector<VersionedPage> images;  // In LSN order. A reader verifies their checksums.
+  std::vector<LsnRange> gaps;         // Acknowledged batches that are overwritten or unreadable.
+  Lsn end_lsn = 0;                    // Of the last batch or gap.
+  Lsn highest_next_lsn = 0;           // Of any header in the file, or 0 if it has none.
+};
+
+// Reads the whole ring, so unlike scan_log() it needs no tail and no epoch, continues after a gap
+// and tolerates read errors. `first_lsn` is a batch boundary. The log was durable at least up to
+// `durable_lsn`. A torn tail is omitted, as in recovery. ring.file is null if the file is lost.
+[[nodiscard]] LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn);
+
+// Returns "from lsn=16 to lsn=48 (128 KiB of log)".
+[[nodiscard]] std::string format_lsn_range(LsnRange range);
+
+// Gives the log at `path` a second name, so that it outlasts its replacement. Returns that path.
+Result<std::string> retain_log_file(const std::string& path, std::uint64_t epoch);
+
+}  // namespace pagepool
