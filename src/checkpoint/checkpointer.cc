@@ -47,7 +47,7 @@ class Checkpointer final : public Service {
         log_reader_(shared_, files.log, std::move(read_engine)),
         writer_(paths, std::move(write_engine)),
         volume_manager_(shared_, waker, paths, writer_),
-        witness_writer_(shared_, paths.witness_path),
+        witness_writer_(shared_, paths),
         hot_page_loader_(participant, files, paths.get_hot_pages_path()),
         hot_page_saver_(shared_, paths.get_hot_pages_path()) {}
 

@@ -1,29 +1,26 @@
 #pragma once
 
-#include <string>
-
 #include "layout/shared_state.h"
 #include "platform/background_task.h"
 #include "platform/clock.h"
+#include "storage/data_paths.h"
 
 namespace pagepool {
 
-// Records the published LSN in the witness file in the background. A slow or failing witness file
-// system delays nothing else.
+// Records the published LSN in the witness file in the background, and writes the file again if it
+// was removed or changed. A slow or failing witness file system delays nothing else.
 class WitnessWriter {
  public:
-  // `path` is empty if the instance has no witness file.
-  WitnessWriter(const SharedState& shared, std::string path)
-      : shared_(shared), path_(std::move(path)) {}
+  WitnessWriter(const SharedState& shared, const DataPaths& paths)
+      : shared_(shared), paths_(paths) {}
 
   // Does not block. Call it several times per second.
   void run_step();
 
  private:
   const SharedState& shared_;
-  std::string path_;
+  const DataPaths& paths_;
   BackgroundTask task_;
-  Lsn recorded_lsn_ = 0;
   TimePoint next_write_time_;
   bool has_failed_ = false;
 };

@@ -1,10 +1,13 @@
 #include "platform/file.h"
 
+#include <dirent.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <filesystem>
+
+#include "platform/pinned_path.h"
 
 namespace pagepool {
 namespace {
@@ -16,18 +19,62 @@ struct flock describe_lock(File::LockMode mode, std::uint32_t lock_index) {
           .l_len = 1};
 }
 
+// Otherwise a command that root runs would leave files that the directory's user cannot open.
+Status inherit_pinned_owner(const ResolvedPath& resolved, const File& file) {
+  return resolved.ancestor != nullptr ? copy_file_owner(resolved.ancestor->attributes, file)
+                                      : Status();
+}
+
+Failure make_replaced_error(std::string_view operation, const std::string& path) {
+  return Failure(Error{
+      ErrorCode::kIo,
+      fmt::format("cannot {} '{}': it was replaced by another file", operation, path), ESTALE});
+}
+
+// Returns false if `path` exists.
+Result<bool> create_missing_directory(const std::string& path, unsigned permissions) {
+  const ResolvedPath resolved = resolve_pinned_path(path);
+  if (resolved.pin != nullptr) return false;
+  const std::string parent = std::filesystem::path(path).parent_path();
+  if (!parent.empty() && parent != path && !get_file_attributes(parent)) {
+    PAGEPOOL_TRY(create_missing_directory(parent, path.ends_with('/') ? permissions : 0777));
+  }
+  if (::mkdirat(resolved.get_directory_descriptor(), resolved.name, permissions) == 0) return true;
+  const int system_errno = errno;
+  const Result<FileAttributes> existing = get_file_attributes(path);
+  if (existing && S_ISDIR(existing->mode)) return false;
+  return make_system_error(existing ? ENOTDIR : system_errno, "cannot create the directory '{}'",
+                           path);
+}
+
 }  // namespace
 
 Result<File> File::open_path(const std::string& path, int flags, unsigned permissions) {
-  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, permissions));
+  ResolvedPath resolved = resolve_pinned_path(path);
+  if (resolved.pin != nullptr) {
+    if ((flags & O_EXCL) != 0) return make_system_error(EEXIST, "cannot create '{}'", path);
+    flags &= ~O_CREAT;
+    if (S_ISDIR(resolved.pin->attributes.mode)) resolved = {.ancestor = resolved.pin, .name = "."};
+  }
+  FileDescriptor descriptor(
+      ::openat(resolved.get_directory_descriptor(), resolved.name, flags | O_CLOEXEC, permissions));
   if (!descriptor.is_valid()) {
     return make_system_error(errno, "cannot open '{}'{}", path,
                              (flags & O_DIRECT) != 0 ? " with O_DIRECT" : "");
   }
-  if ((flags & O_CREAT) != 0 && ::fchmod(descriptor.get(), permissions) != 0) {
-    return make_system_error(errno, "cannot set the mode of '{}' to {:04o}", path, permissions);
+  File file(std::move(descriptor), path);
+  if (resolved.pin != nullptr) {
+    PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
+    if (!attributes.is_same_file(resolved.pin->attributes))
+      return make_replaced_error("open", path);
   }
-  return File(std::move(descriptor), path);
+  if ((flags & O_CREAT) != 0) {
+    if (::fchmod(file.get_descriptor(), permissions) != 0) {
+      return make_system_error(errno, "cannot set the mode of '{}' to {:04o}", path, permissions);
+    }
+    PAGEPOOL_TRY(inherit_pinned_owner(resolved, file));
+  }
+  return file;
 }
 
 Result<File> File::open_child(const std::string& name, int flags) const {
@@ -114,34 +161,53 @@ Result<bool> File::is_locked_by_others(std::uint32_t lock_index) const {
 }
 
 Status create_directory(const std::string& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  PAGEPOOL_ASSIGN(const bool is_new, create_missing_directory(path, 0700));
+  if (!is_new) return {};
+  const ResolvedPath resolved = resolve_pinned_path(path);
+  if (::fchmodat(resolved.get_directory_descriptor(), resolved.name, 0700, /*flag=*/0) != 0) {
+    return make_system_error(errno, "cannot set the mode of '{}' to 0700", path);
   }
-  if (error) return make_system_error(error.value(), "cannot create the directory '{}'", path);
-  return {};
+  PAGEPOOL_ASSIGN(const File directory, File::open_path(path, O_RDONLY | O_DIRECTORY));
+  return inherit_pinned_owner(resolved, directory);
 }
 
 Result<std::vector<std::string>> list_directory(const std::string& path) {
-  std::error_code error;
+  PAGEPOOL_ASSIGN(const File directory, File::open_path(path, O_RDONLY | O_DIRECTORY));
   std::vector<std::string> names;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error)) {
-    names.push_back(entry->path().filename());
+  alignas(dirent64) char buffer[32768];
+  while (const ssize_t size_bytes =
+             ::getdents64(directory.get_descriptor(), buffer, sizeof(buffer))) {
+    if (size_bytes < 0) return make_system_error(errno, "cannot list the directory '{}'", path);
+    for (ssize_t offset = 0; offset < size_bytes;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+      offset += entry->d_reclen;
+    }
   }
-  if (error) return make_system_error(error.value(), "cannot list the directory '{}'", path);
   return names;
 }
 
 Status remove_file(const std::string& path) {
-  if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
+  const ResolvedPath resolved = resolve_pinned_path(path);
+  if (resolved.pin != nullptr) {
+    const Result<FileAttributes> attributes = get_file_attributes(path);
+    if (attributes && !attributes->is_same_file(resolved.pin->attributes)) {
+      return make_replaced_error("remove", path);
+    }
+  }
+  if (::unlinkat(resolved.get_directory_descriptor(), resolved.name, /*flag=*/0) != 0 &&
+      errno != ENOENT) {
     return make_system_error(errno, "cannot remove '{}'", path);
   }
   return {};
 }
 
 Status rename_file(const std::string& old_path, const std::string& new_path) {
-  if (::rename(old_path.c_str(), new_path.c_str()) != 0) {
+  const ResolvedPath source = resolve_pinned_path(old_path);
+  const ResolvedPath target = resolve_pinned_path(new_path);
+  if (::renameat(source.get_directory_descriptor(), source.name, target.get_directory_descriptor(),
+                 target.name) != 0) {
     return make_system_error(errno, "cannot rename '{}' to '{}'", old_path, new_path);
   }
   return {};

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/failpoint.h"
+#include "platform/clock.h"
+#include "recovery/directory_copy.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/log_scanner.h"
@@ -47,10 +49,46 @@ Result<bool> inspect_directory(const DataPaths& paths, bool allow_creation) {
   return false;
 }
 
+Failure make_locked_error(const DataPaths& paths) {
+  return make_error(ErrorCode::kBusy,
+                    "the data directory '{}' is locked: another pagepool process is using it; "
+                    "stop that process first",
+                    paths.data_directory);
+}
+
+// Excludes a process whose lock file was removed. A directory can only have shared locks.
+Status lock_directory_inode(const File& directory, const DataPaths& paths) {
+  PAGEPOOL_TRY(directory.try_lock(File::LockMode::kShared));
+  const TimePoint deadline = get_time() + kServerLockTimeout;
+  while (true) {
+    PAGEPOOL_ASSIGN(const bool is_locked, directory.is_locked_by_others());
+    if (!is_locked) return {};
+    if (get_time() >= deadline) return make_locked_error(paths);
+    sleep_for(std::chrono::milliseconds(2));
+  }
+}
+
+// If root creates `path` or a parent, it gets the owner of `reference_path`, or of its own parent
+// if that is empty.
+Status create_owned_directory(const std::string& path, const std::string& reference_path = "") {
+  const std::string parent = get_parent_directory(path);
+  const Result<FileAttributes> existing = get_file_attributes(path);
+  if (existing || existing.error().code != ErrorCode::kNotFound || parent == path) {
+    return create_directory_durably(path);
+  }
+  PAGEPOOL_TRY(create_owned_directory(parent, reference_path));
+  PAGEPOOL_ASSIGN(const FileAttributes reference,
+                  get_file_attributes(reference_path.empty() ? parent : reference_path));
+  PAGEPOOL_TRY(create_directory(path));
+  PAGEPOOL_ASSIGN(const File directory, File::open_path(path, O_RDONLY | O_DIRECTORY));
+  PAGEPOOL_TRY(copy_file_owner(reference, directory));
+  return sync_directory(parent);
+}
+
 Failure make_log_exists_error(const DataPaths& paths) {
   return make_error(ErrorCode::kAlreadyExists,
                     "cannot create the log: '{}' exists and does not belong to '{}'; choose "
-                    "another --wal-dir, or remove that file",
+                    "another --wal-dir; the file may hold the only copy of acknowledged writes",
                     paths.get_log_path(), paths.data_directory);
 }
 
@@ -89,16 +127,46 @@ Result<Lsn> find_log_end(const DataPaths& paths, const Manifest& manifest) {
   return log.end_lsn;
 }
 
-// Uses the log that the operator moved or copied to requested.log_directory.
-Status accept_moved_log(StoppedInstance& instance, const DataPaths& requested) {
+// Fails if the recorded log has writes that the one in requested.log_directory lacks.
+Status check_moved_log(const StoppedInstance& instance, const DataPaths& requested) {
   PAGEPOOL_ASSIGN(const Lsn end_lsn, find_log_end(requested, instance.manifest));
   if (find_log_end(instance.paths, instance.manifest).value_or(0) > end_lsn) {
     return make_error(ErrorCode::kCorruption,
                       "'{}' is an outdated copy of the log '{}'; remove the copy and start again",
                       requested.get_log_path(), instance.paths.get_log_path());
   }
-  instance.paths = requested;
-  return set_log_directory(requested, instance.manifest.instance);
+  return {};
+}
+
+// A --wal-dir inside the data directory is moved or copied with it, but the manifest has its old
+// absolute path. Returns the new one, or an empty string.
+std::string find_nested_log_directory(const std::string& data_directory,
+                                      const InstanceRecord& record) {
+  const std::string recorded(record.log_directory.get_text());
+  for (std::size_t offset = recorded.find('/', 1); offset != std::string::npos;
+       offset = recorded.find('/', offset + 1)) {
+    const DataPaths nested{data_directory, data_directory + recorded.substr(offset)};
+    if (check_log_file(nested.get_log_path(), record)) return nested.log_directory;
+  }
+  return "";
+}
+
+// Waits for the I/O of dead processes to the log, and makes it durable.
+Status wait_for_log_writers(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(paths.get_log_path()));
+  PAGEPOOL_ASSIGN(const File log, File::open_path(paths.get_log_path(), O_RDWR | O_DIRECT));
+  // The original of a copy can run where its path is not visible, as in another container.
+  if (const DirectoryRecord& record = identity.data_directory;
+      !record.path.get_text().empty() && !is_recorded_directory(record, paths.data_directory) &&
+      !wait_for_lock(log, /*lock_index=*/0, kServerLockTimeout)) {
+    return make_error(
+        ErrorCode::kBusy,
+        "the log '{}' does not belong to '{}': the server that was started in '{}' is using it",
+        paths.get_log_path(), paths.data_directory, record.path.get_text());
+  }
+  PAGEPOOL_TRY(wait_for_lock(log));
+  PAGEPOOL_TRY(log.sync_data());
+  return sync_directory(paths.log_directory);
 }
 
 }  // namespace
@@ -106,19 +174,18 @@ Status accept_moved_log(StoppedInstance& instance, const DataPaths& requested) {
 Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creation) {
   // The first inspection keeps a lock file out of a directory that is refused.
   PAGEPOOL_TRY(inspect_directory(paths, allow_creation));
-  PAGEPOOL_TRY(create_directory_durably(paths.data_directory));
+  PAGEPOOL_TRY(create_owned_directory(paths.data_directory));
   LockedDirectory directory;
+  PAGEPOOL_ASSIGN(directory.pin, PinnedPath::pin_directory(paths.data_directory));
   PAGEPOOL_ASSIGN(directory.lock, File::open_path(paths.get_lock_path(), O_RDWR | O_CREAT));
   if (Status locked = wait_for_lock(directory.lock, kServerLockIndex, kServerLockTimeout);
       !locked) {
-    if (locked.error().code != ErrorCode::kTimeout) return Failure(locked.error());
-    return make_error(ErrorCode::kBusy,
-                      "the data directory '{}' is locked: another pagepool process is using it; "
-                      "stop that process first",
-                      paths.data_directory);
+    return locked.error().code == ErrorCode::kTimeout ? make_locked_error(paths)
+                                                      : Failure(locked.error());
   }
   PAGEPOOL_ASSIGN(directory.writer_lock, File::open_path(paths.get_lock_path(), O_RDWR));
   PAGEPOOL_TRY(wait_for_lock(directory.writer_lock, kWriterLockIndex));
+  PAGEPOOL_TRY(lock_directory_inode(directory.pin.get_file(), paths));
   // A killed creation may have renamed the manifest without syncing the directory.
   PAGEPOOL_TRY(sync_directory(paths.data_directory));
   PAGEPOOL_ASSIGN(directory.has_instance, inspect_directory(paths, allow_creation));
@@ -127,10 +194,13 @@ Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creati
 
 Status create_instance(DataPaths paths, Manifest manifest,
                        std::span<const CatalogEntry> catalog_entries,
-                       const std::function<Status()>& create_volume_files) {
+                       const std::function<Status()>& create_volume_files,
+                       ExistingLog existing_log) {
   if (paths.log_directory.empty()) paths.log_directory = paths.data_directory;
   // A restored instance has the id of the original, whose log must not be replaced either.
-  if (File::open_path(paths.get_log_path(), O_RDONLY)) return make_log_exists_error(paths);
+  if (existing_log == ExistingLog::kRefuse && File::open_path(paths.get_log_path(), O_RDONLY)) {
+    return make_log_exists_error(paths);
+  }
   // The staged manifest comes first: it tells the next attempt that it may replace the other files.
   const std::string staged_manifest_path = get_staging_path(paths.get_manifest_path());
   PAGEPOOL_TRY(File::open_path(staged_manifest_path, O_RDWR | O_CREAT));
@@ -138,7 +208,7 @@ Status create_instance(DataPaths paths, Manifest manifest,
 
   PAGEPOOL_TRY(create_directory(paths.get_volume_directory()));
   PAGEPOOL_TRY(remove_volume_files(paths));
-  PAGEPOOL_TRY(stage_log(paths, manifest.instance));
+  PAGEPOOL_TRY(stage_log(paths, manifest.instance, existing_log));
   PAGEPOOL_TRY(Catalog::create_files(paths, manifest.instance.instance_id, catalog_entries));
   PAGEPOOL_TRY(create_volume_files());
   PAGEPOOL_TRY(sync_directory(paths.get_volume_directory()));
@@ -156,18 +226,22 @@ Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(instance.manifest, read_manifest(paths));
   const InstanceRecord& record = instance.manifest.instance;
   instance.paths.log_directory = get_log_directory(paths.data_directory, record);
-  PAGEPOOL_TRY(resolve_staged_log(instance.paths.get_log_path(), record));
-  if (!paths.log_directory.empty() && paths.log_directory != instance.paths.log_directory &&
-      check_log_file(paths.get_log_path(), record)) {
-    PAGEPOOL_TRY(accept_moved_log(instance, paths));
+  // A copy may use its own copy of the log, whatever has happened to that of its original since.
+  const bool is_recorded_log_shared = !check_log_is_unshared(instance.paths);
+  if (!is_recorded_log_shared)
+    PAGEPOOL_TRY(resolve_staged_log(instance.paths.get_log_path(), record));
+  DataPaths requested = paths;
+  if (requested.log_directory.empty() || !check_log_file(requested.get_log_path(), record)) {
+    requested.log_directory = find_nested_log_directory(paths.data_directory, record);
   }
+  if (!requested.log_directory.empty() && requested.log_directory != instance.paths.log_directory) {
+    if (!is_recorded_log_shared) PAGEPOOL_TRY(check_moved_log(instance, requested));
+    instance.paths = requested;
+    PAGEPOOL_TRY(set_log_directory(requested, instance.manifest.instance));
+  }
+  PAGEPOOL_TRY(check_log_is_unshared(instance.paths));
   PAGEPOOL_TRY(check_log_file(instance.paths.get_log_path(), record));
-
-  PAGEPOOL_ASSIGN(const File log,
-                  File::open_path(instance.paths.get_log_path(), O_RDWR | O_DIRECT));
-  PAGEPOOL_TRY(wait_for_lock(log));
-  PAGEPOOL_TRY(log.sync_data());
-  PAGEPOOL_TRY(sync_directory(instance.paths.log_directory));
+  PAGEPOOL_TRY(wait_for_log_writers(instance.paths));
   return instance;
 }
 
@@ -184,19 +258,19 @@ Status validate_log_size(std::uint64_t size_bytes, std::uint32_t page_size_bytes
   return {};
 }
 
-Status stage_log(const DataPaths& paths, InstanceRecord& record) {
+Status stage_log(const DataPaths& paths, InstanceRecord& record, ExistingLog existing_log) {
   PAGEPOOL_TRY(set_log_directory(paths, record));
-  PAGEPOOL_TRY(create_directory_durably(paths.log_directory));
+  PAGEPOOL_TRY(create_owned_directory(paths.log_directory, paths.data_directory));
   const Result<LogIdentity> existing = read_log_identity(paths.get_log_path());
   // A restored copy has the same id, but a distant epoch. Each replacement adds 2 to the epoch, so
   // this admits the current log and one that an interrupted replacement did not remove.
   constexpr std::uint64_t kMaxEpochDistance = 4;
-  if (existing ? existing->instance_id != record.instance_id ||
-                     record.start_epoch - existing->epoch > kMaxEpochDistance
-               : existing.error().code != ErrorCode::kNotFound) {
-    return make_log_exists_error(paths);
-  }
-  return create_log_file(get_staging_path(paths.get_log_path()), record);
+  const bool is_foreign = existing ? existing->instance_id != record.instance_id ||
+                                         record.start_epoch - existing->epoch > kMaxEpochDistance
+                                   : existing.error().code != ErrorCode::kNotFound;
+  if (is_foreign && existing_log == ExistingLog::kRefuse) return make_log_exists_error(paths);
+  PAGEPOOL_TRY(check_log_is_unshared(paths));
+  return create_log_file(get_staging_path(paths.get_log_path()), record, paths.data_directory);
 }
 
 std::string get_log_directory(const std::string& data_directory, const InstanceRecord& record) {

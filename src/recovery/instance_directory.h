@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "platform/file.h"
+#include "platform/pinned_path.h"
 #include "storage/catalog.h"
 #include "storage/manifest.h"
 
@@ -16,6 +16,7 @@ namespace pagepool {
 struct LockedDirectory {
   File lock;
   File writer_lock;
+  PinnedPath pin;  // Of the data directory.
   bool has_instance = false;
 };
 
@@ -23,11 +24,16 @@ struct LockedDirectory {
 // an interrupted creation is accepted only with `allow_creation`.
 Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creation);
 
+// What to do if the log directory has a log that the instance does not use now. The current log of
+// another data directory is always refused.
+enum class ExistingLog : std::uint8_t { kRefuse, kReplace };
+
 // Creates an instance in a locked directory that has none. `create_volume_files` writes and syncs
 // the files of `catalog_entries`. The instance exists only once the last step is durable.
 Status create_instance(DataPaths paths, Manifest manifest,
                        std::span<const CatalogEntry> catalog_entries,
-                       const std::function<Status()>& create_volume_files);
+                       const std::function<Status()>& create_volume_files,
+                       ExistingLog existing_log = ExistingLog::kRefuse);
 
 struct StoppedInstance {
   DataPaths paths;  // With the directory in which the log is now.
@@ -35,7 +41,8 @@ struct StoppedInstance {
 };
 
 // Reads the manifest of a locked directory and finds the log, in paths.log_directory or else where
-// the manifest says. Waits for the I/O of dead processes to both, and makes it durable.
+// the manifest says. Refuses the log of another data directory. Waits for the I/O of dead processes
+// to both, and makes it durable.
 Result<StoppedInstance> load_stopped_instance(const DataPaths& paths);
 
 // Without `min_size_bytes`, the minimum is 4 times the largest batch.
@@ -43,8 +50,9 @@ Status validate_log_size(std::uint64_t size_bytes, std::uint32_t page_size_bytes
                          std::optional<std::uint64_t> min_size_bytes = std::nullopt);
 
 // Writes an empty log under its staging name in paths.log_directory, and sets
-// record.log_directory. Refuses a directory that has the log of another instance or copy.
-Status stage_log(const DataPaths& paths, InstanceRecord& record);
+// record.log_directory.
+Status stage_log(const DataPaths& paths, InstanceRecord& record,
+                 ExistingLog existing_log = ExistingLog::kRefuse);
 
 [[nodiscard]] std::string get_log_directory(const std::string& data_directory,
                                             const InstanceRecord& record);

@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "recovery/directory_copy.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
@@ -56,13 +57,8 @@ Result<Lsn> checkpoint_log(const StoppedInstance& instance) {
 
 }  // namespace
 
-Status replace_log(StoppedInstance& instance, const std::string& log_directory,
-                   std::uint64_t block_count) {
-  const std::string old_path = instance.paths.get_log_path();
-  log_info("replacing the log '{}' with one of {} in '{}'", old_path,
-           format_size(block_count * kBlockSizeBytes), log_directory);
-  PAGEPOOL_ASSIGN(instance.manifest.tail_lsn, checkpoint_log(instance));
-  PAGEPOOL_FAILPOINT("log_replacement.after_checkpoint");
+Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
+                           std::uint64_t block_count, ExistingLog existing_log) {
   PAGEPOOL_TRY(persist_log_tail(instance.paths, instance.manifest.tail_lsn));
 
   InstanceRecord& record = instance.manifest.instance;
@@ -70,16 +66,35 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
   record.start_epoch += 2;  // An interrupted start may have left the old log one epoch ahead.
   record.epoch_start_lsn = instance.manifest.tail_lsn;
   instance.paths.log_directory = log_directory;
-  PAGEPOOL_TRY(stage_log(instance.paths, record));
+  PAGEPOOL_TRY(stage_log(instance.paths, record, existing_log));
   PAGEPOOL_FAILPOINT("log_replacement.before_commit");
   PAGEPOOL_TRY(persist_instance_record(instance.paths, record));
   PAGEPOOL_FAILPOINT("log_replacement.after_commit");
-  PAGEPOOL_TRY(commit_staged_file(instance.paths.get_log_path()));
+  return commit_staged_file(instance.paths.get_log_path());
+}
+
+Status replace_log(StoppedInstance& instance, const std::string& log_directory,
+                   std::uint64_t block_count) {
+  const std::string old_path = instance.paths.get_log_path();
+  log_info("replacing the log '{}' with one of {} in '{}'", old_path,
+           format_size(block_count * kBlockSizeBytes), log_directory);
+  PAGEPOOL_ASSIGN(instance.manifest.tail_lsn, checkpoint_log(instance));
+  PAGEPOOL_FAILPOINT("log_replacement.after_checkpoint");
+  PAGEPOOL_TRY(switch_to_empty_log(instance, log_directory, block_count, ExistingLog::kRefuse));
 
   // The old path can name the new file, also through a symbolic link.
-  const Result<LogIdentity> old_identity = read_log_identity(old_path);
-  return old_identity && old_identity->epoch < record.start_epoch ? remove_file(old_path)
-                                                                  : Status();
+  const Result<LogIdentity> old_log = read_log_identity(old_path);
+  if (!old_log || old_log->epoch >= instance.manifest.instance.start_epoch) return {};
+  const std::string& data_directory = instance.paths.data_directory;
+  if (old_path.starts_with(data_directory + "/") ||
+      is_recorded_directory(old_log->data_directory, data_directory)) {
+    return remove_file(old_path);
+  }
+  log_warning(
+      "the old log '{}' is kept, because it does not name '{}' as its data directory; "
+      "remove it unless another copy of that directory uses it",
+      old_path, data_directory);
+  return {};
 }
 
 }  // namespace pagepool

@@ -7,8 +7,13 @@
 
 namespace pagepool {
 
-// Copies every logged page to its volume file, switches to an empty log of `block_count` blocks in
+// Persists instance.manifest.tail_lsn, switches to an empty log of `block_count` blocks in
 // `log_directory`, and updates `instance`. After a crash, either the old or the new log is current.
+Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
+                           std::uint64_t block_count, ExistingLog existing_log);
+
+// Copies every logged page to its volume file, calls switch_to_empty_log(), and removes the old log
+// unless it may belong to another data directory.
 Status replace_log(StoppedInstance& instance, const std::string& log_directory,
                    std::uint64_t block_count);
 

@@ -7,10 +7,12 @@
 #include "pool/log_index.h"
 #include "pool/page_table.h"
 #include "pool/volume_table.h"
+#include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
 #include "recovery/version_recovery.h"
+#include "storage/instance_files.h"
 #include "storage/log_file.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
@@ -135,15 +137,33 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
 }
 
 Status begin_epoch(const DataPaths& paths, const InstanceRecord& record) {
-  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record));
+  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory));
   PAGEPOOL_FAILPOINT("recovery.before_epoch_commit");
   PAGEPOOL_TRY(persist_instance_record(paths, record));
   PAGEPOOL_FAILPOINT("recovery.after_epoch_commit");
-  return persist_witness(paths.witness_path,
-                         {record.instance_id, record.start_epoch, record.epoch_start_lsn});
+  PAGEPOOL_ASSIGN(const DirectoryRecord directory, make_directory_record(paths.data_directory));
+  return persist_witness(paths.witness_path, {record.instance_id, record.start_epoch,
+                                              record.epoch_start_lsn, directory});
+}
+
+Result<std::vector<PinnedPath>> pin_files(PinnedPath data_directory, const DataPaths& paths) {
+  std::vector<PinnedPath> pins = {std::move(data_directory)};
+  for (const std::string& path : {paths.log_directory, paths.get_volume_directory()}) {
+    PAGEPOOL_ASSIGN(pins.emplace_back(), PinnedPath::pin_directory(path));
+  }
+  for (const std::string& path : list_required_files(paths)) {
+    PAGEPOOL_ASSIGN(pins.emplace_back(), PinnedPath::pin_file(path));
+  }
+  return pins;
 }
 
 }  // namespace
+
+std::vector<int> OpenInstance::list_writer_descriptors() const {
+  std::vector<int> descriptors = {writer_lock.get_descriptor()};
+  for (const PinnedPath& pin : pins) descriptors.push_back(pin.get_descriptor());
+  return descriptors;
+}
 
 Result<OpenInstance> open_instance(const InstanceOptions& options) {
   PAGEPOOL_ASSIGN(LockedDirectory directory, lock_directory(options.paths, options.allow_creation));
@@ -152,6 +172,10 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
   PAGEPOOL_ASSIGN(StoppedInstance instance, load_stopped_instance(options.paths));
   InstanceRecord& record = instance.manifest.instance;
   PAGEPOOL_TRY(validate_options(options, record.page_size_bytes));
+  PAGEPOOL_TRY(check_witness_is_unshared(instance.paths));
+  // The segment file of a copy names the memory of its original.
+  if (is_copied_directory(instance.paths))
+    PAGEPOOL_TRY(remove_file(instance.paths.get_segment_path()));
   if (instance.manifest.needs_repair) {
     PAGEPOOL_TRY(write_manifest(instance.paths.get_manifest_path(), instance.manifest));
   }
@@ -166,8 +190,13 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
     PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
   }
   ++record.start_epoch;
-  return OpenInstance{std::move(directory.lock), std::move(directory.writer_lock), instance.paths,
-                      record, instance.manifest.pool};
+  PAGEPOOL_ASSIGN(auto pins, pin_files(std::move(directory.pin), instance.paths));
+  return OpenInstance{std::move(directory.lock),
+                      std::move(directory.writer_lock),
+                      instance.paths,
+                      record,
+                      instance.manifest.pool,
+                      std::move(pins)};
 }
 
 Status recover_instance(const OpenInstance& instance, const SharedState& shared) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "layout/shared_state.h"
-#include "platform/file.h"
+#include "platform/pinned_path.h"
 #include "storage/data_paths.h"
 #include "storage/manifest.h"
 
@@ -35,6 +35,9 @@ struct InstanceOptions {
 
 // An instance whose directory is locked and whose previous processes no longer write.
 struct OpenInstance {
+  // Returns the descriptors that a child of fork() must keep in order to use `paths`.
+  [[nodiscard]] std::vector<int> list_writer_descriptors() const;
+
   // Refuses a second server. Every child of fork() closes it, so that it ends with the supervisor.
   File lock;
   // The next start waits for it. The children that write to disk keep their inherited descriptor.
@@ -44,6 +47,8 @@ struct OpenInstance {
   // into InstanceConfig.
   InstanceRecord record;
   PoolRecord pool;
+  // The data, log and volume directories, followed by list_required_files().
+  std::vector<PinnedPath> pins;
 };
 
 // Locks and validates the data directory. Creates the instance and the volumes that `options` asks

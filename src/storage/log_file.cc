@@ -24,11 +24,14 @@ Status fill_ring(const File& file, std::uint64_t size_bytes) {
 
 }  // namespace
 
-Status create_log_file(const std::string& path, const InstanceRecord& instance) {
+Status create_log_file(const std::string& path, const InstanceRecord& instance,
+                       const std::string& data_directory) {
+  PAGEPOOL_ASSIGN(const FileAttributes directory_attributes, get_file_attributes(data_directory));
   PAGEPOOL_TRY(remove_file(path));
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT));
-  Status status = fill_ring(file, instance.log_block_count * kBlockSizeBytes);
-  if (status) status = persist_log_identity(path, instance);
+  Status status = copy_file_owner(directory_attributes, file);
+  if (status) status = fill_ring(file, instance.log_block_count * kBlockSizeBytes);
+  if (status) status = persist_log_identity(path, instance, data_directory);
   if (status) status = sync_directory(get_parent_directory(path));
   if (!status) std::ignore = remove_file(path);
   return status;
@@ -42,11 +45,13 @@ Result<LogIdentity> read_log_identity(const std::string& path) {
   return MirroredRecord(file, RecordKind::kLogIdentity, ring_size_bytes).read_value<LogIdentity>();
 }
 
-Status persist_log_identity(const std::string& path, const InstanceRecord& instance) {
+Status persist_log_identity(const std::string& path, const InstanceRecord& instance,
+                            const std::string& data_directory) {
+  PAGEPOOL_ASSIGN(const DirectoryRecord directory, make_directory_record(data_directory));
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT));
   return MirroredRecord(file, RecordKind::kLogIdentity, instance.log_block_count * kBlockSizeBytes)
-      .write_value(
-          LogIdentity{instance.instance_id, instance.log_block_count, instance.start_epoch});
+      .write_value(LogIdentity{instance.instance_id, instance.log_block_count, instance.start_epoch,
+                               directory});
 }
 
 Status check_log_file(const std::string& path, const InstanceRecord& instance) {

@@ -4,22 +4,27 @@
 #include <string>
 
 #include "base/result.h"
+#include "storage/directory_record.h"
 #include "storage/manifest.h"
 
 namespace pagepool {
 
-// The record after the ring, which ties a log file to one instance and one start.
+// The record after the ring, which ties a log file to one instance, start and data directory.
 struct LogIdentity {
   InstanceId instance_id{};
   std::uint64_t block_count = 0;
   std::uint64_t epoch = 0;  // A start writes it before the manifest's, so it may be 1 higher.
+  DirectoryRecord data_directory;
 };
 
-// Writes a zero-filled log for `instance`, and syncs it and its directory. Leaves no file on error.
-Status create_log_file(const std::string& path, const InstanceRecord& instance);
+// Writes a zero-filled log for `instance` that has the owner of `data_directory`, and syncs it and
+// its directory. Leaves no file on error.
+Status create_log_file(const std::string& path, const InstanceRecord& instance,
+                       const std::string& data_directory);
 
 Result<LogIdentity> read_log_identity(const std::string& path);
-Status persist_log_identity(const std::string& path, const InstanceRecord& instance);
+Status persist_log_identity(const std::string& path, const InstanceRecord& instance,
+                            const std::string& data_directory);
 
 // Fails unless the file at `path` is the current log of `instance`.
 Status check_log_file(const std::string& path, const InstanceRecord& instance);

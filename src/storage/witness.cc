@@ -30,8 +30,23 @@ Status persist_witness(const std::string& path, const WitnessRecord& record) {
   if (!file) {
     return make_error(file.error().code, "cannot write the witness file: {}", file.error().message);
   }
+  if (is_new) {
+    const std::string data_directory(record.data_directory.path.get_text());
+    const auto owner =
+        get_file_attributes(data_directory.empty() ? get_parent_directory(path) : data_directory);
+    if (owner) PAGEPOOL_TRY(copy_file_owner(*owner, *file));
+  }
   PAGEPOOL_TRY(wait_for_lock(*file));
-  PAGEPOOL_TRY(MirroredRecord(*file, RecordKind::kWitness).write_value(record));
+  const MirroredRecord mirrored(*file, RecordKind::kWitness);
+  if (const auto stored = mirrored.read_value<WitnessRecord>();
+      !is_new && stored &&
+      (stored->instance_id != record.instance_id || stored->epoch > record.epoch)) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot write the witness file '{}': it now belongs to another instance or "
+                      "to a restored copy (instance_id={} epoch={})",
+                      path, format_instance_id(stored->instance_id), stored->epoch);
+  }
+  PAGEPOOL_TRY(mirrored.write_value(record));
   return is_new ? commit_staged_file(path) : Status();
 }
 

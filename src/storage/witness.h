@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "storage/data_paths.h"
+#include "storage/directory_record.h"
 
 namespace pagepool {
 
@@ -14,12 +15,14 @@ struct WitnessRecord {
   InstanceId instance_id{};
   std::uint64_t epoch = 0;
   Lsn durable_lsn = 0;
+  DirectoryRecord data_directory;
 };
 
 // Returns nothing if `path` is empty or the file does not exist.
 Result<std::optional<WitnessRecord>> read_witness(const std::string& path);
 
-// Blocks. Creates the file if it is missing, and does nothing if `path` is empty.
+// Blocks. Creates the file if it is missing, and does nothing if `path` is empty. Returns kConflict
+// if it records another instance or a later epoch.
 Status persist_witness(const std::string& path, const WitnessRecord& record);
 
 }  // namespace pagepool

@@ -62,7 +62,8 @@ Status run_metrics_role(const RunningInstance& instance, int listener) {
 ProcessDefinition define_service(const RunningInstance& instance, Role role, SlotIndex slot_index) {
   ProcessDefinition definition{std::string(get_role_name(role)),
                                instance.list_common_descriptors()};
-  definition.descriptors.push_back(instance.storage.writer_lock.get_descriptor());
+  std::ranges::copy(instance.storage.list_writer_descriptors(),
+                    std::back_inserter(definition.descriptors));
   definition.run = [&instance, role, slot_index] {
     return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) {
       return run_service_role(instance, role, participant, waker);

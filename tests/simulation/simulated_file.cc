@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "platform/atomic.h"
+#include "platform/pinned_path.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
 
@@ -110,6 +111,28 @@ Result<bool> File::try_lock(LockMode mode, std::uint32_t lock_index) const {
 Result<bool> File::is_locked_by_others(std::uint32_t lock_index) const {
   return get_kernel_object<OpenFile>(get_descriptor())
       ->has_conflicting_lock(LockMode::kExclusive, lock_index);
+}
+
+Result<FileAttributes> get_file_attributes(const std::string& path) {
+  const auto entry = get_disk().entries.find(normalize_path(path));
+  if (entry == get_disk().entries.end()) return make_system_error(ENOENT, "cannot find '{}'", path);
+  return FileAttributes{.identity = {std::hash<std::string>()(entry->first)},
+                        .size_bytes = entry->second->get_size()};
+}
+
+Result<FileAttributes> get_file_attributes(const File& file) {
+  return get_file_attributes(file.get_path());
+}
+
+// The simulation has one user, and only the instance changes its files.
+Status copy_file_owner(const FileAttributes& /*reference*/, const File& /*file*/) { return {}; }
+
+Result<PinnedPath> PinnedPath::create(const std::string& path, int flags) {
+  PAGEPOOL_ASSIGN(File file, File::open_path(path, flags));
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
+  PinnedPath pin;
+  pin.target_ = std::make_shared<const Target>(Target{std::move(file), attributes});
+  return pin;
 }
 
 Status create_directory(const std::string& path) {

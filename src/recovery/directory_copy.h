@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+
+#include "storage/directory_record.h"
+#include "storage/manifest.h"
+
+// A copy of a data directory has the manifest of its original, which names the original's log.
+// These checks keep it from using what still belongs to the original. A directory whose original
+// no longer exists was moved, and passes them.
+namespace pagepool {
+
+// Whether `record` names `data_directory`, under this or an earlier path.
+[[nodiscard]] bool is_recorded_directory(const DirectoryRecord& record,
+                                         const std::string& data_directory);
+
+// Whether the log was last used by another data directory that still exists.
+[[nodiscard]] bool is_copied_directory(const DataPaths& paths);
+
+// Fails if paths.get_log_path() is the current log of another data directory than
+// paths.data_directory, or if that directory has the same volume directory.
+Status check_log_is_unshared(const DataPaths& paths);
+
+// Fails if the witness file belongs to a data directory at another path that still exists.
+Status check_witness_is_unshared(const DataPaths& paths);
+
+}  // namespace pagepool

@@ -1,0 +1,178 @@
+"""A data directory is moved, copied, or used by root, and the original stays intact."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness.binaries import run_cli
+from harness.pages import PAGE_SIZE_BYTES, read_write_ids, write_pages
+from harness.server import ServerExitedError
+
+PAGE_NUMBERS = range(20)
+NOBODY_ID = 65534
+SMALL_INSTANCE = {"volume": "main=1MiB", "wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
+
+
+@pytest.fixture
+def directory():
+    """Unlike tmp_path, other users can reach it."""
+    with tempfile.TemporaryDirectory() as name:
+        os.chmod(name, 0o755)
+        yield Path(name)
+
+
+@pytest.fixture
+def create_instance(directory, create_server):
+    def create(name, **options):
+        return create_server(data_dir=directory / name, **SMALL_INSTANCE | options)
+
+    return create
+
+
+def copy_tree(source, target, *options):
+    subprocess.run(["cp", "--archive", *options, source, target], check=True)
+
+
+def start_and_write(server, write_id=1):
+    write_pages(server.start().connect(), PAGE_NUMBERS, write_id)
+    return server
+
+
+def check_pages(server, expected_write_id=1):
+    assert set(read_write_ids(server.connect(), PAGE_NUMBERS)) == {expected_write_id}
+
+
+@pytest.mark.parametrize("log_name", [None, "log", "empty"])
+@pytest.mark.parametrize("original_state", ["stopped", "running", "renamed"])
+def test_copy_is_refused_the_log_of_its_original(
+    directory, create_instance, original_state, log_name
+):
+    original = start_and_write(create_instance("original", wal_dir=directory / "log"))
+    original.stop()
+    copy_tree(directory / "original", directory / "copy")
+    if original_state == "running":
+        original.start()
+    if original_state == "renamed":
+        original.options["data_dir"] = original.data_directory.rename(directory / "renamed")
+    with pytest.raises(ServerExitedError, match="log/wal' does not belong to"):
+        create_instance("copy", wal_dir=log_name and directory / log_name).start()
+    original.restart() if original.is_running() else original.start()
+    check_pages(original)
+
+
+def test_copy_is_refused_the_log_of_a_running_original_that_it_cannot_find(
+    directory, create_instance
+):
+    start_and_write(create_instance("visible/original", wal_dir=directory / "log"))
+    copy_tree(directory / "visible/original", directory / "copy")
+    (directory / "visible").rename(directory / "hidden")
+    with pytest.raises(ServerExitedError, match="is using it"):
+        create_instance("copy").start()
+
+
+def test_copy_keeps_the_log_of_a_stopped_original_that_it_cannot_find(directory, create_instance):
+    start_and_write(create_instance("visible/original", wal_dir=directory / "log")).stop()
+    copy_tree(directory / "visible/original", directory / "copy")
+    (directory / "visible").rename(directory / "hidden")
+    check_pages(create_instance("copy", wal_dir=directory / "copy_log").start())
+    check_pages(create_instance("hidden/original").start())
+
+
+@pytest.mark.parametrize("log_name", [None, "original/nested", "log"])
+def test_complete_copy_starts_beside_its_original(directory, create_instance, log_name):
+    original = start_and_write(
+        create_instance("original", wal_dir=log_name and directory / log_name)
+    )
+    copy = create_instance("copy")
+    copy_tree(directory / "original", directory / "copy")
+    if log_name == "log":
+        copy.options["wal_dir"] = directory / "copy_log"
+        copy_tree(directory / "log", directory / "copy_log")
+    write_pages(original.connect(), PAGE_NUMBERS, 2)
+    check_pages(copy.start())
+    write_pages(copy.connect(), PAGE_NUMBERS, 3)
+    for server, write_id in ((original, 2), (copy, 3)):
+        server.restart()
+        check_pages(server, write_id)
+
+
+@pytest.mark.parametrize("name", ["wal", "volumes"])
+def test_copy_is_refused_what_it_shares_through_a_symbolic_link(directory, create_instance, name):
+    original = start_and_write(create_instance("original"))
+    original.stop()
+    path = original.data_directory / name
+    path.symlink_to(path.rename(directory / name))
+    copy_tree(directory / "original", directory / "copy")
+    with pytest.raises(ServerExitedError, match="the data directory '.*/original'"):
+        create_instance("copy").start()
+    check_pages(original.start())
+
+
+def test_started_copy_cannot_move_its_log_onto_that_of_its_original(directory, create_instance):
+    original = start_and_write(create_instance("original"))
+    original.stop()
+    copy_tree(directory / "original", directory / "copy")
+    create_instance("copy").start().stop()
+    with pytest.raises(ServerExitedError, match="does not belong to"):
+        create_instance("copy", wal_dir=directory / "original").start()
+    check_pages(original.start())
+
+
+def test_copy_is_refused_the_witness_file_of_its_original(directory, create_instance):
+    original = start_and_write(create_instance("original", witness_file=directory / "witness"))
+    original.stop()
+    copy_tree(directory / "original", directory / "copy")
+    with pytest.raises(ServerExitedError, match="pass another --witness-file"):
+        create_instance("copy", witness_file=directory / "witness").start()
+    check_pages(original.start())
+    check_pages(create_instance("copy", witness_file=directory / "copy_witness").start())
+
+
+@pytest.mark.parametrize("keeps_inode", [True, False])
+@pytest.mark.parametrize("log_name", ["original/nested", "log"])
+def test_moved_directory_keeps_its_log_and_witness_file(
+    directory, create_instance, log_name, keeps_inode
+):
+    witness_path = directory / "witness"
+    start_and_write(
+        create_instance("original", wal_dir=directory / log_name, witness_file=witness_path)
+    ).stop()
+    if keeps_inode:
+        (directory / "original").rename(directory / "moved")
+    else:
+        copy_tree(directory / "original", directory / "moved")
+        shutil.rmtree(directory / "original")
+    check_pages(create_instance("moved", witness_file=witness_path).start())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs commands as two users")
+def test_commands_run_by_root_leave_files_to_the_owner_of_the_directory(directory, create_instance):
+    service_directory = directory / "service"
+    service_directory.mkdir()
+    os.chown(service_directory, NOBODY_ID, NOBODY_ID)
+    start_and_write(create_instance("source")).run_cli("backup", directory / "backup")
+    server = create_instance("service/data", witness_file=service_directory / "witness")
+    server.binary = shutil.copy(server.binary, directory)
+    data_option = ("--data-dir", server.data_directory)
+    restore_options = (
+        "--wal-dir",
+        directory / "log",
+        "--witness-file",
+        service_directory / "witness",
+    )
+    run_cli("restore", directory / "backup", *data_option, *restore_options)
+    (server.data_directory / "lock").unlink()
+    run_cli("verify", *data_option)
+    (directory / "input").write_bytes(b"x" * PAGE_SIZE_BYTES)
+    run_cli("volume", "adopt", "adopted", directory / "input", *data_option)
+    server.start().execute_command("VOLUME.CREATE", "created", "1MiB")
+    server.stop()
+
+    paths = [*service_directory.rglob("*"), directory / "log", directory / "log/wal"]
+    assert [path for path in paths if path.stat().st_uid != NOBODY_ID] == []
+    check_pages(server.start(user=NOBODY_ID, group=NOBODY_ID, extra_groups=[]))
+    assert server.execute_command("GET", "adopted:0") == b"x" * PAGE_SIZE_BYTES
