@@ -91,7 +91,8 @@ Status Listeners::open_inside_data_directory(const ServerOptions& options) {
 
 Status Listeners::open_unix_socket(const std::string& path, std::optional<std::uint32_t> group_id) {
   PAGEPOOL_ASSIGN(unix_sockets.emplace_back(), listen_when_free({.path = path}, "--socket-path"));
-  socket_paths_.push_back(path);
+  PAGEPOOL_ASSIGN(PinnedPath file, PinnedPath::pin_file(path));
+  socket_files.push_back(std::move(file));
   if (group_id && (::chown(path.c_str(), -1, *group_id) != 0 || ::chmod(path.c_str(), 0660) != 0)) {
     return make_system_error(
         errno,
@@ -103,7 +104,8 @@ Status Listeners::open_unix_socket(const std::string& path, std::optional<std::u
 
 void Listeners::close_sockets() {
   // The files go first: once a socket is closed, the next server may replace its file.
-  for (const std::string& path : std::exchange(socket_paths_, {})) ::unlink(path.c_str());
+  for (const PinnedPath& file : socket_files) std::ignore = remove_file(file.get_path());
+  socket_files.clear();
   unix_sockets.clear();
   tcp_socket.reset();
   metrics_socket.reset();

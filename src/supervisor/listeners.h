@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/pinned_path.h"
 #include "server/socket_pair.h"
 #include "supervisor/server_options.h"
 
@@ -24,6 +25,7 @@ class Listeners {
   void close_sockets();
 
   std::vector<FileDescriptor> unix_sockets;
+  std::vector<PinnedPath> socket_files;
   FileDescriptor tcp_socket;  // This and the following are invalid unless configured.
   FileDescriptor metrics_socket;
   FileDescriptor tls_socket;
@@ -31,8 +33,6 @@ class Listeners {
 
  private:
   Status open_unix_socket(const std::string& path, std::optional<std::uint32_t> group_id);
-
-  std::vector<std::string> socket_paths_;
 };
 
 }  // namespace pagepool

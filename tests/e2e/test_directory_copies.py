@@ -1,5 +1,6 @@
 """A data directory is moved, copied, or used by root, and the original stays intact."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -7,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+import redis
 
 from harness.binaries import run_cli
 from harness.pages import PAGE_SIZE_BYTES, read_write_ids, write_pages
@@ -147,6 +149,33 @@ def test_moved_directory_keeps_its_log_and_witness_file(
         copy_tree(directory / "original", directory / "moved")
         shutil.rmtree(directory / "original")
     check_pages(create_instance("moved", witness_file=witness_path).start())
+
+
+def test_running_server_leaves_a_directory_restored_to_its_path_alone(directory, create_instance):
+    old = start_and_write(create_instance("data"))
+    old.run_cli("backup", directory / "backup")
+    write_pages(old.connect(), PAGE_NUMBERS, 2)
+    old.options["data_dir"] = old.data_directory.rename(directory / "data.old")
+    run_cli("restore", directory / "backup", "--data-dir", directory / "data")
+    restored = create_instance("data").start()
+    with contextlib.suppress(redis.ResponseError):  # It may have noticed the rename.
+        old.execute_command("POOL.CHECKPOINT")
+    old.restart()
+    assert restored.socket_path.is_socket()
+    check_pages(old, 2)
+    restored.restart()
+    check_pages(restored, 1)
+
+
+def test_emptied_directory_of_a_running_server_stays_locked(directory, create_instance):
+    server = start_and_write(create_instance("data"))
+    server.run_cli("backup", directory / "backup")
+    for path in list(server.data_directory.iterdir()):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    result = run_cli(
+        "restore", directory / "backup", "--data-dir", directory / "data", expected_exit_code=3
+    )
+    assert "is locked" in result.stderr
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="runs commands as two users")
