@@ -40,6 +40,26 @@ The machine was overloaded during these runs (load average 20 to 55 on 8 cores),
 longer than its nominal 8 s. Each hour has a fixed number of reads, so the fixed pools are
 unaffected, but the autoscaler had more time to react than it has on an idle machine.
 
+## A pool that never shrank again
+
+After a burst over 512 MiB, a host read one page twice a second, and its pool stayed large. The counts
+behind the curve decayed below the 100 samples that a point needs. The coordinator took its empty curve
+for that of a new process, and left the last one published. The policy had a rule for no reads at all,
+and none for few. This is not limited to tiny loads: by calculation, a 400 GiB pool samples so sparsely
+that its curve is empty below 3,200 reads/s.
+
+| Option | Result |
+|---|---|
+| Stop the decay at 100 samples, so that a curve always exists | Not built. Its time constant at 2 reads/s is 400 s for a small pool and 7 days for 400 GiB |
+| Publish the empty curve | Needed, because the status was wrong. Alone it changes nothing: without a curve the policy holds |
+| Treat an empty curve as idle | Not built. A replaced coordinator has one too, and 3,000 reads/s would get 64 MiB |
+| Limit the demand by the read rate | Chosen, with the second. The pool went from 576 to 64 MiB 11 s after the burst, with a shrink delay of 10 s (one run) |
+
+The limit follows from the sampling. With a decay of 0.98 per second and 4,096 sampled frames, a size of F
+frames has 100 samples from F / 2,048 reads/s on. So the curve of a steady load ends at the size that the
+load reads in 34 minutes, and a limit of 35 minutes overrides only a curve that is outdated or missing.
+It replaces the rule for idle hosts.
+
 ## Known weaknesses
 
 - Budget shares are rounded down, which leaves up to 64 MiB per host unused: four equal hosts with a

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "platform/file_descriptor.h"
+#include "platform/kernel_files.h"
 
 namespace pagepool {
 namespace {
@@ -75,6 +76,13 @@ Result<inet_diag_msg> query_tcp_socket(const TcpEndpoint& local, const TcpEndpoi
   return make_system_error(-reply.failure.error, "sock_diag");
 }
 
+// The kernel reports each user that the user namespace does not map as kernel.overflowuid.
+bool is_own_user_id_ambiguous() {
+  const bool are_all_users_mapped =
+      read_optional_file("/proc/self/uid_map").ends_with(" 4294967295\n");
+  return !are_all_users_mapped && read_number("/proc/sys/kernel/overflowuid") == ::geteuid();
+}
+
 }  // namespace
 
 Result<uid_t> find_peer_user_id(int socket) {
@@ -93,8 +101,13 @@ Result<uid_t> find_peer_user_id(int socket) {
 
 Status check_socket_owner_support(int listener) {
   PAGEPOOL_ASSIGN(const TcpEndpoint local, get_tcp_endpoint(listener, ::getsockname));
-  PAGEPOOL_TRY(query_tcp_socket(local, /*remote=*/{}));
-  return {};
+  if (const auto description = query_tcp_socket(local, /*remote=*/{}); !description) {
+    return make_error(description.error().code, "{} (it needs AF_NETLINK and CONFIG_INET_DIAG)",
+                      description.error().message);
+  }
+  if (!is_own_user_id_ambiguous()) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "uid {} also stands for every user outside this user namespace", ::geteuid());
 }
 
 }  // namespace pagepool

@@ -47,8 +47,8 @@ Status check_peer_identification(const FileDescriptor& listener) {
   const Status status = check_socket_owner_support(listener.get());
   if (status) return {};
   return make_error(status.error().code,
-                    "--listen without a password needs CONFIG_INET_DIAG and AF_NETLINK to identify "
-                    "a client's user: {}; add --password-file, or use --listen none",
+                    "--listen without a password cannot identify a client's user: {}; add "
+                    "--password-file, or use --listen none",
                     status.error().message);
 }
 

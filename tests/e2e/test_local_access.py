@@ -15,6 +15,7 @@ import redis
 
 from harness.binaries import run_cli
 from harness.processes import pause_processes
+from harness.server import ServerExitedError
 from harness.server_log import wait_for_log
 from harness.wait import wait_until
 
@@ -154,6 +155,11 @@ def test_password_admits_any_user_and_is_required_of_root(start_server, tmp_path
         connection.sendall(b"AUTH secret\r\n")
         assert connection.recv(1024) == b"+OK\r\n"
         assert send_ping(connection) == "+PONG\r\n"
+
+
+def test_server_whose_uid_stands_for_all_unmapped_users_does_not_start(create_server):
+    with pytest.raises(ServerExitedError, match="every user outside this user namespace"):
+        create_server(command_prefix=["unshare", "--user"]).start()
 
 
 def test_cli_prints_why_its_user_is_denied(server):
