@@ -48,7 +48,7 @@ one, the next large one built another tree, without a bound: 11 such rounds with
 |---|---|
 | Give a new volume the index with the best-fitting tree | Truncation still leaks |
 | Reuse at once, and let readers walk the tree again after the copy | A second walk in every hit |
-| Reuse after the running steps have ended (chosen) | No cost in a read; the step counts already exist |
+| Reuse after the running steps have ended (chosen first) | No cost in a read; the step counts already exist |
 
 Nothing waits for the grace period, so a process that is stopped inside a step delays only the reuse. Free
 nodes are not returned to the kernel, because 341 of them share a huge page.
@@ -65,3 +65,15 @@ required every node to be in a tree or a list, 5 of its first 287 seeds failed.
 | A redo record for the stacks | Both services write the top of the free stack, so a repeated store could undo the other's. Not built |
 | A ring with one writer per cursor | It would touch 64 MiB in the end, to save 6 KiB per kill. Not built |
 | A linked queue with one writer per cursor, and a redo record per service (chosen) | Freeing is one store for any number of nodes. One node always stays in the queue |
+
+## Reuse without a grace period
+
+Once a stopped attached process was no longer killed, its step could last for hours. Each deleted small volume, such as a
+SQLite journal, would then have kept three nodes, or 18 KiB. These options were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| A hazard pointer per node | A store and a fence per level in every hit |
+| Retain only nodes that existed when the step began | A resumed step can reach newer ones, so it needs an era per lookup, and a queue that can skip nodes |
+| Validate with a global reuse counter | A stale walk could read a leaf as a branch and follow a wild index. A stale compare-and-swap of LSN 37 also matches a branch with the children 37 and 0 |
+| That counter, and one queue per level (chosen) | Two loads of a rarely written word per lookup. A stale pointer always refers to an entry, and no two pages ever have the same written value there |

@@ -68,3 +68,34 @@ workers has not been measured.
 T5 on hugetlb killed 782 to 1,985 healthy attached processes per run. With 1,500 of them first touching a 16 GiB pool,
 up to 1,100 slept in `hugetlb_fault`, some for over 2 s, and 628 were killed. While three or more processes wait in page faults,
 that time now counts a tenth for an attached process. The same run then had no kill. Workers keep their timeout, because requests wait for them.
+
+## Kills that nothing needed
+
+**Attached processes.** One that was stopped for 2 s inside a call was killed although no resize ran. The
+coordinator now marks the slots that a shrink waits for, and only those have a timer. Deriving that in the
+supervisor from the barrier would have missed the drain's wait for held frames, and the status lists only 16
+pids. A grow needs no kill at all: a step already extends its mapping on demand, so after 200 ms the coordinator
+arrives for the process. That exposed a read of the committed generation that could now be separated from the
+read of its barrier by a whole resize; the two are read in a loop.
+
+What else could a stopped step hold? The write quota counts only submitted pages, fences track only submitted
+writes, and a held frame is still readable. Only the reuse of page table nodes waited for it; see
+[metadata-memory.md](metadata-memory.md). The frames that it is filling cannot be taken, since it will write to them.
+
+**A running wal_writer.** Sixteen writes of 32 MiB are copied in one step, into buffers that are touched for the
+first time. That exceeded the 500 ms that it gets while writes wait, and each successor repeated the step with
+250 ms.
+
+| Option | Verdict |
+|---|---|
+| Report progress for each copied page | Built. It fixes this step, but not the next long one that somebody writes |
+| Count page faults as progress | An endless loop that allocates and frees would never be killed |
+| Count kernel time a tenth | Built. It covers faults and a long `munmap`, which a kill does not shorten anyway |
+| Double the timeout after the kill of a running service | Built. Every finite step now ends. A stopped process keeps its timeout |
+
+**Core dumps.** The kernel releases the liveness lock only after the dump, so the process looked stalled.
+`CoreDumping` in `/proc/PID/status` is set while other threads can still run, so the watchdog reads `PF_SIGNALED`
+of the slot's own thread instead. Closing the descriptors in a signal handler would free a service's file locks,
+but its other threads could still be writing. The locks therefore stay, and the dump ends when a request waits.
+The slot of an attached process is not reused before its exit: its liveness lock is an element of the thread's robust list,
+and a new owner would cut off the application's mutexes behind it.

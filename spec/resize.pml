@@ -46,6 +46,7 @@ typedef Slot {
   bit loaded_size;
   bit holds_frame;
   bit is_deferred; /* The step began before the slot was admitted, and keeps the old mapping. */
+  bit is_overtaken; /* A grow has continued without waiting for this step. */
   mtype:Position position = JOIN;
   byte mapped_generation
 };
@@ -113,6 +114,7 @@ end:
 #endif
        slot.position = LOAD_BARRIER }
   :: d_step { IS_AT(SAFE_POINT) ->
+       slot.is_overtaken = false;
 #ifndef WITHOUT_STEP_FENCE
        slot.is_in_step = true;
 #endif
@@ -145,7 +147,8 @@ end:
   /* A request: a hit, or a miss that may allocate the frame, or one that needs neither. */
   :: atomic { IS_AT(IN_STEP) ->
        /* P2, P3. The coordinator may have arrived for an attached process that it has not admitted. */
-       assert(slot.mapped_generation >= committed_generation || slot.is_deferred && slot.is_attached);
+       assert(slot.mapped_generation >= committed_generation || slot.is_overtaken ||
+              slot.is_deferred && slot.is_attached);
        slot.is_deferred = false;
        if
        :: frame_state == RESIDENT -> slot.position = ACCESS
@@ -213,6 +216,11 @@ end:
   :: d_step { IS_SCANNING && scan_index < SLOT_COUNT && scanned.state == ACTIVE &&
               !scanned.has_arrived && scanned.is_attached && !scanned.is_in_step ->
        action_index++ }
+  :: d_step { IS_SCANNING && scan_index < SLOT_COUNT && scanned.state == ACTIVE &&
+              !scanned.has_arrived && scanned.is_attached && scanned.is_in_step &&
+              target_size == LARGE ->
+       scanned.is_overtaken = true;
+       action_index++ }
   /* The slot may have a new owner by the time of this store. */
   :: d_step { IS_PROXYING ->
        scanned.has_arrived = true;
@@ -260,12 +268,13 @@ end:
 
 #define IS_STALLED (!slot.is_running && (slot.state == RESERVED || slot.state == ACTIVE))
 
-/* The supervisor's duties for one slot. It never kills an attached process at a safe point. */
+/* The supervisor's duties for one slot. It kills an attached process only if a shrink needs that. */
 proctype run_supervisor(byte slot_index) {
 end:
   do
 #ifndef WITHOUT_WATCHDOG
-  :: d_step { IS_STALLED && (slot.is_in_step || !slot.is_attached && !slot.has_arrived) ->
+  :: d_step { IS_STALLED && (slot.is_in_step || !slot.is_attached && !slot.has_arrived) &&
+              (!slot.is_attached || phase != IDLE && target_size == SMALL) ->
        slot.state = FENCED }
 #endif
   /* A fenced process may sleep forever, unless it holds the frame: a drain would then time out. */
@@ -278,6 +287,7 @@ end:
        slot.loaded_size = SMALL;
        slot.holds_frame = false;
        slot.is_deferred = false;
+       slot.is_overtaken = false;
        slot.position = JOIN;
        slot.mapped_generation = 0 }
   od

@@ -50,8 +50,8 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
     if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) return {code};
     if (result) return *result;
 
-    const Atomic<PageEntry>* entry = page_table_.find_record(key).entry;
-    const PageEntry observed = entry == nullptr ? PageEntry() : entry->load();
+    const ObservedRecord record = page_table_.observe_record(key);
+    const PageEntry observed = record.value;
     if (!observed.is_resident()) [[unlikely]] {
       result = read_stored_page(key, destination, mode);
       continue;
@@ -60,7 +60,7 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
     const Lsn lsn = descriptor.lsn.load();
     copy_shared_page(destination, mapping_.get_frame_data(observed.get_frame().index),
                      page_size_bytes_);
-    if (entry->load_after_copy() == observed) {
+    if (record.entry->load_after_copy() == observed) {
       record_resident_read(key, descriptor, mode);
       result = ReadResult{.version = lsn};
     }
@@ -76,8 +76,8 @@ void PageReader::record_resident_read(PageKey key, FrameDescriptor& descriptor, 
 
 // Returns nothing if the page is resident or its entry is changing.
 std::optional<PageVersion> PageReader::load_stored_version(PageKey key) const {
-  const PageRecord record = page_table_.find_record(key);
-  const PageEntry observed = record.entry == nullptr ? PageEntry() : record.entry->load();
+  const ObservedRecord record = page_table_.observe_record(key);
+  const PageEntry observed = record.value;
   if (observed.is_resident()) return std::nullopt;
   if (observed.get_lsn() == kUnwrittenLsn) return PageVersion{};
   const std::uint32_t checksum = record.checksum->load();
@@ -173,8 +173,8 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
       return *result;
     }
 
-    const Atomic<PageEntry>* entry = page_table_.find_record(key).entry;
-    const PageEntry observed = entry == nullptr ? PageEntry() : entry->load();
+    const ObservedRecord record = page_table_.observe_record(key);
+    const PageEntry observed = record.value;
     if (!observed.is_resident()) [[unlikely]] {
       result = pin_stored_page(key, *pin_index, page);
       continue;
@@ -190,7 +190,8 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
     pin.store(frame_index + 1);
     if (!descriptor.may_be_pinned.load()) descriptor.may_be_pinned.store(true);
     const Lsn lsn = descriptor.lsn.load();
-    if (entry->load() == observed && !is_frame_reserved(shared_, frame_index, frames_per_extent_)) {
+    if (record.entry->load() == observed &&
+        !is_frame_reserved(shared_, frame_index, frames_per_extent_)) {
       record_resident_read(key, descriptor, ReadMode::kCached);
       result = ReadResult{.version = lsn};
     } else {

@@ -55,6 +55,7 @@ SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t 
       return SubmitStatus::kNoFrames;
     }
     channel.get_page(write, page_index) = *staged_page;
+    participant_.report_progress();
   }
   channel.get_write(position) = write;
   holder_.submit_held_frames(channel_index, position + 1);

@@ -44,11 +44,6 @@ VolumeId VolumeManager::get_excluded_volume() const {
 }
 
 Duration VolumeManager::run_step() {
-  const Duration timeout = advance_operation();
-  return node_reclaimer_.free_nodes() ? Duration::zero() : timeout;
-}
-
-Duration VolumeManager::advance_operation() {
   if (const std::optional<Status> result = task_.take_result()) handle_task_result(*result);
   if (task_.is_pending() || get_time() < retry_time_) return kMaxServiceSleep;
   switch (stage_) {

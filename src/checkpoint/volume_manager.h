@@ -33,7 +33,6 @@ class VolumeManager {
  private:
   enum class Stage : std::uint8_t { kIdle, kOpen, kPrepare, kCommit, kFence, kClear, kRelease };
 
-  Duration advance_operation();
   Duration start_next_request();
   Status resolve_request(VolumeRequest& request, std::uint32_t& old_page_count);
   Duration start_commit();

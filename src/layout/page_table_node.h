@@ -46,10 +46,12 @@ class PageEntry {
 };
 
 // Index into the node array; 0 means that the node does not exist. Only recovery and the
-// wal_writer add nodes. A node that leaves its tree is reused only after all running steps have
-// ended, so a pointer to an entry is valid until the end of the step.
+// wal_writer add nodes. A node that leaves its tree is reused without waiting for any process, but
+// only at the same level. So a stale pointer to an entry still refers to some page's entry, and
+// that entry never has a value, other than 0, that the previous page's had.
 using NodeIndex = std::uint32_t;
 
+inline constexpr int kTreeLevelCount = 3;  // Level 0 has the leaves.
 inline constexpr int kLeafBitCount = 9;
 inline constexpr int kBranchBitCount = 10;
 inline constexpr std::uint32_t kPagesPerLeaf = 1U << kLeafBitCount;
@@ -71,9 +73,6 @@ union PageTableNode {
   PageTableBranch branch;
 };
 
-// An empty leaf is also an empty branch, because a checksum counts only with a written entry.
-static_assert(sizeof(PageTableBranch) == sizeof(PageTableLeaf::entries));
-
 // The redo record of the two stores that move a node into or out of a tree. It has one writer.
 struct NodeMove {
   struct Store {
@@ -85,20 +84,24 @@ struct NodeMove {
   Atomic<bool> is_pending;
 };
 
-// The nodes that are in no tree: those above `last_populated`, and a queue of empty ones that is
-// linked through SharedState::next_nodes. The queue starts as node 0 and is never empty, so each
-// field has a single writer.
+// The empty nodes of one level, linked through SharedState::next_nodes. The queue starts as node 0
+// and is never empty, so each field has a single writer.
+struct NodeQueue {
+  Atomic<NodeIndex> head;  // Written by the wal_writer; the others by the checkpointer.
+  Atomic<NodeIndex> tail;
+  Atomic<NodeIndex> first_node;  // The successor of node 0.
+};
+
+// The nodes that are in no tree: those above `last_populated`, and those in `queues`.
 struct NodeSupply {
   // Written by recovery, and then by the wal_writer. The write that needs the node of a pending
   // `allocation` is incomplete, so the checkpointer's fence keeps that node in its tree.
+  Atomic<std::uint64_t> reuse_count;  // Incremented before a node of `queues` enters a tree.
   Atomic<NodeIndex> last_populated;
-  Atomic<NodeIndex> queue_head;
   NodeMove allocation;
 
-  // Written by the checkpointer.
-  Atomic<NodeIndex> first_retained;  // No running step can use the nodes before this one.
-  Atomic<NodeIndex> queue_tail;
-  NodeMove removal;
+  std::array<NodeQueue, kTreeLevelCount> queues;
+  NodeMove removal;  // Written by the checkpointer.
 };
 
 }  // namespace pagepool

@@ -75,6 +75,8 @@ struct alignas(64) ProcessSlot {
   // Set by the coordinator after a drain. At its next step the owner spends one time slice on
   // dropping its entries for extents beyond the allocation limit, and clears this.
   Atomic<bool> is_unmap_requested;
+  // Written by the coordinator: a resize cannot continue until the owner advances or ends.
+  Atomic<bool> blocks_resize;
 };
 
 // The frames that a slot's owner holds or is about to claim, so that reclaiming them takes no scan

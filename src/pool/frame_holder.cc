@@ -83,10 +83,11 @@ bool FrameHolder::install_frame(FrameReference frame, PageKey key, Lsn lsn) {
   FrameDescriptor& descriptor = shared_.descriptors[frame.index];
   descriptor.key.store_release(key);
   descriptor.lsn.store_release(lsn);
-  Atomic<PageEntry>* entry = page_table_.find_record(key).entry;  // Null if the page was removed.
-  const PageEntry observed = entry == nullptr ? PageEntry() : entry->load();
-  if (entry == nullptr || !observed.is_stored_at(lsn) ||
-      !entry->compare_and_swap(observed, PageEntry::make_resident(frame))) {
+  const ObservedRecord record = page_table_.observe_record(key);
+  const PageEntry observed = record.value;
+  // The entry is null if the page was removed.
+  if (record.entry == nullptr || !observed.is_stored_at(lsn) ||
+      !record.entry->compare_and_swap(observed, PageEntry::make_resident(frame))) {
     free_last_frame(frame);
     return false;
   }

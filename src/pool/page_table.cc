@@ -4,12 +4,14 @@
 
 namespace pagepool {
 
-void PageTable::allocate_node(Atomic<NodeIndex>& link) {
+void PageTable::allocate_node(Atomic<NodeIndex>& link, int level) {
   NodeSupply& supply = shared_.header->node_supply;
-  while (supply.queue_head.load() != supply.first_retained.load()) {
-    const NodeIndex free_index = supply.queue_head.load();
-    move_node(shared_, supply.allocation, link, free_index, supply.queue_head,
-              shared_.next_nodes[free_index].load());
+  NodeQueue& queue = supply.queues[level];
+  while (queue.head.load() != queue.tail.load()) {
+    const NodeIndex free_index = queue.head.load();
+    supply.reuse_count.fetch_add(1);
+    move_node(shared_, supply.allocation, link, free_index, queue.head,
+              get_next_node(shared_, queue, free_index).load());
     if (free_index != 0) return;
   }
   const NodeIndex index = supply.last_populated.load() + 1;
@@ -30,8 +32,8 @@ void PageTable::finish_allocation() {
 }
 
 PageRecord PageTable::create_record(PageKey key) {
-  return walk_tree(key, [this](Atomic<NodeIndex>& link) {
-    if (link.load() == 0) allocate_node(link);
+  return walk_tree(key, [this](Atomic<NodeIndex>& link, int level) {
+    if (link.load() == 0) allocate_node(link, level);
     return link.load();
   });
 }
@@ -51,10 +53,10 @@ Status PageTable::restore_version(PageKey key, PageVersion version) {
 Lsn PageTable::load_lsn(PageKey key) const { return load_version(key).lsn; }
 
 PageVersion PageTable::load_version(PageKey key) const {
-  const PageRecord record = find_record(key);
-  if (record.entry == nullptr) return {};
   while (true) {
-    const PageEntry entry = record.entry->load();
+    const ObservedRecord record = observe_record(key);
+    const PageEntry entry = record.value;
+    if (entry == PageEntry()) return {};
     const Lsn lsn = entry.is_resident() ? shared_.descriptors[entry.get_frame().index].lsn.load()
                                         : entry.get_lsn();
     const std::uint32_t checksum = lsn == kUnwrittenLsn ? 0 : record.checksum->load();

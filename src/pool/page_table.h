@@ -13,20 +13,42 @@ struct PageRecord {
   Atomic<std::uint32_t>* checksum = nullptr;
 };
 
+// A PageRecord with a value that its entry had while it belonged to the page. The page still has
+// that value, unless it is 0, if a later load or compare-and-swap of `entry` finds it.
+struct ObservedRecord : PageRecord {
+  PageEntry value;
+};
+
+// Returns the link to the node that follows `index` in `queue`.
+[[nodiscard]] inline Atomic<NodeIndex>& get_next_node(const SharedState& shared, NodeQueue& queue,
+                                                      NodeIndex index) {
+  return index == 0 ? queue.first_node : shared.next_nodes[index];
+}
+
 // The radix tree of each volume: two levels of branches and one of leaves.
 class PageTable {
  public:
   explicit PageTable(const SharedState& shared) : shared_(shared) {}
 
-  // The volume of `key` need not exist.
+  // The volume of `key` need not exist. If the page is removed meanwhile, the result can belong to
+  // another page.
   [[nodiscard]] PageRecord find_record(PageKey key) const {
-    return walk_tree(key, [](const Atomic<NodeIndex>& link) { return link.load(); });
+    return walk_tree(key, [](const Atomic<NodeIndex>& link, int /*level*/) { return link.load(); });
   }
 
-  [[nodiscard]] PageEntry load_entry(PageKey key) const {
-    const PageRecord record = find_record(key);
-    return record.entry == nullptr ? PageEntry() : record.entry->load();
+  [[nodiscard]] ObservedRecord observe_record(PageKey key) const {
+    const Atomic<std::uint64_t>& reuse_count = shared_.header->node_supply.reuse_count;
+    while (true) {
+      const std::uint64_t initial_reuse_count = reuse_count.load();
+      const PageRecord record = find_record(key);
+      const PageEntry value = record.entry == nullptr ? PageEntry() : record.entry->load();
+      if (reuse_count.load() == initial_reuse_count) [[likely]] {
+        return {record, value};
+      }
+    }
   }
+
+  [[nodiscard]] PageEntry load_entry(PageKey key) const { return observe_record(key).value; }
 
   // Adds missing nodes. Returns null fields if that fails. For recovery and the wal_writer.
   [[nodiscard]] PageRecord create_record(PageKey key);
@@ -52,10 +74,11 @@ class PageTable {
     const std::uint32_t leaf_number = key.page_number >> kLeafBitCount;
     if (get_volume_index(key.volume_id) >= shared_.volumes.size()) return {};
     VolumeSlot& volume = shared_.volumes[get_volume_index(key.volume_id)];
-    NodeIndex index = follow_link(volume.roots[leaf_number >> 2 * kBranchBitCount]);
-    for (const int shift : {kBranchBitCount, 0}) {
+    NodeIndex index = follow_link(volume.roots[leaf_number >> 2 * kBranchBitCount], 2);
+    for (const int level : {1, 0}) {
       if (index == 0) return {};
-      index = follow_link(shared_.nodes[index].branch.children[leaf_number >> shift & kBranchMask]);
+      const std::uint32_t child_index = leaf_number >> level * kBranchBitCount & kBranchMask;
+      index = follow_link(shared_.nodes[index].branch.children[child_index], level);
     }
     if (index == 0) return {};
     PageTableLeaf& leaf = shared_.nodes[index].leaf;
@@ -64,7 +87,7 @@ class PageTable {
   }
 
   // Stores an empty node in `link`, unless there is no memory for one.
-  void allocate_node(Atomic<NodeIndex>& link);
+  void allocate_node(Atomic<NodeIndex>& link, int level);
 
   const SharedState& shared_;
 };

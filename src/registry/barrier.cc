@@ -16,7 +16,8 @@ Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32
   return barrier;
 }
 
-std::vector<SlotIndex> collect_pending_slots(const SharedState& shared, Barrier barrier) {
+std::vector<SlotIndex> collect_pending_slots(const SharedState& shared, Barrier barrier,
+                                             bool waits_for_attached) {
   std::vector<SlotIndex> pending_slots;
   const std::span<ProcessSlot> slots = shared.get_used_slots();
   for (SlotIndex index = 0; index < slots.size(); ++index) {
@@ -25,8 +26,9 @@ std::vector<SlotIndex> collect_pending_slots(const SharedState& shared, Barrier 
         !slot.liveness.is_held()) {
       continue;
     }
-    if (slot.role.load() == Role::kAttached && slot.step_count.load() % 2 == 0) {
-      record_arrival(shared, slot, barrier);
+    if (slot.role.load() == Role::kAttached &&
+        (!waits_for_attached || slot.step_count.load() % 2 == 0)) {
+      record_arrival(slot, barrier, get_barrier_generation(shared, barrier));
     } else {
       pending_slots.push_back(index);
     }
@@ -39,8 +41,8 @@ std::uint64_t get_barrier_generation(const SharedState& shared, Barrier barrier)
   return committed.generation + (barrier.extent_count == committed.extent_count ? 0 : 1);
 }
 
-void record_arrival(const SharedState& shared, ProcessSlot& slot, Barrier barrier) {
-  slot.arrived_generation.store_maximum(get_barrier_generation(shared, barrier));
+void record_arrival(ProcessSlot& slot, Barrier barrier, std::uint64_t generation) {
+  slot.arrived_generation.store_maximum(generation);
   slot.arrived_epoch.store_maximum(barrier.epoch);
 }
 

@@ -16,14 +16,16 @@ Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32
                         bool is_staggered = false);
 
 // Returns the active slots that have not arrived at `barrier`, which must be the published one.
-// Arrives on behalf of each attached process that is at a safe point. The barrier is complete as
-// soon as one call returns no slot.
+// Arrives on behalf of each attached process that is at a safe point or, without
+// `waits_for_attached`, anywhere. The barrier is complete as soon as one call returns no slot.
 [[nodiscard]] std::vector<SlotIndex> collect_pending_slots(const SharedState& shared,
-                                                           Barrier barrier);
+                                                           Barrier barrier,
+                                                           bool waits_for_attached);
 
 // Returns the generation that has, or would have after its commit, the size in `barrier`.
+// The result is valid if `barrier` is still the published one afterwards.
 [[nodiscard]] std::uint64_t get_barrier_generation(const SharedState& shared, Barrier barrier);
 
-void record_arrival(const SharedState& shared, ProcessSlot& slot, Barrier barrier);
+void record_arrival(ProcessSlot& slot, Barrier barrier, std::uint64_t generation);
 
 }  // namespace pagepool

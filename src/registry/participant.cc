@@ -1,5 +1,7 @@
 #include "registry/participant.h"
 
+#include <utility>
+
 #include "base/check.h"
 #include "base/failpoint.h"
 #include "platform/wait.h"
@@ -65,15 +67,21 @@ void Participant::arrive_at_staggered_barrier() {
 }
 
 void Participant::arrive_at_current_barrier() {
-  const Barrier barrier = shared_.header->barrier.current.load();
+  Barrier barrier = shared_.header->barrier.current.load();
   if (barrier == applied_barrier_) return;
+  std::uint64_t generation = 0;
+  // A grow can commit while an attached process is stopped here.
+  for (Barrier previous = applied_barrier_; previous != barrier;) {
+    generation = get_barrier_generation(shared_, barrier);
+    previous = std::exchange(barrier, shared_.header->barrier.current.load());
+  }
   mapping_.apply_barrier(/*waits_for_commit=*/role_ == Role::kAttached);
   applied_barrier_ = barrier;
   slot_.touched_extent_count.store(mapping_.get_touched_extent_count());
-  slot_.mapped_generation.store(get_barrier_generation(shared_, barrier));
+  slot_.mapped_generation.store(generation);
   if (barrier.kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("participant.before_start_arrival");
   if (barrier.kind == BarrierKind::kSwitch) PAGEPOOL_FAILPOINT("participant.before_switch_arrival");
-  record_arrival(shared_, slot_, barrier);
+  record_arrival(slot_, barrier, generation);
 }
 
 void Participant::pause_during_barriers() {

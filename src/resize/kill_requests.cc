@@ -1,5 +1,7 @@
 #include "resize/kill_requests.h"
 
+#include <algorithm>
+
 namespace pagepool {
 
 std::vector<SlotIndex> take_kill_requests(const SharedState& shared) {
@@ -30,6 +32,15 @@ void request_kills(const SharedState& shared, std::span<const SlotOwner> owners)
   auto& requests = shared.header->resize.kill_requests;
   for (std::size_t index = 0; index < requests.size(); ++index) {
     requests[index].store_release(index < owners.size() ? owners[index] : SlotOwner{});
+  }
+}
+
+void mark_blocking_slots(const SharedState& shared, std::span<const SlotIndex> sorted_indexes) {
+  const std::span<ProcessSlot> slots = shared.get_used_slots();
+  for (SlotIndex index = 0; index < slots.size(); ++index) {
+    const bool is_blocking = std::ranges::binary_search(sorted_indexes, index);
+    Atomic<bool>& flag = slots[index].blocks_resize;
+    if (flag.load() != is_blocking) flag.store(is_blocking);
   }
 }
 

@@ -32,6 +32,10 @@ void record_kill(const SharedState& shared, int pid, Role role, std::string_view
 // For the coordinator. Replaces the pending kill requests; an empty list withdraws them.
 void request_kills(const SharedState& shared, std::span<const SlotOwner> owners);
 
+// For the coordinator. Sets ProcessSlot::blocks_resize in exactly the slots of `sorted_indexes`.
+// The watchdog kills no other attached process.
+void mark_blocking_slots(const SharedState& shared, std::span<const SlotIndex> sorted_indexes);
+
 // For the coordinator. Whether report_kill_denied() was called for the slot's current owner.
 [[nodiscard]] bool is_kill_denied(const SharedState& shared, SlotIndex slot_index);
 

@@ -19,6 +19,8 @@ constexpr int kMaxAdmissionBurst = 16;
 constexpr Duration kMaxBackpressurePerSlot = std::chrono::microseconds(500);
 // Processes that make no step within this time are too few per second to form a queue.
 constexpr Duration kMaxRevocationWait = std::chrono::milliseconds(40);
+// A grow waits this long at each barrier for an attached process that is inside a step.
+constexpr Duration kMaxAttachedArrivalWait = std::chrono::milliseconds(200);
 // An unmap round ends once the processes together spend less than a tenth of a window on
 // unmapping: the release, which has a CPU of its own, then drops their entries much sooner.
 constexpr Duration kMinUnmapWindow = std::chrono::milliseconds(10);
@@ -84,9 +86,16 @@ ActivityState RevocationWait::run_step() {
                          std::ranges::none_of(shared_.get_used_slots(), is_pending)};
 }
 
+BarrierWait::BarrierWait(const SharedState& shared, Waker& waker, bool is_grow)
+    : shared_(shared),
+      wake_round_(shared, waker),
+      attached_deadline_(is_grow ? get_time() + kMaxAttachedArrivalWait : TimePoint::max()) {}
+
 ActivityState BarrierWait::run_step() {
   ActivityState state = wake_round_.run_step();
-  state.waiting_slots = collect_pending_slots(shared_, shared_.header->barrier.current.load());
+  state.waiting_slots =
+      collect_pending_slots(shared_, shared_.header->barrier.current.load(),
+                            /*waits_for_attached=*/get_time() < attached_deadline_);
   const bool are_all_woken = state.is_complete;
   state.is_complete = are_all_woken && state.waiting_slots.empty();
   shared_.header->resize.is_barrier_due.store(are_all_woken && !state.is_complete);

@@ -32,17 +32,18 @@ class WakeRound : public Activity {
 };
 
 // Waits until every process has arrived at the published barrier. The supervisor's watchdog kills
-// those that stall instead.
+// those that stall instead, except an attached process in a grow: that one uses no memory that the
+// resize changes, and extends its mapping on demand.
 class BarrierWait : public Activity {
  public:
-  BarrierWait(const SharedState& shared, Waker& waker)
-      : shared_(shared), wake_round_(shared, waker) {}
+  BarrierWait(const SharedState& shared, Waker& waker, bool is_grow);
 
   ActivityState run_step() override;
 
  private:
   const SharedState& shared_;
   WakeRound wake_round_;
+  TimePoint attached_deadline_;  // From then on, attached processes are not waited for.
 };
 
 // After the commit of a shrink, lets the busy attached processes revoke the removed range before

@@ -109,6 +109,11 @@ Duration ResizeMachine::run_step() {
     operation_.populated_extent_count += state.populated_extent_count;
     state_.operation.store(operation_);
   }
+  // A grow continues without an attached process that has stalled.
+  if (!operation_.is_grow() &&
+      (!state.waiting_slots.empty() || wait_start_time_ != TimePoint::max())) {
+    mark_blocking_slots(shared_, state.waiting_slots);
+  }
   if (!state.failure) state.failure = find_denied_kill(state.waiting_slots);
   publish_progress(plan_.front().name, state);
   if (state.failure) {
@@ -156,6 +161,7 @@ void ResizeMachine::plan_phase() {
   // What the previous phase or coordinator asked of the supervisor no longer applies.
   state_.is_barrier_due.store(false);
   request_kills(shared_, {});
+  mark_blocking_slots(shared_, {});
   switch (operation_.phase) {
     case kPrepare:
       add_action([] { PAGEPOOL_FAILPOINT("coordinator.prepare"); });
@@ -214,7 +220,8 @@ void ResizeMachine::plan_barrier(BarrierKind kind, std::uint32_t extent_count) {
     if (kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("coordinator.start_barrier");
     if (kind == BarrierKind::kSwitch) PAGEPOOL_FAILPOINT("coordinator.switch_barrier");
   });
-  add_activity<BarrierWait>("wait_for_processes", std::ref(shared_), std::ref(waker_));
+  add_activity<BarrierWait>("wait_for_processes", std::ref(shared_), std::ref(waker_),
+                            operation_.is_grow());
 }
 
 void ResizeMachine::plan_commit() {

@@ -1,6 +1,7 @@
 #include "supervisor/stall_monitor.h"
 
 #include "base/log.h"
+#include "pool/frame_holder.h"
 #include "registry/slots.h"
 #include "resize/kill_requests.h"
 
@@ -43,6 +44,11 @@ std::vector<SlotIndex> StallMonitor::check_processes() {
     if (is_service(process.kind)) waker_.wake_slot(process.index - kFirstSlotIndex);
   }
   for (const Stall& stall : actions.kills) kill_stalled_process(stall);
+  for (const ProcessObservation& process : actions.core_dumps) {
+    if (process.kind == ProcessKind::kAuxiliary) continue;
+    release_dumping_owner(ended_slots.emplace_back(process.index - kFirstSlotIndex));
+  }
+  core_dumps_.check_dumps();
   for (const SlotIndex slot_index : take_kill_requests(shared_)) {
     kill_slot_owner(slot_index, "pin_timeout", "it pins a page that a shrink must remove");
   }
@@ -82,7 +88,7 @@ std::vector<SlotIndex> StallMonitor::observe_slots() {
       process.blocks_all_writers = shared_.header->log.unpublished_page_count.load() > 0;
     } else if (role == Role::kAttached) {
       process.kind = ProcessKind::kAttached;
-      process.has_work = is_in_step;
+      process.has_work = is_in_step && slot.blocks_resize.load();
     } else if (role == Role::kWorker) {
       process.kind = ProcessKind::kWorker;
       // A worker that has not joined yet is awake too.
@@ -134,9 +140,12 @@ void StallMonitor::kill_stalled_process(const Stall& stall) {
 void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
                                    std::string_view explanation) {
   const ProcessSlot& slot = shared_.slots[slot_index];
-  if (has_owner_ended(slot) || killed_slots_.contains(slot_index) ||
-      is_kill_denied(shared_, slot_index))
-    return;
+  if (has_owner_ended(slot) || killed_slots_.contains(slot_index)) return;
+  if (sample_thread(get_thread_id(kFirstSlotIndex + slot_index)).state ==
+      ThreadState::kDumpingCore) {
+    return release_dumping_owner(slot_index);
+  }
+  if (is_kill_denied(shared_, slot_index)) return;
   const int pid = slot.pid.load();
   const Role role = slot.role.load();
   const bool is_attached = role == Role::kAttached;
@@ -159,6 +168,21 @@ void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
     if (shared_.slots[index].pid.load() == pid) killed_slots_.insert(index);
   }
   log_warning("killed {} {}: reason_code={}; {}", get_role_name(role), pid, cause, explanation);
+}
+
+// The owner runs no further instruction and is in no system call, so this needs no kill.
+void StallMonitor::release_dumping_owner(SlotIndex slot_index) {
+  ProcessSlot& slot = shared_.slots[slot_index];
+  if (slot.role.load() == Role::kAttached) {
+    // The slot stays allocated: at the exit, the kernel reaches the application's own robust
+    // mutexes through its liveness lock.
+    slot.state.compare_and_swap(SlotState::kActive, SlotState::kFenced);
+    reclaim_slot_frames(shared_, slot_index);
+  } else {
+    if (!killed_slots_.contains(slot_index))
+      core_dumps_.add_process(slot.pid.load(), slot.role.load());
+    record_owner_exit(slot);
+  }
 }
 
 void StallMonitor::fence_killed_processes() {

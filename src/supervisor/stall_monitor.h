@@ -3,6 +3,7 @@
 #include <unordered_set>
 
 #include "supervisor/attached_handles.h"
+#include "supervisor/core_dumps.h"
 #include "supervisor/server_processes.h"
 #include "supervisor/watchdog.h"
 
@@ -32,6 +33,7 @@ class StallMonitor {
   [[nodiscard]] int get_thread_id(std::uint32_t index) const;
   void kill_stalled_process(const Stall& stall);
   void kill_slot_owner(SlotIndex slot_index, std::string_view cause, std::string_view explanation);
+  void release_dumping_owner(SlotIndex slot_index);
   void fence_killed_processes();
 
   const SharedState& shared_;
@@ -41,6 +43,7 @@ class StallMonitor {
   const ConnectionRouter& router_;
   const AttachedHandles& handles_;
   Watchdog watchdog_;
+  CoreDumps core_dumps_{shared_, waker_, processes_};
   std::vector<ProcessObservation> observations_;
   std::unordered_set<SlotIndex> killed_slots_;
   TimePoint next_input_check_time_;

@@ -1,6 +1,7 @@
 #include "supervisor/thread_sample.h"
 
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <charconv>
@@ -23,14 +24,30 @@ std::int64_t read_first_number(int thread_id, std::string_view name, std::int64_
   return number;
 }
 
-// Returns the fields from the state letter on, or "?".
-std::string read_stat_fields(int thread_id) {
+// The kernel's PF_ flags.
+constexpr std::int64_t kExitingFlag = 0x4;
+constexpr std::int64_t kForkWithoutExecFlag = 0x40;
+constexpr std::int64_t kSignaledFlag = 0x400;
+
+struct ThreadStatistics {
+  char state_letter = '?';
+  int parent_pid = 0;
+  std::int64_t flags = 0;
+  Duration kernel_time{};
+};
+
+ThreadStatistics read_statistics(int thread_id) {
   const std::string text = read_thread_file(thread_id, "stat");
   const std::size_t name_end = text.rfind(") ");  // The name itself can contain any character.
-  return name_end == std::string::npos ? "?" : text.substr(name_end + 2);
+  if (name_end == std::string::npos) return {};
+  std::istringstream fields(text.substr(name_end + 2));
+  char letter = '?';
+  std::array<std::int64_t, 12> numbers{};  // From ppid to stime; see proc(5).
+  fields >> letter;
+  for (std::int64_t& number : numbers) fields >> number;
+  return {letter, static_cast<int>(numbers[0]), numbers[5],
+          numbers[11] * Duration(std::nano::den / ::sysconf(_SC_CLK_TCK))};
 }
-
-char read_state_letter(int thread_id) { return read_stat_fields(thread_id)[0]; }
 
 bool is_stopped_letter(char letter) { return letter == 'T' || letter == 't'; }
 
@@ -38,6 +55,11 @@ ThreadState classify_uninterruptible_sleep(int thread_id) {
   switch (read_first_number(thread_id, "syscall", /*default_value=*/-1)) {
     case -1:
       return ThreadState::kPageFault;
+    case SYS_brk:
+    case SYS_clone:
+    case SYS_clone3:
+    case SYS_fallocate:
+    case SYS_io_setup:
     case SYS_madvise:
     case SYS_mmap:
     case SYS_mprotect:
@@ -59,29 +81,32 @@ ThreadState classify_uninterruptible_sleep(int thread_id) {
 }  // namespace
 
 ThreadSample sample_thread(int thread_id) {
-  ThreadSample sample{.cpu_time = Duration(read_first_number(thread_id, "schedstat", 0))};
-  const char letter = read_state_letter(thread_id);
-  if (letter == 'R') sample.state = ThreadState::kRunnable;
-  if (is_stopped_letter(letter)) sample.state = ThreadState::kStopped;
-  if (letter == 'D') sample.state = classify_uninterruptible_sleep(thread_id);
+  const ThreadStatistics statistics = read_statistics(thread_id);
+  ThreadSample sample{.cpu_time = Duration(read_first_number(thread_id, "schedstat", 0)),
+                      .kernel_time = statistics.kernel_time};
+  if ((statistics.flags & (kSignaledFlag | kExitingFlag)) == kSignaledFlag) {
+    sample.state = ThreadState::kDumpingCore;
+  } else if (statistics.state_letter == 'R') {
+    sample.state = ThreadState::kRunnable;
+  } else if (is_stopped_letter(statistics.state_letter)) {
+    sample.state = ThreadState::kStopped;
+  } else if (statistics.state_letter == 'D') {
+    sample.state = classify_uninterruptible_sleep(thread_id);
+  }
   return sample;
 }
 
 std::optional<int> find_parent_of_stopped_fork(int pid) {
-  constexpr std::int64_t kForkWithoutExecFlag = 0x40;  // PF_FORKNOEXEC
-  std::istringstream fields(read_stat_fields(pid));
-  char letter = '?';
-  std::array<std::int64_t, 6> numbers{};  // From ppid to flags; see proc(5).
-  fields >> letter;
-  for (std::int64_t& number : numbers) fields >> number;
-  if (!is_stopped_letter(letter) || (numbers.back() & kForkWithoutExecFlag) == 0) {
+  const ThreadStatistics statistics = read_statistics(pid);
+  if (!is_stopped_letter(statistics.state_letter) ||
+      (statistics.flags & kForkWithoutExecFlag) == 0) {
     return std::nullopt;
   }
-  return static_cast<int>(numbers.front());
+  return statistics.parent_pid;
 }
 
 bool is_thread_off_cpu(int thread_id) {
-  const char letter = read_state_letter(thread_id);
+  const char letter = read_statistics(thread_id).state_letter;
   return letter != 'R' && letter != '?';
 }
 
@@ -91,7 +116,8 @@ std::string_view describe_thread_state(ThreadState state) {
                                         "waiting for a kernel memory lock",
                                         "waiting for the disk",
                                         "waiting in a page fault",
-                                        "blocked"};
+                                        "blocked",
+                                        "dumping core"};
   return kDescriptions.at(static_cast<std::size_t>(state));
 }
 

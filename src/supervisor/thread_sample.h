@@ -9,17 +9,20 @@
 namespace pagepool {
 
 enum class ThreadState : std::uint8_t {
-  kRunnable,    // On a CPU, or waiting for one.
-  kStopped,     // By a signal or a debugger.
-  kMemoryWait,  // Waiting for a kernel lock in a system call that changes its mappings.
-  kDiskWait,    // In a system call that submits I/O or opens a file.
-  kPageFault,   // In uninterruptible sleep, and in no known system call.
-  kBlocked,     // In any other sleep, or not visible in /proc.
+  kRunnable,     // On a CPU, or waiting for one.
+  kStopped,      // By a signal or a debugger.
+  kMemoryWait,   // Waiting for a kernel lock in a system call that changes its mappings.
+  kDiskWait,     // In a system call that submits I/O or opens a file.
+  kPageFault,    // In uninterruptible sleep, and in no known system call.
+  kBlocked,      // In any other sleep, or not visible in /proc.
+  kDumpingCore,  // It has taken a fatal signal, outside any system call, and has not exited yet.
 };
 
 struct ThreadSample {
   ThreadState state = ThreadState::kBlocked;
   Duration cpu_time{};
+  Duration
+      kernel_time{};  // The part of `cpu_time` in system calls and page faults, in clock ticks.
 };
 
 // Reads the scheduler's view of a thread from /proc.

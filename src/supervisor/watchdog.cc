@@ -8,8 +8,11 @@ namespace {
 
 // Longer than the sleep of an idle service.
 constexpr Duration kSuspicionDelay = std::chrono::milliseconds(100);
-// Time in ThreadState::kMemoryWait counts this many times less. A kill does not shorten that wait.
-constexpr int kMemoryWaitDivisor = 10;
+// CPU time in the kernel and ThreadState::kMemoryWait count this many times less. A kill shortens
+// neither.
+constexpr int kKernelTimeDivisor = 10;
+// An extended timeout applies for this multiple of its own length.
+constexpr int kExtendedTimeoutLifetime = 60;
 
 bool is_on_request_path(ProcessKind kind) {
   return kind == ProcessKind::kWorker || kind == ProcessKind::kWalWriter;
@@ -69,12 +72,19 @@ Duration Watchdog::get_timeout(const ProcessObservation& process) const {
                                   : std::max(stall_timeout_, kAttachedStallTimeout);
 }
 
+Duration Watchdog::get_running_timeout(ProcessKind kind) const {
+  const auto entry = running_timeouts_.find(kind);
+  const bool is_extended = entry != running_timeouts_.end() && clock_ < entry->second.end;
+  return is_extended ? entry->second.timeout : stall_timeout_;
+}
+
 void Watchdog::check_process(const ProcessObservation& process, Duration timeout,
                              WatchdogActions& actions) {
   if (process.index >= histories_.size()) histories_.resize(process.index + 1);
   History& history = histories_[process.index];
   if (!history.has_work || history.incarnation != process.incarnation ||
-      history.progress_count != process.progress_count) {
+      history.progress_count != process.progress_count ||
+      (process.kind == ProcessKind::kAttached && !process.has_work)) {
     history = {.incarnation = process.incarnation,
                .progress_count = process.progress_count,
                .has_work = process.has_work,
@@ -84,6 +94,8 @@ void Watchdog::check_process(const ProcessObservation& process, Duration timeout
   if (!is_sample_due(history, timeout)) return;
   const bool was_woken = history.last_sample.has_value();
   account_sample(process.kind, sampler_(process.index), history);
+  const ThreadState state = history.last_sample->state;
+  if (state == ThreadState::kDumpingCore) return actions.core_dumps.push_back(process);
   if (!was_woken) {
     // Whoever had to wake the process may be the one that has stalled.
     actions.wakeups.push_back(process);
@@ -92,9 +104,15 @@ void Watchdog::check_process(const ProcessObservation& process, Duration timeout
   if (is_on_request_path(process.kind) && !history.is_waiting_for_resource) {
     record_stall(history.stall_duration);
   }
-  if (history.stall_duration >=
-      (history.is_waiting_for_resource ? std::max(timeout, stall_timeout_) : timeout)) {
-    actions.kills.push_back({process, history.last_sample->state, history.stall_duration});
+  if (history.is_waiting_for_resource) timeout = std::max(timeout, stall_timeout_);
+  const bool is_running = state == ThreadState::kRunnable;
+  if (is_running) timeout = std::max(timeout, get_running_timeout(process.kind));
+  if (history.stall_duration < timeout) return;
+  actions.kills.push_back({process, state, history.stall_duration});
+  // The successor repeats the step. If that is only long, and not endless, it must get to its end.
+  if (is_running && is_service(process.kind)) {
+    running_timeouts_[process.kind] = {2 * timeout,
+                                       clock_ + 2 * timeout * kExtendedTimeoutLifetime};
   }
 }
 
@@ -115,10 +133,13 @@ void Watchdog::account_sample(ProcessKind kind, ThreadSample sample, History& hi
   Duration stalled = elapsed;
   if (was_in_state(ThreadState::kRunnable)) {
     stalled = std::clamp(sample.cpu_time - previous.cpu_time, Duration::zero(), elapsed);
+    const Duration kernel_time =
+        std::clamp(sample.kernel_time - previous.kernel_time, Duration::zero(), stalled);
+    stalled -= kernel_time - kernel_time / kKernelTimeDivisor;
   } else if (was_in_state(ThreadState::kMemoryWait) ||
              (was_in_state(ThreadState::kPageFault) && has_page_fault_queue_ &&
-              kind == ProcessKind::kAttached)) {
-    stalled = elapsed / kMemoryWaitDivisor;
+              kind != ProcessKind::kWorker)) {
+    stalled = elapsed / kKernelTimeDivisor;
   } else if (was_in_state(ThreadState::kDiskWait) && (is_service(kind) || is_disk_congested_)) {
     stalled = Duration::zero();  // Its successor would wait for the same disk.
   }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -33,7 +34,8 @@ struct ProcessObservation {
   std::uint32_t incarnation = 0;     // Differs between successive processes with one index.
   std::uint64_t progress_count = 0;  // Changes whenever the process advances.
   ProcessKind kind = ProcessKind::kWorker;
-  bool has_work = false;  // Once true, it counts until progress_count changes.
+  // Once true, it counts until progress_count changes, except for an attached process.
+  bool has_work = false;
   bool blocks_all_writers = false;
 };
 
@@ -46,6 +48,7 @@ struct Stall {
 struct WatchdogActions {
   std::vector<ProcessObservation> wakeups;  // A healthy process advances once it is woken.
   std::vector<Stall> kills;
+  std::vector<ProcessObservation> core_dumps;  // These run no further instruction.
   std::uint32_t stalled_count = 0;  // Excludes processes that wait for a CPU or the kernel.
 };
 
@@ -71,7 +74,7 @@ class Watchdog {
   }
 
  private:
-  // Every time in these two structs is a value of `clock_`.
+  // Every time in these structs is a value of `clock_`.
   struct History {
     std::uint32_t incarnation = 0;
     std::uint64_t progress_count = 0;
@@ -86,11 +89,17 @@ class Watchdog {
     Duration end;
   };
 
+  struct ExtendedTimeout {
+    Duration timeout;
+    Duration end;
+  };
+
   void advance_clock(TimePoint now);
   void check_process(const ProcessObservation& process, Duration timeout, WatchdogActions& actions);
   [[nodiscard]] bool is_sample_due(const History& history, Duration timeout) const;
   void account_sample(ProcessKind kind, ThreadSample sample, History& history) const;
   [[nodiscard]] Duration get_timeout(const ProcessObservation& process) const;
+  [[nodiscard]] Duration get_running_timeout(ProcessKind kind) const;
   void update_short_timeout();
   void record_stall(Duration duration);
   [[nodiscard]] Duration get_recent_stall_duration();
@@ -102,7 +111,8 @@ class Watchdog {
   std::vector<History> histories_;
   std::deque<Interval> recent_stalls_;  // Disjoint and sorted.
   std::optional<Duration> short_timeout_end_;
-  bool is_disk_congested_ = false;  // Several processes wait for the disk.
+  std::map<ProcessKind, ExtendedTimeout> running_timeouts_;  // After the kill of a running service.
+  bool is_disk_congested_ = false;                           // Several processes wait for the disk.
   // Processes that first touch the same hugetlb pages wait for one kernel lock.
   bool has_page_fault_queue_ = false;
 };

@@ -15,14 +15,13 @@ constexpr Duration kAppendRetryDelay = std::chrono::milliseconds(40);
 
 }  // namespace
 
-LogAppender::LogAppender(const SharedState& shared, PoolMapping& mapping, File log_file,
-                         std::unique_ptr<IoEngine> engine)
-    : shared_(shared),
-      log_(shared.header->log),
-      mapping_(mapping),
+LogAppender::LogAppender(Participant& participant, File log_file, std::unique_ptr<IoEngine> engine)
+    : shared_(participant.get_shared_state()),
+      log_(shared_.header->log),
+      participant_(participant),
       log_file_(std::move(log_file)),
-      header_{.instance_id = shared.get_config().instance_id,
-              .epoch = shared.get_config().start_epoch},
+      header_{.instance_id = shared_.get_config().instance_id,
+              .epoch = shared_.get_config().start_epoch},
       engine_(std::move(engine)) {}
 
 AlignedBuffer LogAppender::take_buffer(std::size_t size_bytes) {
@@ -52,7 +51,8 @@ std::uint32_t LogAppender::prepare_batch(const BatchRecord& batch) {
   const std::span<std::byte> bytes = image.buffer.get_bytes();
   visit_logged_pages(shared_, batch, [&](const StagedPage& page, Lsn lsn) {
     copy_shared_bytes(&bytes[(lsn - batch.lsn) * kBlockSizeBytes],
-                      mapping_.get_frame_data(page.frame.index), page_size_bytes);
+                      participant_.get_mapping().get_frame_data(page.frame.index), page_size_bytes);
+    participant_.report_progress();
   });
   summary_writer_.add_header(header_);
   return encode_batch_header(header_, bytes.first(header_bytes));

@@ -10,7 +10,7 @@
 #include "platform/clock.h"
 #include "platform/file.h"
 #include "platform/io_engine.h"
-#include "registry/pool_mapping.h"
+#include "registry/participant.h"
 #include "storage/log_format.h"
 #include "wal/log_summary_writer.h"
 
@@ -24,8 +24,7 @@ inline constexpr std::uint32_t kNormalLogDepth = 4;
 class LogAppender {
  public:
   // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
-  LogAppender(const SharedState& shared, PoolMapping& mapping, File log_file,
-              std::unique_ptr<IoEngine> engine);
+  LogAppender(Participant& participant, File log_file, std::unique_ptr<IoEngine> engine);
 
   // Copies the batch and returns its header checksum. The next submit_writes() writes it, so the
   // caller records the batch in between.
@@ -67,7 +66,7 @@ class LogAppender {
 
   const SharedState& shared_;
   LogState& log_;
-  PoolMapping& mapping_;
+  Participant& participant_;
   File log_file_;
   BatchHeader header_;
   LogSummaryWriter summary_writer_{shared_.get_config()};

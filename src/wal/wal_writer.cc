@@ -31,7 +31,7 @@ class WalWriter final : public Service {
         waker_(waker),
         builder_(shared_),
         publisher_(shared_, waker),
-        appender_(shared_, participant.get_mapping(), std::move(log_file), std::move(engine)) {}
+        appender_(participant, std::move(log_file), std::move(engine)) {}
 
   Duration run_step() override {
     const TimePoint now = get_time();

@@ -5,6 +5,7 @@
 #include "access/write_fence.h"
 #include "base/log.h"
 #include "platform/wait.h"
+#include "pool/page_table.h"
 #include "pool/pins.h"
 #include "pool/volume_table.h"
 #include "recovery/recovery.h"
@@ -69,13 +70,15 @@ void check_nodes(const SharedState& shared) {
   const auto add_node = [&](NodeIndex index) {
     SIMULATION_REQUIRE(indexes.insert(index).second, "page table node {} is used twice", index);
   };
-  const NodeSupply& supply = shared.header->node_supply;
-  for (NodeIndex index = supply.queue_head.load();; index = shared.next_nodes[index].load()) {
-    add_node(index);
-    for (const Atomic<PageEntry>& entry : shared.nodes[index].leaf.entries) {
-      SIMULATION_REQUIRE(entry.load() == PageEntry(), "free node {} is not empty", index);
+  NodeSupply& supply = shared.header->node_supply;
+  for (NodeQueue& queue : supply.queues) {
+    for (NodeIndex index = queue.head.load();; index = get_next_node(shared, queue, index).load()) {
+      if (index != 0) add_node(index);
+      for (const Atomic<PageEntry>& entry : shared.nodes[index].leaf.entries) {
+        SIMULATION_REQUIRE(entry.load() == PageEntry(), "free node {} is not empty", index);
+      }
+      if (index == queue.tail.load()) break;
     }
-    if (index == supply.queue_tail.load()) break;
   }
   for (const VolumeSlot& volume : shared.volumes) {  // Each has at most one leaf.
     NodeIndex index = volume.roots[0].load();

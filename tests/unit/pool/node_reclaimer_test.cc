@@ -32,14 +32,11 @@ class NodeReclaimerTest : public PoolFixture {
     }
   }
 
-  // Runs `reclaimer` until it is idle, and then dequeues every node that it may.
-  std::uint32_t take_free_nodes(NodeReclaimer& reclaimer) {
-    while (reclaimer.free_nodes()) {
-    }
+  [[nodiscard]] std::uint32_t count_queued_nodes(int level) const {
     std::uint32_t node_count = 0;
-    NodeSupply& supply = shared_.header->node_supply;
-    for (; supply.queue_head.load() != supply.first_retained.load(); ++node_count) {
-      supply.queue_head.store(shared_.next_nodes[supply.queue_head.load()].load());
+    NodeQueue& queue = shared_.header->node_supply.queues[level];
+    for (NodeIndex index = queue.head.load(); index != queue.tail.load(); ++node_count) {
+      index = get_next_node(shared_, queue, index).load();
     }
     return node_count;
   }
@@ -54,47 +51,31 @@ TEST_F(NodeReclaimerTest, AnotherVolumeReusesTheNodesOfADeletedOne) {
     write_leaves(volume_id, kLeafCount);
     EXPECT_EQ(page_table_.load_lsn({volume_id, 1}), kUnwrittenLsn);
     truncate_volume(volume_id, /*page_count=*/0);
-    while (reclaimer_->free_nodes()) {
-    }
   }
-  // Six branches, and the node that stays in the queue.
-  EXPECT_EQ(shared_.header->node_supply.last_populated.load(), kLeafCount + 6 + 1);
+  // Six branches, and the node that stays in each queue.
+  EXPECT_EQ(shared_.header->node_supply.last_populated.load(), kLeafCount + 6 + kTreeLevelCount);
 }
 
 TEST_F(NodeReclaimerTest, TruncationKeepsTheLeafOfTheLastPage) {
   write_leaves(kVolumeId, /*leaf_count=*/1030);
   truncate_volume(kVolumeId, /*page_count=*/kPagesPerLeaf + 1);
 
-  EXPECT_EQ(take_free_nodes(*reclaimer_), 1028 + 1);  // The second lower branch too.
+  EXPECT_EQ(count_queued_nodes(/*level=*/0), 1028);
+  EXPECT_EQ(count_queued_nodes(/*level=*/1), 1);
+  EXPECT_EQ(count_queued_nodes(/*level=*/2), 0);
   EXPECT_EQ(page_table_.load_lsn({kVolumeId, 0}), kFirstLsn);
   EXPECT_EQ(page_table_.load_lsn({kVolumeId, kPagesPerLeaf}), kFirstLsn);
 }
 
-TEST_F(NodeReclaimerTest, NodesStayUnusedUntilARunningStepEndsEvenForASuccessor) {
-  write_leaves(kVolumeId, /*leaf_count=*/1);
-  participant_->begin_step();
+TEST_F(NodeReclaimerTest, RunningStepNeitherDelaysTheReuseNorChangesTheNextOwnersEntry) {
+  write_leaves(kVolumeId, /*leaf_count=*/2);
+  const ScopedStep step(*participant_);
+  const ObservedRecord stale_record = page_table_.observe_record({kVolumeId, 0});
   truncate_volume(kVolumeId, /*page_count=*/0);
-  EXPECT_EQ(take_free_nodes(*reclaimer_), 0);
-  NodeReclaimer successor(shared_);
-  EXPECT_EQ(take_free_nodes(successor), 0);
-  participant_->end_step();
+  ASSERT_TRUE(page_table_.restore_version({kOtherVolumeId, 0}, {kFirstLsn + 1}));
 
-  const ScopedStep later_step(*participant_);
-  EXPECT_EQ(take_free_nodes(successor), 3);
-}
-
-TEST_F(NodeReclaimerTest, NodesUnlinkedDuringAGracePeriodWaitForTheNextOne) {
-  write_leaves(kVolumeId, /*leaf_count=*/1);
-  write_leaves(kOtherVolumeId, /*leaf_count=*/10);
-  truncate_volume(kVolumeId, /*page_count=*/0);
-  ASSERT_TRUE(reclaimer_->free_nodes());
-  participant_->begin_step();
-  truncate_volume(kOtherVolumeId, /*page_count=*/0);
-
-  const std::uint32_t early_node_count = take_free_nodes(*reclaimer_);
-  EXPECT_LE(early_node_count, 3);
-  participant_->end_step();
-  EXPECT_EQ(early_node_count + take_free_nodes(*reclaimer_), 3 + 12);
+  EXPECT_EQ(page_table_.find_record({kOtherVolumeId, 0}).entry, stale_record.entry);
+  EXPECT_FALSE(stale_record.entry->compare_and_swap(stale_record.value, PageEntry()));
 }
 
 TEST_F(NodeReclaimerTest, RollbackFreesTheRetiredFrameOfADeletedVolume) {

@@ -109,9 +109,10 @@ TEST_F(CoordinatorTest, StalledProcessThatCannotBeKilledCausesARollback) {
   start_instance(2);
   participant_->begin_step();
   report_kill_denied(shared_, participant_->get_slot_index());
-  EXPECT_THAT(run_request(make_request(3)),
+  EXPECT_THAT(run_request(make_request(1)),
               AllOf(StartsWith("ROLLEDBACK reason_code=kill_not_permitted"),
                     HasSubstr(get_own_pid_text())));
+  EXPECT_FALSE(participant_->get_slot().blocks_resize.load());
   expect_pool(1, 2);
 }
 

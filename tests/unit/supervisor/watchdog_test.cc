@@ -20,6 +20,7 @@ class WatchdogTest : public testing::Test {
     ProcessObservation observation;
     ThreadSample sample;
     double cpu_share = 0;
+    double kernel_share = 0;
     bool advances_when_woken = false;
     int sample_count = 0;
     TimePoint start_time;
@@ -41,6 +42,7 @@ class WatchdogTest : public testing::Test {
       std::vector<ProcessObservation> observations;
       for (Process& process : processes) {
         process.sample.cpu_time += from_seconds(to_seconds(interval) * process.cpu_share);
+        process.sample.kernel_time += from_seconds(to_seconds(interval) * process.kernel_share);
         if (!process.lifetime) observations.push_back(process.observation);
       }
       const WatchdogActions actions = watchdog.check_processes(now, observations);
@@ -102,6 +104,37 @@ TEST_F(WatchdogTest, EndlessLoopIsKilled) {
   process.cpu_share = 1;
   run_checks(5s);
   EXPECT_THAT(process.lifetime, Optional(AllOf(Ge(1s), Le(1200ms))));
+}
+
+TEST_F(WatchdogTest, EachSuccessorOfARunningServiceGetsTwiceTheTime) {
+  const auto expect_lifetime = [this](Duration timeout) {
+    Process& process = add_process(ProcessKind::kWalWriter, ThreadState::kRunnable);
+    process.cpu_share = 1;
+    process.observation.blocks_all_writers = true;
+    run_checks(timeout + 1s);
+    EXPECT_THAT(process.lifetime, Optional(AllOf(Ge(timeout), Le(timeout + 200ms))));
+  };
+  for (const Duration timeout : {1s, 2s, 4s}) expect_lifetime(timeout);
+  run_checks(3s);
+  EXPECT_LE(run_until_killed(ProcessKind::kWalWriter, ThreadState::kStopped), 1050ms);
+  run_checks(10min);
+  expect_lifetime(1s);
+}
+
+TEST_F(WatchdogTest, CpuTimeInTheKernelGetsTenTimeouts) {
+  Process& process = add_process(ProcessKind::kWorker, ThreadState::kRunnable);
+  process.cpu_share = process.kernel_share = 1;
+  run_checks(20s);
+  EXPECT_THAT(process.lifetime, Optional(AllOf(Ge(10s), Le(11s))));
+}
+
+TEST_F(WatchdogTest, AttachedProcessIsNotKilledAfterTheResizeHasStoppedWaiting) {
+  Process& process = add_process(ProcessKind::kAttached, ThreadState::kStopped);
+  for (const bool blocks_resize : {true, false, true, false}) {
+    process.observation.has_work = blocks_resize;
+    run_checks(1500ms);
+  }
+  EXPECT_FALSE(process.lifetime);
 }
 
 TEST_F(WatchdogTest, IdleProcessIsNotEvenSampled) {
