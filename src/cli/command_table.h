@@ -20,6 +20,7 @@ CommandDefinition define_volume_adopt_command;
 CommandDefinition define_volume_export_command;
 CommandDefinition define_backup_command;
 CommandDefinition define_restore_command;
+CommandDefinition define_salvage_command;
 CommandDefinition define_verify_command;
 CommandDefinition define_bench_command;
 CommandDefinition define_check_host_command;
@@ -57,6 +58,7 @@ inline constexpr CommandEntry kCommandTable[] = {
     {"volume", "export", define_volume_export_command, "Write a volume to a file"},
     {"", "backup", define_backup_command, "Copy a running instance, consistent at one LSN"},
     {"", "restore", define_restore_command, "Create a data directory from a backup"},
+    {"", "salvage", define_salvage_command, "Keep the volumes of an instance whose log is lost"},
     {"", "verify", define_verify_command, "Check every page of a stopped instance or a backup"},
     {"", "bench", define_bench_command, "Run a load and check every reply"},
     {"", "check-host", define_check_host_command, "Check this host's memory, limits and disk"},

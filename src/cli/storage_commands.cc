@@ -3,6 +3,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "cli/command_table.h"
 #include "cli/options.h"
 #include "cli/output.h"
@@ -11,6 +12,7 @@
 #include "offline/backup.h"
 #include "offline/offline_reader.h"
 #include "offline/restore.h"
+#include "offline/salvage.h"
 #include "offline/volume_adoption.h"
 #include "offline/volume_export.h"
 #include "storage/manifest.h"
@@ -42,7 +44,7 @@ auto run_with_progress(Operation operation) {
       .report_note =
           [&](std::string_view text) {
             progress.emplace();
-            fmt::print("{}\n", text);
+            std::ignore = print_text(escape_control_characters(text) + "\n");
           }});
 }
 
@@ -66,6 +68,11 @@ void add_directory_options(CLI::App& command, DataPaths& paths, const std::strin
   require_option(add_text_option(command, "--data-dir", paths.data_directory, description));
   add_text_option(command, "--wal-dir", paths.log_directory,
                   "Directory of the log, if it was moved after the last start");
+}
+
+void normalize_directories(DataPaths& paths) {
+  paths.data_directory = normalize_directory(paths.data_directory);
+  paths.log_directory = normalize_directory(paths.log_directory);
 }
 
 // Returns the data directory of the server, after checking that this host has the same one.
@@ -115,18 +122,44 @@ CommandAction define_restore_command(CLI::App& command) {
   require_option(add_text_option(command, "--data-dir", options->paths.data_directory,
                                  "New or empty data directory"));
   add_text_option(command, "--wal-dir", options->paths.log_directory,
-                  "Directory of the new log; by default the data directory");
+                  "Directory of the log; by default the data directory. The later writes in a log "
+                  "that is still there are applied");
   add_size_option(command, "--wal-size", options->log_size_bytes,
                   "Size of the new log; by default that of the instance backed up");
   add_text_option(command, "--witness-file", options->paths.witness_path,
                   "Witness file of the instance, which is updated");
   add_flag(command, "--allow-damaged-pages", options->allow_damaged_pages,
            "Continue if a page is damaged; reading it fails until it is rewritten");
+  add_flag(command, "--allow-stale-pages", options->allow_stale_pages,
+           "Continue if that log lacks some of the writes after the backup");
   return [=] {
-    DataPaths& paths = options->paths;
-    paths.data_directory = normalize_directory(paths.data_directory);
-    paths.log_directory = normalize_directory(paths.log_directory);
+    normalize_directories(options->paths);
     return run_volume_operation(restore_backup, *options, "restored", options->allow_damaged_pages);
+  };
+}
+
+CommandAction define_salvage_command(CLI::App& command) {
+  auto options = std::make_shared<SalvageOptions>();
+  require_option(add_text_option(command, "--data-dir", options->paths.data_directory,
+                                 "Data directory of a stopped server"));
+  add_text_option(command, "--wal-dir", options->paths.log_directory,
+                  "Directory of the new log; by default that of the lost one");
+  add_size_option(command, "--wal-size", options->log_size_bytes,
+                  "Size of the new log; by default that of the lost one");
+  add_text_option(command, "--witness-file", options->paths.witness_path,
+                  "Witness file of the instance, which shows how much is lost");
+  add_flag(command, "--dry-run", options->is_dry_run,
+           "Print what may be missing and change nothing");
+  add_flag(command, "--allow-damaged-pages", options->allow_damaged_pages,
+           "Continue if a page fails its checksum; reading it fails until it is rewritten");
+  add_flag(
+      command, "--keep-unverified-pages", options->keep_unverified_pages,
+      "Continue if a page fails its checksum, and serve its bytes, which may be stale or torn");
+  return [=] {
+    normalize_directories(options->paths);
+    return run_volume_operation(salvage_instance, *options,
+                                options->is_dry_run ? "examined" : "salvaged",
+                                options->allow_damaged_pages || options->is_dry_run);
   };
 }
 

@@ -17,6 +17,7 @@
 #include "offline/backup_writer.h"
 #include "offline/log_follower.h"
 #include "platform/clock.h"
+#include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
 #include "recovery/instance_id.h"
 #include "storage/checksum_file.h"
@@ -250,9 +251,13 @@ class Backup {
 
 Result<VolumeSummary> create_backup(const BackupOptions& options, const VolumeObserver& observer) {
   DataPaths source{.data_directory = options.data_directory};
+  // A directory that later appears at one of these paths must not contribute pages.
+  PAGEPOOL_ASSIGN(const PinnedPath data_pin, PinnedPath::pin_directory(source.data_directory));
   PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(source));
   source.log_directory = get_log_directory(source.data_directory, manifest.instance);
   PAGEPOOL_TRY(check_log_file(source.get_log_path(), manifest.instance));
+  PAGEPOOL_ASSIGN(const PinnedPath log_pin, PinnedPath::pin_directory(source.log_directory));
+  PAGEPOOL_TRY(check_log_is_unshared(source));
   PAGEPOOL_ASSIGN(LogFollower follower, LogFollower::create(source, manifest));
   PAGEPOOL_ASSIGN(BackupWriter writer, BackupWriter::create(options.backup_directory,
                                                             manifest.instance.page_size_bytes));

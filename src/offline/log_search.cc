@@ -104,15 +104,18 @@ std::string format_lsn_range(LsnRange range) {
                      format_size((range.end_lsn - range.first_lsn) * kBlockSizeBytes));
 }
 
-Result<std::string> retain_log_file(const std::string& path, std::uint64_t epoch) {
+Status retain_log_file(const std::string& path, std::uint64_t epoch,
+                       const VolumeObserver& observer) {
   const std::string retained_path = fmt::format("{}.epoch-{}", path, epoch);
   std::error_code error;
-  if (std::filesystem::equivalent(path, retained_path, error)) return retained_path;
-  std::filesystem::create_hard_link(path, retained_path, error);
+  if (!std::filesystem::equivalent(path, retained_path, error)) {
+    std::filesystem::create_hard_link(path, retained_path, error);
+  }
   if (error)
     return make_system_error(error.value(), "cannot link '{}' to '{}'", path, retained_path);
-  PAGEPOOL_TRY(sync_directory(get_parent_directory(path)));
-  return retained_path;
+  observer.report_note(
+      fmt::format("the old log is kept as '{}', which the server does not use", retained_path));
+  return sync_directory(get_parent_directory(path));
 }
 
 }  // namespace pagepool

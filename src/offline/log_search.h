@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "offline/volume_observer.h"
 #include "storage/checksum_loader.h"
 #include "storage/log_scanner.h"
 
@@ -29,7 +30,8 @@ struct LogRemainder {
 // Returns "from lsn=16 to lsn=48 (128 KiB of log)".
 [[nodiscard]] std::string format_lsn_range(LsnRange range);
 
-// Gives the log at `path` a second name, so that it outlasts its replacement. Returns that path.
-Result<std::string> retain_log_file(const std::string& path, std::uint64_t epoch);
+// Gives the log at `path` a second name, so that it outlasts its replacement.
+Status retain_log_file(const std::string& path, std::uint64_t epoch,
+                       const VolumeObserver& observer);
 
 }  // namespace pagepool

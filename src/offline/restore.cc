@@ -4,6 +4,7 @@
 
 #include "offline/counter_bound.h"
 #include "offline/offline_reader.h"
+#include "offline/roll_forward.h"
 #include "recovery/instance_id.h"
 #include "storage/backup_record.h"
 #include "storage/volume_store.h"
@@ -13,15 +14,20 @@ namespace pagepool {
 namespace {
 
 Result<Manifest> make_manifest(const RestoreOptions& options, const BackupRecord& backup,
-                               const WitnessRecord& witness) {
+                               const WitnessRecord& witness,
+                               const std::optional<SurvivingLog>& log) {
   const InstanceRecord& source = backup.instance;
   if (options.log_size_bytes) {
     PAGEPOOL_TRY(validate_log_size(*options.log_size_bytes, source.page_size_bytes));
   }
-  const KnownCounters known{std::max(backup.lsn, witness.durable_lsn),
-                            std::max(source.start_epoch, witness.epoch), backup.pool.generation,
-                            get_instance_creation_time(source.instance_id) +
-                                std::chrono::milliseconds(backup.instance_age_ms)};
+  KnownCounters known{std::max(backup.lsn, witness.durable_lsn),
+                      std::max(source.start_epoch, witness.epoch), backup.pool.generation,
+                      get_instance_creation_time(source.instance_id) +
+                          std::chrono::milliseconds(backup.instance_age_ms)};
+  if (log) {
+    known.lsn = std::max(known.lsn, log->remainder.highest_next_lsn);
+    known.epoch = std::max(known.epoch, log->ring.instance.start_epoch);
+  }
   PAGEPOOL_ASSIGN(const std::uint64_t tick, choose_counter_bound(known, get_unix_milliseconds()));
 
   Manifest manifest{source, tick * kLsnsPerTick, backup.pool};
@@ -32,6 +38,30 @@ Result<Manifest> make_manifest(const RestoreOptions& options, const BackupRecord
   manifest.pool.generation = tick + 1;
   manifest.pool.request_id = {};
   return manifest;
+}
+
+// Returns the catalog entries of the restored instance.
+Result<std::vector<CatalogEntry>> roll_forward(const RestoreOptions& options,
+                                               const SurvivingLog& log, OfflineReader& reader,
+                                               const VolumeObserver& observer) {
+  if (!log.missing_ranges.empty() && !options.allow_stale_pages) {
+    return make_error(
+        ErrorCode::kCorruption,
+        "cannot roll forward completely: '{}' and the log '{}' both lack the writes {}, so "
+        "any page that was not written later could be stale; no instance was created; "
+        "use a newer backup, or pass --allow-stale-pages",
+        options.backup_directory, options.paths.get_log_path(),
+        fmt::join(log.missing_ranges, " and "));
+  }
+  observer.report_note(fmt::format("rolling forward from lsn={} to lsn={}: page_write_count={}",
+                                   reader.get_summary().lsn, log.remainder.end_lsn,
+                                   log.remainder.images.size()));
+  for (const std::string& range : log.missing_ranges) {
+    observer.report_note(fmt::format(
+        "missing: the writes {}; their pages are stale unless they were written later", range));
+  }
+  PAGEPOOL_TRY(reader.apply_log(options.paths.log_directory, log.ring.instance, log.remainder));
+  return infer_catalog_entries(reader.get_catalog(), log.remainder.images, observer);
 }
 
 Status restore_volume(const RestoreOptions& options, OfflineReader& reader,
@@ -61,7 +91,6 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& options,
   PAGEPOOL_ASSIGN(const BackupRecord backup, read_backup_record(options.backup_directory));
   PAGEPOOL_ASSIGN(const WitnessRecord witness,
                   read_own_witness(options.paths.witness_path, backup.instance.instance_id));
-  PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness));
   PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open_backup(options.backup_directory));
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(options.paths, /*allow_creation=*/true));
   if (directory.has_instance) {
@@ -70,18 +99,28 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& options,
                       "an empty directory",
                       options.paths.data_directory);
   }
-  const std::vector<CatalogEntry> volumes = reader.get_catalog().list_volumes();
+  PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness));
+  PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness, log));
+  const std::span<const CatalogEntry> backup_entries = reader.get_catalog().get_entries();
+  std::vector<CatalogEntry> entries(backup_entries.begin(), backup_entries.end());
+  if (log) {
+    PAGEPOOL_ASSIGN(entries, roll_forward(options, *log, reader, observer));
+  }
+  std::vector<CatalogEntry> volumes;
+  std::ranges::copy_if(entries, std::back_inserter(volumes), &CatalogEntry::is_live);
   reader.begin_pass(volumes, observer);
   const auto restore_volumes = [&]() -> Status {
     for (const CatalogEntry& volume : volumes)
       PAGEPOOL_TRY(restore_volume(options, reader, volume));
-    return {};
+    if (!log) return {};
+    return retain_log_file(options.paths.get_log_path(), log->ring.instance.start_epoch, observer);
   };
-  PAGEPOOL_TRY(create_instance(options.paths, manifest, reader.get_catalog().get_entries(),
-                               restore_volumes));
-  PAGEPOOL_TRY(persist_witness(
-      options.paths.witness_path,
-      {manifest.instance.instance_id, manifest.instance.start_epoch, manifest.tail_lsn}));
+  PAGEPOOL_TRY(create_instance(options.paths, manifest, entries, restore_volumes,
+                               log ? ExistingLog::kReplace : ExistingLog::kRefuse));
+  PAGEPOOL_ASSIGN(const auto directory_record, make_directory_record(options.paths.data_directory));
+  PAGEPOOL_TRY(persist_witness(options.paths.witness_path,
+                               {manifest.instance.instance_id, manifest.instance.start_epoch,
+                                manifest.tail_lsn, directory_record}));
   return reader.get_summary();
 }
 

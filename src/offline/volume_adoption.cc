@@ -8,6 +8,7 @@
 #include "offline/sqlite_adoption.h"
 #include "recovery/instance_directory.h"
 #include "storage/durable_file.h"
+#include "storage/instance_files.h"
 #include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
@@ -40,11 +41,9 @@ Result<AdoptionInput> inspect_input(const AdoptionOptions& options, const DataPa
   if (fs::hard_link_count(path, error) != 1) {
     return refuse_input("it has other hard links, which would see every write; adopt a copy");
   }
-  const std::array instance_paths{paths.get_manifest_path(), paths.get_log_path(),
-                                  paths.get_catalog_path(0), paths.get_catalog_path(1),
-                                  paths.get_history_path(),  paths.get_lock_path()};
   if (is_same_file(get_parent_directory(path), paths.get_volume_directory()) ||
-      std::ranges::any_of(instance_paths, std::bind_front(is_same_file, path))) {
+      std::ranges::any_of(list_required_files(paths), std::bind_front(is_same_file, path)) ||
+      std::ranges::any_of(list_optional_files(paths), std::bind_front(is_same_file, path))) {
     return refuse_input("it is a file of this instance");
   }
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR));

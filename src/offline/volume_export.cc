@@ -185,8 +185,8 @@ Result<VolumeSummary> export_volume(const ExportOptions& options, const VolumeOb
     return Failure(written.error());
   }
   for (const OutputFile& file : std::span(files).first(files.size() - 1)) {
-    observer.report_note(fmt::format("'{}' is part of the database until SQLite has opened it",
-                                     escape_control_characters(file.path)));
+    observer.report_note(
+        fmt::format("'{}' is part of the database until SQLite has opened it", file.path));
   }
   return reader.get_summary();
 }

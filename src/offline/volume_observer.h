@@ -23,7 +23,7 @@ struct VolumeSummary {
   std::uint64_t volume_count = 0;
   std::uint64_t page_count = 0;
   std::uint64_t damaged_page_count = 0;
-  Lsn lsn = 0;  // The pages reflect exactly the writes below it.
+  Lsn lsn = 0;  // The pages reflect the writes below it, unless a note says otherwise.
 };
 
 [[nodiscard]] inline VolumeSummary summarize_volumes(std::span<const CatalogEntry> volumes,

@@ -42,7 +42,8 @@ Result<bool> inspect_directory(const DataPaths& paths, bool allow_creation) {
     return make_error(
         ErrorCode::kNotFound,
         "the data directory '{}' {}; create an instance with 'pagepool serve "
-        "--init', or run 'pagepool restore' if its disk was lost",
+        "--init', or run 'pagepool restore' if its disk was lost, with --wal-dir if its log "
+        "remains",
         paths.data_directory,
         is_interrupted ? "holds an interrupted creation or restore" : "is empty or missing");
   }
@@ -88,7 +89,8 @@ Status create_owned_directory(const std::string& path, const std::string& refere
 Failure make_log_exists_error(const DataPaths& paths) {
   return make_error(ErrorCode::kAlreadyExists,
                     "cannot create the log: '{}' exists and does not belong to '{}'; choose "
-                    "another --wal-dir; the file may hold the only copy of acknowledged writes",
+                    "another --wal-dir; the file may hold the only copy of acknowledged writes, "
+                    "which 'pagepool restore' applies if it gets this --wal-dir",
                     paths.get_log_path(), paths.data_directory);
 }
 

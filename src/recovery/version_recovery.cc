@@ -67,7 +67,8 @@ Result<LogScan> recover_log(const DataPaths& paths, const Manifest& manifest, Ls
   if (log.end_lsn < log.durable_lsn) {
     return make_error(ErrorCode::kCorruption,
                       "the log '{}' is corrupt: it was durable up to lsn={}, but the batch header "
-                      "at lsn={} (offset {}) is lost, so any page could be stale; restore a backup",
+                      "at lsn={} (offset {}) is lost, so any page could be stale; run 'pagepool "
+                      "salvage' or restore a backup",
                       paths.get_log_path(), log.durable_lsn, log.end_lsn,
                       ring.get_offset_bytes(log.end_lsn));
   }

@@ -70,7 +70,7 @@ Status check_log_file(const std::string& path, const InstanceRecord& instance) {
   }
   return make_error(identity ? ErrorCode::kCorruption : identity.error().code,
                     "cannot use the write-ahead log: {}; pass the directory of this instance's log "
-                    "as --wal-dir, or restore a backup",
+                    "as --wal-dir; if the log is lost, run 'pagepool salvage' or restore a backup",
                     reason);
 }
 

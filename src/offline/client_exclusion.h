@@ -1,0 +1,19 @@
+#pragma once
+
+#include <span>
+
+#include "storage/catalog.h"
+
+// Attached processes outlast a restart, and with them what they know of writes that a salvage
+// loses: cached pages, or the index of a SQLite WAL. They must not continue after it.
+
+namespace pagepool {
+
+// Fails while another process, such as one with a SQLite connection, has a lock on a pages file.
+Status check_volumes_are_unlocked(const DataPaths& paths, std::span<const CatalogEntry> volumes);
+
+// Atomically moves the volume files to a new directory of the same name. Handles from before then
+// fail as they do after a restore.
+Status replace_volume_directory(const DataPaths& paths);
+
+}  // namespace pagepool

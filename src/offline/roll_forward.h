@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "offline/log_search.h"
+#include "offline/volume_observer.h"
+#include "storage/backup_record.h"
+#include "storage/witness.h"
+
+namespace pagepool {
+
+// The log of an instance whose data directory was lost.
+struct SurvivingLog {
+  LogRing ring;            // Its file is locked, and start_epoch is the last epoch that used it.
+  LogRemainder remainder;  // From the LSN of the backup on.
+  // One description for each range of writes after the backup that the log lacks.
+  std::vector<std::string> missing_ranges;
+};
+
+// Returns nothing if paths.log_directory has no log. Refuses one that an instance still uses.
+Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
+                                                       const BackupRecord& backup,
+                                                       const WitnessRecord& witness);
+
+// Volume operations are not logged. Returns the entries of `catalog` after the operations that the
+// later `images` prove, and reports each of those and what remains unknown.
+[[nodiscard]] std::vector<CatalogEntry> infer_catalog_entries(const Catalog& catalog,
+                                                              std::span<const VersionedPage> images,
+                                                              const VolumeObserver& observer);
+
+}  // namespace pagepool

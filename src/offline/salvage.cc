@@ -1,0 +1,293 @@
+// A checkpoint skips a page that has a newer version in the log, writes pages before their checksum
+// records, and stores records of versions that are only in the log. So without the log a page is
+//   - verified: it matches its record, but may be older than any write from the tail on; or
+//   - unverified: it is some older or newer version than its record names, or it is torn.
+
+#include "offline/salvage.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/checksum.h"
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "offline/client_exclusion.h"
+#include "offline/counter_bound.h"
+#include "offline/log_search.h"
+#include "recovery/directory_copy.h"
+#include "recovery/instance_id.h"
+#include "recovery/log_replacement.h"
+#include "recovery/version_recovery.h"
+#include "storage/log_file.h"
+#include "storage/private_version_table.h"
+#include "storage/volume_reader.h"
+#include "storage/volume_store.h"
+
+namespace pagepool {
+namespace {
+
+class VolumeSalvage {
+ public:
+  VolumeSalvage(const StoppedInstance& instance, const Catalog& catalog,
+                const VolumeObserver& observer)
+      : paths_(instance.paths),
+        manifest_(instance.manifest),
+        catalog_(catalog),
+        observer_(observer),
+        volumes_(catalog.list_volumes()),
+        page_size_bytes_(manifest_.instance.page_size_bytes) {}
+
+  // Returns the LSN up to which the records prove that the log was durable.
+  Result<Lsn> load_records() {
+    PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, manifest_));
+    PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
+    PAGEPOOL_ASSIGN(
+        const auto logged_pages,
+        load_checksum_files(paths_, volumes_, manifest_.tail_lsn, stored_versions_, pipeline));
+    Lsn durable_lsn = 0;
+    for (const auto& [key, version] : logged_pages) {
+      durable_lsn = std::max(durable_lsn, version.lsn + page_size_bytes_ / kBlockSizeBytes);
+      recorded_lsns_[key] = version.lsn;
+      // Any LSN below the tail makes the reader use the pages file.
+      PAGEPOOL_TRY(stored_versions_.set_version(key, {kAdoptedLsn, version.checksum}));
+    }
+    return durable_lsn;
+  }
+
+  // Chooses between the pages file and `log` for each page, and reports those that neither has.
+  Result<VolumeSummary> verify_volumes(const LogRemainder& log) {
+    VolumeSummary summary =
+        summarize_volumes(volumes_, log.gaps.empty() ? log.end_lsn : log.gaps.front().first_lsn);
+    std::uint64_t completed_page_count = 0;
+    for (const CatalogEntry& volume : volumes_) {
+      const std::span<PageVersion> versions = stored_versions_.get_versions(volume);
+      PAGEPOOL_TRY(reader_.read_volume(volume.id, versions, [&](const PageChunk& chunk) {
+        for (const std::uint32_t page_number : chunk.damaged_page_numbers)
+          versions[page_number] = {kDamagedLsn};
+        completed_page_count += chunk.page_count;
+        observer_.report_progress(completed_page_count * page_size_bytes_,
+                                  summary.page_count * page_size_bytes_);
+        return Status();
+      }));
+    }
+    for (const auto& [key, version] : log.images) {
+      const CatalogEntry* volume = catalog_.find_volume(key.volume_id);
+      if (volume == nullptr || !volume->contains_image(key, version.lsn)) continue;
+      if (version.lsn >= get_recorded_lsn(key) ||
+          stored_versions_.get_version(key).lsn == kDamagedLsn) {
+        PAGEPOOL_TRY(logged_versions_.set_version(key, version));
+      }
+    }
+    for (const CatalogEntry& volume : volumes_) {
+      for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number) {
+        if (!is_unverified(key)) continue;
+        ++summary.damaged_page_count;
+        observer_.report_note(fmt::format("{} page {}:{}",
+                                          recorded_lsns_.contains(key) ? "outdated" : "unverified",
+                                          volume.name.get_text(), key.page_number));
+      }
+    }
+    return summary;
+  }
+
+  // Bytes whose version is uncertain get the unused version `new_lsn`. Returns the number of pages
+  // that are damaged afterwards.
+  Result<std::uint64_t> write_volume(const CatalogEntry& volume, Lsn new_lsn,
+                                     bool keep_unverified_pages) {
+    PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths_, volume.id));
+    const std::span<PageVersion> versions = stored_versions_.get_versions(volume);
+    const AlignedBuffer page(page_size_bytes_);
+    for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number) {
+      PageVersion& version = versions[key.page_number];
+      if (version.lsn != kDamagedLsn && recorded_lsns_.contains(key)) version.lsn = new_lsn;
+      if (keep_unverified_pages && is_unverified(key) &&
+          files.pages.read_at(key.page_number * page_size_bytes_, page.get_bytes())) {
+        version = {new_lsn, compute_crc32c(page.get_bytes())};
+      }
+    }
+    PAGEPOOL_TRY(write_logged_pages(volume, files.pages));
+    PAGEPOOL_TRY(files.pages.sync_data());
+    PAGEPOOL_TRY(write_checksum_blocks(files.checksums, volume.id, 0, volume.page_count, versions));
+    return std::ranges::count(versions, kDamagedLsn, &PageVersion::lsn);
+  }
+
+ private:
+  [[nodiscard]] Lsn get_recorded_lsn(PageKey key) const {
+    const auto record = recorded_lsns_.find(key);
+    return record == recorded_lsns_.end() ? 0 : record->second;
+  }
+
+  [[nodiscard]] bool is_unverified(PageKey key) const {
+    return stored_versions_.get_version(key).lsn == kDamagedLsn &&
+           logged_versions_.get_version(key).lsn == kUnwrittenLsn;
+  }
+
+  Status write_logged_pages(const CatalogEntry& volume, const File& pages) {
+    const std::span<PageVersion> stored = stored_versions_.get_versions(volume);
+    const std::span<const PageVersion> logged = logged_versions_.get_versions(volume);
+    return reader_.read_logged_pages(logged, [&](const PageChunk& chunk) -> Status {
+      for (std::uint32_t index = 0; index < chunk.page_count; ++index) {
+        const auto page_number = static_cast<std::uint32_t>(chunk.first_page_number + index);
+        if (logged[page_number].lsn == kUnwrittenLsn) continue;
+        if (std::ranges::binary_search(chunk.damaged_page_numbers, page_number)) {
+          stored[page_number] = {kDamagedLsn};
+          observer_.report_damaged_page(volume.name.get_text(), page_number);
+          continue;
+        }
+        stored[page_number] = logged[page_number];
+        PAGEPOOL_TRY(
+            pages.write_at(page_number * page_size_bytes_,
+                           chunk.bytes.subspan(index * page_size_bytes_, page_size_bytes_)));
+      }
+      return {};
+    });
+  }
+
+  const DataPaths paths_;
+  const Manifest manifest_;
+  const Catalog& catalog_;
+  const VolumeObserver& observer_;
+  const std::vector<CatalogEntry> volumes_;
+  const std::uint64_t page_size_bytes_;
+  VolumeReader reader_;
+  PrivateVersionTable stored_versions_;  // Of the pages files.
+  PrivateVersionTable logged_versions_;  // The images of the old log that replace those.
+  // The records at or above the tail, whose checksums may belong to other versions.
+  std::map<PageKey, Lsn> recorded_lsns_;
+};
+
+Status try_recovery(const DataPaths& paths, const Catalog& catalog) {
+  PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
+  PrivateVersionTable versions;
+  PAGEPOOL_TRY(recover_versions(instance.paths, instance.manifest, catalog, versions));
+  return {};
+}
+
+// Fails unless recovery fails, and for a reason that a new log removes.
+Status check_salvage_is_needed(const DataPaths& paths, const Catalog& catalog) {
+  const Status recovery = try_recovery(paths, catalog);
+  if (recovery) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' needs no salvage: its log is usable; start the server",
+                      paths.data_directory);
+  }
+  const ErrorCode code = recovery.error().code;
+  if (code != ErrorCode::kNotFound && code != ErrorCode::kCorruption && code != ErrorCode::kIo)
+    return recovery;
+  log_info("recovery fails: {}", recovery.error().message);
+  return {};
+}
+
+// Returns the directory of what remains of the instance's current log, or an empty string.
+Result<std::string> find_old_log(const DataPaths& paths, const InstanceRecord& record) {
+  for (const std::string& directory :
+       {paths.log_directory, get_log_directory(paths.data_directory, record)}) {
+    const DataPaths candidate{paths.data_directory, directory};
+    if (!File::open_path(candidate.get_log_path(), O_RDONLY | O_DIRECT)) continue;
+    // Each batch header identifies the instance too.
+    const Result<LogIdentity> identity = read_log_identity(candidate.get_log_path());
+    if (!identity || check_log_file(candidate.get_log_path(), record)) return directory;
+    if (identity->instance_id == record.instance_id && identity->epoch > record.start_epoch) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot salvage '{}' (epoch={}): it is older than the log '{}' (epoch={}); "
+                        "attach the current disk, or run 'pagepool restore' with that --wal-dir",
+                        paths.data_directory, record.start_epoch, candidate.get_log_path(),
+                        identity->epoch);
+    }
+    if (identity->instance_id != record.instance_id && directory == paths.log_directory) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "'{}' belongs to another instance; choose another --wal-dir",
+                        candidate.get_log_path());
+    }
+  }
+  return "";
+}
+
+void report_missing_writes(const LogRemainder& log, const VolumeObserver& observer) {
+  for (const LsnRange& gap : log.gaps) {
+    observer.report_note(
+        fmt::format("lost: the acknowledged writes {}, unless a checkpoint copied them",
+                    format_lsn_range(gap)));
+  }
+  observer.report_note(fmt::format("may be missing: any write from lsn={} on", log.end_lsn));
+  observer.report_note(
+      "a page that such a write changed can have any earlier contents, even zeros, and a "
+      "multi-page write can be partly present; all other pages are current");
+}
+
+}  // namespace
+
+Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
+                                       const VolumeObserver& observer) {
+  DataPaths paths = options.paths;
+  PAGEPOOL_ASSIGN(const auto directory, lock_directory(paths, /*allow_creation=*/false));
+  PAGEPOOL_TRY(wait_for_manifest_writers(paths));
+  PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
+  const InstanceRecord& record = manifest.instance;
+  if (options.log_size_bytes)
+    PAGEPOOL_TRY(validate_log_size(*options.log_size_bytes, record.page_size_bytes));
+  PAGEPOOL_ASSIGN(const Catalog catalog, Catalog::open_read_only(paths, record.instance_id));
+  PAGEPOOL_ASSIGN(const WitnessRecord witness,
+                  read_own_witness(paths.witness_path, record.instance_id));
+  if (witness.epoch > record.start_epoch) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot salvage '{}' (epoch={}): it is older than the witness file '{}' "
+                      "(epoch={}); attach the current disk, or run 'pagepool restore'",
+                      paths.data_directory, record.start_epoch, paths.witness_path, witness.epoch);
+  }
+  PAGEPOOL_TRY(check_salvage_is_needed(paths, catalog));
+  if (paths.log_directory.empty())
+    paths.log_directory = get_log_directory(paths.data_directory, record);
+
+  StoppedInstance instance{paths, manifest};
+  PAGEPOOL_ASSIGN(instance.paths.log_directory, find_old_log(paths, record));
+  LogRing ring{.instance = record};
+  if (!instance.paths.log_directory.empty()) {
+    PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(instance.paths.get_log_path()));
+  }
+  VolumeSalvage salvage(instance, catalog, observer);
+  PAGEPOOL_ASSIGN(const Lsn recorded_lsn, salvage.load_records());
+  const LogRemainder log =
+      search_log(ring, manifest.tail_lsn,
+                 std::max({recorded_lsn, witness.durable_lsn, record.epoch_start_lsn}));
+  PAGEPOOL_ASSIGN(VolumeSummary summary, salvage.verify_volumes(log));
+  report_missing_writes(log, observer);
+  if (options.is_dry_run) return summary;
+  if (summary.damaged_page_count != 0 && !options.allow_damaged_pages &&
+      !options.keep_unverified_pages) {
+    return make_error(ErrorCode::kCorruption,
+                      "cannot salvage '{}': {} pages do not match their checksums; nothing was "
+                      "changed; pass --allow-damaged-pages to make their reads fail until they are "
+                      "written, or --keep-unverified-pages to serve them as they are",
+                      paths.data_directory, summary.damaged_page_count);
+  }
+
+  PAGEPOOL_ASSIGN(const std::uint64_t tick,
+                  choose_counter_bound({log.end_lsn}, get_unix_milliseconds()));
+  PAGEPOOL_TRY(check_volumes_are_unlocked(paths, catalog.list_volumes()));
+  if (const Status replaced = replace_volume_directory(paths);
+      !replaced) {  // As for a mount point.
+    observer.report_note(fmt::format(
+        "restart every process that was attached, because it cannot be told of the salvage: {}",
+        replaced.error().message));
+  }
+  if (File::open_path(paths.get_log_path(), O_PATH)) {
+    PAGEPOOL_TRY(retain_log_file(paths.get_log_path(), record.start_epoch, observer));
+  }
+  summary.damaged_page_count = 0;
+  for (const CatalogEntry& volume : catalog.list_volumes()) {
+    PAGEPOOL_ASSIGN(
+        const std::uint64_t page_count,
+        salvage.write_volume(volume, tick * kLsnsPerTick, options.keep_unverified_pages));
+    summary.damaged_page_count += page_count;
+  }
+  PAGEPOOL_FAILPOINT("salvage.after_volumes");
+  instance.manifest.tail_lsn = tick * kLsnsPerTick + 1;
+  const std::uint64_t log_size_bytes =
+      options.log_size_bytes.value_or(record.log_block_count * kBlockSizeBytes);
+  PAGEPOOL_TRY(switch_to_empty_log(instance, paths.log_directory, log_size_bytes / kBlockSizeBytes,
+                                   ExistingLog::kReplace));
+  return summary;
+}
+
+}  // namespace pagepool
