@@ -24,14 +24,17 @@ PageWriter::PageWriter(Participant& participant, const Waker& waker)
       allocator_(shared_, holder_) {}
 
 SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t consumed_count,
-                                      std::span<const PageWrite> pages, std::uint64_t tag) {
+                                      std::span<const PageWrite> pages, std::uint64_t tag,
+                                      std::uint32_t condition_count) {
   PAGEPOOL_CHECK(!pages.empty() && pages.size() <= kMaxWritePageCount, "page_count={}",
                  pages.size());
   Channel& channel = shared_.channels[channel_index];
   const std::uint64_t position = channel.submitted_count.load();
   if (position - consumed_count >= kChannelWriteCapacity) return SubmitStatus::kChannelFull;
   // An idle channel starts at page position 0 again, so most channels touch little memory.
-  WriteRequest write{.tag = tag, .page_count = static_cast<std::uint32_t>(pages.size())};
+  WriteRequest write{.tag = tag,
+                     .page_count = static_cast<std::uint32_t>(pages.size()),
+                     .condition_count = condition_count};
   if (const std::uint64_t completed_count = channel.completed_count.load();
       completed_count < position) {
     const WriteRequest& previous_write = channel.get_write(position - 1);

@@ -36,8 +36,10 @@ class PageWriter {
   // wal_writer checks the keys and versions. The write's position is the channel's submitted_count
   // before the call. Once completed_count exceeds it, the channel's owner is woken and the result
   // is in Channel::get_write(position). Results from `consumed_count` on are not overwritten.
+  // The write also depends on the first `condition_count` elements of Channel::conditions.
   [[nodiscard]] SubmitStatus submit_write(ChannelIndex channel_index, std::uint64_t consumed_count,
-                                          std::span<const PageWrite> pages, std::uint64_t tag);
+                                          std::span<const PageWrite> pages, std::uint64_t tag,
+                                          std::uint32_t condition_count = 0);
 
  private:
   [[nodiscard]] std::optional<StagedPage> stage_page(const PageWrite& page);

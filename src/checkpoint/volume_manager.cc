@@ -49,9 +49,21 @@ Duration VolumeManager::run_step() {
   switch (stage_) {
     case Stage::kPrepare:
       return start_commit();
+    case Stage::kWorkerSteps:
+      std::erase_if(worker_steps_, [](const auto& step) {
+        const auto& [slot, step_count] = step;
+        return slot->step_count.load() != step_count || slot->state.load() != SlotState::kActive;
+      });
+      if (!worker_steps_.empty()) return kPollInterval;
+      start_fence();
+      return Duration::zero();
     case Stage::kFence:
       if (!write_fence_->is_complete()) return kPollInterval;
-      stage_ = Stage::kClear;
+      if (operation_.request.operation == VolumeOperation::kRename) {
+        finish_operation({});
+      } else {
+        stage_ = Stage::kClear;
+      }
       return Duration::zero();
     case Stage::kClear:
       if (checkpoint_writer_.is_volume_open(get_excluded_volume())) return kPollInterval;
@@ -111,6 +123,11 @@ Status VolumeManager::resolve_request(VolumeRequest& request, std::uint32_t& old
       return make_error(ErrorCode::kResourceExhausted, "the volume table is full");
     }
   } else {
+    if (const std::string_view name = request.current_name.get_text(); !name.empty()) {
+      const std::optional<VolumeStatus> named_volume = volume_table_.find_volume(name);
+      if (!named_volume) return make_error(ErrorCode::kNotFound, "unknown volume \"{}\"", name);
+      request.volume_id = named_volume->id;
+    }
     const std::optional<VolumeInfo> volume = volume_table_.get_volume(request.volume_id);
     if (!volume) return make_error(ErrorCode::kNotFound, "the volume does not exist");
     old_page_count = volume->page_count;
@@ -204,13 +221,32 @@ void VolumeManager::publish_operation() {
                                   std::string(request.name.get_text())});
   }
   PAGEPOOL_FAILPOINT("volume.after_publish");
+  if (request.operation == VolumeOperation::kRename) {
+    operation_.rename_count.fetch_add(1);
+    return record_worker_steps();
+  }
   if (request.operation != VolumeOperation::kDelete &&
       request.page_count >= operation_.old_page_count) {
     return finish_operation({});
   }
   // The wal_writer rejects any later write to a removed page.
-  write_fence_ = std::make_unique<WriteFence>(shared_, waker_);
   next_cleared_page_ = request.page_count;
+  start_fence();
+}
+
+// A worker resolves a name and submits the write in one step. The library uses ids.
+void VolumeManager::record_worker_steps() {
+  for (const ProcessSlot& slot : shared_.get_used_slots()) {
+    const std::uint64_t step_count = slot.step_count.load();
+    if (step_count % 2 == 1 && slot.role.load() == Role::kWorker) {
+      worker_steps_.emplace_back(&slot, step_count);
+    }
+  }
+  stage_ = Stage::kWorkerSteps;
+}
+
+void VolumeManager::start_fence() {
+  write_fence_ = std::make_unique<WriteFence>(shared_, waker_);
   stage_ = Stage::kFence;
 }
 

@@ -4,6 +4,8 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <utility>
+#include <vector>
 
 #include "access/write_fence.h"
 #include "checkpoint/volume_file_writer.h"
@@ -18,7 +20,8 @@ namespace pagepool {
 
 // Runs volume operations, one at a time, in the checkpointer. Each is made durable in the catalog
 // and then published. A truncation or deletion then waits for the writes in progress, clears the
-// removed pages' entries, and frees their page table nodes and their disk space.
+// removed pages' entries, and frees their page table nodes and their disk space. A rename waits for
+// the writes that were addressed to the old name.
 class VolumeManager {
  public:
   VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
@@ -31,7 +34,16 @@ class VolumeManager {
   [[nodiscard]] VolumeId get_excluded_volume() const;
 
  private:
-  enum class Stage : std::uint8_t { kIdle, kOpen, kPrepare, kCommit, kFence, kClear, kRelease };
+  enum class Stage : std::uint8_t {
+    kIdle,
+    kOpen,
+    kPrepare,
+    kCommit,
+    kWorkerSteps,
+    kFence,
+    kClear,
+    kRelease
+  };
 
   Duration start_next_request();
   Status resolve_request(VolumeRequest& request, std::uint32_t& old_page_count);
@@ -39,6 +51,8 @@ class VolumeManager {
   [[nodiscard]] std::function<Status()> make_commit_function();
   void handle_task_result(const Status& result);
   void publish_operation();
+  void record_worker_steps();
+  void start_fence();
   void clear_entries();
   void finish_operation(const Status& result);
   void start_task(Stage stage, std::function<Status()> function);
@@ -57,6 +71,8 @@ class VolumeManager {
   Stage stage_ = Stage::kIdle;
   TimePoint retry_time_;
   bool may_be_committed_ = false;
+  // The slot and step count of each worker that may have resolved the old name of a renamed volume.
+  std::vector<std::pair<const ProcessSlot*, std::uint64_t>> worker_steps_;
   std::unique_ptr<WriteFence> write_fence_;
   std::uint64_t next_cleared_page_ = 0;
 };

@@ -31,10 +31,19 @@ struct StagedPage {
   std::uint32_t checksum;
 };
 
+inline constexpr std::uint32_t kMaxConditionCount = 1024;
+
+// A page that must have `version` for a write to take effect. Ignored if the volume id is 0.
+struct PageCondition {
+  PageKey key;
+  Lsn version;
+};
+
 struct WriteResult {
   // kOk, kConflict, kNotFound (volume), kOutOfRange, kResourceExhausted, kIo or kOutcomeUnknown.
   ErrorCode code;
-  std::uint16_t failed_page_index;  // For kConflict, kNotFound and kOutOfRange.
+  // For kConflict, kNotFound and kOutOfRange. Condition i has the index page_count + i.
+  std::uint16_t failed_page_index;
   // kOk: the version of the first page; page i has lsn + i * get_blocks_per_page().
   // kConflict: the current version of the failed page.
   Lsn lsn;
@@ -46,7 +55,8 @@ struct WriteRequest {
   std::uint64_t tag;  // Lets the submitter's successor recognize the request.
   std::uint32_t first_page_position;
   std::uint32_t page_count;
-  WriteResult result;  // Written by the wal_writer.
+  std::uint32_t condition_count;  // The prefix of Channel::conditions that must hold.
+  WriteResult result;             // Written by the wal_writer.
 };
 
 struct ControlReply {
@@ -63,7 +73,7 @@ struct Mailbox {
   // The tag of request n is in tags[n % 2], so an unfinished submission keeps the last one intact.
   std::array<std::uint64_t, 2> tags;
   Atomic<ServiceId> service;
-  alignas(8) std::array<std::byte, 256> request;
+  alignas(8) std::array<std::byte, 288> request;
   ControlReply reply;
 };
 
@@ -88,6 +98,8 @@ struct alignas(64) Channel {
   alignas(64) std::array<WriteRequest, kChannelWriteCapacity> writes;
   std::array<StagedPage, kMaxWritePageCount> pages;
   Mailbox mailbox;
+  // Unchanged while a write with conditions is incomplete.
+  std::array<PageCondition, kMaxConditionCount> conditions;
 };
 
 }  // namespace pagepool

@@ -4,7 +4,10 @@
 #include <array>
 #include <cstdint>
 
+#include "base/fixed_string.h"
 #include "base/units.h"
+#include "layout/channel.h"
+#include "layout/single_writer.h"
 #include "platform/atomic.h"
 #include "platform/socket_transfer.h"
 
@@ -16,8 +19,13 @@ inline constexpr std::uint32_t kMaxSpillBytes = 256 * kMiB;
 inline constexpr std::uint32_t kInputCapacityBytes = 2 * kMaxSpillBytes;
 // Holds the largest reply that is not streamed: VOLUME.LIST, with up to 45 MiB.
 inline constexpr std::uint32_t kOutputCapacityBytes = 48 * kMiB;
+// Holds the pages that one transaction reads.
+inline constexpr std::uint32_t kSnapshotCapacityBytes = kMaxConditionCount * kMaxPageSizeBytes;
 // The prefix of each buffer that is never returned to the kernel.
 inline constexpr std::uint32_t kRetainedBufferBytes = 64 * kKiB;
+
+inline constexpr std::size_t kMaxClientNameLength = 255;
+using ClientName = FixedString<kMaxClientNameLength>;
 
 // Each level includes the lower ones.
 enum class AccessLevel : std::uint8_t {
@@ -32,6 +40,29 @@ struct RequestState {
   std::uint64_t operand;     // Fixed by the first step, such as a volume id or an LSN.
 };
 
+enum class TransactionPhase : std::uint8_t {
+  kNone,
+  kQueuing,   // From MULTI until EXEC knows the outcome.
+  kAborted,   // A command was rejected, so EXEC fails.
+  kReplying,  // The transaction has taken effect, and EXEC is writing its reply.
+};
+
+// The watched pages and the transaction of a connection. All zeros if it has neither.
+// Channel::conditions holds the watched pages, and then the pages in the snapshot buffer.
+struct TransactionState {
+  Lsn first_version;  // For kReplying: of the first page that the transaction wrote.
+  // The queued commands that EXEC has not answered. They stay in the input, before `input_begin`.
+  std::uint32_t queued_bytes;
+  std::uint32_t snapshot_bytes;  // The used prefix of the snapshot buffer.
+  std::uint32_t rename_count;    // Of VolumeOperationState, before the first key was resolved.
+  std::uint16_t watched_page_count;
+  std::uint16_t command_count;
+  // Of the queued commands. For kReplying: of the part of the reply that has been written.
+  std::uint16_t read_page_count;
+  std::uint16_t written_page_count;
+  TransactionPhase phase;
+};
+
 // Everything that a worker needs to resume a connection.
 struct ConnectionState {
   std::uint32_t input_begin;  // Offset of the first unanswered request.
@@ -43,6 +74,7 @@ struct ConnectionState {
   std::uint64_t consumed_write_count;
   std::uint64_t consumed_control_count;
   RequestState request;
+  TransactionState transaction;
   AccessLevel access_level;
   bool uses_resp3;
   bool is_closing;  // No further request runs.
@@ -63,8 +95,8 @@ struct ConnectionCommit {
 //   2. The buffer ranges that it names are unchanged, and only committed output is sent.
 struct alignas(64) ConnectionRecord {
   [[nodiscard]] bool has_large_buffers() const {
-    return std::max(allocated_input_bytes.load(), allocated_output_bytes.load()) >
-           kRetainedBufferBytes;
+    return std::max({allocated_input_bytes.load(), allocated_output_bytes.load(),
+                     allocated_snapshot_bytes.load()}) > kRetainedBufferBytes;
   }
 
   Atomic<std::uint32_t> commit_count;
@@ -76,10 +108,20 @@ struct alignas(64) ConnectionRecord {
   // The prefixes of the buffers that may occupy memory.
   Atomic<std::uint32_t> allocated_input_bytes;
   Atomic<std::uint32_t> allocated_output_bytes;
+  Atomic<std::uint32_t> allocated_snapshot_bytes;
   // How many workers in a row a fault signal has ended while they ran one request.
   Atomic<std::uint64_t> faulted_request_sequence;
   Atomic<std::uint32_t> fault_count;
   std::array<ConnectionCommit, 2> commits;
+
+  // The rest is read by any worker, for CLIENT KILL.
+  // Counts the accepted connections from 1. Stored after `name` is cleared, and before `is_closed`.
+  Atomic<std::uint64_t> accept_sequence;
+  // Stored before `is_closed` is set. Once the channel and its mailbox have completed this many
+  // requests, no write or volume operation of the connection can take effect.
+  Atomic<std::uint64_t> final_write_count;
+  Atomic<std::uint64_t> final_control_count;
+  PublishedValue<ClientName> name;
 };
 
 }  // namespace pagepool

@@ -37,12 +37,16 @@ void ConnectionTable::initialize_connection(ChannelIndex index, const Channel& c
                                  .access_level = access_level}};
   record.fault_count.store(0);
   record.commit_count.store(0);
+  record.name.store({});
+  record.accept_sequence.store(server->accepted_connection_count.load() + 1);
   record.is_closed.store(false);
 }
 
 void ConnectionTable::release_buffers(ChannelIndex index) const {
   trim_buffer(get_input_buffer(index), records[index].allocated_input_bytes, kRetainedBufferBytes);
   trim_buffer(get_output_buffer(index), records[index].allocated_output_bytes,
+              kRetainedBufferBytes);
+  trim_buffer(get_snapshot_buffer(index), records[index].allocated_snapshot_bytes,
               kRetainedBufferBytes);
 }
 

@@ -43,8 +43,10 @@ struct AuxiliaryProcess {
   FixedString<27> role;
 };
 
-// Server-wide fields. Workers write the first two, and the supervisor all but the first.
+// Server-wide fields. Workers write the first three, and the supervisor all but the first two.
 struct ServerState {
+  // 1 plus the channel index of each connection that holds a BufferPermit, or 0.
+  std::array<Atomic<std::uint32_t>, 4> buffer_permit_owners;
   // Hint: until this time, a worker may be freeing a buffer.
   Atomic<TimePoint> trim_lease_end_time;
   Atomic<std::uint32_t> requested_worker_count;
@@ -78,8 +80,13 @@ struct ConnectionTable {
   [[nodiscard]] std::span<char> get_output_buffer(ChannelIndex index) const {
     return buffers.subspan(index * kBufferStrideBytes, kOutputCapacityBytes);
   }
+  [[nodiscard]] std::span<char> get_snapshot_buffer(ChannelIndex index) const {
+    return buffers.subspan(index * kBufferStrideBytes + kOutputCapacityBytes + kInputCapacityBytes,
+                           kSnapshotCapacityBytes);
+  }
 
-  static constexpr std::uint64_t kBufferStrideBytes = kOutputCapacityBytes + kInputCapacityBytes;
+  static constexpr std::uint64_t kBufferStrideBytes =
+      kOutputCapacityBytes + kInputCapacityBytes + kSnapshotCapacityBytes;
 
   ServerState* server = nullptr;
   std::span<SlotLatencies> latencies;   // By slot index.

@@ -40,9 +40,10 @@ enum class VolumeOperation : std::uint8_t { kCreate, kResize, kRename, kDelete }
 // A control request for ServiceId::kCheckpointer. The reply's value is the volume's id.
 struct VolumeRequest {
   VolumeOperation operation;
-  VolumeId volume_id;        // For all but kCreate.
+  VolumeId volume_id;        // For all but kCreate, unless `current_name` is set.
   std::uint64_t page_count;  // For kCreate and kResize.
   VolumeName name;           // For kCreate and kRename.
+  VolumeName current_name;   // Selects the volume that has this name when the operation starts.
 };
 
 // The volume operation in progress. A replacement checkpointer repeats it from the start.
@@ -53,6 +54,9 @@ struct VolumeOperationState {
   std::uint64_t request_position;
   VolumeRequest request;  // With the assigned id, and the resulting size and name.
   std::uint32_t old_page_count;
+  // Increases after each rename is published, and before its reply. A name that was resolved before
+  // an increase may since belong to another volume.
+  Atomic<std::uint32_t> rename_count;
 };
 
 }  // namespace pagepool

@@ -1,5 +1,6 @@
 #include "platform/socket_transfer.h"
 
+#include <poll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -30,6 +31,11 @@ TransferStatus send_bytes(int socket, std::span<char> bytes, TransferRecord& rec
   record.message.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
   return get_transfer_status(
       ::syscall(SYS_sendmmsg, socket, &record.message, 1, MSG_DONTWAIT | MSG_NOSIGNAL), record);
+}
+
+bool is_socket_disconnected(int socket) {
+  pollfd request{.fd = socket};  // POLLHUP and POLLERR are always reported.
+  return ::poll(&request, 1, /*timeout=*/0) == 1;
 }
 
 void shut_down_output(int socket) { ::shutdown(socket, SHUT_WR); }

@@ -24,6 +24,10 @@ enum class TransferStatus : std::uint8_t { kTransferred, kWouldBlock, kEndOfStre
                                            TransferRecord& record);
 [[nodiscard]] TransferStatus send_bytes(int socket, std::span<char> bytes, TransferRecord& record);
 
+// Whether the socket can transfer nothing further in either direction. That is not so after the
+// peer's half-close, from which TCP cannot tell a close until the peer has rejected a segment.
+[[nodiscard]] bool is_socket_disconnected(int socket);
+
 // Makes the peer read the end of the stream, even while a duplicate of `socket` is open.
 void shut_down_output(int socket);
 

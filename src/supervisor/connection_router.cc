@@ -103,6 +103,16 @@ void ConnectionRouter::close_connection(ChannelIndex channel_index) {
   channels_.release_channel(channel_index);
 }
 
+// The connection's worker then receives a hang-up event, and reports kConnectionClosed.
+void ConnectionRouter::disconnect_client(ChannelIndex channel_index,
+                                         std::uint64_t accept_sequence) {
+  const auto socket = sockets_.find(channel_index);
+  if (socket != sockets_.end() &&
+      table_.records[channel_index].accept_sequence.load() == accept_sequence) {
+    ::shutdown(socket->second.get(), SHUT_RDWR);
+  }
+}
+
 bool ConnectionRouter::release_closed_buffers() {
   std::set<ChannelIndex>& indexes = closed_indexes_with_large_buffers_;
   if (!indexes.empty()) table_.release_buffers(indexes.extract(indexes.begin()).value());
@@ -185,6 +195,10 @@ void ConnectionRouter::receive_messages(SlotIndex slot_index) {
   while ((size_bytes = ::recv(worker.control_socket.get(), &message, sizeof(message), 0)) > 0) {
     // This message only ends the supervisor's sleep.
     if (message.type == WorkerMessageType::kWorkerCountChanged) continue;
+    if (message.type == WorkerMessageType::kDisconnectClient) {
+      disconnect_client(message.channel_index, message.accept_sequence);
+      continue;
+    }
     set_ownership(slot_index, message.channel_index, /*is_owner=*/false);
     if (message.type == WorkerMessageType::kConnectionClosed) {
       close_connection(message.channel_index);

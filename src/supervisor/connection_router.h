@@ -82,6 +82,7 @@ class ConnectionRouter {
   bool flush_messages(SlotIndex slot_index);
   void set_ownership(SlotIndex slot_index, ChannelIndex channel_index, bool is_owner);
   void close_connection(ChannelIndex channel_index);
+  void disconnect_client(ChannelIndex channel_index, std::uint64_t accept_sequence);
   [[nodiscard]] std::optional<SlotIndex> find_least_loaded_worker() const;
 
   const ConnectionTable& table_;

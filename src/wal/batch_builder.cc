@@ -85,7 +85,20 @@ bool BatchBuilder::has_full_batch() const {
   return false;
 }
 
+Lsn BatchBuilder::get_newest_version(PageKey key) const {
+  const auto unpublished = unpublished_versions_.find(key);
+  return unpublished == unpublished_versions_.end() ? page_table_.load_lsn(key)
+                                                    : unpublished->second;
+}
+
 WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& request) {
+  for (std::uint32_t index = 0; index < request.condition_count; ++index) {
+    const auto& [key, version] = channel.conditions[index];
+    if (key.volume_id == 0) continue;
+    if (check_page_key(shared_, key) != ErrorCode::kOk || get_newest_version(key) != version) {
+      return {ErrorCode::kConflict, static_cast<std::uint16_t>(request.page_count + index)};
+    }
+  }
   for (std::uint32_t page_index = 0; page_index < request.page_count; ++page_index) {
     const auto failed_page_index = static_cast<std::uint16_t>(page_index);
     const auto& [frame, key, expected_version, checksum] = channel.get_page(request, page_index);
@@ -95,10 +108,7 @@ WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& r
     // Allocated now, because publishing a durable write must not fail.
     if (page_table_.create_record(key).entry == nullptr) return {ErrorCode::kResourceExhausted};
     if (expected_version == kAnyVersion) continue;
-    const auto unpublished = unpublished_versions_.find(key);
-    const Lsn current_version = unpublished == unpublished_versions_.end()
-                                    ? page_table_.load_lsn(key)
-                                    : unpublished->second;
+    const Lsn current_version = get_newest_version(key);
     if (current_version != expected_version) {
       return {ErrorCode::kConflict, failed_page_index, current_version};
     }

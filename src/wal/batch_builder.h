@@ -45,6 +45,7 @@ class BatchBuilder {
   [[nodiscard]] ChannelCursor& get_cursor(ChannelIndex channel_index);
   [[nodiscard]] const WriteRequest* find_next_write();
   [[nodiscard]] std::uint64_t count_blocks(std::uint32_t page_count) const;
+  [[nodiscard]] Lsn get_newest_version(PageKey key) const;
   [[nodiscard]] WriteResult validate_write(Channel& channel, const WriteRequest& request);
   void add_unpublished_versions(const BatchedWrite& write);
 

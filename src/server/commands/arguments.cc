@@ -29,4 +29,10 @@ Result<PageKey> resolve_key(VolumeTable& volumes, std::string_view key) {
   return PageKey{volume.id, static_cast<std::uint32_t>(parsed_key.page_number)};
 }
 
+std::string describe_page(const VolumeTable& volumes, PageKey key) {
+  const auto volume = volumes.get_volume(key.volume_id);
+  return fmt::format("page {} of volume {}", key.page_number,
+                     volume ? quote_argument(volume->name) : "(deleted)");
+}
+
 }  // namespace pagepool

@@ -23,10 +23,15 @@ constexpr auto kCommands = std::to_array<ServerCommand>({
      kWrite},
     {"PAGE.GET", "key", 2, 2, kFull, run_page_get, kRead, prefetch_keys},
     {"PAGE.SET", "key page [IFVERSION version]", 3, 5, kFull, run_write, kWrite},
-    {"PAGE.SCAN", "volume first count", 4, 4, kFull, run_page_scan, kOther, prefetch_scan},
-    {"POOL.STATUS", "", 1, 1, kControl, run_pool_status},
-    {"POOL.PROCESSES", "", 1, 1, kControl, run_pool_processes},
-    {"POOL.HISTORY", "", 1, 1, kControl, run_pool_history},
+    {"PAGE.SCAN", "volume first count", 4, 4, kFull, run_page_scan, kScan, prefetch_scan},
+    {"MULTI", "", 1, 1, kControl, run_multi, kImmediate},
+    {"EXEC", "", 1, 1, kControl, run_exec, kImmediate},
+    {"DISCARD", "", 1, 1, kControl, run_discard, kImmediate},
+    {"WATCH", "key... (at most 1024 keys)", 2, 1 + kMaxConditionCount, kFull, run_watch},
+    {"UNWATCH", "", 1, 1, kControl, run_unwatch},
+    {"POOL.STATUS", "", 1, 1, kControl, run_pool_status, kQuery},
+    {"POOL.PROCESSES", "", 1, 1, kControl, run_pool_processes, kQuery},
+    {"POOL.HISTORY", "", 1, 1, kControl, run_pool_history, kQuery},
     {"POOL.RESIZE", "size [TIMEOUT ms] [IFGENERATION n] [ID id] [DRYRUN] [NOWAIT]", 2, 10, kControl,
      run_pool_resize},
     {"POOL.CANCEL", "[ID id]", 1, 3, kControl, run_pool_cancel},
@@ -37,17 +42,18 @@ constexpr auto kCommands = std::to_array<ServerCommand>({
     {"VOLUME.RESIZE", "name size", 3, 3, kFull, run_volume_resize},
     {"VOLUME.RENAME", "name new_name", 3, 3, kFull, run_volume_rename},
     {"VOLUME.DELETE", "name", 2, 2, kFull, run_volume_delete},
-    {"PING", "[text]", 1, 2, kControl, run_ping},
-    {"ECHO", "text", 2, 2, kControl, run_ping},
+    {"PING", "[text]", 1, 2, kControl, run_ping, kQuery},
+    {"ECHO", "text", 2, 2, kControl, run_ping, kQuery},
     {"AUTH", "[default] password", 2, 3, kNone, run_auth},
     {"HELLO", "[2|3 [AUTH default password] [SETNAME name]]", 1, 7, kNone, run_hello},
-    {"QUIT", "", 1, 1, kNone, run_quit},
-    {"INFO", "[section...]", 1, kMaxArgumentCount, kControl, run_info},
-    {"SELECT", "0", 2, 2, kControl, run_select},
+    {"QUIT", "", 1, 1, kNone, run_quit, kImmediate},
+    {"INFO", "[section...]", 1, kMaxArgumentCount, kControl, run_info, kQuery},
+    {"SELECT", "0", 2, 2, kControl, run_select, kQuery},
     {"CLIENT", "ID|GETNAME|SETNAME|SETINFO [argument...]", 2, kMaxArgumentCount, kControl,
      run_client},
-    {"COMMAND", "[COUNT|LIST|DOCS|INFO]", 1, kMaxArgumentCount, kControl, run_command_query},
-    {"CONFIG", "GET pattern...", 3, kMaxArgumentCount, kControl, run_config},
+    {"COMMAND", "[COUNT|LIST|DOCS|INFO]", 1, kMaxArgumentCount, kControl, run_command_query,
+     kQuery},
+    {"CONFIG", "GET pattern...", 3, kMaxArgumentCount, kControl, run_config, kQuery},
 });
 
 // Clients accept empty descriptions, and then offer no hints.
@@ -66,6 +72,25 @@ CommandResult run_command_query(Request& request) {
   return CommandStatus::kComplete;
 }
 
+// Writes an error and returns false unless the connection may run `command` with these arguments.
+bool check_command(const ServerCommand* command, Request& request) {
+  if (command == nullptr) {
+    request.write_error_line(fmt::format("ERR unknown command {}; COMMAND LIST names all",
+                                         quote_argument(request.arguments[0])));
+  } else if (request.state.access_level < command->access_level) {
+    request.write_error_line(
+        request.state.access_level == kNone
+            ? "NOAUTH Authentication required."
+            : fmt::format("NOPERM the control password does not permit {}", command->name));
+  } else if (!command->accepts_argument_count(request.arguments.size())) {
+    request.write_error_line(trim_whitespace(fmt::format(
+        "ERR wrong number of arguments: expected {} {}", command->name, command->syntax)));
+  } else {
+    return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 const ServerCommand* find_command(Arguments arguments) {
@@ -77,23 +102,23 @@ const ServerCommand* find_command(Arguments arguments) {
 }
 
 CommandStatus dispatch_command(const ServerCommand* command, Request& request) {
-  if (request.arguments.empty()) return CommandStatus::kComplete;
-  if (command == nullptr) {
-    return request.write_error_line(fmt::format("ERR unknown command {}; COMMAND LIST names all",
-                                                quote_argument(request.arguments[0])));
+  TransactionState& transaction = request.state.transaction;
+  if (request.arguments.empty() || check_command(command, request)) {
+    const bool is_queued = transaction.phase != TransactionPhase::kNone &&
+                           (command == nullptr || command->kind != kImmediate);
+    if (command == nullptr && !is_queued) return CommandStatus::kComplete;
+    const CommandResult result =
+        is_queued ? queue_command(command, request) : command->run(request);
+    if (result) return *result;
+    if (command != nullptr) request.write_error(result.error());
   }
-  if (request.state.access_level < command->access_level) {
-    return request.write_error_line(
-        request.state.access_level == kNone
-            ? "NOAUTH Authentication required."
-            : fmt::format("NOPERM the control password does not permit {}", command->name));
+  // The commands behind a rejected MULTI were meant as a transaction too, so they must not run.
+  const bool is_rejected_multi =
+      command != nullptr && command->run == run_multi && request.state.access_level != kNone;
+  if (transaction.phase == TransactionPhase::kQueuing || is_rejected_multi) {
+    transaction = {.phase = TransactionPhase::kAborted};
   }
-  if (!command->accepts_argument_count(request.arguments.size())) {
-    return request.write_error_line(trim_whitespace(fmt::format(
-        "ERR wrong number of arguments: expected {} {}", command->name, command->syntax)));
-  }
-  const CommandResult result = command->run(request);
-  return result ? *result : request.write_error(result.error());
+  return CommandStatus::kComplete;
 }
 
 }  // namespace pagepool

@@ -1,13 +1,22 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string_view>
+#include <vector>
 
 #include "server/commands/request.h"
 
 namespace pagepool {
 
-enum class CommandKind : std::uint8_t { kOther, kRead, kWrite };
+enum class CommandKind : std::uint8_t {
+  kOther,  // Not permitted in a transaction.
+  kRead,
+  kScan,
+  kWrite,
+  kQuery,      // Has no effect, uses no page and never waits.
+  kImmediate,  // Runs inside a transaction without being queued.
+};
 
 // An error becomes the reply, so a command returns one only before it has written any output.
 using CommandResult = Result<CommandStatus>;
@@ -35,7 +44,7 @@ struct ServerCommand {
 // Returns null for an unknown name, and for a request without arguments.
 [[nodiscard]] const ServerCommand* find_command(Arguments arguments);
 
-// Checks the access level and the argument count, and runs `command`, which may be null.
+// Checks the access level and the argument count, and runs or queues `command`, which may be null.
 [[nodiscard]] CommandStatus dispatch_command(const ServerCommand* command, Request& request);
 
 // read_commands.cc
@@ -45,11 +54,44 @@ CommandResult run_mget(Request& request);
 CommandResult run_page_scan(Request& request);
 PrefetchFunction prefetch_keys;
 PrefetchFunction prefetch_scan;
+// Returns the pages that a read or scan command reads; for a scan, at most `max_page_count`.
+Result<std::vector<PageKey>> resolve_read_keys(VolumeTable& volumes, Arguments arguments,
+                                               std::uint64_t max_page_count);
+struct VersionedPage {
+  std::string_view bytes;
+  Lsn version;
+};
+// Continues the reply to a read or scan command with the pages that `take_next_page` returns.
+CommandStatus write_read_reply(Request& request,
+                               const std::function<VersionedPage()>& take_next_page);
 
 // write_commands.cc
 CommandResult run_write(Request& request);
 // Submits the write command in request.arguments, whose request sequence is `tag`.
 Result<SubmitStatus> submit_write_command(const Request& request, std::uint64_t tag);
+// Appends the pages of a write command to environment.page_writes.
+Status append_page_writes(CommandEnvironment& environment, Arguments arguments);
+// Submits environment.page_writes, with that prefix of the channel's conditions.
+Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t tag,
+                                        std::uint32_t condition_count);
+// Whether this worker or a predecessor has submitted the write of the first request.
+[[nodiscard]] bool is_write_submitted(const Request& request);
+// Returns that write once it has completed, and null before.
+[[nodiscard]] const WriteRequest* consume_write(Request& request);
+// Both are for a valid write command.
+[[nodiscard]] std::size_t count_written_pages(Arguments arguments);
+CommandStatus write_acknowledgement(Request& request, Lsn first_version);
+
+// transaction_commands.cc
+CommandResult run_multi(Request& request);
+CommandResult run_discard(Request& request);
+CommandResult run_watch(Request& request);
+CommandResult run_unwatch(Request& request);
+// Adds the request to the open transaction. `command` is null for a request without arguments.
+CommandResult queue_command(const ServerCommand* command, Request& request);
+
+// exec_command.cc
+CommandResult run_exec(Request& request);
 
 // pool_commands.cc
 CommandResult run_pool_status(Request& request);
@@ -74,7 +116,11 @@ CommandResult run_auth(Request& request);
 CommandResult run_hello(Request& request);
 CommandResult run_quit(Request& request);
 CommandResult run_select(Request& request);
-CommandResult run_client(Request& request);
 CommandResult run_config(Request& request);
+
+// client_commands.cc
+CommandResult run_client(Request& request);
+[[nodiscard]] std::uint64_t get_client_id(const Request& request);
+Result<ClientName> parse_client_name(std::string_view text);
 
 }  // namespace pagepool

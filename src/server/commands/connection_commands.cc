@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "protocol/encoder.h"
 #include "protocol/request_parser.h"
@@ -48,7 +49,7 @@ CommandStatus write_server_description(Request& request) {
   request.write_bulk_string("proto");
   request.write_integer(request.state.uses_resp3 ? 3 : 2);
   request.write_bulk_string("id");
-  request.write_integer(request.channel_index);
+  request.write_integer(get_client_id(request));
   request.write_bulk_string("modules");
   return request.write_array_header(0);
 }
@@ -74,11 +75,13 @@ CommandResult run_hello(Request& request) {
     return request.write_error_line("NOPROTO unsupported protocol version: expected 2 or 3");
   }
   Arguments credentials;
+  std::optional<ClientName> name;
   for (std::size_t index = 2; index < arguments.size();) {
     if (matches_keyword(arguments[index], "AUTH") && index + 2 < arguments.size()) {
       credentials = arguments.subspan(index + 1, 2);
       index += 3;
     } else if (matches_keyword(arguments[index], "SETNAME") && index + 1 < arguments.size()) {
+      PAGEPOOL_ASSIGN(name, parse_client_name(arguments[index + 1]));
       index += 2;
     } else {
       return make_error(ErrorCode::kInvalidArgument,
@@ -91,6 +94,7 @@ CommandResult run_hello(Request& request) {
   if (request.state.access_level == AccessLevel::kNone) {
     return request.write_error_line("NOAUTH send AUTH first, or use the AUTH option of HELLO");
   }
+  if (name) request.get_record().name.store(*name);
   if (has_version) request.state.uses_resp3 = arguments[1] == "3";
   return write_server_description(request);
 }
@@ -104,20 +108,6 @@ CommandResult run_select(Request& request) {
   if (request.arguments[1] == "0") return request.write_ok();
   return make_error(ErrorCode::kInvalidArgument, "cannot select database {}: only 0 exists",
                     quote_argument(request.arguments[1]));
-}
-
-CommandResult run_client(Request& request) {
-  const std::string_view subcommand = request.arguments[1];
-  if (matches_keyword(subcommand, "ID")) return request.write_integer(request.channel_index);
-  if (matches_keyword(subcommand, "GETNAME")) {
-    return request.write_encoded(request.state.uses_resp3 ? "_\r\n" : kNullReply);
-  }
-  if (matches_keyword(subcommand, "SETNAME") || matches_keyword(subcommand, "SETINFO")) {
-    return request.write_ok();
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "unknown subcommand {} of CLIENT: expected ID, GETNAME, SETNAME or SETINFO",
-                    quote_argument(subcommand));
 }
 
 CommandResult run_config(Request& request) {

@@ -17,6 +17,7 @@ CommandResult run_control_request(Request& request, ServiceId service,
   ConnectionState& state = request.state;
   if (mailbox.submitted_count.load() == state.consumed_control_count) {
     PAGEPOOL_ASSIGN(const auto control_request, parse_arguments());
+    PAGEPOOL_TRY(request.check_connection());
     submit_control_request(request.environment.shared, request.environment.waker,
                            request.channel_index, service, state.request_sequence, control_request);
     PAGEPOOL_FAILPOINT("worker.after_control_submit");

@@ -26,9 +26,7 @@ CommandResult write_page(Request& request, PageKey key, ReadMode mode, bool incl
       environment.reader.read_page(key, reinterpret_cast<std::byte*>(output), mode);
   if (result.is_pending()) return CommandStatus::kWaitingForRead;
   if (result.code != ErrorCode::kOk) {
-    const auto volume = environment.volumes.get_volume(key.volume_id);
-    return make_error(result.code, "cannot read page {} of volume {}: {}", key.page_number,
-                      volume ? quote_argument(volume->name) : "(deleted)",
+    return make_error(result.code, "cannot read {}: {}", describe_page(environment.volumes, key),
                       describe_read_error(result));
   }
   request.set_output_end(encode_terminator(output + page_size_bytes));
@@ -85,6 +83,8 @@ PageKey get_scan_key(VolumeId volume_id, ScanRange range, std::uint64_t index) {
   return {volume_id, static_cast<std::uint32_t>(range.first_page_number + index)};
 }
 
+bool is_page_scan(Arguments arguments) { return matches_keyword(arguments[0], "PAGE.SCAN"); }
+
 }  // namespace
 
 CommandResult run_get(Request& request) {
@@ -119,6 +119,42 @@ CommandResult run_page_scan(Request& request) {
     return write_page(request, get_scan_key(state.operand, range, index), ReadMode::kScan,
                       /*includes_version=*/false);
   });
+}
+
+Result<std::vector<PageKey>> resolve_read_keys(VolumeTable& volumes, Arguments arguments,
+                                               std::uint64_t max_page_count) {
+  std::vector<PageKey> keys;
+  if (is_page_scan(arguments)) {
+    PAGEPOOL_ASSIGN(const ScanRange range, parse_scan_range(arguments));
+    PAGEPOOL_ASSIGN(const VolumeId volume_id, resolve_scan_volume(volumes, arguments[1], range));
+    while (keys.size() < std::min(range.page_count, max_page_count)) {
+      keys.push_back(get_scan_key(volume_id, range, keys.size()));
+    }
+    return keys;
+  }
+  for (const std::string_view key_text : arguments.subspan(1)) {
+    PAGEPOOL_ASSIGN(keys.emplace_back(), resolve_key(volumes, key_text));
+  }
+  return keys;
+}
+
+CommandStatus write_read_reply(Request& request,
+                               const std::function<VersionedPage()>& take_next_page) {
+  const Arguments arguments = request.arguments;
+  const auto write_element = [&](std::uint64_t /*index*/) -> CommandResult {
+    return request.write_bulk_string(take_next_page().bytes);
+  };
+  if (is_page_scan(arguments)) {
+    return stream_array(request, parse_scan_range(arguments)->page_count, write_element);
+  }
+  if (matches_keyword(arguments[0], "MGET")) {
+    return stream_array(request, arguments.size() - 1, write_element);
+  }
+  const VersionedPage page = take_next_page();
+  if (matches_keyword(arguments[0], "GET")) return request.write_bulk_string(page.bytes);
+  request.write_array_header(2);
+  request.write_bulk_string(page.bytes);
+  return request.write_integer(page.version);
 }
 
 std::uint64_t prefetch_keys(CommandEnvironment& environment, Arguments arguments,

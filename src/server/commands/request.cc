@@ -26,6 +26,14 @@ std::string_view get_error_prefix(ErrorCode code) {
 
 }  // namespace
 
+Status Request::check_connection() const {
+  if (!context.is_known_connected && is_socket_disconnected(context.socket)) {
+    return make_error(ErrorCode::kUnavailable, "the connection is closed");
+  }
+  context.is_known_connected = true;
+  return {};
+}
+
 CommandStatus Request::write_encoded(std::string_view bytes) {
   set_output_end(std::copy(bytes.begin(), bytes.end(), get_output_end()));
   return CommandStatus::kComplete;

@@ -12,6 +12,8 @@
 #include "layout/connection_table.h"
 #include "platform/aligned_buffer.h"
 #include "pool/volume_table.h"
+#include "protocol/request_parser.h"
+#include "server/commands/buffer_budget.h"
 #include "server/commands/passwords.h"
 #include "server/status/status_json.h"
 
@@ -21,6 +23,18 @@ namespace pagepool {
 inline constexpr std::uint32_t kOutputBatchBytes = 256 * kKiB;
 // The most arguments in one request, with the command name.
 inline constexpr std::size_t kMaxArgumentCount = 4097;
+
+// For a connection with AccessLevel::kFull. The limits are wider than those of any command, so that
+// a client that exceeds a command's limit gets a precise error and keeps its connection.
+inline constexpr RequestLimits kRequestLimits = {.max_argument_count = kMaxArgumentCount,
+                                                 .max_argument_bytes = 16 * kMiB,
+                                                 .max_request_bytes = 40 * kMiB};
+inline constexpr RequestLimits kRestrictedLimits = {.max_argument_count = kMaxArgumentCount,
+                                                    .max_request_bytes = kRetainedBufferBytes};
+
+[[nodiscard]] inline const RequestLimits& get_request_limits(const ConnectionState& state) {
+  return state.access_level == AccessLevel::kFull ? kRequestLimits : kRestrictedLimits;
+}
 
 using Arguments = std::span<const std::string_view>;
 
@@ -33,8 +47,11 @@ struct CommandEnvironment {
   PageWriter& writer;
   Passwords passwords;
   std::function<void()> report_worker_count_change;
+  // Asks the supervisor to shut down a connection's socket. The request is lost with the worker.
+  std::function<void(ChannelIndex, std::uint64_t accept_sequence)> request_disconnection;
 
   VolumeTable volumes{shared};
+  BufferBudget buffer_budget{shared, connections};
   // Reused, so that a request allocates nothing. A vector would touch 16 pages in every worker.
   AlignedBuffer argument_memory{kMaxArgumentCount * sizeof(std::string_view),
                                 alignof(std::string_view)};
@@ -53,12 +70,27 @@ enum class CommandStatus : std::uint8_t {
   kPolling,            // For a condition of which nobody notifies the worker.
 };
 
+// The state of a connection that is private to its worker. A successor creates it again.
+struct ConnectionContext {
+  int socket;
+  BufferPermit buffer_permit;
+  VolumeListFormatter volume_list;
+  bool is_known_connected = false;  // Reset before each batch of requests.
+};
+
 // One run of a connection's first unanswered request. The caller commits the changes to `state`
 // together with the output, so a kill undoes both.
 struct Request {
   [[nodiscard]] Channel& get_channel() const { return environment.shared.channels[channel_index]; }
+  [[nodiscard]] ConnectionRecord& get_record() const {
+    return environment.connections.records[channel_index];
+  }
   [[nodiscard]] char* get_output_end() const { return output_buffer + state.output_end; }
   void set_output_end(const char* end) { state.output_end = end - output_buffer; }
+
+  // Fails if the client has closed the connection. It may since have sent a newer write on another
+  // one, so call this directly before a command takes effect.
+  [[nodiscard]] Status check_connection() const;
 
   // Each appends one RESP element and returns kComplete.
   CommandStatus write_encoded(std::string_view bytes);
@@ -73,9 +105,10 @@ struct Request {
   CommandEnvironment& environment;
   ChannelIndex channel_index;
   ConnectionState& state;
-  VolumeListFormatter& volume_list;  // Private to the worker: a successor starts the list again.
+  ConnectionContext& context;
   char* output_buffer;
-  Arguments arguments;  // arguments[0] is the command name.
+  Arguments arguments;     // arguments[0] is the command name.
+  std::size_t size_bytes;  // In the input.
 };
 
 // Returns a client's text in quotes, shortened and escaped for an error message.

@@ -20,9 +20,9 @@ Result<VolumeRequest> parse_volume_request(const Request& request, VolumeOperati
   if (operation == VolumeOperation::kCreate) {
     PAGEPOOL_ASSIGN(volume_request.name, parse_volume_name(arguments[1]));
   } else {
-    PAGEPOOL_ASSIGN(const VolumeStatus volume,
-                    resolve_volume(request.environment.volumes, arguments[1]));
-    volume_request.volume_id = volume.id;
+    PAGEPOOL_TRY(resolve_volume(request.environment.volumes, arguments[1]));
+    // Not the id: the operations before this one may give the name to another volume, or to none.
+    volume_request.current_name = VolumeName(arguments[1]);
   }
   if (operation == VolumeOperation::kRename) {
     PAGEPOOL_ASSIGN(volume_request.name, parse_volume_name(arguments[2]));
@@ -48,7 +48,7 @@ CommandResult run_volume_operation(Request& request, VolumeOperation operation) 
 
 CommandResult run_volume_list(Request& request) {
   const std::optional<std::string> text =
-      request.volume_list.format_slice(request.environment.shared);
+      request.context.volume_list.format_slice(request.environment.shared);
   return text ? request.write_bulk_string(*text) : CommandStatus::kYielding;
 }
 

@@ -23,8 +23,17 @@ Result<Lsn> parse_expected_version(Arguments options) {
   return std::min(version, kAnyVersion - 1);
 }
 
-// Fills environment.page_writes.
-Status parse_page_writes(CommandEnvironment& environment, Arguments arguments) {
+Failure convert_write_failure(const Request& request, const WriteRequest& write) {
+  const std::size_t page_index =
+      std::min<std::size_t>(write.result.failed_page_index, write.page_count - 1);
+  return make_error(write.result.code, "cannot write {}: {}",
+                    quote_argument(request.arguments[1 + 2 * page_index]),
+                    describe_write_error(request.environment.shared, write.result));
+}
+
+}  // namespace
+
+Status append_page_writes(CommandEnvironment& environment, Arguments arguments) {
   Arguments pairs = arguments.subspan(1);
   Lsn expected_version = kAnyVersion;
   if (is_page_set(arguments)) {
@@ -36,7 +45,6 @@ Status parse_page_writes(CommandEnvironment& environment, Arguments arguments) {
                       "wrong number of arguments: expected a page after each key");
   }
   const std::uint32_t page_size_bytes = environment.shared.get_config().page_size_bytes;
-  environment.page_writes.clear();
   for (; !pairs.empty(); pairs = pairs.subspan(2)) {
     PAGEPOOL_ASSIGN(const PageKey key, resolve_key(environment.volumes, pairs[0]));
     if (pairs[1].size() != page_size_bytes) {
@@ -51,44 +59,57 @@ Status parse_page_writes(CommandEnvironment& environment, Arguments arguments) {
   return {};
 }
 
-Failure convert_write_failure(const Request& request, const WriteRequest& write) {
-  const std::size_t page_index =
-      std::min<std::size_t>(write.result.failed_page_index, write.page_count - 1);
-  return make_error(write.result.code, "cannot write {}: {}",
-                    quote_argument(request.arguments[1 + 2 * page_index]),
-                    describe_write_error(request.environment.shared, write.result));
-}
-
-}  // namespace
-
-Result<SubmitStatus> submit_write_command(const Request& request, std::uint64_t tag) {
+Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t tag,
+                                        std::uint32_t condition_count) {
   CommandEnvironment& environment = request.environment;
-  PAGEPOOL_TRY(parse_page_writes(environment, request.arguments));
   PAGEPOOL_FAILPOINT("worker.before_write_submit");
-  const SubmitStatus status = environment.writer.submit_write(
-      request.channel_index, request.state.consumed_write_count, environment.page_writes, tag);
+  PAGEPOOL_TRY(request.check_connection());
+  const SubmitStatus status =
+      environment.writer.submit_write(request.channel_index, request.state.consumed_write_count,
+                                      environment.page_writes, tag, condition_count);
   PAGEPOOL_FAILPOINT("worker.after_write_submit");
   return status;
 }
 
-CommandResult run_write(Request& request) {
+Result<SubmitStatus> submit_write_command(const Request& request, std::uint64_t tag) {
+  request.environment.page_writes.clear();
+  PAGEPOOL_TRY(append_page_writes(request.environment, request.arguments));
+  return submit_page_writes(request, tag, /*condition_count=*/0);
+}
+
+bool is_write_submitted(const Request& request) {
+  return request.get_channel().submitted_count.load() != request.state.consumed_write_count;
+}
+
+const WriteRequest* consume_write(Request& request) {
   Channel& channel = request.get_channel();
   ConnectionState& state = request.state;
-  if (channel.submitted_count.load() == state.consumed_write_count) {
-    PAGEPOOL_ASSIGN(const SubmitStatus status,
-                    submit_write_command(request, state.request_sequence));
-    if (status != SubmitStatus::kSubmitted) return CommandStatus::kPolling;
-  }
-  if (channel.completed_count.load() == state.consumed_write_count) {
-    return CommandStatus::kWaitingForChannel;
-  }
+  if (channel.completed_count.load() == state.consumed_write_count) return nullptr;
   const WriteRequest& write = channel.get_write(state.consumed_write_count++);
   PAGEPOOL_CHECK(write.tag == state.request_sequence, "write tag={}, request_sequence={}",
                  write.tag, state.request_sequence);
   PAGEPOOL_FAILPOINT("worker.after_write_result");
-  if (write.result.code != ErrorCode::kOk) return convert_write_failure(request, write);
-  return is_page_set(request.arguments) ? request.write_integer(write.result.lsn)
-                                        : request.write_ok();
+  return &write;
+}
+
+std::size_t count_written_pages(Arguments arguments) {
+  return is_page_set(arguments) ? 1 : arguments.size() / 2;
+}
+
+CommandStatus write_acknowledgement(Request& request, Lsn first_version) {
+  return is_page_set(request.arguments) ? request.write_integer(first_version) : request.write_ok();
+}
+
+CommandResult run_write(Request& request) {
+  if (!is_write_submitted(request)) {
+    PAGEPOOL_ASSIGN(const SubmitStatus status,
+                    submit_write_command(request, request.state.request_sequence));
+    if (status != SubmitStatus::kSubmitted) return CommandStatus::kPolling;
+  }
+  const WriteRequest* write = consume_write(request);
+  if (write == nullptr) return CommandStatus::kWaitingForChannel;
+  if (write->result.code != ErrorCode::kOk) return convert_write_failure(request, *write);
+  return write_acknowledgement(request, write->result.lsn);
 }
 
 }  // namespace pagepool

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "pool/volume_table.h"
 #include "resize/resize_status.h"
 #include "server/status/status_snapshot.h"
@@ -91,12 +92,16 @@ std::string format_status_json(const SharedState& shared, const ConnectionTable&
 }
 
 std::string format_status_info(const SharedState& shared, const ConnectionTable& connections) {
-  // Clients choose their handshake by redis_version, and wait while loading is not 0.
-  std::string text = "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nloading:0\r\n";
+  // Clients choose their handshake by redis_version, wait while loading is not 0, and write only
+  // to a server whose role is master.
+  std::string text =
+      "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nloading:0\r\nrole:master\r\n";
   const ordered_json status = build_status(shared, connections);
   for (const auto& [name, value] : status.items()) {
     if (value.is_number()) text += fmt::format("{}:{}\r\n", name, value.dump());
-    if (value.is_string()) text += fmt::format("{}:{}\r\n", name, value.get<std::string>());
+    if (value.is_string()) {
+      text += fmt::format("{}:{}\r\n", name, escape_control_characters(value.get<std::string>()));
+    }
   }
   return text;
 }

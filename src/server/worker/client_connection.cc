@@ -19,10 +19,6 @@ constexpr std::uint32_t kInputWindowBytes = 1 * kMiB;
 constexpr std::uint32_t kSpillThresholdBytes = 8 * kMiB;
 constexpr std::uint64_t kMaxTotalSpillBytes = 1 * kGiB;
 
-// For a connection that has no access to pages.
-constexpr RequestLimits kRestrictedLimits = {.max_argument_count = kMaxArgumentCount,
-                                             .max_request_bytes = kRetainedBufferBytes};
-
 std::uint64_t count_spilled_bytes(const CommandEnvironment& environment) {
   const std::uint32_t channel_count = environment.shared.header->used_channel_count.load();
   std::uint64_t total_bytes = 0;
@@ -39,11 +35,11 @@ ClientConnection::ClientConnection(CommandEnvironment& environment, SlotIndex sl
                                    ChannelIndex channel_index, int socket)
     : environment_(environment),
       channel_index_(channel_index),
-      socket_(socket),
       record_(environment.connections.records[channel_index]),
       channel_(environment.shared.channels[channel_index]),
       stream_(environment.connections, channel_index, socket),
       state_(stream_.get_state()),
+      context_{socket, BufferPermit(*environment.connections.server, channel_index)},
       latencies_(environment.connections.latencies[slot_index]),
       arrival_time_(get_time()),
       last_receive_time_(arrival_time_) {
@@ -57,19 +53,31 @@ void ClientConnection::run_batch() {
   const ScopedFaultAttribution attribution(record_);
   if (get_fault_count(record_, state_.request_sequence) > kMaxFaultCount) {
     log_error("closing connection {}: rejecting its request crashed a worker", channel_index_);
-    return record_.is_closed.store(true);
+    return mark_closed();
   }
   receive_requests();
   status_ = CommandStatus::kComplete;
   needs_input_ = false;
+  context_.is_known_connected = false;
   for (int count = 0; count < kMaxBatchRequestCount && !state_.is_closing; ++count) {
     if (!run_first_request()) break;
   }
-  if (stream_.has_unsent_output() && !stream_.is_output_blocked()) blocked_time_ = {};
+  if (needs_input_ && stream_.is_readable() && get_receive_limit() == 0 &&
+      !context_.buffer_permit.try_acquire()) {
+    status_ = CommandStatus::kPolling;
+  }
+  if (stream_.has_unsent_output() && !stream_.is_output_blocked()) {
+    blocked_time_ = {};
+    if (state_.transaction.phase != TransactionPhase::kQueuing) memory_hold_time_ = {};
+  }
   stream_.send_output();
   record_latencies();
   if (state_.is_closing) advance_closing();
-  if (stream_.has_failed()) record_.is_closed.store(true);
+  if (stream_.has_failed()) mark_closed();
+}
+
+void ClientConnection::handle_disconnection() {
+  if (!state_.is_closing) mark_closed();  // Otherwise advance_closing() first drains the input.
 }
 
 bool ClientConnection::is_runnable() const {
@@ -90,17 +98,25 @@ bool ClientConnection::has_channel_result() const {
 std::uint32_t ClientConnection::get_receive_limit() const {
   if (!stream_.is_readable()) return 0;
   const std::uint32_t buffered_bytes = stream_.get_input().size();
+  const std::uint32_t queued_bytes = state_.transaction.queued_bytes;
+  // The client may be blocked in send(), and read its replies only after its last request.
+  const bool is_spilling = stream_.is_output_blocked() && !needs_input_;
   std::uint32_t limit_bytes = kInputWindowBytes;
-  if (state_.access_level != AccessLevel::kFull) {
-    limit_bytes = kRestrictedLimits.max_request_bytes;
-  } else if (needs_input_) {
-    limit_bytes = kRequestLimits.max_request_bytes;
-  } else if (stream_.is_output_blocked() && buffered_bytes >= kInputWindowBytes &&
+  if (needs_input_ || state_.access_level != AccessLevel::kFull) {
+    limit_bytes = get_request_limits(state_).max_request_bytes;
+  } else if (is_spilling && buffered_bytes >= kInputWindowBytes &&
              count_spilled_bytes(environment_) < kMaxTotalSpillBytes) {
-    // The client may be blocked in send(), and read its replies only after its last request.
-    limit_bytes = kMaxSpillBytes;
+    limit_bytes = kMaxSpillBytes - queued_bytes;
   }
-  return limit_bytes - std::min(buffered_bytes, limit_bytes);
+  limit_bytes -= std::min(buffered_bytes, limit_bytes);
+  if (buffered_bytes + queued_bytes <= kRetainedBufferBytes || is_spilling ||
+      (needs_input_ && context_.buffer_permit.is_held())) {
+    return limit_bytes;
+  }
+  // Only growth is subject to the budget, so a steady load never computes it.
+  const std::uint32_t spare_bytes = record_.allocated_input_bytes.load() - state_.input_end;
+  if (spare_bytes > 0) return std::min(limit_bytes, spare_bytes);
+  return limit_bytes == 0 || environment_.buffer_budget.is_exhausted() ? 0 : limit_bytes;
 }
 
 void ClientConnection::receive_requests() {
@@ -114,15 +130,16 @@ void ClientConnection::receive_requests() {
   }
 }
 
+Request ClientConnection::make_request(const ParsedRequest& parsed) {
+  return {environment_,     channel_index_,   state_, context_, stream_.get_output_buffer(),
+          parsed.arguments, parsed.size_bytes};
+}
+
 bool ClientConnection::run_first_request() {
   if (state_.output_end >= kOutputBatchBytes) return false;
-  const ParsedRequest parsed =
-      parse_request(stream_.get_input(),
-                    state_.access_level == AccessLevel::kFull ? kRequestLimits : kRestrictedLimits,
-                    environment_.argument_buffer, parse_progress_);
-  Request request{
-      environment_,    channel_index_, state_, volume_list_, stream_.get_output_buffer(),
-      parsed.arguments};
+  const ParsedRequest parsed = parse_request(stream_.get_input(), get_request_limits(state_),
+                                             environment_.argument_buffer, parse_progress_);
+  Request request = make_request(parsed);
   if (!parsed.is_complete()) {
     if (parsed.status == ParseStatus::kProtocolError) {
       request.write_error_line(fmt::format("ERR Protocol error: {}", parsed.error));
@@ -143,7 +160,9 @@ bool ClientConnection::run_first_request() {
   }
   // A read that a successor ran again could otherwise observe a later write of this connection.
   stream_.commit_state();
-  return status_ == CommandStatus::kComplete;
+  if (status_ != CommandStatus::kComplete) return false;
+  if (state_.transaction.queued_bytes == 0) release_buffer_permit();
+  return true;
 }
 
 CommandStatus ClientConnection::execute_request(Request& request, std::uint32_t fault_count) {
@@ -153,6 +172,7 @@ CommandStatus ClientConnection::execute_request(Request& request, std::uint32_t 
   const CommandKind kind = command == nullptr ? CommandKind::kOther : command->kind;
   const CommandStatus status = dispatch_command(command, request);
   if (status == CommandStatus::kComplete) {
+    if (state_.transaction.phase != TransactionPhase::kNone) return status;  // It was only queued.
     if (kind == CommandKind::kRead) ++answered_read_count_;
     if (kind == CommandKind::kWrite) ++answered_write_count_;
   } else if (fault_count == 0) {  // A later request may have caused the fault.
@@ -169,9 +189,12 @@ CommandStatus ClientConnection::execute_request(Request& request, std::uint32_t 
 CommandStatus ClientConnection::reject_faulted_request(Request& request) {
   log_error("rejecting request {} of connection {}: it crashed {} workers", state_.request_sequence,
             channel_index_, kMaxFaultCount);
-  // The connection cannot skip part of a reply, or a result in its channel.
+  // The connection cannot skip part of a reply or of a transaction, or a result in its channel.
+  const ServerCommand* command = find_command(request.arguments);
   state_.is_closing = state_.request.step_index != 0 ||
-                      channel_.submitted_count.load() != state_.consumed_write_count ||
+                      state_.transaction.phase != TransactionPhase::kNone ||
+                      (command != nullptr && command->kind == CommandKind::kImmediate) ||
+                      is_write_submitted(request) ||
                       channel_.mailbox.submitted_count.load() != state_.consumed_control_count;
   return request.write_error(
       {state_.is_closing ? ErrorCode::kOutcomeUnknown : ErrorCode::kInvalidArgument,
@@ -188,10 +211,27 @@ void ClientConnection::start_closing() {
 // So the input is read and dropped until the client closes too.
 void ClientConnection::advance_closing() {
   state_.input_begin = state_.input_end;
+  state_.transaction = {};
   stream_.commit_state();
+  release_buffer_permit();
   if (stream_.has_unsent_output()) return;
-  if (!std::exchange(is_output_shut_down_, true)) shut_down_output(socket_);
-  if (stream_.has_input_ended()) record_.is_closed.store(true);
+  if (!std::exchange(is_output_shut_down_, true)) shut_down_output(context_.socket);
+  if (stream_.has_input_ended()) mark_closed();
+}
+
+void ClientConnection::mark_closed() {
+  context_.buffer_permit.release();
+  record_.final_write_count.store(channel_.submitted_count.load());
+  // A resize can take minutes, and changes no page.
+  const bool changes_volume = has_control_request(channel_.mailbox, ServiceId::kCheckpointer);
+  record_.final_control_count.store(changes_volume ? channel_.mailbox.submitted_count.load() : 0);
+  record_.is_closed.store(true);
+}
+
+void ClientConnection::release_buffer_permit() {
+  if (!context_.buffer_permit.is_held()) return;
+  stream_.release_unused_memory();
+  context_.buffer_permit.release();
 }
 
 void ClientConnection::record_latencies() {
@@ -207,7 +247,32 @@ bool ClientConnection::needs_maintenance() const {
          stream_.is_output_blocked() || stream_.has_large_buffers();
 }
 
+void ClientConnection::apply_memory_timeout() {
+  const bool is_waiting_for_input = needs_input_ && !stream_.is_readable();
+  const std::uint64_t held_bytes = stream_.get_input().size() + state_.output_end +
+                                   state_.transaction.queued_bytes +
+                                   state_.transaction.snapshot_bytes;
+  if (held_bytes <= kRetainedBufferBytes ||
+      !(is_waiting_for_input || stream_.is_output_blocked())) {
+    return;
+  }
+  memory_hold_time_ += kMaintenanceInterval;
+  if (memory_hold_time_ <= kBlockedClientTimeout || !environment_.buffer_budget.is_exhausted()) {
+    return;
+  }
+  const std::string cause = fmt::format(
+      "{} has held {} for more than {}, and all connection buffers together reach the limit of {}",
+      is_waiting_for_input ? "an incomplete request or transaction" : "an unread reply",
+      format_size(held_bytes), format_duration(kBlockedClientTimeout),
+      format_size(kBufferBudgetBytes));
+  log_warning("closing connection {}: {}", channel_index_, cause);
+  if (stream_.is_output_blocked()) return mark_closed();
+  make_request({}).write_error_line("ERR Protocol error: " + cause);
+  start_closing();
+}
+
 void ClientConnection::run_maintenance() {
+  apply_memory_timeout();
   stream_.trim_buffers();
   if (state_.access_level == AccessLevel::kNone) unauthenticated_time_ += kMaintenanceInterval;
   const bool is_deadlocked =
@@ -223,7 +288,7 @@ void ClientConnection::run_maintenance() {
         format_size(kMaxTotalSpillBytes));
   }
   if (unauthenticated_time_ > kAuthenticationTimeout || blocked_time_ > kBlockedClientTimeout) {
-    record_.is_closed.store(true);
+    mark_closed();
   }
 }
 

@@ -12,8 +12,8 @@ namespace pagepool {
 inline constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
 // A timeout counts calls of run_maintenance(), so a pause of the server uses none of it.
 inline constexpr Duration kAuthenticationTimeout = std::chrono::seconds(5);
-// For a client that reads no reply while its input is at the limit, or that keeps its socket open
-// after the server's last byte.
+// For a client that reads no reply while its input is at the limit, that holds memory while the
+// BufferBudget is exhausted, or that keeps its socket open after the server's last byte.
 inline constexpr Duration kBlockedClientTimeout = std::chrono::seconds(10);
 
 // The state machine of one client connection. No call blocks. The object may be dropped at any
@@ -28,6 +28,9 @@ class ClientConnection {
 
   // Inside a step: receives once, runs a bounded number of requests and sends once.
   void run_batch();
+
+  // Call it when the socket can transfer nothing further. The unanswered requests are dropped.
+  void handle_disconnection();
 
   // Whether another batch would make progress without any event.
   [[nodiscard]] bool is_runnable() const;
@@ -50,29 +53,34 @@ class ClientConnection {
  private:
   [[nodiscard]] std::uint32_t get_receive_limit() const;
   void receive_requests();
+  [[nodiscard]] Request make_request(const ParsedRequest& parsed);
   // Returns false if no further request can run now.
   bool run_first_request();
   CommandStatus execute_request(Request& request, std::uint32_t fault_count);
   CommandStatus reject_faulted_request(Request& request);
   void start_closing();
   void advance_closing();
+  void mark_closed();
+  void release_buffer_permit();
+  void apply_memory_timeout();
   void record_latencies();
 
   CommandEnvironment& environment_;
   ChannelIndex channel_index_;
-  int socket_;
   ConnectionRecord& record_;
   const Channel& channel_;
   ConnectionStream stream_;
   ConnectionState& state_;
   RequestProgress parse_progress_;
   Lookahead lookahead_;
-  VolumeListFormatter volume_list_;
+  ConnectionContext context_;
   CommandStatus status_ = CommandStatus::kComplete;  // Of the last request that ran.
   bool needs_input_ = false;                         // The input holds no complete request.
   bool is_output_shut_down_ = false;
   Duration unauthenticated_time_{};
   Duration blocked_time_{};
+  // How long the current request or transaction has held memory while it waited for the client.
+  Duration memory_hold_time_{};
 
   SlotLatencies& latencies_;
   // The first `timed_bytes_` of the input had arrived at `arrival_time_`.

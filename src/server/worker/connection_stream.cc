@@ -44,7 +44,8 @@ ConnectionStream::ConnectionStream(const ConnectionTable& table, ChannelIndex ch
       commit_count_(record_.commit_count.load()),
       state_(get_commit().state),
       input_{table.get_input_buffer(channel_index), record_.allocated_input_bytes},
-      output_{table.get_output_buffer(channel_index), record_.allocated_output_bytes} {
+      output_{table.get_output_buffer(channel_index), record_.allocated_output_bytes},
+      snapshot_{table.get_snapshot_buffer(channel_index), record_.allocated_snapshot_bytes} {
   state_.input_end += get_commit().received.get_size_bytes();
   advance_output(get_commit().sent.get_size_bytes());
 }
@@ -52,6 +53,7 @@ ConnectionStream::ConnectionStream(const ConnectionTable& table, ChannelIndex ch
 void ConnectionStream::commit_state() {
   input_.record_use(state_.input_end);
   output_.record_use(state_.output_end);
+  snapshot_.record_use(state_.transaction.snapshot_bytes);
   ++commit_count_;
   ConnectionCommit& commit = get_commit();
   commit.state = state_;
@@ -89,12 +91,13 @@ void ConnectionStream::receive_input(std::uint32_t max_size_bytes) {
 // Moves the input to offset 0, if that is cheap relative to the bytes consumed, or unavoidable.
 // The ranges never overlap, so the committed input stays intact.
 void ConnectionStream::compact_input() {
-  const std::string_view input = get_input();
-  const bool is_cheap = input.size() <= std::min(state_.input_begin / 4, kMaxEarlyCompactionBytes);
-  if (state_.input_begin == 0 || (!is_cheap && state_.input_end < kInputCapacityBytes)) return;
-  copy_shared_bytes(input_.bytes.data(), input.data(), input.size());
-  state_.input_begin = 0;
-  state_.input_end = input.size();
+  const std::uint32_t offset = state_.input_begin - state_.transaction.queued_bytes;
+  const std::uint32_t size_bytes = state_.input_end - offset;
+  const bool is_cheap = size_bytes <= std::min(offset / 4, kMaxEarlyCompactionBytes);
+  if (offset == 0 || (!is_cheap && state_.input_end < kInputCapacityBytes)) return;
+  copy_shared_bytes(input_.bytes.data(), input_.bytes.data() + offset, size_bytes);
+  state_.input_begin -= offset;
+  state_.input_end -= offset;
   commit_state();
 }
 
@@ -123,7 +126,22 @@ void ConnectionStream::trim_buffers() {
   record_.is_in_system_call.store_release(true);
   input_.trim_memory(state_.input_end, server_.trim_lease_end_time);
   output_.trim_memory(state_.output_end, server_.trim_lease_end_time);
+  snapshot_.trim_memory(state_.transaction.snapshot_bytes, server_.trim_lease_end_time);
   record_.is_in_system_call.store_release(false);
+}
+
+void ConnectionStream::release_unused_memory() {
+  compact_input();
+  record_.is_in_system_call.store_release(true);
+  input_.release_unused_memory(state_.input_end);
+  snapshot_.release_unused_memory(state_.transaction.snapshot_bytes);
+  record_.is_in_system_call.store_release(false);
+}
+
+void ConnectionStream::Buffer::release_unused_memory(std::uint32_t used_bytes) {
+  peak_bytes = 0;
+  record_use(used_bytes);
+  trim_buffer(bytes, allocated_bytes, std::max(peak_bytes, kRetainedBufferBytes));
 }
 
 void ConnectionStream::Buffer::record_use(std::uint32_t size_bytes) {

@@ -19,7 +19,7 @@ class ConnectionStream {
   [[nodiscard]] const ConnectionState& get_state() const { return state_; }
   void commit_state();
 
-  // Returns the unanswered input. It stays in place until receive_input().
+  // Returns the unanswered input. It moves only in calls that receive input or free memory.
   [[nodiscard]] std::string_view get_input() const {
     return {input_.bytes.data() + state_.input_begin, state_.input_end - state_.input_begin};
   }
@@ -45,12 +45,15 @@ class ConnectionStream {
   // Frees a bounded part of the memory that the buffers have not needed since the last call,
   // unless another worker is freeing memory.
   void trim_buffers();
+  // Frees all memory that the buffers do not need now.
+  void release_unused_memory();
   [[nodiscard]] bool has_large_buffers() const { return record_.has_large_buffers(); }
 
  private:
   struct Buffer {
     void record_use(std::uint32_t size_bytes);
     void trim_memory(std::uint32_t used_bytes, Atomic<TimePoint>& lease_end_time);
+    void release_unused_memory(std::uint32_t used_bytes);
 
     std::span<char> bytes;
     Atomic<std::uint32_t>& allocated_bytes;
@@ -69,6 +72,7 @@ class ConnectionStream {
   ConnectionState state_;
   Buffer input_;
   Buffer output_;
+  Buffer snapshot_;
   bool is_readable_ = true;
   bool has_hangup_ = false;
   bool has_input_ended_ = false;

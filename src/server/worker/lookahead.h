@@ -11,12 +11,6 @@
 
 namespace pagepool {
 
-// For a connection with AccessLevel::kFull. The limits are wider than those of any command, so that
-// a client that exceeds a command's limit gets a precise error and keeps its connection.
-inline constexpr RequestLimits kRequestLimits = {.max_argument_count = kMaxArgumentCount,
-                                                 .max_argument_bytes = 16 * kMiB,
-                                                 .max_request_bytes = 40 * kMiB};
-
 // Starts the I/O of later requests while a connection's first request waits. Its state is only a
 // cache. In both calls `request` is the first request and `input` starts with it; they overwrite
 // CommandEnvironment::argument_buffer.

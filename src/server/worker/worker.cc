@@ -57,7 +57,10 @@ class Worker {
                      reader_,
                      writer_,
                      resources.passwords,
-                     [this] { send_message({WorkerMessageType::kWorkerCountChanged}); }} {}
+                     [this] { send_message({WorkerMessageType::kWorkerCountChanged}); },
+                     [this](ChannelIndex index, std::uint64_t accept_sequence) {
+                       send_message({WorkerMessageType::kDisconnectClient, index, accept_sequence});
+                     }} {}
 
   Status run_event_loop() {
     epoll_.reset(::epoll_create1(EPOLL_CLOEXEC));
@@ -193,6 +196,7 @@ class Worker {
     if ((events & (EPOLLIN | kHangupEvents)) != 0)
       stream.set_readable((events & kHangupEvents) != 0);
     if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0) stream.set_writable();
+    if ((events & (EPOLLHUP | EPOLLERR)) != 0) owned.connection.handle_disconnection();
     schedule_connection(owned);
   }
 

@@ -20,12 +20,14 @@ enum class WorkerMessageType : std::uint32_t {
   kConnectionClosed,    // Its channel may still have incomplete requests.
   kConnectionReleased,  // The worker no longer uses the connection.
   kWorkerCountChanged,  // See ServerState::requested_worker_count.
+  kDisconnectClient,    // Shuts down the socket of a connection, which any worker may own.
 };
 
 // One packet on the control socket.
 struct WorkerMessage {
   WorkerMessageType type;
   ChannelIndex channel_index = 0;
+  std::uint64_t accept_sequence = 0;  // For kDisconnectClient, because channels are reused.
 };
 
 struct WorkerResources {
