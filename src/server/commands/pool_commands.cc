@@ -118,6 +118,7 @@ CommandResult run_pool_workers(Request& request) {
   RequestState& state = request.state.request;
   const std::uint64_t now_ns = get_time().time_since_epoch().count();
   if (state.step_index == 0) {
+    PAGEPOOL_TRY(request.check_connection());
     PAGEPOOL_TRY(request_worker_count(request.environment, request.arguments[1]));
     state = {.step_index = 1, .operand = now_ns + kWorkerCountTimeout.count()};
   }
@@ -126,7 +127,7 @@ CommandResult run_pool_workers(Request& request) {
   const std::uint32_t worker_count = count_workers(request.environment.shared);
   if (worker_count == requested_count) return request.write_ok();
   if (now_ns < state.operand) return CommandStatus::kPolling;
-  return make_error(ErrorCode::kTimeout,
+  return make_error(ErrorCode::kOutcomeUnknown,
                     "worker_count={} has not reached {} after {}; the server keeps trying, and "
                     "its log has the cause",
                     worker_count, requested_count, format_duration(kWorkerCountTimeout));
