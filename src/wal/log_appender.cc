@@ -58,31 +58,56 @@ std::uint32_t LogAppender::prepare_batch(const BatchRecord& batch) {
   return encode_batch_header(header_, bytes.first(header_bytes));
 }
 
+// Whether a sync that started after `time` is in flight.
+bool LogAppender::has_sync_since(TimePoint time) const {
+  return std::ranges::any_of(attempts_, [time](const auto& element) {
+    const Attempt& attempt = element.second;
+    return attempt.start_time > time && (attempt.operation == IoOperation::kSyncData ||
+                                         attempt.operation == IoOperation::kDurableWrite);
+  });
+}
+
+bool LogAppender::has_overdue_attempt(Lsn batch_lsn, TimePoint now) const {
+  return std::ranges::any_of(attempts_, [=](const auto& element) {
+    return element.second.batch_lsn == batch_lsn &&
+           now - element.second.start_time >= kIoReissueDelay;
+  });
+}
+
 void LogAppender::submit_writes(TimePoint now) {
   std::uint32_t depth = 0;
   for (auto& [lsn, image] : images_) {
     if (image.is_durable) continue;
     ++depth;
-    const bool is_overdue = depth <= kNormalLogDepth && image.in_flight_count == 1 &&
-                            now - image.attempt_time >= kIoReissueDelay;
+    const bool can_sync = depth == 1 && !has_sync_since(now - kIoReissueDelay);
+    const bool is_overdue =
+        depth <= kNormalLogDepth && image.in_flight_count == 1 && has_overdue_attempt(lsn, now);
     if ((image.in_flight_count != 0 && !is_overdue) || now < retry_time_) continue;
+    if (image.first_sync_tag) {
+      if (can_sync) enqueue_request(IoOperation::kSyncData, lsn, now);
+      continue;
+    }
     if (is_overdue) log_.reissued_batch_count.add_as_owner(1);
-    image.attempt_time = now;
-    // A predecessor's sync can fail and discard this write's data, with nobody to see the error.
-    enqueue_request(IoOperation::kDurableWrite, image.buffer.get_bytes().first(image.size_bytes),
-                    {lsn, failure_count_, /*needs_read_back=*/has_predecessor_io_});
+    image.has_predecessor_io |= has_predecessor_io_;
+    enqueue_request(can_sync ? IoOperation::kDurableWrite : IoOperation::kWrite, lsn, now);
   }
   engine_->submit_requests();
 }
 
-void LogAppender::enqueue_request(IoOperation operation, std::span<std::byte> buffer,
-                                  Attempt attempt) {
-  ++images_.at(attempt.batch_lsn).in_flight_count;
+void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now) {
+  BatchImage& image = images_.at(batch_lsn);
+  ++image.in_flight_count;
+  Attempt attempt{operation, batch_lsn, failure_count_, now};
+  std::span<std::byte> buffer = image.buffer.get_bytes();
+  if (operation == IoOperation::kRead) {
+    attempt.read_back_buffer = AlignedBuffer(image.size_bytes);
+    buffer = attempt.read_back_buffer.get_bytes();
+  }
   engine_->enqueue_request(
       {.operation = operation,
        .descriptor = log_file_.get_descriptor(),
-       .offset_bytes = shared_.get_config().get_log_offset_bytes(attempt.batch_lsn),
-       .buffer = buffer,
+       .offset_bytes = shared_.get_config().get_log_offset_bytes(batch_lsn),
+       .buffer = buffer.first(operation == IoOperation::kSyncData ? 0 : image.size_bytes),
        .tag = next_tag_});
   attempts_.emplace(next_tag_++, std::move(attempt));
 }
@@ -94,23 +119,41 @@ void LogAppender::process_completions(TimePoint now) {
 }
 
 void LogAppender::handle_completion(const IoCompletion& completion, TimePoint now) {
-  Attempt attempt = std::move(attempts_.extract(completion.tag).mapped());
+  const Attempt attempt = std::move(attempts_.extract(completion.tag).mapped());
   BatchImage& image = images_.at(attempt.batch_lsn);
   --image.in_flight_count;
   const std::span<const std::byte> stored_bytes = attempt.read_back_buffer.get_bytes();
-  int system_errno = completion.get_errno(image.size_bytes);
+  int system_errno =
+      completion.get_errno(attempt.operation == IoOperation::kSyncData ? 0 : image.size_bytes);
   if (system_errno == 0 &&
       !std::equal(stored_bytes.begin(), stored_bytes.end(), image.buffer.get_bytes().begin())) {
     system_errno = EIO;
   }
   if (system_errno != 0) return handle_failure(system_errno, attempt, now);
-  if (attempt.failure_count != failure_count_ || image.is_durable) return;
-  if (std::exchange(attempt.needs_read_back, false)) {
-    attempt.read_back_buffer = AlignedBuffer(image.size_bytes);
-    const std::span<std::byte> buffer = attempt.read_back_buffer.get_bytes();
-    return enqueue_request(IoOperation::kRead, buffer, std::move(attempt));
+  if (attempt.failure_count != failure_count_) return;
+  switch (attempt.operation) {
+    case IoOperation::kRead:
+      image.is_durable = true;
+      break;
+    case IoOperation::kWrite:
+      image.first_sync_tag = image.first_sync_tag.value_or(next_tag_);
+      break;
+    case IoOperation::kDurableWrite:
+      handle_sync(attempt.batch_lsn, now);
+      break;
+    case IoOperation::kSyncData:
+      for (const auto& [lsn, other] : images_) {
+        if (other.first_sync_tag && *other.first_sync_tag <= completion.tag) handle_sync(lsn, now);
+      }
   }
-  image.is_durable = true;
+}
+
+// Nobody learns the result of a predecessor's sync.
+void LogAppender::handle_sync(Lsn batch_lsn, TimePoint now) {
+  BatchImage& image = images_.at(batch_lsn);
+  image.first_sync_tag.reset();
+  image.is_durable |= !image.has_predecessor_io && !has_sync_since(TimePoint::min());
+  if (!image.is_durable) enqueue_request(IoOperation::kRead, batch_lsn, now);
 }
 
 // A failed sync may have discarded the data of any write that was in flight beside it, even one
@@ -120,6 +163,7 @@ void LogAppender::handle_failure(int system_errno, const Attempt& attempt, TimeP
   for (auto image = images_.lower_bound(log_.published_lsn.load()); image != images_.end();
        ++image) {
     image->second.is_durable = false;
+    image->second.first_sync_tag.reset();
   }
   if (attempt.failure_count >= last_counted_failure_) {
     last_counted_failure_ = failure_count_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "layout/shared_state.h"
@@ -21,6 +22,10 @@ inline constexpr std::uint32_t kNormalLogDepth = 4;
 
 // Writes batches to the log from private copies, so a write that outlives its batch or its process
 // holds no frame and can only store the same bytes again.
+//
+// A failed sync can discard the data of any write, after which another sync succeeds without it. So
+// a sync proves a write durable only if no other sync's result is outstanding; otherwise the write
+// is also read back. To keep that rare, many writes but only one sync are in flight.
 class LogAppender {
  public:
   // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
@@ -48,18 +53,24 @@ class LogAppender {
     AlignedBuffer buffer;
     std::size_t size_bytes = 0;
     std::uint32_t in_flight_count = 0;
-    TimePoint attempt_time;
+    // Set once a write has ended: a sync with at least this tag covers it.
+    std::optional<std::uint64_t> first_sync_tag;
+    bool has_predecessor_io = false;  // When any of its writes started.
     bool is_durable = false;
   };
   struct Attempt {
-    Lsn batch_lsn;
+    IoOperation operation;
+    Lsn batch_lsn;                // For a sync, the oldest batch that it covers.
     std::uint64_t failure_count;  // When it started.
-    bool needs_read_back;
-    AlignedBuffer read_back_buffer;  // Allocated once the write has succeeded.
+    TimePoint start_time;
+    AlignedBuffer read_back_buffer;
   };
 
   [[nodiscard]] AlignedBuffer take_buffer(std::size_t size_bytes);
-  void enqueue_request(IoOperation operation, std::span<std::byte> buffer, Attempt attempt);
+  [[nodiscard]] bool has_sync_since(TimePoint time) const;
+  [[nodiscard]] bool has_overdue_attempt(Lsn batch_lsn, TimePoint now) const;
+  void enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now);
+  void handle_sync(Lsn batch_lsn, TimePoint now);
   void handle_completion(const IoCompletion& completion, TimePoint now);
   void handle_failure(int system_errno, const Attempt& attempt, TimePoint now);
   void release_published_images();

@@ -41,8 +41,18 @@ MUTANTS = {
     ),
     "log_write_without_sync": (
         "wal/log_appender.cc",
-        "IoOperation::kDurableWrite",
-        "IoOperation::kWrite",
+        "{.operation = operation,",
+        "{.operation = operation == IoOperation::kDurableWrite ? IoOperation::kWrite : operation,",
+    ),
+    "log_syncs_overlap": (
+        "wal/log_appender.cc",
+        "attempt.start_time > time &&",
+        "attempt.start_time > time && false &&",
+    ),
+    "log_sync_covers_later_writes": (
+        "wal/log_appender.cc",
+        "*other.first_sync_tag <= completion.tag",
+        "true",
     ),
     "log_reuse_ignores_late_writes": (
         "wal/log_appender.cc",

@@ -1,5 +1,5 @@
-// platform/io_engine.h on the simulated disk. A request takes effect at one random time and
-// completes at a later one, even if its process has died meanwhile.
+// platform/io_engine.h on the simulated disk. A request transfers its data, syncs and completes at
+// three random times, even if its process has died meanwhile.
 
 #include "platform/aligned_buffer.h"
 #include "platform/io_engine.h"
@@ -25,10 +25,11 @@ struct InFlightRequest {
     }
   }
 
+  void sync_data() {
+    if (result >= 0 && file->inode->sync_data() < 0) result = -EIO;
+  }
+
   void complete_request() {
-    const bool needs_sync = request.operation == IoOperation::kDurableWrite ||
-                            request.operation == IoOperation::kSyncData;
-    if (needs_sync && result >= 0 && file->inode->sync_data() < 0) result = -EIO;
     queue->completions.push_back({request.tag, result});
     get_scheduler().notify_waiters();
   }
@@ -75,8 +76,14 @@ class SimulatedIoEngine final : public IoEngine {
                         get_kernel_object<OpenFile>(request.descriptor), queue_});
     get_scheduler().schedule_event(draw_io_latency(), [in_flight] {
       in_flight->transfer_data();
-      get_scheduler().schedule_event(draw_io_latency(),
-                                     [in_flight] { in_flight->complete_request(); });
+      get_scheduler().schedule_event(draw_io_latency(), [in_flight] {
+        const IoOperation operation = in_flight->request.operation;
+        if (operation == IoOperation::kRead || operation == IoOperation::kWrite)
+          return in_flight->complete_request();
+        in_flight->sync_data();
+        get_scheduler().schedule_event(draw_io_latency(),
+                                       [in_flight] { in_flight->complete_request(); });
+      });
     });
   }
 
