@@ -7,7 +7,7 @@
 #include "cli/config_file.h"
 #include "cli/options.h"
 #include "platform/memory_limits.h"
-#include "supervisor/supervisor.h"
+#include "supervisor/run_server.h"
 
 namespace pagepool {
 namespace {

@@ -36,4 +36,6 @@ ProcessIdentity::ProcessIdentity() : current_epoch_(get_epoch_page()) {
   if (current_epoch_->compare_exchange_strong(epoch_, new_epoch)) epoch_ = new_epoch;
 }
 
+std::atomic<void*>& get_process_variable(std::atomic<void*>& variable) { return variable; }
+
 }  // namespace pagepool::library

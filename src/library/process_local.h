@@ -22,6 +22,10 @@ class ProcessIdentity {
   std::uint64_t epoch_ = 0;
 };
 
+// Returns `variable`. The simulation, whose processes share their static variables, returns a copy
+// per process instead.
+std::atomic<void*>& get_process_variable(std::atomic<void*>& variable);
+
 // Returns this process's only T, which is never destroyed. A child of fork() gets a new one and
 // never touches the inherited one, whose mutex another thread may have held.
 template <typename T>
@@ -30,13 +34,14 @@ T& get_process_local() {
     ProcessIdentity process;
     T value;
   };
-  static constinit std::atomic<Entry*> current_entry = nullptr;
-  Entry* entry = current_entry.load();
-  if (entry == nullptr || !entry->process.is_current()) {
+  static constinit std::atomic<void*> variable = nullptr;
+  std::atomic<void*>& current_entry = get_process_variable(variable);
+  void* entry = current_entry.load();
+  if (entry == nullptr || !static_cast<Entry*>(entry)->process.is_current()) {
     auto new_entry = std::make_unique<Entry>();
     if (current_entry.compare_exchange_strong(entry, new_entry.get())) entry = new_entry.release();
   }
-  return entry->value;
+  return static_cast<Entry*>(entry)->value;
 }
 
 }  // namespace pagepool::library

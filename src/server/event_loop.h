@@ -44,6 +44,9 @@ class EventLoop {
   // Waits for events until `deadline` at the latest, and calls their handlers.
   void dispatch_events(TimePoint deadline);
 
+  // Returns a descriptor that is readable while an event is pending.
+  [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
+
  private:
   FileDescriptor epoll_;
   std::unordered_map<std::uint64_t, std::function<void()>> handlers_;

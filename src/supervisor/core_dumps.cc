@@ -38,7 +38,7 @@ void CoreDumps::check_dumps() {
       continue;
     }
     dump.is_killed = true;
-    ::kill(dump.pid, SIGKILL);  // After kill_child(), the exit would not be reported as a crash.
+    send_kill_signal(dump.pid);  // After kill_child(), the exit would not be reported as a crash.
     log_warning("killed {} {}, which truncates its core dump: {}", get_role_name(dump.role),
                 dump.pid, reason);
   }

@@ -1,8 +1,7 @@
 #include "supervisor/server_processes.h"
 
-#include <sys/wait.h>
-
 #include <algorithm>
+#include <csignal>
 
 #include "base/failpoint.h"
 #include "base/log.h"
@@ -167,27 +166,26 @@ Status ServerProcesses::start_workers(std::size_t max_count) {
 
 std::vector<SlotIndex> ServerProcesses::reap_children() {
   std::vector<SlotIndex> ended_slots;
-  for (siginfo_t event{};
-       ::waitid(P_ALL, 0, &event, WEXITED | WSTOPPED | WCONTINUED | WNOHANG) == 0 &&
-       event.si_pid != 0;) {
-    const auto entry = children_.find(event.si_pid);
+  while (const std::optional<ChildEvent> event = take_child_event()) {
+    const auto entry = children_.find(event->pid);
     if (entry == children_.end()) continue;  // As pid 1 of a container, it also reaps orphans.
     Child& child = entry->second;
-    if (event.si_code == CLD_STOPPED || event.si_code == CLD_CONTINUED) {
+    const bool is_stopped = event->type == ChildEventType::kStopped;
+    if (is_stopped || event->type == ChildEventType::kContinued) {
       // A second stop implies a continuation that the kernel no longer reports.
-      if (std::exchange(child.is_stopped, event.si_code == CLD_STOPPED)) ++child.continue_count;
-      if (child.role && !child.slot_index) ::kill(event.si_pid, SIGKILL);
+      if (std::exchange(child.is_stopped, is_stopped)) ++child.continue_count;
+      if (child.role && !child.slot_index) send_kill_signal(event->pid);
       update_availability(child);
       continue;
     }
-    handle_exit(event, child);
+    handle_exit(*event, child);
     if (child.slot_index) ended_slots.push_back(*child.slot_index);
     children_.erase(entry);
   }
   return ended_slots;
 }
 
-void ServerProcesses::handle_exit(const siginfo_t& event, const Child& child) {
+void ServerProcesses::handle_exit(const ChildEvent& event, const Child& child) {
   if (child.auxiliary_index) {
     auxiliaries_[*child.auxiliary_index].is_running = false;
     server_.auxiliary_processes[*child.auxiliary_index].pid.store(0);
@@ -195,14 +193,13 @@ void ServerProcesses::handle_exit(const siginfo_t& event, const Child& child) {
   if (child.slot_index) record_owner_exit(instance_.shared.slots[*child.slot_index]);
   if (child.is_exit_requested) return;
 
-  const bool has_exit_code = event.si_code == CLD_EXITED;
+  const bool has_exit_code = event.type == ChildEventType::kExited;
   const std::string cause =
-      fmt::format("{}_{}", has_exit_code ? "exit_code" : "signal", event.si_status);
-  log_warning("{} {} ended and is replaced: reason_code={}", child.name, event.si_pid, cause);
+      fmt::format("{}_{}", has_exit_code ? "exit_code" : "signal", event.status);
+  log_warning("{} {} ended and is replaced: reason_code={}", child.name, event.pid, cause);
   server_.restart_count.add_as_owner(1);
-  if (child.role) record_kill(instance_.shared, event.si_pid, *child.role, cause);
-  const bool was_killed =
-      !has_exit_code && (event.si_status == SIGKILL || event.si_status == SIGTERM);
+  if (child.role) record_kill(instance_.shared, event.pid, *child.role, cause);
+  const bool was_killed = !has_exit_code && (event.status == SIGKILL || event.status == SIGTERM);
   if (was_killed) return;
   if (get_time() - child.start_time < kMinHealthyLifetime)
     child.backoff->record_failure(get_time());
@@ -225,7 +222,8 @@ void ServerProcesses::release_slot(SlotIndex slot_index) {
   const ProcessSlot& slot = instance_.shared.slots[slot_index];
   if (const auto entry = children_.find(slot.pid.load()); entry != children_.end()) {
     entry->second.slot_index.reset();
-    if (entry->second.is_stopped) ::kill(entry->first, SIGKILL);  // The watchdog no longer sees it.
+    if (entry->second.is_stopped)
+      send_kill_signal(entry->first);  // The watchdog no longer sees it.
   }
   unavailable_slots_.erase(slot_index);
   if (slot.role.load() == Role::kWorker) {
@@ -240,7 +238,7 @@ void ServerProcesses::kill_child(int pid) {
   if (entry == children_.end()) return;
   entry->second.is_exit_requested = true;
   update_availability(entry->second);
-  ::kill(pid, SIGKILL);
+  send_kill_signal(pid);
 }
 
 void ServerProcesses::kill_children(const std::function<bool(std::string_view)>& is_selected) {

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <array>
-#include <csignal>
 #include <optional>
 #include <unordered_map>
 #include <vector>
 
 #include "supervisor/connection_router.h"
 #include "supervisor/fork_process.h"
+#include "supervisor/process_control.h"
 #include "supervisor/restart_backoff.h"
 
 namespace pagepool {
@@ -80,7 +80,7 @@ class ServerProcesses {
   struct NewWorker;
   Result<NewWorker> prepare_worker();
   Status start_workers(std::size_t max_count);
-  void handle_exit(const siginfo_t& event, const Child& child);
+  void handle_exit(const ChildEvent& event, const Child& child);
   void update_availability(const Child& child);
   Singleton& get_service(Role role);
 

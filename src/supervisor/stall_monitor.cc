@@ -1,5 +1,7 @@
 #include "supervisor/stall_monitor.h"
 
+#include <csignal>
+
 #include "base/log.h"
 #include "pool/frame_holder.h"
 #include "registry/slots.h"

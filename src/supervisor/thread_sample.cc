@@ -3,10 +3,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <sstream>
 
+#include "platform/file.h"
 #include "platform/text_file.h"
 
 namespace pagepool {
@@ -67,7 +69,7 @@ ThreadState classify_uninterruptible_sleep(int thread_id) {
     case SYS_munmap:
     case SYS_shmat:
     case SYS_shmctl:
-      return ThreadState::kMemoryWait;
+      return ThreadState::kLockWait;
     case SYS_close:
     case SYS_io_submit:
     case SYS_io_uring_enter:
@@ -76,6 +78,17 @@ ThreadState classify_uninterruptible_sleep(int thread_id) {
     default:
       return ThreadState::kBlocked;
   }
+}
+
+// Whether the thread waits on a futex while another one of its process, which may hold that lock,
+// waits for a CPU or for the kernel.
+bool may_wait_for_delayed_thread(int thread_id) {
+  if (read_first_number(thread_id, "syscall", /*default_value=*/-1) != SYS_futex) return false;
+  const auto names = list_directory(fmt::format("/proc/{}/task", thread_id));
+  return names && std::ranges::any_of(*names, [](const std::string& name) {
+           const char letter = read_statistics(std::stoi(name)).state_letter;
+           return letter == 'R' || letter == 'D';
+         });
 }
 
 }  // namespace
@@ -92,6 +105,8 @@ ThreadSample sample_thread(int thread_id) {
     sample.state = ThreadState::kStopped;
   } else if (statistics.state_letter == 'D') {
     sample.state = classify_uninterruptible_sleep(thread_id);
+  } else if (may_wait_for_delayed_thread(thread_id)) {
+    sample.state = ThreadState::kLockWait;
   }
   return sample;
 }
@@ -108,17 +123,6 @@ std::optional<int> find_parent_of_stopped_fork(int pid) {
 bool is_thread_off_cpu(int thread_id) {
   const char letter = read_statistics(thread_id).state_letter;
   return letter != 'R' && letter != '?';
-}
-
-std::string_view describe_thread_state(ThreadState state) {
-  constexpr std::array kDescriptions = {"running",
-                                        "stopped",
-                                        "waiting for a kernel memory lock",
-                                        "waiting for the disk",
-                                        "waiting in a page fault",
-                                        "blocked",
-                                        "dumping core"};
-  return kDescriptions.at(static_cast<std::size_t>(state));
 }
 
 }  // namespace pagepool

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -11,7 +12,7 @@ namespace pagepool {
 enum class ThreadState : std::uint8_t {
   kRunnable,     // On a CPU, or waiting for one.
   kStopped,      // By a signal or a debugger.
-  kMemoryWait,   // Waiting for a kernel lock in a system call that changes its mappings.
+  kLockWait,     // For a kernel memory lock, or for a mutex whose holder may be delayed.
   kDiskWait,     // In a system call that submits I/O or opens a file.
   kPageFault,    // In uninterruptible sleep, and in no known system call.
   kBlocked,      // In any other sleep, or not visible in /proc.
@@ -34,6 +35,15 @@ struct ThreadSample {
 // Whether the thread is neither on a CPU nor waiting for one. False if its state cannot be read.
 [[nodiscard]] bool is_thread_off_cpu(int thread_id);
 
-[[nodiscard]] std::string_view describe_thread_state(ThreadState state);
+[[nodiscard]] constexpr std::string_view describe_thread_state(ThreadState state) {
+  constexpr std::array kDescriptions = {"running",
+                                        "stopped",
+                                        "waiting for a lock",
+                                        "waiting for the disk",
+                                        "waiting in a page fault",
+                                        "blocked",
+                                        "dumping core"};
+  return kDescriptions.at(static_cast<std::size_t>(state));
+}
 
 }  // namespace pagepool

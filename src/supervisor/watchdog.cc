@@ -8,7 +8,7 @@ namespace {
 
 // Longer than the sleep of an idle service.
 constexpr Duration kSuspicionDelay = std::chrono::milliseconds(100);
-// CPU time in the kernel and ThreadState::kMemoryWait count this many times less. A kill shortens
+// CPU time in the kernel and ThreadState::kLockWait count this many times less. A kill shortens
 // neither.
 constexpr int kKernelTimeDivisor = 10;
 // An extended timeout applies for this multiple of its own length.
@@ -136,7 +136,7 @@ void Watchdog::account_sample(ProcessKind kind, ThreadSample sample, History& hi
     const Duration kernel_time =
         std::clamp(sample.kernel_time - previous.kernel_time, Duration::zero(), stalled);
     stalled -= kernel_time - kernel_time / kKernelTimeDivisor;
-  } else if (was_in_state(ThreadState::kMemoryWait) ||
+  } else if (was_in_state(ThreadState::kLockWait) ||
              (was_in_state(ThreadState::kPageFault) && has_page_fault_queue_ &&
               kind != ProcessKind::kWorker)) {
     stalled = elapsed / kKernelTimeDivisor;

@@ -176,7 +176,7 @@ TEST_F(WatchdogTest, HealthyProcessesDoNotShortenTheTimeout) {
 }
 
 TEST_F(WatchdogTest, WaitForAKernelMemoryLockGetsTenTimeouts) {
-  EXPECT_THAT(run_until_killed(ProcessKind::kWorker, ThreadState::kMemoryWait),
+  EXPECT_THAT(run_until_killed(ProcessKind::kWorker, ThreadState::kLockWait),
               AllOf(Ge(10s), Le(11s)));
 }
 

@@ -1,0 +1,88 @@
+#include "supervisor/run_server.h"
+
+#include "base/log.h"
+#include "platform/wait.h"
+#include "supervisor/log_pipe.h"
+#include "supervisor/orphaned_processes.h"
+#include "supervisor/resource_limits.h"
+#include "supervisor/roles.h"
+#include "supervisor/service_manager.h"
+#include "supervisor/signals.h"
+#include "supervisor/supervisor.h"
+
+namespace pagepool {
+namespace {
+
+// Otherwise a data file could get descriptor 2, and log records would be written into it.
+void open_standard_descriptors() {
+  FileDescriptor null_device;
+  do {
+    std::ignore = null_device.release();
+    null_device.reset(::open("/dev/null", O_RDWR));
+  } while (null_device.is_valid() && null_device.get() <= STDERR_FILENO);
+}
+
+// The kernel chooses the port of an address with port 0.
+std::string format_bound_address(SocketAddress address, const FileDescriptor& socket) {
+  address.port = get_local_port(socket.get()).value_or(address.port);
+  return format_socket_address(address);
+}
+
+void log_readiness(const ServerOptions& options, const Listeners& listeners,
+                   const SharedState& shared) {
+  if (listeners.metrics_socket.is_valid()) {
+    log_info("metrics on {}",
+             format_bound_address(options.metrics_address, listeners.metrics_socket));
+  }
+  if (listeners.tls_socket.is_valid()) {
+    log_info("TLS on {}", format_bound_address(options.tls_address, listeners.tls_socket));
+  }
+  const CommittedSize size = shared.header->barrier.committed.load();
+  log_info("ready on {}{}: generation {}, pool of {}, {} workers",
+           listeners.tcp_socket.is_valid()
+               ? format_bound_address(options.listen_address, listeners.tcp_socket) + " and "
+               : "",
+           options.instance.paths.get_socket_path(), std::uint64_t{size.generation},
+           format_size(size.extent_count * kExtentSizeBytes), options.worker_count);
+}
+
+}  // namespace
+
+Status run_server(const ServerOptions& options) {
+  // The start-up is safe against a crash at any point, and has no children yet.
+  set_startup_signal_actions();
+  open_standard_descriptors();
+  PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
+  PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));
+  kill_orphaned_processes(options.instance.paths);
+  Listeners listeners;
+  PAGEPOOL_TRY(listeners.open_outside_data_directory(options));
+  PAGEPOOL_ASSIGN(LogPipe log_pipe, LogPipe::create());
+  PAGEPOOL_ASSIGN(const RunningInstance instance, start_instance(options));
+  PAGEPOOL_TRY(listeners.open_inside_data_directory(options));
+  PAGEPOOL_ASSIGN(FileDescriptor signals, open_signal_descriptor());
+
+  const auto report_readiness = [&] {
+    log_readiness(options, listeners, instance.shared);
+    notify_service_manager("READY=1");
+  };
+  const auto close_log = [&] {
+    set_log_descriptor(-1);
+    log_pipe.write_end.reset();
+  };
+  Supervisor supervisor(
+      options, instance, listeners,
+      {.signals = std::move(signals),
+       .auxiliaries = define_auxiliaries(instance, log_pipe, listeners, options.tls_files),
+       .log_descriptor = log_pipe.write_end.get(),
+       .report_readiness = report_readiness,
+       .report_stop = [] { notify_service_manager("STOPPING=1"); },
+       .close_log = close_log});
+  set_log_descriptor(log_pipe.write_end.get());
+  while (const std::optional<Duration> timeout = supervisor.run_step()) {
+    wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
+  }
+  return supervisor.get_result();
+}
+
+}  // namespace pagepool
