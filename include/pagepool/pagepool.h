@@ -81,7 +81,7 @@ int pagepool_attach(const char* socket_path, pagepool_handle** handle);
 int pagepool_attach_with_timeout(const char* socket_path, uint32_t timeout_ms,
                                  pagepool_handle** handle);
 
-/* Releases the handle and its pins. Pending writes may still take effect. Accepts NULL. */
+/* Releases the handle and its pins. Submitted writes still take effect. Accepts NULL. */
 void pagepool_detach(pagepool_handle* handle);
 
 /* Sets how long a call waits for a stopped server to start again. */
@@ -148,10 +148,12 @@ int pagepool_open_lock_descriptor(pagepool_handle* handle, int* descriptor);
 
 /* Asynchronous requests */
 
-/* Starts a pagepool_operation without waiting for it. `pages` and its buffers must stay valid until
- * the completion has been returned. The writes of one handle take effect in submission order; a
- * read is ordered only after the writes that have completed. After an error there is no completion.
- */
+/* Starts a pagepool_operation without waiting for its result. `pages` and its buffers must stay
+ * valid until the completion has been returned. After an error there is no completion.
+ *
+ * A write is passed to the server before this returns, so it waits while the handle has 128 writes
+ * or 1,024 pages in progress. The writes of one handle take effect in submission order; a read is
+ * ordered only after the writes that have completed. */
 int pagepool_submit_request(pagepool_handle* handle, int operation, pagepool_page* pages,
                             size_t page_count, uint64_t tag);
 

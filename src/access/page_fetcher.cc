@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "access/process_errors.h"
 #include "base/checksum.h"
 #include "pool/volume_table.h"
 #include "storage/data_paths.h"
@@ -20,8 +21,22 @@ constexpr std::size_t kMaxOpenVolumeCount = 16;
 // After this time a failed fetch is repeated, and an unread page gives way to a new prefetch.
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
+constexpr Duration kEngineRetryInterval = std::chrono::seconds(1);
 
 }  // namespace
+
+PageFetcher::PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files)
+    : shared_(shared),
+      slot_(slot),
+      files_(files),
+      engine_owner_(slot.role.load() == Role::kAttached ? EngineOwner::kApplication
+                                                        : EngineOwner::kServer),
+      page_table_(shared) {
+  reads_.reserve(kMaxFetchCount);  // Also keeps pointers to elements valid.
+  unsubmitted_reads_.reserve(kMaxFetchCount);
+  finished_fetches_.reserve(std::size_t{kMaxFetchCount} * kMaxMergedPageCount);
+  completions_.reserve(kMaxFetchCount);
+}
 
 Fetch* PageFetcher::DiskRead::find_fetch(PageKey key, PageVersion version) {
   const std::uint32_t index = key.page_number - first_key.page_number;
@@ -59,7 +74,7 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
     if (read->state == DiskRead::State::kFinished) return read->fetches.data();
     if (read->state == DiskRead::State::kInFlight) return nullptr;
   }
-  if (in_flight_count_ < kMaxFetchCount) schedule_retry();
+  if (in_flight_count_ < kMaxFetchCount) has_scheduled_retry_ = true;
   return nullptr;
 }
 
@@ -74,11 +89,14 @@ bool PageFetcher::prefetch_page(PageKey key, PageVersion version, bool should_ca
   }
   if (used_count_ >= kMaxPrefetchCount) release_stale_fetches();
   if (used_count_ >= kMaxPrefetchCount) return false;
-  if (in_flight_count_ >= kMaxBusyPrefetchCount && slot_.role.load() == Role::kAttached &&
+  if (in_flight_count_ >= kMaxBusyPrefetchCount && engine_owner_ == EngineOwner::kApplication &&
       shared_.header->disk_read_count.load() > kMaxDirectReadCount) {
     return false;
   }
-  start_read(*allocate_read(), fetch, kMaxMergedPageCount);
+  DiskRead& read = *allocate_read();
+  start_read(read, fetch, kMaxMergedPageCount);
+  // The cause of an immediate failure may be gone when the page is demanded.
+  if (read.state == DiskRead::State::kFinished) release_fetch(read.fetches.front());
   return true;
 }
 
@@ -168,24 +186,41 @@ void PageFetcher::start_read(DiskRead& read, const Fetch& fetch, std::uint32_t m
   unsubmitted_reads_.push_back(&read);
 }
 
-Status PageFetcher::prepare_read(DiskRead& read) {
-  if (!engine_) {
-    PAGEPOOL_ASSIGN(engine_, create_io_engine(shared_.get_config().io_backend, kMaxFetchCount));
-  }
+Status PageFetcher::prepare_read(DiskRead& read) try {
+  // First, because an application can do without the descriptor of an engine.
   if (!read.fetches.front().is_from_log) {
     PAGEPOOL_ASSIGN(read.volume_file, open_volume_file(read.first_key.volume_id));
   }
+  if (read.state_time >= engine_retry_time_ && in_flight_count_ == 1) {
+    const IoBackend backend = shared_.get_config().io_backend;
+    if (engine_owner_ == EngineOwner::kApplication) {
+      engine_ = create_application_io_engine(backend, kMaxFetchCount);
+    } else {
+      PAGEPOOL_ASSIGN(engine_, create_io_engine(backend, kMaxFetchCount));
+    }
+    engine_retry_time_ =
+        engine_->get_descriptor() < 0 ? read.state_time + kEngineRetryInterval : TimePoint::max();
+  }
   return {};
+} catch (const std::bad_alloc&) {
+  return Failure(Error{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM});
 }
 
 Result<std::shared_ptr<const File>> PageFetcher::open_volume_file(VolumeId volume_id) {
-  if (const auto open = volume_files_.find(volume_id); open != volume_files_.end()) {
-    return open->second;
-  }
+  const auto open = volume_files_.find(volume_id);
+  if (open != volume_files_.end() && !open->second->is_lost()) return open->second;
   if (volume_files_.size() == kMaxOpenVolumeCount) volume_files_.clear();
-  PAGEPOOL_ASSIGN(File file, files_.volume_directory.open_child(get_pages_file_name(volume_id),
-                                                                O_RDONLY | O_DIRECT));
-  return volume_files_[volume_id] = std::make_shared<const File>(std::move(file));
+  Result<File> file =
+      files_.volume_directory.open_child(get_pages_file_name(volume_id), O_RDONLY | O_DIRECT);
+  if (!file) {
+    if (file.error().system_errno != EMFILE || volume_files_.empty()) return Failure(file.error());
+    volume_files_.clear();
+    return open_volume_file(volume_id);
+  }
+  if (engine_owner_ == EngineOwner::kApplication) PAGEPOOL_TRY(file->enable_guard());
+  auto shared_file = std::make_shared<const File>(std::move(*file));
+  volume_files_.insert_or_assign(volume_id, shared_file);
+  return shared_file;
 }
 
 // Returns the new total of all processes.
@@ -194,27 +229,32 @@ std::int32_t PageFetcher::count_disk_reads(std::int32_t increment) {
   return shared_.header->disk_read_count.fetch_add(increment) + increment;
 }
 
-void PageFetcher::submit_reads() {
+void PageFetcher::enqueue_read(DiskRead& read) {
+  const bool is_device_busy = count_disk_reads(1) > kMaxDirectReadCount;
+  if (is_device_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
-  // Before any request is enqueued, so that the call can be repeated after a failed allocation.
-  for (DiskRead* read : unsubmitted_reads_) {
-    if (read->buffer.get_bytes().size() >= read->page_count * page_size_bytes) continue;
-    const bool is_merged = read->page_count > 1;
-    read->buffer = AlignedBuffer((is_merged ? kMaxMergedPageCount : 1) * page_size_bytes);
-    has_merged_buffers_ |= is_merged;
-  }
-  for (const DiskRead* read : unsubmitted_reads_) {
-    const File& file = read->volume_file ? *read->volume_file : files_.log;
-    const bool is_device_busy = count_disk_reads(1) > kMaxDirectReadCount;
-    if (is_device_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
+  const std::uint64_t tag = read.fetches.front().read_index;
+  try {
+    if (read.buffer.get_bytes().size() < read.page_count * page_size_bytes) {
+      const bool is_merged = read.page_count > 1;
+      read.buffer = AlignedBuffer((is_merged ? kMaxMergedPageCount : 1) * page_size_bytes);
+      has_merged_buffers_ |= is_merged;
+    }
+    const File& file = read.volume_file ? *read.volume_file : files_.log;
     engine_->enqueue_request(
         {.operation = IoOperation::kRead,
          .descriptor = file.get_descriptor(),
-         .offset_bytes = read->offset_bytes,
-         .buffer = read->buffer.get_bytes().first(read->page_count * page_size_bytes),
-         .tag = read->fetches.front().read_index,
+         .offset_bytes = read.offset_bytes,
+         .buffer = read.buffer.get_bytes().first(read.page_count * page_size_bytes),
+         .tag = tag,
          .is_device_busy = is_device_busy});
+  } catch (const std::bad_alloc&) {
+    engine_->add_local_completion({.tag = tag, .result = -ENOMEM});
   }
+}
+
+void PageFetcher::submit_reads() {
+  for (DiskRead* read : unsubmitted_reads_) enqueue_read(*read);
   unsubmitted_reads_.clear();
   if (in_flight_count_ != 0) engine_->submit_requests();
   if (used_count_ == 0 && has_merged_buffers_) free_merged_buffers();
@@ -238,16 +278,22 @@ void PageFetcher::finish_read(DiskRead& read, int system_errno) {
 }
 
 void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_errno) {
+  // The application closed the file or can have no more threads. The next attempt avoids either.
+  if (engine_owner_ == EngineOwner::kApplication &&
+      (system_errno == EBADF || system_errno == ECANCELED)) {
+    return release_fetch(fetch);
+  }
   // The bytes may have been overwritten if the page was rewritten, was removed or has left the log.
   if (!is_current(fetch) || check_page_key(shared_, fetch.key) != ErrorCode::kOk ||
       (fetch.is_from_log && fetch.version.lsn < shared_.header->log.tail_lsn.load())) {
     return release_fetch(fetch);
   }
   fetch.state = Fetch::State::kFinished;
-  fetch.finish_time = read.state_time;
   fetch.system_errno = system_errno;
   if (system_errno != 0) {
-    fetch.code = ErrorCode::kIo;
+    fetch.code = engine_owner_ == EngineOwner::kServer
+                     ? ErrorCode::kIo
+                     : classify_process_errno(system_errno).value_or(ErrorCode::kIo);
     if (read.page_count > 1) fetch.state = Fetch::State::kMergedReadFailed;
     return;
   }
@@ -294,6 +340,7 @@ bool PageFetcher::poll_fetches() {
 Duration PageFetcher::get_sleep_limit() const {
   if (has_scheduled_retry_) return kRetryInterval;
   if (in_flight_count_ == 0) return Duration::max();
+  if (engine_->has_local_completions()) return Duration::zero();
   TimePoint oldest_start_time = TimePoint::max();
   for (const DiskRead& read : reads_) {
     if (read.state == DiskRead::State::kInFlight) {

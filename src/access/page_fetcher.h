@@ -40,21 +40,20 @@ struct Fetch {
   bool should_cache = false;
   bool is_cached = false;  // Set by the caller; the fetch is then kept only until the next poll.
   bool is_from_log = false;
-  ErrorCode code = ErrorCode::kOk;  // Once finished: kOk, kCorruption or kIo.
+  // Once finished: kOk, kCorruption or kIo; or kResourceExhausted or kPermissionDenied, if the
+  // limits or credentials of an attached process prevented the read.
+  ErrorCode code = ErrorCode::kOk;
   int system_errno = 0;
-  TimePoint finish_time;
   std::uint32_t read_index = 0;
   std::span<const std::byte> bytes;  // Valid once finished.
 };
 
 // Reads page versions from the log or their volume file, and verifies them. A finished fetch stays
-// available until it is released or its buffer is needed.
+// available until it is released or its buffer is needed. Only the constructor throws: a later
+// allocation failure fails the fetch.
 class PageFetcher {
  public:
-  PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files)
-      : shared_(shared), slot_(slot), files_(files), page_table_(shared) {
-    reads_.reserve(kMaxFetchCount);  // Keeps pointers to elements valid.
-  }
+  PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files);
 
   // Returns the finished fetch of this version, or else makes sure that one will finish.
   [[nodiscard]] Fetch* demand_page(PageKey key, PageVersion version, bool should_cache);
@@ -64,9 +63,6 @@ class PageFetcher {
   bool prefetch_page(PageKey key, PageVersion version, bool should_cache);
 
   void release_fetch(Fetch& fetch);
-
-  // Makes a later poll report progress, for a read that no completion would resume.
-  void schedule_retry() { has_scheduled_retry_ = true; }
 
   // Finishes the reads that have ended. Returns true if demand_page() may give another answer.
   bool poll_fetches();
@@ -109,6 +105,7 @@ class PageFetcher {
   std::int32_t count_disk_reads(std::int32_t increment);
   void start_read(DiskRead& read, const Fetch& fetch, std::uint32_t max_page_count);
   Status prepare_read(DiskRead& read);
+  void enqueue_read(DiskRead& read);
   Result<std::shared_ptr<const File>> open_volume_file(VolumeId volume_id);
   void finish_read(DiskRead& read, int system_errno);
   void finish_fetch(const DiskRead& read, Fetch& fetch, int system_errno);
@@ -117,6 +114,7 @@ class PageFetcher {
   const SharedState& shared_;
   ProcessSlot& slot_;
   const PageFiles& files_;
+  EngineOwner engine_owner_;
   PageTable page_table_;
   std::vector<DiskRead> reads_;
   std::vector<DiskRead*> unsubmitted_reads_;
@@ -126,8 +124,9 @@ class PageFetcher {
   std::uint32_t used_count_ = 0;  // This and the next count disk reads.
   std::uint32_t in_flight_count_ = 0;
   std::uint64_t poll_count_ = 0;
-  bool has_scheduled_retry_ = false;
+  bool has_scheduled_retry_ = false;  // For a read that no completion would resume.
   bool has_merged_buffers_ = false;
+  TimePoint engine_retry_time_ = TimePoint::min();  // When to try for an asynchronous engine.
   std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.
 };
 

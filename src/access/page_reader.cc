@@ -26,7 +26,14 @@ std::string describe_read_error(const ReadResult& result) {
       return "the stored page does not match its checksum; write the page again or restore a "
              "backup";
     case ErrorCode::kResourceExhausted:
+      if (result.system_errno != 0) {
+        return "the process has too little memory or too few descriptors for a disk read: " +
+               std::generic_category().message(result.system_errno);
+      }
       return fmt::format("the handle has {} pins; unpin pages first", kMaxPinCount);
+    case ErrorCode::kPermissionDenied:
+      return "the process's credentials or seccomp filter forbid the disk read: " +
+             std::generic_category().message(result.system_errno);
     default:
       return "the disk read failed: " + std::generic_category().message(result.system_errno);
   }
@@ -107,7 +114,7 @@ ReadResult PageReader::consume_fetch(Fetch& fetch, ReadMode mode) {
   const ReadResult result{fetch.code, fetch.system_errno, fetch.version.lsn};
   if (mode != ReadMode::kMaintenance) slot_.miss_count.add_as_owner(1);
   if (mode == ReadMode::kCached) sample_access(shared_, fetch.key);
-  if (result.code != ErrorCode::kOk) {
+  if (result.code == ErrorCode::kCorruption || result.code == ErrorCode::kIo) {
     slot_.read_error_count.add_as_owner(1);
     log_error("cannot read volume_id={} page_number={} lsn={} from the {}: {}", fetch.key.volume_id,
               fetch.key.page_number, result.version, fetch.is_from_log ? "log" : "volume file",

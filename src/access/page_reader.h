@@ -24,9 +24,9 @@ struct ReadResult {
   // The page is being read from disk, or all read buffers are in use.
   [[nodiscard]] bool is_pending() const { return code == ErrorCode::kBusy; }
 
-  // kOk, kBusy, kNotFound (volume), kOutOfRange, kCorruption, kIo, or kResourceExhausted (pins).
+  // kBusy, kNotFound (volume), kOutOfRange, kResourceExhausted (pins), or a Fetch::code.
   ErrorCode code = ErrorCode::kOk;
-  int system_errno = 0;  // For kIo.
+  int system_errno = 0;  // Of a failed disk read.
   Lsn version = kUnwrittenLsn;
 };
 

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "access/write_fence.h"
+#include "library/failures.h"
 #include "platform/wait.h"
 #include "registry/channels.h"
 
@@ -17,10 +18,24 @@ constexpr Duration kMaxAttachInterval = std::chrono::milliseconds(100);
 // For events that produce no wake-up: a fence, or any event once descriptors are exhausted.
 constexpr Duration kPollingInterval = std::chrono::microseconds(500);
 
+// Also returns if the server stops, whose recovery then decides the outcome of every write.
+void wait_for_fence(const Session& session) {
+  WriteFence fence(session.get_shared_state(), session.get_instance().waker);
+  fence.add_volume_operations(session.get_shared_state(), session.get_instance().waker);
+  while (!fence.is_complete() && session.is_server_alive()) sleep_for(kPollingInterval);
+}
+
 }  // namespace
 
 Result<Session*> Attachment::get_live_session() {
-  if (session_ && session_->is_server_alive()) return session_.get();
+  if (session_ && session_->is_server_alive()) {
+    if (!session_->has_lost_descriptors()) return session_.get();
+    wait_in_session(WakeSource::kSlot, [this] { return !has_channel_requests(); });
+  }
+  return replace_session();
+}
+
+Result<Session*> Attachment::replace_session() try {
   const TimePoint deadline = get_time() + target_.restart_timeout;
   for (Duration interval = kMinAttachInterval;;
        interval = std::min(2 * interval, kMaxAttachInterval)) {
@@ -40,11 +55,16 @@ Result<Session*> Attachment::get_live_session() {
     }
     sleep_for(std::min(interval, remaining_time));
   }
+} catch (const std::bad_alloc&) {
+  return Failure(Error{ErrorCode::kResourceExhausted});
 }
 
 Status Attachment::open_session(Duration timeout) {
-  PAGEPOOL_ASSIGN(auto session, Session::open(target_.socket_path, timeout));
-  return adopt_session(std::move(session));
+  auto session = Session::open(target_.socket_path, timeout);
+  if (!session) return Failure(target_.classify_attach_error(std::move(session.error())));
+  if (has_orphaned_writes_) wait_for_fence(**session);
+  has_orphaned_writes_ = false;
+  return adopt_session(std::move(*session));
 }
 
 Status Attachment::adopt_session(std::unique_ptr<Session> session) {
@@ -63,24 +83,35 @@ Status Attachment::adopt_session(std::unique_ptr<Session> session) {
                       "handle's volume ids and locks are invalid; detach and attach again",
                       target_.socket_path);
   }
+  spare_list_node_.resize(1);
   session_ = std::move(session);
   return {};
+}
+
+void Attachment::move_session_to_list() {
+  spare_list_node_.front() = std::move(session_);
+  pinning_sessions_.splice(pinning_sessions_.end(), spare_list_node_);
 }
 
 void Attachment::retire_session() {
   if (!session_) return;
   requests_.fail_submitted_writes();
   if (poll_descriptor_) poll_descriptor_->remove_sources();
-  if (session_->has_pins()) pinning_sessions_.push_back(std::move(session_));
+  if (session_->has_pins()) move_session_to_list();
   session_.reset();
 }
 
+bool Attachment::has_channel_requests() const {
+  return requests_.has_submitted_writes() || is_control_request_pending(session_->get_mailbox());
+}
+
 SessionList Attachment::take_sessions() {
+  has_orphaned_writes_ |= requests_.has_submitted_writes();
   requests_.fail_submitted_writes();
-  requests_.fail_unsubmitted_requests(
-      {ErrorCode::kUnavailable, "the submitting thread exited; the request had no effect"});
+  requests_.fail_unsubmitted_requests(ErrorCode::kUnavailable,
+                                      "the submitting thread exited; the request had no effect");
   if (poll_descriptor_) poll_descriptor_->remove_sources();
-  if (session_) pinning_sessions_.push_back(std::move(session_));
+  if (session_) move_session_to_list();
   return std::exchange(pinning_sessions_, {});
 }
 
@@ -95,25 +126,28 @@ Duration Attachment::get_sleep_limit() const {
 }
 
 void Attachment::sleep_once(WaitTicket& ticket, WakeSource source, Duration timeout) {
+  session_->get_reader().submit_reads();
   timeout = std::min(timeout, get_sleep_limit());
   if (source != WakeSource::kDiskRead && !requests_.has_reads()) {
     return ticket.wait_for_wake(timeout);
   }
-  session_->get_reader().submit_reads();
   if (source == WakeSource::kSlot || requests_.has_submitted_writes()) {
     if (!session_->request_wake_pipe()) timeout = std::min(timeout, kPollingInterval);
     if (!ticket.arm_descriptor()) timeout = Duration::zero();
   }
   const std::array descriptors = {session_->get_wake_pipe(),
                                   session_->get_reader().get_io_descriptor()};
-  const bool is_pipe_readable = (wait_until_readable(descriptors, timeout) & 1) != 0;
+  const std::uint32_t readable_mask = wait_until_readable(descriptors, timeout);
   ticket.disarm_descriptor();
-  if (is_pipe_readable) drain_wake_descriptor(session_->get_wake_pipe());
+  // After a timeout, this detects a pipe whose number the application has reused.
+  if ((readable_mask & 1) != 0 || (readable_mask == 0 && timeout > Duration::zero()))
+    session_->drain_wake_pipe();
 }
 
 template <typename Predicate>
 bool Attachment::wait_in_session(WakeSource source, Predicate is_done, TimePoint deadline) {
-  while (session_->is_server_alive()) {
+  while (session_->is_server_alive() &&
+         (!session_->has_lost_descriptors() || has_channel_requests())) {
     WaitTicket ticket(session_->get_waiter());
     requests_.advance_requests(*session_);
     if (is_done()) return true;
@@ -130,21 +164,18 @@ void Attachment::wait_for_requests(Predicate is_done, TimePoint deadline) {
     retire_session();
     if (is_done()) return;
     if (const auto session = get_live_session(); !session) {
-      return requests_.fail_unsubmitted_requests(session.error());
+      return requests_.fail_unsubmitted_requests(session.error().code, session.error().message);
     }
   }
 }
 
 Status Attachment::run_request(pagepool_operation operation, std::span<pagepool_page> pages) {
   PAGEPOOL_TRY(get_live_session());
-  const auto release_request = [this](Request* request) { requests_.release_request(*request); };
-  const std::unique_ptr<Request, decltype(release_request)> request(
-      &requests_.start_request(*session_,
-                               {.operation = operation, .pages = pages, .is_synchronous = true}),
-      release_request);
-  const auto has_result = [&] { return request->result.has_value(); };
+  requests_.start_request(*session_,
+                          {.operation = operation, .pages = pages, .is_synchronous = true});
+  const auto has_result = [this] { return requests_.has_synchronous_result(); };
   if (!has_result()) wait_for_requests(has_result, TimePoint::max());
-  return std::move(*request->result);
+  return requests_.take_synchronous_result();
 }
 
 Status Attachment::submit_request(const Request& request) {
@@ -155,11 +186,13 @@ Status Attachment::submit_request(const Request& request) {
   }
   PAGEPOOL_TRY(get_live_session());
   requests_.start_request(*session_, request);
+  const auto is_submitted = [this] { return !requests_.has_unsubmitted_write(); };
+  if (!is_submitted()) wait_for_requests(is_submitted, TimePoint::max());
   return {};
 }
 
 void Attachment::wait_for_completion(TimePoint deadline) {
-  if (poll_descriptor_ && session_) drain_wake_descriptor(session_->get_wake_pipe());
+  if (poll_descriptor_ && session_) session_->drain_wake_pipe();
   wait_for_requests(
       [this] { return requests_.has_completions() || requests_.get_request_count() == 0; },
       deadline);
@@ -205,33 +238,28 @@ Status Attachment::prefetch_pages(PageKey first_key, std::size_t page_count) {
 
 Status Attachment::wait_for_writes() {
   PAGEPOOL_TRY(get_live_session());
-  WriteFence fence(session_->get_shared_state(), session_->get_instance().waker);
-  fence.add_volume_operations(session_->get_shared_state(), session_->get_instance().waker);
-  while (!fence.is_complete() && session_->is_server_alive()) sleep_for(kPollingInterval);
-  // Recovery decides the outcome of every write to a server that has stopped.
+  wait_for_fence(*session_);
   PAGEPOOL_TRY(get_live_session());
   return {};
 }
 
 Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
   const auto is_answered = [this] { return !is_control_request_pending(session_->get_mailbox()); };
-  do {  // An earlier call may have run out of memory while it waited.
-    PAGEPOOL_TRY(get_live_session());
-  } while (!wait_in_session(WakeSource::kSlot, is_answered));
+  PAGEPOOL_TRY(get_live_session());
   session_->submit_volume_request(request);
   wait_in_session(WakeSource::kSlot, is_answered);
   const ControlReply reply = session_->get_mailbox().reply;
   if (!session_->is_server_alive()) {
-    return make_error(ErrorCode::kOutcomeUnknown,
-                      "the server stopped during the volume operation, which took effect "
-                      "completely or not at all; open the volume to find out");
+    return copy_failure(ErrorCode::kOutcomeUnknown,
+                        "the server stopped during the volume operation, which took effect "
+                        "completely or not at all; open the volume to find out");
   }
-  if (reply.code != ErrorCode::kOk) return make_error(reply.code, "{}", reply.text.get_text());
+  if (reply.code != ErrorCode::kOk) return copy_failure(reply.code, reply.text.get_text());
   return static_cast<VolumeId>(reply.value);
 }
 
 Result<int> Attachment::get_poll_descriptor() {
-  if (!poll_descriptor_) {
+  if (!poll_descriptor_ || poll_descriptor_->get_descriptor() < 0) {
     PAGEPOOL_ASSIGN(poll_descriptor_, PollDescriptor::create());
   }
   return poll_descriptor_->get_descriptor();
@@ -243,9 +271,10 @@ void Attachment::update_poll_descriptor() {
   if (requests_.has_completions() || !session_ || !session_->is_server_alive()) {
     return poll_descriptor_->set_timer(Duration::zero());
   }
-  const bool has_sources = session_->request_wake_pipe() &&
-                           poll_descriptor_->add_source(session_->get_wake_pipe()) &&
-                           poll_descriptor_->add_source(session_->get_reader().get_io_descriptor());
+  const bool has_sources =
+      session_->request_wake_pipe() &&
+      poll_descriptor_->add_sources(
+          {session_->get_wake_pipe(), session_->get_reader().get_io_descriptor()});
   // The wal_writer stores a result and then loads the mode; this stores the mode and then loads.
   session_->get_waiter().mode.store(WaitMode::kDescriptor);
   if (session_->has_write_result()) return poll_descriptor_->set_timer(Duration::zero());

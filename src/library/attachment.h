@@ -3,32 +3,18 @@
 #include <list>
 #include <memory>
 #include <optional>
-#include <string>
 
+#include "library/attach_target.h"
 #include "library/poll_descriptor.h"
 #include "library/request_queue.h"
 #include "library/session.h"
-#include "platform/creation_time.h"
 
 namespace pagepool::library {
-
-inline constexpr Duration kDefaultRestartTimeout =
-    std::chrono::milliseconds(PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS);
-
-// The part of a handle that a child of fork() keeps.
-struct AttachTarget {
-  std::string socket_path;  // Absolute.
-  Duration restart_timeout = kDefaultRestartTimeout;
-  // Set by the first session. The caller's volume ids mean nothing to another instance.
-  std::optional<decltype(InstanceConfig::instance_id)> instance_id;
-  // Set with it. A restored instance keeps its id, but reuses volume ids and has other lock inodes.
-  CreationTime volume_directory_creation_time;
-};
 
 using SessionList = std::list<std::unique_ptr<Session>>;
 
 // The blocking operations of one handle in one process. It does all of the waiting, outside steps,
-// and replaces its session when the server restarts.
+// and replaces its session when the server restarts or the application closes its descriptors.
 class Attachment {
  public:
   explicit Attachment(AttachTarget& target) : target_(target) {}
@@ -41,7 +27,8 @@ class Attachment {
 
   // Makes one attempt to attach, when there is no session.
   Status open_session(Duration timeout);
-  // Uses a session of the calling thread that has no pin and no request, when there is no session.
+  [[nodiscard]] bool can_adopt_session() const { return !session_ && !has_orphaned_writes_; }
+  // Uses a session of the calling thread that has no pin and no request.
   Status adopt_session(std::unique_ptr<Session> session);
   // Fails the unfinished requests, and removes every session with its pins.
   [[nodiscard]] SessionList take_sessions();
@@ -49,6 +36,7 @@ class Attachment {
   [[nodiscard]] bool is_in_use() const;
 
   Status run_request(pagepool_operation operation, std::span<pagepool_page> pages);
+  // Waits until a write is in the channel, or has failed.
   Status submit_request(const Request& request);
   // Returns once a completion is available, no request is pending, or `deadline` has passed.
   void wait_for_completion(TimePoint deadline);
@@ -72,10 +60,15 @@ class Attachment {
   // What ends a sleep, besides the progress of the pending requests.
   enum class WakeSource : std::uint8_t { kNone, kDiskRead, kSlot };
 
+  Result<Session*> replace_session();
   void retire_session();
+  void move_session_to_list();
+  // Whether the channel has a request whose result is outstanding.
+  [[nodiscard]] bool has_channel_requests() const;
   [[nodiscard]] Duration get_sleep_limit() const;
   void sleep_once(WaitTicket& ticket, WakeSource source, Duration timeout);
-  // Advances the requests until `is_done()` or `deadline`. Returns false if the server stops first.
+  // Advances the requests until `is_done()` or `deadline`. Returns false if the session must be
+  // replaced first.
   template <typename Predicate>
   bool wait_in_session(WakeSource source, Predicate is_done, TimePoint deadline = TimePoint::max());
   // The same across restarts. If the server does not return, the requests fail.
@@ -84,7 +77,10 @@ class Attachment {
 
   std::unique_ptr<Session> session_;
   AttachTarget& target_;
-  SessionList pinning_sessions_;  // Of stopped servers. Each stays mapped until its last unpin.
+  SessionList pinning_sessions_;  // Replaced ones. Each stays mapped until its last unpin.
+  SessionList spare_list_node_;   // So that a detach or a thread exit need not allocate.
+  // The last owner exited with writes in its channel, which a new channel could overtake.
+  bool has_orphaned_writes_ = false;
   RequestQueue requests_;
   std::optional<PollDescriptor> poll_descriptor_;
 };

@@ -51,7 +51,9 @@ constinit thread_local FixedString<511> last_error;
 }  // namespace
 
 int report_error(ErrorCode code, std::string_view message) noexcept {
-  last_error = decltype(last_error)(message);
+  // A message is empty if there was no memory for it.
+  last_error = decltype(last_error)(
+      message.empty() ? kDescriptions[static_cast<std::size_t>(code)].text : message);
   return -static_cast<int>(code);
 }
 

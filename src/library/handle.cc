@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <exception>
 #include <map>
 #include <mutex>
 #include <set>
@@ -32,6 +33,9 @@ Status register_thread() {
   });
   const int system_errno = key_errno != 0 ? key_errno : ::pthread_setspecific(key, &key);
   if (system_errno != 0) return make_system_error(system_errno, "cannot set a pthread key");
+  // After dlopen, the C++ runtime allocates a thread's exception state at its first use, and aborts
+  // if that fails. So the first use must not be the throw of std::bad_alloc.
+  [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
   if (current_thread_token == 0) current_thread_token = ++last_thread_token;
   return {};
 }
@@ -90,20 +94,19 @@ Result<Attachment*> Handle::claim_attachment() {
   for (auto next = own_sessions.begin(); next != own_sessions.end();) {
     const auto position = next++;
     std::unique_ptr<Session>& session = *position;
-    if (!session->is_revoked() && session->is_server_alive()) {
-      if (attachment_->get_current_session() != nullptr ||
-          session->get_socket_path() != target_.socket_path) {
-        continue;
-      }
-      // The next attempt to attach reports a failure.
-      std::ignore = attachment_->adopt_session(std::move(session));
+    const bool is_usable = !session->is_revoked() && session->is_server_alive();
+    if (is_usable &&
+        (!attachment_->can_adopt_session() || session->get_socket_path() != target_.socket_path)) {
+      continue;
     }
     unused_sessions.splice(unused_sessions.end(), own_sessions, position);
+    // The next attempt to attach reports a failure.
+    if (is_usable) std::ignore = attachment_->adopt_session(std::move(session));
   }
   return attachment_.get();
 }
 
-void Handle::release_thread_sessions() {
+void Handle::release_thread_sessions() try {
   auto& table = get_process_local<HandleTable>();
   SessionList unused_sessions;
   const std::lock_guard lock(table.mutex);
@@ -115,6 +118,8 @@ void Handle::release_thread_sessions() {
     unused_sessions.splice(unused_sessions.end(), handle->attachment_->take_sessions());
     handle->owner_ = kNoOwner;
   }
+} catch (const std::bad_alloc&) {
+  // The table did not exist yet in this child of fork(), so the thread has no session.
 }
 
 }  // namespace pagepool::library

@@ -88,9 +88,12 @@ int pagepool_wait_for_orphaned_writes(pagepool_handle* handle) {
 int pagepool_open_lock_descriptor(pagepool_handle* handle, int* descriptor) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_REQUIRE_POINTER(descriptor);
-    PAGEPOOL_ASSIGN(const Session* const session, attachment.get_live_session());
-    *descriptor = ::openat(session->get_instance().files.volume_directory.get_descriptor(), ".",
-                           O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    int directory = -1;
+    while (directory < 0) {
+      PAGEPOOL_ASSIGN(const Session* const session, attachment.get_live_session());
+      directory = session->get_instance().files.volume_directory.get_descriptor();
+    }
+    *descriptor = ::openat(directory, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (*descriptor < 0) return make_system_error(errno, "cannot open the volume directory");
     return {};
   });

@@ -1,5 +1,6 @@
 #include "library/mapped_instance.h"
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 
@@ -12,14 +13,6 @@ struct InstanceTable {
   std::map<int, std::weak_ptr<MappedInstance>> instances;
 };
 
-ServiceDescriptors get_service_descriptors(const std::vector<FileDescriptor>& events) {
-  ServiceDescriptors descriptors;
-  for (std::size_t index = 0; index < kServiceCount; ++index) {
-    descriptors[index] = events[index].get();
-  }
-  return descriptors;
-}
-
 }  // namespace
 
 Result<std::shared_ptr<MappedInstance>> MappedInstance::map_instance(AttachGrant grant) {
@@ -27,7 +20,7 @@ Result<std::shared_ptr<MappedInstance>> MappedInstance::map_instance(AttachGrant
   const std::lock_guard lock(table.mutex);
   std::erase_if(table.instances, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<MappedInstance>& entry = table.instances[grant.reply.control_segment_id];
-  if (std::shared_ptr<MappedInstance> instance = entry.lock()) return instance;
+  if (auto instance = entry.lock(); instance && !instance->has_lost_descriptors()) return instance;
 
   PAGEPOOL_ASSIGN(SharedSegment control, SharedSegment::attach(grant.reply.control_segment_id));
   PAGEPOOL_ASSIGN(const SharedState state, SharedState::open(control.get_range()));
@@ -47,7 +40,12 @@ MappedInstance::MappedInstance(SharedSegment control, SharedSegment pool, const 
       files{File(std::move(descriptors[kLogDescriptorIndex]), "log"),
             File(std::move(descriptors[kVolumeDirectoryDescriptorIndex]), "volumes")},
       service_events(std::move(descriptors)),
-      waker(shared, get_service_descriptors(service_events)) {}
+      waker(shared, &service_events) {}
+
+bool MappedInstance::has_lost_descriptors() const {
+  return files.log.is_lost() || files.volume_directory.is_lost() ||
+         std::ranges::any_of(service_events, &FileDescriptor::is_lost);
+}
 
 MappedInstance::~MappedInstance() {
   if (process.is_current()) return;

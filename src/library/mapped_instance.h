@@ -22,6 +22,9 @@ struct MappedInstance {
                  std::vector<FileDescriptor> descriptors);
   ~MappedInstance();
 
+  // Whether a descriptor is known to have been closed by the application.
+  [[nodiscard]] bool has_lost_descriptors() const;
+
   SharedState shared;
   ProcessIdentity process;
   SharedSegment control_segment;

@@ -3,7 +3,6 @@
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 
-#include <algorithm>
 #include <cerrno>
 
 namespace pagepool::library {
@@ -12,28 +11,38 @@ Result<PollDescriptor> PollDescriptor::create() {
   PollDescriptor result;
   result.epoll_.reset(::epoll_create1(EPOLL_CLOEXEC));
   if (!result.epoll_.is_valid()) return make_system_error(errno, "cannot create an epoll instance");
-  result.timer_.reset(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
-  if (!result.timer_.is_valid()) return make_system_error(errno, "cannot create a timerfd");
-  PAGEPOOL_TRY(result.watch_descriptor(result.timer_.get()));
+  PAGEPOOL_TRY(result.epoll_.enable_guard());
+  if (!result.create_timer()) return make_system_error(errno, "cannot create a timerfd");
   return result;
 }
 
-Status PollDescriptor::watch_descriptor(int descriptor) const {
-  epoll_event event{.events = EPOLLIN};
-  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
-  return make_system_error(errno, "cannot add descriptor={} to an epoll instance", descriptor);
+bool PollDescriptor::create_timer() try {
+  FileDescriptor timer(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  if (!timer.is_valid() || !timer.enable_guard() || !watch_descriptor(timer.get())) return false;
+  timer_ = std::move(timer);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
-Status PollDescriptor::add_source(int descriptor) {
-  if (descriptor < 0 || std::ranges::count(sources_, descriptor) != 0) return {};
-  PAGEPOOL_TRY(watch_descriptor(descriptor));
-  sources_.push_back(descriptor);
-  return {};
+bool PollDescriptor::watch_descriptor(int descriptor) const {
+  epoll_event event{.events = EPOLLIN};
+  return ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+bool PollDescriptor::add_sources(const Sources& sources) {
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    if (sources[index] < 0 || sources[index] == sources_[index]) continue;
+    if (!watch_descriptor(sources[index])) return false;
+    sources_[index] = sources[index];
+  }
+  return true;
 }
 
 void PollDescriptor::remove_sources() {
-  for (const int source : sources_) ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, source, nullptr);
-  sources_.clear();
+  for (int& source : sources_) {
+    if (source >= 0) ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, std::exchange(source, -1), nullptr);
+  }
 }
 
 void PollDescriptor::set_timer(Duration delay) {
@@ -48,7 +57,9 @@ void PollDescriptor::set_timer(Duration delay) {
     const std::int64_t nanoseconds = expiry_time_.time_since_epoch().count();
     setting.it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den};
   }
-  ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+  int timer = timer_.get();
+  if (timer < 0 && create_timer()) timer = timer_.get();
+  ::timerfd_settime(timer, TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
 }  // namespace pagepool::library

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <array>
 
 #include "base/result.h"
 #include "platform/clock.h"
@@ -14,10 +14,12 @@ class PollDescriptor {
  public:
   static Result<PollDescriptor> create();
 
+  // Returns -1 if the application has closed it.
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
 
-  // Ignores a negative `descriptor` and one that is a source already.
-  Status add_source(int descriptor);
+  // Ignores a negative descriptor and one that is a source already. Returns false on failure.
+  using Sources = std::array<int, 2>;
+  [[nodiscard]] bool add_sources(const Sources& sources);
   // Call it before closing a source: epoll keeps one that another process has open.
   void remove_sources();
 
@@ -25,12 +27,14 @@ class PollDescriptor {
   void set_timer(Duration delay);
 
  private:
-  Status watch_descriptor(int descriptor) const;
+  // These return false and set errno on failure.
+  [[nodiscard]] bool watch_descriptor(int descriptor) const;
+  [[nodiscard]] bool create_timer();
 
   FileDescriptor epoll_;
   FileDescriptor timer_;
   TimePoint expiry_time_ = TimePoint::max();
-  std::vector<int> sources_;
+  Sources sources_ = {-1, -1};
 };
 
 }  // namespace pagepool::library

@@ -1,5 +1,7 @@
 #include "library/request_queue.h"
 
+#include "library/failures.h"
+
 namespace pagepool::library {
 namespace {
 
@@ -9,11 +11,13 @@ PageKey get_key(const pagepool_page& page) {
 
 Status apply_write_result(const SharedState& shared, const WriteResult& result,
                           std::span<pagepool_page> pages) {
-  if (result.code != ErrorCode::kOk && !pages.empty()) {
+  if (result.code != ErrorCode::kOk) {
     const pagepool_page& page =
         pages[result.failed_page_index < pages.size() ? result.failed_page_index : 0];
-    return make_error(result.code, "cannot write volume_id={} page_number={}: {}", page.volume_id,
-                      page.page_number, describe_write_error(shared, result));
+    return describe_failure(result.code, [&] {
+      return make_error(result.code, "cannot write volume_id={} page_number={}: {}", page.volume_id,
+                        page.page_number, describe_write_error(shared, result));
+    });
   }
   for (std::size_t index = 0; index < pages.size(); ++index) {
     pages[index].version = result.lsn + index * shared.get_config().get_blocks_per_page();
@@ -23,38 +27,36 @@ Status apply_write_result(const SharedState& shared, const WriteResult& result,
 
 }  // namespace
 
-Request& RequestQueue::start_request(Session& session, const Request& request) {
-  RequestList& list = request.is_write() ? queued_writes_ : reads_;
-  const auto position = list.insert(list.end(), request);
+template <typename Function>
+void RequestQueue::run_step(Session& session, Function function) {
   try {
     const ScopedStep step(session.get_participant());
-    if (request.is_write()) {
-      submit_queued_writes(session);
-    } else if (session.is_server_alive()) {
-      advance_read(session, position);
-    }
-  } catch (const std::bad_alloc&) {
-    list.erase(position);  // Leaving `list` is the last thing that happens to a request above.
-    throw;
+    if (!session.is_server_alive()) return;
+    function();
+  } catch (const std::exception& exception) {
+    fail_unsubmitted_requests(ErrorCode::kResourceExhausted, exception.what());
   }
   session.get_reader().submit_reads();
-  return *position;
+}
+
+void RequestQueue::start_request(Session& session, const Request& request) {
+  RequestList& list = request.is_write() ? unsubmitted_write_ : reads_;
+  const auto position = list.insert(list.end(), request);
+  run_step(session,
+           [&] { request.is_write() ? submit_write(session) : advance_read(session, position); });
 }
 
 void RequestQueue::advance_requests(Session& session) {
   collect_write_results(session);
-  {
-    const ScopedStep step(session.get_participant());
-    if (!session.is_server_alive()) return;
-    submit_queued_writes(session);
+  run_step(session, [&] {
+    if (has_unsubmitted_write()) submit_write(session);
     if (session.get_reader().process_completions() || std::exchange(has_new_session_, false)) {
       for (auto request = reads_.begin(); request != reads_.end();) {
         advance_read(session, request++);
         session.get_participant().report_progress();
       }
     }
-  }
-  session.get_reader().submit_reads();
+  });
 }
 
 void RequestQueue::advance_read(Session& session, RequestList::iterator request) {
@@ -92,60 +94,66 @@ void RequestQueue::collect_write_results(Session& session) {
   }
 }
 
-void RequestQueue::submit_queued_writes(Session& session) {
-  while (!queued_writes_.empty() && session.is_server_alive()) {
-    const Request& request = queued_writes_.front();
-    const bool is_conditional = request.operation == PAGEPOOL_WRITE_IF_UNCHANGED;
-    page_writes_.clear();
-    for (const pagepool_page& page : request.pages) {
-      // No page has either of the two highest versions, so both are conflicts.
-      page_writes_.push_back(
-          {get_key(page), static_cast<const std::byte*>(page.buffer),
-           is_conditional ? std::min(page.version, kAnyVersion - 1) : kAnyVersion});
-    }
-    last_submit_status_ = session.submit_write(page_writes_);
-    if (last_submit_status_ != SubmitStatus::kSubmitted) return;
-    submitted_writes_.splice(submitted_writes_.end(), queued_writes_, queued_writes_.begin());
-    session.get_participant().report_progress();
+void RequestQueue::submit_write(Session& session) {
+  const auto request = unsubmitted_write_.begin();
+  if (first_lost_write_ != nullptr) {
+    return finish_request(
+        unsubmitted_write_, request,
+        copy_failure(request->is_synchronous ? ErrorCode::kBusy : ErrorCode::kUnavailable,
+                     "nothing was written, because an earlier write of this handle may be "
+                     "lost; get its result from pagepool_poll_completions first"));
   }
+  const bool is_conditional = request->operation == PAGEPOOL_WRITE_IF_UNCHANGED;
+  page_writes_.clear();
+  for (const pagepool_page& page : request->pages) {
+    // No page has either of the two highest versions, so both are conflicts.
+    page_writes_.push_back(
+        {get_key(page), static_cast<const std::byte*>(page.buffer),
+         is_conditional ? std::min(page.version, kAnyVersion - 1) : kAnyVersion});
+  }
+  last_submit_status_ = session.submit_write(page_writes_);
+  if (last_submit_status_ != SubmitStatus::kSubmitted) return;
+  submitted_writes_.splice(submitted_writes_.end(), unsubmitted_write_);
 }
 
 void RequestQueue::finish_request(RequestList& source, RequestList::iterator request,
                                   Status result) {
   request->result = std::move(result);
-  RequestList& target = request->is_synchronous ? synchronous_results_ : completions_;
+  RequestList& target = request->is_synchronous ? synchronous_result_ : completions_;
   target.splice(target.end(), source, request);
 }
 
-void RequestQueue::fail_submitted_writes() {
-  while (has_submitted_writes()) {
-    finish_request(submitted_writes_, submitted_writes_.begin(),
-                   make_error(ErrorCode::kOutcomeUnknown,
-                              "the server or the submitting thread ended before the write was "
-                              "acknowledged; it took effect completely or not at all; read the "
-                              "pages or repeat the write"));
+void RequestQueue::fail_requests(RequestList& list, ErrorCode code, std::string_view message) {
+  while (!list.empty()) {
+    const Request& request = list.front();
+    if (first_lost_write_ == nullptr && request.is_write() && !request.is_synchronous) {
+      first_lost_write_ = &request;
+    }
+    finish_request(list, list.begin(), copy_failure(code, message));
   }
+}
+
+void RequestQueue::fail_submitted_writes() {
+  fail_requests(submitted_writes_, ErrorCode::kOutcomeUnknown,
+                "the server or the submitting thread ended before the write was acknowledged; it "
+                "took effect completely or not at all; read the pages or repeat the write");
   has_new_session_ = true;
 }
 
-void RequestQueue::fail_unsubmitted_requests(const Error& error) {
-  for (RequestList* list : {&reads_, &queued_writes_}) {
-    while (!list->empty()) finish_request(*list, list->begin(), Failure(error));
-  }
+void RequestQueue::fail_unsubmitted_requests(ErrorCode code, std::string_view message) {
+  fail_requests(reads_, code, message);
+  fail_requests(unsubmitted_write_, code, message);
 }
 
-void RequestQueue::release_request(Request& request) noexcept {
-  request.pages = {};
-  if (!request.result) {
-    const auto is_synchronous = [](const Request& other) { return other.is_synchronous; };
-    reads_.remove_if(is_synchronous);
-    queued_writes_.remove_if(is_synchronous);
-  }
-  synchronous_results_.clear();
+Status RequestQueue::take_synchronous_result() {
+  Status result = std::move(*synchronous_result_.front().result);
+  synchronous_result_.clear();
+  return result;
 }
 
 std::optional<Request> RequestQueue::take_completion() {
   if (completions_.empty()) return std::nullopt;
+  if (first_lost_write_ == &completions_.front()) first_lost_write_ = nullptr;
   Request request = std::move(completions_.front());
   completions_.pop_front();
   return request;

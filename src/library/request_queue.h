@@ -17,7 +17,7 @@ struct Request {
   }
 
   pagepool_operation operation;
-  std::span<pagepool_page> pages;  // Empty if the caller no longer waits for the request.
+  std::span<pagepool_page> pages;
   std::uint64_t tag = 0;
   bool is_synchronous = false;
   std::size_t read_page_count = 0;
@@ -26,21 +26,24 @@ struct Request {
 };
 
 // The unfinished batches of one handle. It never waits. A request keeps its address as it moves
-// between the lists.
+// between the lists. Only start_request() throws, and then without effect.
+//
+// Fences, and the end of the process, see only the writes in the channel. So the caller waits while
+// has_unsubmitted_write(), before it returns to the application.
 class RequestQueue {
  public:
   // Adds `request` and takes it as far as it can go.
-  Request& start_request(Session& session, const Request& request);
+  void start_request(Session& session, const Request& request);
 
   // Processes finished disk reads and writes, and continues every request that they permit.
   void advance_requests(Session& session);
 
   // For a session that has ended. The other requests can continue in the next one.
   void fail_submitted_writes();
-  void fail_unsubmitted_requests(const Error& error);
+  void fail_unsubmitted_requests(ErrorCode code, std::string_view message);
 
-  // Makes a synchronous request, finished or not, forget its caller's memory.
-  void release_request(Request& request) noexcept;
+  // Removes the finished synchronous request and returns its result.
+  Status take_synchronous_result();
 
   // Removes and returns the oldest finished asynchronous request.
   [[nodiscard]] std::optional<Request> take_completion();
@@ -48,27 +51,37 @@ class RequestQueue {
   [[nodiscard]] bool has_completions() const { return !completions_.empty(); }
   [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
   [[nodiscard]] bool has_submitted_writes() const { return !submitted_writes_.empty(); }
+  [[nodiscard]] bool has_unsubmitted_write() const { return !unsubmitted_write_.empty(); }
+  [[nodiscard]] bool has_synchronous_result() const { return !synchronous_result_.empty(); }
   [[nodiscard]] bool is_waiting_for_frames() const {
-    return !queued_writes_.empty() && last_submit_status_ == SubmitStatus::kNoFrames;
+    return has_unsubmitted_write() && last_submit_status_ == SubmitStatus::kNoFrames;
   }
   // Counts the completions that were not taken too.
   [[nodiscard]] std::size_t get_request_count() const {
-    return reads_.size() + queued_writes_.size() + submitted_writes_.size() + completions_.size();
+    return reads_.size() + unsubmitted_write_.size() + submitted_writes_.size() +
+           completions_.size();
   }
 
  private:
   using RequestList = std::list<Request>;
 
+  // Calls `function` in a step, and submits the disk reads that it started.
+  template <typename Function>
+  void run_step(Session& session, Function function);
   void advance_read(Session& session, RequestList::iterator request);
   void collect_write_results(Session& session);
-  void submit_queued_writes(Session& session);
+  void submit_write(Session& session);
+  void fail_requests(RequestList& list, ErrorCode code, std::string_view message);
   void finish_request(RequestList& source, RequestList::iterator request, Status result);
 
   RequestList reads_;
-  RequestList queued_writes_;
+  RequestList unsubmitted_write_;  // At most one, as in `synchronous_result_`.
   RequestList submitted_writes_;
   RequestList completions_;
-  RequestList synchronous_results_;
+  RequestList synchronous_result_;
+  // The first write in `completions_` that the server did not answer. Until the application has
+  // taken it, later writes fail, because they could survive although it was lost.
+  const Request* first_lost_write_ = nullptr;
   SubmitStatus last_submit_status_ = SubmitStatus::kSubmitted;
   bool has_new_session_ = false;  // Its reader has not started the disk reads of `reads_`.
   std::vector<PageWrite> page_writes_;

@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "platform/socket.h"
+#include "platform/wait.h"
 #include "pool/pins.h"
 #include "registry/channels.h"
 
@@ -13,6 +14,7 @@ namespace {
 
 // The least time that a listening supervisor gets for a reply.
 constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+constexpr Duration kWakePipeRetryInterval = std::chrono::seconds(1);
 
 // Returns the listening process as this PID namespace numbers it, or 0.
 int get_peer_pid(int socket) {
@@ -32,7 +34,10 @@ Failure make_read_error(VolumeId volume_id, std::uint64_t page_number, const Rea
 Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, Duration timeout) {
   timeout = std::max(timeout, kReplyTimeout);
   const TimePoint deadline = get_time() + timeout;
+  // Afterwards, the received duplicate of a closed descriptor could have taken its number.
+  DescriptorGuard::verify_all_descriptors();
   PAGEPOOL_ASSIGN(FileDescriptor socket, connect_to_address({.path = socket_path}, timeout));
+  PAGEPOOL_TRY(socket.enable_guard());
   const auto add_context = [&](const Error& error) {
     // The segments of a server that stopped after its reply no longer exist.
     const bool has_stopped = error.system_errno == EINVAL || error.system_errno == EIDRM;
@@ -41,6 +46,7 @@ Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, D
   };
   auto grant = exchange_attach_messages(socket.get(), /*needs_wake_pipe=*/false, deadline);
   if (!grant) return add_context(grant.error());
+  for (FileDescriptor& descriptor : grant->descriptors) PAGEPOOL_TRY(descriptor.enable_guard());
   const AttachReply reply = grant->reply;
   auto instance = MappedInstance::map_instance(std::move(*grant));
   if (!instance) return add_context(instance.error());
@@ -72,16 +78,22 @@ void Session::revoke_slot() {
   is_revoked_ = true;
 }
 
-Status Session::request_wake_pipe() {
-  if (wake_pipe_.is_valid()) return {};
+bool Session::request_wake_pipe() try {
+  if (wake_pipe_.is_valid()) return !wake_pipe_.is_lost();
+  const TimePoint now = get_time();
+  if (now < wake_pipe_retry_time_) return false;
+  wake_pipe_retry_time_ = now + kWakePipeRetryInterval;
   auto grant =
-      exchange_attach_messages(socket_.get(), /*needs_wake_pipe=*/true, get_time() + kReplyTimeout);
-  if (!grant) {
-    return make_error(grant.error().code, "cannot get a wake pipe from {}: {}", socket_path_,
-                      grant.error().message);
-  }
+      exchange_attach_messages(socket_.get(), /*needs_wake_pipe=*/true, now + kReplyTimeout);
+  if (!grant || !grant->descriptors[kWakePipeDescriptorIndex].enable_guard()) return false;
   wake_pipe_ = std::move(grant->descriptors[kWakePipeDescriptorIndex]);
-  return {};
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+void Session::drain_wake_pipe() const {
+  if (wake_pipe_.is_valid()) drain_wake_descriptor(wake_pipe_.get());
 }
 
 void Session::submit_volume_request(const VolumeRequest& request) {

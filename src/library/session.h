@@ -41,6 +41,11 @@ class Session {
   // unless a step is in progress.
   [[nodiscard]] bool is_server_alive() const { return server_liveness_.is_held(); }
 
+  // Whether the application is known to have closed a descriptor that only a new attach restores.
+  [[nodiscard]] bool has_lost_descriptors() const {
+    return socket_.is_lost() || wake_pipe_.is_lost() || instance_->has_lost_descriptors();
+  }
+
   // Each of these is one step. The result is also pending if the server has stopped.
   [[nodiscard]] ReadResult read_page(PageKey key, std::byte* destination) {
     const ScopedStep step(participant_);
@@ -68,10 +73,12 @@ class Session {
   }
   [[nodiscard]] bool has_pins() const { return pin_count_ != 0; }
 
-  // Gets the slot's wake pipe from the supervisor, unless the session has it.
-  Status request_wake_pipe();
-  // Returns -1 until request_wake_pipe() has succeeded.
-  [[nodiscard]] int get_wake_pipe() const { return wake_pipe_.get(); }
+  // Gets the slot's wake pipe from the supervisor, unless the session has it. Returns false if that
+  // fails or has failed recently.
+  [[nodiscard]] bool request_wake_pipe();
+  // Returns -1 until request_wake_pipe() has succeeded. Only for waiting.
+  [[nodiscard]] int get_wake_pipe() const { return wake_pipe_.get_unverified(); }
+  void drain_wake_pipe() const;
 
   [[nodiscard]] const std::string& get_socket_path() const { return socket_path_; }
   [[nodiscard]] const MappedInstance& get_instance() const { return *instance_; }
@@ -121,6 +128,7 @@ class Session {
   std::string socket_path_;
   FileDescriptor socket_;
   FileDescriptor wake_pipe_;
+  TimePoint wake_pipe_retry_time_;
   bool is_revoked_ = false;
 };
 

@@ -33,7 +33,11 @@ void prepare_control_block(iocb* block, const IoRequest& request) {
 class AioEngine final : public IoEngine {
  public:
   AioEngine(io_context_t context, FileDescriptor event, std::uint32_t queue_depth)
-      : context_(context), event_(std::move(event)), blocks_(queue_depth), events_(queue_depth) {
+      : IoEngine(queue_depth),
+        context_(context),
+        event_(std::move(event)),
+        blocks_(queue_depth),
+        events_(queue_depth) {
     for (iocb& block : blocks_) block_pointers_.push_back(&block);
   }
   AioEngine(const AioEngine&) = delete;
@@ -47,25 +51,25 @@ class AioEngine final : public IoEngine {
     while (!queued_requests_.empty() && in_flight_count_ < blocks_.size()) {
       const std::size_t count =
           std::min(queued_requests_.size(), blocks_.size() - in_flight_count_);
+      const int event = event_.get();
       for (std::size_t index = 0; index < count; ++index) {
         prepare_control_block(&blocks_[index], queued_requests_[index]);
-        ::io_set_eventfd(&blocks_[index], event_.get());
+        ::io_set_eventfd(&blocks_[index], event);
       }
       const int result = ::io_submit(context_, static_cast<long>(count), block_pointers_.data());
       if (result > 0) {
         in_flight_count_ += result;
         queued_requests_.erase(queued_requests_.begin(), queued_requests_.begin() + result);
-      } else {  // The error is that of the first request.
-        rejected_requests_.push_back({.tag = queued_requests_.front().tag, .result = result});
+      } else {  // If the first request itself is at fault, this reports the same error.
+        add_local_completion(perform_request(queued_requests_.front()));
         queued_requests_.pop_front();
-        signal_wake_descriptor(event_.get());
+        signal_wake_descriptor(event);
       }
     }
   }
 
   void reap_completions(std::vector<IoCompletion>& completions) override {
-    completions.clear();
-    completions.swap(rejected_requests_);
+    take_local_completions(completions);
     drain_wake_descriptor(event_.get());
     if (in_flight_count_ == 0) return;
     timespec no_wait{};
@@ -77,7 +81,7 @@ class AioEngine final : public IoEngine {
     }
   }
 
-  [[nodiscard]] int get_descriptor() const override { return event_.get(); }
+  [[nodiscard]] int get_descriptor() const override { return event_.get_unverified(); }
 
  private:
   io_context_t context_;
@@ -85,15 +89,15 @@ class AioEngine final : public IoEngine {
   std::vector<iocb> blocks_;
   std::vector<iocb*> block_pointers_;
   std::vector<io_event> events_;
-  std::vector<IoCompletion> rejected_requests_;
   std::size_t in_flight_count_ = 0;
   pid_t creator_pid_ = ::getpid();
 };
 
 }  // namespace
 
-Result<std::unique_ptr<IoEngine>> create_aio_engine(std::uint32_t queue_depth) {
+Result<std::unique_ptr<IoEngine>> create_aio_engine(std::uint32_t queue_depth, EngineOwner owner) {
   PAGEPOOL_ASSIGN(FileDescriptor event, create_wake_event());
+  if (owner == EngineOwner::kApplication) PAGEPOOL_TRY(event.enable_guard());
   io_context_t context = nullptr;
   if (const int result = ::io_setup(static_cast<int>(queue_depth), &context); result < 0) {
     return make_system_error(

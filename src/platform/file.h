@@ -42,6 +42,10 @@ class File {
   Result<bool> try_lock(LockMode mode, std::uint32_t lock_index = 0) const;
   Result<bool> is_locked_by_others(std::uint32_t lock_index = 0) const;
 
+  // See FileDescriptor::enable_guard().
+  Status enable_guard() { return descriptor_.enable_guard(); }
+  [[nodiscard]] bool is_lost() const { return descriptor_.is_lost(); }
+
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const std::string& get_path() const { return path_; }
 

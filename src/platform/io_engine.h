@@ -14,6 +14,10 @@ namespace pagepool {
 // kAuto selects io_uring, or Linux AIO in a process that cannot create a ring.
 enum class IoBackend : std::uint8_t { kAuto, kIoUring, kAio };
 
+// The engine of an application starts no thread, guards its descriptors, and uses the number of a
+// request's descriptor only during submit_requests().
+enum class EngineOwner : std::uint8_t { kServer, kApplication };
+
 enum class IoOperation : std::uint8_t { kRead, kWrite, kDurableWrite, kSyncData };
 
 // The descriptor and the buffer must stay valid until the request completes.
@@ -43,30 +47,60 @@ struct IoCompletion {
 // In the creating process, destruction waits for the requests in flight.
 class IoEngine {
  public:
+  IoEngine() = default;
+  explicit IoEngine(std::uint32_t queue_depth) { local_completions_.reserve(queue_depth); }
   virtual ~IoEngine() = default;
 
   // Queues `request` in this process. There is no limit on queued requests.
   void enqueue_request(const IoRequest& request) { queued_requests_.push_back(request); }
 
-  // Passes queued requests to the kernel, up to the queue depth. Call it before each sleep.
+  // Passes queued requests to the kernel, up to the queue depth. Call it before each sleep. It
+  // performs a request synchronously if the kernel refuses to queue it.
   virtual void submit_requests() = 0;
 
   // Replaces the contents of `completions` with the requests that have ended. Does not block.
   virtual void reap_completions(std::vector<IoCompletion>& completions) = 0;
 
-  // Returns a descriptor that is readable while completions are waiting to be reaped.
+  // Returns a descriptor that is readable while completions are waiting to be reaped. In an
+  // application it ignores local completions, and is -1 if all completions are local.
   [[nodiscard]] virtual int get_descriptor() const = 0;
+
+  // A local completion is that of a request that the kernel did not queue. Up to the queue depth,
+  // adding one does not allocate.
+  void add_local_completion(IoCompletion completion) { local_completions_.push_back(completion); }
+  [[nodiscard]] bool has_local_completions() const { return !local_completions_.empty(); }
 
   // Lets requests with `is_device_busy` share a few kernel threads instead of taking one each. This
   // also limits every other io_uring of the calling thread.
   virtual void limit_kernel_threads() {}
 
  protected:
+  void perform_queued_requests();
+  void take_local_completions(std::vector<IoCompletion>& completions) {
+    completions = local_completions_;
+    local_completions_.clear();
+  }
+
   std::deque<IoRequest> queued_requests_;
+
+ private:
+  std::vector<IoCompletion> local_completions_;
 };
 
+// Performs `request` with one blocking system call.
+[[nodiscard]] IoCompletion perform_request(const IoRequest& request);
+
+// Returns the first engine that the process can create, starting at `backend`: io_uring, Linux AIO
+// or a thread pool. Fails instead if `backend` is kIoUring and io_uring is disabled.
 Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend backend, std::uint32_t queue_depth);
-Result<std::unique_ptr<IoEngine>> create_io_uring_engine(std::uint32_t queue_depth);
-Result<std::unique_ptr<IoEngine>> create_aio_engine(std::uint32_t queue_depth);
+// The same for an attached process, whose last choice is synchronous calls.
+[[nodiscard]] std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend,
+                                                                     std::uint32_t queue_depth);
+
+Result<std::unique_ptr<IoEngine>> create_io_uring_engine(std::uint32_t queue_depth,
+                                                         EngineOwner owner = EngineOwner::kServer);
+Result<std::unique_ptr<IoEngine>> create_aio_engine(std::uint32_t queue_depth,
+                                                    EngineOwner owner = EngineOwner::kServer);
+Result<std::unique_ptr<IoEngine>> create_thread_pool_engine();
 
 }  // namespace pagepool

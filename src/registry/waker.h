@@ -19,6 +19,9 @@ class Waker {
  public:
   Waker(const SharedState& shared, const ServiceDescriptors& service_descriptors)
       : shared_(shared), service_descriptors_(service_descriptors) {}
+  // For an attached process. `service_events` are guarded, by ServiceId, and outlive the waker.
+  Waker(const SharedState& shared, const std::vector<FileDescriptor>* service_events)
+      : shared_(shared), service_descriptors_{}, service_events_(service_events) {}
 
   void wake_service(ServiceId service) const;
 
@@ -26,7 +29,9 @@ class Waker {
   void wake_slot(SlotIndex slot_index);
 
   [[nodiscard]] int get_service_descriptor(ServiceId service) const {
-    return service_descriptors_[static_cast<std::size_t>(service)];
+    const auto index = static_cast<std::size_t>(service);
+    return service_events_ != nullptr ? (*service_events_)[index].get()
+                                      : service_descriptors_[index];
   }
 
  private:
@@ -40,6 +45,7 @@ class Waker {
 
   const SharedState& shared_;
   ServiceDescriptors service_descriptors_;
+  const std::vector<FileDescriptor>* service_events_ = nullptr;
   std::mutex pipes_mutex_;
   std::vector<CachedPipe> pipes_;  // By slot index.
 };

@@ -2,6 +2,9 @@
 add_executable(library_driver library_driver.cc)
 target_link_libraries(library_driver PRIVATE pagepool::pagepool pagepool_base)
 
+add_executable(allocation_driver allocation_driver.cc)
+target_link_libraries(allocation_driver PRIVATE pagepool::pagepool pagepool_base)
+
 add_executable(sqlite_vfs_driver sqlite_vfs_driver.cc)
 target_compile_options(sqlite_vfs_driver PRIVATE -O0)
 target_link_libraries(sqlite_vfs_driver PRIVATE sqlite3 GTest::gtest)

@@ -1,0 +1,31 @@
+#include "library/attach_target.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "access/process_errors.h"
+
+namespace pagepool::library {
+
+DirectoryId get_root_directory_id() {
+  struct stat status {};
+  ::stat("/", &status);
+  return {status.st_dev, status.st_ino};
+}
+
+Error AttachTarget::classify_attach_error(Error error) const {
+  if (error.code != ErrorCode::kUnavailable) return error;
+  if (error.system_errno == ENOENT && get_root_directory_id() != root_directory_id &&
+      ::access(std::filesystem::path(socket_path).parent_path().c_str(), F_OK) != 0) {
+    return {ErrorCode::kPermissionDenied,
+            error.message +
+                "; the process has changed its root directory, so mount the socket's directory at "
+                "the same path there"};
+  }
+  error.code = classify_process_errno(error.system_errno).value_or(error.code);
+  return error;
+}
+
+}  // namespace pagepool::library

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <pagepool/pagepool.h>
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/result.h"
+#include "layout/instance_config.h"
+#include "platform/creation_time.h"
+
+namespace pagepool::library {
+
+inline constexpr Duration kDefaultRestartTimeout =
+    std::chrono::milliseconds(PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS);
+
+using DirectoryId = std::pair<dev_t, ino_t>;
+
+[[nodiscard]] DirectoryId get_root_directory_id();
+
+// The part of a handle that a child of fork() keeps.
+struct AttachTarget {
+  // Returns the error of a failed attach, with another code than kUnavailable if the cause is in
+  // this process, so that waiting for the server would not help.
+  [[nodiscard]] Error classify_attach_error(Error error) const;
+
+  std::string socket_path;                                  // Absolute.
+  DirectoryId root_directory_id = get_root_directory_id();  // Where `socket_path` starts.
+  Duration restart_timeout = kDefaultRestartTimeout;
+  // Set by the first session. The caller's volume ids mean nothing to another instance.
+  std::optional<decltype(InstanceConfig::instance_id)> instance_id;
+  // Set with it. A restored instance keeps its id, but reuses volume ids and has other lock inodes.
+  CreationTime volume_directory_creation_time;
+};
+
+}  // namespace pagepool::library
