@@ -44,6 +44,8 @@ class CheckpointRound {
 
   // Returns true if it stopped only to keep the step short.
   bool advance(const CheckpointPace& pace);
+  // Ends the round with `error` once its writes in flight have ended.
+  void abort_round(Error error) { error_ = std::move(error); }
 
   // Returns the outcome once all I/O has ended.
   [[nodiscard]] std::optional<Status> get_outcome() const;

@@ -108,6 +108,7 @@ class Checkpointer final : public Service {
       start_round(published_lsn, now);
     }
     if (round_) {
+      if (log_.files.stops_writes()) round_->abort_round(log_.files.get_error());
       const bool has_work =
           round_->advance({.target_lsn = target_lsn,
                            .write_depth = get_write_depth(round_->get_progress_lsn(), target_lsn),

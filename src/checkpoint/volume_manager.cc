@@ -92,6 +92,14 @@ Duration VolumeManager::start_next_request() {
     const Mailbox& mailbox = shared_.channels[operation_.channel_index].mailbox;
     operation_.request_position = mailbox.completed_count.load();
     operation_.request = read_control_request<VolumeRequest>(mailbox);
+    // Deleting the volume whose file is lost lets the others be written again.
+    const FileStatus& files = shared_.header->log.files;
+    const bool is_deletion = operation_.request.operation == VolumeOperation::kDelete;
+    if (files.fault.load() >=
+        (is_deletion ? FileFault::kLostRequiredFile : FileFault::kLostVolumeFile)) {
+      finish_operation(Failure(files.get_error()));
+      return Duration::zero();
+    }
   }
   if (!store_) {
     start_task(Stage::kOpen, [this]() -> Status {

@@ -26,6 +26,11 @@ void WitnessWriter::run_step() {
   if (paths_.witness_path.empty()) return;
   if (const std::optional<Status> result = task_.take_result()) {
     if (!*result && !has_failed_) log_warning("{}", result->error().message);
+    // An I/O error of that file system does not make the instance unhealthy.
+    const bool is_changed = !*result && result->error().code != ErrorCode::kIo &&
+                            result->error().code != ErrorCode::kResourceExhausted;
+    shared_.header->log.files.witness_message.store(
+        FileStatus::Message(is_changed ? escape_control_characters(result->error().message) : ""));
     has_failed_ = !*result;
   }
   if (task_.is_pending() || get_time() < next_write_time_) return;

@@ -6,6 +6,7 @@
 #include "base/page_key.h"
 #include "base/units.h"
 #include "layout/channel.h"
+#include "layout/file_status.h"
 #include "platform/atomic.h"
 
 namespace pagepool {
@@ -51,6 +52,7 @@ struct LogState {
   Atomic<std::int32_t> checkpoint_errno;
   // Not 0 once the wal_writer has stopped all writes because it cannot write the log.
   Atomic<std::int32_t> write_errno;
+  FileStatus files;
 
   alignas(64) Atomic<std::uint64_t> checkpointed_page_count;
   Atomic<std::uint64_t> failed_checkpoint_count;

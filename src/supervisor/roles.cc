@@ -5,6 +5,7 @@
 #include "resize/coordinator.h"
 #include "server/metrics/metrics_server.h"
 #include "server/worker/worker.h"
+#include "supervisor/file_monitor/file_monitor.h"
 #include "supervisor/scheduling.h"
 #include "wal/wal_writer.h"
 
@@ -57,6 +58,17 @@ Status run_metrics_role(const RunningInstance& instance, int listener) {
                             ConnectionTable::open(segment.get_range(), shared.get_config()));
 }
 
+ProcessDefinition define_file_monitor(const RunningInstance& instance, const Listeners& listeners) {
+  return {"file_monitor", instance.storage.list_writer_descriptors(),
+          [&, baseline = record_file_baseline(instance.storage, instance.shared)]() -> Status {
+            PAGEPOOL_TRY(baseline);
+            PAGEPOOL_ASSIGN(const auto control,
+                            SharedSegment::attach(instance.control_segment.get_id()));
+            PAGEPOOL_ASSIGN(const SharedState shared, SharedState::open(control.get_range()));
+            run_file_monitor(instance.storage, *baseline, listeners.socket_files, shared);
+          }};
+}
+
 }  // namespace
 
 ProcessDefinition define_service(const RunningInstance& instance, Role role, SlotIndex slot_index) {
@@ -95,7 +107,8 @@ std::vector<ProcessDefinition> define_auxiliaries(const RunningInstance& instanc
                                                   const LogPipe& log_pipe,
                                                   const Listeners& listeners,
                                                   const TlsFiles& tls_files) {
-  std::vector<ProcessDefinition> definitions = {log_pipe.define_logger()};
+  std::vector<ProcessDefinition> definitions = {log_pipe.define_logger(),
+                                                define_file_monitor(instance, listeners)};
   if (const int listener = listeners.metrics_socket.get(); listener >= 0) {
     definitions.push_back(
         {"metrics", {listener}, [=, &instance] { return run_metrics_role(instance, listener); }});

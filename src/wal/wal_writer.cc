@@ -116,7 +116,7 @@ class WalWriter final : public Service {
   // Returns how long the wal_writer can sleep.
   Duration record_batches(TimePoint now) {
     Duration timeout = kMaxServiceSleep;
-    const bool is_stopped = log_.write_errno.load() != 0;
+    const bool is_stopped = log_.write_errno.load() != 0 || log_.files.stops_writes();
     while (count_unpublished_batches() < kMaxUnpublishedBatchCount) {
       const std::uint64_t required_count = builder_.poll_next_write();
       if (required_count == 0) {

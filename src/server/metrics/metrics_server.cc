@@ -27,6 +27,11 @@ HttpResponse check_health(const SharedState& shared, const ConnectionTable& conn
   if (const int write_errno = shared.header->log.write_errno.load(); write_errno != 0) {
     return {kUnavailable, fmt::format("writes have stopped: {}\n", std::strerror(write_errno))};
   }
+  const FileStatus& files = shared.header->log.files;
+  if (const std::string error = files.describe_current_error(); !error.empty()) {
+    return {kUnavailable,
+            fmt::format("{}{}\n", files.stops_writes() ? "writes have stopped: " : "", error)};
+  }
   if (connections.server->has_crash_loop.load()) {
     return {kUnavailable, "a server process keeps failing; see the log\n"};
   }

@@ -69,7 +69,11 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   status["log_used_bytes"] = snapshot.log_used_bytes;
   status["log_headroom_seconds"] =
       snapshot.log_headroom_seconds ? ordered_json(*snapshot.log_headroom_seconds) : ordered_json();
-  status["write_error"] = describe_errno(snapshot.write_errno);
+  const ordered_json file_error =
+      snapshot.file_error.empty() ? ordered_json() : ordered_json(snapshot.file_error);
+  status["file_error"] = file_error;
+  status["write_error"] =
+      snapshot.has_lost_file ? file_error : describe_errno(snapshot.write_errno);
   status["checkpoint_error"] = describe_errno(snapshot.checkpoint_errno);
   return status;
 }

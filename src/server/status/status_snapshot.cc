@@ -22,6 +22,8 @@ void read_log_state(const SharedState& shared, StatusSnapshot& status) {
   status.reissued_batch_count = log.reissued_batch_count.load();
   status.checkpointed_page_count = log.checkpointed_page_count.load();
   status.failed_checkpoint_count = log.failed_checkpoint_count.load();
+  status.has_lost_file = log.files.stops_writes();
+  status.file_error = log.files.describe_current_error();
   status.write_errno = log.write_errno.load();
   status.checkpoint_errno = log.checkpoint_errno.load();
   status.dirty_bytes = LogIndex(shared).count_dirty_pages() * config.page_size_bytes;

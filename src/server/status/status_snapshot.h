@@ -44,6 +44,8 @@ struct StatusSnapshot {
   std::optional<double> log_headroom_seconds;  // Empty while nothing is written.
   int write_errno = 0;
   int checkpoint_errno = 0;
+  std::string file_error;  // Empty if there is none.
+  bool has_lost_file = false;
 };
 
 struct ProcessSnapshot {

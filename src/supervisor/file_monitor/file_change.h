@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "layout/file_status.h"
+#include "platform/file_attributes.h"
+
+namespace pagepool {
+
+// By rising severity.
+enum class FileChange : std::uint8_t {
+  kNone,
+  kOwner,
+  kPermissions,
+  kMissing,
+  kReplaced,
+  kTruncated
+};
+
+// Whether the next start would lack the contents of the file.
+[[nodiscard]] constexpr bool loses_contents(FileChange change) {
+  return change >= FileChange::kMissing;
+}
+
+// expected.size_bytes is a minimum. An I/O error is no change: the file's users report it.
+[[nodiscard]] FileChange find_file_change(const FileAttributes& expected,
+                                          const Result<FileAttributes>& actual);
+
+// Returns a clause whose subject is `path`.
+[[nodiscard]] std::string describe_file_change(const std::string& path, FileChange change);
+
+struct FileFinding {
+  bool operator==(const FileFinding&) const = default;
+
+  FileFault fault = FileFault::kNone;
+  std::string message;
+};
+
+}  // namespace pagepool

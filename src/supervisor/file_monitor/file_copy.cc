@@ -1,0 +1,37 @@
+#include "supervisor/file_monitor/file_copy.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "storage/durable_file.h"
+
+namespace pagepool {
+namespace {
+
+Status copy_contents(const File& source, const std::string& path) {
+  PAGEPOOL_TRY(remove_file(path));
+  PAGEPOOL_ASSIGN(const File target, File::open_path(path, O_WRONLY | O_CREAT | O_EXCL));
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, source.get_size());
+  PAGEPOOL_TRY(target.allocate_range(0, size_bytes));
+  std::vector<std::byte> buffer(kMiB);
+  for (std::uint64_t offset = 0; offset < size_bytes; offset += kMiB) {
+    const auto bytes = std::span(buffer).first(std::min(kMiB, size_bytes - offset));
+    PAGEPOOL_TRY(source.read_at(offset, bytes));
+    PAGEPOOL_TRY(target.write_at(offset, bytes));
+  }
+  return target.sync_data();
+}
+
+}  // namespace
+
+Status install_file_copy(const File& source, const std::string& path) {
+  // Not get_staging_path(): a start gives meaning to a staged manifest or log.
+  const std::string partial_path = path + ".partial";
+  Status status = copy_contents(source, partial_path);
+  if (status) status = rename_file(partial_path, path);
+  if (status) return sync_directory(get_parent_directory(path));
+  std::ignore = remove_file(partial_path);
+  return status;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,195 @@
+#include "supervisor/file_monitor/file_monitor.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/log.h"
+#include "platform/clock.h"
+#include "storage/instance_files.h"
+#include "supervisor/file_monitor/file_copy.h"
+#include "supervisor/file_monitor/optional_file.h"
+
+namespace pagepool {
+namespace {
+
+constexpr Duration kFileCheckInterval = std::chrono::milliseconds(100);
+// Repairs wait until nothing more has changed for this long, so that they do not make `rm -r` fail.
+constexpr Duration kRepairDelay = std::chrono::milliseconds(500);
+
+class FileMonitor {
+ public:
+  FileMonitor(const OpenInstance& storage, const FileBaseline& baseline,
+              std::span<const PinnedPath> socket_files, const SharedState& shared,
+              const File& volume_directory)
+      : pins_(storage.pins),
+        truncation_detectors_(baseline.truncation_detectors),
+        socket_files_(socket_files),
+        shared_(shared),
+        status_(shared.header->log.files),
+        volumes_(shared, storage.paths, volume_directory, baseline.volume_records) {
+    for (const std::string& path : list_optional_files(storage.paths)) {
+      optional_files_.emplace_back(path, pins_.front().get_attributes().user_id);
+    }
+  }
+
+  void check_files() {
+    std::vector<FileFinding> findings;
+    bool allows_repairs = true;
+    for (std::size_t index = 0; index < pins_.size(); ++index) {
+      if (auto finding =
+              check_pin(pins_[index], truncation_detectors_[index], FileFault::kLostRequiredFile)) {
+        findings.push_back(std::move(*finding));
+        allows_repairs &= !S_ISDIR(pins_[index].get_attributes().mode);
+      }
+    }
+    for (const PinnedPath& socket : socket_files_) {
+      if (auto finding = check_pin(socket, {}, FileFault::kUnhealthy))
+        findings.push_back(std::move(*finding));
+    }
+    for (OptionalFile& file : optional_files_) {
+      if (auto finding = file.check_file()) findings.push_back(std::move(*finding));
+    }
+    if (auto finding = volumes_.check_volumes()) {
+      allows_repairs &= finding->fault != FileFault::kLostVolumeFile;
+      findings.push_back(std::move(*finding));
+    }
+    publish_findings(std::move(findings));
+    if (allows_repairs && !findings_.empty() && get_time() >= repair_time_) repair_files();
+  }
+
+ private:
+  static std::optional<FileFinding> check_pin(const PinnedPath& pin,
+                                              const TruncationDetector& detector,
+                                              FileFault loss_fault) {
+    const Result<FileAttributes> actual = get_file_attributes(pin.get_path());
+    FileChange change = find_file_change(pin.get_attributes(), actual);
+    if (actual && !loses_contents(change) && detector.was_truncated())
+      change = FileChange::kTruncated;
+    if (change == FileChange::kNone) return std::nullopt;
+    return FileFinding{
+        loses_contents(change) ? loss_fault : FileFault::kUnhealthy,
+        fmt::format("{}; {}", describe_file_change(pin.get_path(), change),
+                    change == FileChange::kTruncated
+                        ? "stop the server and run 'pagepool verify'"
+                        : "undo that change, or read the server's log and restart it")};
+  }
+
+  void publish_findings(std::vector<FileFinding> findings) {
+    const FileFinding worst =
+        findings.empty() ? FileFinding{} : std::ranges::max(findings, {}, &FileFinding::fault);
+    if (findings != findings_) {
+      repair_time_ = get_time() + kRepairDelay;
+      if (worst.fault != FileFault::kNone) {
+        status_.message.store(FileStatus::Message(escape_control_characters(worst.message)));
+      }
+    }
+    const FileFault previous_fault = status_.fault.load();
+    if (worst.fault != previous_fault) status_.fault.store(worst.fault);
+    for (const FileFinding& finding : findings) {
+      if (std::ranges::find(findings_, finding) != findings_.end()) continue;
+      findings_.push_back(finding);  // The data directory can also be the log directory.
+      if (finding.fault >= FileFault::kLostVolumeFile) {
+        log_error("writes have stopped: {}", finding.message);
+      } else {
+        log_warning("{}", finding.message);
+      }
+    }
+    if (previous_fault != FileFault::kNone && worst.fault == FileFault::kNone) {
+      log_info("every file of the instance is valid again");
+    }
+    findings_ = std::move(findings);
+  }
+
+  void repair_files() {
+    for (OptionalFile& file : optional_files_) file.repair_file();
+    for (const PinnedPath& pin : pins_) {
+      const Result<FileAttributes> attributes = get_file_attributes(pin.get_file());
+      const auto previous = save_results_.find(pin.get_path());
+      const bool is_first_attempt = previous == save_results_.end();
+      if (!attributes || attributes->link_count != 0 || !S_ISREG(attributes->mode) ||
+          (!is_first_attempt && previous->second) || !status_.stops_writes()) {
+        continue;
+      }
+      const Status saved = save_results_[pin.get_path()] = save_removed_file(pin);
+      if (!saved && is_first_attempt) {
+        log_error(
+            "cannot save the removed '{}', which is lost if the server stops before a retry "
+            "succeeds: {}",
+            pin.get_path(), saved.error().message);
+      }
+    }
+    repair_time_ = get_time() + kRepairDelay;
+  }
+
+  // A required file without a name exists only as long as the instance runs.
+  Status save_removed_file(const PinnedPath& pin) const {
+    wait_for_started_writes();
+    const std::string& path = pin.get_path();
+    PAGEPOOL_ASSIGN(
+        const File source,
+        File::open_path(fmt::format("/proc/self/fd/{}", pin.get_descriptor()), O_RDONLY));
+    if (!get_file_attributes(path)) {
+      log_info("restoring '{}'; do not stop the server meanwhile", path);
+      PAGEPOOL_TRY(install_file_copy(source, path));
+      log_warning("restored '{}'; restart the server to resume writes", path);
+      return {};
+    }
+    PAGEPOOL_TRY(install_file_copy(source, path + ".saved"));
+    log_warning("saved the replaced '{0}' as '{0}.saved'; stop the server and move it back", path);
+    return {};
+  }
+
+  // What began before the writes were stopped is still acknowledged, so a copy must include it.
+  void wait_for_started_writes() const {
+    const LogState& log = shared_.header->log;
+    const std::uint64_t batch_count = log.recorded_batch_count.load();
+    while (log.published_batch_count.load() < batch_count ||
+           shared_.header->volume_operation.is_active.load()) {
+      sleep_for(kFileCheckInterval);
+    }
+  }
+
+  std::span<const PinnedPath> pins_;
+  std::span<const TruncationDetector> truncation_detectors_;
+  std::span<const PinnedPath> socket_files_;
+  const SharedState& shared_;
+  FileStatus& status_;
+  VolumeFileChecker volumes_;
+  std::vector<OptionalFile> optional_files_;
+  std::vector<FileFinding> findings_;
+  std::map<std::string, Status> save_results_;  // By path.
+  TimePoint repair_time_;
+};
+
+}  // namespace
+
+Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const SharedState& shared) {
+  FileBaseline baseline;
+  for (const PinnedPath& pin : storage.pins) {
+    TruncationDetector& detector = baseline.truncation_detectors.emplace_back();
+    if (!S_ISREG(pin.get_attributes().mode) || pin.get_attributes().size_bytes == 0) continue;
+    // The instance can run with an unreadable copy of a mirrored record.
+    if (auto created = TruncationDetector::create(pin)) {
+      detector = std::move(*created);
+    } else {
+      log_warning("{}", created.error().message);
+    }
+  }
+  PAGEPOOL_ASSIGN(baseline.volume_records, VolumeFileChecker::record_files(shared, storage.paths));
+  return baseline;
+}
+
+void run_file_monitor(const OpenInstance& storage, const FileBaseline& baseline,
+                      std::span<const PinnedPath> socket_files, const SharedState& shared) {
+  const auto volume_directory =
+      std::ranges::find(storage.pins, storage.paths.get_volume_directory(), &PinnedPath::get_path);
+  FileMonitor monitor(storage, baseline, socket_files, shared, volume_directory->get_file());
+  while (true) {
+    monitor.check_files();
+    sleep_for(kFileCheckInterval);
+  }
+}
+
+}  // namespace pagepool
