@@ -27,13 +27,17 @@ other:x:{OTHER_USER}:{OTHER_USER}::/:/bin/false
 """
 
 
-def connect_as(user_id, port, host="127.0.0.1"):
+def create_socket_as(user_id, family=socket.AF_INET):
     """A socket belongs to the effective user that created it."""
     os.seteuid(user_id)
     try:
-        connection = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+        return socket.socket(family)
     finally:
         os.seteuid(0)
+
+
+def connect_as(user_id, port, host="127.0.0.1"):
+    connection = create_socket_as(user_id, socket.AF_INET6 if ":" in host else socket.AF_INET)
     connection.settimeout(30)
     connection.connect((host, port))
     return connection
@@ -126,7 +130,9 @@ def test_command_of_a_client_that_closed_before_the_check_is_not_run(server, is_
     """The kernel attributes a closed socket to root, and a reset one to a listener on its port."""
     with socket.socket() as listener:
         with pause_processes([server.process.pid]):
-            with connect_as(OTHER_USER, server.port) as connection:
+            with create_socket_as(OTHER_USER) as connection:
+                connection.bind(("127.0.0.1", 0))  # connect() could choose a shared port.
+                connection.connect(("127.0.0.1", server.port))
                 client_address = connection.getsockname()
                 connection.sendall(b"VOLUME.DELETE main\r\n")
                 linger = struct.pack("ii", is_reset, 0)
