@@ -98,7 +98,8 @@ struct alignas(64) Channel {
   alignas(64) std::array<WriteRequest, kChannelWriteCapacity> writes;
   std::array<StagedPage, kMaxWritePageCount> pages;
   Mailbox mailbox;
-  // Unchanged while a write with conditions is incomplete.
+  // Both are unchanged while a write with conditions is incomplete.
+  bool requests_reservation;  // If a condition fails, the write is submitted again at once.
   std::array<PageCondition, kMaxConditionCount> conditions;
 };
 

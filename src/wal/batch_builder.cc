@@ -46,6 +46,7 @@ std::uint64_t BatchBuilder::count_blocks(std::uint32_t page_count) const {
 }
 
 std::uint64_t BatchBuilder::poll_next_write() {
+  if (reservation_ && reservation_->has_expired()) end_reservation();
   for (const ChannelIndex channel_index : ready_channels_.take_channels()) {
     if (!std::exchange(get_cursor(channel_index).is_queued, true)) {
       __builtin_prefetch(&shared_.channels[channel_index]);
@@ -63,9 +64,12 @@ const WriteRequest* BatchBuilder::find_next_write() {
     ChannelCursor& cursor = cursors_[channel_queue_.front()];
     cursor.batched_count = std::max(cursor.batched_count, channel.completed_count.load());
     if (cursor.batched_count < channel.submitted_count.load()) {
-      return &channel.get_write(cursor.batched_count);
+      const WriteRequest& request = channel.get_write(cursor.batched_count);
+      if (!reservation_ || !reservation_->blocks_write(channel, request)) return &request;
+      blocked_channels_.push_back(channel_queue_.front());
+    } else {
+      cursor.is_queued = false;
     }
-    cursor.is_queued = false;
   }
   return nullptr;
 }
@@ -143,7 +147,28 @@ void BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
     // One write per turn, so that a deep pipeline does not delay the other channels.
     channel_queue_.pop_front();
     channel_queue_.push_back(channel_index);
+    if (request->condition_count != 0) update_reservation(write);
   }
+}
+
+void BatchBuilder::update_reservation(const BatchedWrite& write) {
+  Channel& channel = shared_.channels[write.channel_index];
+  if (reservation_) {
+    if (reservation_->is_held_by(channel)) end_reservation();
+  } else if (channel.requests_reservation &&
+             write.result.failed_page_index >= channel.get_write(write.position).page_count) {
+    reservation_.emplace(channel, write.position);
+  }
+}
+
+void BatchBuilder::end_reservation() {
+  reservation_.reset();
+  // Writes without conditions go first, because any other one can start the next reservation.
+  std::ranges::stable_partition(blocked_channels_, [this](ChannelIndex index) {
+    return shared_.channels[index].get_write(cursors_[index].batched_count).condition_count == 0;
+  });
+  channel_queue_.insert(channel_queue_.begin(), blocked_channels_.begin(), blocked_channels_.end());
+  blocked_channels_.clear();
 }
 
 }  // namespace pagepool

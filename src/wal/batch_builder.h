@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
 #include "layout/shared_state.h"
 #include "pool/page_table.h"
 #include "registry/channels.h"
+#include "wal/read_reservation.h"
 
 namespace pagepool {
 
@@ -48,6 +50,8 @@ class BatchBuilder {
   [[nodiscard]] Lsn get_newest_version(PageKey key) const;
   [[nodiscard]] WriteResult validate_write(Channel& channel, const WriteRequest& request);
   void add_unpublished_versions(const BatchedWrite& write);
+  void update_reservation(const BatchedWrite& write);
+  void end_reservation();
 
   const SharedState& shared_;
   PageTable page_table_;
@@ -55,6 +59,8 @@ class BatchBuilder {
   std::deque<ChannelIndex> channel_queue_;
   std::vector<ChannelCursor> cursors_;  // By channel index.
   std::unordered_map<PageKey, Lsn, PageKeyHash> unpublished_versions_;
+  std::optional<ReadReservation> reservation_;
+  std::vector<ChannelIndex> blocked_channels_;  // Taken from the queue until the reservation ends.
 };
 
 }  // namespace pagepool

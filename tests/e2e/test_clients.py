@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from fault.raw_connection import RawConnection
 from harness.pages import MIB, PAGE_SIZE_BYTES
 from harness.server import send_signal
 from harness.wait import wait_until
@@ -69,6 +70,18 @@ def test_redis_cli(server):
     assert run_redis_tool(server, "redis-cli", input_bytes=b"select 0\nping\n") == b"OK\nPONG\n"
     output = run_redis_tool(server, "redis-cli", "--pipe", input_bytes=b"GET key:1\r\n" * 100)
     assert b"errors: 0, replies: 100" in output
+
+
+def test_handshake_of_valkey_glide_finds_a_primary(server):
+    with RawConnection(server) as connection:
+        description, *replies, information = connection.execute_pipeline(
+            ["HELLO", 3],
+            ["CLIENT", "SETNAME", "application"],
+            ["CLIENT", "SETINFO", "LIB-NAME", "GlideJS"],
+            ["INFO", "REPLICATION"],
+        )
+    assert (description[b"proto"], replies) == (3, ["OK", "OK"])
+    assert b"role:master" in information.splitlines()
 
 
 def test_redis_benchmark(server):

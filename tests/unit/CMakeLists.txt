@@ -24,3 +24,4 @@ endforeach()
 
 # The pool fixture creates its pool as the supervisor does.
 target_link_libraries(pool_test PRIVATE pagepool_resize)
+target_link_libraries(wal_test PRIVATE pagepool_resize)

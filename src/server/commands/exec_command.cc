@@ -68,6 +68,9 @@ class TransactionRun {
       return may_be_partial ? CommandStatus::kPolling : start_reply(/*first_version=*/0);
     }
     if (has_read_keys) PAGEPOOL_TRY(resolve_commands(/*includes_reads=*/false));
+    // A reservation delays other writers, so it follows only the second conflict.
+    request_.get_channel().requests_reservation =
+        progress_.operand != 0 && transaction_.watched_page_count == 0;
     PAGEPOOL_ASSIGN(
         const SubmitStatus submit_status,
         submit_page_writes(request_, request_.state.request_sequence,

@@ -61,6 +61,31 @@ class ConnectionTakeoverTest : public ConnectionFixture {
     return {address, std::ranges::copy(text, address).out};
   }
 
+  void exchange_through_kills(std::string requests, std::string expected_replies,
+                              std::mt19937& random) {
+    const std::size_t reply_size_bytes = expected_replies.size();
+    std::string_view unsent_requests = move_to_shared_memory(std::move(requests));
+    std::string_view remaining_replies = move_to_shared_memory(std::move(expected_replies));
+    int kill_count = 0;
+    while (!remaining_replies.empty()) {
+      ASSERT_LT(++kill_count, 50'000) << "the connection makes no progress";
+      ASSERT_NO_FATAL_FAILURE(
+          start_worker(std::chrono::microseconds(1 + random() % kMaxLifetimeMicroseconds)));
+      bool is_exact = true;
+      while (is_exact && !has_owner_ended(shared.slots[0])) {
+        ::sched_yield();
+        send_available(unsent_requests);
+        complete_writes();
+        const std::string replies = receive_available();
+        is_exact = remaining_replies.starts_with(replies);
+        if (is_exact) remaining_replies.remove_prefix(replies.size());
+      }
+      ASSERT_EQ(WTERMSIG(reap_worker()), SIGKILL);
+      ASSERT_TRUE(is_exact) << "after byte " << reply_size_bytes - remaining_replies.size();
+    }
+    RecordProperty("kill_count", kill_count);
+  }
+
  private:
   std::list<Mapping> mappings_;
   pid_t worker_pid_ = 0;
@@ -91,28 +116,33 @@ TEST_F(ConnectionTakeoverTest, RepliesAreExactAndWritesHappenOnceThroughRandomKi
     }
   }
 
-  const std::size_t reply_size_bytes = expected_replies.size();
-  std::string_view unsent_requests = move_to_shared_memory(std::move(requests));
-  std::string_view remaining_replies = move_to_shared_memory(std::move(expected_replies));
-  int kill_count = 0;
-  while (!remaining_replies.empty()) {
-    ASSERT_LT(++kill_count, 50'000) << "the connection makes no progress";
-    ASSERT_NO_FATAL_FAILURE(
-        start_worker(std::chrono::microseconds(1 + random() % kMaxLifetimeMicroseconds)));
-    bool is_exact = true;
-    while (is_exact && !has_owner_ended(shared.slots[0])) {
-      ::sched_yield();
-      send_available(unsent_requests);
-      complete_writes();
-      const std::string replies = receive_available();
-      is_exact = remaining_replies.starts_with(replies);
-      if (is_exact) remaining_replies.remove_prefix(replies.size());
-    }
-    ASSERT_EQ(WTERMSIG(reap_worker()), SIGKILL);
-    ASSERT_TRUE(is_exact) << "after byte " << reply_size_bytes - remaining_replies.size();
-  }
+  ASSERT_NO_FATAL_FAILURE(
+      exchange_through_kills(std::move(requests), std::move(expected_replies), random));
   EXPECT_EQ(write_tags, expected_tags);
-  RecordProperty("kill_count", kill_count);
+}
+
+TEST_F(ConnectionTakeoverTest, TransactionsAreExactAndWriteOnceThroughRandomKills) {
+  std::mt19937 random(1);
+  std::vector<std::string> pages(80, std::string(kPageSizeBytes, '\0'));
+  std::string requests;
+  std::string expected_replies;
+  constexpr std::size_t kTransactionCount = 300;
+  for (std::size_t index = 0; index < kTransactionCount; ++index) {
+    const std::size_t page_count = 1 + random() % pages.size();
+    const std::string key = fmt::format("main:{}", page_count - 1);
+    requests += fmt::format("WATCH {0}\r\nMULTI\r\nPAGE.SCAN main 0 {1}\r\n{2}GET {0}\r\nEXEC\r\n",
+                            key, page_count, make_request({"SET", key, make_page(index)}));
+    expected_replies +=
+        fmt::format("+OK\r\n+OK\r\n+QUEUED\r\n+QUEUED\r\n+QUEUED\r\n*3\r\n*{}\r\n", page_count);
+    for (const std::string& page : std::span(pages).first(page_count)) {
+      append_bulk_string(expected_replies, page);
+    }
+    pages[page_count - 1] = make_page(index);
+    expected_replies += "+OK\r\n" + make_bulk_string(make_page(index));
+  }
+  ASSERT_NO_FATAL_FAILURE(
+      exchange_through_kills(std::move(requests), std::move(expected_replies), random));
+  EXPECT_EQ(write_tags.size(), kTransactionCount);
 }
 
 TEST_F(ConnectionTakeoverTest, RequestThatCrashesTwoWorkersGetsAnError) {
