@@ -1,0 +1,103 @@
+"""The package and its unit under systemd."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import psutil
+
+from harness.pages import MIB, read_write_ids, write_pages
+from harness.processes import start_process
+from harness.wait import wait_until
+from host.service import CONFIG_PATH, install_package, read_meminfo_bytes
+from installation.consumer_project import run_command
+from library.binding import Handle
+
+PAGE_NUMBERS = range(256)
+
+
+def assert_pages_are_intact(service):
+    assert set(read_write_ids(service.connect(), PAGE_NUMBERS)) == {1}
+
+
+def test_first_start_serves_when_systemctl_returns(service):
+    service.write_configuration(pool_size="1GiB")
+    command = ["pagepool", "serve", "--config", CONFIG_PATH, "--init"]
+    with start_process(*command, user="pagepool", group="pagepool", exit_signal=signal.SIGINT):
+        wait_until(lambda: service.run_cli("status", expected_exit_code=None).returncode == 0)
+
+    service.run_systemctl("start")
+
+    # PING would not show an early return: it waits in the listen queue during the allocation.
+    children = psutil.Process(int(service.get_property("MainPID"))).children()
+    assert [child.name() for child in children].count("pp:worker") == os.cpu_count()
+    write_pages(service.connect(), PAGE_NUMBERS)
+    service.restart()
+    assert_pages_are_intact(service)
+
+
+def test_oom_killer_prefers_other_processes_and_takes_the_supervisor_last(service):
+    service.start_new_instance()
+    for process in service.get_processes():
+        adjustment = int(Path(f"/proc/{process['pid']}/oom_score_adj").read_text())
+        assert adjustment == (-999 if process["role"] == "supervisor" else -900), process
+
+
+def test_reload_and_sighup_end_no_process(service):
+    service.start_new_instance()
+    client = service.connect()
+    pids = service.get_pids()
+    subprocess.run(["systemctl", "reload", "pagepool.service"])
+    service.run_systemctl("kill", "--signal=HUP")
+    write_pages(client, PAGE_NUMBERS)
+    assert service.get_pids() == pids
+
+
+def test_systemd_restarts_a_killed_supervisor(service):
+    service.start_new_instance()
+    write_pages(service.connect(), PAGE_NUMBERS)
+    service.run_systemctl("kill", "--signal=KILL", "--kill-whom=main")
+    wait_until(lambda: service.get_property("NRestarts") == "1", "a restart")
+    service.wait_until_ready()
+    assert_pages_are_intact(service)
+
+
+def test_stop_frees_the_pool_while_a_process_is_attached(service):
+    initial_bytes = read_meminfo_bytes("Shmem")
+    service.start_new_instance(pool_size="512MiB")
+    with Handle(service.socket_path) as handle:
+        handle.write_pages(PAGE_NUMBERS, sequence=1)
+        assert read_meminfo_bytes("Shmem") >= initial_bytes + 500 * MIB
+        service.stop()
+        assert read_meminfo_bytes("Shmem") <= initial_bytes + 32 * MIB
+
+
+def test_loopback_admits_only_members_of_the_group(service):
+    service.start_new_instance()
+    run_command("useradd", "--groups=pagepool", "member")
+    run_command("runuser", "--user=member", "pagepool", "status")
+    command = ["runuser", "--user=nobody", "pagepool", "status"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode != 0
+    assert "DENIED" in result.stderr
+
+
+def test_upgrade_keeps_the_previous_release_running_and_then_opens_its_data(service):
+    install_package("previous")
+    try:
+        service.start_new_instance()
+        client = service.connect()
+        pids = service.get_pids()
+        generation = service.resize_pool("192MiB")["generation"]
+    finally:
+        install_package("current")
+    write_pages(client, PAGE_NUMBERS)
+    assert service.get_pids() == pids
+
+    service.restart()
+
+    status = service.get_status()
+    assert (status["generation"], status["pool_bytes"]) == (generation, 192 * MIB)
+    assert Path(f"/proc/{service.get_property('MainPID')}/exe").samefile("/usr/bin/pagepool")
+    assert_pages_are_intact(service)
