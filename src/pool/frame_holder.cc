@@ -66,7 +66,7 @@ std::optional<FrameReference> FrameHolder::claim_frame(FrameIndex index,
   PAGEPOOL_FAILPOINT("pool.after_claim");
   if (observed.state == FrameState::kResident) unlink_frame(shared_, *frame, eviction_stamp);
   if (descriptor.may_be_pinned.load()) {
-    if (!find_pinning_slots(shared_, index, index + 1).empty()) {
+    if (is_frame_pinned(shared_, index)) {
       finish_last_frame(*frame, FrameState::kFree);  // Without a hint: an eviction retries it.
       return std::nullopt;
     }

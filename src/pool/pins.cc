@@ -1,16 +1,18 @@
 #include "pool/pins.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace pagepool {
+namespace {
 
-std::vector<SlotIndex> find_pinning_slots(const SharedState& shared, FrameIndex first_index,
-                                          FrameIndex end_index) {
-  std::vector<SlotIndex> slot_indexes;
+// Returns the first slot from `slot_index` on that pins a frame in [first_index, end_index).
+std::optional<SlotIndex> find_pinning_slot(const SharedState& shared, SlotIndex slot_index,
+                                           FrameIndex first_index, FrameIndex end_index) {
   const std::uint32_t slot_count = shared.header->used_slot_count.load();
   const std::uint32_t group_count = shared.header->used_pin_group_count.load();
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  for (SlotIndex slot_index = 0; slot_index < slot_count; ++slot_index) {
+  for (; slot_index < slot_count; ++slot_index) {
     std::uint32_t match_count = 0;
     for (std::uint32_t group_index = 0; group_index < group_count; ++group_index) {
       // A plain copy lets the compiler compare a whole group with vector instructions. A pin that
@@ -22,7 +24,24 @@ std::vector<SlotIndex> find_pinning_slots(const SharedState& shared, FrameIndex 
         match_count += pin - 1 - first_index < end_index - first_index ? 1 : 0;
       }
     }
-    if (match_count != 0) slot_indexes.push_back(slot_index);
+    if (match_count != 0) return slot_index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_frame_pinned(const SharedState& shared, FrameIndex index) {
+  return find_pinning_slot(shared, /*slot_index=*/0, index, index + 1).has_value();
+}
+
+std::vector<SlotIndex> find_pinning_slots(const SharedState& shared, FrameIndex first_index,
+                                          FrameIndex end_index) {
+  std::vector<SlotIndex> slot_indexes;
+  SlotIndex next_index = 0;
+  while (const auto slot_index = find_pinning_slot(shared, next_index, first_index, end_index)) {
+    slot_indexes.push_back(*slot_index);
+    next_index = *slot_index + 1;
   }
   return slot_indexes;
 }

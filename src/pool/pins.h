@@ -35,6 +35,9 @@ static_assert(kExtentSizeBytes / kMaxPageSizeBytes / 2 >= kMaxWritePageCount);
                                                         FrameIndex first_index,
                                                         FrameIndex end_index);
 
+// The same for one frame. It allocates no memory, so the caller may hold frames.
+[[nodiscard]] bool is_frame_pinned(const SharedState& shared, FrameIndex index);
+
 void clear_pins(const SharedState& shared, SlotIndex slot_index);
 
 }  // namespace pagepool
