@@ -190,3 +190,7 @@ def test_passwords_limit_every_command(address):
 def test_reply_bytes(address, requests, expected_pattern):
     replies = exchange_bytes(address, b"AUTH secret\r\n" + requests)
     assert re.fullmatch(rb"\+OK\r\n" + expected_pattern, replies, re.DOTALL)
+
+
+def test_control_password_closes_no_connection(address):
+    assert b"-NOPERM" in exchange_bytes(address, b"AUTH monitor\r\nCLIENT KILL ID 1\r\n")

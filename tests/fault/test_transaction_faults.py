@@ -64,9 +64,9 @@ def test_multi_that_crashes_two_workers_ends_its_connection(start_server):
 def rewrite_page_continuously(server):
     """Keeps a write to main:0 in flight at all times."""
     server.failpoints.arm("wal_writer.before_record", Action.SLEEP, 10**6, sleep_duration_ms=5)
-    commands = [["SET", "main:0", make_page(0)]] * 500
+    commands = [["SET", "main:0", make_page(0)]] * 150
     with contextlib.ExitStack() as stack:
-        for _ in range(4):
+        for _ in range(20):  # Their channels hold more writes than all unpublished batches.
             writer = stack.enter_context(RawConnection(server, "unix"))
             writer.send_commands(*commands)
             stack.enter_context(

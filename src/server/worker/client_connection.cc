@@ -29,6 +29,17 @@ std::uint64_t count_spilled_bytes(const CommandEnvironment& environment) {
   return total_bytes;
 }
 
+// In the latency histograms, a transaction counts as one write or one read, at its EXEC.
+CommandKind get_measured_kind(const ServerCommand* command, const TransactionState& transaction) {
+  if (command == nullptr) return CommandKind::kOther;
+  if (transaction.phase == TransactionPhase::kNone) return command->kind;
+  if (command->run != run_exec) return CommandKind::kOther;
+  if (transaction.written_page_count != 0 || transaction.first_version != 0) {
+    return CommandKind::kWrite;
+  }
+  return transaction.snapshot_bytes != 0 ? CommandKind::kRead : CommandKind::kOther;
+}
+
 }  // namespace
 
 ClientConnection::ClientConnection(CommandEnvironment& environment, SlotIndex slot_index,
@@ -170,11 +181,11 @@ CommandStatus ClientConnection::execute_request(Request& request, std::uint32_t 
   PAGEPOOL_FAILPOINT("worker.before_request");
   const ServerCommand* command = find_command(request.arguments);
   const CommandKind kind = command == nullptr ? CommandKind::kOther : command->kind;
+  const CommandKind measured_kind = get_measured_kind(command, state_.transaction);
   const CommandStatus status = dispatch_command(command, request);
   if (status == CommandStatus::kComplete) {
-    if (state_.transaction.phase != TransactionPhase::kNone) return status;  // It was only queued.
-    if (kind == CommandKind::kRead) ++answered_read_count_;
-    if (kind == CommandKind::kWrite) ++answered_write_count_;
+    if (measured_kind == CommandKind::kRead) ++answered_read_count_;
+    if (measured_kind == CommandKind::kWrite) ++answered_write_count_;
   } else if (fault_count == 0) {  // A later request may have caused the fault.
     const bool is_writing =
         kind == CommandKind::kWrite && status == CommandStatus::kWaitingForChannel;
