@@ -15,7 +15,8 @@ from harness.pages import PAGE_SIZE_BYTES, read_write_ids, write_pages
 from harness.server import ServerExitedError
 
 PAGE_NUMBERS = range(20)
-NOBODY_ID = 65534
+# Without root, the service user is the current one.
+SERVICE_USER_ID = os.geteuid() or 65534
 SMALL_INSTANCE = {"volume": "main=1MiB", "wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
 
 
@@ -178,11 +179,10 @@ def test_emptied_directory_of_a_running_server_stays_locked(directory, create_in
     assert "is locked" in result.stderr
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="runs commands as two users")
 def test_commands_run_by_root_leave_files_to_the_owner_of_the_directory(directory, create_instance):
     service_directory = directory / "service"
     service_directory.mkdir()
-    os.chown(service_directory, NOBODY_ID, NOBODY_ID)
+    os.chown(service_directory, SERVICE_USER_ID, -1)
     start_and_write(create_instance("source")).run_cli("backup", directory / "backup")
     server = create_instance("service/data", witness_file=service_directory / "witness")
     server.binary = shutil.copy(server.binary, directory)
@@ -202,6 +202,6 @@ def test_commands_run_by_root_leave_files_to_the_owner_of_the_directory(director
     server.stop()
 
     paths = [*service_directory.rglob("*"), directory / "log", directory / "log/wal"]
-    assert [path for path in paths if path.stat().st_uid != NOBODY_ID] == []
-    check_pages(server.start(user=NOBODY_ID, group=NOBODY_ID, extra_groups=[]))
+    assert [path for path in paths if path.stat().st_uid != SERVICE_USER_ID] == []
+    check_pages(server.start(user=SERVICE_USER_ID))
     assert server.execute_command("GET", "adopted:0") == b"x" * PAGE_SIZE_BYTES

@@ -156,6 +156,16 @@ def test_truncation_outlasts_an_extension_and_the_monitor(server, directory, nam
     check_writes_stop(server, f"{name}' was truncated")
 
 
+def test_truncated_manifest_is_rebuilt_for_the_next_start(server):
+    server.execute_command("POOL.CHECKPOINT")
+    generation = server.resize_pool("128MiB")["generation"]
+    os.truncate(server.data_directory / "manifest", 0)
+    wait_for_log(server, "restored '.*manifest'")
+    restart(server)
+    assert server.get_status()["generation"] == generation
+    check_instance_works(server)
+
+
 @pytest.mark.parametrize("name", REQUIRED_FILES)
 def test_file_that_is_overwritten_between_two_checks_is_reported(server, directory, name):
     contents = (directory / name).read_bytes()

@@ -23,7 +23,9 @@ class FileMonitor {
   FileMonitor(const OpenInstance& storage, const FileBaseline& baseline,
               std::span<const PinnedPath> socket_files, const SharedState& shared,
               const File& volume_directory)
-      : pins_(storage.pins),
+      : paths_(storage.paths),
+        initial_manifest_(baseline.manifest),
+        pins_(storage.pins),
         truncation_detectors_(baseline.truncation_detectors),
         socket_files_(socket_files),
         shared_(shared),
@@ -104,6 +106,9 @@ class FileMonitor {
 
   void repair_files() {
     for (OptionalFile& file : optional_files_) file.repair_file();
+    if (status_.stops_writes() && rebuild_manifest().value_or(false)) {
+      log_warning("restored '{}'; restart the server to resume writes", paths_.get_manifest_path());
+    }
     for (const PinnedPath& pin : pins_) {
       const Result<FileAttributes> attributes = get_file_attributes(pin.get_file());
       const auto previous = save_results_.find(pin.get_path());
@@ -121,6 +126,21 @@ class FileMonitor {
       }
     }
     repair_time_ = get_time() + kRepairDelay;
+  }
+
+  // Memory has all that a truncated manifest had. Returns false if the manifest is readable.
+  Result<bool> rebuild_manifest() const {
+    const Result<Manifest> stored = read_manifest(paths_);
+    if (stored || stored.error().code != ErrorCode::kCorruption) return false;
+    if (!read_pool_record(paths_)) {
+      const CommittedSize size = shared_.header->barrier.committed.load();
+      PAGEPOOL_TRY(
+          persist_pool_record(paths_, {size.generation, size.extent_count * kExtentSizeBytes,
+                                       initial_manifest_.pool.configured_pool_bytes}));
+    }
+    PAGEPOOL_TRY(persist_log_tail(paths_, shared_.header->log.tail_lsn.load()));
+    PAGEPOOL_TRY(persist_instance_record(paths_, initial_manifest_.instance));
+    return true;
   }
 
   // A required file without a name exists only as long as the instance runs.
@@ -151,6 +171,8 @@ class FileMonitor {
     }
   }
 
+  const DataPaths& paths_;
+  const Manifest& initial_manifest_;
   std::span<const PinnedPath> pins_;
   std::span<const TruncationDetector> truncation_detectors_;
   std::span<const PinnedPath> socket_files_;
@@ -167,6 +189,7 @@ class FileMonitor {
 
 Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const SharedState& shared) {
   FileBaseline baseline;
+  PAGEPOOL_ASSIGN(baseline.manifest, read_manifest(storage.paths));
   for (const PinnedPath& pin : storage.pins) {
     TruncationDetector& detector = baseline.truncation_detectors.emplace_back();
     if (!S_ISREG(pin.get_attributes().mode) || pin.get_attributes().size_bytes == 0) continue;
