@@ -2,9 +2,11 @@
 
 #include <unistd.h>
 
+#include "base/check.h"
 #include "eviction/workloads.h"
 #include "pool/frame_allocator.h"
 #include "pool/free_frames.h"
+#include "registry/pool_chunks.h"
 #include "registry/slots.h"
 
 namespace pagepool::eviction {
@@ -16,6 +18,9 @@ class ProductionCache {
   explicit ProductionCache(std::uint32_t frame_count)
       : config_{.log_block_count = 4096,
                 .max_extent_count = frame_count / InstanceConfig().get_frame_count(1)} {
+    const Status status =
+        hold_chunks(shared_, pool_.get_range(), config_.get_chunk_count(config_.max_extent_count));
+    PAGEPOOL_CHECK(status, "{}", status.error().message);
     initialize_frames(shared_, 0, frame_count, /*seed=*/0);
     set_allocation_limit(shared_, frame_count);
   }
@@ -37,15 +42,13 @@ class ProductionCache {
   }
 
  private:
-  static SharedSegment create_segment(std::uint64_t size_bytes) {
-    return SharedSegment::create(size_bytes, PageBacking::kSmallPages).value();
-  }
-
   InstanceConfig config_;
-  SharedSegment control_segment_ = create_segment(SharedState::compute_size(config_));
-  SharedSegment pool_segment_ = create_segment(config_.max_extent_count * kExtentSizeBytes);
+  SharedSegment control_segment_ =
+      SharedSegment::create(SharedState::compute_size(config_), PageBacking::kSmallPages).value();
+  AddressRange pool_ =
+      AddressRange::reserve(config_.get_pool_range_bytes(config_.max_extent_count)).value();
   SharedState shared_ = SharedState::initialize(control_segment_.get_range(), config_);
-  PoolMapping mapping_{shared_, pool_segment_.get_range()};
+  PoolMapping mapping_{shared_, pool_.get_range()};
   Participant participant_{shared_, mapping_,
                            *reserve_slot(shared_, Role::kAttached, ::getpid(), -1)};
   FrameHolder holder_{participant_};

@@ -1,5 +1,6 @@
 """T14: the memory beyond the frames, by component, extrapolated from four configurations."""
 
+import contextlib
 import os
 import re
 import signal
@@ -69,7 +70,7 @@ def read_page_table_kib(pid: int, path_prefix: str) -> int:
 def read_client_kib(pid: int) -> Metrics:
     os.kill(pid, signal.SIGSTOP)  # Otherwise it maps pages between the reads of two files.
     try:
-        segment_kib = read_page_table_kib(pid, "/SYSV")
+        segment_kib = read_page_table_kib(pid, "/(?:SYSV|memfd:pagepool-)")
         generator_kib = read_page_table_kib(pid, "/dev/zero")
         private_kib = sum(read_process_kib(pid)) - segment_kib - generator_kib
     finally:
@@ -87,6 +88,15 @@ def read_segment_bytes(creator_pids: set[int]) -> int:
     return sum(int(row[rss_index]) for row in rows if int(row[pid_index]) in creator_pids)
 
 
+def read_memory_file_bytes(pids: set[int]) -> int:
+    sizes_by_inode = {}
+    for path in (path for pid in pids for path in Path(f"/proc/{pid}/fd").iterdir()):
+        with contextlib.suppress(FileNotFoundError):  # The descriptor was closed meanwhile.
+            if str(path.readlink()).startswith("/memfd:pagepool-"):
+                sizes_by_inode[path.stat().st_ino] = path.stat().st_blocks * 512
+    return sum(sizes_by_inode.values())
+
+
 def read_overhead(bench_pid: int, pool_bytes: int) -> Metrics:
     import psutil
 
@@ -94,8 +104,9 @@ def read_overhead(bench_pid: int, pool_bytes: int) -> Metrics:
     client_pids = {process.pid for process in processes if process.name() == "pp:bench_client"}
     server_pids = {process.pid for process in processes} - client_pids
     clients = [read_client_kib(pid) for pid in sorted(client_pids)[-SAMPLED_PROCESS_COUNT:]]
+    shared_bytes = read_segment_bytes(server_pids) + read_memory_file_bytes(server_pids)
     return {
-        SEGMENTS: (read_segment_bytes(server_pids) - pool_bytes) / MIB,
+        SEGMENTS: (shared_bytes - pool_bytes) / MIB,
         SERVER_PROCESSES: sum(sum(read_process_kib(pid)) for pid in server_pids) / 1024,
     } | {metric: statistics.mean(client[metric] for client in clients) for metric in clients[0]}
 

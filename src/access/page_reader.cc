@@ -18,6 +18,11 @@ alignas(kBlockSizeBytes) constexpr std::array<std::byte, kMaxPageSizeBytes> kZer
 }  // namespace
 
 std::string describe_read_error(const ReadResult& result) {
+  if (result.is_mapping_error) {
+    return fmt::format("this process cannot map the grown pool or page table{}: {}",
+                       describe_attach_limits(result.system_errno),
+                       std::generic_category().message(result.system_errno));
+  }
   switch (result.code) {
     case ErrorCode::kNotFound:
     case ErrorCode::kOutOfRange:
@@ -63,6 +68,10 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
       result = read_stored_page(key, destination, mode);
       continue;
     }
+    if (!mapping_.try_access_frame(observed.get_frame().index)) [[unlikely]] {
+      result = find_mapping_error();
+      continue;
+    }
     FrameDescriptor& descriptor = shared_.descriptors[observed.get_frame().index];
     const Lsn lsn = descriptor.lsn.load();
     copy_shared_page(destination, mapping_.get_frame_data(observed.get_frame().index),
@@ -72,6 +81,15 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
       result = ReadResult{.version = lsn};
     }
   }
+}
+
+// Returns nothing if another attempt to map everything succeeds.
+std::optional<ReadResult> PageReader::find_mapping_error() {
+  const Status status = mapping_.check_access();
+  if (status) return std::nullopt;
+  return ReadResult{.code = status.error().code,
+                    .is_mapping_error = true,
+                    .system_errno = status.error().system_errno};
 }
 
 void PageReader::record_resident_read(PageKey key, FrameDescriptor& descriptor, ReadMode mode) {
@@ -97,6 +115,7 @@ std::optional<ReadResult> PageReader::read_stored_page(PageKey key, std::byte* d
   const std::optional<PageVersion> version = load_stored_version(key);
   if (!version) return std::nullopt;
   if (version->lsn == kUnwrittenLsn) {
+    if (!shared_.maps_all_nodes()) return find_mapping_error();
     std::fill_n(destination, page_size_bytes_, std::byte{0});
     if (mode != ReadMode::kMaintenance) slot_.hit_count.add_as_owner(1);
     return ReadResult{};
@@ -111,7 +130,8 @@ std::optional<ReadResult> PageReader::read_stored_page(PageKey key, std::byte* d
 }
 
 ReadResult PageReader::consume_fetch(Fetch& fetch, ReadMode mode) {
-  const ReadResult result{fetch.code, fetch.system_errno, fetch.version.lsn};
+  const ReadResult result{
+      .code = fetch.code, .system_errno = fetch.system_errno, .version = fetch.version.lsn};
   if (mode != ReadMode::kMaintenance) slot_.miss_count.add_as_owner(1);
   if (mode == ReadMode::kCached) sample_access(shared_, fetch.key);
   if (result.code == ErrorCode::kCorruption || result.code == ErrorCode::kIo) {
@@ -187,6 +207,10 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
       continue;
     }
     const FrameIndex frame_index = observed.get_frame().index;
+    if (!mapping_.try_access_frame(frame_index)) [[unlikely]] {
+      result = find_mapping_error();
+      continue;
+    }
     if (is_frame_reserved(shared_, frame_index, frames_per_extent_)) [[unlikely]] {
       result = pin_private_copy(key, *pin_index, page);
       continue;
@@ -212,6 +236,7 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, std::uint32_t
   const std::optional<PageVersion> version = load_stored_version(key);
   if (!version) return std::nullopt;
   if (version->lsn == kUnwrittenLsn) {
+    if (!shared_.maps_all_nodes()) return find_mapping_error();
     page = kZeroPage.data();
     slot_.hit_count.add_as_owner(1);
     return ReadResult{};

@@ -26,7 +26,8 @@ struct ReadResult {
 
   // kBusy, kNotFound (volume), kOutOfRange, kResourceExhausted (pins), or a Fetch::code.
   ErrorCode code = ErrorCode::kOk;
-  int system_errno = 0;  // Of a failed disk read.
+  bool is_mapping_error = false;  // Then `code` is that of PoolMapping::check_access().
+  int system_errno = 0;           // Of a failed disk read or mapping.
   Lsn version = kUnwrittenLsn;
 };
 
@@ -77,6 +78,7 @@ class PageReader {
                                                            ReadMode mode);
   [[nodiscard]] std::optional<ReadResult> pin_stored_page(PageKey key, std::uint32_t pin_index,
                                                           const std::byte*& page);
+  [[nodiscard]] std::optional<ReadResult> find_mapping_error();
   [[nodiscard]] ReadResult pin_private_copy(PageKey key, std::uint32_t pin_index,
                                             const std::byte*& page);
   [[nodiscard]] ReadResult consume_fetch(Fetch& fetch, ReadMode mode);

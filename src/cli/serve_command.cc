@@ -78,6 +78,7 @@ void add_pool_options(CLI::App& command, ServerOptions& options) {
   add_choice_option(command, "--huge-pages", options.huge_pages,
                     {{"auto", HugePagePolicy::kAuto},
                      {"require", HugePagePolicy::kRequire},
+                     {"hugetlb", HugePagePolicy::kHugetlb},
                      {"off", HugePagePolicy::kOff}},
                     "Use of huge pages for the pool");
   add_choice_option(

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/fixed_string.h"
 #include "base/page_key.h"
@@ -14,6 +16,8 @@ namespace pagepool {
 
 // The pool grows and shrinks by whole extents.
 inline constexpr std::uint64_t kExtentSizeBytes = 64 * kMiB;
+// Each chunk of the pool is one segment, with its own locks in the kernel.
+inline constexpr std::uint64_t kChunkSizeBytes = kGiB;
 inline constexpr std::uint64_t kMaxPoolSizeBytes = 4 * kTiB;
 // A page size is a power of two from 4 KiB to this.
 inline constexpr std::uint32_t kMaxPageSizeBytes = 32 * kKiB;
@@ -35,6 +39,19 @@ struct InstanceConfig {
   [[nodiscard]] std::uint32_t get_frame_count(std::uint32_t extent_count) const {
     return static_cast<std::uint32_t>(extent_count * extent_size_bytes / page_size_bytes);
   }
+  [[nodiscard]] std::uint64_t get_chunk_size_bytes() const {
+    return std::min(max_chunk_size_bytes, max_extent_count * extent_size_bytes);
+  }
+  [[nodiscard]] std::uint32_t get_extents_per_chunk() const {
+    return get_chunk_size_bytes() / extent_size_bytes;
+  }
+  [[nodiscard]] std::uint32_t get_chunk_count(std::uint32_t extent_count) const {
+    return divide_rounding_up(extent_count, get_extents_per_chunk());
+  }
+  // Returns the size of the chunks that contain the first `extent_count` extents.
+  [[nodiscard]] std::uint64_t get_pool_range_bytes(std::uint32_t extent_count) const {
+    return get_chunk_count(extent_count) * get_chunk_size_bytes();
+  }
   [[nodiscard]] std::uint32_t get_blocks_per_page() const {
     return page_size_bytes / kBlockSizeBytes;
   }
@@ -50,7 +67,10 @@ struct InstanceConfig {
 
   std::uint32_t min_extent_count = 1;
   std::uint32_t max_extent_count = 0;
-  std::int32_t pool_segment_id = -1;
+  std::uint64_t max_chunk_size_bytes = kChunkSizeBytes;  // A whole number of extents.
+  SegmentIdentity control_segment{};
+  std::optional<std::uint32_t> access_group_id;  // Its members may attach the segments.
+  bool has_strict_overcommit = false;            // vm.overcommit_memory was 2 at the start.
   PageBacking pool_backing = PageBacking::kTransparentHugePages;
   // Backing of the page table and the frame descriptors; never kHugetlb.
   PageBacking metadata_backing = PageBacking::kTransparentHugePages;

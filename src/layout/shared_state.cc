@@ -2,12 +2,18 @@
 
 #include "layout/fingerprint.h"
 #include "layout/region_allocator.h"
+#include "platform/memory_file.h"
 
 namespace pagepool {
 namespace {
 
-// Sets the arrays of `state` relative to its header, and returns the size of the segment.
-std::uint64_t assign_arrays(SharedState& state, const InstanceConfig& config) {
+struct LayoutSizes {
+  std::uint64_t segment_bytes;
+  std::uint64_t total_bytes;
+};
+
+// Sets the arrays of `state` relative to its header.
+LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   const std::uint32_t max_frame_count = config.get_frame_count(config.max_extent_count);
   RegionAllocator regions(reinterpret_cast<std::byte*>(state.header), sizeof(ControlHeader));
   regions.assign_array(state.slots, config.slot_capacity);
@@ -19,28 +25,34 @@ std::uint64_t assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.volume_name_hashes, config.volume_capacity);
   regions.assign_array(state.volume_name_buckets, divide_rounding_up(config.volume_capacity, 2));
   regions.assign_array(state.volumes, config.volume_capacity);
-  regions.assign_array(state.held_frames, config.slot_capacity);
   regions.assign_array(state.pin_groups, std::uint64_t{config.slot_capacity} * kPinGroupsPerSlot);
-  regions.assign_array(state.channels, config.channel_capacity);
   regions.assign_array(state.log_index, config.log_block_count);
   regions.assign_array(state.superseded_images, divide_rounding_up(config.log_block_count, 64));
   // The segments of the tail and the head are both partial, and must not share an element.
   regions.assign_array(state.log_segment_page_counts,
                        config.log_block_count / kLogSegmentBlockCount + 3);
-  regions.assign_array(state.next_nodes, config.page_table_node_capacity);
   regions.assign_array(state.frame_groups, divide_rounding_up(max_frame_count, kFramesPerGroup),
                        kHugePageSizeBytes);
   state.descriptors = {state.frame_groups, max_frame_count};
   state.probation_ring = {state.frame_groups, max_frame_count};
+  const std::uint64_t segment_bytes = regions.get_size();
+  regions.assign_array(state.held_frames, config.slot_capacity, kHugePageSizeBytes);
+  regions.assign_array(state.channels, config.channel_capacity, kHugePageSizeBytes);
+  regions.assign_array(state.next_nodes, config.page_table_node_capacity, kHugePageSizeBytes);
   regions.assign_array(state.nodes, config.page_table_node_capacity, kHugePageSizeBytes);
-  return regions.get_size();
+  return {segment_bytes, regions.get_size()};
 }
 
 }  // namespace
 
 std::uint64_t SharedState::compute_size(const InstanceConfig& config) {
   SharedState state;
-  return assign_arrays(state, config);
+  return assign_arrays(state, config).total_bytes;
+}
+
+std::uint64_t SharedState::compute_segment_size(const InstanceConfig& config) {
+  SharedState state;
+  return assign_arrays(state, config).segment_bytes;
 }
 
 SharedState SharedState::initialize(std::span<std::byte> memory, const InstanceConfig& config) {
@@ -71,6 +83,19 @@ std::span<std::byte> SharedState::get_descriptor_memory(FrameIndex first_index,
                     kHugePageSizeBytes);
   };
   return {get_boundary(first_index), get_boundary(end_index)};
+}
+
+std::span<std::byte> SharedState::get_table_memory(GrowingTable table) const {
+  const std::array<std::span<std::byte>, kGrowingTableCount> ranges = {
+      std::as_writable_bytes(held_frames), std::as_writable_bytes(channels),
+      std::as_writable_bytes(next_nodes), std::as_writable_bytes(nodes)};
+  return ranges[static_cast<std::size_t>(table)];
+}
+
+Status SharedState::extend_table(GrowingTable table, std::uint64_t size_bytes) const {
+  const int descriptor = table_descriptors[static_cast<std::size_t>(table)];
+  if (descriptor < 0) return {};
+  return extend_memory_file(descriptor, size_bytes, get_config().has_strict_overcommit);
 }
 
 }  // namespace pagepool

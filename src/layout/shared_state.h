@@ -7,6 +7,7 @@
 
 #include "layout/barrier_state.h"
 #include "layout/channel.h"
+#include "layout/chunk_table.h"
 #include "layout/frame_table.h"
 #include "layout/instance_config.h"
 #include "layout/log_state.h"
@@ -50,13 +51,23 @@ struct ControlHeader {
   AccessSampling sampling;
   std::array<ServiceWaiter, kServiceCount> service_waiters;
   VolumeOperationState volume_operation;
+  ChunkTable chunks;
   ResizeState resize;
   LogState log;
 };
 
-// This process's view of the control segment, which holds everything shared except the frames.
+// The arrays whose capacities are far beyond their usual use. Each is a memory file that ends after
+// the elements that were ever used; an access to another element raises SIGBUS.
+enum class GrowingTable : std::uint8_t { kHeldFrames, kChannels, kNextNodes, kNodes };
+inline constexpr std::size_t kGrowingTableCount = 4;
+using TableDescriptors = std::array<int, kGrowingTableCount>;
+
+// This process's view of the control segment and of the growing tables, whose addresses follow it.
+// They hold everything shared except the frames and the connections.
 struct SharedState {
   [[nodiscard]] static std::uint64_t compute_size(const InstanceConfig& config);
+  // Returns the size without the growing tables.
+  [[nodiscard]] static std::uint64_t compute_segment_size(const InstanceConfig& config);
   // Writes the header into `memory`, which is compute_size(config) zero bytes.
   [[nodiscard]] static SharedState initialize(std::span<std::byte> memory,
                                               const InstanceConfig& config);
@@ -74,6 +85,17 @@ struct SharedState {
   // beyond those of a pool of `first_index` frames.
   [[nodiscard]] std::span<std::byte> get_descriptor_memory(FrameIndex first_index,
                                                            FrameIndex end_index) const;
+
+  [[nodiscard]] std::span<std::byte> get_table_memory(GrowingTable table) const;
+  // Makes the first `size_bytes` of `table` usable in every process.
+  Status extend_table(GrowingTable table, std::uint64_t size_bytes) const;
+  // False, from then on, in an attached process whose `nodes` the page table has outgrown. The
+  // pages of other nodes appear unwritten to it. A node enters its tree before `last_populated`
+  // counts it.
+  [[nodiscard]] bool maps_all_nodes() const {
+    return nodes.size() == next_nodes.size() ||
+           header->node_supply.last_populated.load() + 1 < nodes.size();
+  }
 
   ControlHeader* header = nullptr;
   std::span<ProcessSlot> slots;
@@ -95,6 +117,8 @@ struct SharedState {
   FrameArray<&FrameGroup::probation_ring> probation_ring;
   std::span<Atomic<NodeIndex>> next_nodes;  // By node index: its successor in NodeSupply.
   std::span<PageTableNode> nodes;
+  // -1 in a process that extends no table, and for a table that is not in a file.
+  TableDescriptors table_descriptors{-1, -1, -1, -1};
 };
 
 }  // namespace pagepool

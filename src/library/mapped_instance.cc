@@ -22,21 +22,31 @@ Result<std::shared_ptr<MappedInstance>> MappedInstance::map_instance(AttachGrant
   std::weak_ptr<MappedInstance>& entry = table.instances[grant.reply.control_segment_id];
   if (auto instance = entry.lock(); instance && !instance->has_lost_descriptors()) return instance;
 
-  PAGEPOOL_ASSIGN(SharedSegment control, SharedSegment::attach(grant.reply.control_segment_id));
-  PAGEPOOL_ASSIGN(const SharedState state, SharedState::open(control.get_range()));
-  PAGEPOOL_ASSIGN(SharedSegment pool, SharedSegment::attach(state.get_config().pool_segment_id));
-  auto instance = std::make_shared<MappedInstance>(std::move(control), std::move(pool), state,
+  TableDescriptors tables;
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    tables[index] = grant.descriptors[kFirstTableDescriptorIndex + index].get();
+  }
+  PAGEPOOL_ASSIGN(
+      ControlMemory control,
+      ControlMemory::attach(grant.reply.control_segment_id, tables, /*is_attached_process=*/true));
+  grant.descriptors.resize(kFirstTableDescriptorIndex);
+  const InstanceConfig& config = control.get_state().get_config();
+  const CommittedSize size = control.get_state().header->barrier.committed.load();
+  PAGEPOOL_ASSIGN(AddressRange pool, AddressRange::reserve_between(
+                                         config.get_pool_range_bytes(size.extent_count),
+                                         config.get_pool_range_bytes(config.max_extent_count)));
+  auto instance = std::make_shared<MappedInstance>(std::move(control), std::move(pool),
                                                    std::move(grant.descriptors));
   entry = instance;
   return instance;
 }
 
-MappedInstance::MappedInstance(SharedSegment control, SharedSegment pool, const SharedState& state,
+MappedInstance::MappedInstance(ControlMemory control, AddressRange pool,
                                std::vector<FileDescriptor> descriptors)
-    : shared(state),
-      control_segment(std::move(control)),
-      pool_segment(std::move(pool)),
-      mapping(shared, pool_segment.get_range(), /*may_unmap=*/true),
+    : shared(control.get_state()),
+      control_memory(std::move(control)),
+      pool_addresses(std::move(pool)),
+      mapping(shared, pool_addresses.get_range(), Role::kAttached),
       files{File(std::move(descriptors[kLogDescriptorIndex]), "log"),
             File(std::move(descriptors[kVolumeDirectoryDescriptorIndex]), "volumes")},
       service_events(std::move(descriptors)),
@@ -49,8 +59,8 @@ bool MappedInstance::has_lost_descriptors() const {
 
 MappedInstance::~MappedInstance() {
   if (process.is_current()) return;
-  control_segment.abandon();
-  pool_segment.abandon();
+  control_memory.abandon();
+  pool_addresses.abandon();
 }
 
 }  // namespace pagepool::library

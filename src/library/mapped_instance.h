@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "access/page_files.h"
-#include "layout/shared_state.h"
+#include "layout/control_memory.h"
 #include "library/attach_exchange.h"
 #include "library/process_local.h"
 #include "registry/pool_mapping.h"
@@ -18,8 +18,7 @@ struct MappedInstance {
   // Returns this process's mapping of the instance that sent `grant`, and creates it if necessary.
   static Result<std::shared_ptr<MappedInstance>> map_instance(AttachGrant grant);
 
-  MappedInstance(SharedSegment control, SharedSegment pool, const SharedState& state,
-                 std::vector<FileDescriptor> descriptors);
+  MappedInstance(ControlMemory control, AddressRange pool, std::vector<FileDescriptor> descriptors);
   ~MappedInstance();
 
   // Whether a descriptor is known to have been closed by the application.
@@ -27,8 +26,8 @@ struct MappedInstance {
 
   SharedState shared;
   ProcessIdentity process;
-  SharedSegment control_segment;
-  SharedSegment pool_segment;
+  ControlMemory control_memory;
+  AddressRange pool_addresses;
   PoolMapping mapping;
   PageFiles files;
   std::vector<FileDescriptor> service_events;  // Starts with one element per ServiceId.

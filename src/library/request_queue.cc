@@ -112,6 +112,14 @@ void RequestQueue::submit_write(Session& session) {
          is_conditional ? std::min(page.version, kAnyVersion - 1) : kAnyVersion});
   }
   last_submit_status_ = session.submit_write(page_writes_);
+  if (last_submit_status_ == SubmitStatus::kNoFrames) {
+    const Status status = session.get_participant().get_mapping().check_access();
+    if (!status && session.is_server_alive()) {
+      return finish_request(
+          unsubmitted_write_, request,
+          make_error(status.error().code, "{}; nothing was written", status.error().message));
+    }
+  }
   if (last_submit_status_ != SubmitStatus::kSubmitted) return;
   submitted_writes_.splice(submitted_writes_.end(), unsubmitted_write_);
 }

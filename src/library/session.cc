@@ -40,7 +40,7 @@ Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, D
   PAGEPOOL_TRY(socket.enable_guard());
   const auto add_context = [&](const Error& error) {
     // The segments of a server that stopped after its reply no longer exist.
-    const bool has_stopped = error.system_errno == EINVAL || error.system_errno == EIDRM;
+    const bool has_stopped = error.system_errno == EIDRM;
     return make_error(has_stopped ? ErrorCode::kUnavailable : error.code, "cannot attach to {}: {}",
                       socket_path, error.message);
   };
@@ -55,6 +55,8 @@ Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, D
     return add_context(
         {ErrorCode::kPermissionDenied, "the process is not in the server's PID namespace"});
   }
+  if (const Status status = (*instance)->mapping.check_access(); !status)
+    return add_context(status.error());
   return std::make_unique<Session>(socket_path, std::move(socket), std::move(*instance), reply);
 }
 

@@ -5,15 +5,17 @@
 #include <sys/shm.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
+#include <sstream>
+#include <tuple>
+
+#include "platform/kernel_files.h"
 
 namespace pagepool {
 namespace {
 
-// hugetlb mappings share page tables between processes only in aligned 1 GiB ranges.
-constexpr std::uint64_t kAttachAlignmentBytes = kGiB;
 constexpr int kCollapseAttemptCount = 3;
-constexpr int kReservationFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 Status advise_memory(std::span<std::byte> range, int advice, const char* operation) {
   if (::madvise(range.data(), range.size(), advice) == 0) return {};
@@ -36,65 +38,151 @@ bool collapse_huge_pages(std::span<std::byte> range) {
   return false;
 }
 
+// shmat() cannot create an inaccessible mapping, so after mlockall(MCL_FUTURE) it would allocate
+// the whole segment. While this object exists, new mappings are only locked as they are touched.
+class ScopedLockOnFault {
+ public:
+  // Replaces the reserved page at `probe_address`.
+  explicit ScopedLockOnFault(std::byte* probe_address) {
+    const int pid = ::getpid();
+    while (owner_pid.exchange(pid) == pid) ::usleep(1);
+    // No system call returns the flags of mlockall(), but they decide whether a new page is
+    // resident.
+    unsigned char residency = 0;
+    is_changed_ = ::mmap(probe_address, 1, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1,
+                         0) != MAP_FAILED &&
+                  ::mincore(probe_address, 1, &residency) == 0 && (residency & 1) != 0 &&
+                  ::mlockall(MCL_FUTURE | MCL_ONFAULT) == 0;
+  }
+  ScopedLockOnFault(const ScopedLockOnFault&) = delete;
+  ScopedLockOnFault& operator=(const ScopedLockOnFault&) = delete;
+  ~ScopedLockOnFault() {
+    if (is_changed_) ::mlockall(MCL_FUTURE);
+    owner_pid.store(0);
+  }
+
+ private:
+  // A lock between threads that, unlike a mutex, is free in a child of fork().
+  static inline std::atomic<int> owner_pid;
+  bool is_changed_;
+};
+
+Failure make_attach_error(int system_errno, int segment_id) {
+  if (system_errno == EINVAL) system_errno = EIDRM;
+  if (system_errno == EAGAIN) system_errno = ENOMEM;
+  return make_system_error(system_errno, "cannot attach shared memory segment {}{}", segment_id,
+                           describe_attach_limits(system_errno));
+}
+
+// A larger segment would replace the mappings after `range`.
+Status attach_verified_segment(SegmentIdentity segment, std::span<std::byte> range) {
+  PAGEPOOL_ASSIGN(const SegmentInfo actual, query_segment(segment.id));
+  if (actual.identity != segment || actual.size_bytes != range.size()) {
+    return make_attach_error(EIDRM, segment.id);
+  }
+  if (::shmat(segment.id, range.data(), SHM_REMAP) == range.data()) return {};
+  return make_attach_error(errno, segment.id);
+}
+
+Status grant_group_access(int segment_id, std::uint32_t group_id) {
+  shmid_ds attributes{};
+  if (::shmctl(segment_id, IPC_STAT, &attributes) == 0) {
+    attributes.shm_perm.gid = group_id;
+    attributes.shm_perm.mode = 0660;
+    if (::shmctl(segment_id, IPC_SET, &attributes) == 0) return {};
+  }
+  return make_system_error(errno, "cannot give group {} access to segment {}", group_id,
+                           segment_id);
+}
+
 }  // namespace
 
-Result<SharedSegment> SharedSegment::create(std::uint64_t size_bytes, PageBacking backing) {
+Result<SegmentIdentity> create_segment(std::span<std::byte> range, PageBacking backing,
+                                       std::optional<std::uint32_t> group_id) {
   const int huge_page_flags =
       backing == PageBacking::kHugetlb ? SHM_HUGETLB | HUGETLB_FLAG_ENCODE_2MB : 0;
-  const int segment_id = ::shmget(IPC_PRIVATE, round_up(size_bytes, kHugePageSizeBytes),
-                                  IPC_CREAT | SHM_NORESERVE | huge_page_flags | 0600);
-  if (segment_id < 0) {
+  const SegmentIdentity segment{
+      ::shmget(IPC_PRIVATE, range.size(), IPC_CREAT | SHM_NORESERVE | huge_page_flags | 0600),
+      ::getpid()};
+  if (segment.id < 0) {
     return make_system_error(errno,
-                             "cannot reserve {} of shared memory (limits: kernel.shmmax, "
-                             "kernel.shmall, kernel.shmmni, vm.overcommit_memory)",
-                             format_size(size_bytes));
+                             "cannot create a shared memory segment of {} (limits: kernel.shmmax, "
+                             "kernel.shmall, kernel.shmmni, CommitLimit)",
+                             format_size(range.size()));
   }
-  Result<SharedSegment> segment = attach(segment_id);
-  ::shmctl(segment_id, IPC_RMID, nullptr);
+  const Status status = attach_segments({&segment, 1}, range);
+  ::shmctl(segment.id, IPC_RMID, nullptr);
+  PAGEPOOL_TRY(status);
+  if (group_id) PAGEPOOL_TRY(grant_group_access(segment.id, *group_id));
   return segment;
+}
+
+Status attach_segments(std::span<const SegmentIdentity> segments, std::span<std::byte> range) {
+  const std::size_t segment_bytes = range.size() / segments.size();
+  Status status;
+  {
+    const ScopedLockOnFault lock_on_fault(range.data());
+    for (std::size_t index = 0; status && index < segments.size(); ++index) {
+      status = attach_verified_segment(segments[index],
+                                       range.subspan(index * segment_bytes, segment_bytes));
+    }
+  }
+  // The entries of a locked range cannot be dropped, and it counts against RLIMIT_MEMLOCK.
+  ::munlock(range.data(), range.size());
+  if (status) status = exclude_from_copies(range);
+  if (!status && !unmap_memory(range)) std::ignore = set_memory_access(range, false);
+  return status;
+}
+
+Result<SegmentInfo> query_segment(int segment_id) {
+  shmid_ds attributes{};
+  if (::shmctl(segment_id, IPC_STAT, &attributes) != 0) return make_attach_error(errno, segment_id);
+  return SegmentInfo{{segment_id, attributes.shm_cpid}, attributes.shm_segsz};
+}
+
+Status lock_segment(SegmentIdentity segment) {
+  if (::shmctl(segment.id, SHM_LOCK, nullptr) == 0) return {};
+  return make_system_error(errno, "cannot lock shared memory segment {}", segment.id);
+}
+
+std::vector<SegmentUsage> list_segment_usage() {
+  std::istringstream lines(read_optional_file("/proc/sysvipc/shm"));
+  std::vector<SegmentUsage> segments;
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream fields(line);
+    SegmentUsage usage{};
+    std::string ignored;
+    // The columns are key, shmid, perms, size, cpid, nine others, rss and swap.
+    fields >> ignored >> usage.identity.id >> ignored >> ignored >> usage.identity.creator_pid;
+    for (int column = 0; column < 9; ++column) fields >> ignored;
+    if (fields >> usage.resident_bytes >> usage.swapped_bytes) segments.push_back(usage);
+  }
+  return segments;
+}
+
+SegmentUsage sum_segment_usage() {
+  shm_info totals{};
+  ::shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&totals));
+  return {{}, totals.shm_rss * ::getpagesize(), totals.shm_swp * ::getpagesize()};
+}
+
+Result<SharedSegment> SharedSegment::create(std::uint64_t size_bytes, PageBacking backing) {
+  PAGEPOOL_ASSIGN(AddressRange addresses, AddressRange::reserve(size_bytes));
+  const std::span<std::byte> range = addresses.get_range();
+  PAGEPOOL_ASSIGN(const SegmentIdentity segment, create_segment(range, backing));
+  return SharedSegment(segment.id, std::move(addresses), range.size());
 }
 
 Result<SharedSegment> SharedSegment::attach(int segment_id) {
-  shmid_ds attributes{};
-  if (::shmctl(segment_id, IPC_STAT, &attributes) != 0) {
-    return make_system_error(errno, "cannot access shared memory segment {}", segment_id);
-  }
-  const std::size_t size_bytes = attributes.shm_segsz;
-  const std::size_t reserved_bytes = size_bytes + kAttachAlignmentBytes;
-  auto* reservation =
-      static_cast<std::byte*>(::mmap(nullptr, reserved_bytes, PROT_NONE, kReservationFlags, -1, 0));
-  if (reservation == MAP_FAILED) {
-    return make_system_error(errno, "cannot reserve {} of addresses", format_size(size_bytes));
-  }
-  const auto reservation_address = reinterpret_cast<std::uintptr_t>(reservation);
-  const std::size_t padding_bytes =
-      round_up(reservation_address, kAttachAlignmentBytes) - reservation_address;
-  std::byte* base_address = reservation + padding_bytes;
-  if (::shmat(segment_id, base_address, SHM_REMAP) != base_address) {
-    const int attach_errno = errno;
-    ::munmap(reservation, reserved_bytes);
-    return make_system_error(attach_errno, "cannot attach shared memory segment {}", segment_id);
-  }
-  if (padding_bytes != 0) ::munmap(reservation, padding_bytes);
-  ::munmap(base_address + size_bytes, kAttachAlignmentBytes - padding_bytes);
-  SharedSegment segment(segment_id, {base_address, size_bytes});
-  PAGEPOOL_TRY(advise_memory(segment.range_, MADV_DONTDUMP, "exclude from core dumps"));
-  PAGEPOOL_TRY(advise_memory(segment.range_, MADV_DONTFORK, "exclude from fork"));
-  return segment;
+  PAGEPOOL_ASSIGN(const SegmentInfo segment, query_segment(segment_id));
+  return attach(segment);
 }
 
-SharedSegment::~SharedSegment() {
-  if (!range_.empty()) ::munmap(range_.data(), range_.size());
-}
-
-Status SharedSegment::grant_group_access(std::uint32_t group_id) const {
-  shmid_ds attributes{};
-  if (::shmctl(id_, IPC_STAT, &attributes) == 0) {
-    attributes.shm_perm.gid = group_id;
-    attributes.shm_perm.mode = 0660;
-    if (::shmctl(id_, IPC_SET, &attributes) == 0) return {};
-  }
-  return make_system_error(errno, "cannot give group {} access to segment {}", group_id, id_);
+Result<SharedSegment> SharedSegment::attach(const SegmentInfo& segment) {
+  PAGEPOOL_ASSIGN(AddressRange addresses, AddressRange::reserve(segment.size_bytes));
+  PAGEPOOL_TRY(
+      attach_segments({&segment.identity, 1}, addresses.get_range().first(segment.size_bytes)));
+  return SharedSegment(segment.identity.id, std::move(addresses), segment.size_bytes);
 }
 
 Status request_huge_pages(std::span<std::byte> range) {
@@ -131,39 +219,6 @@ Status set_memory_access(std::span<std::byte> range, bool is_accessible) {
   if (::mprotect(range.data(), range.size(), protection) == 0) return {};
   return make_system_error(errno, "cannot change the access to {} of shared memory",
                            format_size(range.size()));
-}
-
-Status unmap_segment_range(std::span<std::byte> range) {
-  if (::mmap(range.data(), range.size(), PROT_NONE, kReservationFlags | MAP_FIXED, -1, 0) ==
-      MAP_FAILED) {
-    // After mlockall(MCL_FUTURE), even a reservation counts against RLIMIT_MEMLOCK.
-    return set_memory_access(range, /*is_accessible=*/false);
-  }
-  return advise_memory(range, MADV_DONTFORK, "exclude from fork");
-}
-
-// shmat() has no offset, and attaching the whole segment again would drop its page table entries.
-// So a duplicate of the previous page is extended into `range`, and that part is moved into place.
-Status remap_segment_range(std::span<std::byte> range) {
-  const std::size_t page_bytes = ::getpagesize();
-  auto* duplicate = static_cast<std::byte*>(
-      ::mremap(range.data() - page_bytes, 0, 2 * page_bytes, MREMAP_MAYMOVE));
-  // After mlockall(), the move would populate `range`, which a rollback may have released.
-  const bool is_moved = duplicate != MAP_FAILED && ::munlock(duplicate, 2 * page_bytes) == 0 &&
-                        ::mremap(duplicate + page_bytes, page_bytes, range.size(),
-                                 MREMAP_MAYMOVE | MREMAP_FIXED, range.data()) != MAP_FAILED;
-  const int move_errno = errno;
-  if (duplicate != MAP_FAILED) ::munmap(duplicate, is_moved ? page_bytes : 2 * page_bytes);
-  if (is_moved) return {};
-  if (range.size() <= kHugePageSizeBytes) {
-    return make_system_error(move_errno,
-                             "cannot map {} of shared memory (limits: vm.max_map_count, ulimit -v)",
-                             format_size(range.size()));
-  }
-  // The kernel checks RLIMIT_AS before it removes the reservation, so a smaller move may fit.
-  const std::size_t half_bytes = round_up(range.size() / 2, kHugePageSizeBytes);
-  PAGEPOOL_TRY(remap_segment_range(range.first(half_bytes)));
-  return remap_segment_range(range.subspan(half_bytes));
 }
 
 }  // namespace pagepool

@@ -11,6 +11,7 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <csignal>
 #include <tuple>
 
 namespace pagepool {
@@ -80,5 +81,7 @@ void drain_wake_descriptor(int descriptor) {
   std::array<char, PIPE_BUF> signals;
   std::ignore = ::read(descriptor, signals.data(), signals.size());
 }
+
+void wake_parent_process() { ::kill(::getppid(), SIGCHLD); }
 
 }  // namespace pagepool

@@ -33,4 +33,7 @@ void signal_wake_descriptor(int descriptor);
 // Consumes the pending signals. A pipe holds at least 512 and drops those that do not fit.
 void drain_wake_descriptor(int descriptor);
 
+// Sends SIGCHLD to the parent, which makes the supervisor run an iteration of its event loop.
+void wake_parent_process();
+
 }  // namespace pagepool

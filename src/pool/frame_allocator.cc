@@ -35,6 +35,9 @@ std::uint32_t get_eviction_stamp(std::uint64_t probation_cursor, FrameIndex fram
 
 std::optional<FrameReference> FrameAllocator::allocate_frame(PageEntry current_entry) {
   const FrameIndex frame_count = state_.allocation_limit.load();
+  const FrameIndex replaced_index =
+      current_entry.is_resident() ? current_entry.get_frame().index : 0;
+  if (!holder_.try_access_frames(std::max(frame_count - 1, replaced_index))) return std::nullopt;
   std::uint8_t usage_count = 0;
   if (current_entry.is_resident()) {  // A new version of a cached page counts as a hit.
     const FrameDescriptor& replaced = shared_.descriptors[current_entry.get_frame().index];
@@ -105,7 +108,7 @@ std::optional<FrameReference> FrameAllocator::claim_frame_if_free(FrameIndex ind
 
 std::optional<FrameReference> FrameAllocator::claim_free_frame(FrameIndex frame_count) {
   for (std::uint32_t attempt = 0; attempt < kMaxFreeHintCount; ++attempt) {
-    const std::optional<FrameIndex> index = take_free_frame_hint(shared_);
+    const std::optional<FrameIndex> index = take_free_frame_hint(shared_, frame_count);
     if (!index) break;
     if (*index >= frame_count) continue;
     if (const auto frame = claim_frame_if_free(*index)) return frame;

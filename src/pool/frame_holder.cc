@@ -61,6 +61,8 @@ std::optional<FrameReference> FrameHolder::claim_frame(FrameIndex index,
   if (observed.state != FrameState::kFree && observed.state != FrameState::kResident) {
     return std::nullopt;
   }
+  // After the load of the status, so that this covers the entry that must be unlinked.
+  if (!shared_.maps_all_nodes()) return std::nullopt;
   const std::optional<FrameReference> frame = hold_frame(index, observed);
   if (!frame) return std::nullopt;
   PAGEPOOL_FAILPOINT("pool.after_claim");

@@ -16,6 +16,11 @@ class FrameHolder {
  public:
   explicit FrameHolder(Participant& participant);
 
+  // Returns false if this process cannot map the frames up to `last_index`, or the page table.
+  [[nodiscard]] bool try_access_frames(FrameIndex last_index) {
+    return mapping_.try_access_frame(last_index) && shared_.maps_all_nodes();
+  }
+
   // Takes a free or resident frame for overwriting, and evicts its page with `eviction_stamp`.
   // Fails if the frame is held, retired or pinned.
   [[nodiscard]] std::optional<FrameReference> claim_frame(FrameIndex index,

@@ -8,11 +8,11 @@ namespace {
 // Bounds the latency of one allocation; the next one continues the scan.
 constexpr FrameIndex kMaxScannedFrameCount = 4096;
 
-std::optional<FrameIndex> scan_for_free_frame(const SharedState& shared) {
+std::optional<FrameIndex> scan_for_free_frame(const SharedState& shared, FrameIndex frame_count) {
   AllocatorState& allocator = shared.header->allocator;
   while (true) {
     const FrameIndex first_position = allocator.free_scan_index.load();
-    const FrameIndex frame_count = allocator.allocation_limit.load();
+    if (allocator.allocation_limit.load() != frame_count) return std::nullopt;
     const FrameIndex end_position = std::min(frame_count, first_position + kMaxScannedFrameCount);
     if (first_position >= end_position) return std::nullopt;
     std::optional<FrameIndex> free_index;
@@ -49,7 +49,7 @@ void free_frame(const SharedState& shared, FrameReference frame, FrameState expe
   allocator.free_push_count.compare_and_swap(push_count, push_count + 1);
 }
 
-std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared) {
+std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared, FrameIndex frame_count) {
   AllocatorState& allocator = shared.header->allocator;
   while (true) {
     const std::uint64_t pop_count = allocator.free_pop_count.load();
@@ -57,7 +57,7 @@ std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared) {
     const FrameIndex index = shared.free_ring[pop_count % shared.free_ring.size()].load();
     if (allocator.free_pop_count.compare_and_swap(pop_count, pop_count + 1)) return index;
   }
-  return scan_for_free_frame(shared);
+  return scan_for_free_frame(shared, frame_count);
 }
 
 void initialize_frames(const SharedState& shared, FrameIndex first_index, FrameIndex end_index,

@@ -27,8 +27,9 @@ void free_frame(const SharedState& shared, FrameReference frame, FrameState expe
 
 // Returns a frame that is probably free. A kill or a concurrent free_frame() can lose a hint. Each
 // eviction advances the clock hand or the probation tail, and either finds that frame within one
-// turn.
-[[nodiscard]] std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared);
+// turn. `frame_count` is the caller's value of the allocation limit; no later descriptor is read.
+[[nodiscard]] std::optional<FrameIndex> take_free_frame_hint(const SharedState& shared,
+                                                             FrameIndex frame_count);
 
 // Makes frames [first_index, end_index) free and empty, at the start or in a grow. They must be at
 // or above the allocation limit. `seed` must differ for each grow: it selects their first

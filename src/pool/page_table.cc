@@ -4,6 +4,22 @@
 
 namespace pagepool {
 
+namespace {
+
+// Adds one huge page after the first `populated_bytes` of the nodes.
+Status add_node_memory(const SharedState& shared, std::uint64_t populated_bytes) {
+  const std::uint64_t size_bytes = populated_bytes + kHugePageSizeBytes;
+  PAGEPOOL_TRY(shared.extend_table(GrowingTable::kNextNodes,
+                                   size_bytes / sizeof(PageTableNode) * sizeof(NodeIndex)));
+  PAGEPOOL_TRY(shared.extend_table(GrowingTable::kNodes, size_bytes));
+  std::byte* huge_page = reinterpret_cast<std::byte*>(shared.nodes.data()) + populated_bytes;
+  PAGEPOOL_TRY(
+      populate_memory({huge_page, kHugePageSizeBytes}, shared.get_config().metadata_backing));
+  return {};
+}
+
+}  // namespace
+
 void PageTable::allocate_node(Atomic<NodeIndex>& link, int level) {
   NodeSupply& supply = shared_.header->node_supply;
   NodeQueue& queue = supply.queues[level];
@@ -18,12 +34,9 @@ void PageTable::allocate_node(Atomic<NodeIndex>& link, int level) {
   if (index >= shared_.nodes.size()) return;
   const std::uint64_t populated_bytes =
       index == 1 ? 0 : round_up(index * sizeof(PageTableNode), kHugePageSizeBytes);
-  if ((index + 1) * sizeof(PageTableNode) > populated_bytes) {
-    std::byte* huge_page = reinterpret_cast<std::byte*>(shared_.nodes.data()) + populated_bytes;
-    if (!populate_memory({huge_page, kHugePageSizeBytes}, shared_.get_config().metadata_backing)) {
-      return;
-    }
-  }
+  if ((index + 1) * sizeof(PageTableNode) > populated_bytes &&
+      !add_node_memory(shared_, populated_bytes))
+    return;
   move_node(shared_, supply.allocation, link, index, supply.last_populated, index);
 }
 

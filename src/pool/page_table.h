@@ -68,6 +68,11 @@ class PageTable {
   [[nodiscard]] PageVersion load_version(PageKey key) const;
 
  private:
+  // False for index 0 too, which wraps around. See SharedState::maps_all_nodes().
+  [[nodiscard]] bool is_mapped_node(NodeIndex index) const {
+    return index - 1 < shared_.nodes.size() - 1;
+  }
+
   template <typename FollowLink>
   [[nodiscard]] PageRecord walk_tree(PageKey key, FollowLink follow_link) const {
     constexpr std::uint32_t kBranchMask = (1U << kBranchBitCount) - 1;
@@ -76,11 +81,11 @@ class PageTable {
     VolumeSlot& volume = shared_.volumes[get_volume_index(key.volume_id)];
     NodeIndex index = follow_link(volume.roots[leaf_number >> 2 * kBranchBitCount], 2);
     for (const int level : {1, 0}) {
-      if (index == 0) return {};
+      if (!is_mapped_node(index)) return {};
       const std::uint32_t child_index = leaf_number >> level * kBranchBitCount & kBranchMask;
       index = follow_link(shared_.nodes[index].branch.children[child_index], level);
     }
-    if (index == 0) return {};
+    if (!is_mapped_node(index)) return {};
     PageTableLeaf& leaf = shared_.nodes[index].leaf;
     const std::uint32_t page_index = key.page_number % kPagesPerLeaf;
     return {&leaf.entries[page_index], &leaf.checksums[page_index]};

@@ -1,8 +1,10 @@
 #include "registry/pool_mapping.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "platform/clock.h"
@@ -15,47 +17,88 @@ constexpr std::uint32_t kMaxUnmapExtentCount = 8;
 // With hugetlb, a call drops shared page tables of 1 GiB each, and mostly costs its one TLB flush.
 constexpr std::uint64_t kHugetlbUnmapBytes = 8 * kGiB;
 
+Failure make_address_error(const char* name, std::uint64_t reserved_bytes) {
+  return make_system_error(
+      ENOMEM,
+      "the {} has outgrown the {} of addresses that this process could reserve for it "
+      "(limits: ulimit -v, Valgrind); raise the limit, detach every handle and attach again",
+      name, format_size(reserved_bytes));
+}
+
 }  // namespace
 
-PoolMapping::PoolMapping(const SharedState& shared, std::span<std::byte> range, bool may_unmap)
-    : barrier_(shared.header->barrier),
-      allocator_(shared.header->allocator),
-      backing_(shared.get_config().pool_backing),
-      unmaps_inaccessible_extents_(may_unmap && can_remap_segment(backing_)),
+PoolMapping::PoolMapping(const SharedState& shared, std::span<std::byte> range, Role role)
+    : shared_(shared),
+      config_(shared.get_config()),
+      role_(role),
       range_(range),
-      extent_size_bytes_(shared.get_config().extent_size_bytes),
-      page_size_bytes_(shared.get_config().page_size_bytes),
-      accessible_bytes_(shared.get_config().max_extent_count * extent_size_bytes_) {
-  // remap_segment_range() needs a mapped prefix, and no pool is smaller than one extent.
-  set_accessible_extent_count(unmaps_inaccessible_extents_ ? 1 : 0);
+      extent_size_bytes_(config_.extent_size_bytes),
+      page_size_bytes_(config_.page_size_bytes) {
+  std::ignore = set_descriptor_access(0, config_.max_extent_count, false);
 }
 
 void PoolMapping::apply_barrier(bool waits_for_commit) {
   // The sizes are loaded under the mutex, so a thread never applies an older one than another did.
   const std::lock_guard lock(mutex_);
-  const Barrier barrier = barrier_.current.load();
+  const Barrier barrier = shared_.header->barrier.current.load();
   std::uint32_t extent_count = barrier.extent_count;
   if (waits_for_commit) {
-    extent_count = std::max<std::uint32_t>(extent_count, barrier_.committed.load().extent_count);
+    // A grow can commit while this thread is stopped. Either the load below observes that, or a
+    // thread that meets one of the grow's frames observes this store.
+    accessible_frame_count_ =
+        config_.get_frame_count(std::min(extent_count, accessible_extent_count_));
+    extent_count = std::max<std::uint32_t>(extent_count,
+                                           shared_.header->barrier.committed.load().extent_count);
   }
-  set_accessible_extent_count(extent_count);
+  // An access to a frame that this could not map tries again, and reports the failure.
+  std::ignore = set_accessible_extent_count(extent_count);
   // After a rollback, extents whose entries were dropped are in use again.
-  if (barrier.kind == BarrierKind::kNone && touched_extent_count_ < barrier.extent_count) {
-    touched_extent_count_ = barrier.extent_count;
+  if (barrier.kind == BarrierKind::kNone) {
+    touched_extent_count_ =
+        std::max(touched_extent_count_.load(),
+                 std::min<std::uint32_t>(barrier.extent_count, accessible_extent_count_));
   }
 }
 
-void PoolMapping::extend_access(std::uint32_t extent_count) {
+Status PoolMapping::extend_access(std::uint32_t extent_count) {
   const std::lock_guard lock(mutex_);
-  set_accessible_extent_count(std::max(extent_count, get_accessible_extent_count()));
+  return set_accessible_extent_count(std::max(extent_count, accessible_extent_count_));
+}
+
+bool PoolMapping::extend_to_frame(FrameIndex index, bool may_fail) {
+  const Status status = extend_access(index / config_.get_frame_count(1) + 1);
+  PAGEPOOL_CHECK(status || may_fail, "{}", status.error().message);
+  return status.has_value();
+}
+
+Status PoolMapping::check_access() {
+  if (!shared_.maps_all_nodes())
+    return make_address_error("page table", shared_.nodes.size_bytes());
+  while (true) {
+    const CommittedSize size = shared_.header->barrier.committed.load();
+    Status status = extend_access(size.extent_count);
+    // A shrink does not wait for a process that has not joined, and may have removed a chunk.
+    if (status || shared_.header->barrier.committed.load() == size) return status;
+  }
+}
+
+Status PoolMapping::attach_chunks(std::uint32_t extent_count) {
+  const std::lock_guard lock(mutex_);
+  return attach_missing_chunks(extent_count);
+}
+
+void PoolMapping::detach_inaccessible_chunks() {
+  const std::lock_guard lock(mutex_);
+  detach_chunks_beyond(accessible_extent_count_);
 }
 
 void PoolMapping::unmap_drained_extents() {
   const std::lock_guard lock(mutex_);
   const std::uint64_t retained_extent_count =
-      std::uint64_t{allocator_.allocation_limit.load()} * page_size_bytes_ / extent_size_bytes_;
+      std::uint64_t{shared_.header->allocator.allocation_limit.load()} * page_size_bytes_ /
+      extent_size_bytes_;
   const std::uint64_t alignment =
-      backing_ == PageBacking::kHugetlb ? kHugetlbUnmapBytes / extent_size_bytes_ : 1;
+      config_.pool_backing == PageBacking::kHugetlb ? kHugetlbUnmapBytes / extent_size_bytes_ : 1;
   TimePoint call_time = get_time();
   const TimePoint deadline = call_time + kUnmapSlice;
   // Each call interrupts other CPUs, so the calls grow while they find few entries.
@@ -71,27 +114,66 @@ void PoolMapping::unmap_drained_extents() {
     const TimePoint now = get_time();
     const Duration duration = now - std::exchange(call_time, now);
     if (now + duration / 2 >= deadline) break;
-    if (now + 2 * duration <= deadline && backing_ != PageBacking::kSmallPages)
+    if (now + 2 * duration <= deadline && config_.pool_backing != PageBacking::kSmallPages)
       call_extent_count *= 2;
   }
 }
 
-void PoolMapping::set_accessible_extent_count(std::uint32_t extent_count) {
-  const std::uint32_t old_extent_count = get_accessible_extent_count();
-  if (extent_count == old_extent_count) return;
-  const auto [first_extent, end_extent] = std::minmax(old_extent_count, extent_count);
-  const std::span<std::byte> range = get_extents(first_extent, end_extent);
-  const bool is_grow = extent_count > old_extent_count;
-  Status status;
-  if (unmaps_inaccessible_extents_) {
-    status = is_grow ? remap_segment_range(range) : unmap_segment_range(range);
-  } else {
-    status = set_memory_access(range, is_grow);
+std::span<std::byte> PoolMapping::get_chunks(std::uint32_t first_index,
+                                             std::uint32_t end_index) const {
+  const std::uint32_t extents_per_chunk = config_.get_extents_per_chunk();
+  return get_extents(first_index * extents_per_chunk, end_index * extents_per_chunk);
+}
+
+Status PoolMapping::set_accessible_extent_count(std::uint32_t extent_count) {
+  const std::uint32_t old_extent_count = accessible_extent_count_;
+  accessible_frame_count_ = config_.get_frame_count(std::min(extent_count, old_extent_count));
+  if (extent_count == old_extent_count) return {};
+  if (extent_count < old_extent_count) {
+    accessible_extent_count_ = extent_count;
+    if (role_ != Role::kCoordinator) detach_chunks_beyond(extent_count);
+    PAGEPOOL_TRY(set_memory_access(get_extents(extent_count, old_extent_count), false));
+    return set_descriptor_access(extent_count, old_extent_count, false);
   }
-  // Moving the boundary inside the reserved range commits no memory.
-  PAGEPOOL_CHECK(status, "{}", status.error().message);
-  accessible_bytes_ = extent_count * extent_size_bytes_;
+  PAGEPOOL_TRY(attach_missing_chunks(extent_count));
+  PAGEPOOL_TRY(set_memory_access(get_extents(old_extent_count, extent_count), true));
+  PAGEPOOL_TRY(set_descriptor_access(old_extent_count, extent_count, true));
+  accessible_extent_count_ = extent_count;
+  accessible_frame_count_ = config_.get_frame_count(extent_count);
   touched_extent_count_ = std::max(touched_extent_count_.load(), extent_count);
+  return {};
+}
+
+Status PoolMapping::set_descriptor_access(std::uint32_t first_extent, std::uint32_t end_extent,
+                                          bool is_accessible) {
+  if (role_ != Role::kAttached) return {};
+  return set_memory_access(shared_.get_descriptor_memory(config_.get_frame_count(first_extent),
+                                                         config_.get_frame_count(end_extent)),
+                           is_accessible);
+}
+
+Status PoolMapping::attach_missing_chunks(std::uint32_t extent_count) {
+  const std::uint32_t chunk_count = config_.get_chunk_count(extent_count);
+  if (chunk_count <= attached_chunk_count_) return {};
+  if (config_.get_pool_range_bytes(extent_count) > range_.size())
+    return make_address_error("pool", range_.size());
+  std::vector<SegmentIdentity> segments;
+  for (std::uint32_t index = attached_chunk_count_; index < chunk_count; ++index) {
+    segments.push_back(shared_.header->chunks.segments[index].load());
+  }
+  const std::span<std::byte> range = get_chunks(attached_chunk_count_, chunk_count);
+  PAGEPOOL_TRY(attach_segments(segments, range));
+  attached_chunk_count_ = chunk_count;
+  return set_memory_access(range, false);
+}
+
+void PoolMapping::detach_chunks_beyond(std::uint32_t extent_count) {
+  const std::uint32_t chunk_count = config_.get_chunk_count(extent_count);
+  // Chunks that a limit keeps attached become inaccessible, and a later grow uses them again.
+  if (chunk_count < attached_chunk_count_ &&
+      unmap_memory(get_chunks(chunk_count, attached_chunk_count_))) {
+    attached_chunk_count_ = chunk_count;
+  }
 }
 
 }  // namespace pagepool

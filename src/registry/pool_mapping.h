@@ -13,21 +13,33 @@ namespace pagepool {
 // The delay that dropping page table entries adds to one step.
 inline constexpr Duration kUnmapSlice = std::chrono::microseconds(100);
 
-// One process's view of the frames: a range that covers the largest pool, of which a prefix is
-// accessible. The threads of a process share it.
+// One process's view of the frames: a range of addresses in which it attaches the chunks, and of
+// which a prefix is accessible. The threads of a process share it.
+//
+// The limits or credentials of an attached process can keep it from extending that prefix. It still
+// arrives at barriers, and only its requests fail. Any other process aborts, and is replaced.
 class PoolMapping {
  public:
-  // `range` is the whole pool segment. At most its first extent starts accessible. With
-  // `may_unmap`, inaccessible extents are not mapped at all unless the pool uses hugetlb, so this
-  // process costs their population and release nothing, and cannot release them itself.
-  PoolMapping(const SharedState& shared, std::span<std::byte> range, bool may_unmap = false);
+  // `range` is an AddressRange for the largest pool; in an attached process it may be shorter. The
+  // coordinator keeps inaccessible chunks attached, to release them. An attached process can access
+  // only the descriptors of accessible frames, so that mlockall() allocates no others.
+  PoolMapping(const SharedState& shared, std::span<std::byte> range,
+              Role role = Role::kCoordinator);
 
   // Makes the accessible prefix as large as the current barrier says. With `waits_for_commit`,
   // which processes with several participants need, a shrink takes effect only once committed.
   void apply_barrier(bool waits_for_commit);
 
   // Makes at least `extent_count` extents accessible, until the next apply_barrier().
-  void extend_access(std::uint32_t extent_count);
+  Status extend_access(std::uint32_t extent_count);
+
+  // Tries to make the whole pool and page table accessible, and returns the reason if they are not.
+  Status check_access();
+
+  // Attaches the chunks of the first `extent_count` extents, without changing what is accessible.
+  Status attach_chunks(std::uint32_t extent_count);
+  // Detaches the chunks that have no accessible extent.
+  void detach_inaccessible_chunks();
 
   // Drops page table entries beyond the allocation limit, from the top, for about kUnmapSlice.
   // Revoking access to those extents and releasing them then finds nothing left to change.
@@ -35,13 +47,19 @@ class PoolMapping {
 
   [[nodiscard]] std::uint32_t get_touched_extent_count() const { return touched_extent_count_; }
 
+  // Makes a frame and its descriptor accessible, if they are not. A process can meet such a frame
+  // before it is admitted to a barrier, or after a rollback, which restores frames without waiting.
+  // Code that attached processes run calls this before it uses either.
+  [[nodiscard]] bool try_access_frame(FrameIndex index) {
+    return index < accessible_frame_count_.load(std::memory_order_acquire) ||
+           extend_to_frame(index, /*may_fail=*/role_ == Role::kAttached);
+  }
+
   [[nodiscard]] std::byte* get_frame_data(FrameIndex index) {
-    const std::uint64_t offset_bytes = std::uint64_t{index} * page_size_bytes_;
-    // A rollback restores frames without waiting for the processes that have revoked them.
-    if (offset_bytes >= accessible_bytes_.load(std::memory_order_acquire)) [[unlikely]] {
-      extend_access(offset_bytes / extent_size_bytes_ + 1);
+    if (index >= accessible_frame_count_.load(std::memory_order_acquire)) [[unlikely]] {
+      extend_to_frame(index, /*may_fail=*/false);
     }
-    return range_.data() + offset_bytes;
+    return range_.data() + std::uint64_t{index} * page_size_bytes_;
   }
 
   // Returns the addresses of extents [first_extent, end_extent), accessible or not.
@@ -52,21 +70,29 @@ class PoolMapping {
   }
 
  private:
-  [[nodiscard]] std::uint32_t get_accessible_extent_count() const {
-    return accessible_bytes_ / extent_size_bytes_;
-  }
-  void set_accessible_extent_count(std::uint32_t extent_count);
+  [[nodiscard]] std::span<std::byte> get_chunks(std::uint32_t first_index,
+                                                std::uint32_t end_index) const;
+  [[gnu::cold]] bool extend_to_frame(FrameIndex index, bool may_fail);
 
-  const BarrierState& barrier_;
-  const AllocatorState& allocator_;
-  PageBacking backing_;
-  bool unmaps_inaccessible_extents_;
+  // These require `mutex_`.
+  Status set_accessible_extent_count(std::uint32_t extent_count);
+  Status set_descriptor_access(std::uint32_t first_extent, std::uint32_t end_extent,
+                               bool is_accessible);
+  Status attach_missing_chunks(std::uint32_t extent_count);
+  void detach_chunks_beyond(std::uint32_t extent_count);
+
+  SharedState shared_;
+  const InstanceConfig& config_;
+  Role role_;
   std::span<std::byte> range_;
   std::uint64_t extent_size_bytes_;
   std::uint32_t page_size_bytes_;
-  std::mutex mutex_;  // Serializes changes of the mapping and of the two fields below.
-  std::atomic<std::uint64_t> accessible_bytes_;
+  // A thread that needs a later frame takes the mutex. It is lowered before access is revoked.
+  std::atomic<FrameIndex> accessible_frame_count_ = 0;
+  std::uint32_t accessible_extent_count_ = 0;
+  std::uint32_t attached_chunk_count_ = 0;
   std::atomic<std::uint32_t> touched_extent_count_ = 0;
+  std::mutex mutex_;  // Serializes changes of the mapping and of the counts.
 };
 
 }  // namespace pagepool

@@ -1,5 +1,7 @@
 #include "registry/slots.h"
 
+#include "base/log.h"
+
 namespace pagepool {
 
 std::optional<SlotIndex> reserve_slot(const SharedState& shared, Role role, int pid,
@@ -7,6 +9,12 @@ std::optional<SlotIndex> reserve_slot(const SharedState& shared, Role role, int 
   for (SlotIndex index = 0; index < shared.slots.size(); ++index) {
     ProcessSlot& slot = shared.slots[index];
     if (slot.state.load() != SlotState::kFree) continue;
+    if (const Status status =
+            shared.extend_table(GrowingTable::kHeldFrames, (index + 1) * sizeof(HeldFrames));
+        !status) {
+      log_error("cannot add a process slot: {}", status.error().message);
+      break;
+    }
     shared.header->used_slot_count.store_maximum(index + 1);
     slot.role.store(role);
     slot.pid.store(pid);

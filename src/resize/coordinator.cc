@@ -6,6 +6,7 @@
 #include "base/failpoint.h"
 #include "registry/channels.h"
 #include "resize/admission.h"
+#include "resize/memory_monitor.h"
 #include "resize/outcome.h"
 #include "resize/resize_machine.h"
 #include "resize/sizing_monitor.h"
@@ -29,6 +30,7 @@ class Coordinator final : public Service {
         history_(shared_, paths),
         machine_(participant, waker, paths, lock_, history_),
         operation_(machine_.get_operation()),
+        memory_monitor_(participant),
         sizing_monitor_(shared_),
         usage_aging_(shared_) {
     // A predecessor may have been killed between a reply and its wake-up.
@@ -50,7 +52,10 @@ class Coordinator final : public Service {
       machine_.finish_operation();
     }
     sizing_monitor_.run_step();
-    if (operation_.phase == ResizePhase::kIdle) usage_aging_.run_step();
+    if (operation_.phase == ResizePhase::kIdle) {
+      usage_aging_.run_step();
+      if (lock_.is_held()) memory_monitor_.run_step();
+    }
 
     if (operation_.phase != phase) return Duration::zero();
     if (!lock_.is_held() || history_.is_transferring()) {
@@ -189,6 +194,7 @@ class Coordinator final : public Service {
   HistoryKeeper history_;
   ResizeMachine machine_;
   const ResizeOperation& operation_;
+  MemoryMonitor memory_monitor_;
   SizingMonitor sizing_monitor_;
   UsageAging usage_aging_;
 };

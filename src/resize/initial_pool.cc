@@ -2,6 +2,7 @@
 
 #include "pool/free_frames.h"
 #include "registry/barrier.h"
+#include "registry/pool_chunks.h"
 #include "resize/pacing.h"
 #include "resize/population.h"
 #include "resize/sizing_monitor.h"
@@ -12,6 +13,7 @@ Status create_initial_pool(const SharedState& shared, std::span<std::byte> pool_
                            CommittedSize size) {
   const InstanceConfig& config = shared.get_config();
   const std::uint32_t extent_count = size.extent_count;
+  PAGEPOOL_TRY(hold_chunks(shared, pool_range, config.get_chunk_count(extent_count)));
   Population population(shared, {0, extent_count},
                         pool_range.first(extent_count * config.extent_size_bytes),
                         count_usable_cpus(), /*is_paced=*/false);

@@ -1,8 +1,11 @@
 #include "resize/memory_activities.h"
 
 #include <algorithm>
+#include <utility>
+#include <vector>
 
 #include "base/failpoint.h"
+#include "registry/pool_chunks.h"
 #include "resize/admission.h"
 #include "resize/memory_budget.h"
 
@@ -10,20 +13,16 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(20);
+constexpr Duration kAttachRetryInterval = std::chrono::milliseconds(50);
 constexpr std::uint64_t kMaxPunchBytes = 64 * kMiB;
 // Visiting this many mappings takes about as long as freeing one huge page. On a busy host every
 // punch appears slow, and with smaller slices the visits would multiply the release's CPU time.
 constexpr std::uint32_t kProcessesPerPunchedPage = 200;
 
-std::span<std::byte> make_accessible(PoolMapping& mapping, ExtentRange extents) {
-  mapping.extend_access(extents.end);
-  return mapping.get_extents(extents.first, extents.end);
-}
-
-// A hole punch delays every attach, exit and change of access in other processes, so each must be
-// short. It also visits up to `process_count` mappings, such as those of idle processes, whatever
-// its size, so it should not be smaller than necessary. The size starts at a minimum and doubles
-// while that is cheap.
+// A hole punch delays every attach, exit and change of access that involves its chunk, so each must
+// be short. It also visits up to `process_count` mappings, such as those of idle processes,
+// whatever its size, so it should not be smaller than necessary. The size starts at a minimum and
+// doubles while that is cheap.
 Status punch_in_slices(std::span<std::byte> range, std::uint32_t process_count,
                        Atomic<std::uint64_t>& released_bytes) {
   const std::uint64_t min_slice_bytes =
@@ -50,65 +49,113 @@ Status punch_in_slices(std::span<std::byte> range, std::uint32_t process_count,
 
 PopulateActivity::PopulateActivity(Participant& participant, ExtentRange extents)
     : shared_(participant.get_shared_state()),
+      mapping_(participant.get_mapping()),
       extents_(extents),
-      population_(shared_, extents, make_accessible(participant.get_mapping(), extents),
-                  get_population_thread_count(shared_.get_config().pool_backing),
-                  /*is_paced=*/true),
-      next_check_time_(get_time() + kMemoryCheckInterval) {}
+      next_check_time_(get_time() + kMemoryCheckInterval) {
+  request_chunks(shared_, extents.end);
+}
 
 bool PopulateActivity::stop_threads() {
-  population_.cancel();
-  return population_.poll_result().has_value();
+  if (!population_) return true;
+  population_->cancel();
+  return population_->poll_result().has_value();
+}
+
+// Does nothing until the supervisor has answered.
+Status PopulateActivity::start_population() {
+  const std::optional<Status> answer = poll_chunk_request(shared_);
+  if (!answer) return {};
+  PAGEPOOL_TRY(*answer);
+  PAGEPOOL_TRY(mapping_.extend_access(extents_.end));
+  population_.emplace(shared_, extents_, mapping_.get_extents(extents_.first, extents_.end),
+                      get_population_thread_count(shared_.get_config().pool_backing),
+                      /*is_paced=*/true);
+  return {};
 }
 
 Status PopulateActivity::check_remaining_memory() const {
   PAGEPOOL_ASSIGN(MemoryLimits limits, read_memory_limits());
   const std::uint32_t process_count = count_active_slots(shared_);
   // Ranges that got no huge page will need 8 bytes per 4 KiB in every process.
-  const std::uint64_t page_table_bytes = population_.get_small_page_bytes() / 512 * process_count;
+  const std::uint64_t page_table_bytes = population_->get_small_page_bytes() / 512 * process_count;
   limits.host_available_bytes -= std::min(limits.host_available_bytes, page_table_bytes);
   if (auto& available_bytes = limits.cgroup_available_bytes) {
     *available_bytes -= std::min(*available_bytes, page_table_bytes);
   }
-  return check_pool_memory(shared_.get_config(), limits, population_.count_remaining_extents(),
+  return check_pool_memory(shared_.get_config(), limits, population_->count_remaining_extents(),
                            process_count);
 }
 
 ActivityState PopulateActivity::run_step() {
   PAGEPOOL_FAILPOINT("coordinator.during_populate");
-  const std::optional<Status> result = population_.poll_result();
-  Status status = result.value_or(Status());
+  Status status = population_ ? Status() : start_population();
+  if (status && !population_) return {};
+  const std::optional<Status> result = status ? population_->poll_result() : std::nullopt;
+  status = result.value_or(status);
   if (status && get_time() >= next_check_time_) {
     status = check_remaining_memory();
     next_check_time_ = get_time() + kMemoryCheckInterval;
   }
   if (!status) return {.failure = {{ReasonCode::kInsufficientMemory, status.error().message}}};
-  return {.is_complete = result.has_value(),
-          // Each wake-up costs CPU time too, so a long population is polled less often.
-          .sleep_duration =
-              std::clamp((get_time() - start_time_) / 64, kPollInterval, kMemoryCheckInterval / 2),
-          .completed_share = 1 - 1.0 * population_.count_remaining_extents() / extents_.get_count(),
-          .cpu_wait_time = population_.take_cpu_wait_time(),
-          .populated_extent_count = population_.take_populated_extents()};
+  return {
+      .is_complete = result.has_value(),
+      // Each wake-up costs CPU time too, so a long population is polled less often.
+      .sleep_duration =
+          std::clamp((get_time() - start_time_) / 64, kPollInterval, kMemoryCheckInterval / 2),
+      .completed_share = 1 - 1.0 * population_->count_remaining_extents() / extents_.get_count(),
+      .cpu_wait_time = population_->take_cpu_wait_time(),
+      .populated_extent_count = population_->take_populated_extents()};
 }
 
 ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents)
-    : frames_(participant.get_mapping().get_extents(extents.first, extents.end)),
-      released_bytes_(std::make_shared<Atomic<std::uint64_t>>()),
-      task_("release memory",
-            [frames = frames_,
-             descriptors = get_descriptor_memory(participant.get_shared_state(), extents),
-             process_count = count_active_slots(participant.get_shared_state()),
-             released_bytes = released_bytes_]() -> Status {
-              PAGEPOOL_TRY(punch_in_slices(frames, process_count, *released_bytes));
-              return punch_in_slices(descriptors, process_count, *released_bytes);
-            }) {}
+    : shared_(participant.get_shared_state()),
+      mapping_(participant.get_mapping()),
+      extents_(extents),
+      released_bytes_(std::make_shared<Atomic<std::uint64_t>>()) {}
+
+Status ReleaseActivity::start_tasks() {
+  const InstanceConfig& config = shared_.get_config();
+  const std::uint32_t extents_per_chunk = config.get_extents_per_chunk();
+  // A grow can roll back before it has its chunks.
+  const std::uint32_t end_extent =
+      std::min(extents_.end, shared_.header->chunks.held_count.load() * extents_per_chunk);
+  PAGEPOOL_TRY(mapping_.attach_chunks(end_extent));
+  std::vector<std::span<std::byte>> ranges;
+  for (std::uint32_t extent = extents_.first; extent < end_extent;) {
+    const std::uint32_t next_extent =
+        std::min<std::uint32_t>(round_up(extent + 1, extents_per_chunk), end_extent);
+    ranges.push_back(mapping_.get_extents(std::exchange(extent, next_extent), next_extent));
+  }
+  const std::size_t task_count = std::clamp<std::size_t>(ranges.size(), 1, get_resize_cpu_count());
+  ranges.push_back(get_descriptor_memory(shared_, extents_));
+  const std::uint32_t process_count = count_active_slots(shared_);
+  for (std::size_t task_index = 0; task_index < task_count; ++task_index) {
+    tasks_.emplace_back("release memory", [=, released_bytes = released_bytes_]() -> Status {
+      for (std::size_t index = task_index; index < ranges.size(); index += task_count) {
+        PAGEPOOL_TRY(punch_in_slices(ranges[index], process_count, *released_bytes));
+      }
+      return {};
+    });
+  }
+  has_started_ = true;
+  return {};
+}
+
+bool ReleaseActivity::stop_threads() {
+  tasks_.remove_if([](RetriedTask& task) { return task.poll_success(); });
+  return tasks_.empty();
+}
 
 ActivityState ReleaseActivity::run_step() {
-  const bool is_complete = task_.poll_success();
-  const std::uint64_t released_bytes = std::min(released_bytes_->load(), frames_.size());
+  if (const Status status = has_started_ ? Status() : start_tasks(); !status) {
+    log_error("cannot release memory: {}; retrying", status.error().message);
+    return {.sleep_duration = kAttachRetryInterval};
+  }
+  const bool is_complete = stop_threads();
+  const std::uint64_t frame_bytes = extents_.get_count() * shared_.get_config().extent_size_bytes;
+  const std::uint64_t released_bytes = std::min(released_bytes_->load(), frame_bytes);
   return {.is_complete = is_complete,
-          .completed_share = 1.0 * released_bytes / frames_.size(),
+          .completed_share = 1.0 * released_bytes / frame_bytes,
           .released_bytes = released_bytes};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 
@@ -12,8 +13,8 @@ namespace pagepool {
 
 // Both activities require that no thread of an earlier coordinator is left.
 
-// Populates the extents of a grow, and fails as soon as the rest no longer fits into the memory
-// limits.
+// Gets the chunks of a grow from the supervisor and populates its extents. It fails as soon as the
+// rest no longer fits into the memory limits.
 class PopulateActivity : public Activity {
  public:
   PopulateActivity(Participant& participant, ExtentRange extents);
@@ -22,27 +23,35 @@ class PopulateActivity : public Activity {
   bool stop_threads() override;
 
  private:
+  Status start_population();
   Status check_remaining_memory() const;
 
   const SharedState& shared_;
+  PoolMapping& mapping_;
   ExtentRange extents_;
-  Population population_;
+  std::optional<Population> population_;  // Empty until the supervisor has answered.
   TimePoint start_time_ = get_time();
   TimePoint next_check_time_;
 };
 
-// Returns the frames and descriptors of extents that no process uses to the kernel.
+// Returns the frames and descriptors of extents that no process uses to the kernel. Each chunk has
+// its own locks there, so several threads release different ones.
 class ReleaseActivity : public Activity {
  public:
   ReleaseActivity(Participant& participant, ExtentRange extents);
 
   ActivityState run_step() override;
-  bool stop_threads() override { return task_.poll_success(); }
+  bool stop_threads() override;
 
  private:
-  std::span<std::byte> frames_;
+  Status start_tasks();
+
+  const SharedState& shared_;
+  PoolMapping& mapping_;
+  ExtentRange extents_;
   std::shared_ptr<Atomic<std::uint64_t>> released_bytes_;
-  RetriedTask task_;
+  bool has_started_ = false;
+  std::list<RetriedTask> tasks_;
 };
 
 }  // namespace pagepool

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "platform/commit_limit.h"
 #include "resize/memory_budget.h"
 
 namespace pagepool {
@@ -20,6 +21,11 @@ void publish_sizing_signals(const SharedState& shared, std::span<const MissRatio
   if (const Result<MemoryLimits> limits = read_memory_limits()) {
     signals.available_memory_bytes = get_available_pool_memory(shared.get_config(), *limits);
     signals.memory_pressure_percent = limits->pressure_percent;
+  }
+  if (const std::optional<CommitLimit> limit = read_commit_limit();
+      limit && shared.get_config().pool_backing != PageBacking::kHugetlb) {
+    signals.available_memory_bytes =
+        std::clamp<std::int64_t>(limit->headroom_bytes, 0, signals.available_memory_bytes);
   }
   signals.point_count = std::min(curve.size(), signals.miss_ratio_curve.size());
   std::copy_n(curve.begin(), signals.point_count, signals.miss_ratio_curve.begin());

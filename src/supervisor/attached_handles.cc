@@ -153,7 +153,7 @@ void AttachedHandles::answer_request(SlotIndex slot_index, const Result<AttachRe
     descriptors.push_back(handle.wake_pipe.get());
   }
   send_reply(handle.socket,
-             {.control_segment_id = instance_.control_segment.get_id(),
+             {.control_segment_id = instance_.memory.control.get_segment_id(),
               .slot_index = slot_index,
               .channel_index = handle.channel_index},
              descriptors);

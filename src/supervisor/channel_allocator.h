@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/log.h"
 #include "registry/channels.h"
 
 namespace pagepool {
@@ -18,6 +19,12 @@ class ChannelAllocator {
     if (free_indexes_.empty()) {
       Atomic<std::uint32_t>& used_count = shared_.header->used_channel_count;
       if (used_count.load() == shared_.channels.size()) return std::nullopt;
+      if (const Status status = shared_.extend_table(GrowingTable::kChannels,
+                                                     (used_count.load() + 1) * sizeof(Channel));
+          !status) {
+        log_error("cannot add a channel: {}", status.error().message);
+        return std::nullopt;
+      }
       return used_count.fetch_add(1);
     }
     const ChannelIndex index = free_indexes_.back();

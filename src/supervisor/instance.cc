@@ -7,6 +7,7 @@
 #include <future>
 
 #include "base/failpoint.h"
+#include "base/log.h"
 #include "platform/wait.h"
 #include "recovery/instance_directory.h"
 #include "resize/initial_pool.h"
@@ -28,7 +29,8 @@ Status check_new_instance(const ServerOptions& options) {
   if (options.instance.log_size_bytes) {
     PAGEPOOL_TRY(validate_log_size(*options.instance.log_size_bytes, config.page_size_bytes));
   }
-  PAGEPOOL_TRY(reserve_pool(options, PoolRecord{}, config));
+  PAGEPOOL_ASSIGN(const PoolRecord pool, plan_pool(options, PoolRecord{}, config));
+  PAGEPOOL_TRY(InstanceMemory::create(config, pool.pool_bytes));
   return {};
 }
 
@@ -44,9 +46,9 @@ Result<OpenInstance> open_storage(const ServerOptions& options) {
 
 // Every request touches the header, a slot and the rings. Huge pages save TLB misses there.
 Status populate_control_header(const RunningInstance& instance) {
-  const std::span<std::byte> range = instance.control_segment.get_range();
+  auto* first_byte = reinterpret_cast<std::byte*>(instance.shared.header);
   const auto* last_byte = reinterpret_cast<const std::byte*>(&instance.shared.free_ring.back());
-  PAGEPOOL_TRY(populate_memory(range.first(round_up(last_byte - range.data(), kHugePageSizeBytes)),
+  PAGEPOOL_TRY(populate_memory({first_byte, round_up(last_byte - first_byte, kHugePageSizeBytes)},
                                instance.shared.get_config().metadata_backing));
   return {};
 }
@@ -59,7 +61,7 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
     record.request_id = {};
   }
   const CommittedSize size{record.generation, record.pool_bytes / kExtentSizeBytes};
-  const std::span<std::byte> range = instance.pool_segment.get_range();
+  const std::span<std::byte> range = instance.memory.pool.get_range();
   std::future<Status> population =
       std::async([&] { return create_initial_pool(instance.shared, range, size); });
   PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
@@ -92,9 +94,7 @@ Status set_group_access(const RunningInstance& instance, std::optional<std::uint
       ::fchmod(directory.get_descriptor(), group_id ? 0750 : 0700) != 0) {
     return make_system_error(errno, "cannot set the group and mode of '{}'", directory.get_path());
   }
-  if (!group_id) return {};
-  PAGEPOOL_TRY(instance.control_segment.grant_group_access(*group_id));
-  return instance.pool_segment.grant_group_access(*group_id);
+  return {};
 }
 
 }  // namespace
@@ -104,6 +104,8 @@ std::vector<int> RunningInstance::list_common_descriptors() const {
   std::vector<int> descriptors(events.begin(), events.end());
   descriptors.push_back(files.log.get_descriptor());
   descriptors.push_back(files.volume_directory.get_descriptor());
+  descriptors.insert(descriptors.end(), shared.table_descriptors.begin(),
+                     shared.table_descriptors.end());
   return descriptors;
 }
 
@@ -118,24 +120,21 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   config.log_block_count = storage.record.log_block_count;
   config.data_directory = decltype(config.data_directory)(storage.paths.data_directory);
   config.supervisor_pid = ::getpid();
-  PAGEPOOL_ASSIGN(ReservedPool pool, reserve_pool(options, storage.pool, config));
-  PAGEPOOL_ASSIGN(
-      SharedSegment control_segment,
-      SharedSegment::create(SharedState::compute_size(config), config.metadata_backing));
-  PAGEPOOL_ASSIGN(
-      SharedSegment connection_segment,
-      SharedSegment::create(ConnectionTable::compute_size(config), PageBacking::kSmallPages));
+  PAGEPOOL_ASSIGN(const PoolRecord pool, plan_pool(options, storage.pool, config));
+  PAGEPOOL_ASSIGN(InstanceMemory memory, InstanceMemory::create(config, pool.pool_bytes));
+  if (const Status status = memory.check_swap_protection(); !status) {
+    log_warning("{}; raise ulimit -Hl (LimitMEMLOCK in systemd)", status.error().message);
+  }
 
-  RunningInstance instance{std::move(storage), std::move(pool.segment), std::move(control_segment),
-                           std::move(connection_segment)};
-  instance.shared = SharedState::initialize(instance.control_segment.get_range(), config);
+  RunningInstance instance{std::move(storage), std::move(memory)};
+  instance.shared = instance.memory.control.get_state();
+  instance.connections = instance.memory.connections.table;
   PAGEPOOL_TRY(populate_control_header(instance));
-  instance.connections = ConnectionTable::open(instance.connection_segment.get_range(), config);
   instance.connections.server->requested_worker_count.store(options.worker_count);
-  PAGEPOOL_TRY(recover_and_create_pool(instance, pool.record));
+  PAGEPOOL_TRY(recover_and_create_pool(instance, pool));
   PAGEPOOL_TRY(open_descriptors(instance));
   PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
-  record_control_segment(instance.storage.paths, instance.control_segment.get_id());
+  record_control_segment(instance.storage.paths, instance.memory.control.get_segment_id());
   return instance;
 }
 

@@ -3,14 +3,14 @@
 #include <array>
 
 #include "access/page_files.h"
-#include "layout/connection_table.h"
 #include "registry/waker.h"
+#include "supervisor/instance_memory.h"
 #include "supervisor/server_options.h"
 
 namespace pagepool {
 
 // The locks, memory and files of a running instance. The supervisor owns them. A child of fork()
-// can use the ids, paths and descriptors, but not `shared` or `connections`.
+// can use the ids, paths and descriptors, but not the memory.
 struct RunningInstance {
   [[nodiscard]] ServiceDescriptors get_service_descriptors() const {
     return {service_events[0].get(), service_events[1].get(), service_events[2].get()};
@@ -19,9 +19,7 @@ struct RunningInstance {
   [[nodiscard]] std::vector<int> list_common_descriptors() const;
 
   OpenInstance storage;
-  SharedSegment pool_segment;
-  SharedSegment control_segment;
-  SharedSegment connection_segment;
+  InstanceMemory memory;
   SharedState shared;
   ConnectionTable connections;
   PageFiles files;

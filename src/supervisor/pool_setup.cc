@@ -1,10 +1,13 @@
 #include "supervisor/pool_setup.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/log.h"
 #include "platform/clock.h"
+#include "platform/commit_limit.h"
 #include "resize/memory_budget.h"
+#include "supervisor/instance_memory.h"
 
 namespace pagepool {
 namespace {
@@ -31,11 +34,21 @@ Status choose_backing(HugePagePolicy policy, const MemoryLimits& limits, std::ui
     config.pool_backing = config.metadata_backing = PageBacking::kTransparentHugePages;
   }
   // A shrink returns only surplus hugetlb pages to the kernel, so preallocated ones come last.
-  const bool prefers_hugetlb = limits.hugetlb_available_bytes > limits.hugetlb_free_bytes ||
+  const bool prefers_hugetlb = policy == HugePagePolicy::kHugetlb ||
+                               limits.hugetlb_available_bytes > limits.hugetlb_free_bytes ||
                                config.pool_backing == PageBacking::kSmallPages;
   if (prefers_hugetlb && limits.hugetlb_available_bytes >= pool_bytes &&
       SharedSegment::create(kHugePageSizeBytes, PageBacking::kHugetlb)) {
     config.pool_backing = PageBacking::kHugetlb;
+  }
+  if (policy == HugePagePolicy::kHugetlb && config.pool_backing != PageBacking::kHugetlb) {
+    return make_error(
+        ErrorCode::kResourceExhausted,
+        "--huge-pages hugetlb: the pool needs {}, and {} of hugetlb pages are available; {}",
+        format_size(pool_bytes), format_size(limits.hugetlb_available_bytes),
+        limits.hugetlb_available_bytes < pool_bytes
+            ? "raise vm.nr_hugepages or vm.nr_overcommit_hugepages"
+            : "set vm.hugetlb_shm_group to a group of the server's user");
   }
   if (policy == HugePagePolicy::kRequire && config.pool_backing == PageBacking::kSmallPages) {
     return make_error(ErrorCode::kResourceExhausted,
@@ -46,14 +59,37 @@ Status choose_backing(HugePagePolicy policy, const MemoryLimits& limits, std::ui
   return {};
 }
 
+// The whole size of each segment then counts against the commit limit: the unused part of the last
+// chunk, and the descriptors of the largest pool.
+void adapt_to_commit_limit(const CommitLimit& limit, InstanceConfig& config) {
+  constexpr std::uint64_t kMinChunksPerHost = 64;
+  config.has_strict_overcommit = true;
+  config.max_chunk_size_bytes =
+      std::clamp(std::bit_floor(limit.total_memory_bytes / kMinChunksPerHost), kExtentSizeBytes,
+                 kChunkSizeBytes);
+  config.max_extent_count =
+      std::clamp<std::uint64_t>(limit.total_memory_bytes / kExtentSizeBytes,
+                                config.min_extent_count, config.max_extent_count);
+}
+
 }  // namespace
 
 std::uint64_t get_configured_pool_bytes(const ServerOptions& options) {
   return clamp_pool_bytes(options, options.pool_bytes.value_or(kDefaultPoolSizeBytes));
 }
 
-Result<ReservedPool> reserve_pool(const ServerOptions& options, const PoolRecord& previous,
-                                  InstanceConfig& config) {
+Status configure_memory(const ServerOptions& options, const MemoryLimits& limits,
+                        std::uint64_t pool_bytes, InstanceConfig& config) {
+  config.min_extent_count = options.min_pool_bytes / kExtentSizeBytes;
+  config.max_extent_count = options.max_pool_bytes / kExtentSizeBytes;
+  config.access_group_id = options.socket_group_id;
+  if (const std::optional<CommitLimit> limit = read_commit_limit())
+    adapt_to_commit_limit(*limit, config);
+  return choose_backing(options.huge_pages, limits, pool_bytes, config);
+}
+
+Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& previous,
+                             InstanceConfig& config) {
   const std::uint64_t configured_bytes = get_configured_pool_bytes(options);
   const bool is_new_size =
       previous.generation == 0 ||
@@ -61,14 +97,15 @@ Result<ReservedPool> reserve_pool(const ServerOptions& options, const PoolRecord
   PoolRecord record = previous;
   if (is_new_size) record.pool_bytes = record.configured_pool_bytes = configured_bytes;
   record.pool_bytes = clamp_pool_bytes(options, record.pool_bytes);
-  config.min_extent_count = options.min_pool_bytes / kExtentSizeBytes;
-  config.max_extent_count = options.max_pool_bytes / kExtentSizeBytes;
 
   PAGEPOOL_ASSIGN(MemoryLimits limits, read_memory_limits());
-  PAGEPOOL_TRY(choose_backing(options.huge_pages, limits, record.pool_bytes, config));
-  const auto check_size = [&] {
-    return check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
-                             options.worker_count + kServiceCount);
+  // With no other backing to choose, a committed size that does not fit is reduced below.
+  const bool may_reduce = options.huge_pages == HugePagePolicy::kHugetlb && !is_new_size;
+  PAGEPOOL_TRY(configure_memory(options, limits, may_reduce ? 0 : record.pool_bytes, config));
+  const auto check_size = [&]() -> Status {
+    PAGEPOOL_TRY(check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
+                                   options.worker_count + kServiceCount));
+    return check_commit_headroom(InstanceMemory::compute_commit_bytes(config, record.pool_bytes));
   };
   // The kernel may still be freeing the pool of an instance that was just killed.
   for (std::uint64_t earlier_bytes = 0;
@@ -90,12 +127,7 @@ Result<ReservedPool> reserve_pool(const ServerOptions& options, const PoolRecord
     }
     log_warning("{}; starting with {}", problem, format_size(record.pool_bytes));
   }
-
-  PAGEPOOL_ASSIGN(
-      SharedSegment segment,
-      SharedSegment::create(config.max_extent_count * kExtentSizeBytes, config.pool_backing));
-  config.pool_segment_id = segment.get_id();
-  return ReservedPool{std::move(segment), record};
+  return record;
 }
 
 }  // namespace pagepool

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "platform/memory_limits.h"
 #include "supervisor/server_options.h"
 
 namespace pagepool {
@@ -7,14 +8,14 @@ namespace pagepool {
 // Returns --pool-size or its default, in whole extents.
 [[nodiscard]] std::uint64_t get_configured_pool_bytes(const ServerOptions& options);
 
-struct ReservedPool {
-  SharedSegment segment;  // Not populated.
-  PoolRecord record;      // The sizes for this start, with the previous generation.
-};
+// Sets the fields of `config` that describe the memory of a pool that starts with `pool_bytes`. It
+// sets them even if it fails, which means that --huge-pages cannot be met.
+Status configure_memory(const ServerOptions& options, const MemoryLimits& limits,
+                        std::uint64_t pool_bytes, InstanceConfig& config);
 
-// Chooses the page backing and a size that fits into memory, and sets the pool fields of `config`.
+// Calls configure_memory(), and returns sizes that fit into memory, with the previous generation.
 // `previous` is the committed record, or all zeros before the instance exists.
-Result<ReservedPool> reserve_pool(const ServerOptions& options, const PoolRecord& previous,
-                                  InstanceConfig& config);
+Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& previous,
+                             InstanceConfig& config);
 
 }  // namespace pagepool

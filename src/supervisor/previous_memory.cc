@@ -1,40 +1,42 @@
 #include "supervisor/previous_memory.h"
 
-#include <sys/shm.h>
-
 #include <cerrno>
 #include <csignal>
+#include <future>
 #include <set>
+#include <vector>
 
 #include "base/log.h"
 #include "base/text.h"
 #include "platform/file.h"
-#include "platform/text_file.h"
+#include "platform/memory_limits.h"
 #include "pool/pins.h"
 
 namespace pagepool {
 namespace {
 
-std::string get_record_path(const DataPaths& paths) { return paths.data_directory + "/segment"; }
+constexpr std::size_t kSegmentIdDigitCount = 10;
 
 Status write_record(const DataPaths& paths, int segment_id) {
-  PAGEPOOL_ASSIGN(const File file, File::open_path(get_record_path(paths), O_WRONLY | O_CREAT));
+  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_segment_path(), O_WRONLY | O_CREAT));
   // The fixed width overwrites the previous record without allocating disk space.
-  const std::string text = fmt::format("{:010}\n", segment_id);
+  const std::string text = fmt::format("{:0{}}\n", segment_id, kSegmentIdDigitCount);
   return file.write_at(0, std::as_bytes(std::span(text)));
 }
 
 Result<SharedSegment> attach_recorded_segment(const DataPaths& paths) {
-  PAGEPOOL_ASSIGN(const std::string text, read_text_file(get_record_path(paths)));
-  PAGEPOOL_ASSIGN(const std::uint64_t segment_id, parse_unsigned(trim_whitespace(text)));
+  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_segment_path(), O_RDONLY));
+  std::string text(kSegmentIdDigitCount, ' ');
+  PAGEPOOL_TRY(file.read_at(0, std::as_writable_bytes(std::span(text))));
+  PAGEPOOL_ASSIGN(const std::uint64_t segment_id, parse_unsigned(text));
   return SharedSegment::attach(static_cast<int>(segment_id));
 }
 
 // False if the pid belongs to another PID namespace, where it cannot be checked.
 bool has_creator_exited(const SharedSegment& segment, int creator_pid) {
-  shmid_ds attributes{};
-  return ::shmctl(segment.get_id(), IPC_STAT, &attributes) == 0 &&
-         attributes.shm_cpid == creator_pid && ::kill(creator_pid, 0) != 0 && errno == ESRCH;
+  const Result<SegmentInfo> info = query_segment(segment.get_id());
+  return info && info->identity.creator_pid == creator_pid && ::kill(creator_pid, 0) != 0 &&
+         errno == ESRCH;
 }
 
 // Returns the offsets of the huge pages in which a live process has pinned a frame.
@@ -52,30 +54,45 @@ std::set<std::uint64_t> find_pinned_offsets(const SharedState& shared) {
   return offsets;
 }
 
-Status release_frames(const SharedState& shared) {
-  const InstanceConfig& config = shared.get_config();
-  const Result<SharedSegment> pool = SharedSegment::attach(config.pool_segment_id);
-  // If the pool has disappeared, its id may belong to another program's segment.
-  shmid_ds attributes{};
-  if (!pool || ::shmctl(config.pool_segment_id, IPC_STAT, &attributes) != 0 ||
-      attributes.shm_cpid != config.supervisor_pid ||
-      attributes.shm_segsz != config.max_extent_count * config.extent_size_bytes) {
-    return {};
-  }
-  std::set<std::uint64_t> end_offsets = find_pinned_offsets(shared);
-  log_info("freeing the pool of the previous start, except {} with pinned pages",
-           format_size(end_offsets.size() * kHugePageSizeBytes));
-  end_offsets.insert(pool->get_range().size());
+Status release_chunk(const SharedState& shared, std::uint32_t index,
+                     const std::set<std::uint64_t>& pinned_offsets) {
+  const std::uint64_t size_bytes = shared.get_config().get_chunk_size_bytes();
+  const SegmentIdentity identity = shared.header->chunks.segments[index].load();
+  if (identity == SegmentIdentity()) return {};
+  const Result<SharedSegment> chunk = SharedSegment::attach({identity, size_bytes});
+  if (!chunk) return chunk.error().system_errno == EIDRM ? Status() : Failure(chunk.error());
   std::uint64_t offset = 0;
-  for (const std::uint64_t end_offset : end_offsets) {
-    PAGEPOOL_TRY(release_memory(pool->get_range().subspan(offset, end_offset - offset)));
-    offset = end_offset + kHugePageSizeBytes;
+  for (auto pinned = pinned_offsets.lower_bound(index * size_bytes);
+       pinned != pinned_offsets.end() && *pinned / size_bytes == index; ++pinned) {
+    PAGEPOOL_TRY(release_memory(chunk->get_range().first(*pinned % size_bytes).subspan(offset)));
+    offset = *pinned % size_bytes + kHugePageSizeBytes;
   }
+  return release_memory(chunk->get_range().subspan(offset));
+}
+
+Status release_frames(const SharedState& shared) {
+  const std::set<std::uint64_t> pinned_offsets = find_pinned_offsets(shared);
+  log_info("freeing the pool of supervisor {}, except {} with pinned pages",
+           shared.get_config().supervisor_pid,
+           format_size(pinned_offsets.size() * kHugePageSizeBytes));
+  const std::uint32_t chunk_count =
+      shared.get_config().get_chunk_count(shared.get_config().max_extent_count);
+  std::atomic<std::uint32_t> next_index = 0;
+  const auto release_chunks = [&]() -> Status {
+    for (std::uint32_t index = next_index++; index < chunk_count; index = next_index++) {
+      PAGEPOOL_TRY(release_chunk(shared, index, pinned_offsets));
+    }
+    return {};
+  };
+  std::vector<std::future<Status>> tasks(
+      std::min(count_usable_cpus(), shared.header->chunks.held_count.load()));
+  for (std::future<Status>& task : tasks) task = std::async(release_chunks);
+  for (std::future<Status>& task : tasks) PAGEPOOL_TRY(task.get());
   return {};
 }
 
-// Does nothing while a thread is inside a step, which may be halfway through the table.
-Status release_page_table(const SharedState& shared) {
+// Does nothing while a thread is inside a step, which may be halfway through the page table.
+Status release_metadata(const SharedState& shared) {
   for (const ProcessSlot& slot : shared.get_used_slots()) {
     if (slot.liveness.is_held() && slot.step_count.load() % 2 == 1) return {};
   }
@@ -95,15 +112,20 @@ void record_control_segment(const DataPaths& paths, int segment_id) {
 void release_previous_memory(const DataPaths& paths, const InstanceId& instance_id) {
   const Result<SharedSegment> control = attach_recorded_segment(paths);
   if (!control) return;
-  const Result<SharedState> shared = SharedState::open(control->get_range());
+  Result<SharedState> shared = SharedState::open(control->get_range());
   if (!shared || shared->get_config().instance_id != instance_id) return;
   LivenessLock& liveness = shared->header->supervisor_liveness;
   if (has_creator_exited(*control, shared->get_config().supervisor_pid))
     liveness.release_after_exit();
   // The supervisor is alive if the directory is a copy of a running instance's.
   if (liveness.is_held()) return;
-  for (const Status& status : {release_frames(*shared), release_page_table(*shared)}) {
-    if (!status) log_warning("cannot free the previous pool: {}", status.error().message);
+  shared->nodes = {};  // Only the attached processes still have the page table's file.
+  release_instance_memory(*shared);
+}
+
+void release_instance_memory(const SharedState& shared) {
+  for (const Status& status : {release_frames(shared), release_metadata(shared)}) {
+    if (!status) log_warning("cannot free the pool: {}", status.error().message);
   }
 }
 

@@ -12,16 +12,28 @@
 namespace pagepool {
 namespace {
 
+// Returns `descriptors` with those that attach_control_memory() needs.
+std::vector<int> add_table_descriptors(const RunningInstance& instance,
+                                       std::vector<int> descriptors) {
+  std::ranges::copy(instance.shared.table_descriptors, std::back_inserter(descriptors));
+  return descriptors;
+}
+
+Result<ControlMemory> attach_control_memory(const RunningInstance& instance) {
+  return ControlMemory::attach(instance.memory.control.get_segment_id(),
+                               instance.shared.table_descriptors, /*is_attached_process=*/false);
+}
+
 // Returns only if it fails before the join. The segments stay attached until the process ends, so
 // that the kernel can release the slot's liveness lock.
 Status run_in_slot(const RunningInstance& instance, SlotIndex slot_index,
                    const std::function<Status(Participant&, Waker&)>& run_role) {
   PAGEPOOL_FAILPOINT("process.after_fork");
-  PAGEPOOL_ASSIGN(const auto control, SharedSegment::attach(instance.control_segment.get_id()));
-  PAGEPOOL_ASSIGN(const auto pool, SharedSegment::attach(instance.pool_segment.get_id()));
-  PAGEPOOL_ASSIGN(const SharedState shared, SharedState::open(control.get_range()));
-  PoolMapping mapping(shared, pool.get_range(),
-                      /*may_unmap=*/shared.slots[slot_index].role.load() != Role::kCoordinator);
+  PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
+  const SharedState& shared = control.get_state();
+  PAGEPOOL_ASSIGN(const AddressRange pool,
+                  AddressRange::reserve(instance.memory.pool.get_range().size()));
+  PoolMapping mapping(shared, pool.get_range(), shared.slots[slot_index].role.load());
   Waker waker(shared, instance.get_service_descriptors());
   Participant participant(shared, mapping, slot_index);
   exit_process(run_role(participant, waker));
@@ -51,22 +63,22 @@ Status run_service_role(const RunningInstance& instance, Role role, Participant&
 }
 
 Status run_metrics_role(const RunningInstance& instance, int listener) {
-  PAGEPOOL_ASSIGN(const auto control, SharedSegment::attach(instance.control_segment.get_id()));
-  PAGEPOOL_ASSIGN(const auto segment, SharedSegment::attach(instance.connection_segment.get_id()));
-  PAGEPOOL_ASSIGN(const SharedState shared, SharedState::open(control.get_range()));
-  return run_metrics_server(listener, shared,
-                            ConnectionTable::open(segment.get_range(), shared.get_config()));
+  PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
+  const SharedState& shared = control.get_state();
+  PAGEPOOL_ASSIGN(
+      const auto connections,
+      ConnectionMemory::map(instance.memory.connection_file.get(), shared.get_config()));
+  return run_metrics_server(listener, shared, connections.table);
 }
 
 ProcessDefinition define_file_monitor(const RunningInstance& instance, const Listeners& listeners) {
-  return {"file_monitor", instance.storage.list_writer_descriptors(),
-          [&, baseline = record_file_baseline(instance.storage, instance.shared)]() -> Status {
-            PAGEPOOL_TRY(baseline);
-            PAGEPOOL_ASSIGN(const auto control,
-                            SharedSegment::attach(instance.control_segment.get_id()));
-            PAGEPOOL_ASSIGN(const SharedState shared, SharedState::open(control.get_range()));
-            run_file_monitor(instance.storage, *baseline, listeners.socket_files, shared);
-          }};
+  return {
+      "file_monitor", add_table_descriptors(instance, instance.storage.list_writer_descriptors()),
+      [&, baseline = record_file_baseline(instance.storage, instance.shared)]() -> Status {
+        PAGEPOOL_TRY(baseline);
+        PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
+        run_file_monitor(instance.storage, *baseline, listeners.socket_files, control.get_state());
+      }};
 }
 
 }  // namespace
@@ -88,16 +100,17 @@ ProcessDefinition define_worker(const RunningInstance& instance, SlotIndex slot_
                                 int wake_pipe, int control_socket, const Passwords& passwords) {
   ProcessDefinition definition{std::string(get_role_name(Role::kWorker)),
                                instance.list_common_descriptors()};
-  definition.descriptors.insert(definition.descriptors.end(), {wake_pipe, control_socket});
+  const int connection_file = instance.memory.connection_file.get();
+  definition.descriptors.insert(definition.descriptors.end(),
+                                {wake_pipe, control_socket, connection_file});
   definition.run = [=, &instance]() -> Status {
-    PAGEPOOL_ASSIGN(const auto segment,
-                    SharedSegment::attach(instance.connection_segment.get_id()));
-    return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) {
+    return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) -> Status {
       lower_worker_priority();
-      const ConnectionTable connections =
-          ConnectionTable::open(segment.get_range(), participant.get_shared_state().get_config());
-      return run_worker(
-          {participant, waker, instance.files, connections, wake_pipe, control_socket, passwords});
+      PAGEPOOL_ASSIGN(
+          const auto connections,
+          ConnectionMemory::map(connection_file, participant.get_shared_state().get_config()));
+      return run_worker({participant, waker, instance.files, connections.table, wake_pipe,
+                         control_socket, passwords});
     });
   };
   return definition;
@@ -111,7 +124,9 @@ std::vector<ProcessDefinition> define_auxiliaries(const RunningInstance& instanc
                                                 define_file_monitor(instance, listeners)};
   if (const int listener = listeners.metrics_socket.get(); listener >= 0) {
     definitions.push_back(
-        {"metrics", {listener}, [=, &instance] { return run_metrics_role(instance, listener); }});
+        {"metrics",
+         add_table_descriptors(instance, {instance.memory.connection_file.get(), listener}),
+         [=, &instance] { return run_metrics_role(instance, listener); }});
   }
   if (const int listener = listeners.tls_socket.get(); listener >= 0) {
     const int socket = listeners.tls_proxy_sockets.remote_end.get();

@@ -15,7 +15,7 @@ namespace pagepool {
 inline constexpr std::uint64_t kDefaultPoolSizeBytes = kGiB;
 inline constexpr std::uint32_t kMaxWorkerCount = 8192;
 
-enum class HugePagePolicy : std::uint8_t { kAuto, kRequire, kOff };
+enum class HugePagePolicy : std::uint8_t { kAuto, kRequire, kHugetlb, kOff };
 
 // The options of `pagepool serve`, which docs/configuration.md describes.
 struct ServerOptions {

@@ -3,9 +3,11 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "pool/frame_holder.h"
+#include "registry/pool_chunks.h"
 #include "registry/service.h"
 #include "registry/slots.h"
 #include "supervisor/log_pipe.h"
+#include "supervisor/previous_memory.h"
 #include "supervisor/signals.h"
 
 namespace pagepool {
@@ -85,6 +87,7 @@ Duration Supervisor::supervise_processes(Duration max_sleep) {
   // The connections of an ended worker move before its replacement is forked.
   if (!router_.dispatch_connections()) max_sleep = kRetryInterval;
   if (processes_.adjust_processes()) max_sleep = Duration::zero();
+  answer_chunk_request(shared_, instance_.memory.pool.get_range());
   if (router_.release_closed_buffers()) max_sleep = Duration::zero();
   return std::clamp(next_check_time_ - get_time(), Duration::zero(), max_sleep);
 }
@@ -135,6 +138,7 @@ void Supervisor::enter_stop_phase(Phase phase) {
       timeout = kExitTimeout;
       break;
     case Phase::kFlushingLog:
+      release_instance_memory(shared_);
       log_info("stopped");
       environment_.close_log();
       break;

@@ -11,18 +11,10 @@ import pytest
 import redis
 
 from harness.pages import MIB, PAGE_SIZE_BYTES, read_write_ids, write_pages
-from harness.processes import list_segments
+from harness.processes import get_pool_memory_bytes
 from harness.wait import wait_until
 
 EXTENT_PAGE_COUNT = 64 * MIB // PAGE_SIZE_BYTES
-
-
-def get_resident_pool_bytes(server):
-    """Returns the memory that the kernel has allocated for the server's pool segment."""
-    segments = list_segments(server.process.pid)
-    max_pool_bytes = server.get_status()["max_pool_bytes"]
-    [pool] = [segment for segment in segments if segment["size"] == max_pool_bytes]
-    return pool["rss"]
 
 
 def check_pool(server, generation, size_mib):
@@ -30,7 +22,7 @@ def check_pool(server, generation, size_mib):
     assert (status["generation"], status["pool_bytes"]) == (generation, size_mib * MIB)
     assert (status["resize"], status["release_pending_bytes"]) == (None, 0)
     assert {process["generation"] for process in server.get_processes()} == {generation}
-    assert get_resident_pool_bytes(server) == size_mib * MIB
+    assert get_pool_memory_bytes(server.process.pid) == size_mib * MIB
 
 
 def count_misses(server, page_numbers):

@@ -11,7 +11,7 @@ import redis
 
 from fault.process_faults import signal_role
 from harness.pages import MIB
-from harness.processes import list_segments
+from harness.processes import get_pool_memory_bytes
 from library.scenario import SERVER_OPTIONS, fill_volume, finish_process, start_driver
 
 
@@ -55,7 +55,7 @@ def test_pool_has_exactly_its_committed_memory_and_correct_pages(
             )
             outcome_counts[outcome] += 1
             status = server.get_status()
-            segments = {entry["size"]: entry["rss"] for entry in list_segments(server.process.pid)}
-            assert segments[status["max_pool_bytes"]] == status["pool_bytes"] == expected_bytes
+            allocated_bytes = get_pool_memory_bytes(server.process.pid)
+            assert allocated_bytes == status["pool_bytes"] == expected_bytes
         finish_process(driver)
     print(status["page_backing"], dict(outcome_counts))

@@ -19,6 +19,7 @@ from harness.load import VerifiedLoad
 from harness.pages import MIB, PAGE_SIZE_BYTES, read_write_ids
 from harness.processes import disable_transparent_huge_pages, get_segment_memory_bytes
 from harness.resizer import Resizer
+from harness.server import ServerExitedError
 from harness.wait import wait_until
 
 
@@ -98,6 +99,18 @@ def preallocated_huge_pages():
         count_path.write_text(str(page_count + 256 * MIB // HUGE_PAGE_BYTES))
         yield
         count_path.write_text(str(page_count))
+
+
+def test_preallocated_hugetlb_pages_can_be_chosen(preallocated_huge_pages, start_server):
+    available_bytes = sum(map(read_hugetlb_bytes, ["free_hugepages", "nr_overcommit_hugepages"]))
+    with pytest.raises(ServerExitedError, match="--huge-pages hugetlb.*raise vm.nr_hugepages"):
+        start_server(huge_pages="hugetlb", pool_size=available_bytes + 64 * MIB)
+    server = start_server(huge_pages="hugetlb")
+    assert server.get_status()["page_backing"] == "hugetlb"
+    with VerifiedLoad(server) as load:
+        server.resize_pool(64 * MIB)
+        server.resize_pool(192 * MIB)
+        load.write_all_pages()
 
 
 def test_grow_beyond_the_hugetlb_pages_is_refused(preallocated_huge_pages, create_server):

@@ -41,8 +41,23 @@ def list_segments(creator_pid):
     return [segment for segment in segments if segment["cpid"] == creator_pid]
 
 
+def list_chunks(creator_pid):
+    """Returns the segments that contain frames, for a --max-pool-size of at least 1 GiB."""
+    return [segment for segment in list_segments(creator_pid) if segment["size"] == 1 << 30]
+
+
+def get_pool_memory_bytes(creator_pid):
+    return sum(chunk["rss"] for chunk in list_chunks(creator_pid))
+
+
 def get_segment_memory_bytes(creator_pid):
-    return sum(segment["rss"] for segment in list_segments(creator_pid))
+    """Returns the memory of a supervisor's segments and, while it runs, of its memory files."""
+    size_bytes = sum(segment["rss"] for segment in list_segments(creator_pid))
+    for path in Path(f"/proc/{creator_pid}").glob("fd/*"):
+        with contextlib.suppress(FileNotFoundError):  # The descriptor was closed meanwhile.
+            if str(path.readlink()).startswith("/memfd:pagepool-"):
+                size_bytes += path.stat().st_blocks * 512
+    return size_bytes
 
 
 def disable_transparent_huge_pages():

@@ -22,6 +22,7 @@ InstanceConfig draw_config(Scheduler& scheduler) {
       .page_size_bytes = kPageSizeBytes,
       .log_block_count = scheduler.draw_element<std::uint64_t>({32, 64, 256}),
       .max_extent_count = 5,
+      .max_chunk_size_bytes = std::uint64_t{scheduler.draw_element({12U, 24U})} * kPageSizeBytes,
       .barrier_mode = scheduler.draw_element({BarrierMode::kConcurrent, BarrierMode::kBlocking}),
       .drain_mode = scheduler.draw_element({DrainMode::kLog, DrainMode::kCheckpoint}),
       .pin_timeout_action =
@@ -174,7 +175,7 @@ class Scenario {
     Instance instance{
         .shared =
             SharedState::initialize(allocate_segment(SharedState::compute_size(config_)), config_),
-        .pool_range = allocate_segment(config_.max_extent_count * config_.extent_size_bytes),
+        .pool_range = allocate_segment(config_.get_pool_range_bytes(config_.max_extent_count)),
         .paths = opened.paths,
         .lock_descriptor = opened.lock.get_descriptor()};
     get_pool_memory() = {instance.pool_range,

@@ -6,9 +6,12 @@
 
 #include "platform/aligned_buffer.h"
 #include "platform/atomic.h"
+#include "platform/commit_limit.h"
 #include "platform/cpu_load.h"
+#include "platform/memory_file.h"
 #include "platform/memory_limits.h"
 #include "platform/shared_memory.h"
+#include "platform/wait.h"
 #include "simulation/scheduler.h"
 
 namespace pagepool {
@@ -107,14 +110,64 @@ Status drop_page_table_entries(std::span<std::byte> /*range*/) { return {}; }
 
 Status set_memory_access(std::span<std::byte> range, bool is_accessible) {
   reach_preemption_point();
-  get_scheduler().get_current_process().accessible_pool_bytes =
-      range.data() - get_pool_memory().range.data() + (is_accessible ? range.size() : 0);
+  if (const std::optional<std::uint64_t> offset_bytes = find_pool_offset(range.data())) {
+    auto& accessible_bytes = get_scheduler().get_current_process().accessible_pool_bytes;
+    accessible_bytes = is_accessible ? *offset_bytes + range.size()
+                                     : std::min<std::uint64_t>(accessible_bytes, *offset_bytes);
+  }
   return {};
 }
 
-Status unmap_segment_range(std::span<std::byte> range) { return set_memory_access(range, false); }
+// All processes share one address space, so a chunk is a range of it that is attached everywhere.
+Result<SegmentIdentity> create_segment(std::span<std::byte> range, PageBacking /*backing*/,
+                                       std::optional<std::uint32_t> /*group_id*/) {
+  if (get_scheduler().draw_boolean(get_scheduler().fault_rates.memory_failure_probability)) {
+    return make_system_error(ENOSPC, "cannot create a shared memory segment");
+  }
+  return SegmentIdentity{static_cast<int>(find_pool_offset(range.data()).value() / range.size()),
+                         /*creator_pid=*/1};
+}
 
-Status remap_segment_range(std::span<std::byte> range) { return set_memory_access(range, true); }
+Status attach_segments(std::span<const SegmentIdentity> segments, std::span<std::byte> range) {
+  reach_preemption_point();
+  int chunk_index =
+      static_cast<int>(find_pool_offset(range.data()).value() / (range.size() / segments.size()));
+  for (const SegmentIdentity segment : segments) {
+    SIMULATION_REQUIRE(segment.creator_pid != 0 && segment.id == chunk_index,
+                       "chunk {} was attached before its creation", chunk_index);
+    ++chunk_index;
+  }
+  return {};
+}
+
+Status unmap_memory(std::span<std::byte> /*range*/) { return {}; }
+
+Status lock_segment(SegmentIdentity /*segment*/) { return {}; }
+
+// Nothing is swapped or allocated outside a resize, so the coordinator attaches no single chunk.
+std::vector<SegmentUsage> list_segment_usage() { return {}; }
+
+SegmentUsage sum_segment_usage() { return {}; }
+
+Result<SharedSegment> SharedSegment::attach(const SegmentInfo& segment) {
+  return make_system_error(EIDRM, "cannot attach segment {}", segment.identity.id);
+}
+
+AddressRange::~AddressRange() = default;
+
+Status extend_memory_file(int /*descriptor*/, std::uint64_t /*size_bytes*/, bool /*preallocates*/) {
+  return {};
+}
+
+std::optional<CommitLimit> read_commit_limit(const std::string& /*root_directory*/) {
+  return std::nullopt;
+}
+
+Status check_commit_headroom(std::uint64_t /*size_bytes*/, const std::string& /*root_directory*/) {
+  return {};
+}
+
+void wake_parent_process() {}
 
 Result<MemoryLimits> read_memory_limits(const std::string& /*root_directory*/) {
   return MemoryLimits{.host_available_bytes = kTiB};

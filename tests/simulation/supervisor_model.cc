@@ -6,6 +6,7 @@
 #include "platform/wait.h"
 #include "pool/frame_holder.h"
 #include "registry/channels.h"
+#include "registry/pool_chunks.h"
 #include "registry/slots.h"
 #include "resize/coordinator.h"
 #include "resize/kill_requests.h"
@@ -77,7 +78,8 @@ void SupervisorModel::start_process(Role role,
   process.descriptors = scheduler_.get_current_process().descriptors;
   process.descriptors.erase(instance_.lock_descriptor);
   scheduler_.start_thread(process, [this, &process, threads] {
-    const auto mapping = std::make_shared<PoolMapping>(instance_.shared, instance_.pool_range);
+    const auto mapping = std::make_shared<PoolMapping>(instance_.shared, instance_.pool_range,
+                                                       threads.front()->role);
     for (const Child* child : threads) {
       scheduler_.start_thread(process, [this, child, mapping] { run_child(*child, *mapping); });
     }
@@ -185,6 +187,7 @@ void SupervisorModel::supervise_until(const std::function<bool()>& condition,
     check_committed_size(workload_, instance_.shared);
     kill_stalled_children();
     replace_ended_children();
+    answer_chunk_request(instance_.shared, instance_.pool_range);
     scheduler_.wait_until(
         [&] { return scheduler_.get_finished_thread_count() != finished_count || condition(); },
         kWatchdogInterval);

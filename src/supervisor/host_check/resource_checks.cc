@@ -1,13 +1,12 @@
 #include <sys/resource.h>
 
-#include <tuple>
-
 #include "access/page_fetcher.h"
 #include "base/text.h"
 #include "platform/text_file.h"
 #include "resize/memory_budget.h"
 #include "supervisor/attached_handles.h"
 #include "supervisor/host_check/host_check.h"
+#include "supervisor/instance_memory.h"
 #include "supervisor/pool_setup.h"
 #include "supervisor/resource_limits.h"
 
@@ -28,7 +27,11 @@ std::uint64_t get_hard_limit(int resource) {
   return limit.rlim_max;
 }
 
-HostCheck check_huge_pages(PageBacking backing) {
+HostCheck check_huge_pages(const Status& choice, PageBacking backing) {
+  if (!choice) {
+    return {"huge_pages", CheckOutcome::kFailed, choice.error().message,
+            "provide the pages, or use --huge-pages auto"};
+  }
   const char* message =
       backing == PageBacking::kSmallPages
           ? "unavailable; each process needs up to 2 MiB of page tables per GiB of pool"
@@ -52,13 +55,22 @@ HostCheck check_memory(const InstanceConfig& config, const MemoryLimits& limits,
           "MemoryMax and MemoryHigh"};
 }
 
-HostCheck check_shared_memory(std::uint64_t max_pool_bytes, PageBacking backing) {
-  const Result<SharedSegment> segment = SharedSegment::create(max_pool_bytes, backing);
-  return {"shared_memory", fail_unless(segment.has_value()),
-          segment ? fmt::format("a segment of {} can be reserved", format_size(max_pool_bytes))
-                  : segment.error().message,
-          "raise kernel.shmmax, kernel.shmall and ulimit -v, set vm.overcommit_memory to 0, or "
-          "reduce --max-pool-size"};
+HostCheck check_shared_memory(const Result<InstanceMemory>& memory, const InstanceConfig& config) {
+  return {"shared_memory", fail_unless(memory.has_value()),
+          memory ? fmt::format("the segments can be created, with addresses for a pool of {}",
+                               format_size(config.max_extent_count * kExtentSizeBytes))
+                 : memory.error().message,
+          "raise the limit that the message names, such as ulimit -v or kernel.shmmax, or reduce "
+          "--pool-size or --max-pool-size"};
+}
+
+HostCheck check_swap(const Result<InstanceMemory>& memory) {
+  const Status status = memory ? memory->check_swap_protection() : Status();
+  return {"swap", warn_unless(status.has_value()),
+          !status  ? status.error().message
+          : memory ? "the pool cannot be swapped out"
+                   : "not checked without shared memory",
+          "set ulimit -Hl (LimitMEMLOCK in systemd) to unlimited"};
 }
 
 HostCheck check_descriptors(std::uint32_t worker_count, std::uint32_t process_count) {
@@ -116,15 +128,19 @@ HostCheck check_aio(std::uint32_t process_count, bool has_io_uring) {
 Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options,
                                                     std::uint32_t process_count) {
   InstanceConfig config = options.config;
-  // This sets the backing even if it fails. The checks below report each cause separately.
-  std::ignore = reserve_pool(options, PoolRecord{}, config);
   PAGEPOOL_ASSIGN(const MemoryLimits limits, read_memory_limits());
-  const std::uint32_t extent_count = get_configured_pool_bytes(options) / kExtentSizeBytes;
+  const std::uint64_t pool_bytes = get_configured_pool_bytes(options);
+  const std::uint32_t extent_count = pool_bytes / kExtentSizeBytes;
+  // These are the steps of a start, in its order. The first raises the resource limits.
+  const HostCheck descriptors = check_descriptors(options.worker_count, process_count);
+  const Status backing_choice = configure_memory(options, limits, pool_bytes, config);
+  const Result<InstanceMemory> memory = InstanceMemory::create(config, pool_bytes);
   const HostCheck io_uring = check_io_uring();
-  return std::vector{check_huge_pages(config.pool_backing),
+  return std::vector{check_huge_pages(backing_choice, config.pool_backing),
                      check_memory(config, limits, extent_count, process_count),
-                     check_shared_memory(options.max_pool_bytes, config.pool_backing),
-                     check_descriptors(options.worker_count, process_count),
+                     check_shared_memory(memory, config),
+                     check_swap(memory),
+                     descriptors,
                      check_locked_memory(process_count),
                      io_uring,
                      check_aio(process_count, io_uring.outcome == CheckOutcome::kOk)};

@@ -45,7 +45,8 @@ TEST_F(FreeFramesTest, FrameWithoutAHintIsReusedWhenEveryEvictionIsFromProbation
     holder.free_held_frames();
   }
   // As if free_frame() had been killed before it stored the hint.
-  const FrameIndex frame_index = take_free_frame_hint(shared_).value();
+  const FrameIndex frame_index =
+      take_free_frame_hint(shared_, shared_.header->allocator.allocation_limit.load()).value();
 
   for (std::uint32_t offset = 0; offset < kExtentFrameCount; ++offset) {
     access_page(kExtentFrameCount + offset);
@@ -72,7 +73,8 @@ TEST_F(FreeFramesTest, ScanReturnsEachFrameOnceAndInterleavesHugePages) {
   create_pool(kExtentCount);
   std::set<FrameIndex> indexes;
   std::set<FrameIndex> first_huge_pages;
-  while (const std::optional<FrameIndex> index = take_free_frame_hint(shared_)) {
+  while (const std::optional<FrameIndex> index =
+             take_free_frame_hint(shared_, shared_.header->allocator.allocation_limit.load())) {
     ASSERT_TRUE(indexes.insert(*index).second);
     if (indexes.size() <= 32) first_huge_pages.insert(*index / kExtentFrameCount);
   }

@@ -8,26 +8,40 @@ namespace {
 
 using AccessChangeTest = PoolFixture;
 
-TEST_F(AccessChangeTest, UnmappedExtentsReturnAtTheirOffsetsInTheSegment) {
-  create_pool(/*extent_count=*/1);
-  const auto segment = SharedSegment::create(pool_range_.size(), PageBacking::kSmallPages).value();
-  const auto other_attachment = SharedSegment::attach(segment.get_id()).value();
-  PoolMapping mapping(shared_, segment.get_range(), /*may_unmap=*/true);
-  for (const std::uint32_t extent_count : {5, 2, 3, 63, 1, 4}) {
+TEST_F(AccessChangeTest, UnmappedExtentsReturnAtTheirOffsetsInTheChunks) {
+  constexpr std::uint32_t kExtentsPerChunk = 2;
+  config_.max_chunk_size_bytes = kExtentsPerChunk * kExtentBytes;
+  create_pool(/*extent_count=*/16);
+  const auto addresses = AddressRange::reserve(pool_range_.size()).value();
+  PoolMapping mapping(shared_, addresses.get_range(), Role::kWorker);
+  for (const std::uint32_t extent_count : {5, 2, 3, 15, 1, 4}) {
     publish_barrier(shared_, BarrierKind::kSwitch, extent_count);
     mapping.apply_barrier(/*waits_for_commit=*/false);
     for (std::uint32_t index = 0; index < extent_count; ++index) {
       const auto expected = static_cast<std::byte>(extent_count + index);
-      other_attachment.get_range()[(index + 1) * kExtentBytes - 1] = expected;
+      pool_range_[(index + 1) * kExtentBytes - 1] = expected;
       EXPECT_EQ(mapping.get_extents(index, index + 1).back(), expected);
     }
+    EXPECT_FALSE(populate_memory(mapping.get_extents(extent_count, extent_count + 1),
+                                 PageBacking::kSmallPages));
     // A hole punch needs a mapping of the segment, and mincore() a mapping of any kind.
-    const std::span<std::byte> removed = mapping.get_extents(extent_count, extent_count + 1);
+    const std::uint32_t detached_extent = round_up(extent_count, kExtentsPerChunk);
+    const std::span<std::byte> removed = mapping.get_extents(detached_extent, detached_extent + 1);
     EXPECT_FALSE(release_memory(removed));
-    EXPECT_FALSE(populate_memory(removed, PageBacking::kSmallPages));
     unsigned char residency = 0;
     EXPECT_EQ(::mincore(removed.data(), 1, &residency), 0);
   }
+}
+
+TEST_F(AccessChangeTest, AttachedProcessCannotAccessFramesBeyondItsAddresses) {
+  config_.max_chunk_size_bytes = kExtentBytes;
+  create_pool(/*extent_count=*/3);
+  const auto addresses = AddressRange::reserve(2 * kExtentBytes).value();
+  PoolMapping mapping(shared_, addresses.get_range(), Role::kAttached);
+  mapping.apply_barrier(/*waits_for_commit=*/true);
+  EXPECT_TRUE(mapping.try_access_frame(2 * kExtentFrameCount - 1));
+  EXPECT_FALSE(mapping.try_access_frame(2 * kExtentFrameCount));
+  EXPECT_EQ(mapping.check_access().error().code, ErrorCode::kResourceExhausted);
 }
 
 TEST_F(AccessChangeTest, AttachedProcessDefersOnlyAStaggeredChangeWhileAnotherIsInProgress) {

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "protocol/encoder.h"
 #include "registry/barrier.h"
+#include "registry/pool_chunks.h"
 #include "registry/slots.h"
 #include "server/worker/client_connection.h"
 
@@ -68,6 +69,7 @@ class ConnectionFixture : public testing::Test {
 
   ConnectionFixture() {
     shared.header->barrier.committed.store({.generation = 1, .extent_count = 1});
+    EXPECT_TRUE(hold_chunks(shared, pool_memory.range, /*chunk_count=*/1));
     publish_barrier(shared, BarrierKind::kNone, 1);
     shared.header->allocator.allocation_limit.store(kConfig.get_frame_count(1));
     shared.header->used_channel_count.store(kConfig.channel_capacity);

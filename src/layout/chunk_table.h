@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/fixed_string.h"
+#include "layout/instance_config.h"
+#include "platform/atomic.h"
+#include "platform/shared_memory.h"
+
+namespace pagepool {
+
+struct alignas(8) ChunkRequest {
+  std::uint32_t sequence;
+  std::uint32_t chunk_count;
+};
+
+// The segments that contain the frames. All chunks have the same size.
+//
+// Invariants:
+//   1. The supervisor keeps the first `held_count` chunks attached, so they outlive every other
+//      process. They cover the committed size and the target of a grow that has begun to populate.
+//   2. A later chunk exists for as long as an idle process maps it. Its element of `segments`
+//      changes only after that, so no process maps another segment than the one named here.
+struct ChunkTable {
+  Atomic<ChunkRequest> request;  // Written by the coordinator.
+
+  // Written by the supervisor, which stores `answered_sequence` last.
+  Atomic<std::uint32_t> answered_sequence;
+  Atomic<std::uint32_t> held_count;
+  FixedString<255> error_text;  // Why `held_count` is not the requested count.
+  std::array<Atomic<SegmentIdentity>, kMaxPoolSizeBytes / kChunkSizeBytes> segments;
+};
+
+}  // namespace pagepool

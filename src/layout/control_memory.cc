@@ -1,0 +1,66 @@
+#include "layout/control_memory.h"
+
+#include <algorithm>
+
+#include "platform/memory_file.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::array<const char*, kGrowingTableCount> kTableNames = {"held-frames", "channels",
+                                                                     "next-nodes", "page-table"};
+
+}  // namespace
+
+Result<ControlMemory> ControlMemory::create(const InstanceConfig& config) {
+  PAGEPOOL_ASSIGN(AddressRange addresses, AddressRange::reserve(SharedState::compute_size(config)));
+  const std::span<std::byte> range = addresses.get_range();
+  PAGEPOOL_ASSIGN(const SegmentIdentity segment,
+                  create_segment(range.first(SharedState::compute_segment_size(config)),
+                                 config.metadata_backing, config.access_group_id));
+  ControlMemory memory(std::move(addresses), segment.id, SharedState::initialize(range, config));
+  memory.state_.header->config.control_segment = segment;
+  for (std::size_t index = 0; index < kGrowingTableCount; ++index) {
+    PAGEPOOL_ASSIGN(memory.table_files_.emplace_back(), create_memory_file(kTableNames[index]));
+    memory.state_.table_descriptors[index] = memory.table_files_.back().get();
+  }
+  PAGEPOOL_TRY(memory.map_tables(memory.state_.table_descriptors));
+  // A record that is still all zeros refers to channel 0.
+  PAGEPOOL_TRY(memory.state_.extend_table(GrowingTable::kChannels, sizeof(Channel)));
+  return memory;
+}
+
+Result<ControlMemory> ControlMemory::attach(int segment_id,
+                                            const TableDescriptors& table_descriptors,
+                                            bool is_attached_process) {
+  PAGEPOOL_ASSIGN(const SegmentInfo segment, query_segment(segment_id));
+  // Every server has the default capacities, and the nodes are the last table.
+  constexpr InstanceConfig kDefaults;
+  const std::uint64_t size_bytes = segment.size_bytes + SharedState::compute_size(kDefaults) -
+                                   SharedState::compute_segment_size(kDefaults);
+  const std::uint64_t optional_bytes =
+      is_attached_process
+          ? kDefaults.page_table_node_capacity * sizeof(PageTableNode) - kHugePageSizeBytes
+          : 0;
+  PAGEPOOL_ASSIGN(AddressRange addresses,
+                  AddressRange::reserve_between(size_bytes - optional_bytes, size_bytes));
+  const std::span<std::byte> range = addresses.get_range();
+  PAGEPOOL_TRY(attach_segments({&segment.identity, 1}, range.first(segment.size_bytes)));
+  PAGEPOOL_ASSIGN(SharedState state, SharedState::open(range.first(segment.size_bytes)));
+  state.nodes = state.nodes.first(
+      state.nodes.size() - divide_rounding_up(size_bytes - range.size(), sizeof(PageTableNode)));
+  if (!is_attached_process) state.table_descriptors = table_descriptors;
+  ControlMemory memory(std::move(addresses), segment_id, state);
+  PAGEPOOL_TRY(memory.map_tables(table_descriptors));
+  return memory;
+}
+
+Status ControlMemory::map_tables(const TableDescriptors& table_descriptors) {
+  for (std::size_t index = 0; index < kGrowingTableCount; ++index) {
+    PAGEPOOL_TRY(map_memory_file(table_descriptors[index],
+                                 state_.get_table_memory(static_cast<GrowingTable>(index))));
+  }
+  return {};
+}
+
+}  // namespace pagepool

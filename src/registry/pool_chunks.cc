@@ -1,0 +1,96 @@
+#include "registry/pool_chunks.h"
+
+#include <cerrno>
+#include <tuple>
+
+#include "platform/commit_limit.h"
+#include "platform/wait.h"
+
+namespace pagepool {
+namespace {
+
+Status hold_chunk(const SharedState& shared, std::uint32_t index, std::span<std::byte> range) {
+  ChunkTable& table = shared.header->chunks;
+  const SegmentIdentity previous = table.segments[index].load();
+  if (previous != SegmentIdentity()) {
+    Status status = attach_segments({&previous, 1}, range);
+    if (status || status.error().system_errno != EIDRM) return status;
+  }
+  const InstanceConfig& config = shared.get_config();
+  PAGEPOOL_ASSIGN(const SegmentIdentity segment,
+                  create_segment(range, config.pool_backing, config.access_group_id));
+  // The start reports a limit that is too low for this, and the coordinator reports swapped frames.
+  std::ignore = lock_segment(segment);
+  // The kernel may have reused the id of another chunk that has disappeared.
+  for (Atomic<SegmentIdentity>& element :
+       std::span(table.segments).first(config.get_chunk_count(config.max_extent_count))) {
+    if (element.load() == segment) element.store({});
+  }
+  table.segments[index].store(segment);
+  return {};
+}
+
+}  // namespace
+
+Status hold_chunks(const SharedState& shared, std::span<std::byte> pool_range,
+                   std::uint32_t chunk_count) {
+  const std::uint64_t chunk_bytes = shared.get_config().get_chunk_size_bytes();
+  const auto get_chunks = [&](std::uint32_t first_index, std::uint32_t end_index) {
+    return pool_range.subspan(first_index * chunk_bytes, (end_index - first_index) * chunk_bytes);
+  };
+  Atomic<std::uint32_t>& held_count = shared.header->chunks.held_count;
+  const std::uint32_t old_count = held_count.load();
+  if (chunk_count == old_count) return {};
+  if (chunk_count < old_count) {
+    held_count.store(chunk_count);
+    return unmap_memory(get_chunks(chunk_count, old_count));
+  }
+  if (chunk_count * chunk_bytes > pool_range.size()) {
+    return make_error(ErrorCode::kResourceExhausted, "{} chunks exceed the largest pool of {}",
+                      chunk_count, format_size(pool_range.size()));
+  }
+  Status status;
+  for (std::uint32_t index = old_count; status && index < chunk_count; ++index) {
+    status = hold_chunk(shared, index, get_chunks(index, index + 1));
+  }
+  if (status && shared.get_config().has_strict_overcommit) status = check_commit_headroom(0);
+  if (status) {
+    held_count.store(chunk_count);
+  } else {
+    std::ignore = unmap_memory(get_chunks(old_count, chunk_count));
+  }
+  return status;
+}
+
+void answer_chunk_request(const SharedState& shared, std::span<std::byte> pool_range) {
+  ChunkTable& table = shared.header->chunks;
+  const ChunkRequest request = table.request.load();
+  if (request.sequence == table.answered_sequence.load()) return;
+  if (const Status status = hold_chunks(shared, pool_range, request.chunk_count); !status) {
+    table.error_text = decltype(table.error_text)(status.error().message);
+  }
+  table.answered_sequence.store(request.sequence);
+}
+
+void request_chunks(const SharedState& shared, std::uint32_t extent_count) {
+  ChunkTable& table = shared.header->chunks;
+  const std::uint32_t chunk_count = shared.get_config().get_chunk_count(extent_count);
+  const ChunkRequest previous = table.request.load();
+  const bool is_answered = previous.sequence == table.answered_sequence.load();
+  if (chunk_count != (is_answered ? table.held_count.load() : previous.chunk_count)) {
+    table.request.store({previous.sequence + 1, chunk_count});
+    wake_parent_process();
+  } else if (chunk_count != previous.chunk_count) {
+    table.request.store({previous.sequence, chunk_count});
+  }
+}
+
+std::optional<Status> poll_chunk_request(const SharedState& shared) {
+  const ChunkTable& table = shared.header->chunks;
+  const ChunkRequest request = table.request.load();
+  if (request.sequence != table.answered_sequence.load()) return std::nullopt;
+  if (table.held_count.load() == request.chunk_count) return Status();
+  return make_error(ErrorCode::kResourceExhausted, "{}", table.error_text.get_text());
+}
+
+}  // namespace pagepool

@@ -1,0 +1,148 @@
+#include "resize/memory_monitor.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+#include "base/log.h"
+#include "registry/pool_chunks.h"
+#include "resize/memory_budget.h"
+#include "resize/population.h"
+
+namespace pagepool {
+namespace {
+
+constexpr Duration kInspectionInterval = std::chrono::milliseconds(20);
+// An attempt that gets no huge page has made the kernel compact memory for nothing.
+constexpr Duration kRestorationRetryInterval = std::chrono::minutes(1);
+
+SegmentUsage find_usage(const std::vector<SegmentUsage>& segments, SegmentIdentity identity) {
+  const auto usage = std::ranges::find(segments, identity, &SegmentUsage::identity);
+  return usage == segments.end() ? SegmentUsage{identity} : *usage;
+}
+
+void log_release_failure(const Status& status) {
+  // A chunk disappears when its last process detaches it.
+  if (status || status.error().system_errno == EIDRM) return;
+  log_warning("cannot free memory beyond the pool: {}", status.error().message);
+}
+
+}  // namespace
+
+MemoryMonitor::MemoryMonitor(Participant& participant)
+    : participant_(participant),
+      shared_(participant.get_shared_state()),
+      config_(shared_.get_config()) {}
+
+void MemoryMonitor::run_step() {
+  const std::uint32_t extent_count = shared_.header->barrier.committed.load().extent_count;
+  participant_.get_mapping().detach_inaccessible_chunks();
+  request_chunks(shared_, extent_count);
+  if (get_time() < next_inspection_time_) return;
+  next_inspection_time_ = get_time() + kInspectionInterval;
+  // The total costs one system call, and the list a line of text per segment of the host.
+  if (const SegmentUsage total = sum_segment_usage();
+      std::exchange(inspected_total_, total) != total) {
+    inspect_segments(extent_count);
+  }
+  if (config_.pool_backing == PageBacking::kTransparentHugePages) restore_huge_pages(extent_count);
+}
+
+void MemoryMonitor::inspect_segments(std::uint32_t extent_count) {
+  const std::vector<SegmentUsage> segments = list_segment_usage();
+  const std::uint32_t extents_per_chunk = config_.get_extents_per_chunk();
+  std::uint64_t swapped_bytes = 0;
+  for (std::uint32_t index = 0; index < config_.get_chunk_count(config_.max_extent_count);
+       ++index) {
+    const SegmentIdentity chunk = shared_.header->chunks.segments[index].load();
+    if (chunk == SegmentIdentity()) continue;
+    const SegmentUsage usage = find_usage(segments, chunk);
+    const std::uint32_t first_extent = index * extents_per_chunk;
+    const ExtentRange extents{
+        first_extent, std::clamp(extent_count, first_extent, first_extent + extents_per_chunk)};
+    const std::uint64_t pool_bytes = extents.get_count() * config_.extent_size_bytes;
+    if (usage.get_allocated_bytes() > pool_bytes && extents.get_count() < extents_per_chunk) {
+      log_release_failure(release_excess_frames(chunk, pool_bytes));
+      inspected_total_ = {};
+    }
+    if (usage.swapped_bytes != 0 && pool_bytes != 0) {
+      record_swapped_frames(extents, std::min(usage.swapped_bytes, pool_bytes));
+      swapped_bytes += usage.swapped_bytes;
+    }
+  }
+  if (!std::exchange(has_swapped_frames_, swapped_bytes != 0) && swapped_bytes != 0) {
+    log_warning(
+        "{} of the pool is in swap, and has lost any huge pages; raise ulimit -Hl "
+        "(LimitMEMLOCK in systemd) and restart the server",
+        format_size(swapped_bytes));
+  }
+
+  // The other arrays of the control segment grow too, but only up to their small sizes.
+  const std::uint64_t control_bytes =
+      find_usage(segments, config_.control_segment).get_allocated_bytes();
+  min_control_bytes_ = std::min(min_control_bytes_, control_bytes);
+  if (control_bytes >= min_control_bytes_ + kHugePageSizeBytes) {
+    log_release_failure(
+        release_memory(get_descriptor_memory(shared_, {extent_count, config_.max_extent_count})));
+    min_control_bytes_ =
+        find_usage(list_segment_usage(), config_.control_segment).get_allocated_bytes();
+  }
+}
+
+Status MemoryMonitor::release_excess_frames(SegmentIdentity chunk, std::uint64_t retained_bytes) {
+  PAGEPOOL_ASSIGN(const SharedSegment segment,
+                  SharedSegment::attach({chunk, config_.get_chunk_size_bytes()}));
+  for (std::span<std::byte> range = segment.get_range().subspan(retained_bytes); !range.empty();
+       range = range.subspan(config_.extent_size_bytes)) {
+    PAGEPOOL_TRY(release_memory(range.first(config_.extent_size_bytes)));
+    participant_.report_progress();
+  }
+  return {};
+}
+
+// The kernel does not say which pages of a segment it has swapped, so each extent gets its share.
+void MemoryMonitor::record_swapped_frames(ExtentRange extents, std::uint64_t swapped_bytes) {
+  const std::uint64_t missing_count =
+      divide_rounding_up(swapped_bytes, extents.get_count() * kHugePageSizeBytes);
+  for (std::uint32_t index = extents.first; index < extents.end; ++index) {
+    shared_.header->resize.missing_huge_page_counts[index].store_maximum(missing_count);
+  }
+}
+
+// A shrink does not wait for the thread. If that allocates a removed extent, a later step frees it.
+void MemoryMonitor::restore_huge_pages(std::uint32_t extent_count) {
+  const auto missing_counts =
+      std::span(shared_.header->resize.missing_huge_page_counts).first(extent_count);
+  if (const std::optional<Status> status = restoration_.take_result()) {
+    if (*status && restored_extent_ < extent_count) {
+      missing_counts[restored_extent_].store(*small_page_bytes_ / kHugePageSizeBytes);
+    }
+    if (*status && *small_page_bytes_ == 0) next_restoration_time_ = {};
+  }
+  if (restoration_.is_pending() || get_time() < next_restoration_time_) return;
+  restored_extent_ =
+      std::ranges::find_if(missing_counts, [](const auto& count) { return count.load() != 0; }) -
+      missing_counts.begin();
+  if (restored_extent_ == extent_count) return;
+  next_restoration_time_ = get_time() + kRestorationRetryInterval;
+  const Result<MemoryLimits> limits = read_memory_limits();
+  if (!limits || !check_pool_memory(config_, *limits, /*extent_count=*/1, /*process_count=*/0))
+    return;
+
+  const std::uint64_t chunk_bytes = config_.get_chunk_size_bytes();
+  const std::uint64_t offset_bytes = restored_extent_ * config_.extent_size_bytes;
+  const SegmentInfo chunk{shared_.header->chunks.segments[offset_bytes / chunk_bytes].load(),
+                          chunk_bytes};
+  restoration_.start(
+      [chunk, offset_bytes, size_bytes = config_.extent_size_bytes,
+       result = small_page_bytes_]() -> Status {
+        PAGEPOOL_ASSIGN(const SharedSegment segment, SharedSegment::attach(chunk));
+        PAGEPOOL_ASSIGN(*result, populate_memory(segment.get_range().subspan(
+                                                     offset_bytes % chunk.size_bytes, size_bytes),
+                                                 PageBacking::kTransparentHugePages));
+        return {};
+      },
+      [] {});
+}
+
+}  // namespace pagepool
