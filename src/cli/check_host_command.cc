@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "cli/command_table.h"
+#include "cli/huge_page_option.h"
 #include "cli/options.h"
 #include "cli/output.h"
 #include "platform/memory_limits.h"
@@ -73,6 +74,7 @@ CommandAction define_check_host_command(CLI::App& command) {
   add_size_option(command, "--pool-size", options.pool_bytes,
                   "Largest size that the pool will have (default: 1 GiB)");
   add_size_option(command, "--max-pool-size", options.max_pool_bytes, "As for pagepool serve");
+  add_huge_page_option(command, options.huge_pages);
   add_count_option(command, "--processes", arguments->process_count,
                    "Workers and attached processes together (default: --workers)");
   add_count_option(command, "--workers", arguments->worker_count,

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cli/command_table.h"
 #include "cli/config_file.h"
+#include "cli/huge_page_option.h"
 #include "cli/options.h"
 #include "platform/memory_limits.h"
 #include "supervisor/run_server.h"
@@ -75,12 +76,7 @@ void add_pool_options(CLI::App& command, ServerOptions& options) {
                   "Pool size; applies when it differs from the previous start (default: 1 GiB)");
   add_size_option(command, "--min-pool-size", options.min_pool_bytes, "Lower limit of a resize");
   add_size_option(command, "--max-pool-size", options.max_pool_bytes, "Upper limit of a resize");
-  add_choice_option(command, "--huge-pages", options.huge_pages,
-                    {{"auto", HugePagePolicy::kAuto},
-                     {"require", HugePagePolicy::kRequire},
-                     {"hugetlb", HugePagePolicy::kHugetlb},
-                     {"off", HugePagePolicy::kOff}},
-                    "Use of huge pages for the pool");
+  add_huge_page_option(command, options.huge_pages);
   add_choice_option(
       command, "--barrier-mode", options.config.barrier_mode,
       {{"concurrent", BarrierMode::kConcurrent}, {"blocking", BarrierMode::kBlocking}},
@@ -165,6 +161,15 @@ Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& a
 }
 
 }  // namespace
+
+void add_huge_page_option(CLI::App& command, HugePagePolicy& policy) {
+  add_choice_option(command, "--huge-pages", policy,
+                    {{"auto", HugePagePolicy::kAuto},
+                     {"require", HugePagePolicy::kRequire},
+                     {"hugetlb", HugePagePolicy::kHugetlb},
+                     {"off", HugePagePolicy::kOff}},
+                    "Use of huge pages for the pool");
+}
 
 CommandAction define_serve_command(CLI::App& command) {
   const auto arguments = std::make_shared<ServeArguments>();

@@ -66,6 +66,12 @@ def test_disabled_transparent_huge_pages_are_detected(tmp_path):
     assert check["outcome"] == ("ok" if check["message"] == "hugetlb pages" else "warning")
 
 
+def test_missing_hugetlb_pages_fail_if_they_are_requested(tmp_path):
+    report = check_host(tmp_path, "--huge-pages=hugetlb", pool_size="1TiB", expected_exit_code=1)
+    assert report["huge_pages"]["outcome"] == "failed"
+    assert "vm.nr_hugepages" in report["huge_pages"]["message"]
+
+
 def test_disk_with_too_few_queues_is_reported(tmp_path):
     with mount_image(tmp_path / "disk.img", "16M", tmp_path / "disk"):
         device = (tmp_path / "disk").stat().st_dev

@@ -80,7 +80,7 @@ def test_pool_that_cannot_be_locked_is_reported_on_a_host_with_swap(host, start_
     host.set_headroom(1024)
     assert host.check_host("--pool-size=128MiB")["swap"]["outcome"] == "ok"
     prefix = ("prlimit", f"--memlock={MIB}", "setpriv", "--bounding-set=-ipc_lock")
-    report = host.check_host("--pool-size=128MiB", command_prefix=prefix)
+    report = host.check_host("--pool-size=128MiB", "--huge-pages=off", command_prefix=prefix)
     assert report["swap"]["outcome"] == "warning"
     server = start_server(command_prefix=host.command_prefix + prefix, huge_pages="off")
     assert "the pool can be swapped out" in server.read_log()

@@ -30,9 +30,10 @@ def lock_future_mappings():
 def test_process_with_a_memory_limit_follows_resizes(server, apply_limit):
     def access_pages_between_resizes():
         with Handle(server.socket_path) as handle:
+            client = server.connect()  # Another user may not connect.
             apply_limit()
             for sequence, size in enumerate(["384MiB", "64MiB", "320MiB"]):
-                server.resize_pool(size)
+                client.execute_command("POOL.RESIZE", size)
                 handle.write_pages([0], sequence)
                 assert handle.read_page(0) == make_page(0, sequence)
 
