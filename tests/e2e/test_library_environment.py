@@ -1,6 +1,8 @@
 """An attached process changes its descriptors, limits, credentials or seccomp filter."""
 
+import contextlib
 import errno
+import itertools
 import os
 import resource
 import select
@@ -211,6 +213,27 @@ def test_descriptor_limit_gives_an_accurate_error_until_it_is_raised(server):
             wait_until(has_io_uring, interval_s=0.2)
 
     run_in_child(lower_limit)
+
+
+@with_one_backend
+@pytest.mark.parametrize("can_start_threads", [True, False])
+def test_misses_on_a_busy_device_need_no_kernel_thread(server, can_start_threads):
+    def read_beside_other_handles():
+        with contextlib.ExitStack() as stack:
+            handle, *other_handles = [stack.enter_context(Handle(server.socket_path)) for _ in range(4)]
+            handle.read_page(1)  # Opens the volume file.
+            # Their reads count as in flight until their next calls.
+            for other_handle, number in itertools.product(other_handles, range(0, 48, 2)):
+                other_handle.call_function("prefetch_pages", handle.volume_id, number, 1)
+            assert len(os.listdir("/proc/self/task")) == 1
+            if not can_start_threads:
+                if os.geteuid() == 0:  # The limit does not apply to root.
+                    os.setuid(NOBODY_ID)
+                resource.setrlimit(resource.RLIMIT_NPROC, (0, 0))
+            assert handle.read_pages(range(0, 1000, 10)).has_sequence(1)
+            assert (len(os.listdir("/proc/self/task")) > 1) == can_start_threads
+
+    run_in_child(read_beside_other_handles)
 
 
 def check_attach_is_denied(handle, expected_text):

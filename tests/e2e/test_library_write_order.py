@@ -27,7 +27,10 @@ def server(start_server):
 
 
 def submit_writes(handle, page_ranges):
-    return [handle.submit_request(Operation.WRITE, numbers, sequence=1) for numbers in page_ranges]
+    batches = [Batch(handle.volume_id, numbers, sequence=1) for numbers in page_ranges]
+    for batch in batches:
+        handle.call_function("submit_request", Operation.WRITE, *batch.arguments, 0)
+    return batches
 
 
 def has_all_writes(handle, page_ranges):
