@@ -229,7 +229,7 @@ std::int32_t PageFetcher::count_disk_reads(std::int32_t increment) {
   return shared_.header->disk_read_count.fetch_add(increment) + increment;
 }
 
-void PageFetcher::enqueue_read(DiskRead& read) {
+void PageFetcher::enqueue_read(DiskRead& read, int descriptor) {
   const bool is_device_busy = count_disk_reads(1) > kMaxDirectReadCount;
   if (is_device_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
@@ -240,10 +240,9 @@ void PageFetcher::enqueue_read(DiskRead& read) {
       read.buffer = AlignedBuffer((is_merged ? kMaxMergedPageCount : 1) * page_size_bytes);
       has_merged_buffers_ |= is_merged;
     }
-    const File& file = read.volume_file ? *read.volume_file : files_.log;
     engine_->enqueue_request(
         {.operation = IoOperation::kRead,
-         .descriptor = file.get_descriptor(),
+         .descriptor = descriptor,
          .offset_bytes = read.offset_bytes,
          .buffer = read.buffer.get_bytes().first(read.page_count * page_size_bytes),
          .tag = tag,
@@ -254,7 +253,14 @@ void PageFetcher::enqueue_read(DiskRead& read) {
 }
 
 void PageFetcher::submit_reads() {
-  for (DiskRead* read : unsubmitted_reads_) enqueue_read(*read);
+  const File* previous_file = nullptr;
+  int descriptor = -1;
+  for (DiskRead* read : unsubmitted_reads_) {
+    const File* file = read->volume_file ? read->volume_file.get() : &files_.log;
+    // In an application, getting the descriptor takes system calls.
+    if (std::exchange(previous_file, file) != file) descriptor = file->get_descriptor();
+    enqueue_read(*read, descriptor);
+  }
   unsubmitted_reads_.clear();
   if (in_flight_count_ != 0) engine_->submit_requests();
   if (used_count_ == 0 && has_merged_buffers_) free_merged_buffers();

@@ -105,7 +105,7 @@ class PageFetcher {
   std::int32_t count_disk_reads(std::int32_t increment);
   void start_read(DiskRead& read, const Fetch& fetch, std::uint32_t max_page_count);
   Status prepare_read(DiskRead& read);
-  void enqueue_read(DiskRead& read);
+  void enqueue_read(DiskRead& read, int descriptor);
   Result<std::shared_ptr<const File>> open_volume_file(VolumeId volume_id);
   void finish_read(DiskRead& read, int system_errno);
   void finish_fetch(const DiskRead& read, Fetch& fetch, int system_errno);

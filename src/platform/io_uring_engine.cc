@@ -47,10 +47,11 @@ class IoUringEngine final : public IoEngine {
 
   ~IoUringEngine() override {
     if (!descriptor_.is_valid()) return;
+    verify_descriptor();
     // Closing a ring does not wait, and a read in flight would overwrite freed memory. The ring's
     // mapping shows completions even if the descriptor is lost or the system call is refused.
     while (::getpid() == creator_pid_ && ::io_uring_cq_ready(&ring_) < in_flight_count_) {
-      if (::io_uring_submit_and_wait(get_verified_ring(), in_flight_count_) < 0) {
+      if (::io_uring_submit_and_wait(&ring_, in_flight_count_) < 0) {
         sleep_for(std::chrono::milliseconds(1));
       }
     }
@@ -72,9 +73,9 @@ class IoUringEngine final : public IoEngine {
   }
 
   void submit_requests() override {
-    if (!queued_requests_.empty() && std::exchange(should_bypass_ring_, false)) {
-      return perform_queued_requests();
-    }
+    if (queued_requests_.empty() && ::io_uring_sq_ready(&ring_) == 0) return;
+    if (std::exchange(should_bypass_ring_, false)) return perform_queued_requests();
+    verify_descriptor();
     for (; !queued_requests_.empty() && in_flight_count_ < requests_.size(); ++in_flight_count_) {
       const std::uint32_t index = request_indexes_[in_flight_count_];
       const IoRequest& request = requests_[index] = queued_requests_.front();
@@ -84,8 +85,7 @@ class IoUringEngine final : public IoEngine {
       entry->user_data = index;
       if (is_in_application_ && request.is_device_busy) bind_file(*entry);
     }
-    if (::io_uring_sq_ready(&ring_) == 0) return;
-    ::io_uring_submit(get_verified_ring());
+    ::io_uring_submit(&ring_);
     // In a server, entries that the kernel cannot take now stay in the ring for the next call.
     if (is_in_application_) perform_refused_requests();
   }
@@ -117,20 +117,17 @@ class IoUringEngine final : public IoEngine {
     if (std::exchange(has_thread_limit_, true)) return;
     // The kernel's version decides which of the two applies to a request with IOSQE_ASYNC.
     std::array<unsigned, 2> limits = {kMaxKernelThreadCount, kMaxKernelThreadCount};
-    ::io_uring_register_iowq_max_workers(get_verified_ring(), limits.data());
+    ::io_uring_register_iowq_max_workers(&ring_, limits.data());
   }
 
  private:
-  // If the descriptor is lost, system calls on the result fail with EBADF.
-  io_uring* get_verified_ring() {
-    ring_.enter_ring_fd = ring_.ring_fd = descriptor_.get();
-    return &ring_;
-  }
+  // If the descriptor is lost, system calls on `ring_` then fail with EBADF.
+  void verify_descriptor() { ring_.enter_ring_fd = ring_.ring_fd = descriptor_.get(); }
 
   // A kernel thread would look the descriptor up later, when its number may have been reused.
   void bind_file(io_uring_sqe& entry) {
     const auto index = static_cast<int>(entry.user_data);
-    if (::io_uring_register_files_update(get_verified_ring(), index, &entry.fd, 1) == 1) {
+    if (::io_uring_register_files_update(&ring_, index, &entry.fd, 1) == 1) {
       entry.fd = index;
       entry.flags |= IOSQE_FIXED_FILE;
     } else {

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import itertools
 import os
 import resource
 import select
@@ -21,6 +20,7 @@ from library.sqlite_client import start_child
 
 CLONE_NEWUSER = 0x10000000
 FILE_PAGE_NUMBERS = range(512)
+LOG_PAGE_NUMBERS = range(512, 1024)
 NOBODY_ID = 65534
 WRITTEN_PAGE_COUNT = 12288
 
@@ -220,17 +220,19 @@ def test_descriptor_limit_gives_an_accurate_error_until_it_is_raised(server):
 def test_misses_on_a_busy_device_need_no_kernel_thread(server, can_start_threads):
     def read_beside_other_handles():
         with contextlib.ExitStack() as stack:
-            handle, *other_handles = [stack.enter_context(Handle(server.socket_path)) for _ in range(4)]
-            handle.read_page(1)  # Opens the volume file.
-            # Their reads count as in flight until their next calls.
-            for other_handle, number in itertools.product(other_handles, range(0, 48, 2)):
-                other_handle.call_function("prefetch_pages", handle.volume_id, number, 1)
-            assert len(os.listdir("/proc/self/task")) == 1
+            handle, *other_handles = [
+                stack.enter_context(Handle(server.socket_path)) for _ in range(4)
+            ]
             if not can_start_threads:
                 if os.geteuid() == 0:  # The limit does not apply to root.
                     os.setuid(NOBODY_ID)
                 resource.setrlimit(resource.RLIMIT_NPROC, (0, 0))
-            assert handle.read_pages(range(0, 1000, 10)).has_sequence(1)
+            # Their reads count as in flight until their next calls.
+            _scans = [
+                other.submit_request(Operation.SCAN, LOG_PAGE_NUMBERS[::2])
+                for other in other_handles
+            ]
+            assert handle.read_pages(LOG_PAGE_NUMBERS[::5]).has_sequence(1)
             assert (len(os.listdir("/proc/self/task")) > 1) == can_start_threads
 
     run_in_child(read_beside_other_handles)
