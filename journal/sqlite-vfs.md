@@ -95,3 +95,15 @@ write fence or the private index; each was removed by itself.
 
 The fault tests fail when the journal flush, the write fence or the closing of lock descriptors
 after `fork` is removed; all three were removed in one run.
+
+## Descriptors that the application closes
+
+Closing a lock descriptor released its locks unnoticed, and the VFS then locked and closed whatever file got the number. A one-page
+mapping now keeps the open file description, and so its locks. Each lock call first verifies the descriptor. Reads in WAL mode make no
+lock call; one with a rollback journal verifies twice. CPU time of such a single-row read from Python, in three alternating runs on a
+busy machine, with other changes to the library included:
+
+| Verification | 0.1.0, µs | With it, µs |
+|---|---|---|
+| The library's guard: `F_GETSIG` and `statx` | 4.8, 5.8, 7.2 | 7.5, 7.0, 9.5 |
+| One `lseek` that must return a random offset; chosen | 7.3, 6.0, 5.2 | 8.0, 7.4, 5.4 |

@@ -185,7 +185,9 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
   WalLocks& locks = wal_index_->get_locks();
   if (!locks.change_locks(first_index, lock_count, flags)) return false;
   if (is_release || first_index >= kFirstWalReadLockIndex) return true;
-  try {  // The previous holder may have been killed with a request in flight.
+  try {
+    wal_index_->verify_descriptor();
+    // The previous holder may have been killed with a request in flight.
     throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
   } catch (const std::exception&) {
     std::ignore = locks.change_locks(first_index, lock_count, SQLITE_SHM_UNLOCK);

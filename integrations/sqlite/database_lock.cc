@@ -25,7 +25,11 @@ bool DatabaseLock::acquire_shared_lock() {
   descriptor_.lock_bytes(kWaitingByte);
   const bool has_commit_ended = wait_until_unlocked(kPendingByte, kMaxReaderWait);
   const bool is_locked = has_commit_ended && descriptor_.try_lock_byte(kSharedByte, kPendingByte);
-  descriptor_.unlock_bytes(kWaitingByte);
+  if (is_locked) {
+    descriptor_.unlock_bytes(kWaitingByte);
+  } else {
+    descriptor_.unlock_all_bytes();
+  }
   if (!has_commit_ended) next_wait_time_ = get_time() + kWaitBackoff;
   return is_locked;
 }
@@ -48,8 +52,13 @@ bool DatabaseLock::raise_level(int level) {
 
 void DatabaseLock::lower_level(int level) {
   if (level >= level_) return;
-  const LockByte first_byte = level == SQLITE_LOCK_NONE ? kSharedByte : kReservedByte;
-  if (!is_inherited()) descriptor_.unlock_bytes(first_byte, kEndByte - first_byte);
+  if (!is_inherited()) {
+    if (level == SQLITE_LOCK_NONE) {
+      descriptor_.unlock_all_bytes();
+    } else {
+      descriptor_.unlock_bytes(kReservedByte, kEndByte - kReservedByte);
+    }
+  }
   level_ = level;
 }
 

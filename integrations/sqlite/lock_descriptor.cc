@@ -1,9 +1,11 @@
 #include "sqlite/lock_descriptor.h"
 
 #include <pthread.h>
+#include <sys/mman.h>
 
 #include <cerrno>
 #include <mutex>
+#include <random>
 #include <set>
 #include <system_error>
 
@@ -22,7 +24,8 @@ void LockDescriptor::install_fork_handlers() {
   all_descriptors = new std::set<LockDescriptor*>;
   const auto close_descriptors = [] {
     for (LockDescriptor* descriptor : *all_descriptors) {
-      descriptor->descriptor_.reset();
+      descriptor->mapping_ = nullptr;
+      descriptor->close_descriptor();
       if (descriptor->child_handler_) descriptor->child_handler_();
     }
     table_mutex.unlock();
@@ -42,7 +45,7 @@ LockDescriptor::LockDescriptor(ThreadHandle handle, std::uint32_t volume_id)
 LockDescriptor::~LockDescriptor() {
   const std::lock_guard guard(table_mutex);
   all_descriptors->erase(this);
-  descriptor_.reset();
+  close_descriptor();
 }
 
 void LockDescriptor::set_child_handler(std::function<void()> handler) {
@@ -50,42 +53,78 @@ void LockDescriptor::set_child_handler(std::function<void()> handler) {
   child_handler_ = std::move(handler);
 }
 
-int LockDescriptor::get_descriptor() {
-  if (!is_open()) {
-    const Handle& handle = *handle_;
-    const std::lock_guard guard(table_mutex);
-    const FileDescriptor volume_directory = open_volume_directory(handle);
-    const std::string name = get_pages_file_name(volume_id_);
-    const int descriptor =
-        ::fstat(volume_directory.get(), &directory_status_) == 0
-            ? ::openat(volume_directory.get(), name.c_str(), O_RDONLY | O_CLOEXEC)
-            : -1;
-    if (descriptor < 0) {
-      throw std::system_error(errno, std::generic_category(), "cannot open the database's volume");
-    }
-    descriptor_.reset(descriptor);
+void LockDescriptor::close_descriptor() {
+  descriptor_.reset();
+  if (mapping_ != nullptr) ::munmap(std::exchange(mapping_, nullptr), 1);
+  may_have_locks_ = false;
+}
+
+void LockDescriptor::open_descriptor() {
+  const Handle& handle = *handle_;
+  const std::lock_guard guard(table_mutex);
+  close_descriptor();
+  const auto require_success = [this](bool is_successful, const char* operation) {
+    if (is_successful) return;
+    const int system_errno = errno;
+    close_descriptor();
+    throw std::system_error(system_errno, std::generic_category(), operation);
+  };
+  const FileDescriptor volume_directory = open_volume_directory(handle);
+  const std::string name = get_pages_file_name(volume_id_);
+  descriptor_.reset(::openat(volume_directory.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  require_success(is_open() && ::fstat(volume_directory.get(), &directory_status_) == 0,
+                  "cannot open the database's volume");
+  if (const Status guarded = descriptor_.enable_guard(); !guarded) {
+    close_descriptor();
+    throw std::runtime_error(guarded.error().message);
   }
-  return descriptor_.get();
+  marker_offset_ = off_t{1} << 32 | std::random_device()();
+  require_success(::lseek(descriptor_.get(), marker_offset_, SEEK_SET) >= 0,
+                  "cannot set the offset of the lock descriptor");
+  void* const address = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor_.get(), 0);
+  require_success(address != MAP_FAILED, "cannot map the database's volume");
+  mapping_ = address;
+  require_success(::madvise(mapping_, 1, MADV_DONTFORK) == 0, "cannot exclude a mapping from fork");
+}
+
+void LockDescriptor::verify_descriptor() {
+  // Each read transaction comes here twice, and this call costs a fraction of the guard's two.
+  if (::lseek(descriptor_.get_unverified(), 0, SEEK_CUR) == marker_offset_) return;
+  if (may_have_locks_) {
+    throw std::runtime_error(
+        "the application has closed the descriptor that holds this connection's locks; open a new "
+        "connection");
+  }
+  open_descriptor();
 }
 
 struct flock LockDescriptor::control_lock(int command, short type, off_t offset, off_t byte_count) {
   struct flock request = {
       .l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = byte_count};
-  if (::fcntl(get_descriptor(), command, &request) != 0) {
+  if (::fcntl(descriptor_.get_unverified(), command, &request) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot change a database lock");
   }
   return request;
 }
 
 void LockDescriptor::lock_bytes(off_t offset, off_t byte_count) {
+  verify_descriptor();
   control_lock(F_OFD_SETLK, F_RDLCK, offset, byte_count);
+  may_have_locks_ = true;
 }
 
 void LockDescriptor::unlock_bytes(off_t offset, off_t byte_count) {
+  verify_descriptor();
   control_lock(F_OFD_SETLK, F_UNLCK, offset, byte_count);
 }
 
+void LockDescriptor::unlock_all_bytes() {
+  may_have_locks_ = false;
+  unlock_bytes(0, /*byte_count=*/0);  // A count of 0 has no end.
+}
+
 std::optional<off_t> LockDescriptor::find_other_lock(off_t offset, off_t byte_count) {
+  verify_descriptor();
   const struct flock lock = control_lock(F_OFD_GETLK, F_WRLCK, offset, byte_count);
   if (lock.l_type == F_UNLCK) return std::nullopt;
   return lock.l_start;
@@ -94,11 +133,18 @@ std::optional<off_t> LockDescriptor::find_other_lock(off_t offset, off_t byte_co
 bool LockDescriptor::try_lock_byte(off_t offset, off_t conflicting_offset) {
   // After a conflict the test comes first, so a polling connection does not disturb the holder,
   // and two contenders that both gave way do not both fail.
-  while (!has_conflict_ || !find_other_lock(conflicting_offset)) {
-    lock_bytes(offset);
-    has_conflict_ = find_other_lock(conflicting_offset).has_value();
-    if (!has_conflict_) return true;
-    unlock_bytes(offset);
+  verify_descriptor();
+  const auto find_conflict = [&] {
+    return control_lock(F_OFD_GETLK, F_WRLCK, conflicting_offset, 1).l_type != F_UNLCK;
+  };
+  while (!has_conflict_ || !find_conflict()) {
+    control_lock(F_OFD_SETLK, F_RDLCK, offset, 1);
+    has_conflict_ = find_conflict();
+    if (!has_conflict_) {
+      may_have_locks_ = true;
+      return true;
+    }
+    control_lock(F_OFD_SETLK, F_UNLCK, offset, 1);
   }
   return false;
 }

@@ -24,6 +24,9 @@ inline constexpr off_t kFirstLivenessOffset = off_t{4} << 32;
 //
 // The descriptor is read-only and so permits only read locks. A process sets its own lock and then
 // tests for those of others, so that of two contenders at least one sees the other.
+//
+// The application may close the descriptor. A mapping of the file then keeps the locks, which
+// cannot be changed any more: every method throws until unlock_all_bytes() opens the file again.
 class LockDescriptor {
  public:
   LockDescriptor(ThreadHandle handle, std::uint32_t volume_id);
@@ -33,10 +36,14 @@ class LockDescriptor {
 
   void lock_bytes(off_t offset, off_t byte_count = 1);
   void unlock_bytes(off_t offset, off_t byte_count = 1);
+  void unlock_all_bytes();
   // Returns the start of a lock that another descriptor has in the range.
   [[nodiscard]] std::optional<off_t> find_other_lock(off_t offset, off_t byte_count = 1);
   // Locks `offset` unless another descriptor has locked `conflicting_offset`.
   [[nodiscard]] bool try_lock_byte(off_t offset, off_t conflicting_offset);
+
+  // Opens the descriptor if it is not open, and throws if it was closed with locks.
+  void verify_descriptor();
 
   // False before the first use in this process.
   [[nodiscard]] bool is_open() const { return descriptor_.is_valid(); }
@@ -50,12 +57,17 @@ class LockDescriptor {
   static void install_fork_handlers();
 
  private:
-  [[nodiscard]] int get_descriptor();
+  void open_descriptor();
+  void close_descriptor();  // The caller holds table_mutex.
+  // Call verify_descriptor() first.
   struct flock control_lock(int command, short type, off_t offset, off_t byte_count);
 
   ThreadHandle handle_;
   std::uint32_t volume_id_;
   FileDescriptor descriptor_;
+  void* mapping_ = nullptr;  // Refers to the same open file description, and is not inherited.
+  off_t marker_offset_ = 0;  // The file offset of that description, which nothing else uses.
+  bool may_have_locks_ = false;
   struct stat directory_status_ {};
   std::function<void()> child_handler_;
   bool has_conflict_ = false;  // The last try_lock_byte() failed.

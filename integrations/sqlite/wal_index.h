@@ -28,6 +28,9 @@ class WalIndex {
   // other connection. Do not call get_region() afterwards.
   void isolate_regions();
 
+  // Throws if the application has closed the descriptor that shows this connection to be alive.
+  void verify_descriptor() { descriptor_.verify_descriptor(); }
+
   // True in a child of fork(), which holds none of the locks.
   [[nodiscard]] bool is_inherited() const { return !descriptor_.is_open(); }
 

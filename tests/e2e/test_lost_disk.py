@@ -1,5 +1,6 @@
 """salvage after the loss of the log, and restore from a log that outlasts the data directory."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -7,6 +8,7 @@ import signal
 import sqlite3
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
@@ -114,6 +116,29 @@ def test_restore_rolls_forward_across_checkpoints_restarts_and_the_end_of_the_ri
     ]
     command = ("PAGE.SET", "main:4", make_page(4), "IFVERSION", version)
     assert server.execute_command(*command) > torn_version
+
+
+def test_restore_has_every_acknowledged_write_after_kills_under_load(server, run_restore):
+    acknowledged_ids = [1] * 8
+
+    def write_until_killed(index):
+        client = server.connect()
+        with contextlib.suppress(redis.ConnectionError):
+            for write_id in range(2, 180):  # All of these fit in the log.
+                write_pages(client, [index, 100 + index], write_id)
+                acknowledged_ids[index] = write_id
+
+    with ThreadPoolExecutor(len(acknowledged_ids)) as executor:
+        writers = executor.map(write_until_killed, range(len(acknowledged_ids)))
+        wait_until(lambda: min(acknowledged_ids) > 10)
+        os.kill(*server.get_pids("wal_writer"), signal.SIGKILL)
+        wait_until(lambda: min(acknowledged_ids) > 50)
+        lose_data_directory(server)
+        list(writers)
+    run_restore()
+    client = server.start().connect()
+    for index, write_id in enumerate(acknowledged_ids):
+        assert read_write_ids(client, [index, 100 + index]) in ([write_id] * 2, [write_id + 1] * 2)
 
 
 def test_restore_reports_the_writes_that_the_log_has_overwritten(

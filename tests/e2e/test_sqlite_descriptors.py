@@ -1,0 +1,91 @@
+"""An application that closes the descriptors of the VFS, as a daemon does."""
+
+import os
+import sqlite3
+import sys
+
+import pytest
+
+from library.sqlite_client import create_rows, get_revisions, open_database, start_child
+
+
+def replace_all_descriptors(directory):
+    """Returns a function that checks that the new descriptors are still open and unlocked."""
+    sys.stderr = sys.__stderr__  # The stream of pytest has one of these descriptors.
+    os.closerange(3, 1024)
+    paths = [str(directory.resolve() / f"file{index}") for index in range(100)]
+    expected_paths = {os.open(path, os.O_RDWR | os.O_CREAT): path for path in paths}
+
+    def verify_descriptors():
+        for descriptor, path in expected_paths.items():
+            assert os.readlink(f"/proc/self/fd/{descriptor}") == path
+            with open(f"/proc/self/fdinfo/{descriptor}") as information:
+                assert "lock:" not in information.read()
+
+    return verify_descriptors
+
+
+def join_child(child):
+    child.join()
+    assert child.exitcode == 0
+
+
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+def test_daemon_keeps_its_descriptors_beside_an_inherited_connection(
+    server, tmp_path, journal_mode
+):
+    def run_daemon():
+        verify_descriptors = replace_all_descriptors(tmp_path)
+        with open_database(server) as new_connection:
+            new_connection.execute("UPDATE items SET revision = 1")
+        connection.close()
+        verify_descriptors()
+
+    with open_database(server) as connection:
+        connection.execute(f"PRAGMA journal_mode = {journal_mode}")
+        create_rows(connection, 3)
+        join_child(start_child(run_daemon))
+        assert get_revisions(connection) == {1: 3}
+
+
+def test_connection_without_a_lock_keeps_working(server, tmp_path):
+    def run_application():
+        with open_database(server) as connection:
+            create_rows(connection, 3)
+            verify_descriptors = replace_all_descriptors(tmp_path)
+            connection.executescript("BEGIN; UPDATE items SET revision = 1")
+            verify_descriptors()
+            connection.commit()
+        verify_descriptors()
+
+    join_child(start_child(run_application))
+    with open_database(server) as connection:
+        assert get_revisions(connection) == {1: 3}
+
+
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+def test_transaction_is_never_overwritten_after_its_descriptor_is_closed(
+    server, tmp_path, journal_mode
+):
+    def try_statement(connection, statement):
+        try:
+            connection.execute(statement)
+        except sqlite3.OperationalError:
+            return False
+        return True
+
+    def run_application():
+        update = "UPDATE items SET revision = revision + 1"
+        with open_database(server) as first:
+            first.execute(f"PRAGMA journal_mode = {journal_mode}")
+            create_rows(first, 3)
+            first.executescript(f"BEGIN; {update}")
+            verify_descriptors = replace_all_descriptors(tmp_path)
+            with open_database(server, timeout_seconds=0) as second:
+                commit_count = try_statement(second, update) + try_statement(first, "COMMIT")
+        with open_database(server, timeout_seconds=0) as third:
+            third.execute(update)
+            assert get_revisions(third) == {commit_count + 1: 3}
+        verify_descriptors()
+
+    join_child(start_child(run_application))
