@@ -85,11 +85,7 @@ std::uint64_t get_client_id(const Request& request) {
 }
 
 Result<ClientName> parse_client_name(std::string_view text) {
-  const ClientName name(text);
-  if (name.get_text() == text) return name;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "invalid client name {}: expected at most {} bytes and no NUL byte",
-                    quote_argument(text), kMaxClientNameLength);
+  return parse_text_argument<kMaxClientNameLength>("client name", text);
 }
 
 CommandResult run_client(Request& request) {

@@ -7,11 +7,7 @@ namespace {
 
 // Rejects only what a VolumeName cannot represent; the checkpointer makes the other checks.
 Result<VolumeName> parse_volume_name(std::string_view text) {
-  const VolumeName name(text);
-  if (name.get_text() == text) return name;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "invalid volume name {}: expected at most {} bytes and no NUL byte",
-                    quote_argument(text), kMaxVolumeNameLength);
+  return parse_text_argument<kMaxVolumeNameLength>("volume name", text);
 }
 
 Result<VolumeRequest> parse_volume_request(const Request& request, VolumeOperation operation) {
