@@ -164,9 +164,11 @@ void BatchBuilder::update_reservation(const BatchedWrite& write) {
 void BatchBuilder::end_reservation() {
   reservation_.reset();
   // Writes without conditions go first, because any other one can start the next reservation.
-  std::ranges::stable_partition(blocked_channels_, [this](ChannelIndex index) {
-    return shared_.channels[index].get_write(cursors_[index].batched_count).condition_count == 0;
-  });
+  std::stable_partition(
+      blocked_channels_.begin(), blocked_channels_.end(), [this](ChannelIndex index) {
+        return shared_.channels[index].get_write(cursors_[index].batched_count).condition_count ==
+               0;
+      });
   channel_queue_.insert(channel_queue_.begin(), blocked_channels_.begin(), blocked_channels_.end());
   blocked_channels_.clear();
 }
