@@ -115,9 +115,8 @@ void RequestQueue::submit_write(Session& session) {
   if (last_submit_status_ == SubmitStatus::kNoFrames) {
     const Status status = session.get_participant().get_mapping().check_access();
     if (!status && session.is_server_alive()) {
-      return finish_request(
-          unsubmitted_write_, request,
-          make_error(status.error().code, "{}; nothing was written", status.error().message));
+      return fail_requests(unsubmitted_write_, status.error().code,
+                           status.error().message + "; nothing was written");
     }
   }
   if (last_submit_status_ != SubmitStatus::kSubmitted) return;
