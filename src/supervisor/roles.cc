@@ -73,7 +73,7 @@ Status run_metrics_role(const RunningInstance& instance, int listener) {
 
 ProcessDefinition define_file_monitor(const RunningInstance& instance, const Listeners& listeners) {
   return {
-      "file_monitor", add_table_descriptors(instance, instance.storage.list_writer_descriptors()),
+      kFileMonitorName, add_table_descriptors(instance, instance.storage.list_writer_descriptors()),
       [&, baseline = record_file_baseline(instance.storage, instance.shared)]() -> Status {
         PAGEPOOL_TRY(baseline);
         PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));

@@ -7,6 +7,8 @@
 
 namespace pagepool {
 
+inline constexpr const char* kFileMonitorName = "file_monitor";
+
 // A service or worker attaches the segments and joins in the reserved slot `slot_index`.
 
 [[nodiscard]] ProcessDefinition define_service(const RunningInstance& instance, Role role,

@@ -8,6 +8,7 @@
 #include "registry/slots.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/previous_memory.h"
+#include "supervisor/roles.h"
 #include "supervisor/signals.h"
 
 namespace pagepool {
@@ -120,6 +121,8 @@ void Supervisor::enter_stop_phase(Phase phase) {
   switch (phase) {
     case Phase::kFlushingWrites:
       acceptor_.reset();
+      // It would report the removal of the socket files.
+      processes_.kill_children([](std::string_view name) { return name == kFileMonitorName; });
       listeners_.close_sockets();
       environment_.report_stop();
       processes_.kill_children(

@@ -249,6 +249,12 @@ def test_change_among_many_volumes_is_reported_until_that_volume_is_deleted(serv
         check_instance_works(server)
 
 
+def test_clean_stop_is_no_change(server):
+    for _ in range(5):
+        server.restart()
+    assert "was removed" not in server.read_log()
+
+
 def test_own_volume_operations_are_no_change(server):
     client = server.connect()
     deadline = time.monotonic() + 2
