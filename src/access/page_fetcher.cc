@@ -105,13 +105,7 @@ Fetch PageFetcher::make_fetch(PageKey key, PageVersion version, bool should_cach
           .key = key,
           .version = version,
           .should_cache = should_cache,
-          .is_from_log = version.lsn >= shared_.header->log.tail_lsn.load()};
-}
-
-std::uint64_t PageFetcher::get_offset_bytes(const Fetch& fetch) const {
-  const InstanceConfig& config = shared_.get_config();
-  return fetch.is_from_log ? config.get_log_offset_bytes(fetch.version.lsn)
-                           : std::uint64_t{fetch.key.page_number} * config.page_size_bytes;
+          .location = locate_image(shared_, key, version.lsn)};
 }
 
 bool PageFetcher::is_current(const Fetch& fetch) const {
@@ -123,8 +117,8 @@ bool PageFetcher::can_append(const DiskRead& read, const Fetch& fetch) const {
   return read.page_count < read.max_page_count &&
          fetch.key ==
              PageKey{read.first_key.volume_id, read.first_key.page_number + read.page_count} &&
-         read.fetches.front().is_from_log == fetch.is_from_log &&
-         get_offset_bytes(fetch) == read.offset_bytes + read.page_count * page_size_bytes;
+         read.fetches.front().location.source == fetch.location.source &&
+         fetch.location.offset_bytes == read.offset_bytes + read.page_count * page_size_bytes;
 }
 
 void PageFetcher::append_fetch(DiskRead& read, Fetch fetch) {
@@ -175,7 +169,7 @@ void PageFetcher::start_read(DiskRead& read, const Fetch& fetch, std::uint32_t m
   read.state = DiskRead::State::kInFlight;
   read.first_key = fetch.key;
   read.max_page_count = max_page_count;
-  read.offset_bytes = get_offset_bytes(fetch);
+  read.offset_bytes = fetch.location.offset_bytes;
   read.state_time = get_time();
   append_fetch(read, fetch);
   ++used_count_;
@@ -188,7 +182,7 @@ void PageFetcher::start_read(DiskRead& read, const Fetch& fetch, std::uint32_t m
 
 Status PageFetcher::prepare_read(DiskRead& read) try {
   // First, because an application can do without the descriptor of an engine.
-  if (!read.fetches.front().is_from_log) {
+  if (read.fetches.front().location.source == ImageSource::kVolume) {
     PAGEPOOL_ASSIGN(read.volume_file, open_volume_file(read.first_key.volume_id));
   }
   if (read.state_time >= engine_retry_time_ && in_flight_count_ == 1) {
@@ -257,6 +251,7 @@ void PageFetcher::submit_reads() {
   int descriptor = -1;
   for (DiskRead* read : unsubmitted_reads_) {
     const File* file = read->volume_file ? read->volume_file.get() : &files_.log;
+    if (read->fetches.front().location.source == ImageSource::kSpare) file = &files_.spare;
     // In an application, getting the descriptor takes system calls.
     if (std::exchange(previous_file, file) != file) descriptor = file->get_descriptor();
     enqueue_read(*read, descriptor);
@@ -289,9 +284,10 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
       (system_errno == EBADF || system_errno == ECANCELED)) {
     return release_fetch(fetch);
   }
-  // The bytes may have been overwritten if the page was rewritten, was removed or has left the log.
+  // The bytes may have been overwritten if the page was rewritten, was removed or has moved.
   if (!is_current(fetch) || check_page_key(shared_, fetch.key) != ErrorCode::kOk ||
-      (fetch.is_from_log && fetch.version.lsn < shared_.header->log.tail_lsn.load())) {
+      (fetch.location.source != ImageSource::kVolume &&
+       fetch.location != locate_image(shared_, fetch.key, fetch.version.lsn))) {
     return release_fetch(fetch);
   }
   fetch.state = Fetch::State::kFinished;

@@ -13,6 +13,7 @@
 #include "platform/clock.h"
 #include "platform/io_engine.h"
 #include "pool/page_table.h"
+#include "pool/run_table.h"
 
 namespace pagepool {
 
@@ -39,7 +40,7 @@ struct Fetch {
   PageVersion version;
   bool should_cache = false;
   bool is_cached = false;  // Set by the caller; the fetch is then kept only until the next poll.
-  bool is_from_log = false;
+  ImageLocation location;
   // Once finished: kOk, kCorruption or kIo; or kResourceExhausted or kPermissionDenied, if the
   // limits or credentials of an attached process prevented the read.
   ErrorCode code = ErrorCode::kOk;
@@ -48,9 +49,9 @@ struct Fetch {
   std::span<const std::byte> bytes;  // Valid once finished.
 };
 
-// Reads page versions from the log or their volume file, and verifies them. A finished fetch stays
-// available until it is released or its buffer is needed. Only the constructor throws: a later
-// allocation failure fails the fetch.
+// Reads page versions from the log, the spare file or their volume file, and verifies them. A
+// finished fetch stays available until it is released or its buffer is needed. Only the constructor
+// throws: a later allocation failure fails the fetch.
 class PageFetcher {
  public:
   PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files);
@@ -91,12 +92,11 @@ class PageFetcher {
     TimePoint state_time;          // When it was started, or finished.
     std::uint64_t poll_count = 0;  // The poll in which it finished.
     AlignedBuffer buffer;
-    std::shared_ptr<const File> volume_file;  // Null for a read from the log.
+    std::shared_ptr<const File> volume_file;  // Null unless that is the source.
     std::array<Fetch, kMaxMergedPageCount> fetches;
   };
 
   [[nodiscard]] Fetch make_fetch(PageKey key, PageVersion version, bool should_cache) const;
-  [[nodiscard]] std::uint64_t get_offset_bytes(const Fetch& fetch) const;
   [[nodiscard]] bool is_current(const Fetch& fetch) const;
   [[nodiscard]] bool can_append(const DiskRead& read, const Fetch& fetch) const;
   void append_fetch(DiskRead& read, Fetch fetch);

@@ -4,11 +4,12 @@
 
 namespace pagepool {
 
-// What a process needs to read pages from disk. The supervisor opens both, holds no lock on them,
+// What a process needs to read pages from disk. The supervisor opens them, holds no lock on them,
 // and passes them to every process.
 struct PageFiles {
   File log;               // O_RDONLY | O_DIRECT
   File volume_directory;  // O_RDONLY | O_DIRECTORY
+  File spare;             // O_RDONLY | O_DIRECT
 };
 
 }  // namespace pagepool

@@ -137,7 +137,7 @@ ReadResult PageReader::consume_fetch(Fetch& fetch, ReadMode mode) {
   if (result.code == ErrorCode::kCorruption || result.code == ErrorCode::kIo) {
     slot_.read_error_count.add_as_owner(1);
     log_error("cannot read volume_id={} page_number={} lsn={} from the {}: {}", fetch.key.volume_id,
-              fetch.key.page_number, result.version, fetch.is_from_log ? "log" : "volume file",
+              fetch.key.page_number, result.version, describe_image_source(fetch.location.source),
               describe_read_error(result));
   }
   fetcher_.release_fetch(fetch);
@@ -169,7 +169,7 @@ bool PageReader::process_completions() {
   if (!fetcher_.poll_fetches()) return false;
   for (Fetch* fetch : fetcher_.get_finished_fetches()) {
     if (fetch->code != ErrorCode::kOk || !fetch->should_cache) continue;
-    if (fetch->is_from_log) slot_.log_read_count.add_as_owner(1);
+    if (fetch->location.source == ImageSource::kLog) slot_.log_read_count.add_as_owner(1);
     cache_fetch(*fetch, kPrefetchedUsageCount);
   }
   return true;

@@ -1,7 +1,10 @@
 #include "checkpoint/page_copier.h"
 
+#include <cstring>
+
 #include "base/checksum.h"
 #include "base/log.h"
+#include "pool/run_table.h"
 #include "pool/volume_table.h"
 
 namespace pagepool {
@@ -12,8 +15,24 @@ constexpr std::uint32_t kMaxFailedReadCount = 32;
 
 }  // namespace
 
+bool PageCopier::copy_image(PageKey key, Lsn lsn, std::span<const std::byte> image,
+                            std::span<std::byte> destination) const {
+  if (image.empty() || page_table_.load_version(key) != PageVersion{lsn, compute_crc32c(image)}) {
+    return false;
+  }
+  std::memcpy(destination.data(), image.data(), destination.size());
+  return true;
+}
+
 Result<PageCopier::Outcome> PageCopier::copy_page(PageKey key, Lsn lsn,
-                                                  std::span<std::byte> destination) {
+                                                  std::span<std::byte> destination,
+                                                  bool is_in_log_order) {
+  if (page_table_.load_lsn(key) != lsn) return Outcome::kSuperseded;
+  if (is_in_log_order && !page_table_.load_entry(key).is_resident()) {
+    const std::optional<std::span<const std::byte>> image = log_reader_.read_image(lsn);
+    if (!image) return Outcome::kPending;
+    if (copy_image(key, lsn, *image, destination)) return Outcome::kCopied;
+  }
   if (const std::optional<Status> probe = probe_task_.take_result(); probe && !*probe) {
     failed_read_count_ = 0;
     return Failure(probe->error());
@@ -64,10 +83,15 @@ Result<PageCopier::Outcome> PageCopier::handle_read_error(PageKey key, Lsn lsn, 
         key.volume_id, key.page_number, lsn);
     return Outcome::kLost;
   }
+  const ImageLocation location = locate_image(shared_, key, lsn);
+  const File& file = location.source == ImageSource::kLog ? files_.log : files_.spare;
   probe_task_.start(
-      [&log_file = files_.log, block_count] {
-        const AlignedBuffer identity_block(kBlockSizeBytes);
-        return log_file.read_at(block_count * kBlockSizeBytes, identity_block.get_bytes());
+      [&file, location]() -> Status {
+        PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
+        const AlignedBuffer block(kBlockSizeBytes);
+        return file.read_at(
+            location.offset_bytes < size_bytes / 2 ? size_bytes - kBlockSizeBytes : 0,
+            block.get_bytes());
       },
       wake_);
   return Outcome::kPending;

@@ -5,9 +5,13 @@
 #include <span>
 
 #include "access/page_reader.h"
+#include "checkpoint/log_read_ahead.h"
 #include "platform/background_task.h"
 
 namespace pagepool {
+
+// How many pages ahead of its copies a caller prefetches.
+inline constexpr std::size_t kPrefetchDistance = 128;
 
 // Gets verified copies of dirty pages for a checkpoint, from the pool or from disk. No call blocks.
 class PageCopier {
@@ -22,16 +26,44 @@ class PageCopier {
   };
 
   // `wake` ends the sleep of this process. It is called on another thread.
-  PageCopier(Participant& participant, PageReader& reader, const PageFiles& files,
+  PageCopier(Participant& participant, const PageFiles& files, std::unique_ptr<IoEngine> log_engine,
              std::function<void()> wake)
       : participant_(participant),
         shared_(participant.get_shared_state()),
         page_table_(shared_),
-        reader_(reader),
+        reader_(participant, files),
+        log_reader_(shared_, files.log, std::move(log_engine)),
         files_(files),
         wake_(std::move(wake)) {}
 
-  Result<Outcome> copy_page(PageKey key, Lsn lsn, std::span<std::byte> destination);
+  // With `is_in_log_order`, the images that follow this one in the log are read with it.
+  Result<Outcome> copy_page(PageKey key, Lsn lsn, std::span<std::byte> destination,
+                            bool is_in_log_order = false);
+
+  // Copies `image`, which the caller has read, if it is intact and `lsn` is the page's version.
+  [[nodiscard]] bool copy_image(PageKey key, Lsn lsn, std::span<const std::byte> image,
+                                std::span<std::byte> destination) const;
+
+  // Returns false if the buffers for prefetching are all in use.
+  bool prefetch_page(PageKey key, Lsn lsn) {
+    return !page_table_.load_entry(key).is_stored_at(lsn) ||
+           reader_.prefetch_page(key, ReadMode::kMaintenance);
+  }
+
+  void process_completions() {
+    reader_.process_completions();
+    log_reader_.process_completions();
+  }
+  // Returns how long the caller may sleep.
+  Duration submit_reads() {
+    reader_.submit_reads();
+    log_reader_.submit_reads();
+    return reader_.get_sleep_limit();
+  }
+  void append_io_descriptors(std::vector<int>& descriptors) const {
+    descriptors.push_back(reader_.get_io_descriptor());
+    descriptors.push_back(log_reader_.get_io_descriptor());
+  }
 
  private:
   Result<Outcome> handle_read_error(PageKey key, Lsn lsn, int system_errno);
@@ -39,7 +71,8 @@ class PageCopier {
   Participant& participant_;
   const SharedState& shared_;
   PageTable page_table_;
-  PageReader& reader_;
+  PageReader reader_;
+  LogReadAhead log_reader_;
   const PageFiles& files_;
   std::function<void()> wake_;
   BackgroundTask probe_task_;

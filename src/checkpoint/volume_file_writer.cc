@@ -72,6 +72,13 @@ void VolumeFileWriter::write_buffer(FileKind kind, std::uint64_t offset_bytes,
   if (++write_count_ % kWritesPerSubmission == 0) submit_requests();
 }
 
+void VolumeFileWriter::write_pages(std::uint64_t offset_bytes, std::span<std::byte> bytes,
+                                   std::uint32_t& in_flight_count) {
+  std::ignore = get_buffer();
+  requests_[unused_request_indexes_.back()].caller_count = &++in_flight_count;
+  write_buffer(FileKind::kPages, offset_bytes, bytes);
+}
+
 void VolumeFileWriter::enqueue_request(VolumeIterator volume, const File& file,
                                        IoOperation operation, std::uint64_t offset_bytes,
                                        std::span<std::byte> bytes) {
@@ -112,6 +119,7 @@ void VolumeFileWriter::handle_completion(const IoCompletion& completion) {
                                request.file->get_path())
                  .value();
   }
+  if (request.caller_count != nullptr) --*std::exchange(request.caller_count, nullptr);
   unused_request_indexes_.push_back(completion.tag);
   --request.volume->in_flight_count;
   advance_closing(request.volume);

@@ -40,6 +40,12 @@ class VolumeFileWriter {
   [[nodiscard]] std::span<std::byte> get_buffer();
   // `bytes` is a part of that buffer.
   void write_buffer(FileKind kind, std::uint64_t offset_bytes, std::span<std::byte> bytes);
+  // Writes the caller's own `bytes`. `in_flight_count` includes the write until it has ended.
+  void write_pages(std::uint64_t offset_bytes, std::span<std::byte> bytes,
+                   std::uint32_t& in_flight_count);
+
+  // Of the current volume.
+  [[nodiscard]] const File& get_pages_file() const { return volumes_.back().pages; }
 
   void submit_requests() { engine_->submit_requests(); }
   void process_completions();
@@ -73,6 +79,7 @@ class VolumeFileWriter {
     const File* file = nullptr;
     IoRequest io{};
     std::uint32_t expected_checksum = 0;  // Of a read-back.
+    std::uint32_t* caller_count = nullptr;
   };
 
   Result<bool> open_files(VolumeId volume_id);

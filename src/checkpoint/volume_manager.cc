@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "checkpoint/checksum_snapshot.h"
 #include "pool/free_frames.h"
+#include "pool/run_table.h"
 #include "registry/service.h"
 
 namespace pagepool {
@@ -185,10 +186,10 @@ std::function<Status()> VolumeManager::make_commit_function() {
   }
   const LogState& log = shared_.header->log;
   const Lsn published_lsn = log.published_lsn.load();
-  const Lsn tail_lsn = log.tail_lsn.load();
+  const Lsn merged_lsn = RunTable(shared_).get_merged_lsn();
   const ChecksumBlockVersions versions =
       load_checksum_block(PageTable(shared_), id, operation_.old_page_count / kChecksumsPerBlock);
-  return [=] { return store->extend_volume(id, page_count, versions, published_lsn, tail_lsn); };
+  return [=] { return store->extend_volume(id, page_count, versions, published_lsn, merged_lsn); };
 }
 
 void VolumeManager::handle_task_result(const Status& result) {

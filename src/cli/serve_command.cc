@@ -67,6 +67,14 @@ void add_storage_options(CLI::App& command, ServeArguments& arguments) {
       command, "--io-backend", arguments.options.config.io_backend,
       {{"auto", IoBackend::kAuto}, {"io_uring", IoBackend::kIoUring}, {"aio", IoBackend::kAio}},
       "Interface for asynchronous disk I/O");
+  add_choice_option(command, "--checkpoint-mode", arguments.options.config.checkpoint_mode,
+                    {{"auto", CheckpointMode::kAuto},
+                     {"in-place", CheckpointMode::kInPlace},
+                     {"sequential", CheckpointMode::kSequential}},
+                    "Whether checkpoints write scattered pages in place or through the spare file");
+  add_size_option(command, "--spare-size", arguments.options.config.spare_bytes,
+                  "Disk space for sequential checkpoints (default: half of the volumes' size or of "
+                  "the free space, at most 32 GiB)");
   add_count_option(command, "--checkpoint-start-percent", arguments.checkpoint_start_percent,
                    "Share of the log in use at which checkpoints start");
 }

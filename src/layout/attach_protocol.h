@@ -46,8 +46,9 @@ static_assert(sizeof(AttachRequest) == 16 && sizeof(AttachReply) == 268);
 // The descriptors of a kOk reply start with the wake events of the services, by ServiceId.
 inline constexpr std::size_t kLogDescriptorIndex = kServiceCount;
 inline constexpr std::size_t kVolumeDirectoryDescriptorIndex = kServiceCount + 1;
+inline constexpr std::size_t kSpareDescriptorIndex = kServiceCount + 2;
 // The files of the growing tables, by GrowingTable. The library closes them once they are mapped.
-inline constexpr std::size_t kFirstTableDescriptorIndex = kServiceCount + 2;
+inline constexpr std::size_t kFirstTableDescriptorIndex = kServiceCount + 3;
 // If requested.
 inline constexpr std::size_t kWakePipeDescriptorIndex =
     kFirstTableDescriptorIndex + kGrowingTableCount;

@@ -19,6 +19,11 @@ inline constexpr std::uint64_t kExtentSizeBytes = 64 * kMiB;
 // Each chunk of the pool is one segment, with its own locks in the kernel.
 inline constexpr std::uint64_t kChunkSizeBytes = kGiB;
 inline constexpr std::uint64_t kMaxPoolSizeBytes = 4 * kTiB;
+// The unit in which the spare file is written and reused.
+inline constexpr std::uint64_t kSpareSegmentBytes = kMiB;
+inline constexpr std::uint64_t kMinSpareSegmentCount = 4;
+inline constexpr std::uint64_t kMaxDefaultSpareBytes = 32 * kGiB;
+inline constexpr std::uint64_t kMaxSpareBytes = kTiB;
 // A page size is a power of two from 4 KiB to this.
 inline constexpr std::uint32_t kMaxPageSizeBytes = 32 * kKiB;
 // The most pages in one atomic write.
@@ -32,6 +37,11 @@ enum class BarrierMode : std::uint8_t { kConcurrent, kBlocking };
 // takes as long as writing every dirty page; use it if the log's disk is slow to read. See
 // journal/baseline.md.
 enum class DrainMode : std::uint8_t { kLog, kCheckpoint };
+// Where checkpoints write scattered pages. kInPlace needs no spare space and writes the fewest
+// bytes, but its small writes saturate a busy disk. kSequential always avoids them, for a disk that
+// charges by the operation. kAuto is the first on a quiet disk and the second on a busy one. See
+// journal/sorted-runs.md.
+enum class CheckpointMode : std::uint8_t { kAuto, kInPlace, kSequential };
 enum class PinTimeoutAction : std::uint8_t { kKill, kRefuse };
 
 // Written by the supervisor before any other process attaches, and constant afterwards.
@@ -54,6 +64,14 @@ struct InstanceConfig {
   }
   [[nodiscard]] std::uint32_t get_blocks_per_page() const {
     return page_size_bytes / kBlockSizeBytes;
+  }
+  [[nodiscard]] std::uint32_t get_segment_page_count() const {
+    return spare_segment_bytes / page_size_bytes;
+  }
+  // `stored_count` is the capacity with which the runs on disk were written.
+  void set_spare_segment_capacity(std::uint64_t stored_count) {
+    spare_segment_capacity =
+        std::max(stored_count, spare_bytes.value_or(kMaxDefaultSpareBytes) / spare_segment_bytes);
   }
   [[nodiscard]] std::uint64_t get_log_offset_bytes(Lsn lsn) const {
     return lsn % log_block_count * kBlockSizeBytes;
@@ -84,9 +102,15 @@ struct InstanceConfig {
   Duration stall_timeout = std::chrono::seconds(1);
   // The checkpointer is idle while less than this share of the log is in use.
   std::uint32_t checkpoint_start_percent = 30;
+  CheckpointMode checkpoint_mode = CheckpointMode::kAuto;
+  std::optional<std::uint64_t>
+      spare_bytes;  // By default it follows the volumes and the free space.
+  std::uint64_t spare_segment_capacity = 0;
 
   // Only tests change the rest. A capacity costs addresses, and memory only once it is used.
   std::uint64_t extent_size_bytes = kExtentSizeBytes;
+  std::uint64_t spare_segment_bytes = kSpareSegmentBytes;
+  std::uint32_t run_capacity = 2048;
   std::uint32_t slot_capacity = 16384;
   std::uint32_t channel_capacity = 65536;
   std::uint32_t volume_capacity = 1U << kVolumeIndexBitCount;

@@ -39,8 +39,8 @@ struct BatchRecord {
 
 // Recovery initializes this. Invariant: tail_lsn <= published_lsn, both at batch boundaries.
 struct LogState {
-  // Written by the checkpointer. Every page version below it is in its volume file, and the
-  // manifest says so.
+  // Written by the checkpointer. Every page version below it is in its volume file or in a
+  // sorted run, and the manifest says so.
   alignas(64) Atomic<Lsn> tail_lsn;
   // The wal_writer raises this when it needs log space.
   Atomic<Lsn> requested_tail_lsn;

@@ -31,6 +31,11 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   // The segments of the tail and the head are both partial, and must not share an element.
   regions.assign_array(state.log_segment_page_counts,
                        config.log_block_count / kLogSegmentBlockCount + 3);
+  regions.assign_array(state.runs, config.run_capacity);
+  // A run keeps its elements until the last of its segments is free, on average twice as long.
+  regions.assign_array(state.run_segments, 4 * config.spare_segment_capacity);
+  regions.assign_array(state.spare_keys,
+                       config.spare_segment_capacity * config.get_segment_page_count());
   regions.assign_array(state.frame_groups, divide_rounding_up(max_frame_count, kFramesPerGroup),
                        kHugePageSizeBytes);
   state.descriptors = {state.frame_groups, max_frame_count};

@@ -14,6 +14,7 @@
 #include "layout/page_table_node.h"
 #include "layout/process_slot.h"
 #include "layout/resize_state.h"
+#include "layout/spare_state.h"
 #include "layout/volume.h"
 
 namespace pagepool {
@@ -54,6 +55,7 @@ struct ControlHeader {
   ChunkTable chunks;
   ResizeState resize;
   LogState log;
+  SpareState spare;
 };
 
 // The arrays whose capacities are far beyond their usual use. Each is a memory file that ends after
@@ -110,6 +112,9 @@ struct SharedState {
   std::span<Atomic<PageKey>> log_index;
   std::span<Atomic<std::uint64_t>> superseded_images;  // One bit per element of `log_index`.
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
+  std::span<Run> runs;
+  std::span<RunSegment> run_segments;
+  std::span<Atomic<SweepKey>> spare_keys;           // Of the image in each page of the spare file.
   std::span<Atomic<std::uint64_t>> access_samples;  // PageKeyHash; bit 0 is set for a write.
   std::span<Atomic<FrameIndex>> free_ring;
   std::span<FrameGroup> frame_groups;

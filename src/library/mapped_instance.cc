@@ -48,12 +48,13 @@ MappedInstance::MappedInstance(ControlMemory control, AddressRange pool,
       pool_addresses(std::move(pool)),
       mapping(shared, pool_addresses.get_range(), Role::kAttached),
       files{File(std::move(descriptors[kLogDescriptorIndex]), "log"),
-            File(std::move(descriptors[kVolumeDirectoryDescriptorIndex]), "volumes")},
+            File(std::move(descriptors[kVolumeDirectoryDescriptorIndex]), "volumes"),
+            File(std::move(descriptors[kSpareDescriptorIndex]), "spare")},
       service_events(std::move(descriptors)),
       waker(shared, &service_events) {}
 
 bool MappedInstance::has_lost_descriptors() const {
-  return files.log.is_lost() || files.volume_directory.is_lost() ||
+  return files.log.is_lost() || files.spare.is_lost() || files.volume_directory.is_lost() ||
          std::ranges::any_of(service_events, &FileDescriptor::is_lost);
 }
 

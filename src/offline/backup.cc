@@ -1,11 +1,12 @@
 // A backup copies the volume files while it applies the log to the copy.
 //
 // Let T be a log tail that the follower has passed without a gap. The newest version of a page is
-// either at or above T, and then the follower delivers it, or below T, and then it stays in the
-// volume file with a matching checksum record. So after one pass over each volume, the copy is
-// consistent whenever the follower reaches the end of the log. Volume operations are not logged:
-// a truncation requires another pass, and the backup ends only when the catalog is the same before
-// and after the follower reaches the end. Later passes copy only pages whose versions differ.
+// either at or above T, and then the follower delivers it, or below T, and then it stays in a
+// run until it is in the volume file with a matching checksum record. So after one pass over each
+// volume, the copy is consistent whenever the follower reaches the end of the log. Volume
+// operations are not logged: a truncation requires another pass, and the backup ends only when the
+// catalog is the same before and after the follower reaches the end. Later passes copy only pages
+// whose versions differ.
 
 #include "offline/backup.h"
 
@@ -43,9 +44,11 @@ class Backup {
         writer_(writer),
         observer_(observer),
         page_size_bytes_(follower_.get_manifest().instance.page_size_bytes),
-        buffer_(kPagesPerChunk * page_size_bytes_) {}
+        buffer_(kPagesPerChunk * page_size_bytes_),
+        image_buffer_(kPagesPerChunk * page_size_bytes_) {}
 
   Result<VolumeSummary> copy_instance() {
+    PAGEPOOL_ASSIGN(pipeline_, IoPipeline::create());
     PAGEPOOL_TRY(invalidate_passes());
     TimePoint deadline = TimePoint::max();
     while (get_time() < deadline) {
@@ -136,12 +139,29 @@ class Backup {
     return {};
   }
 
+  // The server reuses the index of a run that it has merged, after it has updated the manifest.
+  Status load_runs() {
+    PAGEPOOL_ASSIGN(Manifest manifest, read_manifest(source_));
+    while (true) {
+      Result<StoredRuns> runs = StoredRuns::load(source_, manifest);
+      if (runs) {
+        runs_ = std::move(*runs);
+        return {};
+      }
+      const SweepPosition position = manifest.spare.sweep_position;
+      PAGEPOOL_ASSIGN(manifest, read_manifest(source_));
+      if (manifest.spare.run_count != 0 && manifest.spare.sweep_position == position)
+        return Failure(runs.error());
+    }
+  }
+
   // Returns early after an overrun, which invalidates the tail that the passes use.
   Status copy_volumes(std::span<const CatalogEntry> volumes) {
     const Lsn tail_lsn = follower_.get_manifest().tail_lsn;
     const std::uint32_t overrun_count = overrun_count_;
     const std::uint64_t total_bytes = summarize_volumes(volumes, 0).page_count * page_size_bytes_;
     std::uint64_t completed_bytes = 0;
+    if (!volumes.empty()) PAGEPOOL_TRY(load_runs());
     for (const CatalogEntry& volume : volumes) {
       writer_.discard_truncated_pages(volume, tail_lsn);
       for (std::uint64_t first_page = 0; first_page < volume.page_count;
@@ -149,7 +169,7 @@ class Backup {
         const std::uint64_t page_count =
             std::min<std::uint64_t>(kPagesPerChunk, volume.page_count - first_page);
         const Result<std::uint64_t> read_bytes =
-            copy_chunk({volume.id, static_cast<std::uint32_t>(first_page)}, page_count, tail_lsn);
+            copy_chunk(volume, first_page, page_count, tail_lsn);
         if (!read_bytes) {
           PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
           if (has_same_pages(catalog, volume)) return Failure(read_bytes.error());
@@ -181,8 +201,11 @@ class Backup {
   }
 
   // Copies the versions below `tail_lsn` that the backup lacks. Returns the number of bytes read.
-  Result<std::uint64_t> copy_chunk(PageKey first_key, std::uint32_t page_count, Lsn tail_lsn) {
-    PAGEPOOL_ASSIGN(const std::vector<PageVersion> versions, read_versions(first_key, page_count));
+  Result<std::uint64_t> copy_chunk(const CatalogEntry& volume, std::uint32_t first_page_number,
+                                   std::uint32_t page_count, Lsn tail_lsn) {
+    const PageKey first_key{volume.id, first_page_number};
+    PAGEPOOL_ASSIGN(std::vector<PageVersion> versions, read_versions(first_key, page_count));
+    runs_.apply_versions(volume, first_page_number, versions);
     std::vector<VersionedPage> pages;
     for (PageKey key = first_key; const PageVersion& version : versions) {
       const Lsn copied_lsn = writer_.get_version(key).lsn;
@@ -206,8 +229,24 @@ class Backup {
     PAGEPOOL_ASSIGN(const auto file,
                     open_for_direct_reads(source_.get_pages_path(first_key.volume_id)));
     const std::span<std::byte> bytes = get_bytes(first_key, pages.back().key);
-    const auto is_readable =
-        read_stored_pages(*file, page_size_bytes_, first_key.page_number, bytes);
+    // First, because an image is in its volume file before the server reuses its segment.
+    std::vector<ImageRead> reads;
+    for (const auto& [key, version] : pages) {
+      if (const auto offset_bytes = runs_.find_image(key, version.lsn)) {
+        reads.push_back({runs_.get_file(), *offset_bytes, key.page_number - first_key.page_number});
+      }
+    }
+    const std::span<std::byte> images = image_buffer_.get_bytes().first(bytes.size());
+    std::vector<bool> has_image(bytes.size() / page_size_bytes_);
+    PAGEPOOL_TRY(read_images(pipeline_, reads, images, has_image));
+    auto is_readable = read_stored_pages(*file, page_size_bytes_, first_key.page_number, bytes);
+    for (const auto& [key, version] : pages) {
+      const std::size_t index = key.page_number - first_key.page_number;
+      const auto image = images.subspan(index * page_size_bytes_, page_size_bytes_);
+      if (!has_image[index] || compute_crc32c(image) != version.checksum) continue;
+      std::ranges::copy(image, get_bytes(key, key).begin());
+      is_readable[index] = true;
+    }
     for (auto run = pages.begin(); run != pages.end();) {
       auto last = run;
       while (last + 1 != pages.end() && last[1].key.page_number == last->key.page_number + 1)
@@ -240,6 +279,9 @@ class Backup {
   const VolumeObserver& observer_;
   const std::uint32_t page_size_bytes_;
   const AlignedBuffer buffer_;
+  const AlignedBuffer image_buffer_;
+  StoredRuns runs_;
+  IoPipeline pipeline_;
   // The truncation sequence of each volume during its last complete pass since the last overrun.
   std::map<VolumeId, std::int64_t> copied_sequences_;
   std::uint32_t overrun_count_ = 0;

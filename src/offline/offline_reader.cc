@@ -27,8 +27,9 @@ Result<OfflineReader> OfflineReader::open(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
   PAGEPOOL_ASSIGN(OfflineReader reader, create(instance.paths, instance.manifest));
   reader.directory_ = std::move(directory);
-  PAGEPOOL_ASSIGN(const LogScan log, recover_versions(instance.paths, instance.manifest,
-                                                      reader.catalog_, reader.versions_));
+  PAGEPOOL_ASSIGN(const LogScan log,
+                  recover_versions(instance.paths, instance.manifest, reader.catalog_,
+                                   reader.reader_.get_runs(), reader.versions_));
   reader.summary_.lsn = log.end_lsn;
   return reader;
 }

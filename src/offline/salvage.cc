@@ -44,6 +44,7 @@ class VolumeSalvage {
     PAGEPOOL_ASSIGN(
         const auto logged_pages,
         load_checksum_files(paths_, volumes_, manifest_.tail_lsn, stored_versions_, pipeline));
+    PAGEPOOL_TRY(reader_.get_runs().apply_versions(catalog_, stored_versions_));
     Lsn durable_lsn = 0;
     for (const auto& [key, version] : logged_pages) {
       durable_lsn = std::max(durable_lsn, version.lsn + page_size_bytes_ / kBlockSizeBytes);
@@ -96,6 +97,7 @@ class VolumeSalvage {
                                      bool keep_unverified_pages) {
     PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths_, volume.id));
     const std::span<PageVersion> versions = stored_versions_.get_versions(volume);
+    PAGEPOOL_TRY(reader_.copy_images_to_volume(volume.id, versions, files.pages));
     const AlignedBuffer page(page_size_bytes_);
     for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number) {
       PageVersion& version = versions[key.page_number];
@@ -159,7 +161,8 @@ class VolumeSalvage {
 Status try_recovery(const DataPaths& paths, const Catalog& catalog) {
   PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
   PrivateVersionTable versions;
-  PAGEPOOL_TRY(recover_versions(instance.paths, instance.manifest, catalog, versions));
+  PAGEPOOL_ASSIGN(const auto runs, StoredRuns::load(instance.paths, instance.manifest));
+  PAGEPOOL_TRY(recover_versions(instance.paths, instance.manifest, catalog, runs, versions));
   return {};
 }
 

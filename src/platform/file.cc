@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -128,6 +129,23 @@ Status File::allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes
     return make_system_error(errno, "cannot allocate {} bytes for '{}'", size_bytes, path_);
   }
   return {};
+}
+
+Status File::deallocate_contents() const {
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, get_size());
+  if (size_bytes != 0 && ::fallocate(get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                     0, static_cast<off_t>(size_bytes)) != 0) {
+    return make_system_error(errno, "cannot free the {} bytes of '{}'", size_bytes, path_);
+  }
+  return {};
+}
+
+Result<std::uint64_t> File::get_free_space() const {
+  struct statvfs status {};
+  if (::fstatvfs(get_descriptor(), &status) != 0) {
+    return make_system_error(errno, "cannot get the free space beside '{}'", path_);
+  }
+  return std::uint64_t{status.f_bavail} * status.f_frsize;
 }
 
 Status File::set_size(std::uint64_t size_bytes) const {

@@ -33,6 +33,10 @@ class File {
   Status sync_data() const;
   // Reserves disk space for the range and extends the file to include it.
   Status allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const;
+  // Frees all of the file's disk space and keeps its size.
+  Status deallocate_contents() const;
+  // Returns the bytes that an unprivileged user can still allocate on the file's file system.
+  Result<std::uint64_t> get_free_space() const;
   Status set_size(std::uint64_t size_bytes) const;
   Result<std::uint64_t> get_size() const;
 

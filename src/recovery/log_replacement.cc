@@ -9,32 +9,20 @@
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/private_version_table.h"
+#include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
 namespace pagepool {
 namespace {
 
-// A corrupt image is copied as it is, so that its page still fails its checksum.
-Status checkpoint_volume(const StoppedInstance& instance, const LogRing& ring, VolumeId volume_id,
-                         std::span<const PageVersion> versions, IoPipeline& pipeline) {
-  const auto is_logged = [&](PageVersion version) {
-    return version.lsn >= instance.manifest.tail_lsn;
-  };
-  if (std::ranges::none_of(versions, is_logged)) return {};
-  PAGEPOOL_ASSIGN(auto files, LockedVolumeFiles::open(instance.paths, volume_id));
-  const auto pages = std::make_shared<const File>(std::move(files.pages));
-  const std::uint64_t page_size_bytes = ring.instance.page_size_bytes;
-  for (std::size_t page_number = 0; page_number < versions.size(); ++page_number) {
-    if (!is_logged(versions[page_number])) continue;
-    pipeline.enqueue_read(ring.file, ring.get_offset_bytes(versions[page_number].lsn),
-                          page_size_bytes, [&, page_number](std::span<const std::byte> image) {
-                            pipeline.enqueue_write(pages, page_number * page_size_bytes, image);
-                            return Status();
-                          });
-    PAGEPOOL_TRY(pipeline.wait_for_capacity());
-  }
-  PAGEPOOL_TRY(pipeline.wait_until_idle());
-  PAGEPOOL_TRY(pages->sync_data());
+Status checkpoint_volume(const DataPaths& paths, VolumeReader& reader, VolumeId volume_id,
+                         std::span<const PageVersion> versions) {
+  if (std::ranges::none_of(
+          versions, [&](PageVersion version) { return version.lsn >= reader.get_merged_lsn(); }))
+    return {};
+  PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths, volume_id));
+  PAGEPOOL_TRY(reader.copy_images_to_volume(volume_id, versions, files.pages));
+  PAGEPOOL_TRY(files.pages.sync_data());
   return write_checksum_blocks(files.checksums, volume_id, 0, versions.size(), versions);
 }
 
@@ -44,13 +32,11 @@ Result<Lsn> checkpoint_log(const StoppedInstance& instance) {
   PAGEPOOL_ASSIGN(const auto catalog,
                   Catalog::open_read_only(paths, manifest.instance.instance_id));
   PrivateVersionTable table;
-  PAGEPOOL_ASSIGN(const LogScan log, recover_versions(paths, manifest, catalog, table));
-  PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
-  LogRing ring{.instance = manifest.instance};
-  PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(paths.get_log_path()));
+  PAGEPOOL_ASSIGN(VolumeReader reader, VolumeReader::create(paths, manifest));
+  PAGEPOOL_ASSIGN(const LogScan log,
+                  recover_versions(paths, manifest, catalog, reader.get_runs(), table));
   for (const CatalogEntry& volume : catalog.list_volumes()) {
-    PAGEPOOL_TRY(
-        checkpoint_volume(instance, ring, volume.id, table.get_versions(volume), pipeline));
+    PAGEPOOL_TRY(checkpoint_volume(paths, reader, volume.id, table.get_versions(volume)));
   }
   return log.end_lsn;
 }

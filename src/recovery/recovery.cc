@@ -6,12 +6,14 @@
 #include "platform/clock.h"
 #include "pool/log_index.h"
 #include "pool/page_table.h"
+#include "pool/run_table.h"
 #include "pool/volume_table.h"
 #include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
 #include "recovery/version_recovery.h"
+#include "storage/durable_file.h"
 #include "storage/instance_files.h"
 #include "storage/log_file.h"
 #include "storage/volume_store.h"
@@ -103,6 +105,29 @@ Status prepare_volumes(const DataPaths& paths, std::uint32_t page_size_bytes,
   return {};
 }
 
+// The writes of a dead instance keep its files locked, and the next checkpointer waits for them.
+Status prepare_spare_files(const StoppedInstance& instance) {
+  const DataPaths& paths = instance.paths;
+  for (const std::string& path : {paths.get_spare_path(), paths.get_spare_index_path()}) {
+    if (instance.manifest.spare.run_count != 0) {
+      if (!File::open_path(path, O_RDONLY))
+        PAGEPOOL_TRY(StoredRuns::load(paths, instance.manifest));
+      continue;
+    }
+    PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_CREAT));
+    PAGEPOOL_TRY(file.set_size(0));
+  }
+  return sync_directory(paths.data_directory);
+}
+
+void publish_runs(const StoredRuns& runs, const SpareRecord& record, const SharedState& shared) {
+  shared.header->spare.sweep_position.store(record.sweep_position);
+  for (const auto& [index, location] : runs.get_entries()) {
+    RunTable(shared).stage_run(index, location);
+    shared.header->spare.end_run_number.add_as_owner(1);
+  }
+}
+
 Status publish_volumes(const Catalog& catalog, const SharedState& shared) {
   VolumeTable volume_table(shared);
   for (const CatalogEntry& volume : catalog.list_volumes()) {
@@ -189,14 +214,12 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
   if (block_count != record.log_block_count || log_directory != instance.paths.log_directory) {
     PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
   }
+  PAGEPOOL_TRY(prepare_spare_files(instance));
   ++record.start_epoch;
   PAGEPOOL_ASSIGN(auto pins, pin_files(std::move(directory.pin), instance.paths));
-  return OpenInstance{std::move(directory.lock),
-                      std::move(directory.writer_lock),
-                      instance.paths,
-                      record,
-                      instance.manifest.pool,
-                      std::move(pins)};
+  return OpenInstance{
+      std::move(directory.lock), std::move(directory.writer_lock), instance.paths, record,
+      instance.manifest.pool,    instance.manifest.spare,          std::move(pins)};
 }
 
 Status recover_instance(const OpenInstance& instance, const SharedState& shared) {
@@ -206,8 +229,10 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_ASSIGN(const auto catalog, Catalog::open_read_only(paths, instance.record.instance_id));
   PAGEPOOL_TRY(publish_volumes(catalog, shared));
   SharedVersionTable versions(shared);
-  PAGEPOOL_ASSIGN(const LogScan log, recover_versions(paths, manifest, catalog, versions,
+  PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));
+  PAGEPOOL_ASSIGN(const LogScan log, recover_versions(paths, manifest, catalog, runs, versions,
                                                       shared.get_config().io_backend));
+  publish_runs(runs, manifest.spare, shared);
   publish_log(log, manifest.tail_lsn, versions, shared);
 
   InstanceRecord record = instance.record;

@@ -47,6 +47,7 @@ struct OpenInstance {
   // into InstanceConfig.
   InstanceRecord record;
   PoolRecord pool;
+  SpareRecord spare;
   // The data, log and volume directories, followed by list_required_files().
   std::vector<PinnedPath> pins;
 };

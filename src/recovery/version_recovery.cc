@@ -79,12 +79,13 @@ Result<LogScan> recover_log(const DataPaths& paths, const Manifest& manifest, Ls
 }  // namespace
 
 Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifest,
-                                 const Catalog& catalog, VersionTable& table,
-                                 IoBackend io_backend) {
+                                 const Catalog& catalog, const StoredRuns& runs,
+                                 VersionTable& table, IoBackend io_backend) {
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create(io_backend));
   PAGEPOOL_ASSIGN(
       const std::vector<VersionedPage> logged_pages,
       load_checksum_files(paths, catalog.list_volumes(), manifest.tail_lsn, table, pipeline));
+  PAGEPOOL_TRY(runs.apply_versions(catalog, table));
   // A checksum file names only published versions, so it proves that their batches were durable.
   Lsn known_durable_lsn = 0;
   for (const VersionedPage& page : logged_pages) {

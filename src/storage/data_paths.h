@@ -31,6 +31,8 @@ struct DataPaths {
   [[nodiscard]] std::string get_catalog_path(int copy_index) const {
     return data_directory + "/catalog." + std::to_string(copy_index);
   }
+  [[nodiscard]] std::string get_spare_path() const { return data_directory + "/spare"; }
+  [[nodiscard]] std::string get_spare_index_path() const { return data_directory + "/spare_index"; }
   [[nodiscard]] std::string get_history_path() const { return data_directory + "/history"; }
   [[nodiscard]] std::string get_hot_pages_path() const { return data_directory + "/hot_pages"; }
   [[nodiscard]] std::string get_lock_path() const { return data_directory + "/lock"; }

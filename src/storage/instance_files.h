@@ -13,7 +13,7 @@ namespace pagepool {
 // and the file_monitor stops writes while one of them is missing, replaced or truncated.
 [[nodiscard]] inline std::vector<std::string> list_required_files(const DataPaths& paths) {
   return {paths.get_manifest_path(), paths.get_catalog_path(0), paths.get_catalog_path(1),
-          paths.get_log_path()};
+          paths.get_log_path(),      paths.get_spare_path(),    paths.get_spare_index_path()};
 }
 
 // The files whose loss loses no page. The file_monitor restores one that is removed.

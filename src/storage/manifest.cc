@@ -11,6 +11,15 @@ namespace {
 static_assert(sizeof(InstanceRecord) == 2096 && sizeof(PoolRecord) == 88,
               "increment kFormatVersion");
 
+struct TailRecord {
+  [[nodiscard]] std::uint32_t get_format_version() const {
+    return spare.run_count == 0 ? kFormatVersion : kSpareFormatVersion;
+  }
+
+  Lsn tail_lsn = 0;
+  SpareRecord spare;
+};
+
 std::uint32_t get_section_index(RecordKind kind) { return static_cast<std::uint32_t>(kind) - 1; }
 
 MirroredRecord get_section_record(const File& file, RecordKind kind) {
@@ -45,18 +54,21 @@ Status read_section(const File& file, RecordKind kind, T& value, bool& needs_rep
 }
 
 template <DiskRecord T>
-Status write_section(const std::string& path, RecordKind kind, const T& value) {
+Status write_section(const std::string& path, RecordKind kind, const T& value,
+                     std::uint32_t format_version = kFormatVersion) {
   PAGEPOOL_ASSIGN(const Section section, Section::open(path, kind));
-  return section.get_record().write_value(value);
+  return section.get_record().write_value(value, format_version);
 }
 
 }  // namespace
 
-Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn) {
+Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn, const SpareRecord& spare) {
   PAGEPOOL_ASSIGN(const Section section,
                   Section::open(paths.get_manifest_path(), RecordKind::kLogTail));
   const MirroredRecord record = section.get_record();
-  return record.write_value(std::max(tail_lsn, record.read_value<Lsn>().value_or(0)));
+  if (record.read_value<Lsn>().value_or(0) > tail_lsn) return section.sync_data();
+  const TailRecord tail{tail_lsn, spare};
+  return record.write_value(tail, tail.get_format_version());
 }
 
 Status persist_pool_record(const DataPaths& paths, const PoolRecord& record) {
@@ -102,7 +114,10 @@ Result<Manifest> read_manifest(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_manifest_path(), O_RDONLY | O_DIRECT));
   Manifest manifest;
   PAGEPOOL_TRY(read_section(file, RecordKind::kInstance, manifest.instance, manifest.needs_repair));
-  PAGEPOOL_TRY(read_section(file, RecordKind::kLogTail, manifest.tail_lsn, manifest.needs_repair));
+  TailRecord tail;
+  PAGEPOOL_TRY(read_section(file, RecordKind::kLogTail, tail, manifest.needs_repair));
+  manifest.tail_lsn = tail.tail_lsn;
+  manifest.spare = tail.spare;
   PAGEPOOL_TRY(read_section(file, RecordKind::kPool, manifest.pool, manifest.needs_repair));
   PAGEPOOL_TRY(validate_manifest(file.get_path(), manifest));
   return manifest;
@@ -110,7 +125,8 @@ Result<Manifest> read_manifest(const DataPaths& paths) {
 
 Status write_manifest(const std::string& path, const Manifest& manifest) {
   PAGEPOOL_TRY(write_section(path, RecordKind::kInstance, manifest.instance));
-  PAGEPOOL_TRY(write_section(path, RecordKind::kLogTail, manifest.tail_lsn));
+  const TailRecord tail{manifest.tail_lsn, manifest.spare};
+  PAGEPOOL_TRY(write_section(path, RecordKind::kLogTail, tail, tail.get_format_version()));
   return write_section(path, RecordKind::kPool, manifest.pool);
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/fixed_string.h"
 #include "base/result.h"
+#include "base/sorted_run.h"
 #include "base/units.h"
 #include "storage/data_paths.h"
 
@@ -36,10 +37,20 @@ struct PoolRecord {
   FixedString<63> request_id;               // Of the resize that committed this generation.
 };
 
+// The sorted runs below the log's tail. All zeros if there are none.
+struct SpareRecord {
+  SweepPosition sweep_position = 0;
+  RunIndexLocation newest_index{};
+  std::uint32_t run_count = 0;
+  std::uint32_t segment_page_count = 0;
+  std::uint64_t segment_capacity = 0;  // Of the tables in which the runs fit.
+};
+
 struct Manifest {
   InstanceRecord instance;
   Lsn tail_lsn = kFirstLsn;
   PoolRecord pool;
+  SpareRecord spare;
   bool needs_repair = false;  // One copy of a section is damaged or older than the other.
 };
 
@@ -48,7 +59,7 @@ struct Manifest {
 // have taken effect, and can be called again.
 
 // Never lowers the stored tail.
-Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn);
+Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn, const SpareRecord& spare = {});
 Status persist_pool_record(const DataPaths& paths, const PoolRecord& record);
 Status persist_instance_record(const DataPaths& paths, const InstanceRecord& record);
 

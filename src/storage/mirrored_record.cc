@@ -48,10 +48,10 @@ Result<std::uint64_t> MirroredRecord::read_copy(int copy_index, std::span<std::b
   const auto prefix = load_record<BlockPrefix>(block);
   const bool is_intact =
       prefix.magic == kRecordMagic && prefix.checksum == compute_block_checksum(block);
-  if (is_intact && prefix.format_version != kFormatVersion) {
+  if (is_intact && prefix.format_version > kSpareFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "'{}' has format_version={}, but this program reads format_version={}",
-                      file_.get_path(), prefix.format_version, kFormatVersion);
+                      file_.get_path(), prefix.format_version, kSpareFormatVersion);
   }
   if (!is_intact || prefix.kind != kind_ || prefix.sequence == 0) {
     return make_error(ErrorCode::kCorruption,
@@ -74,14 +74,15 @@ Status MirroredRecord::read_payload(std::span<std::byte> payload, bool* needs_re
   return {};
 }
 
-Status MirroredRecord::write_payload(std::span<const std::byte> payload) const {
+Status MirroredRecord::write_payload(std::span<const std::byte> payload,
+                                     std::uint32_t format_version) const {
   const AlignedBuffer buffer(kBlockSizeBytes);
   const std::span<std::byte> block = buffer.get_bytes();
   const std::uint64_t first_sequence = read_copy(0, block).value_or(0);
   const std::uint64_t second_sequence = read_copy(1, block).value_or(0);
 
   BlockPrefix prefix{.magic = kRecordMagic,
-                     .format_version = kFormatVersion,
+                     .format_version = format_version,
                      .kind = kind_,
                      .sequence = std::max(first_sequence, second_sequence) + 1};
   std::ranges::fill(block, std::byte{0});

@@ -40,16 +40,16 @@ class MirroredRecord {
   }
 
   template <DiskRecord T>
-  Status write_value(const T& value) const {
+  Status write_value(const T& value, std::uint32_t format_version = kFormatVersion) const {
     static_assert(sizeof(T) <= kMaxPayloadBytes);
-    return write_payload(get_record_bytes(value));
+    return write_payload(get_record_bytes(value), format_version);
   }
 
  private:
   // Reads one copy into `block` and returns its sequence number, which is at least 1.
   Result<std::uint64_t> read_copy(int copy_index, std::span<std::byte> block) const;
   Status read_payload(std::span<std::byte> payload, bool* needs_repair) const;
-  Status write_payload(std::span<const std::byte> payload) const;
+  Status write_payload(std::span<const std::byte> payload, std::uint32_t format_version) const;
 
   const File& file_;
   RecordKind kind_;

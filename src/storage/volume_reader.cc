@@ -18,6 +18,32 @@ std::vector<bool> read_stored_pages(const File& file, std::uint32_t page_size_by
   return is_readable;
 }
 
+Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
+                   std::span<std::byte> pages, std::vector<bool>& is_readable) {
+  const std::size_t page_size_bytes = pages.size() / is_readable.size();
+  for (const auto& [file, offset_bytes, page_index] : reads) {
+    is_readable[page_index] = true;
+    pipeline.enqueue_read(
+        file, offset_bytes, page_size_bytes,
+        [page = &pages[page_index * page_size_bytes]](std::span<const std::byte> image) {
+          std::ranges::copy(image, page);
+          return Status();
+        });
+  }
+  Status status = pipeline.wait_until_idle();
+  if (status ||
+      (status.error().code != ErrorCode::kIo && status.error().code != ErrorCode::kCorruption))
+    return status;
+  { const IoPipeline failed_pipeline = std::move(pipeline); }  // Waits for its transfers.
+  PAGEPOOL_ASSIGN(pipeline, IoPipeline::create());
+  for (const auto& [file, offset_bytes, page_index] : reads) {
+    is_readable[page_index] =
+        file->read_at(offset_bytes, pages.subspan(page_index * page_size_bytes, page_size_bytes))
+            .has_value();
+  }
+  return {};
+}
+
 Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest& manifest) {
   VolumeReader reader;
   reader.paths_ = paths;
@@ -25,6 +51,7 @@ Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest
   if (!paths.log_directory.empty()) {
     PAGEPOOL_ASSIGN(reader.ring_.file, open_for_direct_reads(paths.get_log_path()));
   }
+  PAGEPOOL_ASSIGN(reader.runs_, StoredRuns::load(paths, manifest));
   reader.tail_lsn_ = manifest.tail_lsn;
   PAGEPOOL_ASSIGN(reader.pipeline_, IoPipeline::create());
   reader.buffer_ = allocate_huge_buffer(kPagesPerChunk * manifest.instance.page_size_bytes);
@@ -34,62 +61,65 @@ Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest
 Status VolumeReader::read_volume(VolumeId volume_id, std::span<const PageVersion> versions,
                                  const ChunkVisitor& visit_chunk, std::uint64_t first_page_number) {
   PAGEPOOL_ASSIGN(const SharedFile file, open_for_direct_reads(paths_.get_pages_path(volume_id)));
-  return read_chunks(file.get(), versions, visit_chunk, first_page_number);
+  return read_chunks(file.get(), volume_id, versions, visit_chunk, first_page_number);
 }
 
-Status VolumeReader::read_chunks(const File* file, std::span<const PageVersion> versions,
+Status VolumeReader::read_chunks(const File* file, VolumeId volume_id,
+                                 std::span<const PageVersion> versions,
                                  const ChunkVisitor& visit_chunk, std::uint64_t first_page_number) {
   for (std::uint64_t index = 0; index < versions.size(); index += kPagesPerChunk) {
     PageChunk chunk{first_page_number + index,
                     std::min<std::uint32_t>(kPagesPerChunk, versions.size() - index)};
     const auto chunk_versions = versions.subspan(index, chunk.page_count);
     if (std::ranges::count(chunk_versions, kUnwrittenLsn, &PageVersion::lsn) < chunk.page_count) {
-      PAGEPOOL_TRY(read_chunk(file, chunk_versions, chunk));
+      PAGEPOOL_TRY(read_chunk(file, volume_id, chunk_versions, chunk));
     }
     PAGEPOOL_TRY(visit_chunk(chunk));
   }
   return {};
 }
 
-Status VolumeReader::read_log_images(std::span<const PageVersion> versions,
-                                     std::span<std::byte> bytes, std::vector<bool>& is_readable) {
-  const std::uint32_t page_size_bytes = ring_.instance.page_size_bytes;
-  const auto visit_images = [&](auto visit_image) {
-    for (std::size_t index = 0; index < versions.size(); ++index) {
-      if (versions[index].lsn < tail_lsn_) continue;
-      is_readable[index] = visit_image(ring_.get_offset_bytes(versions[index].lsn),
-                                       bytes.subspan(index * page_size_bytes, page_size_bytes));
-    }
-  };
-  visit_images([&](std::uint64_t offset_bytes, std::span<std::byte> page) {
-    pipeline_.enqueue_read(ring_.file, offset_bytes, page.size(),
-                           [page](std::span<const std::byte> image) {
-                             std::ranges::copy(image, page.begin());
-                             return Status();
-                           });
-    return true;
-  });
-  Status status = pipeline_.wait_until_idle();
-  if (status ||
-      (status.error().code != ErrorCode::kIo && status.error().code != ErrorCode::kCorruption))
-    return status;
-  // An unreadable sector damages only the page that it belongs to.
-  { const IoPipeline failed_pipeline = std::move(pipeline_); }  // Waits for its transfers.
-  PAGEPOOL_ASSIGN(pipeline_, IoPipeline::create());
-  visit_images([&](std::uint64_t offset_bytes, std::span<std::byte> page) {
-    return ring_.file->read_at(offset_bytes, page).has_value();
-  });
-  return {};
+std::optional<ImageRead> VolumeReader::find_image(PageKey key, Lsn lsn) const {
+  if (lsn >= tail_lsn_) return ImageRead{ring_.file, ring_.get_offset_bytes(lsn)};
+  const std::optional<std::uint64_t> offset_bytes = runs_.find_image(key, lsn);
+  return offset_bytes ? std::optional(ImageRead{runs_.get_file(), *offset_bytes}) : std::nullopt;
 }
 
-Status VolumeReader::read_chunk(const File* file, std::span<const PageVersion> versions,
-                                PageChunk& chunk) {
+Status VolumeReader::copy_images_to_volume(VolumeId volume_id,
+                                           std::span<const PageVersion> versions,
+                                           const File& pages) {
+  PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
+  const SharedFile borrowed_pages(SharedFile(), &pages);
+  const std::uint64_t page_size_bytes = ring_.instance.page_size_bytes;
+  for (std::uint32_t page_number = 0; page_number < versions.size(); ++page_number) {
+    const auto image = find_image({volume_id, page_number}, versions[page_number].lsn);
+    if (!image) continue;
+    pipeline.enqueue_read(image->file, image->offset_bytes, page_size_bytes,
+                          [&, page_number](std::span<const std::byte> bytes) {
+                            pipeline.enqueue_write(borrowed_pages, page_number * page_size_bytes,
+                                                   bytes);
+                            return Status();
+                          });
+    PAGEPOOL_TRY(pipeline.wait_for_capacity());
+  }
+  return pipeline.wait_until_idle();
+}
+
+Status VolumeReader::read_chunk(const File* file, VolumeId volume_id,
+                                std::span<const PageVersion> versions, PageChunk& chunk) {
   const std::uint32_t page_size_bytes = ring_.instance.page_size_bytes;
   const std::span<std::byte> bytes = buffer_.get_bytes().first(versions.size() * page_size_bytes);
   std::vector<bool> is_readable =
       file == nullptr ? std::vector<bool>(versions.size())
                       : read_stored_pages(*file, page_size_bytes, chunk.first_page_number, bytes);
-  PAGEPOOL_TRY(read_log_images(versions, bytes, is_readable));
+  std::vector<ImageRead> reads;
+  for (std::size_t index = 0; index < versions.size(); ++index) {
+    const PageKey key{volume_id, static_cast<std::uint32_t>(chunk.first_page_number + index)};
+    if (const auto image = find_image(key, versions[index].lsn)) {
+      reads.push_back({image->file, image->offset_bytes, index});
+    }
+  }
+  PAGEPOOL_TRY(read_images(pipeline_, reads, bytes, is_readable));
 
   for (std::size_t index = 0; index < versions.size(); ++index) {
     const std::span<std::byte> page = bytes.subspan(index * page_size_bytes, page_size_bytes);

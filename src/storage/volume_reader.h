@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/log_scanner.h"
+#include "storage/stored_runs.h"
 
 namespace pagepool {
 
@@ -16,6 +17,17 @@ inline constexpr std::uint32_t kPagesPerChunk = 1024;
 [[nodiscard]] std::vector<bool> read_stored_pages(const File& file, std::uint32_t page_size_bytes,
                                                   std::uint64_t first_page_number,
                                                   std::span<std::byte> buffer);
+
+// One page that is read from the log or the spare file.
+struct ImageRead {
+  SharedFile file;
+  std::uint64_t offset_bytes = 0;
+  std::size_t page_index = 0;  // In the destination.
+};
+
+// Sets the elements of `is_readable` for `reads`. An unreadable sector affects only its own page.
+Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
+                   std::span<std::byte> pages, std::vector<bool>& is_readable);
 
 struct PageChunk {
   std::uint64_t first_page_number = 0;
@@ -39,18 +51,30 @@ class VolumeReader {
                      const ChunkVisitor& visit_chunk, std::uint64_t first_page_number = 0);
   // The same for `versions` that are all unwritten or in the log. It needs no volume file.
   Status read_logged_pages(std::span<const PageVersion> versions, const ChunkVisitor& visit_chunk) {
-    return read_chunks(nullptr, versions, visit_chunk, 0);
+    return read_chunks(nullptr, /*volume_id=*/0, versions, visit_chunk, 0);
+  }
+
+  // Writes the `versions` that are in the log or in a run to `pages`, without a sync. A corrupt
+  // image is copied as it is, so that its page still fails its checksum.
+  Status copy_images_to_volume(VolumeId volume_id, std::span<const PageVersion> versions,
+                               const File& pages);
+
+  [[nodiscard]] const StoredRuns& get_runs() const { return runs_; }
+  // Every version below it is in its volume file.
+  [[nodiscard]] Lsn get_merged_lsn() const {
+    return runs_.get_entries().empty() ? tail_lsn_ : runs_.get_entries().front().index.first_lsn;
   }
 
  private:
-  Status read_chunks(const File* file, std::span<const PageVersion> versions,
+  Status read_chunks(const File* file, VolumeId volume_id, std::span<const PageVersion> versions,
                      const ChunkVisitor& visit_chunk, std::uint64_t first_page_number);
-  Status read_chunk(const File* file, std::span<const PageVersion> versions, PageChunk& chunk);
-  Status read_log_images(std::span<const PageVersion> versions, std::span<std::byte> bytes,
-                         std::vector<bool>& is_readable);
+  Status read_chunk(const File* file, VolumeId volume_id, std::span<const PageVersion> versions,
+                    PageChunk& chunk);
+  [[nodiscard]] std::optional<ImageRead> find_image(PageKey key, Lsn lsn) const;
 
   DataPaths paths_;
   LogRing ring_;
+  StoredRuns runs_;
   Lsn tail_lsn_ = 0;
   IoPipeline pipeline_;
   AlignedBuffer buffer_;

@@ -81,6 +81,8 @@ Status open_descriptors(RunningInstance& instance) {
   PAGEPOOL_ASSIGN(instance.files.log, File::open_path(paths.get_log_path(), O_RDONLY | O_DIRECT));
   PAGEPOOL_ASSIGN(instance.files.volume_directory,
                   File::open_path(paths.get_volume_directory(), O_RDONLY | O_DIRECTORY));
+  PAGEPOOL_ASSIGN(instance.files.spare,
+                  File::open_path(paths.get_spare_path(), O_RDONLY | O_DIRECT));
   for (FileDescriptor& event : instance.service_events) {
     PAGEPOOL_ASSIGN(event, create_wake_event());
   }
@@ -104,6 +106,7 @@ std::vector<int> RunningInstance::list_common_descriptors() const {
   std::vector<int> descriptors(events.begin(), events.end());
   descriptors.push_back(files.log.get_descriptor());
   descriptors.push_back(files.volume_directory.get_descriptor());
+  descriptors.push_back(files.spare.get_descriptor());
   descriptors.insert(descriptors.end(), shared.table_descriptors.begin(),
                      shared.table_descriptors.end());
   return descriptors;
@@ -118,6 +121,7 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   config.start_epoch = storage.record.start_epoch;
   config.page_size_bytes = storage.record.page_size_bytes;
   config.log_block_count = storage.record.log_block_count;
+  config.set_spare_segment_capacity(storage.spare.segment_capacity);
   config.data_directory = decltype(config.data_directory)(storage.paths.data_directory);
   config.supervisor_pid = ::getpid();
   PAGEPOOL_ASSIGN(const PoolRecord pool, plan_pool(options, storage.pool, config));

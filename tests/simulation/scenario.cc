@@ -29,6 +29,8 @@ InstanceConfig draw_config(Scheduler& scheduler) {
           scheduler.draw_element({PinTimeoutAction::kKill, PinTimeoutAction::kRefuse}),
       .checkpoint_start_percent = scheduler.draw_element({0U, 30U, 90U}),
       .extent_size_bytes = std::uint64_t{12} * kPageSizeBytes,
+      .spare_segment_bytes = scheduler.draw_element<std::uint64_t>({2, 4, 16}) * kPageSizeBytes,
+      .run_capacity = scheduler.draw_element({3U, 16U}),
       .slot_capacity = 24,
       .channel_capacity = 64,
       .volume_capacity = 4,
@@ -172,6 +174,11 @@ class Scenario {
     PAGEPOOL_ASSIGN(const OpenInstance opened, open_instance(options));
     config_.instance_id = opened.record.instance_id;
     config_.start_epoch = opened.record.start_epoch;
+    using enum CheckpointMode;
+    config_.checkpoint_mode = scheduler_.draw_element({kAuto, kInPlace, kSequential, kSequential});
+    config_.spare_bytes =
+        scheduler_.draw_element<std::uint64_t>({0, 4, 8, 8, 24, 24}) * config_.spare_segment_bytes;
+    config_.set_spare_segment_capacity(opened.spare.segment_capacity);
     Instance instance{
         .shared =
             SharedState::initialize(allocate_segment(SharedState::compute_size(config_)), config_),
@@ -183,6 +190,7 @@ class Scenario {
     instance.shared.header->supervisor_liveness.acquire();
     PAGEPOOL_TRY(recover_instance(opened, instance.shared));
     PAGEPOOL_ASSIGN(instance.files.log, File::open_path(opened.paths.get_log_path(), O_RDONLY));
+    PAGEPOOL_ASSIGN(instance.files.spare, File::open_path(opened.paths.get_spare_path(), O_RDONLY));
     PAGEPOOL_ASSIGN(instance.files.volume_directory,
                     File::open_path(opened.paths.get_volume_directory(), O_RDONLY));
     const double failure_probability =
@@ -218,8 +226,9 @@ class Scenario {
     const ChannelIndex channel_index = supervisor.allocate_control_channel();
     const Waker waker(instance.shared, instance.service_descriptors);
     const Lsn lsn = request_checkpoint(instance.shared, waker);
-    supervisor.supervise_until([&] { return instance.shared.header->log.tail_lsn.load() >= lsn; },
-                               "the checkpoint");
+    supervisor.supervise_until(
+        [&] { return instance.shared.header->log.checkpointed_lsn.load() >= lsn; },
+        "the checkpoint");
     supervisor.run_to_completion(
         [&] {
           for (const std::uint64_t extent_count : {config_.max_extent_count, 1U}) {

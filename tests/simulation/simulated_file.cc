@@ -88,6 +88,20 @@ Status File::allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes
   return set_size(std::max(*get_size(), size_bytes == 0 ? 0 : offset_bytes + size_bytes));
 }
 
+Status File::deallocate_contents() const {
+  Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
+  run_blocking_io([&] {
+    const std::uint64_t size_bytes = inode.get_size();
+    inode.set_size(0);
+    inode.set_size(size_bytes);
+    return 0;
+  });
+  return {};
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it implements platform/file.h.
+Result<std::uint64_t> File::get_free_space() const { return kGiB; }
+
 Status File::set_size(std::uint64_t size_bytes) const {
   Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
   run_blocking_io([&] {

@@ -120,7 +120,8 @@ class StoredInstance {
     const auto catalog =
         require_value(Catalog::open_read_only(paths, manifest.instance.instance_id));
     PrivateVersionTable table;
-    const LogScan log = require_value(recover_versions(paths, manifest, catalog, table));
+    const LogScan log =
+        require_value(recover_versions(paths, manifest, catalog, StoredRuns(), table));
     const std::vector<std::byte> ring = read_file_bytes(paths.get_log_path());
     for (const CatalogEntry& volume : catalog.list_volumes()) {
       const std::span<const PageVersion> versions = table.get_versions(volume);

@@ -49,6 +49,10 @@ constexpr StatusMetric kStatusMetrics[] = {
     {"checkpoint_lsn", "checkpoint_lsn", "Start of the log."},
     {"log_bytes", "log_bytes", "Size of the log."},
     {"log_used_bytes", "log_used_bytes", "Part of the log in use."},
+    {"spare_bytes", "spare_bytes", "Disk space allocated for sorted runs."},
+    {"spare_used_bytes", "spare_used_bytes", "Part of the spare file in use."},
+    {"spilled_page_count", "spilled_pages_total", "Pages copied to sorted runs."},
+    {"checkpoint_written_bytes", "checkpoint_written_bytes_total", "Bytes that checkpoints wrote."},
     {"log_headroom_seconds", "log_headroom_seconds",
      "Time that the free log lasts at the current write rate."},
 };

@@ -67,6 +67,10 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   status["checkpoint_lsn"] = snapshot.checkpoint_lsn;
   status["log_bytes"] = snapshot.log_bytes;
   status["log_used_bytes"] = snapshot.log_used_bytes;
+  status["spare_bytes"] = snapshot.spare_bytes;
+  status["spare_used_bytes"] = snapshot.spare_used_bytes;
+  status["spilled_page_count"] = snapshot.spilled_page_count;
+  status["checkpoint_written_bytes"] = snapshot.checkpoint_written_bytes;
   status["log_headroom_seconds"] =
       snapshot.log_headroom_seconds ? ordered_json(*snapshot.log_headroom_seconds) : ordered_json();
   const ordered_json file_error =

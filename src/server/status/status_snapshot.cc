@@ -33,6 +33,11 @@ void read_log_state(const SharedState& shared, StatusSnapshot& status) {
       std::min(status.durable_lsn - status.checkpoint_lsn, config.log_block_count);
   status.log_bytes = config.log_block_count * kBlockSizeBytes;
   status.log_used_bytes = used_block_count * kBlockSizeBytes;
+  const SpareState& spare = shared.header->spare;
+  status.spare_bytes = spare.allocated_bytes.load();
+  status.spare_used_bytes = spare.used_bytes.load();
+  status.spilled_page_count = spare.spilled_page_count.load();
+  status.checkpoint_written_bytes = spare.written_bytes.load();
   if (const std::uint64_t block_rate = log.block_rate.load(); block_rate != 0) {
     status.log_headroom_seconds =
         static_cast<double>(config.log_block_count - used_block_count) / block_rate;

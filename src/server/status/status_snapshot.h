@@ -41,6 +41,10 @@ struct StatusSnapshot {
   Lsn checkpoint_lsn = 0;
   std::uint64_t log_bytes = 0;
   std::uint64_t log_used_bytes = 0;
+  std::uint64_t spare_bytes = 0;
+  std::uint64_t spare_used_bytes = 0;
+  std::uint64_t spilled_page_count = 0;
+  std::uint64_t checkpoint_written_bytes = 0;
   std::optional<double> log_headroom_seconds;  // Empty while nothing is written.
   int write_errno = 0;
   int checkpoint_errno = 0;

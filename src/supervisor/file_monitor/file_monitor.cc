@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "platform/clock.h"
+#include "pool/run_table.h"
 #include "storage/instance_files.h"
 #include "supervisor/file_monitor/file_copy.h"
 #include "supervisor/file_monitor/optional_file.h"
@@ -138,7 +139,12 @@ class FileMonitor {
           persist_pool_record(paths_, {size.generation, size.extent_count * kExtentSizeBytes,
                                        initial_manifest_.pool.configured_pool_bytes}));
     }
-    PAGEPOOL_TRY(persist_log_tail(paths_, shared_.header->log.tail_lsn.load()));
+    // The checkpointer can still complete a commit that it began before the writes stopped.
+    const RunTable runs(shared_);
+    for (CheckpointCommit commit{}; commit != runs.load_newest_commit();) {
+      commit = runs.load_newest_commit();
+      PAGEPOOL_TRY(persist_log_tail(paths_, commit.tail_lsn, runs.make_spare_record(commit)));
+    }
     PAGEPOOL_TRY(persist_instance_record(paths_, initial_manifest_.instance));
     return true;
   }

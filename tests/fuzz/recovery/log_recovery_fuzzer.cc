@@ -60,7 +60,8 @@ void run_input(FuzzedDataProvider& input) {
   if (is_forged) forge_header(input, instance);
 
   PrivateVersionTable table;
-  const Result<LogScan> log = recover_versions(instance.paths, kManifest, kCatalog, table);
+  const Result<LogScan> log =
+      recover_versions(instance.paths, kManifest, kCatalog, StoredRuns(), table);
   if (is_forged) return;
   PAGEPOOL_CHECK(log || damage_count > 1, "{}", log.error().message);
   if (!log) return;

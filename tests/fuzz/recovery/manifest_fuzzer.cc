@@ -30,7 +30,8 @@ void run_input(FuzzedDataProvider& input) {
   const Result<Manifest> manifest = read_manifest(instance.paths);
   if (!manifest) return;
   PrivateVersionTable table;
-  const Result<LogScan> log = recover_versions(instance.paths, *manifest, kCatalog, table);
+  const Result<LogScan> log =
+      recover_versions(instance.paths, *manifest, kCatalog, StoredRuns(), table);
   PAGEPOOL_CHECK(is_forged || (log && manifest->tail_lsn == instance.next_lsn &&
                                manifest->pool.generation == 9),
                  "tail_lsn={} generation={}", manifest->tail_lsn, manifest->pool.generation);

@@ -165,12 +165,12 @@ TEST_F(CoordinatorTest, CheckpointModeEvictsNothingBeforeTheCheckpoint) {
   log.published_lsn.store(100);
   submit_request(make_request(1));
   wait_for_activity("prepare", "checkpoint");
-  EXPECT_EQ(log.requested_tail_lsn.load(), 100);
+  EXPECT_EQ(log.requested_checkpoint_lsn.load(), 100);
   EXPECT_EQ(count_cached_pages(), page_count_);
   log.checkpoint_errno.store(EIO);
   log.failed_checkpoint_count.store(1);
   EXPECT_THAT(wait_for_reply(), StartsWith("ROLLEDBACK reason_code=checkpoint_failed"));
-  log.tail_lsn.store(100);
+  log.checkpointed_lsn.store(100);
   EXPECT_EQ(run_json_request(make_request(1))["outcome"], "committed");
 }
 

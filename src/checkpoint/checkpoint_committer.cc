@@ -1,0 +1,57 @@
+#include "checkpoint/checkpoint_committer.h"
+
+#include "base/failpoint.h"
+#include "storage/manifest.h"
+
+namespace pagepool {
+
+void CheckpointCommitter::begin_commit(const CheckpointCommit& commit) {
+  spare_.pending_commit = commit;
+  spare_.has_pending_commit.store(true);
+  PAGEPOOL_FAILPOINT("checkpointer.before_persist_tail");
+}
+
+void CheckpointCommitter::begin_round_commit(Lsn tail_lsn, bool has_run) {
+  CheckpointCommit commit = runs_.load_newest_commit();
+  commit.tail_lsn = tail_lsn;
+  commit.end_run_number += has_run ? 1 : 0;
+  begin_commit(commit);
+}
+
+void CheckpointCommitter::begin_sweep_commit(SweepPosition position) {
+  const auto is_merged = [&](const Run& run) {
+    for (std::uint32_t index = 0; index < runs_.count_segments(run); ++index) {
+      if (!runs_.is_swept(run, index, position)) return false;
+    }
+    return true;
+  };
+  CheckpointCommit commit = runs_.load_newest_commit();
+  commit.sweep_position = position;
+  while (commit.first_run_number < commit.end_run_number &&
+         is_merged(runs_.get_run(commit.first_run_number))) {
+    ++commit.first_run_number;
+  }
+  begin_commit(commit);
+}
+
+std::optional<Status> CheckpointCommitter::advance_commit() {
+  const CheckpointCommit& commit = spare_.pending_commit;
+  if (!task_.is_pending()) {
+    const SpareRecord record = runs_.make_spare_record(commit);
+    task_.start(
+        [this, lsn = commit.tail_lsn, record] { return persist_log_tail(paths_, lsn, record); },
+        wake_);
+  }
+  std::optional<Status> outcome = task_.take_result();
+  if (!outcome || !*outcome) return outcome;
+  PAGEPOOL_FAILPOINT("checkpointer.before_publish_tail");
+  spare_.end_run_number.store(commit.end_run_number);
+  spare_.sweep_position.store(commit.sweep_position);
+  PAGEPOOL_FAILPOINT("checkpointer.during_publish");
+  spare_.first_run_number.store(commit.first_run_number);
+  shared_.header->log.tail_lsn.store(commit.tail_lsn);
+  spare_.has_pending_commit.store(false);
+  return outcome;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,145 @@
+#include "pool/run_table.h"
+
+#include <algorithm>
+
+#include "storage/manifest.h"
+#include "storage/run_index.h"
+
+namespace pagepool {
+namespace {
+
+// Returns the first index in [first_index, end_index) that satisfies `predicate`, or `end_index`.
+// It also ends if a concurrent writer leaves the elements unordered.
+template <typename Predicate>
+std::uint64_t search_indexes(std::uint64_t first_index, std::uint64_t end_index,
+                             Predicate predicate) {
+  while (first_index < end_index) {
+    const std::uint64_t index = first_index + (end_index - first_index) / 2;
+    predicate(index) ? end_index = index : first_index = index + 1;
+  }
+  return end_index;
+}
+
+}  // namespace
+
+ImageLocation locate_image(const SharedState& shared, PageKey key, Lsn lsn) {
+  const InstanceConfig& config = shared.get_config();
+  if (lsn >= shared.header->log.tail_lsn.load()) {
+    return {ImageSource::kLog, config.get_log_offset_bytes(lsn)};
+  }
+  const std::optional<std::uint64_t> slot = RunTable(shared).find_slot(key, lsn);
+  return {slot ? ImageSource::kSpare : ImageSource::kVolume,
+          slot.value_or(key.page_number) * config.page_size_bytes};
+}
+
+const char* describe_image_source(ImageSource source) {
+  if (source == ImageSource::kLog) return "log";
+  return source == ImageSource::kSpare ? "spare file" : "volume file";
+}
+
+std::optional<std::uint64_t> RunTable::find_slot(PageKey key, Lsn lsn) const {
+  const SweepKey sweep_key = get_sweep_key(key);
+  while (true) {
+    const SweepPosition position = spare_.sweep_position.load();
+    const std::uint64_t first_number = spare_.first_run_number.load();
+    const std::uint64_t end_number = spare_.end_run_number.load();
+    std::optional<std::uint64_t> slot;
+    if (first_number < end_number && lsn >= get_run(first_number).first_lsn.load()) {
+      const Run& run =
+          get_run(search_indexes(first_number, end_number - 1, [&](std::uint64_t number) {
+            return lsn < get_run(number).end_lsn.load();
+          }));
+      if (!has_swept_keys(run.start_position.load(), position, sweep_key, sweep_key)) {
+        const std::uint32_t index = find_first_image(run, sweep_key);
+        if (get_image_key(run, index) == sweep_key) slot = get_image_slot(run, index);
+      }
+    }
+    if (spare_.sweep_position.load() == position &&
+        spare_.first_run_number.load() == first_number) {
+      return slot;
+    }
+  }
+}
+
+std::uint32_t RunTable::find_first_image(const Run& run, SweepKey key) const {
+  const std::uint64_t first_index =
+      segment_page_count_ * search_indexes(0, count_segments(run), [&](std::uint64_t index) {
+        return key <= get_segment(run, index).last_key.load();
+      });
+  if (key <= get_image_key(run, first_index)) return first_index;
+  return search_indexes(first_index, first_index + segment_page_count_,
+                        [&](std::uint64_t index) { return key <= get_image_key(run, index); });
+}
+
+SweepKey RunTable::get_image_key(const Run& run, std::uint32_t image_index) const {
+  if (image_index >= run.image_count.load()) return kSweepCycle;
+  // This one stays valid after the segment has been reused.
+  if (image_index % segment_page_count_ == 0) {
+    return get_segment(run, image_index / segment_page_count_).first_key.load();
+  }
+  return shared_.spare_keys[get_image_slot(run, image_index)].load();
+}
+
+bool RunTable::is_swept(const Run& run, std::uint32_t segment_index, SweepPosition position) const {
+  const RunSegment& segment = get_segment(run, segment_index);
+  return has_swept_keys(run.start_position.load(), position, segment.first_key.load(),
+                        segment.last_key.load());
+}
+
+Lsn RunTable::get_merged_lsn() const {
+  return count_runs() == 0 ? shared_.header->log.tail_lsn.load()
+                           : get_run(spare_.first_run_number.load()).first_lsn.load();
+}
+
+std::uint64_t RunTable::get_end_segment_number() const {
+  if (count_runs() == 0) return 0;
+  const Run& run = get_run(spare_.end_run_number.load() - 1);
+  return run.first_segment_number.load() + count_segments(run);
+}
+
+bool RunTable::has_room(std::uint64_t segment_count) const {
+  if (count_runs() == 0) return true;
+  const std::uint64_t used_count =
+      get_end_segment_number() -
+      get_run(spare_.first_run_number.load()).first_segment_number.load();
+  return count_runs() < shared_.runs.size() &&
+         used_count + segment_count <= shared_.run_segments.size();
+}
+
+CheckpointCommit RunTable::load_newest_commit() const {
+  if (spare_.has_pending_commit.load()) return spare_.pending_commit;
+  return {shared_.header->log.tail_lsn.load(), spare_.sweep_position.load(),
+          spare_.first_run_number.load(), spare_.end_run_number.load()};
+}
+
+SpareRecord RunTable::make_spare_record(const CheckpointCommit& commit) const {
+  if (commit.first_run_number == commit.end_run_number) return {};
+  return {commit.sweep_position, get_run(commit.end_run_number - 1).index,
+          static_cast<std::uint32_t>(commit.end_run_number - commit.first_run_number),
+          segment_page_count_, shared_.get_config().spare_segment_capacity};
+}
+
+void RunTable::stage_run(const RunIndex& index, RunIndexLocation location) {
+  Run& run = get_run(spare_.end_run_number.load());
+  run.first_segment_number.store_release(get_end_segment_number());
+  run.first_lsn.store_release(index.first_lsn);
+  run.end_lsn.store_release(index.end_lsn);
+  run.start_position.store_release(index.start_position);
+  run.image_count.store_release(index.images.size());
+  run.index = location;
+  std::span<const RunPage> images = index.images;
+  for (std::uint32_t segment_index = 0; !images.empty(); ++segment_index) {
+    const auto pages = images.first(std::min<std::size_t>(images.size(), segment_page_count_));
+    std::uint64_t slot = std::uint64_t{index.segments[segment_index]} * segment_page_count_;
+    RunSegment& segment = get_segment(run, segment_index);
+    segment.first_key.store_release(get_sweep_key(pages.front().key));
+    segment.last_key.store_release(get_sweep_key(pages.back().key));
+    segment.first_slot.store_release(slot);
+    for (const RunPage& page : pages) {
+      shared_.spare_keys[slot++].store_release(get_sweep_key(page.key));
+    }
+    images = images.subspan(pages.size());
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "layout/shared_state.h"
+
+namespace pagepool {
+
+enum class ImageSource : std::uint8_t { kVolume, kSpare, kLog };
+
+struct ImageLocation {
+  bool operator==(const ImageLocation&) const = default;
+
+  ImageSource source = ImageSource::kVolume;
+  std::uint64_t offset_bytes = 0;
+};
+
+// Returns where the image of `key` is, if `lsn` is still its version afterwards. An image only
+// moves from the log towards its volume, so a read is valid if its location is the same after it.
+[[nodiscard]] ImageLocation locate_image(const SharedState& shared, PageKey key, Lsn lsn);
+
+[[nodiscard]] const char* describe_image_source(ImageSource source);
+
+struct RunIndex;
+struct SpareRecord;
+
+// The sorted runs in shared memory. Only find_slot() may run beside their writer.
+class RunTable {
+ public:
+  explicit RunTable(const SharedState& shared)
+      : shared_(shared),
+        spare_(shared.header->spare),
+        segment_page_count_(shared.get_config().get_segment_page_count()) {}
+
+  // Returns the offset in pages of an image that the sweep has not passed.
+  [[nodiscard]] std::optional<std::uint64_t> find_slot(PageKey key, Lsn lsn) const;
+
+  // Every page version below it is in its volume file.
+  [[nodiscard]] Lsn get_merged_lsn() const;
+  [[nodiscard]] std::uint64_t count_runs() const {
+    return spare_.end_run_number.load() - spare_.first_run_number.load();
+  }
+  [[nodiscard]] bool has_room(std::uint64_t segment_count) const;
+
+  // Returns the pending commit, or else the published state.
+  [[nodiscard]] CheckpointCommit load_newest_commit() const;
+  [[nodiscard]] SpareRecord make_spare_record(const CheckpointCommit& commit) const;
+
+  // Fills the run at SpareState::end_run_number, which the caller raises once the run is durable.
+  void stage_run(const RunIndex& index, RunIndexLocation location);
+
+  [[nodiscard]] Run& get_run(std::uint64_t run_number) const {
+    return shared_.runs[run_number % shared_.runs.size()];
+  }
+  [[nodiscard]] std::uint32_t count_segments(const Run& run) const {
+    return divide_rounding_up(run.image_count.load(), segment_page_count_);
+  }
+  [[nodiscard]] RunSegment& get_segment(const Run& run, std::uint32_t segment_index) const {
+    const std::span<RunSegment> ring = shared_.run_segments;
+    return ring[(run.first_segment_number.load() + segment_index) % ring.size()];
+  }
+  [[nodiscard]] bool is_swept(const Run& run, std::uint32_t segment_index,
+                              SweepPosition position) const;
+
+  // Returns the index of the first image from `key` on, which the sweep must not have passed.
+  [[nodiscard]] std::uint32_t find_first_image(const Run& run, SweepKey key) const;
+  // Returns kSweepCycle for the index after the last image.
+  [[nodiscard]] SweepKey get_image_key(const Run& run, std::uint32_t image_index) const;
+  [[nodiscard]] std::uint64_t get_image_slot(const Run& run, std::uint32_t image_index) const {
+    return get_segment(run, image_index / segment_page_count_).first_slot.load() +
+           image_index % segment_page_count_;
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t get_end_segment_number() const;
+
+  const SharedState& shared_;
+  SpareState& spare_;
+  std::uint32_t segment_page_count_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,123 @@
+#include "storage/stored_runs.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace pagepool {
+namespace {
+
+Failure make_missing_run_error(const std::string& path, Lsn end_lsn) {
+  return make_error(ErrorCode::kCorruption,
+                    "'{}' lacks the checkpoint that ends at lsn={}, so any page could be stale; "
+                    "put the file back, run 'pagepool salvage' or restore a backup",
+                    path, end_lsn);
+}
+
+Result<SharedFile> open_spare_file(const std::string& path, Lsn tail_lsn) {
+  Result<SharedFile> file = open_for_direct_reads(path);
+  if (file || file.error().code != ErrorCode::kNotFound) return file;
+  return make_missing_run_error(path, tail_lsn);
+}
+
+Result<RunIndex> read_run_index(const File& file, RunIndexLocation location, Lsn end_lsn,
+                                std::uint32_t segment_page_count) {
+  Failure failure = make_missing_run_error(file.get_path(), end_lsn);
+  PAGEPOOL_ASSIGN(const std::uint64_t file_size_bytes, file.get_size());
+  if (location.size_bytes > file_size_bytes) return failure;
+  const AlignedBuffer buffer(location.size_bytes);
+  for (const std::uint32_t copy_offset : {0U, location.size_bytes}) {
+    const Status status = file.read_at(location.offset_bytes + copy_offset, buffer.get_bytes());
+    if (!status && status.error().code != ErrorCode::kCorruption) failure = Failure(status.error());
+    if (!status || compute_crc32c(buffer.get_bytes()) != location.checksum) continue;
+    std::optional<RunIndex> index = decode_run_index(buffer.get_bytes(), segment_page_count);
+    if (index && index->end_lsn == end_lsn) return std::move(*index);
+  }
+  return failure;
+}
+
+std::span<const RunPage> skip_pages_before(std::span<const RunPage> pages, PageKey key) {
+  return {std::partition_point(
+              pages.begin(), pages.end(),
+              [key](const RunPage& page) { return get_sweep_key(page.key) < get_sweep_key(key); }),
+          pages.end()};
+}
+
+}  // namespace
+
+Result<StoredRuns> StoredRuns::load(const DataPaths& paths, const Manifest& manifest) {
+  StoredRuns runs;
+  runs.record_ = manifest.spare;
+  runs.page_size_bytes_ = manifest.instance.page_size_bytes;
+  if (manifest.spare.run_count == 0) return runs;
+  Lsn end_lsn = manifest.tail_lsn;
+  PAGEPOOL_ASSIGN(runs.file_, open_spare_file(paths.get_spare_path(), end_lsn));
+  PAGEPOOL_ASSIGN(const auto index_file, open_spare_file(paths.get_spare_index_path(), end_lsn));
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, runs.file_->get_size());
+  const std::uint32_t segment_page_count = manifest.spare.segment_page_count;
+  for (RunIndexLocation location = manifest.spare.newest_index;
+       runs.entries_.size() < manifest.spare.run_count;
+       location = runs.entries_.back().index.previous_index) {
+    PAGEPOOL_ASSIGN(RunIndex index,
+                    read_run_index(*index_file, location, end_lsn, segment_page_count));
+    const std::uint64_t segment_count = std::min(
+        manifest.spare.segment_capacity, size_bytes / runs.page_size_bytes_ / segment_page_count);
+    if (!index.segments.empty() && std::ranges::max(index.segments) >= segment_count) {
+      return make_missing_run_error(paths.get_spare_path(), end_lsn);
+    }
+    end_lsn = index.first_lsn;
+    runs.entries_.push_back({std::move(index), location});
+  }
+  std::ranges::reverse(runs.entries_);
+  return runs;
+}
+
+Status StoredRuns::apply_versions(const Catalog& catalog, VersionTable& table) const {
+  for (const auto& [index, location] : entries_) {
+    for (const std::vector<RunPage>* pages : {&index.images, &index.in_place_pages}) {
+      for (const RunPage& page : *pages) {
+        if (is_merged(index, page.key)) continue;
+        const CatalogEntry* volume = catalog.find_volume(page.key.volume_id);
+        if (volume != nullptr && volume->contains_image(page.key, index.get_version(page).lsn)) {
+          PAGEPOOL_TRY(table.set_version(page.key, index.get_version(page)));
+        }
+      }
+    }
+  }
+  return {};
+}
+
+void StoredRuns::apply_versions(const CatalogEntry& volume, std::uint32_t first_page_number,
+                                std::span<PageVersion> versions) const {
+  for (const auto& [index, location] : entries_) {
+    for (const std::vector<RunPage>* pages : {&index.images, &index.in_place_pages}) {
+      for (const RunPage& page : skip_pages_before(*pages, {volume.id, first_page_number})) {
+        const std::uint32_t page_index = page.key.page_number - first_page_number;
+        if (page.key.volume_id != volume.id || page_index >= versions.size()) break;
+        const PageVersion version = index.get_version(page);
+        if (!is_merged(index, page.key) && volume.contains_image(page.key, version.lsn)) {
+          versions[page_index] = version;
+        }
+      }
+    }
+  }
+}
+
+std::optional<std::uint64_t> StoredRuns::find_image(PageKey key, Lsn lsn) const {
+  if (entries_.empty() || lsn < entries_.front().index.first_lsn) return std::nullopt;
+  const auto entry =
+      std::partition_point(entries_.begin(), entries_.end(),
+                           [lsn](const Entry& other) { return other.index.end_lsn <= lsn; });
+  if (entry == entries_.end() || is_merged(entry->index, key)) return std::nullopt;
+  const std::span<const RunPage> pages = skip_pages_before(entry->index.images, key);
+  if (pages.empty() || pages.front().key != key) return std::nullopt;
+  return get_image_offset(entry->index, entry->index.images.size() - pages.size());
+}
+
+std::uint64_t StoredRuns::get_image_offset(const RunIndex& index, std::size_t image_index) const {
+  const std::uint64_t page_count = record_.segment_page_count;
+  return (index.segments[image_index / page_count] * page_count + image_index % page_count) *
+         page_size_bytes_;
+}
+
+}  // namespace pagepool
