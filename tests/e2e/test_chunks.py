@@ -40,7 +40,7 @@ def test_idle_process_shares_a_chunk_that_was_released_and_populated_again(start
     with Handle(server.socket_path) as handle:
         server.resize_pool("64MiB")
         assert get_pool_memory_bytes(server.process.pid) == 64 * MIB
-        pids = [server.process.pid, *server.get_pids()]
+        pids = [process.pid for process in server.list_process_tree()]
         wait_until(lambda: max(count_mapped_chunks(server, pid) for pid in pids) == 1)
         server.resize_pool(TWO_CHUNK_BYTES)
         assert get_chunk_ids(server) == chunk_ids

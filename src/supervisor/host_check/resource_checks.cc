@@ -134,10 +134,13 @@ Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options
   // These are the steps of a start, in its order. The first raises the resource limits.
   const HostCheck descriptors = check_descriptors(options.worker_count, process_count);
   const Status backing_choice = configure_memory(options, limits, pool_bytes, config);
-  const Result<InstanceMemory> memory = InstanceMemory::create(config, pool_bytes);
+  const HostCheck memory_size = check_memory(config, limits, extent_count, process_count);
+  // The chunks of a pool that cannot fit could use up the host's segment ids.
+  const Result<InstanceMemory> memory = InstanceMemory::create(
+      config, memory_size.outcome == CheckOutcome::kOk ? pool_bytes : kExtentSizeBytes);
   const HostCheck io_uring = check_io_uring();
   return std::vector{check_huge_pages(backing_choice, config.pool_backing),
-                     check_memory(config, limits, extent_count, process_count),
+                     memory_size,
                      check_shared_memory(memory, config),
                      check_swap(memory),
                      descriptors,
