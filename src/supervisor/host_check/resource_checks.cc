@@ -111,16 +111,17 @@ Result<std::uint64_t> count_available_aio_requests() {
   return limit - std::min(limit, used_count);
 }
 
-HostCheck check_aio(std::uint32_t process_count, bool has_io_uring) {
+HostCheck check_aio(std::uint32_t process_count) {
   const Result<std::uint64_t> available_count = count_available_aio_requests();
   const std::uint64_t required_count = std::uint64_t{process_count} * kMaxFetchCount;
   const bool is_met = available_count.value_or(0) >= required_count;
-  return {"aio", has_io_uring ? warn_unless(is_met) : fail_unless(is_met),
+  return {"aio", warn_unless(is_met),
           available_count
               ? fmt::format("{} requests are required without io_uring; {} are available",
                             required_count, *available_count)
               : available_count.error().message,
-          fmt::format("raise fs.aio-max-nr by {}", required_count)};
+          fmt::format("raise fs.aio-max-nr by {}; a process with neither uses slower, blocking I/O",
+                      required_count)};
 }
 
 }  // namespace
@@ -138,15 +139,14 @@ Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options
   // The chunks of a pool that cannot fit could use up the host's segment ids.
   const Result<InstanceMemory> memory = InstanceMemory::create(
       config, memory_size.outcome == CheckOutcome::kOk ? pool_bytes : kExtentSizeBytes);
-  const HostCheck io_uring = check_io_uring();
   return std::vector{check_huge_pages(backing_choice, config.pool_backing),
                      memory_size,
                      check_shared_memory(memory, config),
                      check_swap(memory),
                      descriptors,
                      check_locked_memory(process_count),
-                     io_uring,
-                     check_aio(process_count, io_uring.outcome == CheckOutcome::kOk)};
+                     check_io_uring(),
+                     check_aio(process_count)};
 }
 
 }  // namespace pagepool
