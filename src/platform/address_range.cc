@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <tuple>
 
+#include "platform/memcheck.h"
+
 namespace pagepool {
 namespace {
 
@@ -53,7 +55,9 @@ Result<AddressRange> AddressRange::reserve_between(std::uint64_t min_bytes,
 }
 
 AddressRange::~AddressRange() {
-  if (!range_.empty()) ::munmap(range_.data(), range_.size());
+  if (range_.empty()) return;
+  restore_memcheck(range_);
+  ::munmap(range_.data(), range_.size());
 }
 
 Status unmap_memory(std::span<std::byte> range) {

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "platform/address_range.h"
+#include "platform/memcheck.h"
 
 namespace pagepool {
 
@@ -37,6 +38,8 @@ Status map_memory_file(int descriptor, std::span<std::byte> range) {
              0) == MAP_FAILED) {
     return make_system_error(errno, "cannot map {} of a memory file", format_size(range.size()));
   }
+  // The leak check would take a SIGBUS for each word beyond the end of the file.
+  exclude_from_memcheck(range);
   return exclude_from_copies(range);
 }
 

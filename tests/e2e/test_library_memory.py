@@ -47,7 +47,7 @@ int main(int argument_count, char** arguments) {
     puts(memcmp(written, copy, sizeof(copy)) == 0 ? "equal" : "different");
     fflush(stdout);
   } while (getchar() != EOF);
-  pagepool_detach(handle);
+  if (strcmp(arguments[2], "detach") == 0) pagepool_detach(handle);
   return 0;
 }
 """
@@ -118,12 +118,13 @@ def test_memory_that_an_idle_process_locks_after_a_shrink_is_released(start_serv
     run_in_memory_cgroup(lock_after_shrink)
 
 
-def test_process_under_valgrind_follows_resizes(server, tmp_path):
+@pytest.mark.parametrize("last_action", ["detach", "exit"])
+def test_process_under_valgrind_follows_resizes(server, tmp_path, last_action):
     command = ["cc", "-xc", "-", f"-I{REPOSITORY_DIRECTORY}/include", f"-L{BUILD_DIRECTORY}"]
     command += [f"-Wl,-rpath,{BUILD_DIRECTORY}", "-lpagepool", "-o", tmp_path / "client"]
     subprocess.run(command, input=CLIENT_SOURCE, text=True, check=True)
     arguments = ["-q", "--error-exitcode=99", tmp_path / "client", server.socket_path]
-    with start_process("valgrind", *arguments, bufsize=1) as process:
+    with start_process("valgrind", *arguments, last_action, bufsize=1) as process:
         assert process.stdout.readline() == "equal\n"
         for size in ["1088MiB", "64MiB"]:
             server.resize_pool(size)
