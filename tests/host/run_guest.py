@@ -56,6 +56,7 @@ def create_test_disk(directory, pytest_arguments):
     (root / "build/libpagepool.so").symlink_to("/usr/lib/libpagepool.so")
     options = ["-v", "--color=no", "--durations=5", "--override-ini=testpaths=tests/host"]
     (root / "run.sh").write_text(
+        "echo -1000 >/proc/self/oom_score_adj\n"  # An OOM kill must fail only its own test.
         f"cd /mnt && python3 -m pytest {shlex.join(options + pytest_arguments)} >/dev/ttyS1 2>&1\n"
         "echo $? >/dev/ttyS2\n"
     )
