@@ -85,7 +85,7 @@ class Service(Server):
         assert self.get_property("Result") == "success"
 
     def is_running(self):
-        return self.get_property("ActiveState") in ("active", "activating")
+        return True  # systemd restarts the server, so wait_until_ready() waits for its timeout.
 
     def read_log(self):
         """Returns the kernel's and systemd's records too."""

@@ -73,20 +73,25 @@ def test_memory_max_below_the_pool_size_restarts_the_instance_with_all_writes(se
     assert set(read_write_ids(service.connect(), PAGE_NUMBERS)) == {1}
 
 
+def read_background_cpu_time_s(pid):
+    """Returns the CPU time of all threads but the main one, including those that have ended."""
+    process = psutil.Process(pid)
+    [main_thread] = [thread for thread in process.threads() if thread.id == pid]
+    return sum(process.cpu_times()[:2]) - main_thread.user_time - main_thread.system_time
+
+
 def test_grow_leaves_an_exhausted_cpu_quota_to_other_processes(service):
     service.start_new_instance()
     [coordinator_pid] = service.get_pids("coordinator")
-    with start_process("sh", "-c", "while :; do :; done") as busy_loop:
+    service.run_systemctl("set-property", "CPUQuota=50%")
+    with start_process("sh", "-c", "read start; while :; do :; done") as busy_loop:
         (CGROUP_DIRECTORY / "cgroup.procs").write_text(str(busy_loop.pid))
-        service.run_systemctl("set-property", "CPUQuota=50%")
-        processes = [psutil.Process(pid) for pid in (coordinator_pid, busy_loop.pid)]
-        initial_times_s = [sum(process.cpu_times()[:2]) for process in processes]
-        assert service.resize_pool("640MiB")["outcome"] == "committed"
-        coordinator_time_s, busy_loop_time_s = (
-            sum(process.cpu_times()[:2]) - initial_time_s
-            for process, initial_time_s in zip(processes, initial_times_s, strict=True)
-        )
-    # Three quarters of the guest's CPU time are idle. A grow that used it would get half the quota.
-    print(f"{coordinator_time_s=} {busy_loop_time_s=}")
-    assert coordinator_time_s < busy_loop_time_s / 2
+        print(file=busy_loop.stdin, flush=True)
+        assert service.resize_pool("256MiB")["outcome"] == "committed"
+        busy_loop_time_s = sum(psutil.Process(busy_loop.pid).cpu_times()[:2])
+    # Three quarters of the guest's CPU time are idle. Population that used it would get as much of
+    # the quota as the loop.
+    population_time_s = read_background_cpu_time_s(coordinator_pid)
+    print(f"{population_time_s=} {busy_loop_time_s=}")
+    assert population_time_s < busy_loop_time_s / 2
     assert service.get_status()["kill_count"] == 0

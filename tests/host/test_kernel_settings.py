@@ -9,6 +9,7 @@ import pytest
 import redis
 
 from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
+from harness.processes import list_segments
 from harness.server import is_process_alive
 from harness.wait import wait_until
 from host.service import (
@@ -34,22 +35,51 @@ def swap_file(tmp_path):
     path.unlink()
 
 
+def read_large_file(directory):
+    """The file fits into memory only without the pool, so a repeated read makes the kernel swap."""
+    path = directory / "large"
+    run_command("truncate", "--size=1GiB", path)
+    for _ in range(4):
+        run_command("dd", f"if={path}", "of=/dev/null", "bs=1M")
+    path.unlink()
+
+
+def read_huge_page_bytes():
+    return read_counters(CGROUP_DIRECTORY / "memory.stat")["shmem_thp"]
+
+
 def test_reading_a_large_file_leaves_the_pool_resident_and_huge(swap_file, service, tmp_path):
     # The server must not depend on the unit's MemorySwapMax=0.
     service.start_new_instance("MemorySwapMax=infinity", pool_size="512MiB")
     service.resize_pool("1280MiB")
-    huge_page_bytes = read_counters(CGROUP_DIRECTORY / "memory.stat")["shmem_thp"]
-    assert huge_page_bytes >= 1280 * MIB
+    huge_page_bytes = read_huge_page_bytes()
+    # The pool fills one NUMA node, whose fragmented remainder gives it only small pages.
+    assert huge_page_bytes >= 1024 * MIB
     swapped_page_count = read_counters("/proc/vmstat")["pswpout"]
 
-    # The file fits into memory only without the pool, so a repeated read makes the kernel swap.
-    run_command("truncate", "--size=1GiB", tmp_path / "large")
-    for _ in range(4):
-        run_command("dd", f"if={tmp_path / 'large'}", "of=/dev/null", "bs=1M")
+    read_large_file(tmp_path)
 
     assert read_counters("/proc/vmstat")["pswpout"] > swapped_page_count
-    assert read_counters(CGROUP_DIRECTORY / "memory.stat")["shmem_thp"] >= huge_page_bytes
-    assert service.get_status()["small_page_bytes"] == 0
+    assert read_huge_page_bytes() >= huge_page_bytes
+    assert {segment["swap"] for segment in list_segments(*service.get_pids("supervisor"))} == {0}
+
+
+def test_pool_that_cannot_be_locked_reports_swap_and_regains_huge_pages(swap_file, service):
+    service.start_new_instance("MemorySwapMax=infinity", "LimitMEMLOCK=8M", pool_size="256MiB")
+    write_pages(service.connect(), range(256))
+
+    (CGROUP_DIRECTORY / "memory.reclaim").write_text("128M")
+
+    wait_until(lambda: "of the pool is in swap" in service.read_log(), "a warning")
+    wait_until(
+        lambda: (
+            read_huge_page_bytes() >= 256 * MIB and not service.get_status()["small_page_bytes"]
+        ),
+        "restored huge pages",
+        timeout_s=150,
+        interval_s=1,
+    )
+    assert set(read_write_ids(service.connect(), range(256))) == {1}
 
 
 def test_strict_overcommit_limits_the_pool_as_check_host_reports(set_sysctl, service):
@@ -110,10 +140,13 @@ def test_core_dump_that_outlasts_the_stall_timeout_is_complete(set_sysctl, servi
     collector_path = Path("/run/collect-core")
     collector_path.write_text('sleep 5; cat >"/var/tmp/$1.part"; mv "/var/tmp/$1."{part,core}')
     set_sysctl("kernel.core_pattern", f"|/bin/bash {collector_path} %p")
-    service.start_new_instance()
-    pid = service.get_pids(role)[0]
+    service.start_new_instance(workers=1)
+    client = service.connect()
+    [pid] = service.get_pids(role)
 
     os.kill(pid, signal.SIGABRT)
+    wait_until(lambda: "CoreDumping:\t1" in Path(f"/proc/{pid}/status").read_text())
+    assert client.ping()  # The watchdog ignores a worker for which no request waits.
 
     core_path = Path(f"/var/tmp/{pid}.core")
     wait_until(lambda: core_path.exists() and not is_process_alive(pid), "a core dump", 120)
