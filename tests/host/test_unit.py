@@ -35,6 +35,7 @@ def test_first_start_serves_when_systemctl_returns(service):
     write_pages(service.connect(), PAGE_NUMBERS)
     service.restart()
     assert_pages_are_intact(service)
+    assert "] WARNING" not in service.read_log()
 
 
 def test_oom_killer_prefers_other_processes_and_takes_the_supervisor_last(service):
