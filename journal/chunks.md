@@ -58,3 +58,20 @@ A smaller default for `--max-pool-size`, such as the host's memory, would break 
 Valgrind's 64 GiB on a large host. A table of chunk addresses would add a dependent load to each hit. Instead a client
 that cannot reserve everything reserves less, and gets errors once the pool or the page table outgrows that. In the tree
 walk, the test for a missing node became a range test.
+
+Valgrind's leak check reads every writable mapping. Beyond the end of a memfd it takes one SIGBUS per word, and a client
+that exited without detaching had not finished after 9 minutes. The first test missed that, because it detached. Two client
+requests now hide the files from it.
+
+## Cost
+
+On a shared, loaded 8-vCPU VM with Linux 7.3; thread CPU time, three runs.
+
+| Chunks | Attaching them, ms | Detaching them, ms |
+|---|---|---|
+| 1 | 0.02 | 0.01 |
+| 34 | 0.29 to 0.32 | 0.07 to 0.08 |
+| 336 | 4.0 to 4.4 | 0.9 to 1.6 |
+
+Each process pays that once, in the step in which it is admitted to the switch. Attaching each chunk at its first use would
+spread it, but all processes would then meet a new chunk at the same moment, without the admission's pacing. Not built.

@@ -93,8 +93,8 @@ void SpareSpace::start_growth(std::uint64_t max_count) {
   may_hold_space_ = true;
   growth_ = std::make_shared<Growth>(Growth{.max_count = max_count, .run_size = 1});
   task_.start(
-      [=, &config, files = files_, growth = growth_, old_count = allocated_count_,
-       used_bytes = shared_.header->spare.used_bytes.load(),
+      [=, &config, &shared = shared_, files = files_, growth = growth_,
+       old_count = allocated_count_, used_bytes = shared_.header->spare.used_bytes.load(),
        volume_bytes = count_volume_bytes(shared_)]() -> Status {
         const std::uint64_t segment_bytes = config.spare_segment_bytes;
         PAGEPOOL_ASSIGN(const std::uint64_t free_bytes, files->images.get_free_space());
@@ -110,6 +110,7 @@ void SpareSpace::start_growth(std::uint64_t max_count) {
                                            memory_bytes / segment_bytes);
         const std::uint64_t count = std::min(limit, max_count);
         if (count <= old_count) return {};
+        PAGEPOOL_TRY(shared.extend_spare_index(count));
         PAGEPOOL_TRY(files->indexes.allocate_range(
             0, count * config.get_segment_page_count() * kIndexBytesPerSlot));
         PAGEPOOL_TRY(files->images.allocate_range(old_count * segment_bytes,

@@ -1,14 +1,18 @@
 #include "layout/control_memory.h"
 
-#include <algorithm>
-
 #include "platform/memory_file.h"
 
 namespace pagepool {
 namespace {
 
-constexpr std::array<const char*, kGrowingTableCount> kTableNames = {"held-frames", "channels",
-                                                                     "next-nodes", "page-table"};
+constexpr std::array<const char*, kGrowingTableCount> kTableNames = {
+    "held-frames", "channels", "spare-index", "next-nodes", "page-table"};
+
+Result<InstanceConfig> read_instance_config(const SegmentInfo& control_segment) {
+  PAGEPOOL_ASSIGN(const SharedSegment segment, SharedSegment::attach(control_segment));
+  PAGEPOOL_ASSIGN(const SharedState state, SharedState::open(segment.get_range()));
+  return state.get_config();
+}
 
 }  // namespace
 
@@ -34,13 +38,12 @@ Result<ControlMemory> ControlMemory::attach(int segment_id,
                                             const TableDescriptors& table_descriptors,
                                             bool is_attached_process) {
   PAGEPOOL_ASSIGN(const SegmentInfo segment, query_segment(segment_id));
-  // Every server has the default capacities, and the nodes are the last table.
-  constexpr InstanceConfig kDefaults;
-  const std::uint64_t size_bytes = segment.size_bytes + SharedState::compute_size(kDefaults) -
-                                   SharedState::compute_segment_size(kDefaults);
+  PAGEPOOL_ASSIGN(const InstanceConfig config, read_instance_config(segment));
+  const std::uint64_t size_bytes = SharedState::compute_size(config);
+  // The nodes are the last table.
   const std::uint64_t optional_bytes =
       is_attached_process
-          ? kDefaults.page_table_node_capacity * sizeof(PageTableNode) - kHugePageSizeBytes
+          ? config.page_table_node_capacity * sizeof(PageTableNode) - kHugePageSizeBytes
           : 0;
   PAGEPOOL_ASSIGN(AddressRange addresses,
                   AddressRange::reserve_between(size_bytes - optional_bytes, size_bytes));
@@ -57,8 +60,8 @@ Result<ControlMemory> ControlMemory::attach(int segment_id,
 
 Status ControlMemory::map_tables(const TableDescriptors& table_descriptors) {
   for (std::size_t index = 0; index < kGrowingTableCount; ++index) {
-    PAGEPOOL_TRY(map_memory_file(table_descriptors[index],
-                                 state_.get_table_memory(static_cast<GrowingTable>(index))));
+    const std::span<std::byte> range = state_.get_table_memory(static_cast<GrowingTable>(index));
+    if (!range.empty()) PAGEPOOL_TRY(map_memory_file(table_descriptors[index], range));
   }
   return {};
 }

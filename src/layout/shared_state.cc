@@ -32,10 +32,6 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.log_segment_page_counts,
                        config.log_block_count / kLogSegmentBlockCount + 3);
   regions.assign_array(state.runs, config.run_capacity);
-  // A run keeps its elements until the last of its segments is free, on average twice as long.
-  regions.assign_array(state.run_segments, 4 * config.spare_segment_capacity);
-  regions.assign_array(state.spare_keys,
-                       config.spare_segment_capacity * config.get_segment_page_count());
   regions.assign_array(state.frame_groups, divide_rounding_up(max_frame_count, kFramesPerGroup),
                        kHugePageSizeBytes);
   state.descriptors = {state.frame_groups, max_frame_count};
@@ -43,6 +39,11 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   const std::uint64_t segment_bytes = regions.get_size();
   regions.assign_array(state.held_frames, config.slot_capacity, kHugePageSizeBytes);
   regions.assign_array(state.channels, config.channel_capacity, kHugePageSizeBytes);
+  // A run keeps its elements until the last of its segments is free, on average twice as long.
+  regions.assign_array(state.run_segments, 4 * config.spare_segment_capacity, kHugePageSizeBytes);
+  regions.assign_array(state.spare_keys,
+                       config.spare_segment_capacity * config.get_segment_page_count(),
+                       kHugePageSizeBytes);
   regions.assign_array(state.next_nodes, config.page_table_node_capacity, kHugePageSizeBytes);
   regions.assign_array(state.nodes, config.page_table_node_capacity, kHugePageSizeBytes);
   return {segment_bytes, regions.get_size()};
@@ -91,8 +92,11 @@ std::span<std::byte> SharedState::get_descriptor_memory(FrameIndex first_index,
 }
 
 std::span<std::byte> SharedState::get_table_memory(GrowingTable table) const {
+  const std::span<std::byte> spare_index(
+      std::as_writable_bytes(run_segments).data(),
+      std::as_writable_bytes(spare_keys).data() + spare_keys.size_bytes());
   const std::array<std::span<std::byte>, kGrowingTableCount> ranges = {
-      std::as_writable_bytes(held_frames), std::as_writable_bytes(channels),
+      std::as_writable_bytes(held_frames), std::as_writable_bytes(channels), spare_index,
       std::as_writable_bytes(next_nodes), std::as_writable_bytes(nodes)};
   return ranges[static_cast<std::size_t>(table)];
 }
@@ -101,6 +105,14 @@ Status SharedState::extend_table(GrowingTable table, std::uint64_t size_bytes) c
   const int descriptor = table_descriptors[static_cast<std::size_t>(table)];
   if (descriptor < 0) return {};
   return extend_memory_file(descriptor, size_bytes, get_config().has_strict_overcommit);
+}
+
+Status SharedState::extend_spare_index(std::uint64_t segment_count) const {
+  const auto unused_keys =
+      spare_keys.subspan(segment_count * get_config().get_segment_page_count());
+  return extend_table(
+      GrowingTable::kSpareIndex,
+      get_table_memory(GrowingTable::kSpareIndex).size() - unused_keys.size_bytes());
 }
 
 }  // namespace pagepool

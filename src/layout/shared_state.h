@@ -60,8 +60,8 @@ struct ControlHeader {
 
 // The arrays whose capacities are far beyond their usual use. Each is a memory file that ends after
 // the elements that were ever used; an access to another element raises SIGBUS.
-enum class GrowingTable : std::uint8_t { kHeldFrames, kChannels, kNextNodes, kNodes };
-inline constexpr std::size_t kGrowingTableCount = 4;
+enum class GrowingTable : std::uint8_t { kHeldFrames, kChannels, kSpareIndex, kNextNodes, kNodes };
+inline constexpr std::size_t kGrowingTableCount = 5;
 using TableDescriptors = std::array<int, kGrowingTableCount>;
 
 // This process's view of the control segment and of the growing tables, whose addresses follow it.
@@ -91,6 +91,8 @@ struct SharedState {
   [[nodiscard]] std::span<std::byte> get_table_memory(GrowingTable table) const;
   // Makes the first `size_bytes` of `table` usable in every process.
   Status extend_table(GrowingTable table, std::uint64_t size_bytes) const;
+  // Makes `run_segments` usable, and the `spare_keys` of `segment_count` segments, which follow it.
+  Status extend_spare_index(std::uint64_t segment_count) const;
   // False, from then on, in an attached process whose `nodes` the page table has outgrown. The
   // pages of other nodes appear unwritten to it. A node enters its tree before `last_populated`
   // counts it.
@@ -123,7 +125,7 @@ struct SharedState {
   std::span<Atomic<NodeIndex>> next_nodes;  // By node index: its successor in NodeSupply.
   std::span<PageTableNode> nodes;
   // -1 in a process that extends no table, and for a table that is not in a file.
-  TableDescriptors table_descriptors{-1, -1, -1, -1};
+  TableDescriptors table_descriptors{-1, -1, -1, -1, -1};
 };
 
 }  // namespace pagepool

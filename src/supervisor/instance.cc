@@ -62,6 +62,11 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
   }
   const CommittedSize size{record.generation, record.pool_bytes / kExtentSizeBytes};
   const std::span<std::byte> range = instance.memory.pool.get_range();
+  // The stored runs can use any segment below their capacity, which is 0 if there are none.
+  if (const std::uint64_t segment_count = instance.storage.spare.segment_capacity;
+      segment_count != 0) {
+    PAGEPOOL_TRY(instance.shared.extend_spare_index(segment_count));
+  }
   std::future<Status> population =
       std::async([&] { return create_initial_pool(instance.shared, range, size); });
   PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
