@@ -9,7 +9,7 @@ import signal
 import sys
 from pathlib import Path
 
-from targets import memory_overhead, operations, resize_targets, serving_targets, traces
+from targets import memory_overhead, operations, overload, resize_targets, serving_targets, traces
 from targets.environment import BUILD_DIRECTORY, SCALES, Environment
 from targets.scenario import run_scenario
 
@@ -29,6 +29,7 @@ TARGETS = {
     "T13": traces.define_trace_replay,
     "T14": memory_overhead.define_memory_overhead,
     "T15": serving_targets.define_restart,
+    "T18": overload.define_overload,
     "operations": operations.define_operations,
 }
 
@@ -50,7 +51,7 @@ def create_parser() -> argparse.ArgumentParser:
         nargs="+",
         type=normalize_target_name,
         choices=[*TARGETS, "all"],
-        metavar="T1..T15|operations|all",
+        metavar="T1..T15|T18|operations|all",
     )
     add("--scale", choices=SCALES, default="workstation")
     add("--rounds", type=int, default=3)

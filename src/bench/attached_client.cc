@@ -20,7 +20,7 @@ class AttachedClient {
   AttachedClient(const AttachedClient&) = delete;
   ~AttachedClient() { pagepool_detach(handle_); }
 
-  void run_client(RequestSource source, bool is_idle) {
+  void run_client(RequestSource source, ChildKind kind) {
     const TimePoint start_time = get_time();
     if (const int error_code = attach_to_pool(); error_code != 0) return report_error(error_code);
     if (epoch_ == 0) {
@@ -33,10 +33,12 @@ class AttachedClient {
       const std::optional<std::uint32_t> epoch = state_.wait_until_resumed();
       if (!epoch) return;
       epoch_ = *epoch;
-      if (is_idle) {
+      if (kind == ChildKind::kIdle) {
         wait_until_due(TimePoint::max());
       } else {
-        run_requests(source);
+        const BenchOptions& options = context_.options;
+        run_requests(source, kind == ChildKind::kBulk ? options.bulk.is_closed_loop()
+                                                      : options.is_closed_loop);
       }
     }
   }
@@ -71,8 +73,7 @@ class AttachedClient {
     return std::nullopt;
   }
 
-  void run_requests(RequestSource& source) {
-    const bool is_closed_loop = context_.options.is_closed_loop;
+  void run_requests(RequestSource& source, bool is_closed_loop) {
     TimePoint end_time = get_time();
     for (PageRequest request{.due_time = end_time};;) {
       request = *source(request.due_time);
@@ -84,16 +85,67 @@ class AttachedClient {
         state_.record_latency(LatencyKind::kSendDelay,
                               *start_time - std::max(request.due_time, end_time));
       }
-      const bool is_read = request.operation == Operation::kRead;
-      const int error_code =
-          is_read ? read_page(request.first_page_number) : write_page(request.first_page_number);
+      const auto [latency_kind, error_code] = run_request(request);
       end_time = get_time();
       if (error_code != 0) {
         report_error(error_code);
       } else if (state_.get_epoch() == epoch_) {
-        state_.record_latency(is_read ? LatencyKind::kRead : LatencyKind::kWrite,
-                              end_time - request.due_time);
+        state_.record_latency(latency_kind, end_time - request.due_time);
       }
+    }
+  }
+
+  // Returns the error code as the second element.
+  std::pair<LatencyKind, int> run_request(const PageRequest& request) {
+    if (request.is_bulk) return {LatencyKind::kBulk, run_bulk_request(request)};
+    if (request.operation == Operation::kRead) {
+      return {LatencyKind::kRead, read_page(request.first_page_number)};
+    }
+    return {LatencyKind::kWrite, write_page(request.first_page_number)};
+  }
+
+  int run_bulk_request(const PageRequest& request) {
+    bulk_buffer_.resize(request.page_count * page_.size());
+    std::vector<pagepool_page> pages(request.page_count);
+    for (std::size_t index = 0; index < pages.size(); ++index) {
+      pages[index] = {volume_id_, request.first_page_number + index,
+                      &bulk_buffer_[index * page_.size()]};
+    }
+    return request.operation == Operation::kWrite ? write_pages(pages)
+                                                  : read_pages(request.operation, pages);
+  }
+
+  int read_pages(Operation operation, std::span<pagepool_page> pages) {
+    std::vector<ReadTicket> tickets;
+    for (const pagepool_page& page : pages) {
+      tickets.push_back(context_.checker.get_record().begin_read(page.page_number));
+    }
+    const int error_code = operation == Operation::kScan
+                               ? pagepool_scan_pages(handle_, volume_id_, pages[0].page_number,
+                                                     pages.size(), pages[0].buffer)
+                               : pagepool_read_pages(handle_, pages.data(), pages.size());
+    for (std::size_t index = 0; error_code == 0 && index < pages.size(); ++index) {
+      check_page(pages[index].page_number, tickets[index], pages[index].buffer);
+    }
+    return error_code;
+  }
+
+  int write_pages(std::span<pagepool_page> pages) {
+    std::vector<PageLabel> labels;
+    for (const pagepool_page& page : pages) {
+      labels.push_back(
+          context_.checker.begin_write(page.page_number, static_cast<char*>(page.buffer)));
+    }
+    const int error_code = pagepool_write_pages(handle_, pages.data(), pages.size());
+    if (error_code != 0) return error_code;
+    for (const PageLabel label : labels) context_.checker.get_record().complete_write(label);
+    return 0;
+  }
+
+  void check_page(std::uint32_t page_number, const ReadTicket& ticket, const void* page) {
+    const std::string_view contents(static_cast<const char*>(page), page_.size());
+    if (const auto violation = context_.checker.check_read(page_number, ticket, contents)) {
+      state_.report_violation(*violation);
     }
   }
 
@@ -105,10 +157,7 @@ class AttachedClient {
                                ? pagepool_pin_page(handle_, volume_id_, page_number, &page)
                                : pagepool_read_page(handle_, volume_id_, page_number, page_.data());
     if (error_code != 0) return error_code;
-    const std::string_view contents(static_cast<const char*>(page), page_.size());
-    if (const auto violation = context_.checker.check_read(page_number, ticket, contents)) {
-      state_.report_violation(*violation);
-    }
+    check_page(page_number, ticket, page);
     return uses_pin ? pagepool_unpin_page(handle_, page) : 0;
   }
 
@@ -131,6 +180,7 @@ class AttachedClient {
   const LoadContext& context_;
   RunState& state_;
   std::vector<char> page_;
+  std::vector<char> bulk_buffer_;
   std::uint32_t epoch_;
   pagepool_handle* handle_ = nullptr;
   std::uint32_t volume_id_ = 0;
@@ -138,13 +188,16 @@ class AttachedClient {
 
 }  // namespace
 
-void run_attached_client(const LoadContext& context, std::uint64_t fork_index, bool is_idle) {
+void run_attached_client(const LoadContext& context, std::uint64_t fork_index, ChildKind kind) {
   install_interrupt_handler();
   ::prctl(PR_SET_TIMERSLACK, 1);
-  const Partition partition{fork_index, context.options.get_client_count()};
+  const BenchOptions& options = context.options;
   const std::uint32_t page_count = context.checker.get_data_set().page_count;
-  AttachedClient(context).run_client(make_random_source(context.options, page_count, partition),
-                                     is_idle);
+  AttachedClient(context).run_client(
+      kind == ChildKind::kBulk
+          ? make_bulk_source(options, page_count, {fork_index, options.bulk.client_count})
+          : make_random_source(options, page_count, {fork_index, options.get_client_count()}),
+      kind);
 }
 
 }  // namespace pagepool::bench

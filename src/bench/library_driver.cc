@@ -31,6 +31,7 @@ class ClientParent {
       }
       if (!state_.is_paused() || state_.get_epoch() == 0) {
         PAGEPOOL_TRY(fork_children(ChildKind::kBusy, options.get_client_count()));
+        PAGEPOOL_TRY(fork_children(ChildKind::kBulk, options.bulk.client_count));
         PAGEPOOL_TRY(fork_children(ChildKind::kIdle, options.idle_process_count));
       }
       sleep_for(kPollInterval);
@@ -39,13 +40,11 @@ class ClientParent {
   }
 
  private:
-  enum class ChildKind : std::uint8_t { kBusy, kIdle, kExiting };
-
   Status fork_children(ChildKind kind, std::uint64_t count) {
     while (pids_[kind].size() < count) {
       const std::uint64_t fork_index = state_.get_count(Counter::kForks);
       const auto run_child = [&] {
-        run_attached_client(context_, fork_index, kind == ChildKind::kIdle);
+        run_attached_client(context_, fork_index, kind);
         return Status();
       };
       PAGEPOOL_ASSIGN(const int pid, fork_process({"bench_client", {}, run_child}, STDERR_FILENO));

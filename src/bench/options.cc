@@ -58,6 +58,8 @@ Status validate_options(const BenchOptions& options) {
        "--clients must be from 1 to 50000, and --idle-processes at most 50000"},
       {is_outside(scale.thread_count, 256), "--threads must be from 1 to 256"},
       {is_outside(options.depth, 1024), "--depth must be from 1 to 1024"},
+      {options.bulk.client_count > 50'000 || is_outside(options.bulk.page_count, 1024),
+       "--bulk-clients must be at most 50000, and --bulk-pages from 1 to 1024"},
       {scale.read_rate == 0 && scale.write_rate == 0,
        "--read-rate or --write-rate must be above 0"},
       {options.exit_rate > 1000, "--exit-rate must be at most 1000"},

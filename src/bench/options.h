@@ -29,6 +29,19 @@ enum class Transport : std::uint8_t { kResp, kRespUnix, kMemcached, kLibrary, kL
 inline constexpr auto kTransportNames =
     std::to_array<std::string_view>({"resp", "resp-unix", "memcached", "library", "library-pin"});
 
+enum class Operation : std::uint8_t { kRead, kWrite, kScan };
+inline constexpr auto kOperationNames = std::to_array<std::string_view>({"read", "write", "scan"});
+
+// Further clients, whose requests have several consecutive pages.
+struct BulkLoad {
+  [[nodiscard]] bool is_closed_loop() const { return rate == 0; }
+
+  std::uint64_t client_count = 0;
+  Operation operation = Operation::kRead;
+  std::uint64_t page_count = 128;
+  std::uint64_t rate = 0;  // Of all these clients together.
+};
+
 // The values that a preset sets.
 struct Scale {
   std::uint64_t process_count;  // Workers, and connections or attached processes.
@@ -82,6 +95,7 @@ struct BenchOptions {
   double zipf_exponent = 0.99;
   Duration pattern_period = std::chrono::seconds(10);
   std::uint64_t scan_rate = 0;
+  BulkLoad bulk;
   std::string trace_path;
   bool is_closed_loop = false;
   std::optional<std::uint64_t> client_count;

@@ -20,6 +20,12 @@ void RequestPipeline::encode_request(const PageRequest& request, char* page_buff
     } else {
       page.ticket = checker.get_record().begin_read(page_number);
     }
+    if (!request.is_bulk) {
+      constexpr std::array kKinds = {LatencyKind::kRead, LatencyKind::kWrite, LatencyKind::kScan};
+      page.latency_kind = kKinds[static_cast<std::size_t>(request.operation)];
+    } else if (offset + 1 == request.page_count) {
+      page.latency_kind = LatencyKind::kBulk;
+    }
     pending_.push_back(page);
     protocol_.append_page(output, request.operation, page_number,
                           {page_buffer, checker.get_data_set().page_size_bytes});
@@ -65,7 +71,9 @@ Status RequestPipeline::handle_reply(const ParsedReply& reply, TimePoint now) {
     } else {
       check_page(page, reply);
     }
-    if (purpose_ == LoadPurpose::kMeasurement) record_latency(page, now);
+    if (purpose_ == LoadPurpose::kMeasurement && page.latency_kind) {
+      record_latency(*page.latency_kind, page.due_time, now);
+    }
     pending_.pop_front();
   }
   return {};
@@ -83,18 +91,15 @@ void RequestPipeline::check_page(const PendingPage& page, const ParsedReply& rep
   if (violation) context_.state.report_violation(*violation);
 }
 
-void RequestPipeline::record_latency(const PendingPage& page, TimePoint now) {
-  constexpr std::array kKinds = {LatencyKind::kRead, LatencyKind::kWrite, LatencyKind::kScan};
-  const Duration latency = now - page.due_time;
-  if (page.due_time >= stall_end_time_ &&
+void RequestPipeline::record_latency(LatencyKind kind, TimePoint due_time, TimePoint now) {
+  const Duration latency = now - due_time;
+  if (due_time >= stall_end_time_ &&
       latency > context_.options.stalled_threshold.value_or(Duration::max())) {
     stall_end_time_ = now;
     context_.state.add_count(Counter::kStalledConnections);
   }
-  const bool is_stalled = page.due_time < stall_end_time_;
-  context_.state.record_latency(
-      is_stalled ? LatencyKind::kStalled : kKinds[static_cast<std::size_t>(page.operation)],
-      latency);
+  const bool is_stalled = due_time < stall_end_time_;
+  context_.state.record_latency(is_stalled ? LatencyKind::kStalled : kind, latency);
 }
 
 }  // namespace pagepool::bench

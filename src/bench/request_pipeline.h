@@ -34,11 +34,12 @@ class RequestPipeline {
     TimePoint due_time;
     PageLabel label;    // A read has no write_id.
     ReadTicket ticket;  // Of a read.
+    std::optional<LatencyKind> latency_kind;
   };
 
   Status handle_reply(const ParsedReply& reply, TimePoint now);
   void check_page(const PendingPage& page, const ParsedReply& reply);
-  void record_latency(const PendingPage& page, TimePoint now);
+  void record_latency(LatencyKind kind, TimePoint due_time, TimePoint now);
 
   const LoadContext& context_;
   LoadPurpose purpose_;

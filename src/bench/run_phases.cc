@@ -81,7 +81,8 @@ class PhaseRunner {
 
   Status start_attached_processes() {
     PAGEPOOL_ASSIGN(client_parent_pid_, start_library_load(context_));
-    const std::uint64_t process_count = options_.get_client_count() + options_.idle_process_count;
+    const std::uint64_t process_count =
+        options_.get_client_count() + options_.bulk.client_count + options_.idle_process_count;
     log_info("attaching {} processes", process_count);
     while (context_.state.get_count(Counter::kReadyProcesses) < process_count) {
       PAGEPOOL_TRY(control_.wait_for(kSampleInterval));

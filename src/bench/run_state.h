@@ -18,11 +18,12 @@ enum class LatencyKind : std::uint8_t {
   kRead,
   kWrite,
   kScan,
+  kBulk,
   kStalled,  // Requests on a connection that exceeded BenchOptions::stalled_threshold.
   kAttach,
   kSendDelay,  // From a request's due time until it is issued: the generator's own jitter.
 };
-inline constexpr std::array kLatencyNames = {"read",    "write",  "scan",
+inline constexpr std::array kLatencyNames = {"read",    "write",  "scan",      "bulk",
                                              "stalled", "attach", "send_delay"};
 
 enum class Counter : std::uint8_t {

@@ -247,14 +247,22 @@ void run_load_thread(const LoadContext& context, LoopOptions options, RequestSou
 std::vector<std::jthread> start_socket_load(const LoadContext& context) {
   const BenchOptions& options = context.options;
   const std::uint32_t page_count = context.checker.get_data_set().page_count;
-  const std::uint64_t connection_count = options.uses_library() ? 0 : options.get_client_count();
-  const std::uint64_t thread_count = std::min(options.scale.thread_count, connection_count);
   std::vector<std::jthread> threads;
-  for (std::uint64_t index = 0; index < thread_count; ++index) {
-    const LoopOptions loop_options{LoadPurpose::kMeasurement, options.is_closed_loop,
-                                   (connection_count + index) / thread_count, options.depth};
-    threads.emplace_back(run_load_thread, std::cref(context), loop_options,
-                         make_random_source(options, page_count, {index, thread_count}));
+  const auto start_threads = [&](std::uint64_t connection_count, bool is_closed_loop,
+                                 std::uint64_t depth, const auto& make_source) {
+    const std::uint64_t thread_count = std::min(options.scale.thread_count, connection_count);
+    for (std::uint64_t index = 0; index < thread_count; ++index) {
+      const LoopOptions loop_options{LoadPurpose::kMeasurement, is_closed_loop,
+                                     (connection_count + index) / thread_count, depth};
+      threads.emplace_back(run_load_thread, std::cref(context), loop_options,
+                           make_source(options, page_count, {index, thread_count}));
+    }
+  };
+  if (!options.uses_library()) {
+    start_threads(options.get_client_count(), options.is_closed_loop, options.depth,
+                  make_random_source);
+    start_threads(options.bulk.client_count, options.bulk.is_closed_loop(), /*depth=*/1,
+                  make_bulk_source);
   }
   if (options.scan_rate > 0) {
     const LoopOptions loop_options{.purpose = LoadPurpose::kMeasurement,

@@ -67,6 +67,20 @@ RequestSource make_random_source(const BenchOptions& options, std::uint32_t page
   return RandomSource(options, page_count, partition);
 }
 
+RequestSource make_bulk_source(const BenchOptions& options, std::uint32_t page_count,
+                               Partition partition) {
+  const BulkLoad bulk = options.bulk;
+  const std::uint32_t count = std::min<std::uint64_t>(bulk.page_count, page_count);
+  const double mean_gap_seconds =
+      bulk.is_closed_loop() ? 0 : static_cast<double>(partition.count) / bulk.rate;
+  return [=,
+          engine = RandomEngine(~options.seed + partition.index)](TimePoint previous_time) mutable {
+    const auto first_page_number = static_cast<std::uint32_t>(engine() % (page_count - count + 1));
+    const Duration gap = from_seconds(-std::log(1 - draw_fraction(engine)) * mean_gap_seconds);
+    return PageRequest{bulk.operation, first_page_number, count, previous_time + gap, true};
+  };
+}
+
 RequestSource make_scan_source(std::uint32_t page_count, std::uint64_t page_rate) {
   return [=, page_number = std::uint32_t{0}](TimePoint previous_time) mutable {
     const std::uint32_t count = std::min(kBatchPageCount, page_count - page_number);

@@ -10,13 +10,12 @@
 
 namespace pagepool::bench {
 
-enum class Operation : std::uint8_t { kRead, kWrite, kScan };
-
 struct PageRequest {
   Operation operation = Operation::kRead;
   std::uint32_t first_page_number = 0;
   std::uint32_t page_count = 1;
-  TimePoint due_time;  // A closed loop ignores it.
+  TimePoint due_time;    // A closed loop ignores it.
+  bool is_bulk = false;  // Its latency counts once, as LatencyKind::kBulk, and not for each page.
 };
 
 // Returns the request after the one that was due at the given time, or nothing at the end.
@@ -32,6 +31,10 @@ struct Partition {
 // only selects the random sequence and may exceed the count.
 [[nodiscard]] RequestSource make_random_source(const BenchOptions& options,
                                                std::uint32_t page_count, Partition partition);
+
+// The requests of the bulk clients, at uniformly random positions. It never ends.
+[[nodiscard]] RequestSource make_bulk_source(const BenchOptions& options, std::uint32_t page_count,
+                                             Partition partition);
 
 // Scans the pages repeatedly at `page_rate` per second.
 [[nodiscard]] RequestSource make_scan_source(std::uint32_t page_count, std::uint64_t page_rate);

@@ -48,6 +48,7 @@ struct BenchArguments {
   std::string transport = "resp";
   std::string pattern = "zipf";
   std::string zipf_exponent = "0.99";
+  std::string bulk_operation = "read";
   std::optional<std::uint64_t> seed;
   std::string kill_rates;
   std::string stop_rates;
@@ -108,6 +109,13 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
                       "Time between moves of the hot set, or between write bursts");
   add_count_option(command, "--scan-rate", options.scan_rate,
                    "Pages per second that one more connection scans");
+  add_count_option(command, "--bulk-clients", options.bulk.client_count,
+                   "Further clients whose requests have --bulk-pages consecutive pages");
+  add_count_option(command, "--bulk-pages", options.bulk.page_count, "Pages per bulk request");
+  add_text_option(command, "--bulk-operation", arguments.bulk_operation,
+                  fmt::format("{}", fmt::join(bench::kOperationNames, "|")));
+  add_count_option(command, "--bulk-rate", options.bulk.rate,
+                   "Bulk requests per second, or 0 for a closed loop");
   add_text_option(command, "--trace", options.trace_path,
                   "Replay the reads in this file of FIRST_BLOCK BLOCK_COUNT lines");
   add_count_option(command, "--seed", arguments.seed, "Seed of the load (default: a new one)");
@@ -198,6 +206,9 @@ Result<BenchOptions> resolve_options(const BenchArguments& arguments) {
   options.transport = static_cast<bench::Transport>(choice);
   PAGEPOOL_ASSIGN(choice, parse_choice("--pattern", arguments.pattern, bench::kPatternNames));
   options.pattern = static_cast<bench::AccessPattern>(choice);
+  PAGEPOOL_ASSIGN(
+      choice, parse_choice("--bulk-operation", arguments.bulk_operation, bench::kOperationNames));
+  options.bulk.operation = static_cast<bench::Operation>(choice);
   PAGEPOOL_ASSIGN(options.zipf_exponent,
                   bench::parse_number("--zipf-exponent", arguments.zipf_exponent, 0, 4));
   for (const std::string& text : split_list(arguments.kill_rates)) {

@@ -139,6 +139,16 @@ def test_open_loop_charges_a_stall_to_every_request_that_was_due_during_it():
     assert report["slow_request_count"] > 10
 
 
+@pytest.mark.parametrize("transport", ["resp", "library"])
+@pytest.mark.parametrize("operation", ["read", "write", "scan"])
+def test_bulk_request_counts_once(run_with_own_instance, transport, operation):
+    report = run_with_own_instance(
+        f"--transport {transport} --duration 2 --bulk-clients 4 --bulk-pages 32 --bulk-rate 50 "
+        f"--bulk-operation {operation}"
+    )
+    assert 20 < report["measurement"]["bulk"]["per_second"] < 100
+
+
 @pytest.mark.parametrize("transport", ["resp", "library-pin"])
 def test_report_has_t1_for_grows_and_shrinks(run_with_own_instance, transport):
     initial_steal_s = psutil.cpu_times().steal
