@@ -10,7 +10,14 @@
 namespace pagepool {
 namespace {
 
+// The clients that have reads divide this many prefetches among them.
 constexpr std::uint32_t kMaxPrefetchCount = kMaxFetchCount * 3 / 4;
+// However small its share, a client gets this many pages for the cost of resuming its request.
+constexpr std::uint32_t kMinPrefetchPageCount = 4;
+// The pages that a merged read skips can each need a read beyond the share.
+constexpr std::uint32_t kMaxClientReadCount = kMaxFetchCount + kMaxMergedPageCount;
+// Enough for the reads in flight and those of the previous poll.
+constexpr std::uint32_t kMaxUnusedCount = 2 * kMaxFetchCount;
 // With the checkpointer's and the log's writes, this many reads fit a device queue of 128.
 constexpr std::int32_t kMaxDirectReadCount = 52;
 // Each further read can block a kernel thread, and 1,500 processes would exhaust kernel.pid_max.
@@ -18,7 +25,7 @@ constexpr std::int32_t kMaxDirectReadCount = 52;
 // I/O, so it limits its prefetches.
 constexpr std::uint32_t kMaxBusyPrefetchCount = 8;
 constexpr std::size_t kMaxOpenVolumeCount = 16;
-// After this time a failed fetch is repeated, and an unread page gives way to a new prefetch.
+// After this time a failed fetch is repeated, and a page that its client has passed is released.
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kEngineRetryInterval = std::chrono::seconds(1);
@@ -32,31 +39,34 @@ PageFetcher::PageFetcher(const SharedState& shared, ProcessSlot& slot, const Pag
       engine_owner_(slot.role.load() == Role::kAttached ? EngineOwner::kApplication
                                                         : EngineOwner::kServer),
       page_table_(shared) {
-  reads_.reserve(kMaxFetchCount);  // Also keeps pointers to elements valid.
-  unsubmitted_reads_.reserve(kMaxFetchCount);
+  for (std::vector<AlignedBuffer>& buffers : unused_buffers_) buffers.reserve(kMaxUnusedCount);
+  started_reads_.reserve(kMaxFetchCount);
   finished_fetches_.reserve(std::size_t{kMaxFetchCount} * kMaxMergedPageCount);
   completions_.reserve(kMaxFetchCount);
 }
 
-Fetch* PageFetcher::DiskRead::find_fetch(PageKey key, PageVersion version) {
-  const std::uint32_t index = key.page_number - first_key.page_number;
-  if (index >= page_count || key.volume_id != first_key.volume_id) return nullptr;
-  Fetch& fetch = fetches[index];
-  return fetch.state != Fetch::State::kUnused && fetch.version == version ? &fetch : nullptr;
+PageFetcher::~PageFetcher() {
+  engine_.reset();  // Waits for the reads in flight, before their buffers are freed.
+  default_client_.reads_.clear();
+  orphan_client_.reads_.clear();
 }
 
 Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_cache) {
+  ReadClient& client = *client_;
+  client.awaited_key_.reset();
+  const std::uint64_t shared_sequence = std::exchange(client.shared_sequence_, 0);
   std::uint32_t overdue_count = 0;
-  bool is_in_flight = false;
+  bool is_pending = false;
   bool is_repeated = false;
-  for (DiskRead& read : reads_) {
+  for (auto next = client.reads_.begin(); next != client.reads_.end();) {
+    DiskRead& read = *next++;
     Fetch* fetch = read.find_fetch(key, version);
     if (fetch == nullptr) continue;
     is_repeated = true;
-    if (fetch->state == Fetch::State::kInFlight) {
+    client.demanded_sequence_ = read.sequence;
+    if (fetch->state == Fetch::State::kPending) {
       fetch->should_cache |= should_cache;
-      is_in_flight |= read.state == DiskRead::State::kInFlight;
-      overdue_count += read.state == DiskRead::State::kOverdue ? 1 : 0;
+      is_pending |= read.state != DiskRead::State::kOverdue || ++overdue_count > 1;
     } else if (fetch->state == Fetch::State::kFinished &&
                (fetch->code == ErrorCode::kOk || read.poll_count == poll_count_ ||
                 get_time() - read.state_time < kFetchLifetime)) {
@@ -65,43 +75,68 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
       release_fetch(*fetch);
     }
   }
-  if (is_in_flight || overdue_count > 1) return nullptr;
-
-  DiskRead* read = allocate_read();
-  if (read != nullptr) {
-    start_read(*read, make_fetch(key, version, should_cache),
-               is_repeated ? 1 : kMaxMergedPageCount);
-    if (read->state == DiskRead::State::kFinished) return read->fetches.data();
-    if (read->state == DiskRead::State::kInFlight) return nullptr;
+  if (is_pending) {
+    client.awaited_key_ = key;
+    return nullptr;
   }
-  if (in_flight_count_ < kMaxFetchCount) has_scheduled_retry_ = true;
+
+  // The page may not be cached when this client runs, so it relies on only one such read.
+  if (const DiskRead* read = find_caching_read(key, version);
+      read != nullptr && (client.shared_key_ != key || read->sequence == shared_sequence)) {
+    client.shared_key_ = key;
+    client.shared_sequence_ = read->sequence;
+    return nullptr;
+  }
+
+  if (client.reads_.size() < kMaxClientReadCount || release_oldest_read()) {
+    DiskRead* read =
+        create_read(make_fetch(key, version, should_cache), is_repeated ? 1 : kMaxMergedPageCount);
+    if (read == nullptr) return &allocation_failure_;
+    if (!is_repeated) client.demanded_sequence_ = read->sequence;
+    client.awaited_key_ = key;
+    queue_read(*read, is_repeated);
+    if (read->state != DiskRead::State::kFinished) return nullptr;
+    if (read->unreleased_count != 0) return read->fetches.data();
+  }
+  if (started_reads_.size() < kMaxFetchCount) has_scheduled_retry_ = true;
   return nullptr;
 }
 
 bool PageFetcher::prefetch_page(PageKey key, PageVersion version, bool should_cache) {
-  for (DiskRead& read : reads_) {
-    if (read.find_fetch(key, version) != nullptr) return true;
-  }
-  const Fetch fetch = make_fetch(key, version, should_cache);
-  if (!unsubmitted_reads_.empty() && can_append(*unsubmitted_reads_.back(), fetch)) {
-    append_fetch(*unsubmitted_reads_.back(), fetch);
+  std::list<DiskRead>& reads = client_->reads_;
+  if (std::any_of(reads.begin(), reads.end(),
+                  [&](DiskRead& read) { return read.find_fetch(key, version) != nullptr; }) ||
+      find_caching_read(key, version) != nullptr) {
+    skip_page(key);
     return true;
   }
-  if (used_count_ >= kMaxPrefetchCount) release_stale_fetches();
-  if (used_count_ >= kMaxPrefetchCount) return false;
-  if (in_flight_count_ >= kMaxBusyPrefetchCount && engine_owner_ == EngineOwner::kApplication &&
-      shared_.header->disk_read_count.load() > kMaxDirectReadCount) {
-    return false;
+  const Fetch fetch = make_fetch(key, version, should_cache);
+  for (auto read = reads.rbegin(); read != reads.rend() && !read->is_submitted(); ++read) {
+    if (!read->try_append_fetch(fetch, shared_.get_config().page_size_bytes)) continue;
+    skip_page(key);
+    return true;
   }
-  DiskRead& read = *allocate_read();
-  start_read(read, fetch, kMaxMergedPageCount);
-  // The cause of an immediate failure may be gone when the page is demanded.
-  if (read.state == DiskRead::State::kFinished) release_fetch(read.fetches.front());
-  return true;
+  // A refusal would end the read that skips this page.
+  const bool is_skipped = skip_page(key) && reads.size() < kMaxPrefetchCount + kMaxMergedPageCount;
+  if (!is_skipped && !can_prefetch()) {
+    release_stale_fetches();
+    if (!can_prefetch()) return false;
+  }
+  DiskRead* read = create_read(fetch, kMaxMergedPageCount);
+  if (read != nullptr) queue_read(*read, /*is_repeated=*/false);
+  return read != nullptr;
+}
+
+bool PageFetcher::skip_page(PageKey key) {
+  std::list<DiskRead>& reads = client_->reads_;
+  for (auto read = reads.rbegin(); read != reads.rend() && !read->is_submitted(); ++read) {
+    if (read->try_skip_page(key)) return true;
+  }
+  return false;
 }
 
 Fetch PageFetcher::make_fetch(PageKey key, PageVersion version, bool should_cache) const {
-  return {.state = Fetch::State::kInFlight,
+  return {.state = Fetch::State::kPending,
           .key = key,
           .version = version,
           .should_cache = should_cache,
@@ -112,80 +147,165 @@ bool PageFetcher::is_current(const Fetch& fetch) const {
   return page_table_.load_entry(fetch.key).is_stored_at(fetch.version.lsn);
 }
 
-bool PageFetcher::can_append(const DiskRead& read, const Fetch& fetch) const {
-  const std::uint64_t page_size_bytes = shared_.get_config().page_size_bytes;
-  return read.page_count < read.max_page_count &&
-         fetch.key ==
-             PageKey{read.first_key.volume_id, read.first_key.page_number + read.page_count} &&
-         read.fetches.front().location.source == fetch.location.source &&
-         fetch.location.offset_bytes == read.offset_bytes + read.page_count * page_size_bytes;
+// Returns a read of any client that is expected to put this version into the pool soon.
+const DiskRead* PageFetcher::find_caching_read(PageKey key, PageVersion version) const {
+  for (DiskRead* read : started_reads_) {
+    const Fetch* fetch = read->find_fetch(key, version);
+    if (fetch != nullptr && fetch->should_cache && read->state != DiskRead::State::kOverdue) {
+      return read;
+    }
+  }
+  return nullptr;
 }
 
-void PageFetcher::append_fetch(DiskRead& read, Fetch fetch) {
-  fetch.read_index = &read - reads_.data();
-  read.fetches[read.page_count++] = fetch;
-  ++read.unreleased_count;
+bool PageFetcher::is_read_in_flight(std::uint64_t sequence) const {
+  return std::any_of(started_reads_.begin(), started_reads_.end(), [=](const DiskRead* read) {
+    return read->sequence == sequence && read->state != DiskRead::State::kOverdue;
+  });
+}
+
+bool PageFetcher::can_prefetch() const {
+  if (started_reads_.size() >= kMaxBusyPrefetchCount &&
+      engine_owner_ == EngineOwner::kApplication &&
+      shared_.header->disk_read_count.load() > kMaxDirectReadCount) {
+    return false;
+  }
+  if (client_->reads_.size() * reading_client_count_ < kMaxPrefetchCount) return true;
+  std::uint32_t page_count = 0;
+  for (const DiskRead& read : client_->reads_) page_count += read.unreleased_count;
+  return page_count < kMinPrefetchPageCount;
 }
 
 void PageFetcher::release_fetch(Fetch& fetch) {
   if (std::exchange(fetch.state, Fetch::State::kUnused) == Fetch::State::kUnused) return;
-  DiskRead& read = reads_[fetch.read_index];
+  DiskRead& read = *fetch.read;
   if (--read.unreleased_count != 0) return;
-  read.state = DiskRead::State::kUnused;
-  read.page_count = 0;
-  --used_count_;
+  AlignedBuffer buffer = std::exchange(read.buffer, {});
+  std::vector<AlignedBuffer>& buffers = unused_buffers_[read.page_count > 1 ? 1 : 0];
+  if (!buffer.get_bytes().empty() && buffers.size() < kMaxUnusedCount) {
+    buffers.push_back(std::move(buffer));
+  }
+  move_read(read, nullptr);
 }
 
-void PageFetcher::release_stale_fetches() {
-  if (used_count_ == in_flight_count_) return;
-  const TimePoint now = get_time();
-  for (DiskRead& read : reads_) {
+template <typename Predicate>
+void PageFetcher::release_finished_fetches(ReadClient& client, const Predicate& should_release) {
+  for (auto next = client.reads_.begin(); next != client.reads_.end();) {
+    DiskRead& read = *next++;
     if (read.state != DiskRead::State::kFinished) continue;
     for (Fetch& fetch : read.get_fetches()) {
-      if (fetch.state == Fetch::State::kUnused) continue;
-      if (now - read.state_time < kFetchLifetime && is_current(fetch)) break;
-      release_fetch(fetch);
+      if (fetch.state != Fetch::State::kUnused && should_release(fetch)) release_fetch(fetch);
     }
   }
 }
 
-PageFetcher::DiskRead* PageFetcher::allocate_read() {
-  DiskRead* oldest = nullptr;
-  for (DiskRead& read : reads_) {
-    if (read.state == DiskRead::State::kUnused) return &read;
-    // The reader of a fetch from the last poll may not have had its turn yet.
-    if (read.state == DiskRead::State::kFinished && read.poll_count != poll_count_ &&
-        (oldest == nullptr || read.state_time < oldest->state_time)) {
-      oldest = &read;
-    }
-  }
-  if (reads_.size() < kMaxFetchCount) return &reads_.emplace_back();
-  if (oldest == nullptr) return nullptr;
-  for (Fetch& fetch : oldest->get_fetches()) release_fetch(fetch);
-  return oldest;
+void PageFetcher::release_cached_fetches(ReadClient& client) {
+  release_finished_fetches(client, [](const Fetch& fetch) { return fetch.is_cached; });
 }
 
-void PageFetcher::start_read(DiskRead& read, const Fetch& fetch, std::uint32_t max_page_count) {
-  read.state = DiskRead::State::kInFlight;
+// Releases the fetches that the client has found in the pool, will find there, or has passed.
+void PageFetcher::release_stale_fetches() {
+  release_finished_fetches(*client_, [this](const Fetch& fetch) {
+    return fetch.is_cached || !is_current(fetch) ||
+           (fetch.read->sequence < client_->demanded_sequence_ &&
+            get_time() - fetch.read->state_time >= kFetchLifetime);
+  });
+}
+
+// Returns false if the client has no finished read that it has had the time to use.
+bool PageFetcher::release_oldest_read() {
+  for (DiskRead& read : client_->reads_) {
+    if (read.state != DiskRead::State::kFinished || read.poll_count == poll_count_) continue;
+    release_read(read);
+    return true;
+  }
+  return false;
+}
+
+void PageFetcher::release_read(DiskRead& read) {
+  for (Fetch& fetch : read.get_fetches()) release_fetch(fetch);
+}
+
+void PageFetcher::release_client_reads(ReadClient& client) {
+  client.awaited_key_.reset();
+  release_finished_fetches(client, [](const Fetch&) { return true; });
+  while (client.has_reads()) move_read(client.reads_.front(), &orphan_client_);
+}
+
+// A read without a client is unused.
+void PageFetcher::move_read(DiskRead& read, ReadClient* client) {
+  ReadClient* previous = std::exchange(read.client, client);
+  std::list<DiskRead>& target = client != nullptr ? client->reads_ : unused_reads_;
+  if (client != nullptr && !client->has_reads()) ++reading_client_count_;
+  target.splice(target.end(), previous != nullptr ? previous->reads_ : unused_reads_,
+                read.position);
+  if (previous != nullptr && !previous->has_reads()) --reading_client_count_;
+}
+
+// Returns null if the process has no memory.
+DiskRead* PageFetcher::create_read(const Fetch& fetch, std::uint32_t max_page_count) try {
+  if (unused_reads_.empty()) unused_reads_.emplace_back();
+  DiskRead& read = unused_reads_.back();
+  read.position = std::prev(unused_reads_.end());
+  move_read(read, client_);
+  read.state = DiskRead::State::kQueued;
   read.first_key = fetch.key;
+  read.page_count = read.skipped_count = 0;
   read.max_page_count = max_page_count;
-  read.offset_bytes = fetch.location.offset_bytes;
-  read.state_time = get_time();
-  append_fetch(read, fetch);
-  ++used_count_;
-  ++in_flight_count_;
-  if (const Status status = prepare_read(read); !status) {
-    return finish_read(read, status.error().system_errno != 0 ? status.error().system_errno : EIO);
+  read.sequence = ++last_sequence_;
+  read.location = fetch.location;
+  read.try_append_fetch(fetch, shared_.get_config().page_size_bytes);
+  return &read;
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
+// A repetition goes first, because its page has already waited in the queue.
+void PageFetcher::queue_read(DiskRead& read, bool is_repeated) {
+  if (first_queued_ == nullptr) last_queued_ = &read;
+  if (first_queued_ == nullptr || is_repeated) {
+    read.next_queued = std::exchange(first_queued_, &read);
+  } else {
+    std::exchange(last_queued_, &read)->next_queued = &read;
   }
-  unsubmitted_reads_.push_back(&read);
+  start_queued_reads();
+}
+
+void PageFetcher::start_queued_reads() {
+  while (first_queued_ != nullptr && started_reads_.size() < kMaxFetchCount) {
+    DiskRead& read = *first_queued_;
+    first_queued_ = std::exchange(read.next_queued, nullptr);
+    const std::span<Fetch> fetches = read.get_fetches();
+    if (read.client != &orphan_client_ &&
+        std::any_of(fetches.begin(), fetches.end(), [this](const Fetch& fetch) {
+          return fetch.state == Fetch::State::kPending && is_current(fetch);
+        })) {
+      start_read(read);
+    } else {
+      set_read_state(read, DiskRead::State::kFinished);
+      release_read(read);
+    }
+  }
+}
+
+void PageFetcher::start_read(DiskRead& read) {
+  read.state = DiskRead::State::kStarted;
+  read.state_time = get_time();
+  started_reads_.push_back(&read);
+  const Status status = prepare_read(read);
+  if (status) return;
+  const bool is_demanded = read.client->awaited_key_ == read.first_key;
+  finish_read(read, status.error().system_errno != 0 ? status.error().system_errno : EIO);
+  // The cause of an immediate failure may be gone when the page is demanded.
+  if (!is_demanded) release_read(read);
 }
 
 Status PageFetcher::prepare_read(DiskRead& read) try {
   // First, because an application can do without the descriptor of an engine.
-  if (read.fetches.front().location.source == ImageSource::kVolume) {
+  if (read.location.source == ImageSource::kVolume) {
     PAGEPOOL_ASSIGN(read.volume_file, open_volume_file(read.first_key.volume_id));
   }
-  if (read.state_time >= engine_retry_time_ && in_flight_count_ == 1) {
+  if (read.state_time >= engine_retry_time_ && started_reads_.size() == 1) {
     const IoBackend backend = shared_.get_config().io_backend;
     if (engine_owner_ == EngineOwner::kApplication) {
       engine_ = create_application_io_engine(backend, kMaxFetchCount);
@@ -223,59 +343,68 @@ std::int32_t PageFetcher::count_disk_reads(std::int32_t increment) {
   return shared_.header->disk_read_count.fetch_add(increment) + increment;
 }
 
-void PageFetcher::enqueue_read(DiskRead& read, int descriptor) {
+void PageFetcher::submit_read(DiskRead& read, int descriptor) {
+  read.state = DiskRead::State::kInFlight;
   const bool is_device_busy = count_disk_reads(1) > kMaxDirectReadCount;
   if (is_device_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
-  const std::uint64_t tag = read.fetches.front().read_index;
+  const bool is_merged = read.page_count > 1;
+  std::vector<AlignedBuffer>& buffers = unused_buffers_[is_merged ? 1 : 0];
   try {
-    if (read.buffer.get_bytes().size() < read.page_count * page_size_bytes) {
-      const bool is_merged = read.page_count > 1;
-      read.buffer = AlignedBuffer((is_merged ? kMaxMergedPageCount : 1) * page_size_bytes);
-      has_merged_buffers_ |= is_merged;
+    if (buffers.empty()) {
+      buffers.emplace_back((is_merged ? kMaxMergedPageCount : 1) * page_size_bytes);
     }
+    read.buffer = std::move(buffers.back());
+    buffers.pop_back();
     engine_->enqueue_request(
         {.operation = IoOperation::kRead,
          .descriptor = descriptor,
-         .offset_bytes = read.offset_bytes,
+         .offset_bytes = read.location.offset_bytes,
          .buffer = read.buffer.get_bytes().first(read.page_count * page_size_bytes),
-         .tag = tag,
+         .tag = read.sequence,
          .is_device_busy = is_device_busy});
   } catch (const std::bad_alloc&) {
-    engine_->add_local_completion({.tag = tag, .result = -ENOMEM});
+    engine_->add_local_completion({.tag = read.sequence, .result = -ENOMEM});
   }
 }
 
 void PageFetcher::submit_reads() {
   const File* previous_file = nullptr;
   int descriptor = -1;
-  for (DiskRead* read : unsubmitted_reads_) {
+  for (DiskRead* read : started_reads_) {
+    if (read->is_submitted()) continue;
     const File* file = read->volume_file ? read->volume_file.get() : &files_.log;
-    if (read->fetches.front().location.source == ImageSource::kSpare) file = &files_.spare;
+    if (read->location.source == ImageSource::kSpare) file = &files_.spare;
     // In an application, getting the descriptor takes system calls.
     if (std::exchange(previous_file, file) != file) descriptor = file->get_descriptor();
-    enqueue_read(*read, descriptor);
+    submit_read(*read, descriptor);
   }
-  unsubmitted_reads_.clear();
-  if (in_flight_count_ != 0) engine_->submit_requests();
-  if (used_count_ == 0 && has_merged_buffers_) free_merged_buffers();
+  if (!started_reads_.empty()) engine_->submit_requests();
+  if (reading_client_count_ == 0) free_unused_memory();
 }
 
-// Otherwise each of thousands of processes would keep megabytes after one scan.
-void PageFetcher::free_merged_buffers() {
-  has_merged_buffers_ = false;
-  for (DiskRead& read : reads_) {
-    if (read.buffer.get_bytes().size() > shared_.get_config().page_size_bytes) read.buffer = {};
-  }
+// Otherwise each of thousands of processes would keep megabytes after one scan or backlog.
+void PageFetcher::free_unused_memory() {
+  unused_buffers_[1].clear();
+  while (unused_reads_.size() > kMaxUnusedCount) unused_reads_.pop_front();
+}
+
+// For the states in which a waiting client must repeat its demand.
+void PageFetcher::set_read_state(DiskRead& read, DiskRead::State state) {
+  read.state = state;
+  std::optional<PageKey>& awaited_key = read.client->awaited_key_;
+  if (awaited_key && read.covers_page(*awaited_key)) awaited_key.reset();
 }
 
 void PageFetcher::finish_read(DiskRead& read, int system_errno) {
-  --in_flight_count_;
+  std::erase(started_reads_, &read);
   read.volume_file.reset();
-  read.state = DiskRead::State::kFinished;
+  set_read_state(read, DiskRead::State::kFinished);
   read.state_time = get_time();
   read.poll_count = poll_count_;
-  for (Fetch& fetch : read.get_fetches()) finish_fetch(read, fetch, system_errno);
+  for (Fetch& fetch : read.get_fetches()) {
+    if (fetch.state == Fetch::State::kPending) finish_fetch(read, fetch, system_errno);
+  }
 }
 
 void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_errno) {
@@ -309,9 +438,8 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
 
 bool PageFetcher::poll_fetches() {
   ++poll_count_;
-  for (Fetch* fetch : finished_fetches_) {
-    if (fetch->state == Fetch::State::kFinished && fetch->is_cached) release_fetch(*fetch);
-  }
+  release_cached_fetches(default_client_);
+  release_finished_fetches(orphan_client_, [](const Fetch&) { return true; });
   finished_fetches_.clear();
   bool has_progress = std::exchange(has_scheduled_retry_, false);
   if (!engine_) return has_progress;
@@ -320,37 +448,37 @@ bool PageFetcher::poll_fetches() {
   if (!completions_.empty()) count_disk_reads(-static_cast<std::int32_t>(completions_.size()));
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   for (const IoCompletion& completion : completions_) {
-    DiskRead& read = reads_[completion.tag];
+    DiskRead& read = **std::find_if(
+        started_reads_.begin(), started_reads_.end(),
+        [&](const DiskRead* started) { return started->sequence == completion.tag; });
     finish_read(read, completion.get_errno(read.page_count * page_size_bytes));
     for (Fetch& fetch : read.get_fetches()) {
       if (fetch.state == Fetch::State::kFinished) finished_fetches_.push_back(&fetch);
     }
     has_progress = true;
   }
-  if (in_flight_count_ == 0) return has_progress;
+  start_queued_reads();
+  if (started_reads_.empty()) return has_progress;
 
   const TimePoint now = get_time();
-  for (DiskRead& read : reads_) {
-    if (read.state == DiskRead::State::kInFlight && now - read.state_time >= kIoReissueDelay) {
-      read.state = DiskRead::State::kOverdue;
-      has_progress = true;
-    }
+  for (DiskRead* read : started_reads_) {
+    if (now - read->state_time < kIoReissueDelay) break;
+    if (read->state != DiskRead::State::kInFlight) continue;
+    set_read_state(*read, DiskRead::State::kOverdue);
+    has_progress = true;
   }
   return has_progress;
 }
 
 Duration PageFetcher::get_sleep_limit() const {
   if (has_scheduled_retry_) return kRetryInterval;
-  if (in_flight_count_ == 0) return Duration::max();
+  if (started_reads_.empty()) return Duration::max();
   if (engine_->has_local_completions()) return Duration::zero();
-  TimePoint oldest_start_time = TimePoint::max();
-  for (const DiskRead& read : reads_) {
-    if (read.state == DiskRead::State::kInFlight) {
-      oldest_start_time = std::min(oldest_start_time, read.state_time);
-    }
+  for (const DiskRead* read : started_reads_) {
+    if (read->state == DiskRead::State::kOverdue) continue;
+    return std::max(read->state_time + kIoReissueDelay - get_time(), Duration::zero());
   }
-  if (oldest_start_time == TimePoint::max()) return Duration::max();
-  return std::max(oldest_start_time + kIoReissueDelay - get_time(), Duration::zero());
+  return Duration::max();
 }
 
 }  // namespace pagepool

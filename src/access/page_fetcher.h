@@ -2,66 +2,76 @@
 
 #include <array>
 #include <cstdint>
+#include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "access/disk_read.h"
 #include "access/page_files.h"
 #include "layout/shared_state.h"
-#include "platform/aligned_buffer.h"
-#include "platform/clock.h"
 #include "platform/io_engine.h"
-#include "pool/page_table.h"
-#include "pool/run_table.h"
 
 namespace pagepool {
 
-// Disk reads per participant. With Linux AIO, each one that has missed takes this much of
+// Disk reads in flight per participant. With Linux AIO, each one that has missed takes this much of
 // fs.aio-max-nr.
 inline constexpr std::uint32_t kMaxFetchCount = 32;
 // An I/O request that takes this long is issued once more.
 inline constexpr Duration kIoReissueDelay = std::chrono::milliseconds(500);
 
-// The most adjacent pages in one disk read.
-inline constexpr std::uint32_t kMaxMergedPageCount = 16;
+class PageFetcher;
 
-// One attempt to get one page version into a private buffer.
-struct Fetch {
-  enum class State : std::uint8_t {
-    kUnused,
-    kInFlight,
-    kFinished,
-    kMergedReadFailed,  // The error may be another page's, so this one must be read by itself.
-  };
+// One of the requesters that share a PageFetcher, which must outlive its reads: a connection, or an
+// asynchronous request of the library. It owns the reads that are requested during its ReadTurn.
+class ReadClient {
+ public:
+  explicit ReadClient(PageFetcher& fetcher) : fetcher_(fetcher) {}
+  ReadClient(const ReadClient&) = delete;
+  ReadClient& operator=(const ReadClient&) = delete;
+  ~ReadClient() { release_reads(); }
 
-  State state = State::kUnused;
-  PageKey key{};
-  PageVersion version;
-  bool should_cache = false;
-  bool is_cached = false;  // Set by the caller; the fetch is then kept only until the next poll.
-  ImageLocation location;
-  // Once finished: kOk, kCorruption or kIo; or kResourceExhausted or kPermissionDenied, if the
-  // limits or credentials of an attached process prevented the read.
-  ErrorCode code = ErrorCode::kOk;
-  int system_errno = 0;
-  std::uint32_t read_index = 0;
-  std::span<const std::byte> bytes;  // Valid once finished.
+  // Whether repeating the last demand is known to be useless.
+  [[nodiscard]] bool is_waiting() const;
+  [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
+  void release_reads();
+
+ private:
+  friend class PageFetcher;
+  friend class ReadTurn;
+
+  PageFetcher& fetcher_;
+  std::list<DiskRead> reads_;            // By DiskRead::sequence.
+  std::optional<PageKey> awaited_key_;   // Until one of `reads_` that covers it changes its state.
+  std::uint64_t demanded_sequence_ = 0;  // Of the read for the last demand.
+  // The last demand that waited for a read of another client.
+  PageKey shared_key_{};
+  std::uint64_t shared_sequence_ = 0;  // 0 after any other demand.
 };
 
-// Reads page versions from the log, the spare file or their volume file, and verifies them. A
-// finished fetch stays available until it is released or its buffer is needed. Only the constructor
-// throws: a later allocation failure fails the fetch.
+// Reads page versions from the log, the spare file or their volume file, and verifies them.
+//
+// Reads start in the order of their arrival, and each client may prefetch an equal share of those
+// in flight. A finished read keeps its buffer for its client and no longer counts as in flight, so
+// a client that stalls delays no other. Only the constructor throws: a later allocation failure
+// fails the fetch.
 class PageFetcher {
  public:
   PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files);
+  ~PageFetcher();
 
   // Returns the finished fetch of this version, or else makes sure that one will finish.
   [[nodiscard]] Fetch* demand_page(PageKey key, PageVersion version, bool should_cache);
 
-  // Starts a fetch unless one exists. A page that follows the last unsubmitted one, in its volume
-  // and on disk, shares its disk read. Returns false if too few disk reads would be left.
+  // Requests a fetch unless one exists. A page that follows an unsubmitted one, in its volume and
+  // on disk, shares its disk read. Returns false if the client has its share of the disk reads.
   bool prefetch_page(PageKey key, PageVersion version, bool should_cache);
+
+  // Reports that the client's next page needs no fetch. Returns true if a disk read can span it.
+  bool skip_page(PageKey key);
 
   void release_fetch(Fetch& fetch);
 
@@ -76,58 +86,83 @@ class PageFetcher {
   [[nodiscard]] Duration get_sleep_limit() const;
 
  private:
-  // One I/O request. It is in use until all of its fetches are released.
-  struct DiskRead {
-    enum class State : std::uint8_t { kUnused, kInFlight, kOverdue, kFinished };
-
-    [[nodiscard]] std::span<Fetch> get_fetches() { return std::span(fetches).first(page_count); }
-    [[nodiscard]] Fetch* find_fetch(PageKey key, PageVersion version);
-
-    State state = State::kUnused;
-    PageKey first_key{};
-    std::uint32_t page_count = 0;  // 0 while unused.
-    std::uint32_t max_page_count = 0;
-    std::uint32_t unreleased_count = 0;
-    std::uint64_t offset_bytes = 0;
-    TimePoint state_time;          // When it was started, or finished.
-    std::uint64_t poll_count = 0;  // The poll in which it finished.
-    AlignedBuffer buffer;
-    std::shared_ptr<const File> volume_file;  // Null unless that is the source.
-    std::array<Fetch, kMaxMergedPageCount> fetches;
-  };
+  friend class ReadClient;
+  friend class ReadTurn;
 
   [[nodiscard]] Fetch make_fetch(PageKey key, PageVersion version, bool should_cache) const;
   [[nodiscard]] bool is_current(const Fetch& fetch) const;
-  [[nodiscard]] bool can_append(const DiskRead& read, const Fetch& fetch) const;
-  void append_fetch(DiskRead& read, Fetch fetch);
-  [[nodiscard]] DiskRead* allocate_read();
+  [[nodiscard]] const DiskRead* find_caching_read(PageKey key, PageVersion version) const;
+  [[nodiscard]] bool is_read_in_flight(std::uint64_t sequence) const;
+  [[nodiscard]] bool can_prefetch() const;
+
+  template <typename Predicate>
+  void release_finished_fetches(ReadClient& client, const Predicate& should_release);
+  void release_cached_fetches(ReadClient& client);
   void release_stale_fetches();
-  std::int32_t count_disk_reads(std::int32_t increment);
-  void start_read(DiskRead& read, const Fetch& fetch, std::uint32_t max_page_count);
+  bool release_oldest_read();
+  void release_read(DiskRead& read);
+  void release_client_reads(ReadClient& client);
+  void move_read(DiskRead& read, ReadClient* client);
+
+  [[nodiscard]] DiskRead* create_read(const Fetch& fetch, std::uint32_t max_page_count);
+  void queue_read(DiskRead& read, bool is_repeated);
+  void start_queued_reads();
+  void start_read(DiskRead& read);
   Status prepare_read(DiskRead& read);
-  void enqueue_read(DiskRead& read, int descriptor);
   Result<std::shared_ptr<const File>> open_volume_file(VolumeId volume_id);
+  std::int32_t count_disk_reads(std::int32_t increment);
+  void submit_read(DiskRead& read, int descriptor);
+  void free_unused_memory();
+  static void set_read_state(DiskRead& read, DiskRead::State state);
   void finish_read(DiskRead& read, int system_errno);
   void finish_fetch(const DiskRead& read, Fetch& fetch, int system_errno);
-  void free_merged_buffers();
 
   const SharedState& shared_;
   ProcessSlot& slot_;
   const PageFiles& files_;
   EngineOwner engine_owner_;
   PageTable page_table_;
-  std::vector<DiskRead> reads_;
-  std::vector<DiskRead*> unsubmitted_reads_;
+  ReadClient default_client_{*this};  // Outside any ReadTurn.
+  ReadClient orphan_client_{*this};   // Has the unfinished reads that their clients have released.
+  ReadClient* client_ = &default_client_;
+  std::uint32_t reading_client_count_ = 0;  // The clients that have reads.
+  std::list<DiskRead> unused_reads_;
+  std::array<std::vector<AlignedBuffer>, 2> unused_buffers_;  // For one page, and for several.
+  DiskRead* first_queued_ = nullptr;
+  DiskRead* last_queued_ = nullptr;
+  std::vector<DiskRead*> started_reads_;  // In the order of their start, until they finish.
   std::vector<Fetch*> finished_fetches_;
+  Fetch allocation_failure_{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM};
   std::map<VolumeId, std::shared_ptr<const File>> volume_files_;
   std::vector<IoCompletion> completions_;
-  std::uint32_t used_count_ = 0;  // This and the next count disk reads.
-  std::uint32_t in_flight_count_ = 0;
+  std::uint64_t last_sequence_ = 0;
   std::uint64_t poll_count_ = 0;
-  bool has_scheduled_retry_ = false;  // For a read that no completion would resume.
-  bool has_merged_buffers_ = false;
+  bool has_scheduled_retry_ = false;                // For a read that no completion would resume.
   TimePoint engine_retry_time_ = TimePoint::min();  // When to try for an asynchronous engine.
-  std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.
+  std::unique_ptr<IoEngine> engine_;
 };
+
+// While it exists, demands and prefetches are those of `client`.
+class ReadTurn {
+ public:
+  explicit ReadTurn(ReadClient& client) : fetcher_(client.fetcher_) { fetcher_.client_ = &client; }
+  ReadTurn(const ReadTurn&) = delete;
+  ReadTurn& operator=(const ReadTurn&) = delete;
+  ~ReadTurn() {
+    ReadClient& client = *std::exchange(fetcher_.client_, &fetcher_.default_client_);
+    if (client.has_reads()) fetcher_.release_cached_fetches(client);
+  }
+
+ private:
+  PageFetcher& fetcher_;
+};
+
+inline bool ReadClient::is_waiting() const {
+  return awaited_key_ || (shared_sequence_ != 0 && fetcher_.is_read_in_flight(shared_sequence_));
+}
+
+inline void ReadClient::release_reads() {
+  if (has_reads()) fetcher_.release_client_reads(*this);
+}
 
 }  // namespace pagepool

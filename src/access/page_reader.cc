@@ -161,8 +161,11 @@ bool PageReader::cache_fetch(Fetch& fetch, std::uint8_t usage_count) {
 bool PageReader::prefetch_page(PageKey key, ReadMode mode) {
   if (check_page_key(shared_, key) != ErrorCode::kOk) return true;
   const std::optional<PageVersion> version = load_stored_version(key);
-  return !version || version->lsn == kUnwrittenLsn ||
-         fetcher_.prefetch_page(key, *version, mode == ReadMode::kCached);
+  if (version && version->lsn != kUnwrittenLsn) {
+    return fetcher_.prefetch_page(key, *version, mode == ReadMode::kCached);
+  }
+  fetcher_.skip_page(key);
+  return true;
 }
 
 bool PageReader::process_completions() {

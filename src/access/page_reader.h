@@ -21,7 +21,7 @@ enum class ReadMode : std::uint8_t {
 };
 
 struct ReadResult {
-  // The page is being read from disk, or all read buffers are in use.
+  // The page is being read from disk, or its read is queued.
   [[nodiscard]] bool is_pending() const { return code == ErrorCode::kBusy; }
 
   // kBusy, kNotFound (volume), kOutOfRange, kResourceExhausted (pins), or a Fetch::code.
@@ -57,7 +57,7 @@ class PageReader {
   bool unpin_page(const std::byte* page);
 
   // Starts reading a page that is not cached, and ignores an invalid key. Returns false if the
-  // buffers for prefetching are all in use. Unless `mode` is kCached, read the page soon.
+  // client has its share of the disk reads. Call it for cached pages too, so that reads span them.
   bool prefetch_page(PageKey key, ReadMode mode = ReadMode::kCached);
 
   // Verifies and caches the pages that have arrived. Returns true if a pending read may advance.
@@ -65,6 +65,9 @@ class PageReader {
 
   // Passes the reads started since the last call to the kernel. It needs no step.
   void submit_reads() { fetcher_.submit_reads(); }
+
+  // For constructing a ReadClient.
+  [[nodiscard]] PageFetcher& get_fetcher() { return fetcher_; }
 
   // Returns -1 until the first miss, and then always the same descriptor.
   [[nodiscard]] int get_io_descriptor() const { return fetcher_.get_io_descriptor(); }

@@ -41,7 +41,7 @@ void RequestQueue::run_step(Session& session, Function function) {
 
 void RequestQueue::start_request(Session& session, const Request& request) {
   RequestList& list = request.is_write() ? unsubmitted_write_ : reads_;
-  const auto position = list.insert(list.end(), request);
+  const auto position = list.emplace(list.end(), request);
   run_step(session,
            [&] { request.is_write() ? submit_write(session) : advance_read(session, position); });
 }
@@ -61,6 +61,12 @@ void RequestQueue::advance_requests(Session& session) {
 
 void RequestQueue::advance_read(Session& session, RequestList::iterator request) {
   PageReader& reader = session.get_reader();
+  std::optional<ReadTurn> read_turn;
+  if (!request->is_synchronous) {
+    if (!request->read_client) request->read_client.emplace(reader.get_fetcher());
+    if (request->read_client->is_waiting()) return;
+    read_turn.emplace(*request->read_client);
+  }
   const ReadMode mode = request->operation == PAGEPOOL_SCAN ? ReadMode::kScan : ReadMode::kCached;
   const std::span<pagepool_page> pages = request->pages;
   for (; request->read_page_count < pages.size(); ++request->read_page_count) {
@@ -126,6 +132,7 @@ void RequestQueue::submit_write(Session& session) {
 void RequestQueue::finish_request(RequestList& source, RequestList::iterator request,
                                   Status result) {
   request->result = std::move(result);
+  if (request->read_client) request->read_client->release_reads();
   RequestList& target = request->is_synchronous ? synchronous_result_ : completions_;
   target.splice(target.end(), source, request);
 }
@@ -144,6 +151,7 @@ void RequestQueue::fail_submitted_writes() {
   fail_requests(submitted_writes_, ErrorCode::kOutcomeUnknown,
                 "the server or the submitting thread ended before the write was acknowledged; it "
                 "took effect completely or not at all; read the pages or repeat the write");
+  for (QueuedRequest& request : reads_) request.read_client.reset();
   has_new_session_ = true;
 }
 

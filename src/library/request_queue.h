@@ -38,7 +38,7 @@ class RequestQueue {
   // Processes finished disk reads and writes, and continues every request that they permit.
   void advance_requests(Session& session);
 
-  // For a session that has ended. The other requests can continue in the next one.
+  // Call it before a session ends. The other requests can continue in the next one.
   void fail_submitted_writes();
   void fail_unsubmitted_requests(ErrorCode code, std::string_view message);
 
@@ -63,7 +63,13 @@ class RequestQueue {
   }
 
  private:
-  using RequestList = std::list<Request>;
+  struct QueuedRequest : Request {
+    explicit QueuedRequest(const Request& request) : Request(request) {}
+
+    // Of an asynchronous read. A synchronous one continues the session's own demand.
+    std::optional<ReadClient> read_client;
+  };
+  using RequestList = std::list<QueuedRequest>;
 
   // Calls `function` in a step, and submits the disk reads that it started.
   template <typename Function>

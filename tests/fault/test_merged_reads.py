@@ -6,6 +6,7 @@ import pytest
 
 from fault.disk_faults import restart_with_empty_pool
 from fault.target_volume import TargetVolume
+from harness.pages import read_write_ids
 
 PAGE_COUNT = 512
 
@@ -23,6 +24,21 @@ def uncached_volume(create_fuse_server):
 def test_adjacent_pages_share_a_read(file_system, uncached_volume):
     rule = file_system.add_rule("read", "*.pages", "delay", 0, count=None)
     assert uncached_volume.find_damaged_pages() == []
+    assert rule.get_fire_count() == PAGE_COUNT // 16
+
+
+def test_read_spans_pages_that_are_cached_or_in_the_log(file_system, create_fuse_server):
+    server = create_fuse_server().start()
+    volume = TargetVolume(server, PAGE_COUNT)
+    volume.write_pages(write_id=1)
+    server.execute_command("POOL.CHECKPOINT")
+    volume.write_pages(write_id=2, page_numbers=range(3, PAGE_COUNT, 8))
+    server.kill()
+    (server.data_directory / "hot_pages").unlink(missing_ok=True)
+    server.start()
+    read_write_ids(server.connect(), range(5, PAGE_COUNT, 8), volume.NAME)
+    rule = file_system.add_rule("read", "*.pages", "delay", 0, count=None)
+    assert volume.find_damaged_pages() == []
     assert rule.get_fire_count() == PAGE_COUNT // 16
 
 

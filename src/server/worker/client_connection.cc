@@ -50,6 +50,7 @@ ClientConnection::ClientConnection(CommandEnvironment& environment, SlotIndex sl
       channel_(environment.shared.channels[channel_index]),
       stream_(environment.connections, channel_index, socket),
       state_(stream_.get_state()),
+      read_client_(environment.reader.get_fetcher()),
       context_{socket, BufferPermit(*environment.connections.server, channel_index)},
       latencies_(environment.connections.latencies[slot_index]),
       arrival_time_(get_time()),
@@ -67,18 +68,21 @@ void ClientConnection::run_batch() {
     return mark_closed();
   }
   receive_requests();
+  const ReadTurn read_turn(read_client_);
   status_ = CommandStatus::kComplete;
   needs_input_ = false;
   context_.is_known_connected = false;
   for (int count = 0; count < kMaxBatchRequestCount && !state_.is_closing; ++count) {
     if (!run_first_request()) break;
   }
+  if (needs_input_ || state_.is_closing) read_client_.release_reads();
   if (needs_input_ && stream_.is_readable() && get_receive_limit() == 0 &&
       !context_.buffer_permit.try_acquire()) {
     status_ = CommandStatus::kPolling;
   }
   if (stream_.has_unsent_output() && !stream_.is_output_blocked()) {
     blocked_time_ = {};
+    has_sent_output_ = true;
     if (state_.transaction.phase != TransactionPhase::kQueuing) memory_hold_time_ = {};
   }
   stream_.send_output();
@@ -95,6 +99,19 @@ bool ClientConnection::is_runnable() const {
   const bool can_run_request =
       !needs_input_ && !is_waiting() && !state_.is_closing && state_.output_end < kOutputBatchBytes;
   return can_run_request || get_receive_limit() > 0;
+}
+
+bool ClientConnection::can_resume(bool is_poll_due) const {
+  switch (status_) {
+    case CommandStatus::kWaitingForRead:
+      return !read_client_.is_waiting();
+    case CommandStatus::kWaitingForChannel:
+      return has_channel_result();
+    case CommandStatus::kPolling:
+      return is_poll_due;
+    default:
+      return true;
+  }
 }
 
 bool ClientConnection::has_channel_result() const {
@@ -285,6 +302,11 @@ void ClientConnection::apply_memory_timeout() {
 void ClientConnection::run_maintenance() {
   apply_memory_timeout();
   stream_.trim_buffers();
+  // A client that reads no replies gives up its buffers and its share of the disk reads.
+  if (!std::exchange(has_sent_output_, false) && status_ != CommandStatus::kWaitingForRead &&
+      stream_.is_output_blocked()) {
+    read_client_.release_reads();
+  }
   if (state_.access_level == AccessLevel::kNone) unauthenticated_time_ += kMaintenanceInterval;
   const bool is_deadlocked =
       stream_.is_output_blocked() && stream_.is_readable() && get_receive_limit() == 0;

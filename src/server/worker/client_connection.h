@@ -34,13 +34,14 @@ class ClientConnection {
 
   // Whether another batch would make progress without any event.
   [[nodiscard]] bool is_runnable() const;
-  // Whether the first request waits for a read, for the channel or for the next poll.
+  // Whether the first request waits for a read, frames, the channel or the next poll.
   [[nodiscard]] bool is_waiting() const {
     return status_ != CommandStatus::kComplete && status_ != CommandStatus::kYielding &&
            status_ != CommandStatus::kWaitingForOutputSpace;
   }
   [[nodiscard]] CommandStatus get_status() const { return status_; }
-  [[nodiscard]] bool has_channel_result() const;
+  // Whether the first request no longer has to wait.
+  [[nodiscard]] bool can_resume(bool is_poll_due) const;
   [[nodiscard]] bool is_closed() const { return record_.is_closed.load(); }
 
   // While needs_maintenance(), call run_maintenance() and then run_batch() once per
@@ -51,6 +52,7 @@ class ClientConnection {
   [[nodiscard]] ConnectionStream& get_stream() { return stream_; }
 
  private:
+  [[nodiscard]] bool has_channel_result() const;
   [[nodiscard]] std::uint32_t get_receive_limit() const;
   void receive_requests();
   [[nodiscard]] Request make_request(const ParsedRequest& parsed);
@@ -73,10 +75,12 @@ class ClientConnection {
   ConnectionState& state_;
   RequestProgress parse_progress_;
   Lookahead lookahead_;
+  ReadClient read_client_;
   ConnectionContext context_;
   CommandStatus status_ = CommandStatus::kComplete;  // Of the last request that ran.
   bool needs_input_ = false;                         // The input holds no complete request.
   bool is_output_shut_down_ = false;
+  bool has_sent_output_ = false;  // Since the last maintenance.
   Duration unauthenticated_time_{};
   Duration blocked_time_{};
   // How long the current request or transaction has held memory while it waited for the client.

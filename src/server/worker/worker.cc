@@ -84,7 +84,8 @@ class Worker {
     if (now >= maintenance_time_) run_maintenance();
     const bool is_poll_due = now >= poll_time_;
     if (is_poll_due) poll_time_ = TimePoint::max();
-    resume_waiting_connections(reader_.process_completions(), is_poll_due);
+    reader_.process_completions();
+    resume_waiting_connections(is_poll_due);
     for (std::size_t count = std::min(run_queue_.size(), kMaxStepBatchCount); count > 0; --count) {
       OwnedConnection& owned = *run_queue_.front();
       run_queue_.pop_front();
@@ -122,15 +123,9 @@ class Worker {
     if (!std::exchange(owned.is_in_run_queue, true)) run_queue_.push_back(&owned);
   }
 
-  void resume_waiting_connections(bool has_read_completions, bool is_poll_due) {
+  void resume_waiting_connections(bool is_poll_due) {
     std::erase_if(wait_list_, [&](OwnedConnection* owned) {
-      const CommandStatus status = owned->connection.get_status();
-      if ((status == CommandStatus::kWaitingForRead && !has_read_completions) ||
-          (status == CommandStatus::kPolling && !is_poll_due) ||
-          (status == CommandStatus::kWaitingForChannel &&
-           !owned->connection.has_channel_result())) {
-        return false;
-      }
+      if (!owned->connection.can_resume(is_poll_due)) return false;
       if (owned->connection.is_waiting()) schedule_connection(*owned);
       owned->is_in_wait_list = false;
       return true;

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <span>
+
+#include "platform/aligned_buffer.h"
+#include "platform/clock.h"
+#include "platform/file.h"
+#include "pool/page_table.h"
+#include "pool/run_table.h"
+
+namespace pagepool {
+
+// The most adjacent pages in one disk read.
+inline constexpr std::uint32_t kMaxMergedPageCount = 16;
+
+struct DiskRead;
+class ReadClient;
+
+// One attempt to get one page version into a private buffer.
+struct Fetch {
+  enum class State : std::uint8_t {
+    kUnused,
+    kPending,
+    kFinished,
+    kMergedReadFailed,  // The error may be another page's, so this one must be read by itself.
+  };
+
+  State state = State::kUnused;
+  PageKey key{};
+  PageVersion version;
+  bool should_cache = false;
+  bool is_cached = false;  // Set by the caller; the fetch is then kept only until its client runs.
+  ImageLocation location;
+  // Once finished: kOk, kCorruption or kIo; or kResourceExhausted or kPermissionDenied, if the
+  // limits or credentials of an attached process prevented the read.
+  ErrorCode code = ErrorCode::kOk;
+  int system_errno = 0;
+  DiskRead* read = nullptr;
+  std::span<const std::byte> bytes;  // Valid once finished.
+};
+
+// One I/O request for consecutive pages. It is in use until all of its fetches are released.
+struct DiskRead {
+  enum class State : std::uint8_t {
+    kQueued,
+    kStarted,  // It counts as in flight, and awaits the next submission.
+    kInFlight,
+    kOverdue,
+    kFinished,
+  };
+
+  [[nodiscard]] bool is_submitted() const { return state > State::kStarted; }
+  [[nodiscard]] std::span<Fetch> get_fetches() { return std::span(fetches).first(page_count); }
+  [[nodiscard]] bool covers_page(PageKey key) const {
+    return key.page_number - first_key.page_number < page_count &&
+           key.volume_id == first_key.volume_id;
+  }
+  [[nodiscard]] Fetch* find_fetch(PageKey key, PageVersion version) {
+    if (!covers_page(key)) return nullptr;
+    Fetch& fetch = fetches[key.page_number - first_key.page_number];
+    return fetch.state != Fetch::State::kUnused && fetch.version == version ? &fetch : nullptr;
+  }
+
+  // Before the submission, these take the page after the last one that either has taken.
+  // A skipped page needs no fetch from this read, which spans it if a later page is appended.
+  bool try_append_fetch(const Fetch& fetch, std::uint64_t page_size_bytes);
+  bool try_skip_page(PageKey key);
+
+  State state = State::kFinished;
+  PageKey first_key{};
+  std::uint32_t page_count = 0;     // Up to the last fetch. That of a skipped page is unused.
+  std::uint32_t skipped_count = 0;  // After the last fetch.
+  std::uint32_t max_page_count = 0;
+  std::uint32_t unreleased_count = 0;
+  std::uint64_t sequence = 0;  // In the order of arrival.
+  ImageLocation location;
+  TimePoint state_time;          // When it was started, or finished.
+  std::uint64_t poll_count = 0;  // The poll in which it finished.
+  ReadClient* client = nullptr;
+  std::list<DiskRead>::iterator position;  // In the list of `client`.
+  DiskRead* next_queued = nullptr;
+  AlignedBuffer buffer;                     // From the submission on.
+  std::shared_ptr<const File> volume_file;  // Null unless that is the source.
+  std::array<Fetch, kMaxMergedPageCount> fetches;
+};
+
+}  // namespace pagepool
