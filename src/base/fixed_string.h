@@ -15,6 +15,8 @@ class FixedString {
   // Truncates `text` to kCapacity bytes.
   explicit FixedString(std::string_view text) { text.copy(characters_.data(), kCapacity); }
 
+  bool operator==(const FixedString&) const = default;
+
   [[nodiscard]] std::string_view get_text() const {
     return {characters_.begin(), std::find(characters_.begin(), characters_.end() - 1, '\0')};
   }

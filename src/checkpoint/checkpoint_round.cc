@@ -56,8 +56,10 @@ std::vector<DirtyPage> CheckpointRound::select_pages() {
   const Lsn published_lsn = log.published_lsn.load();
   for (Lsn lsn = index_.first_lsn + 1;; ++lsn) {
     const PageKey key = lsn == published_lsn ? kBatchStartKey : log_index.get_key(lsn);
-    if (key == kBatchStartKey) {
+    if (LogIndex::is_batch_start(key)) {
       if (pages.size() > max_page_count && index_.end_lsn != 0) break;
+      if (const auto truncation = log_index.find_truncation(lsn - 1))  // Its batch has one block.
+        index_.truncations.push_back(*truncation);
       index_.end_lsn = lsn;
       selected_count = pages.size();
       if (lsn >= std::min(limit_lsn, published_lsn)) break;

@@ -19,10 +19,12 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 
 CheckpointScheduler::CheckpointScheduler(const SharedState& shared, Waker& waker,
                                          const DataPaths& paths, PageCopier& copier,
-                                         VolumeFileWriter& writer, std::unique_ptr<IoEngine> engine)
+                                         VolumeFileWriter& writer, CatalogWriter& catalog_writer,
+                                         std::unique_ptr<IoEngine> engine)
     : shared_(shared),
       log_(shared.header->log),
       waker_(waker),
+      catalog_writer_(catalog_writer),
       wake_([&waker] { waker.wake_service(ServiceId::kCheckpointer); }),
       runs_(shared),
       goal_(log_),
@@ -122,7 +124,8 @@ bool CheckpointScheduler::advance_round(VolumeId excluded_volume_id, TimePoint n
   log_.remaining_round_time.store_release(
       estimator_.estimate_time(end_lsn - round_->get_progress_lsn()));
 
-  const std::optional<Status> outcome = round_->get_outcome();
+  std::optional<Status> outcome = round_->get_outcome();
+  if (outcome && *outcome) outcome = catalog_writer_.store_records_below(end_lsn);
   if (!outcome) return has_work;
   if (!*outcome) {
     if (outcome->error().code != ErrorCode::kBusy) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "checkpoint/catalog_writer.h"
 #include "checkpoint/checkpoint_committer.h"
 #include "checkpoint/checkpoint_round.h"
 #include "checkpoint/round_time_estimator.h"
@@ -18,7 +19,7 @@ namespace pagepool {
 class CheckpointScheduler {
  public:
   CheckpointScheduler(const SharedState& shared, Waker& waker, const DataPaths& paths,
-                      PageCopier& copier, VolumeFileWriter& writer,
+                      PageCopier& copier, VolumeFileWriter& writer, CatalogWriter& catalog_writer,
                       std::unique_ptr<IoEngine> engine);
 
   // Leaves the files of `excluded_volume_id` alone. Returns how long the checkpointer can sleep.
@@ -47,6 +48,7 @@ class CheckpointScheduler {
   const SharedState& shared_;
   LogState& log_;
   Waker& waker_;
+  CatalogWriter& catalog_writer_;
   std::function<void()> wake_;
   RunTable runs_;
   CheckpointGoal goal_;

@@ -20,8 +20,10 @@ class Checkpointer final : public Service {
         copier_(participant, files, std::move(read_engine),
                 [&waker] { waker.wake_service(ServiceId::kCheckpointer); }),
         writer_(paths, std::move(write_engine)),
-        scheduler_(shared_, waker, paths, copier_, writer_, std::move(spare_engine)),
-        volume_manager_(shared_, waker, paths, writer_),
+        catalog_writer_(shared_, waker, paths, writer_),
+        scheduler_(shared_, waker, paths, copier_, writer_, catalog_writer_,
+                   std::move(spare_engine)),
+        volume_manager_(shared_, waker, paths, writer_, catalog_writer_),
         witness_writer_(shared_, paths),
         hot_page_loader_(participant, files, paths.get_hot_pages_path()),
         hot_page_saver_(shared_, paths.get_hot_pages_path()) {}
@@ -30,8 +32,10 @@ class Checkpointer final : public Service {
     witness_writer_.run_step();
     if (hot_page_loader_.is_finished()) hot_page_saver_.run_step();
     copier_.process_completions();
-    return std::min({scheduler_.run_step(volume_manager_.get_excluded_volume()),
-                     copier_.submit_reads(), volume_manager_.run_step(),
+    const VolumeId excluded_volume_id =
+        catalog_writer_.find_awaited_volume().value_or(volume_manager_.get_excluded_volume());
+    return std::min({scheduler_.run_step(excluded_volume_id), copier_.submit_reads(),
+                     volume_manager_.run_step(), catalog_writer_.run_step(),
                      hot_page_loader_.run_step()});
   }
 
@@ -46,6 +50,7 @@ class Checkpointer final : public Service {
   const SharedState& shared_;
   PageCopier copier_;
   VolumeFileWriter writer_;
+  CatalogWriter catalog_writer_;
   CheckpointScheduler scheduler_;
   VolumeManager volume_manager_;
   WitnessWriter witness_writer_;

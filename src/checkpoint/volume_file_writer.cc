@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
+#include "storage/volume_files.h"
 
 namespace pagepool {
 namespace {
@@ -20,15 +21,9 @@ bool VolumeFileWriter::open_volume(VolumeId volume_id) {
 }
 
 Result<bool> VolumeFileWriter::open_files(VolumeId volume_id) {
-  constexpr int kFlags = O_RDWR | O_DIRECT;
-  OpenVolume volume{.id = volume_id};
-  PAGEPOOL_ASSIGN(volume.pages, File::open_path(paths_.get_pages_path(volume_id), kFlags));
-  PAGEPOOL_ASSIGN(volume.checksums, File::open_path(paths_.get_checksums_path(volume_id), kFlags));
-  for (const File* file : {&volume.pages, &volume.checksums}) {
-    PAGEPOOL_ASSIGN(const bool is_locked, file->try_lock(File::LockMode::kExclusive));
-    if (!is_locked) return false;
-  }
-  volumes_.push_back(std::move(volume));
+  PAGEPOOL_ASSIGN(auto files, LockedVolumeFiles::try_open(paths_, volume_id));
+  if (!files) return false;
+  volumes_.push_back({volume_id, std::move(files->pages), std::move(files->checksums)});
   return true;
 }
 

@@ -1,78 +1,106 @@
 #include "checkpoint/volume_manager.h"
 
 #include <limits>
+#include <system_error>
 
 #include "base/failpoint.h"
 #include "base/log.h"
-#include "checkpoint/checksum_snapshot.h"
 #include "pool/free_frames.h"
-#include "pool/run_table.h"
+#include "pool/page_table.h"
 #include "registry/service.h"
+#include "storage/volume_store.h"
 
 namespace pagepool {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(500);
-constexpr Duration kVolumeRetryDelay = std::chrono::milliseconds(200);
 constexpr std::uint32_t kMaxClearedEntriesPerStep = 65536;
+
+// Writing that many checksum blocks later could delay a checkpoint round, so the operation does it.
+bool is_large_range(ChecksumBlockRange blocks) {
+  return blocks.end_index - blocks.first_index > CatalogWriter::kMaxUnstoredBlockCount;
+}
 
 }  // namespace
 
 VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
-                             const VolumeFileWriter& checkpoint_writer)
+                             const VolumeFileWriter& checkpoint_writer,
+                             CatalogWriter& catalog_writer)
     : shared_(shared),
       operation_(shared.header->volume_operation),
       waker_(waker),
       paths_(paths),
       checkpoint_writer_(checkpoint_writer),
+      catalog_writer_(catalog_writer),
       volume_table_(shared),
       node_reclaimer_(shared),
       ready_channels_(shared, ServiceId::kCheckpointer) {
+  for (const VolumeSlot& slot : shared.volumes.first(shared.header->used_volume_count.load())) {
+    volume_ids_.record_id(slot.last_id.load(), slot.status.load().id != 0);
+  }
   // A predecessor may have died between a reply and its wake-up.
   const Channel& channel = shared.channels[operation_.channel_index];
   if (channel.mailbox.completed_count.load() > operation_.request_position) {
     operation_.is_active.store(false);
     waker.wake_slot(channel.owner_slot_index.load());
   }
+  if (!operation_.is_active.load()) return;
+  stage_ = Stage::kReserve;
+  if (operation_.submitted_number.load() == operation_.record_number) submit_record();
 }
 
+// Not while the operation waits for log space, or for writes that may need a checkpoint.
 VolumeId VolumeManager::get_excluded_volume() const {
-  const VolumeOperation kind = operation_.request.operation;
-  const bool changes_size = kind == VolumeOperation::kResize || kind == VolumeOperation::kDelete;
-  // Not while the operation waits for a checkpoint, or for writes that may need one.
-  const bool uses_files = stage_ >= Stage::kPrepare && stage_ != Stage::kFence;
-  return uses_files && changes_size ? operation_.request.volume_id : 0;
+  const bool uses_files = stage_ == Stage::kAllocate || stage_ >= Stage::kClear;
+  return uses_files ? operation_.record.id : 0;
 }
 
 Duration VolumeManager::run_step() {
-  if (const std::optional<Status> result = task_.take_result()) handle_task_result(*result);
-  if (task_.is_pending() || get_time() < retry_time_) return kMaxServiceSleep;
+  const std::optional<Status> result = task_.take_result();
+  if (!result) return task_.is_pending() ? kMaxServiceSleep : advance_stage();
+  if (stage_ == Stage::kRelease) {
+    if (!*result) log_warning("{}", result->error().message);  // It only wastes disk space.
+    finish_operation(std::exchange(result_, {}));
+  } else if (*result) {
+    submit_record();
+  } else {
+    cancel_operation(result->error());
+  }
+  return Duration::zero();
+}
+
+Duration VolumeManager::advance_stage() {
+  if (checkpoint_writer_.is_volume_open(get_excluded_volume())) return kPollInterval;
   switch (stage_) {
-    case Stage::kPrepare:
-      return start_commit();
+    case Stage::kReserve:
+      return reserve_space();
+    case Stage::kAllocate:
+      start_allocation();
+      break;
+    case Stage::kLog:
+      if (operation_.completed_number.load() < operation_.record_number) return kMaxServiceSleep;
+      handle_log_result();
+      break;
     case Stage::kWorkerSteps:
       std::erase_if(worker_steps_, [](const auto& step) {
         const auto& [slot, step_count] = step;
         return slot->step_count.load() != step_count || slot->state.load() != SlotState::kActive;
       });
       if (!worker_steps_.empty()) return kPollInterval;
-      start_fence();
-      return Duration::zero();
+      write_fence_ = std::make_unique<WriteFence>(shared_, waker_);
+      stage_ = Stage::kFence;
+      break;
     case Stage::kFence:
       if (!write_fence_->is_complete()) return kPollInterval;
-      if (operation_.request.operation == VolumeOperation::kRename) {
-        finish_operation({});
-      } else {
-        stage_ = Stage::kClear;
-      }
-      return Duration::zero();
+      finish_operation({});
+      break;
     case Stage::kClear:
-      if (checkpoint_writer_.is_volume_open(get_excluded_volume())) return kPollInterval;
       clear_entries();
-      return Duration::zero();
+      break;
     default:
       return start_next_request();
   }
+  return Duration::zero();
 }
 
 void VolumeManager::start_task(Stage stage, std::function<Status()> function) {
@@ -87,160 +115,169 @@ Duration VolumeManager::start_next_request() {
                               ServiceId::kCheckpointer)) {
     channel_queue_.pop_front();
   }
-  if (channel_queue_.empty() && !operation_.is_active.load()) return kMaxServiceSleep;
-  if (!operation_.is_active.load()) {
-    operation_.channel_index = channel_queue_.front();
-    const Mailbox& mailbox = shared_.channels[operation_.channel_index].mailbox;
-    operation_.request_position = mailbox.completed_count.load();
-    operation_.request = read_control_request<VolumeRequest>(mailbox);
-    // Deleting the volume whose file is lost lets the others be written again.
-    const FileStatus& files = shared_.header->log.files;
-    const bool is_deletion = operation_.request.operation == VolumeOperation::kDelete;
-    if (files.fault.load() >=
-        (is_deletion ? FileFault::kLostRequiredFile : FileFault::kLostVolumeFile)) {
-      finish_operation(Failure(files.get_error()));
-      return Duration::zero();
-    }
+  if (channel_queue_.empty()) return kMaxServiceSleep;
+  operation_.channel_index = channel_queue_.front();
+  const Mailbox& mailbox = shared_.channels[operation_.channel_index].mailbox;
+  operation_.request_position = mailbox.completed_count.load();
+  const auto request = read_control_request<VolumeRequest>(mailbox);
+  // The channel's next request comes with a notification, and so waits for those of the others.
+  channel_queue_.pop_front();
+  const Result<VolumeRecord> record = make_record(request);
+  if (!record) {
+    finish_operation(Failure(record.error()));
+    return Duration::zero();
   }
-  if (!store_) {
-    start_task(Stage::kOpen, [this]() -> Status {
-      PAGEPOOL_ASSIGN(auto store, VolumeStore::open(paths_, shared_.get_config().page_size_bytes));
-      store_ = std::make_unique<VolumeStore>(std::move(store));
-      return {};
-    });
-    return kMaxServiceSleep;
-  }
-  if (!operation_.is_active.load()) {
-    if (const Status status = resolve_request(operation_.request, operation_.old_page_count);
-        !status) {
-      finish_operation(status);
-      return Duration::zero();
-    }
+  operation_.kind = request.operation;
+  operation_.record = *record;
+  operation_.record_number = operation_.submitted_number.load() + 1;
+  if (request.operation == VolumeOperation::kResize &&
+      record->page_count == record->old_page_count) {
+    finish_operation({});
+  } else {
     operation_.is_active.store(true);
+    stage_ = Stage::kReserve;
   }
-  stage_ = Stage::kPrepare;
   return Duration::zero();
 }
 
-// Validates `request`, and completes it with the volume's resulting id, size and name.
-Status VolumeManager::resolve_request(VolumeRequest& request, std::uint32_t& old_page_count) {
-  const VolumeOperation kind = request.operation;
-  old_page_count = 0;
-  if (kind == VolumeOperation::kCreate) {
-    PAGEPOOL_ASSIGN(request.volume_id, store_->choose_volume_id());
-    if (get_volume_index(request.volume_id) >= shared_.volumes.size()) {
-      return make_error(ErrorCode::kResourceExhausted, "the volume table is full");
-    }
-  } else {
-    if (const std::string_view name = request.current_name.get_text(); !name.empty()) {
-      const std::optional<VolumeStatus> named_volume = volume_table_.find_volume(name);
-      if (!named_volume) return make_error(ErrorCode::kNotFound, "unknown volume \"{}\"", name);
-      request.volume_id = named_volume->id;
-    }
-    const std::optional<VolumeInfo> volume = volume_table_.get_volume(request.volume_id);
-    if (!volume) return make_error(ErrorCode::kNotFound, "the volume does not exist");
-    old_page_count = volume->page_count;
-    if (kind == VolumeOperation::kRename) request.page_count = volume->page_count;
-    if (kind == VolumeOperation::kDelete) request.page_count = 0;
-    if (kind != VolumeOperation::kRename) request.name = VolumeName(volume->name);
+// Returns the state of the volume before `request`. A new one has an id and no pages.
+Result<VolumeRecord> VolumeManager::load_current_record(const VolumeRequest& request) {
+  VolumeId id = request.volume_id;
+  if (request.operation == VolumeOperation::kCreate) {
+    PAGEPOOL_ASSIGN(id, volume_ids_.choose_id());
+    if (get_volume_index(id) < shared_.volumes.size()) return VolumeRecord{id, VolumeState::kLive};
+    return make_error(ErrorCode::kResourceExhausted, "the volume table is full");
   }
-  const std::string_view name = request.name.get_text();
+  if (const std::string_view name = request.current_name.get_text(); !name.empty()) {
+    const std::optional<VolumeStatus> named_volume = volume_table_.find_volume(name);
+    if (!named_volume) return make_error(ErrorCode::kNotFound, "unknown volume \"{}\"", name);
+    id = named_volume->id;
+  }
+  if (!volume_table_.get_volume(id))
+    return make_error(ErrorCode::kNotFound, "the volume does not exist");
+  return volume_table_.load_record(get_volume_index(id));
+}
+
+// No other record can be ordered before this one, so the checks still hold when it is.
+Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
+  using enum VolumeOperation;
+  const VolumeOperation kind = request.operation;
+  const FileStatus& files = shared_.header->log.files;
+  if (files.stops_volume_operation(kind == kDelete)) return Failure(files.get_error());
+  PAGEPOOL_ASSIGN(const VolumeRecord current, load_current_record(request));
+  std::uint64_t page_count = kind == kRename ? current.page_count : request.page_count;
+  if (kind == kDelete) page_count = 0;
+  VolumeRecord record = current.make_successor(static_cast<std::uint32_t>(page_count));
+  if (kind == kCreate) record.sequence = 0;
+  if (kind == kCreate || kind == kRename) record.name = VolumeName(request.name.get_text());
+  if (kind == kDelete) record.state = VolumeState::kFree;
+
+  const std::string_view name = record.name.get_text();
   PAGEPOOL_TRY(validate_volume_name(name));
-  if (const auto other = volume_table_.find_volume(name); other && other->id != request.volume_id) {
+  if (const auto other = volume_table_.find_volume(name); other && other->id != record.id) {
     return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
   }
   constexpr std::uint32_t kMaxPageCount = std::numeric_limits<std::uint32_t>::max();
-  if (request.page_count > kMaxPageCount) {
+  if (page_count > kMaxPageCount) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "volume '{}' cannot have page_count={}; the limit is {}", name,
-                      request.page_count, kMaxPageCount);
+                      "volume '{}' cannot have page_count={}; the limit is {}", name, page_count,
+                      kMaxPageCount);
   }
-  return {};
+  return record;
 }
 
-Duration VolumeManager::start_commit() {
-  if (checkpoint_writer_.is_volume_open(get_excluded_volume())) return kPollInterval;
+// Returns the checksum blocks that get new pages. For a creation the range is never empty.
+ChecksumBlockRange VolumeManager::get_added_blocks() const {
+  const VolumeRecord& record = operation_.record;
+  if (operation_.kind != VolumeOperation::kCreate && record.page_count <= record.old_page_count)
+    return {};
+  return {record.old_page_count / kChecksumsPerBlock,
+          (std::max(record.page_count, 1U) - 1) / kChecksumsPerBlock + 1};
+}
+
+// An operation that frees space needs nothing of the catalog, so it works while that fails.
+Duration VolumeManager::reserve_space() {
+  const std::uint32_t index = get_volume_index(operation_.record.id);
+  std::optional<Status> result = Status();
+  if (!operation_.record.frees_space()) {
+    result = catalog_writer_.reserve_index(index);
+    if (result && *result) result = catalog_writer_.limit_backlog(index, get_added_blocks());
+  }
+  if (!result) return kMaxServiceSleep;
   PAGEPOOL_FAILPOINT("volume.before_commit");
-  start_task(Stage::kCommit, make_commit_function());
-  return kMaxServiceSleep;
+  if (!*result) {
+    finish_operation(*result);
+  } else if (get_added_blocks().end_index != 0) {
+    stage_ = Stage::kAllocate;
+  } else {
+    submit_record();
+  }
+  return Duration::zero();
 }
 
-std::function<Status()> VolumeManager::make_commit_function() {
-  VolumeStore* store = store_.get();
-  const VolumeId id = operation_.request.volume_id;
-  const VolumeName name = operation_.request.name;
-  const auto page_count = static_cast<std::uint32_t>(operation_.request.page_count);
-  switch (operation_.request.operation) {
-    case VolumeOperation::kCreate:
-      return [=] { return store->create_volume(id, name.get_text(), page_count); };
-    case VolumeOperation::kRename:
-      return [=] { return store->rename_volume(id, name.get_text()); };
-    case VolumeOperation::kDelete:
-      return [=] { return store->commit_deletion(id); };
-    case VolumeOperation::kResize:
-      break;
-  }
-  if (page_count == operation_.old_page_count) return [] { return Status(); };
-  if (page_count < operation_.old_page_count) {
-    return [=] { return store->commit_truncation(id, page_count); };
-  }
-  const LogState& log = shared_.header->log;
-  const Lsn published_lsn = log.published_lsn.load();
-  const Lsn merged_lsn = RunTable(shared_).get_merged_lsn();
-  const ChecksumBlockVersions versions =
-      load_checksum_block(PageTable(shared_), id, operation_.old_page_count / kChecksumsPerBlock);
-  return [=] { return store->extend_volume(id, page_count, versions, published_lsn, merged_lsn); };
+void VolumeManager::start_allocation() {
+  const bool is_creation = operation_.kind == VolumeOperation::kCreate;
+  start_task(
+      Stage::kAllocate,
+      [this, is_creation, record = operation_.record, blocks = get_added_blocks()]() -> Status {
+        if (is_creation) PAGEPOOL_TRY(remove_volume_files(paths_, record.id));
+        PAGEPOOL_ASSIGN(const auto files,
+                        LockedVolumeFiles::open(paths_, record.id, is_creation ? O_CREAT : 0));
+        PAGEPOOL_TRY(files.allocate_pages(record.old_page_count, record.page_count,
+                                          shared_.get_config().page_size_bytes));
+        PAGEPOOL_FAILPOINT("volume.after_allocation");
+        if (!is_large_range(blocks)) return {};
+        return write_checksum_blocks(files.checksums, record.id, blocks.first_index + 1,
+                                     record.page_count, {});
+      });
 }
 
-void VolumeManager::handle_task_result(const Status& result) {
-  if (stage_ == Stage::kRelease) {
-    // The operation has taken effect, and the next start frees the space.
-    if (!result) log_warning("{}", result.error().message);
-    return finish_operation({});
-  }
-  if (result) {
-    if (stage_ == Stage::kCommit) return publish_operation();
-    stage_ = Stage::kIdle;
+void VolumeManager::submit_record() {
+  operation_.submitted_number.store(operation_.record_number);
+  PAGEPOOL_FAILPOINT("volume.after_submission");
+  waker_.wake_service(ServiceId::kWalWriter);
+  stage_ = Stage::kLog;
+}
+
+void VolumeManager::handle_log_result() {
+  if (operation_.log_result != ErrorCode::kOk) return cancel_operation(describe_log_failure());
+  const VolumeRecord& record = operation_.record;
+  volume_ids_.record_id(record.id, record.is_live());
+  next_cleared_page_ = record.page_count;
+  if (record.frees_space()) {
+    stage_ = Stage::kClear;
     return;
   }
-  // An operation that the catalog may contain can only move forward. kBusy means that the volume
-  // has too many truncations above the log tail.
-  const ErrorCode code = result.error().code;
-  may_be_committed_ |= code == ErrorCode::kOutcomeUnknown;
-  const bool is_inherited = stage_ == Stage::kOpen && operation_.is_active.load();
-  if (!may_be_committed_ && !is_inherited && code != ErrorCode::kBusy) {
-    return finish_operation(result);
-  }
-  if (code == ErrorCode::kBusy) {
-    request_checkpoint(shared_, waker_);
-  } else {
-    log_warning("repeating a volume operation: {}", result.error().message);
-  }
-  stage_ = Stage::kIdle;
-  retry_time_ = get_time() + kVolumeRetryDelay;
+  mark_record_applied();
+  if (operation_.kind != VolumeOperation::kRename) return finish_operation({});
+  operation_.rename_count.fetch_add(1);
+  record_worker_steps();
 }
 
-void VolumeManager::publish_operation() {
-  PAGEPOOL_FAILPOINT("volume.before_publish");
-  const VolumeRequest& request = operation_.request;
-  if (request.operation == VolumeOperation::kDelete) {
-    volume_table_.remove_volume(request.volume_id);
-  } else {
-    volume_table_.publish_volume({request.volume_id, static_cast<std::uint32_t>(request.page_count),
-                                  std::string(request.name.get_text())});
+void VolumeManager::mark_record_applied() {
+  const Lsn lsn = operation_.unapplied_lsn.load();
+  if (lsn == 0) return;
+  ChecksumBlockRange blocks = get_added_blocks();
+  if (is_large_range(blocks)) blocks.end_index = blocks.first_index + 1;
+  catalog_writer_.add_record(get_volume_index(operation_.record.id), lsn, blocks);
+  PAGEPOOL_FAILPOINT("volume.during_apply");
+  operation_.unapplied_lsn.store(0);
+}
+
+Error VolumeManager::describe_log_failure() const {
+  const LogState& log = shared_.header->log;
+  if (const int system_errno = log.write_errno.load(); system_errno != 0) {
+    return {operation_.log_result,
+            fmt::format(
+                "the log cannot be written ({}), so the volume operation {}; restart the server",
+                std::generic_category().message(system_errno),
+                operation_.log_result == ErrorCode::kIo ? "has no effect"
+                                                        : "may or may not be durable")};
   }
-  PAGEPOOL_FAILPOINT("volume.after_publish");
-  if (request.operation == VolumeOperation::kRename) {
-    operation_.rename_count.fetch_add(1);
-    return record_worker_steps();
-  }
-  if (request.operation != VolumeOperation::kDelete &&
-      request.page_count >= operation_.old_page_count) {
-    return finish_operation({});
-  }
-  // The wal_writer rejects any later write to a removed page.
-  next_cleared_page_ = request.page_count;
-  start_fence();
+  if (log.files.stops_writes()) return log.files.get_error();
+  return {ErrorCode::kIo,
+          "the log is full because checkpoints fail, so the volume operation has no effect; read "
+          "the server's log"};
 }
 
 // A worker resolves a name and submits the write in one step. The library uses ids.
@@ -254,15 +291,10 @@ void VolumeManager::record_worker_steps() {
   stage_ = Stage::kWorkerSteps;
 }
 
-void VolumeManager::start_fence() {
-  write_fence_ = std::make_unique<WriteFence>(shared_, waker_);
-  stage_ = Stage::kFence;
-}
-
 void VolumeManager::clear_entries() {
-  const VolumeId id = operation_.request.volume_id;
+  const VolumeId id = operation_.record.id;
   const PageTable page_table(shared_);
-  for (std::uint32_t count = 0; next_cleared_page_ < operation_.old_page_count; ++count) {
+  for (std::uint32_t count = 0; next_cleared_page_ < operation_.record.old_page_count; ++count) {
     if (count == kMaxClearedEntriesPerStep) return;
     Atomic<PageEntry>* entry =
         page_table.find_record({id, static_cast<std::uint32_t>(next_cleared_page_++)}).entry;
@@ -272,18 +304,34 @@ void VolumeManager::clear_entries() {
       free_frame(shared_, old_entry.get_frame(), FrameState::kResident);
     }
   }
-  if (!node_reclaimer_.unlink_nodes(id, operation_.request.page_count)) return;
-  start_task(Stage::kRelease, [store = store_.get(), id] { return store->release_space(id); });
+  if (!node_reclaimer_.unlink_nodes(id, operation_.record.page_count)) return;
+  mark_record_applied();
+  start_release(operation_.record);
+}
+
+void VolumeManager::start_release(const VolumeRecord& volume) {
+  PAGEPOOL_FAILPOINT("volume.before_release");
+  start_task(Stage::kRelease, [this, volume] {
+    return release_volume_space(paths_, volume, shared_.get_config().page_size_bytes);
+  });
+}
+
+// If the record is durable after all, recovery allocates the space again.
+void VolumeManager::cancel_operation(const Error& error) {
+  if (get_added_blocks().end_index == 0) return finish_operation(Failure(error));
+  const bool is_creation = operation_.kind == VolumeOperation::kCreate;
+  result_ = Failure(error);
+  start_release({operation_.record.id, is_creation ? VolumeState::kFree : VolumeState::kLive,
+                 operation_.record.old_page_count});
 }
 
 void VolumeManager::finish_operation(const Status& result) {
-  ControlReply reply{.code = ErrorCode::kOk, .value = operation_.request.volume_id};
+  ControlReply reply{.code = ErrorCode::kOk, .value = operation_.record.id};
   if (!result)
     reply = {.code = result.error().code, .text = decltype(reply.text)(result.error().message)};
   complete_control_request(shared_, waker_, operation_.channel_index, operation_.request_position,
                            reply);
   operation_.is_active.store(false);
-  may_be_committed_ = false;
   stage_ = Stage::kIdle;
 }
 

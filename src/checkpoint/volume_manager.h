@@ -8,24 +8,25 @@
 #include <vector>
 
 #include "access/write_fence.h"
+#include "checkpoint/catalog_writer.h"
 #include "checkpoint/volume_file_writer.h"
 #include "platform/background_task.h"
 #include "platform/clock.h"
 #include "pool/node_reclaimer.h"
 #include "pool/volume_table.h"
 #include "registry/channels.h"
-#include "storage/volume_store.h"
+#include "storage/volume_ids.h"
 
 namespace pagepool {
 
-// Runs volume operations, one at a time, in the checkpointer. Each is made durable in the catalog
-// and then published. A truncation or deletion then waits for the writes in progress, clears the
-// removed pages' entries, and frees their page table nodes and their disk space. A rename waits for
-// the writes that were addressed to the old name.
+// Runs volume operations, one at a time, in the checkpointer. A creation or extension first
+// allocates its disk space. The wal_writer then orders, logs and publishes the operation's record.
+// After that a truncation or deletion clears the removed pages' entries, and frees their page table
+// nodes and their disk space. A rename waits for the writes that were addressed to the old name.
 class VolumeManager {
  public:
   VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
-                const VolumeFileWriter& checkpoint_writer);
+                const VolumeFileWriter& checkpoint_writer, CatalogWriter& catalog_writer);
 
   // Returns how long the checkpointer can sleep.
   Duration run_step();
@@ -36,24 +37,30 @@ class VolumeManager {
  private:
   enum class Stage : std::uint8_t {
     kIdle,
-    kOpen,
-    kPrepare,
-    kCommit,
+    kReserve,
+    kAllocate,
+    kLog,
     kWorkerSteps,
     kFence,
     kClear,
     kRelease
   };
 
+  Duration advance_stage();
   Duration start_next_request();
-  Status resolve_request(VolumeRequest& request, std::uint32_t& old_page_count);
-  Duration start_commit();
-  [[nodiscard]] std::function<Status()> make_commit_function();
-  void handle_task_result(const Status& result);
-  void publish_operation();
+  Result<VolumeRecord> make_record(const VolumeRequest& request);
+  Result<VolumeRecord> load_current_record(const VolumeRequest& request);
+  [[nodiscard]] ChecksumBlockRange get_added_blocks() const;
+  Duration reserve_space();
+  void start_allocation();
+  void submit_record();
+  void handle_log_result();
+  void mark_record_applied();
+  [[nodiscard]] Error describe_log_failure() const;
   void record_worker_steps();
-  void start_fence();
   void clear_entries();
+  void start_release(const VolumeRecord& volume);
+  void cancel_operation(const Error& error);
   void finish_operation(const Status& result);
   void start_task(Stage stage, std::function<Status()> function);
 
@@ -62,15 +69,15 @@ class VolumeManager {
   Waker& waker_;
   const DataPaths& paths_;
   const VolumeFileWriter& checkpoint_writer_;
+  CatalogWriter& catalog_writer_;
   VolumeTable volume_table_;
+  VolumeIds volume_ids_;
   NodeReclaimer node_reclaimer_;
   ReadyChannels ready_channels_;
   std::deque<ChannelIndex> channel_queue_;
-  std::unique_ptr<VolumeStore> store_;  // Belongs to the task while one is pending.
   BackgroundTask task_;
   Stage stage_ = Stage::kIdle;
-  TimePoint retry_time_;
-  bool may_be_committed_ = false;
+  Status result_;  // The reply that follows Stage::kRelease.
   // The slot and step count of each worker that may have resolved the old name of a renamed volume.
   std::vector<std::pair<const ProcessSlot*, std::uint64_t>> worker_steps_;
   std::unique_ptr<WriteFence> write_fence_;

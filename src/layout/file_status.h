@@ -21,6 +21,11 @@ struct FileStatus {
   using Message = FixedString<1023>;
 
   [[nodiscard]] bool stops_writes() const { return fault.load() >= FileFault::kLostVolumeFile; }
+  // Deleting the volume whose file is lost lets the others be written again.
+  [[nodiscard]] bool stops_volume_operation(bool is_deletion) const {
+    return fault.load() >=
+           (is_deletion ? FileFault::kLostRequiredFile : FileFault::kLostVolumeFile);
+  }
   // Describes the current fault, or the last one if there is none now.
   [[nodiscard]] Error get_error() const {
     return {ErrorCode::kIo, std::string(message.load().get_text())};

@@ -15,7 +15,8 @@ inline constexpr std::uint32_t kMaxUnpublishedBatchCount = 16;
 inline constexpr std::uint32_t kMaxBatchWriteCount = 256;
 
 // The log index has one element per log block: the key of the page whose image starts there,
-// kBatchStartKey, or zeros.
+// kBatchStartKey, or zeros. The batch of a truncation instead starts with 1 plus the volume's
+// index, which is no volume id, and the new page count.
 inline constexpr PageKey kBatchStartKey = {.volume_id = 0, .page_number = 1};
 // The keys in the log index are also counted per segment of this many blocks.
 inline constexpr std::uint32_t kLogSegmentBlockCount = 1024;
@@ -34,6 +35,8 @@ struct BatchRecord {
   std::uint32_t previous_checksum;
   std::uint32_t header_checksum;
   std::uint32_t write_count;
+  // If not 0, the batch has no writes and logs VolumeOperationState::record.
+  std::uint64_t volume_record_number;
   std::array<BatchedWrite, kMaxBatchWriteCount> writes;
 };
 

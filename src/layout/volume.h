@@ -5,6 +5,8 @@
 
 #include "base/fixed_string.h"
 #include "base/page_key.h"
+#include "base/result.h"
+#include "base/volume_record.h"
 #include "layout/page_table_node.h"
 #include "platform/atomic.h"
 
@@ -19,14 +21,27 @@ struct alignas(8) VolumeStatus {
   std::uint32_t page_count;
 };
 
-// One element of the volume table. Recovery and then the checkpointer write it. The wal_writer also
-// adds to `roots`.
+struct alignas(8) ChecksumBlockRange {
+  std::uint32_t first_index;
+  std::uint32_t end_index;  // 0 if the range is empty.
+};
+
+// One element of the volume table. Recovery and then the wal_writer write it. The checkpointer
+// removes from `roots`, and writes the last two fields.
 struct alignas(64) VolumeSlot {
   Atomic<VolumeStatus> status;
   std::array<Atomic<NodeIndex>, kRootsPerVolume> roots;
   // names[name_version % 2] is current. The writer fills the other one and then increments this.
   Atomic<std::uint32_t> name_version;
   std::array<VolumeName, 2> names;
+  // Of the last VolumeRecord with this index.
+  Atomic<VolumeId> last_id;
+  Atomic<std::uint32_t> sequence;
+  // The catalog has the applied records of this index below this LSN, or all of them if it is 0.
+  Atomic<Lsn> unstored_lsn;
+  // The blocks that the other records have added to the checksum file, or in which they added
+  // pages.
+  Atomic<ChecksumBlockRange> unstored_blocks;
 };
 
 // Hashes of VolumeSlot::names, kept in their own array so that a search by name is one dense scan.
@@ -46,14 +61,23 @@ struct VolumeRequest {
   VolumeName current_name;   // Selects the volume that has this name when the operation starts.
 };
 
-// The volume operation in progress. A replacement checkpointer repeats it from the start.
+// The volume operation in progress. A replacement checkpointer continues it.
 struct VolumeOperationState {
-  // Stored after the other fields, and cleared after the reply.
+  // Stored after the next five fields, and cleared after the reply.
   Atomic<bool> is_active;
   std::uint32_t channel_index;
   std::uint64_t request_position;
-  VolumeRequest request;  // With the assigned id, and the resulting size and name.
-  std::uint32_t old_page_count;
+  VolumeOperation kind;
+  VolumeRecord record;
+  std::uint64_t record_number;  // From 1.
+  // The checkpointer stores record_number here to have `record` logged.
+  Atomic<std::uint64_t> submitted_number;
+  // The wal_writer stores it here after `log_result`, which is kOk, kIo or kOutcomeUnknown.
+  Atomic<std::uint64_t> completed_number;
+  ErrorCode log_result;
+  // The wal_writer stores the LSN of the durable record before it changes the volume table. The
+  // checkpointer stores 0 once the page table and VolumeSlot::unstored_lsn reflect the record.
+  Atomic<Lsn> unapplied_lsn;
   // Increases after each rename is published, and before its reply. A name that was resolved before
   // an increase may since belong to another volume.
   Atomic<std::uint32_t> rename_count;

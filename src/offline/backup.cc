@@ -3,15 +3,15 @@
 // Let T be a log tail that the follower has passed without a gap. The newest version of a page is
 // either at or above T, and then the follower delivers it, or below T, and then it stays in a
 // run until it is in the volume file with a matching checksum record. So after one pass over each
-// volume, the copy is consistent whenever the follower reaches the end of the log. Volume
-// operations are not logged: a truncation requires another pass, and the backup ends only when the
-// catalog is the same before and after the follower reaches the end. Later passes copy only pages
-// whose versions differ.
+// volume, the copy is consistent whenever the follower reaches the end of the log. The catalog is
+// read after the first tail, so it has the volume records below that, and the follower delivers the
+// others. A pass omits the pages that those records remove or add. An overrun requires new passes,
+// which copy only pages whose versions differ.
 
 #include "offline/backup.h"
 
 #include <algorithm>
-#include <map>
+#include <optional>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -30,9 +30,6 @@ namespace {
 
 constexpr Duration kLogPollInterval = std::chrono::milliseconds(5);
 constexpr std::uint32_t kMaxOverrunCount = 100;
-constexpr Duration kCatalogStabilityTimeout = std::chrono::minutes(5);
-// Stands for the truncation sequence of a volume that has had no pass.
-constexpr std::int64_t kNotCopied = -1;
 
 class Backup {
  public:
@@ -49,77 +46,45 @@ class Backup {
 
   Result<VolumeSummary> copy_instance() {
     PAGEPOOL_ASSIGN(pipeline_, IoPipeline::create());
-    PAGEPOOL_TRY(invalidate_passes());
-    TimePoint deadline = TimePoint::max();
-    while (get_time() < deadline) {
-      PAGEPOOL_ASSIGN(const Catalog previous_catalog, read_catalog());
+    while (true) {
+      PAGEPOOL_ASSIGN(catalog_, read_catalog());
+      is_overrun_ = false;
       PAGEPOOL_TRY(follow_log());
-      PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
-      std::vector<CatalogEntry> volumes = catalog.list_volumes();
-      std::erase_if(volumes, [&](const CatalogEntry& volume) { return is_copied(volume); });
-      if (volumes.empty() && catalog.has_same_entries(previous_catalog))
-        return commit_backup(catalog);
-
-      // A pass needs a tail that was read while the volume's truncation sequence was constant.
-      std::erase_if(volumes, [&](const CatalogEntry& volume) {
-        return !has_same_pages(previous_catalog, volume);
-      });
-      const std::uint32_t overrun_count = overrun_count_;
-      PAGEPOOL_TRY(copy_volumes(volumes));
-      if (deadline == TimePoint::max() || overrun_count_ != overrun_count) {
-        PAGEPOOL_TRY(follower_.find_durable_lsn());
-        deadline = overrun_count_ == overrun_count ? get_time() + kCatalogStabilityTimeout
-                                                   : TimePoint::max();
-      }
+      if (!is_overrun_) PAGEPOOL_TRY(copy_volumes());
+      if (!is_overrun_) PAGEPOOL_TRY(follower_.find_durable_lsn());
+      if (!is_overrun_) PAGEPOOL_TRY(follow_log());
+      if (!is_overrun_) return commit_backup();
     }
-    return make_error(ErrorCode::kTimeout,
-                      "cannot complete the backup: volumes were created, resized or deleted "
-                      "without a pause for {}",
-                      format_duration(kCatalogStabilityTimeout));
   }
 
  private:
-  static bool has_same_pages(const Catalog& catalog, const CatalogEntry& volume) {
-    const CatalogEntry* entry = catalog.find_volume(volume.id);
-    return entry != nullptr && entry->truncation_sequence == volume.truncation_sequence;
-  }
-
-  // The follower has seen every write to a volume that was created after it started.
-  [[nodiscard]] bool is_copied(const CatalogEntry& volume) const {
-    const auto pass = copied_sequences_.find(volume.id);
-    return volume.truncation_sequence == (pass == copied_sequences_.end() ? 0 : pass->second);
-  }
-
   Result<Catalog> read_catalog() const {
     return Catalog::open_read_only(source_, follower_.get_manifest().instance.instance_id);
   }
 
-  Status invalidate_passes() {
-    PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
-    for (const CatalogEntry& volume : catalog.list_volumes())
-      copied_sequences_[volume.id] = kNotCopied;
-    return {};
-  }
-
+  // After an overrun it must not be called until the catalog has been read again.
   Status follow_log() {
     const auto store_image = [&](PageKey key, PageVersion version, std::span<const std::byte> image,
                                  bool is_intact) -> Status {
       PAGEPOOL_TRY(writer_.write_pages(key, image));
       return writer_.set_version(key, version, is_intact);
     };
-    while (true) {
-      PAGEPOOL_ASSIGN(const LogFollower::Outcome outcome, follower_.read_batches(store_image));
-      if (outcome == LogFollower::Outcome::kReachedEnd) break;
-      if (++overrun_count_ > kMaxOverrunCount) {
-        return make_error(ErrorCode::kResourceExhausted,
-                          "cannot complete the backup: the server overwrote unread parts of the "
-                          "log {} times; use a faster backup disk or a larger --wal-size",
-                          kMaxOverrunCount);
-      }
-      log_warning("the server overwrote an unread part of the log; comparing the volumes again");
-      PAGEPOOL_TRY(invalidate_passes());
-    }
+    const auto apply_record = [&](const VolumeRecord& record, Lsn lsn) {
+      catalog_->apply_record(record, lsn);
+      return writer_.discard_pages(record);
+    };
+    PAGEPOOL_ASSIGN(const LogFollower::Outcome outcome,
+                    follower_.read_batches({store_image, apply_record}));
     next_poll_time_ = get_time() + kLogPollInterval;
+    is_overrun_ = outcome == LogFollower::Outcome::kOverrun;
+    if (!is_overrun_) return {};
+    if (++overrun_count_ > kMaxOverrunCount) {
+      return make_error(ErrorCode::kResourceExhausted,
+                        "cannot complete the backup: the server overwrote unread parts of the "
+                        "log {} times; use a faster backup disk or a larger --wal-size",
+                        kMaxOverrunCount);
+    }
+    log_warning("the server overwrote an unread part of the log; comparing the volumes again");
     return {};
   }
 
@@ -132,7 +97,7 @@ class Backup {
     while (true) {
       if (get_time() >= next_poll_time_) PAGEPOOL_TRY(follow_log());
       const TimePoint now = get_time();
-      if (now >= next_read_time_) break;
+      if (now >= next_read_time_ || is_overrun_) break;
       sleep_for(std::min(next_read_time_ - now, kLogPollInterval));
     }
     next_read_time_ = get_time();
@@ -156,30 +121,27 @@ class Backup {
   }
 
   // Returns early after an overrun, which invalidates the tail that the passes use.
-  Status copy_volumes(std::span<const CatalogEntry> volumes) {
+  Status copy_volumes() {
     const Lsn tail_lsn = follower_.get_manifest().tail_lsn;
-    const std::uint32_t overrun_count = overrun_count_;
+    const std::vector<CatalogEntry> volumes = catalog_->list_stored_volumes();
     const std::uint64_t total_bytes = summarize_volumes(volumes, 0).page_count * page_size_bytes_;
     std::uint64_t completed_bytes = 0;
-    if (!volumes.empty()) PAGEPOOL_TRY(load_runs());
+    PAGEPOOL_TRY(load_runs());
     for (const CatalogEntry& volume : volumes) {
-      writer_.discard_truncated_pages(volume, tail_lsn);
-      for (std::uint64_t first_page = 0; first_page < volume.page_count;
-           first_page += kPagesPerChunk) {
-        const std::uint64_t page_count =
-            std::min<std::uint64_t>(kPagesPerChunk, volume.page_count - first_page);
-        const Result<std::uint64_t> read_bytes =
-            copy_chunk(volume, first_page, page_count, tail_lsn);
-        if (!read_bytes) {
-          PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
-          if (has_same_pages(catalog, volume)) return Failure(read_bytes.error());
-          break;  // The volume was truncated or deleted, so is_copied() disregards this pass.
+      const auto count_pages = [&] { return catalog_->count_stored_pages(volume.id); };
+      for (PageKey key{volume.id, 0}; key.page_number < count_pages() && !is_overrun_;) {
+        const std::uint32_t page_count = std::min(kPagesPerChunk, count_pages() - key.page_number);
+        const Result<std::uint64_t> read_bytes = copy_chunk(key, page_count, tail_lsn);
+        if (!read_bytes) {  // The files shrink only after the log has the record that explains it.
+          PAGEPOOL_TRY(follow_log());
+          if (is_overrun_ || count_pages() < key.page_number + page_count) continue;
+          return Failure(read_bytes.error());
         }
-        observer_.report_progress(completed_bytes += page_count * page_size_bytes_, total_bytes);
+        key.page_number += page_count;
+        completed_bytes += std::uint64_t{page_count} * page_size_bytes_;
+        observer_.report_progress(completed_bytes, total_bytes);
         PAGEPOOL_TRY(wait_for_next_read(*read_bytes));
-        if (overrun_count_ != overrun_count) return {};
       }
-      copied_sequences_[volume.id] = volume.truncation_sequence;
     }
     return {};
   }
@@ -201,11 +163,9 @@ class Backup {
   }
 
   // Copies the versions below `tail_lsn` that the backup lacks. Returns the number of bytes read.
-  Result<std::uint64_t> copy_chunk(const CatalogEntry& volume, std::uint32_t first_page_number,
-                                   std::uint32_t page_count, Lsn tail_lsn) {
-    const PageKey first_key{volume.id, first_page_number};
+  Result<std::uint64_t> copy_chunk(PageKey first_key, std::uint32_t page_count, Lsn tail_lsn) {
     PAGEPOOL_ASSIGN(std::vector<PageVersion> versions, read_versions(first_key, page_count));
-    runs_.apply_versions(volume, first_page_number, versions);
+    runs_.apply_versions(*catalog_, first_key, versions);
     std::vector<VersionedPage> pages;
     for (PageKey key = first_key; const PageVersion& version : versions) {
       const Lsn copied_lsn = writer_.get_version(key).lsn;
@@ -263,13 +223,24 @@ class Backup {
     return bytes.size();
   }
 
-  Result<VolumeSummary> commit_backup(const Catalog& catalog) {
+  Result<VolumeSummary> commit_backup() {
     const Manifest& manifest = follower_.get_manifest();
+    if (manifest.instance.logs_volume_operations == 0) {
+      PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
+      if (!catalog.has_same_entries(*catalog_)) {
+        return make_error(
+            ErrorCode::kUnavailable,
+            "a volume of '{}' changed during the backup, and its server is of a release "
+            "that does not log volume operations; restart the server, or repeat the backup",
+            source_.data_directory);
+      }
+    }
     const auto age =
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
     BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool, age.count()};
     record.instance.log_directory = {};
-    return writer_.commit_backup(catalog, record, observer_);
+    record.instance.logs_volume_operations = 0;
+    return writer_.commit_backup(*catalog_, record, observer_);
   }
 
   const BackupOptions& options_;
@@ -282,8 +253,8 @@ class Backup {
   const AlignedBuffer image_buffer_;
   StoredRuns runs_;
   IoPipeline pipeline_;
-  // The truncation sequence of each volume during its last complete pass since the last overrun.
-  std::map<VolumeId, std::int64_t> copied_sequences_;
+  std::optional<Catalog> catalog_;
+  bool is_overrun_ = false;
   std::uint32_t overrun_count_ = 0;
   TimePoint next_poll_time_;
   TimePoint next_read_time_ = get_time();

@@ -57,10 +57,11 @@ Status BackupWriter::set_version(PageKey key, PageVersion version, bool is_intac
   return versions_.set_version(key, version);
 }
 
-void BackupWriter::discard_truncated_pages(const CatalogEntry& volume, Lsn lsn) {
-  for (PageVersion& version : versions_.get_versions_past_end(volume)) {
-    if (version.lsn < lsn) version = {};
-  }
+Status BackupWriter::discard_pages(const VolumeRecord& record) {
+  versions_.truncate_volume(record.id, record.count_retained_pages());
+  if (record.is_live() || created_volumes_.erase(record.id) == 0) return {};
+  open_files_.erase(record.id);
+  return remove_file(paths_.get_pages_path(record.id));
 }
 
 Status BackupWriter::finish_volume(const CatalogEntry& volume, VolumeSummary& summary,

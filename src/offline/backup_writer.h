@@ -23,8 +23,8 @@ class BackupWriter {
   // Writes consecutive pages. Call set_version() for each.
   Status write_pages(PageKey first_key, std::span<const std::byte> bytes);
   Status set_version(PageKey key, PageVersion version, bool is_intact);
-  // Forgets the versions below `lsn` of the pages past the end of `volume`.
-  void discard_truncated_pages(const CatalogEntry& volume, Lsn lsn);
+  // Forgets the pages that the operation of `record` does not retain.
+  Status discard_pages(const VolumeRecord& record);
 
   // Keeps the pages that exist in `catalog`, and makes the backup complete and durable.
   Result<VolumeSummary> commit_backup(const Catalog& catalog, const BackupRecord& record,

@@ -11,7 +11,9 @@ namespace pagepool {
 
 Status check_volumes_are_unlocked(const DataPaths& paths, std::span<const CatalogEntry> volumes) {
   for (const CatalogEntry& volume : volumes) {
-    PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_pages_path(volume.id), O_RDONLY));
+    Result<File> opened = File::open_path(paths.get_pages_path(volume.id), O_RDONLY);
+    if (!opened && opened.error().code == ErrorCode::kNotFound) continue;  // Only the log has it.
+    PAGEPOOL_ASSIGN(const File file, std::move(opened));
     struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};  // The whole file.
     if (::fcntl(file.get_descriptor(), F_OFD_GETLK, &lock) != 0) {
       return make_system_error(errno, "cannot test the locks of '{}'", file.get_path());

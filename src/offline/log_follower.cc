@@ -28,11 +28,11 @@ Result<LogFollower> LogFollower::create(const DataPaths& paths, const Manifest& 
   return follower;
 }
 
-Result<LogFollower::Outcome> LogFollower::read_batches(const ImageVisitor& visit_image) {
+Result<LogFollower::Outcome> LogFollower::read_batches(const Visitor& visitor) {
   for (std::uint64_t block_count = kMinWindowBlockCount;;
        block_count = std::min(2 * block_count, kMaxWindowBlockCount)) {
     PAGEPOOL_ASSIGN(auto window, read_window(block_count));
-    PAGEPOOL_ASSIGN(const bool is_exhausted, visit_window(window, /*durable_lsn=*/0, visit_image));
+    PAGEPOOL_ASSIGN(const bool is_exhausted, visit_window(window, /*durable_lsn=*/0, visitor));
     if (is_exhausted) continue;
 
     // The batch was written before the read if the tail had passed it by then, and it cannot have
@@ -47,7 +47,7 @@ Result<LogFollower::Outcome> LogFollower::read_batches(const ImageVisitor& visit
     if (next_lsn_ < manifest_.tail_lsn) continue;
     if (next_lsn_ >= durable_lsn_) return Outcome::kReachedEnd;
     const Lsn corrupt_lsn = next_lsn_;
-    PAGEPOOL_TRY(visit_window(window, durable_lsn_, visit_image));
+    PAGEPOOL_TRY(visit_window(window, durable_lsn_, visitor));
     if (next_lsn_ == corrupt_lsn) {
       return make_error(ErrorCode::kCorruption,
                         "the batch header at lsn={} in '{}' is corrupt; run 'pagepool checkpoint' "
@@ -77,18 +77,20 @@ Result<std::span<const std::byte>> LogFollower::read_window(std::uint64_t block_
 }
 
 Result<bool> LogFollower::visit_window(std::span<const std::byte>& window, Lsn durable_lsn,
-                                       const ImageVisitor& visit_image) {
+                                       const Visitor& visitor) {
   while (const std::optional<DecodedBatch> batch = decode_next_header(window)) {
     const BatchHeader& header = batch->header;
     if (count_blocks(header) * kBlockSizeBytes > window.size()) return true;
     const bool is_intact = ring_.has_intact_images(header, window);
     if (!is_intact && header.lsn >= durable_lsn) return false;
+    if (header.volume_record)
+      PAGEPOOL_TRY(visitor.visit_volume_record(*header.volume_record, header.lsn));
     for (std::size_t index = 0; index < header.pages.size(); ++index) {
       const auto& [key, checksum] = header.pages[index];
       const auto image = ring_.get_image(header, index, window);
       const Lsn lsn = get_image_lsn(header, index, ring_.instance.page_size_bytes);
-      PAGEPOOL_TRY(
-          visit_image(key, {lsn, checksum}, image, is_intact || compute_crc32c(image) == checksum));
+      PAGEPOOL_TRY(visitor.visit_image(key, {lsn, checksum}, image,
+                                       is_intact || compute_crc32c(image) == checksum));
     }
     window =
         window.subspan(std::min((header.next_lsn - header.lsn) * kBlockSizeBytes, window.size()));

@@ -16,6 +16,10 @@ class LogFollower {
   // Receives every image of a batch. `is_intact` is false for a corrupt image of a durable batch.
   using ImageVisitor = std::function<Status(PageKey key, PageVersion version,
                                             std::span<const std::byte> image, bool is_intact)>;
+  struct Visitor {
+    ImageVisitor visit_image;
+    std::function<Status(const VolumeRecord& record, Lsn lsn)> visit_volume_record;
+  };
 
   enum class Outcome : std::uint8_t {
     kReachedEnd,  // Every batch that was published before the call has been visited.
@@ -26,7 +30,7 @@ class LogFollower {
   static Result<LogFollower> create(const DataPaths& paths, const Manifest& manifest);
 
   // Fails if the instance has been started since create().
-  Result<Outcome> read_batches(const ImageVisitor& visit_image);
+  Result<Outcome> read_batches(const Visitor& visitor);
 
   // Searches past the current position for proof that the next batch is durable. read_batches()
   // then treats damage to that batch as corruption, and not as the end of the log.
@@ -41,7 +45,7 @@ class LogFollower {
   // Removes the visited batches from `window`, and returns false if the next one is invalid rather
   // than beyond it. Batches below `durable_lsn` are visited even if their images are corrupt.
   Result<bool> visit_window(std::span<const std::byte>& window, Lsn durable_lsn,
-                            const ImageVisitor& visit_image);
+                            const Visitor& visitor);
   [[nodiscard]] std::optional<DecodedBatch> decode_next_header(
       std::span<const std::byte> window) const;
   [[nodiscard]] std::uint64_t count_blocks(const BatchHeader& header) const;

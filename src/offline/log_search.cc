@@ -86,7 +86,9 @@ LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
 
   for (const DecodedBatch& batch : select_batches(ring, std::move(candidates), durable_lsn)) {
     const BatchHeader& header = batch.header;
+    log.has_format_1_batches |= header.format_version == kFormatVersion;
     if (header.lsn < first_lsn) continue;
+    if (header.volume_record) log.volume_records.emplace(header.lsn, *header.volume_record);
     if (header.lsn > log.end_lsn) log.gaps.push_back({log.end_lsn, header.lsn});
     log.end_lsn = header.next_lsn;
     for (std::size_t index = 0; index < header.pages.size(); ++index) {

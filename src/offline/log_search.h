@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct LogRemainder {
   std::vector<LsnRange> gaps;         // Acknowledged batches that are overwritten or unreadable.
   Lsn end_lsn = 0;                    // Of the last batch or gap.
   Lsn highest_next_lsn = 0;           // Of any header in the file, or 0 if it has none.
+  std::map<Lsn, VolumeRecord> volume_records;
+  // Whether a part was written by a release that did not log volume operations.
+  bool has_format_1_batches = false;
 };
 
 // Reads the whole ring, so unlike scan_log() it needs no tail and no epoch, continues after a gap

@@ -1,6 +1,7 @@
 #include "offline/offline_reader.h"
 
 #include "base/log.h"
+#include "offline/volume_replay.h"
 #include "recovery/version_recovery.h"
 #include "storage/backup_record.h"
 
@@ -51,10 +52,17 @@ Result<OfflineReader> OfflineReader::open_backup(const std::string& backup_direc
 }
 
 Status OfflineReader::apply_log(const std::string& log_directory, const InstanceRecord& instance,
-                                const LogRemainder& log) {
+                                const LogRemainder& log, bool is_complete,
+                                const VolumeObserver& observer) {
   paths_.log_directory = log_directory;
   PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, {instance, summary_.lsn}));
-  for (const auto& [key, version] : log.images) PAGEPOOL_TRY(versions_.set_version(key, version));
+  roll_catalog_forward(catalog_, log, is_complete, observer);
+  for (const CatalogEntry& entry : catalog_.list_replayed_entries())
+    versions_.truncate_volume(entry.id, catalog_.count_stored_pages(entry.id));
+  for (const auto& [key, version] : log.images) {
+    if (catalog_.contains_image(key, version.lsn))
+      PAGEPOOL_TRY(versions_.set_version(key, version));
+  }
   summary_.lsn = log.end_lsn;
   return {};
 }
@@ -79,9 +87,14 @@ Status OfflineReader::read_volume(const CatalogEntry& volume, const ChunkVisitor
                               summary_.page_count * page_size_bytes_);
     return visit_chunk(chunk);
   };
-  return catalog_.find_volume(volume.id) != nullptr
-             ? reader_.read_volume(volume.id, versions, report_chunk)
-             : reader_.read_logged_pages(versions, report_chunk);
+  return read_pages(volume.id, versions, report_chunk, 0);
+}
+
+Status OfflineReader::read_pages(VolumeId volume_id, std::span<const PageVersion> versions,
+                                 const ChunkVisitor& visit_chunk, std::uint64_t first_page_number) {
+  return catalog_.count_stored_pages(volume_id) != 0
+             ? reader_.read_volume(volume_id, versions, visit_chunk, first_page_number)
+             : reader_.read_logged_pages(versions, visit_chunk, first_page_number);
 }
 
 Status OfflineReader::read_bytes(const CatalogEntry& volume, std::uint64_t offset_bytes,
@@ -99,9 +112,9 @@ Status OfflineReader::read_bytes(const CatalogEntry& volume, std::uint64_t offse
                       &pages[(chunk.first_page_number - first_page) * page_size_bytes_]);
     return {};
   };
-  PAGEPOOL_TRY(reader_.read_volume(volume.id,
-                                   get_versions(volume).subspan(first_page, end_page - first_page),
-                                   copy_chunk, first_page));
+  PAGEPOOL_TRY(read_pages(volume.id,
+                          get_versions(volume).subspan(first_page, end_page - first_page),
+                          copy_chunk, first_page));
   std::ranges::copy(std::span(pages).subspan(offset_bytes % page_size_bytes_, destination.size()),
                     destination.begin());
   return {};

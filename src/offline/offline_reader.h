@@ -21,10 +21,10 @@ class OfflineReader {
   static Result<OfflineReader> open(const DataPaths& paths);
   static Result<OfflineReader> open_backup(const std::string& backup_directory);
 
-  // Adds the images of `log`, whose file `log_directory` and `instance` describe, to a backup.
-  // The other methods then also accept volumes that are larger than in the catalog, or not in it.
+  // Applies `log`, whose file `log_directory` and `instance` describe, to a backup, and reports the
+  // volume operations that it had to infer. Without `is_complete`, the log may lack any operation.
   Status apply_log(const std::string& log_directory, const InstanceRecord& instance,
-                   const LogRemainder& log);
+                   const LogRemainder& log, bool is_complete, const VolumeObserver& observer);
 
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   [[nodiscard]] std::uint64_t get_page_size() const { return page_size_bytes_; }
@@ -44,6 +44,8 @@ class OfflineReader {
  private:
   explicit OfflineReader(Catalog catalog) : catalog_(std::move(catalog)) {}
   static Result<OfflineReader> create(const DataPaths& paths, const Manifest& manifest);
+  Status read_pages(VolumeId volume_id, std::span<const PageVersion> versions,
+                    const ChunkVisitor& visit_chunk, std::uint64_t first_page_number);
 
   LockedDirectory directory_;
   DataPaths paths_;

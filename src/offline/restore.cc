@@ -40,10 +40,8 @@ Result<Manifest> make_manifest(const RestoreOptions& options, const BackupRecord
   return manifest;
 }
 
-// Returns the catalog entries of the restored instance.
-Result<std::vector<CatalogEntry>> roll_forward(const RestoreOptions& options,
-                                               const SurvivingLog& log, OfflineReader& reader,
-                                               const VolumeObserver& observer) {
+Status roll_forward(const RestoreOptions& options, const SurvivingLog& log, OfflineReader& reader,
+                    const VolumeObserver& observer) {
   if (!log.missing_ranges.empty() && !options.allow_stale_pages) {
     return make_error(
         ErrorCode::kCorruption,
@@ -60,8 +58,9 @@ Result<std::vector<CatalogEntry>> roll_forward(const RestoreOptions& options,
     observer.report_note(fmt::format(
         "missing: the writes {}; their pages are stale unless they were written later", range));
   }
-  PAGEPOOL_TRY(reader.apply_log(options.paths.log_directory, log.ring.instance, log.remainder));
-  return infer_catalog_entries(reader.get_catalog(), log.remainder.images, observer);
+  const bool is_complete = log.missing_ranges.empty() && !log.remainder.has_format_1_batches;
+  return reader.apply_log(options.paths.log_directory, log.ring.instance, log.remainder,
+                          is_complete, observer);
 }
 
 Status restore_volume(const RestoreOptions& options, OfflineReader& reader,
@@ -101,13 +100,9 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& options,
   }
   PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness));
   PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness, log));
-  const std::span<const CatalogEntry> backup_entries = reader.get_catalog().get_entries();
-  std::vector<CatalogEntry> entries(backup_entries.begin(), backup_entries.end());
-  if (log) {
-    PAGEPOOL_ASSIGN(entries, roll_forward(options, *log, reader, observer));
-  }
-  std::vector<CatalogEntry> volumes;
-  std::ranges::copy_if(entries, std::back_inserter(volumes), &CatalogEntry::is_live);
+  if (log) PAGEPOOL_TRY(roll_forward(options, *log, reader, observer));
+  const std::span<const CatalogEntry> entries = reader.get_catalog().get_entries();
+  const std::vector<CatalogEntry> volumes = reader.get_catalog().list_volumes();
   reader.begin_pass(volumes, observer);
   const auto restore_volumes = [&]() -> Status {
     for (const CatalogEntry& volume : volumes)

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -24,11 +23,5 @@ struct SurvivingLog {
 Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
                                                        const BackupRecord& backup,
                                                        const WitnessRecord& witness);
-
-// Volume operations are not logged. Returns the entries of `catalog` after the operations that the
-// later `images` prove, and reports each of those and what remains unknown.
-[[nodiscard]] std::vector<CatalogEntry> infer_catalog_entries(const Catalog& catalog,
-                                                              std::span<const VersionedPage> images,
-                                                              const VolumeObserver& observer);
 
 }  // namespace pagepool

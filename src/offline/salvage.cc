@@ -14,6 +14,7 @@
 #include "offline/client_exclusion.h"
 #include "offline/counter_bound.h"
 #include "offline/log_search.h"
+#include "offline/volume_replay.h"
 #include "recovery/directory_copy.h"
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
@@ -41,9 +42,9 @@ class VolumeSalvage {
   Result<Lsn> load_records() {
     PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, manifest_));
     PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
-    PAGEPOOL_ASSIGN(
-        const auto logged_pages,
-        load_checksum_files(paths_, volumes_, manifest_.tail_lsn, stored_versions_, pipeline));
+    PAGEPOOL_ASSIGN(const auto logged_pages,
+                    load_checksum_files(paths_, catalog_.list_stored_volumes(), manifest_.tail_lsn,
+                                        stored_versions_, pipeline));
     PAGEPOOL_TRY(reader_.get_runs().apply_versions(catalog_, stored_versions_));
     Lsn durable_lsn = 0;
     for (const auto& [key, version] : logged_pages) {
@@ -61,6 +62,7 @@ class VolumeSalvage {
         summarize_volumes(volumes_, log.gaps.empty() ? log.end_lsn : log.gaps.front().first_lsn);
     std::uint64_t completed_page_count = 0;
     for (const CatalogEntry& volume : volumes_) {
+      if (catalog_.count_stored_pages(volume.id) == 0) continue;
       const std::span<PageVersion> versions = stored_versions_.get_versions(volume);
       PAGEPOOL_TRY(reader_.read_volume(volume.id, versions, [&](const PageChunk& chunk) {
         for (const std::uint32_t page_number : chunk.damaged_page_numbers)
@@ -72,8 +74,7 @@ class VolumeSalvage {
       }));
     }
     for (const auto& [key, version] : log.images) {
-      const CatalogEntry* volume = catalog_.find_volume(key.volume_id);
-      if (volume == nullptr || !volume->contains_image(key, version.lsn)) continue;
+      if (!catalog_.contains_image(key, version.lsn)) continue;
       if (version.lsn >= get_recorded_lsn(key) ||
           stored_versions_.get_version(key).lsn == kDamagedLsn) {
         PAGEPOOL_TRY(logged_versions_.set_version(key, version));
@@ -158,17 +159,15 @@ class VolumeSalvage {
   std::map<PageKey, Lsn> recorded_lsns_;
 };
 
-Status try_recovery(const DataPaths& paths, const Catalog& catalog) {
+Status try_recovery(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
-  PrivateVersionTable versions;
-  PAGEPOOL_ASSIGN(const auto runs, StoredRuns::load(instance.paths, instance.manifest));
-  PAGEPOOL_TRY(recover_versions(instance.paths, instance.manifest, catalog, runs, versions));
+  PAGEPOOL_TRY(recover_catalog(instance.paths, instance.manifest));
   return {};
 }
 
 // Fails unless recovery fails, and for a reason that a new log removes.
-Status check_salvage_is_needed(const DataPaths& paths, const Catalog& catalog) {
-  const Status recovery = try_recovery(paths, catalog);
+Status check_salvage_is_needed(const DataPaths& paths) {
+  const Status recovery = try_recovery(paths);
   if (recovery) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' needs no salvage: its log is usable; start the server",
@@ -206,6 +205,15 @@ Result<std::string> find_old_log(const DataPaths& paths, const InstanceRecord& r
   return "";
 }
 
+Result<Catalog> replay_catalog(const SalvageOptions& options, const InstanceRecord& record,
+                               const LogRemainder& log, const VolumeObserver& observer) {
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(options.paths, record.instance_id));
+  PAGEPOOL_TRY(infer_deletions(catalog, options.paths, log, options.allow_damaged_pages, observer));
+  replay_volume_records(catalog, log, observer);
+  PAGEPOOL_TRY(check_volume_files_exist(options.paths, catalog));
+  return catalog;
+}
+
 void report_missing_writes(const LogRemainder& log, const VolumeObserver& observer) {
   for (const LsnRange& gap : log.gaps) {
     observer.report_note(
@@ -229,7 +237,6 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   const InstanceRecord& record = manifest.instance;
   if (options.log_size_bytes)
     PAGEPOOL_TRY(validate_log_size(*options.log_size_bytes, record.page_size_bytes));
-  PAGEPOOL_ASSIGN(const Catalog catalog, Catalog::open_read_only(paths, record.instance_id));
   PAGEPOOL_ASSIGN(const WitnessRecord witness,
                   read_own_witness(paths.witness_path, record.instance_id));
   if (witness.epoch > record.start_epoch) {
@@ -238,7 +245,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
                       "(epoch={}); attach the current disk, or run 'pagepool restore'",
                       paths.data_directory, record.start_epoch, paths.witness_path, witness.epoch);
   }
-  PAGEPOOL_TRY(check_salvage_is_needed(paths, catalog));
+  PAGEPOOL_TRY(check_salvage_is_needed(paths));
   if (paths.log_directory.empty())
     paths.log_directory = get_log_directory(paths.data_directory, record);
 
@@ -248,11 +255,18 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   if (!instance.paths.log_directory.empty()) {
     PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(instance.paths.get_log_path()));
   }
+  // The log's volume records tell which checksum records are valid, and those can prove that the
+  // log is longer.
+  LogRemainder log;
+  for (Lsn durable_lsn = std::max(witness.durable_lsn, record.epoch_start_lsn);
+       durable_lsn > log.end_lsn;) {
+    log = search_log(ring, manifest.tail_lsn, durable_lsn);
+    PAGEPOOL_ASSIGN(const Catalog catalog, replay_catalog(options, record, log, {}));
+    PAGEPOOL_ASSIGN(durable_lsn, VolumeSalvage(instance, catalog, {}).load_records());
+  }
+  PAGEPOOL_ASSIGN(const Catalog catalog, replay_catalog(options, record, log, observer));
   VolumeSalvage salvage(instance, catalog, observer);
-  PAGEPOOL_ASSIGN(const Lsn recorded_lsn, salvage.load_records());
-  const LogRemainder log =
-      search_log(ring, manifest.tail_lsn,
-                 std::max({recorded_lsn, witness.durable_lsn, record.epoch_start_lsn}));
+  PAGEPOOL_TRY(salvage.load_records());
   PAGEPOOL_ASSIGN(VolumeSummary summary, salvage.verify_volumes(log));
   report_missing_writes(log, observer);
   if (options.is_dry_run) return summary;
@@ -277,6 +291,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   if (File::open_path(paths.get_log_path(), O_PATH)) {
     PAGEPOOL_TRY(retain_log_file(paths.get_log_path(), record.start_epoch, observer));
   }
+  PAGEPOOL_TRY(VolumeStore::open(paths, catalog));
   summary.damaged_page_count = 0;
   for (const CatalogEntry& volume : catalog.list_volumes()) {
     PAGEPOOL_ASSIGN(

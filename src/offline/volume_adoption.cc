@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "offline/sqlite_adoption.h"
 #include "recovery/instance_directory.h"
+#include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
 #include "storage/instance_files.h"
 #include "storage/volume_reader.h"
@@ -123,8 +124,8 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
   PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(options.paths));
   const DataPaths& paths = instance.paths;
   const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;
-  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, page_size_bytes));
-  PAGEPOOL_TRY(store.remove_orphan_files());
+  PAGEPOOL_ASSIGN(const Catalog catalog, recover_catalog(paths, instance.manifest));
+  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, catalog));
 
   if (const CatalogEntry* existing = store.get_catalog().find_volume(options.volume_name)) {
     const std::string pages_path = paths.get_pages_path(existing->id);

@@ -12,6 +12,11 @@ void LogIndex::add_batch(Lsn lsn, Lsn next_lsn) {
   }
 }
 
+void LogIndex::add_volume_record(const VolumeRecord& record, Lsn lsn) {
+  if (record.is_live() && record.frees_space())
+    get_element(lsn).store_release({get_volume_index(record.id) + 1, record.page_count});
+}
+
 void LogIndex::add_page(PageKey key, Lsn lsn) {
   if (get_key(lsn) == key) return;
   get_element(lsn).store_release(key);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "layout/shared_state.h"
 
@@ -15,6 +16,9 @@ class LogIndex {
   // Resets the elements of the batch at [lsn, next_lsn). Call it before add_page() for its pages.
   void add_batch(Lsn lsn, Lsn next_lsn);
 
+  // Call it after add_batch() for the batch at `lsn`, which has `record`.
+  void add_volume_record(const VolumeRecord& record, Lsn lsn);
+
   // Records that the newest image of `key` is at `lsn`. It can be repeated after a kill.
   void add_page(PageKey key, Lsn lsn);
 
@@ -23,6 +27,17 @@ class LogIndex {
 
   // Returns the element for a position in [tail_lsn, published_lsn).
   [[nodiscard]] PageKey get_key(Lsn lsn) const { return get_element(lsn).load(); }
+  [[nodiscard]] static bool is_page_key(PageKey key) {
+    return key.volume_id != get_volume_index(key.volume_id);
+  }
+  [[nodiscard]] static bool is_batch_start(PageKey key) {
+    return key != PageKey{} && !is_page_key(key);
+  }
+  [[nodiscard]] std::optional<Truncation> find_truncation(Lsn lsn) const {
+    const PageKey key = get_key(lsn);
+    if (key.volume_id == 0 || is_page_key(key)) return std::nullopt;
+    return Truncation{lsn, key.volume_id - 1, key.page_number};
+  }
   [[nodiscard]] bool is_superseded(Lsn lsn) const {
     const std::uint64_t index = lsn % shared_.log_index.size();
     return (shared_.superseded_images[index / 64].load() >> index % 64 & 1) != 0;
@@ -33,7 +48,7 @@ class LogIndex {
 
  private:
   [[nodiscard]] bool is_newest_image(Lsn lsn) const {
-    return get_key(lsn).volume_id != 0 && !is_superseded(lsn);
+    return is_page_key(get_key(lsn)) && !is_superseded(lsn);
   }
   void toggle_superseded(Lsn lsn) {
     const std::uint64_t index = lsn % shared_.log_index.size();

@@ -100,6 +100,23 @@ std::vector<VolumeInfo> VolumeTable::list_volumes(std::uint32_t first_index,
   return volumes;
 }
 
+VolumeRecord VolumeTable::load_record(std::uint32_t index) const {
+  const VolumeSlot& slot = shared_.volumes[index];
+  const VolumeInfo volume = read_slot(index).volume;
+  return {slot.last_id.load(),     volume.id != 0 ? VolumeState::kLive : VolumeState::kFree,
+          volume.page_count,       slot.sequence.load(),
+          VolumeName(volume.name), volume.page_count};
+}
+
+void VolumeTable::publish_record(const VolumeRecord& record) {
+  const std::uint32_t index = get_volume_index(record.id);
+  shared_.header->used_volume_count.store_maximum(index + 1);
+  shared_.volumes[index].last_id.store(record.id);
+  shared_.volumes[index].sequence.store(record.sequence);
+  if (!record.is_live()) return remove_volume(record.id);
+  publish_volume({record.id, record.page_count, std::string(record.name.get_text())});
+}
+
 void VolumeTable::publish_volume(const VolumeInfo& volume) {
   const std::uint32_t index = get_volume_index(volume.id);
   shared_.header->used_volume_count.store_maximum(index + 1);

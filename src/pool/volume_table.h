@@ -43,7 +43,11 @@ class VolumeTable {
   [[nodiscard]] std::vector<VolumeInfo> list_volumes(std::uint32_t first_index = 0,
                                                      std::uint32_t end_index = UINT32_MAX) const;
 
-  // For recovery and the checkpointer. Both can be repeated after a kill.
+  // Returns the state of the last volume with `index`. It is inconsistent during publish_record().
+  [[nodiscard]] VolumeRecord load_record(std::uint32_t index) const;
+
+  // For recovery and the wal_writer. All can be repeated after a kill.
+  void publish_record(const VolumeRecord& record);
   void publish_volume(const VolumeInfo& volume);
   void remove_volume(VolumeId volume_id);
 

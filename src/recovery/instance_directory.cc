@@ -104,7 +104,7 @@ Status set_log_directory(const DataPaths& paths, InstanceRecord& record) {
   return {};
 }
 
-Status remove_volume_files(const DataPaths& paths) {
+Status remove_all_volume_files(const DataPaths& paths) {
   const std::string prefix = paths.get_volume_directory() + "/";
   PAGEPOOL_ASSIGN(const auto names, list_directory(paths.get_volume_directory()));
   for (const std::string& name : names) PAGEPOOL_TRY(remove_file(prefix + name));
@@ -209,7 +209,7 @@ Status create_instance(DataPaths paths, Manifest manifest,
   PAGEPOOL_TRY(sync_directory(paths.data_directory));
 
   PAGEPOOL_TRY(create_directory(paths.get_volume_directory()));
-  PAGEPOOL_TRY(remove_volume_files(paths));
+  PAGEPOOL_TRY(remove_all_volume_files(paths));
   PAGEPOOL_TRY(stage_log(paths, manifest.instance, existing_log));
   PAGEPOOL_TRY(Catalog::create_files(paths, manifest.instance.instance_id, catalog_entries));
   PAGEPOOL_TRY(create_volume_files());

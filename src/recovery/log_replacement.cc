@@ -29,12 +29,12 @@ Status checkpoint_volume(const DataPaths& paths, VolumeReader& reader, VolumeId 
 // Returns the end of the log.
 Result<Lsn> checkpoint_log(const StoppedInstance& instance) {
   const auto& [paths, manifest] = instance;
-  PAGEPOOL_ASSIGN(const auto catalog,
-                  Catalog::open_read_only(paths, manifest.instance.instance_id));
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, manifest.instance.instance_id));
   PrivateVersionTable table;
   PAGEPOOL_ASSIGN(VolumeReader reader, VolumeReader::create(paths, manifest));
   PAGEPOOL_ASSIGN(const LogScan log,
                   recover_versions(paths, manifest, catalog, reader.get_runs(), table));
+  PAGEPOOL_TRY(VolumeStore::open(paths, catalog));
   for (const CatalogEntry& volume : catalog.list_volumes()) {
     PAGEPOOL_TRY(checkpoint_volume(paths, reader, volume.id, table.get_versions(volume)));
   }

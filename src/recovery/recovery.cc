@@ -25,18 +25,26 @@ namespace {
 constexpr std::uint32_t kDefaultPageSizeBytes = 8 * kKiB;
 constexpr std::uint64_t kDefaultLogSizeBytes = kGiB;
 
+Status check_volume_capacity(const SharedState& shared, VolumeId volume_id) {
+  if (get_volume_index(volume_id) < shared.volumes.size()) return {};
+  return make_error(ErrorCode::kResourceExhausted, "volume_id={} exceeds volume_capacity={}",
+                    volume_id, shared.volumes.size());
+}
+
 class SharedVersionTable final : public VersionTable {
  public:
-  explicit SharedVersionTable(const SharedState& shared) : page_table_(shared) {}
+  explicit SharedVersionTable(const SharedState& shared) : shared_(shared), page_table_(shared) {}
 
   [[nodiscard]] PageVersion get_version(PageKey key) const override {
     return page_table_.load_version(key);
   }
   Status set_version(PageKey key, PageVersion version) override {
+    PAGEPOOL_TRY(check_volume_capacity(shared_, key.volume_id));
     return page_table_.restore_version(key, version);
   }
 
  private:
+  const SharedState& shared_;
   PageTable page_table_;
 };
 
@@ -92,10 +100,13 @@ Status create_empty_instance(const InstanceOptions& options) {
   return create_instance(options.paths, manifest, {}, [] { return Status(); });
 }
 
-Status prepare_volumes(const DataPaths& paths, std::uint32_t page_size_bytes,
-                       const std::vector<InitialVolume>& volumes) {
-  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, page_size_bytes));
-  PAGEPOOL_TRY(store.remove_orphan_files());
+Status repair_catalog(const DataPaths& paths, const InstanceId& instance_id) {
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open(paths, instance_id));
+  return catalog.repair_copies();
+}
+
+Status create_initial_volumes(VolumeStore& store, std::uint32_t page_size_bytes,
+                              const std::vector<InitialVolume>& volumes) {
   for (const auto& [name, size_bytes] : volumes) {
     if (store.get_catalog().find_volume(name) != nullptr) continue;
     PAGEPOOL_ASSIGN(const VolumeId volume_id, store.choose_volume_id());
@@ -130,13 +141,10 @@ void publish_runs(const StoredRuns& runs, const SpareRecord& record, const Share
 
 Status publish_volumes(const Catalog& catalog, const SharedState& shared) {
   VolumeTable volume_table(shared);
-  for (const CatalogEntry& volume : catalog.list_volumes()) {
-    if (get_volume_index(volume.id) >= shared.volumes.size()) {
-      return make_error(ErrorCode::kResourceExhausted, "volume_id={} exceeds volume_capacity={}",
-                        volume.id, shared.volumes.size());
-    }
-    volume_table.publish_volume(
-        {volume.id, volume.page_count, std::string(volume.name.get_text())});
+  for (const CatalogEntry& entry : catalog.get_entries()) {
+    if (entry.id == 0) continue;
+    PAGEPOOL_TRY(check_volume_capacity(shared, entry.id));
+    volume_table.publish_record(entry.make_record());
   }
   return {};
 }
@@ -148,6 +156,7 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
   LogIndex log_index(shared);
   for (const auto& [header, checksum] : log.batches) {
     log_index.add_batch(header.lsn, header.next_lsn);
+    if (header.volume_record) log_index.add_volume_record(*header.volume_record, header.lsn);
     for (std::size_t index = 0; index < header.pages.size(); ++index) {
       const PageKey key = header.pages[index].key;
       const Lsn lsn = get_image_lsn(header, index, shared.get_config().page_size_bytes);
@@ -204,7 +213,8 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
   if (instance.manifest.needs_repair) {
     PAGEPOOL_TRY(write_manifest(instance.paths.get_manifest_path(), instance.manifest));
   }
-  PAGEPOOL_TRY(prepare_volumes(instance.paths, record.page_size_bytes, options.volumes));
+  // Both copies must be complete before they are pinned.
+  PAGEPOOL_TRY(repair_catalog(instance.paths, record.instance_id));
 
   const std::uint64_t block_count =
       options.log_size_bytes ? *options.log_size_bytes / kBlockSizeBytes : record.log_block_count;
@@ -217,27 +227,39 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
   PAGEPOOL_TRY(prepare_spare_files(instance));
   ++record.start_epoch;
   PAGEPOOL_ASSIGN(auto pins, pin_files(std::move(directory.pin), instance.paths));
-  return OpenInstance{
-      std::move(directory.lock), std::move(directory.writer_lock), instance.paths, record,
-      instance.manifest.pool,    instance.manifest.spare,          std::move(pins)};
+  return OpenInstance{std::move(directory.lock),
+                      std::move(directory.writer_lock),
+                      instance.paths,
+                      record,
+                      instance.manifest.pool,
+                      instance.manifest.spare,
+                      std::move(pins),
+                      options.volumes};
 }
 
 Status recover_instance(const OpenInstance& instance, const SharedState& shared) {
   const TimePoint start_time = get_time();
   const DataPaths& paths = instance.paths;
   PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
-  PAGEPOOL_ASSIGN(const auto catalog, Catalog::open_read_only(paths, instance.record.instance_id));
-  PAGEPOOL_TRY(publish_volumes(catalog, shared));
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, instance.record.instance_id));
   SharedVersionTable versions(shared);
   PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));
-  PAGEPOOL_ASSIGN(const LogScan log, recover_versions(paths, manifest, catalog, runs, versions,
-                                                      shared.get_config().io_backend));
+  Result<LogScan> recovered =
+      recover_versions(paths, manifest, catalog, runs, versions, shared.get_config().io_backend);
+  if (!recovered && recovered.error().code == ErrorCode::kNotFound)
+    PAGEPOOL_TRY(check_volume_files_exist(paths, catalog));  // Its message has the remedy.
+  PAGEPOOL_ASSIGN(const LogScan log, std::move(recovered));
+  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, catalog));
+  PAGEPOOL_TRY(
+      create_initial_volumes(store, instance.record.page_size_bytes, instance.initial_volumes));
+  PAGEPOOL_TRY(publish_volumes(store.get_catalog(), shared));
   publish_runs(runs, manifest.spare, shared);
   publish_log(log, manifest.tail_lsn, versions, shared);
 
   InstanceRecord record = instance.record;
   record.start_epoch = shared.get_config().start_epoch;
   record.epoch_start_lsn = log.end_lsn;
+  record.logs_volume_operations = 1;
   PAGEPOOL_CHECK(record.start_epoch == manifest.instance.start_epoch + 1,
                  "config.start_epoch={} must be OpenInstance::record.start_epoch={}",
                  record.start_epoch, instance.record.start_epoch);

@@ -50,14 +50,16 @@ struct OpenInstance {
   SpareRecord spare;
   // The data, log and volume directories, followed by list_required_files().
   std::vector<PinnedPath> pins;
+  std::vector<InitialVolume> initial_volumes;
 };
 
-// Locks and validates the data directory. Creates the instance and the volumes that `options` asks
-// for, and replaces the log if its size or directory changed. A crash at any point loses nothing.
+// Locks and validates the data directory. Creates the instance if `options` allows it, and replaces
+// the log if its size or directory changed. A crash at any point loses nothing.
 Result<OpenInstance> open_instance(const InstanceOptions& options);
 
-// Fills the volume table, page table, log index and LogState of the newly initialized `shared`, and
-// persists its start_epoch. Call it before any other process attaches.
+// Stores the log's volume operations and creates the initial volumes. Fills the volume table, page
+// table, log index and LogState of the newly initialized `shared`, and persists its start_epoch.
+// Call it before any other process attaches.
 Status recover_instance(const OpenInstance& instance, const SharedState& shared);
 
 }  // namespace pagepool

@@ -4,27 +4,23 @@
 
 #include "base/log.h"
 #include "storage/log_summary.h"
+#include "storage/private_version_table.h"
 #include "storage/witness.h"
 
 namespace pagepool {
 namespace {
 
-// Discards the first batch at or above log.durable_lsn that has a torn image, and its successors.
-Status discard_torn_tail(const LogRing& ring, LogScan& log) {
-  for (auto batch = log.batches.begin(); batch != log.batches.end(); ++batch) {
-    const BatchHeader& header = batch->header;
+// Returns the LSN of the first batch at or above log.durable_lsn that has a torn image, or the end.
+Result<Lsn> find_torn_tail(const LogRing& ring, const LogScan& log) {
+  for (const auto& [header, checksum] : log.batches) {
     if (header.lsn < log.durable_lsn || header.pages.empty()) continue;
     const AlignedBuffer blocks(
         get_batch_block_count(header.pages.size(), ring.instance.page_size_bytes) *
         kBlockSizeBytes);
     PAGEPOOL_TRY(ring.file->read_at(ring.get_offset_bytes(header.lsn), blocks.get_bytes()));
-    if (!ring.has_intact_images(header, blocks.get_bytes())) {
-      log.end_lsn = header.lsn;
-      log.batches.erase(batch, log.batches.end());
-      break;
-    }
+    if (!ring.has_intact_images(header, blocks.get_bytes())) return header.lsn;
   }
-  return {};
+  return log.end_lsn;
 }
 
 // Returns the LSN that the witness file records as durable, or 0.
@@ -48,10 +44,20 @@ Result<Lsn> check_witness(const DataPaths& paths, const InstanceRecord& instance
   return witness->durable_lsn;
 }
 
-Result<LogScan> recover_log(const DataPaths& paths, const Manifest& manifest, Lsn known_durable_lsn,
-                            IoPipeline& pipeline) {
-  LogRing ring{.instance = manifest.instance};
-  PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(paths.get_log_path()));
+Status check_log_is_complete(const DataPaths& paths, const LogRing& ring, const LogScan& log) {
+  if (log.end_lsn < log.durable_lsn) {
+    return make_error(ErrorCode::kCorruption,
+                      "the log '{}' is corrupt: it was durable up to lsn={}, but the batch header "
+                      "at lsn={} (offset {}) is lost, so any page could be stale; run 'pagepool "
+                      "salvage' or restore a backup",
+                      paths.get_log_path(), log.durable_lsn, log.end_lsn,
+                      ring.get_offset_bytes(log.end_lsn));
+  }
+  return {};
+}
+
+Result<LogScan> read_log(const DataPaths& paths, const Manifest& manifest, const LogRing& ring,
+                         IoPipeline& pipeline) {
   PAGEPOOL_ASSIGN(LogScan log, scan_log(ring, manifest.tail_lsn, pipeline,
                                         get_log_summary_path(paths.data_directory)));
   PAGEPOOL_ASSIGN(const Lsn witness_lsn, check_witness(paths, manifest.instance, log.end_lsn));
@@ -62,43 +68,63 @@ Result<LogScan> recover_log(const DataPaths& paths, const Manifest& manifest, Ls
                       paths.data_directory, manifest.instance.start_epoch, paths.get_log_path(),
                       log.epoch);
   }
-  log.durable_lsn = std::max(
-      {log.durable_lsn, known_durable_lsn, witness_lsn, manifest.instance.epoch_start_lsn});
-  if (log.end_lsn < log.durable_lsn) {
-    return make_error(ErrorCode::kCorruption,
-                      "the log '{}' is corrupt: it was durable up to lsn={}, but the batch header "
-                      "at lsn={} (offset {}) is lost, so any page could be stale; run 'pagepool "
-                      "salvage' or restore a backup",
-                      paths.get_log_path(), log.durable_lsn, log.end_lsn,
-                      ring.get_offset_bytes(log.end_lsn));
-  }
-  PAGEPOOL_TRY(discard_torn_tail(ring, log));
+  log.durable_lsn = std::max({log.durable_lsn, witness_lsn, manifest.instance.epoch_start_lsn});
+  PAGEPOOL_TRY(check_log_is_complete(paths, ring, log));
   return log;
+}
+
+// The volume records below `replayed_lsn` have been applied. The checksum files, which can be read
+// only after that, may have proved that the batch there is corrupt and not torn.
+Status discard_torn_tail(const LogRing& ring, Lsn replayed_lsn, LogScan& log) {
+  Lsn end_lsn = replayed_lsn;
+  if (log.durable_lsn > replayed_lsn) {
+    PAGEPOOL_ASSIGN(end_lsn, find_torn_tail(ring, log));
+  }
+  std::erase_if(log.batches,
+                [&](const DecodedBatch& batch) { return batch.header.lsn >= end_lsn; });
+  log.end_lsn = end_lsn;
+  if (std::ranges::none_of(log.batches, [&](const DecodedBatch& batch) {
+        return batch.header.volume_record && batch.header.lsn >= replayed_lsn;
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "the log '{}' is corrupt: the batch at lsn={} before its last volume operation "
+                    "has a damaged image; run 'pagepool salvage', which applies both",
+                    ring.file->get_path(), replayed_lsn);
 }
 
 }  // namespace
 
-Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifest,
-                                 const Catalog& catalog, const StoredRuns& runs,
-                                 VersionTable& table, IoBackend io_backend) {
+Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifest, Catalog& catalog,
+                                 const StoredRuns& runs, VersionTable& table,
+                                 IoBackend io_backend) {
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create(io_backend));
-  PAGEPOOL_ASSIGN(
-      const std::vector<VersionedPage> logged_pages,
-      load_checksum_files(paths, catalog.list_volumes(), manifest.tail_lsn, table, pipeline));
-  PAGEPOOL_TRY(runs.apply_versions(catalog, table));
-  // A checksum file names only published versions, so it proves that their batches were durable.
-  Lsn known_durable_lsn = 0;
-  for (const VersionedPage& page : logged_pages) {
-    known_durable_lsn = std::max(known_durable_lsn, page.version.lsn + 1);
+  LogRing ring{.instance = manifest.instance};
+  PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(paths.get_log_path()));
+  PAGEPOOL_ASSIGN(LogScan log, read_log(paths, manifest, ring, pipeline));
+  PAGEPOOL_ASSIGN(const Lsn replayed_lsn, find_torn_tail(ring, log));
+  for (const auto& [header, checksum] : log.batches) {
+    if (header.volume_record && header.lsn < replayed_lsn)
+      catalog.apply_record(*header.volume_record, header.lsn);
   }
 
-  PAGEPOOL_ASSIGN(LogScan log, recover_log(paths, manifest, known_durable_lsn, pipeline));
+  PAGEPOOL_ASSIGN(const std::vector<VersionedPage> logged_pages,
+                  load_checksum_files(paths, catalog.list_stored_volumes(), manifest.tail_lsn,
+                                      table, pipeline));
+  PAGEPOOL_TRY(runs.apply_versions(catalog, table));
+  // A checksum file names only published versions, so it proves that their batches were durable.
+  for (const VersionedPage& page : logged_pages) {
+    log.durable_lsn = std::max(log.durable_lsn, page.version.lsn + 1);
+  }
+  PAGEPOOL_TRY(check_log_is_complete(paths, ring, log));
+  PAGEPOOL_TRY(discard_torn_tail(ring, replayed_lsn, log));
+
   for (const auto& [header, header_checksum] : log.batches) {
     for (std::size_t index = 0; index < header.pages.size(); ++index) {
       const auto& [key, checksum] = header.pages[index];
       const Lsn lsn = get_image_lsn(header, index, manifest.instance.page_size_bytes);
-      const CatalogEntry* volume = catalog.find_volume(key.volume_id);
-      if (volume != nullptr && volume->contains_image(key, lsn)) {
+      if (catalog.contains_image(key, lsn)) {
         PAGEPOOL_TRY(table.set_version(key, {lsn, checksum}));
       }
     }
@@ -110,6 +136,14 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
     PAGEPOOL_TRY(table.set_version(key, {kDamagedLsn}));
   }
   return log;
+}
+
+Result<Catalog> recover_catalog(const DataPaths& paths, const Manifest& manifest) {
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, manifest.instance.instance_id));
+  PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));
+  PrivateVersionTable versions;
+  PAGEPOOL_TRY(recover_versions(paths, manifest, catalog, runs, versions));
+  return catalog;
 }
 
 }  // namespace pagepool

@@ -1,6 +1,7 @@
 #include "storage/catalog.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
@@ -56,6 +57,20 @@ bool CatalogEntry::contains_image(PageKey key, Lsn lsn) const {
          std::ranges::none_of(marks, [&](const TruncationMark& mark) {
            return lsn < mark.lsn && key.page_number >= mark.page_count;
          });
+}
+
+bool CatalogEntry::includes_record(const VolumeRecord& record) const {
+  if (id != record.id) return id > record.id;
+  if (!is_live() || !record.is_live()) return !is_live();
+  return static_cast<std::int32_t>(sequence - record.sequence) >= 0;
+}
+
+void CatalogEntry::assign_record(const VolumeRecord& record) {
+  if (id != record.id || !record.is_live()) *this = {record.id, record.state};
+  if (!record.is_live()) return;
+  page_count = record.page_count;
+  sequence = record.sequence;
+  name = record.name;
 }
 
 Catalog::Catalog(const InstanceId& instance_id)
@@ -176,6 +191,48 @@ const CatalogEntry* Catalog::find_volume(std::string_view name) const {
   return match == entries_.end() ? nullptr : &*match;
 }
 
+void Catalog::apply_record(const VolumeRecord& record, Lsn lsn) {
+  replayed_truncations_.add_truncation(
+      {lsn, get_volume_index(record.id), record.count_retained_pages()});
+  change_entry(record);
+}
+
+void Catalog::change_entry(const VolumeRecord& record) {
+  const std::uint32_t index = get_volume_index(record.id);
+  if (index >= entries_.size()) entries_.resize(index + 1);
+  if (entries_[index].includes_record(record)) return;
+  const std::uint32_t stored_count =
+      std::min(count_stored_pages(record.id), record.count_retained_pages());
+  stored_page_counts_[index] = stored_count;
+  entries_[index].assign_record(record);
+}
+
+std::vector<CatalogEntry> Catalog::list_replayed_entries() const {
+  std::vector<CatalogEntry> entries;
+  entries.reserve(stored_page_counts_.size());
+  for (const auto& [index, page_count] : stored_page_counts_) entries.push_back(entries_[index]);
+  return entries;
+}
+
+std::uint32_t Catalog::count_stored_pages(VolumeId volume_id) const {
+  const CatalogEntry* volume = find_volume(volume_id);
+  if (volume == nullptr) return 0;
+  const auto replayed = stored_page_counts_.find(get_volume_index(volume_id));
+  return replayed == stored_page_counts_.end() ? volume->page_count : replayed->second;
+}
+
+std::vector<CatalogEntry> Catalog::list_stored_volumes() const {
+  std::vector<CatalogEntry> volumes = list_volumes();
+  for (CatalogEntry& volume : volumes) volume.page_count = count_stored_pages(volume.id);
+  return volumes;
+}
+
+bool Catalog::contains_image(PageKey key, Lsn lsn) const {
+  const CatalogEntry* volume = find_volume(key.volume_id);
+  return volume != nullptr && volume->contains_image(key, lsn) &&
+         !replayed_truncations_.voids_image(key, lsn);
+}
+
 Status Catalog::write_blocks(BlockCopy first_block, std::uint32_t block_count) const {
   const AlignedBuffer buffer(block_count * kBlockSizeBytes);
   for (std::uint32_t offset = 0; offset < block_count * kEntriesPerBlock; ++offset) {
@@ -199,6 +256,7 @@ Status Catalog::repair_copies() {
   }
   for (; !stale_blocks_.empty(); stale_blocks_.pop_back()) {
     PAGEPOOL_TRY(write_blocks(stale_blocks_.back()));
+    PAGEPOOL_FAILPOINT("catalog.after_copy_write");
   }
   return {};
 }
@@ -232,6 +290,22 @@ Status Catalog::store_entry(const CatalogEntry& entry) {
   }
   stale_blocks_.clear();
   return {};
+}
+
+Status Catalog::store_records(std::span<const VolumeRecord> records) {
+  PAGEPOOL_TRY(repair_copies());
+  std::set<std::uint32_t> block_indexes;
+  for (const VolumeRecord& record : records) {
+    const std::uint32_t index = get_volume_index(record.id);
+    if (entries_.at(index).includes_record(record)) continue;
+    entries_[index].assign_record(record);
+    ++sequences_[index];
+    block_indexes.insert(index / kEntriesPerBlock);
+  }
+  for (const std::uint32_t block_index : block_indexes) {
+    for (const int copy_index : {1, 0}) stale_blocks_.push_back({block_index, copy_index});
+  }
+  return repair_copies();
 }
 
 }  // namespace pagepool

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -9,28 +10,33 @@
 #include "base/fixed_string.h"
 #include "platform/file.h"
 #include "storage/data_paths.h"
+#include "storage/truncation_set.h"
 
 namespace pagepool {
 
 // Log records below `lsn` for pages at or above `page_count` are void. Unused if `lsn` is 0.
+// Only a release that did not log volume operations has added such marks.
 struct TruncationMark {
   Lsn lsn = 0;
   std::uint64_t page_count = 0;
 };
 
 struct CatalogEntry {
-  [[nodiscard]] bool is_live() const { return state == State::kLive; }
-  [[nodiscard]] bool is_truncated() const { return truncation_sequence % 2 != 0; }
-  // Whether the log image of `key` at `lsn` belongs to a page that still exists.
+  [[nodiscard]] bool is_live() const { return state == VolumeState::kLive; }
+  [[nodiscard]] bool is_truncated() const { return sequence % 2 != 0; }
+  // Whether `key` is within the volume, and no mark voids its image at `lsn`.
   [[nodiscard]] bool contains_image(PageKey key, Lsn lsn) const;
-
-  enum class State : std::uint32_t { kFree, kLive };
+  // Whether this entry results from the operation of `record` or from a later one.
+  [[nodiscard]] bool includes_record(const VolumeRecord& record) const;
+  [[nodiscard]] VolumeRecord make_record() const {
+    return {id, state, page_count, sequence, name, page_count};
+  }
+  void assign_record(const VolumeRecord& record);
 
   VolumeId id = 0;  // In a free entry, the last id that this index had, or 0.
-  State state = State::kFree;
+  VolumeState state = VolumeState::kFree;
   std::uint32_t page_count = 0;
-  // Rises to an odd value at each truncation, and to an even one at the next extension.
-  std::uint32_t truncation_sequence = 0;
+  std::uint32_t sequence = 0;  // See VolumeRecord.
   FixedString<kMaxVolumeNameLength> name;
   std::array<TruncationMark, 6> marks{};
 };
@@ -52,6 +58,23 @@ class Catalog {
   [[nodiscard]] const CatalogEntry* find_volume(VolumeId volume_id) const;
   [[nodiscard]] const CatalogEntry* find_volume(std::string_view name) const;
 
+  // Replays the log record at `lsn`, in memory only. Call it in LSN order, on a read-only catalog.
+  void apply_record(const VolumeRecord& record, Lsn lsn);
+  // The same for a record that is not in the log, and so voids no image.
+  void change_entry(const VolumeRecord& record);
+  [[nodiscard]] const TruncationSet& get_replayed_truncations() const {
+    return replayed_truncations_;
+  }
+  // Returns the entries that those two methods have changed.
+  [[nodiscard]] std::vector<CatalogEntry> list_replayed_entries() const;
+  // Returns the number of pages for which the files of the volume are valid. Each later page is
+  // unwritten or in the log. If it is 0, the files need not exist.
+  [[nodiscard]] std::uint32_t count_stored_pages(VolumeId volume_id) const;
+  // Returns list_volumes() with those page counts.
+  [[nodiscard]] std::vector<CatalogEntry> list_stored_volumes() const;
+  // Whether the image of `key` at `lsn` belongs to a page that still exists.
+  [[nodiscard]] bool contains_image(PageKey key, Lsn lsn) const;
+
   // Whether no entry was updated between the loads of this catalog and `other`.
   [[nodiscard]] bool has_same_entries(const Catalog& other) const {
     return sequences_ == other.sequences_;
@@ -67,6 +90,9 @@ class Catalog {
   // Any error except kOutcomeUnknown leaves the old entry on disk. After kOutcomeUnknown this
   // object has the old entry, and restores it on disk before its next update.
   Status store_entry(const CatalogEntry& entry);
+  // Stores the results of operations that are durable in the log. After an error each entry on disk
+  // is the old or the new one.
+  Status store_records(std::span<const VolumeRecord> records);
 
  private:
   struct BlockCopy {
@@ -88,6 +114,8 @@ class Catalog {
   std::vector<std::uint64_t> sequences_;  // By volume index; incremented by each update.
   std::vector<BlockCopy> stale_blocks_;   // Repaired from back to front.
   bool is_synced_ = false;                // A predecessor may have left a write unsynced.
+  TruncationSet replayed_truncations_;
+  std::map<std::uint32_t, std::uint32_t> stored_page_counts_;  // By index of a replayed entry.
 };
 
 }  // namespace pagepool

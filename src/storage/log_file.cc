@@ -51,7 +51,8 @@ Status persist_log_identity(const std::string& path, const InstanceRecord& insta
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT));
   return MirroredRecord(file, RecordKind::kLogIdentity, instance.log_block_count * kBlockSizeBytes)
       .write_value(LogIdentity{instance.instance_id, instance.log_block_count, instance.start_epoch,
-                               directory});
+                               directory},
+                   instance.get_format_version());
 }
 
 Status check_log_file(const std::string& path, const InstanceRecord& instance) {

@@ -19,7 +19,7 @@ constexpr std::size_t kFragmentSizeBytes = kBlockSizeBytes / 2;
 
 struct EncodedPrefix {
   std::uint32_t magic;
-  std::uint32_t checksum;  // Of the bytes from format_version to the end of the last page record.
+  std::uint32_t checksum;  // Of the bytes from format_version to the end of the last record.
   std::uint32_t format_version;
   std::uint32_t page_count;
   InstanceId instance_id;
@@ -28,7 +28,7 @@ struct EncodedPrefix {
   Lsn next_lsn;
   Lsn durable_lsn;
   std::uint32_t previous_checksum;
-  std::uint32_t reserved;
+  std::uint32_t volume_record_count;
 };
 
 struct EncodedPage {
@@ -37,23 +37,37 @@ struct EncodedPage {
   std::uint32_t checksum;
 };
 
-constexpr std::size_t get_encoded_size(std::size_t page_count) {
-  return sizeof(EncodedPrefix) + page_count * sizeof(EncodedPage);
+constexpr std::size_t get_encoded_size(std::size_t page_count, bool has_volume_record = false) {
+  return sizeof(EncodedPrefix) + page_count * sizeof(EncodedPage) +
+         (has_volume_record ? sizeof(VolumeRecord) : 0);
+}
+
+std::size_t get_encoded_size(const EncodedPrefix& prefix) {
+  return get_encoded_size(prefix.page_count, prefix.volume_record_count != 0);
 }
 
 using EncodedHeader =
     std::array<std::byte, round_up(get_encoded_size(kMaxBatchPageCount), kFragmentSizeBytes)>;
 
-static_assert(sizeof(EncodedPrefix) == 72 && sizeof(EncodedPage) == 12, "increment kFormatVersion");
+static_assert(sizeof(EncodedPrefix) == 72 && sizeof(EncodedPage) == 12 &&
+                  sizeof(VolumeRecord) == 148,
+              "increment kNewestFormatVersion");
 
-std::uint32_t compute_header_checksum(std::span<const std::byte> encoded, std::size_t page_count) {
+std::uint32_t compute_header_checksum(std::span<const std::byte> encoded,
+                                      const EncodedPrefix& prefix) {
   return compute_crc32c(
-      encoded.first(get_encoded_size(page_count)).subspan(offsetof(EncodedPrefix, format_version)));
+      encoded.first(get_encoded_size(prefix)).subspan(offsetof(EncodedPrefix, format_version)));
 }
 
 bool is_valid_prefix(const EncodedPrefix& prefix) {
-  return prefix.magic == kBatchMagic && prefix.format_version == kFormatVersion &&
-         prefix.page_count <= kMaxBatchPageCount;
+  return prefix.magic == kBatchMagic && prefix.format_version >= kFormatVersion &&
+         prefix.format_version <= kNewestFormatVersion && prefix.page_count <= kMaxBatchPageCount &&
+         prefix.volume_record_count <= (prefix.page_count == 0 ? 1U : 0U);
+}
+
+bool is_valid_volume_record(const VolumeRecord& record) {
+  return record.id != get_volume_index(record.id) &&
+         (record.is_live() || (record.state == VolumeState::kFree && record.page_count == 0));
 }
 
 std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
@@ -86,26 +100,30 @@ Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
          page_index * (page_size_bytes / kBlockSizeBytes);
 }
 
-std::size_t get_packed_header_size(std::size_t page_count) { return get_encoded_size(page_count); }
+std::size_t get_packed_header_size(const BatchHeader& header) {
+  return get_encoded_size(header.pages.size(), header.volume_record.has_value());
+}
 
 std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byte> encoded) {
   const auto page_count = static_cast<std::uint32_t>(header.pages.size());
   EncodedPrefix prefix{.magic = kBatchMagic,
-                       .format_version = kFormatVersion,
+                       .format_version = header.format_version,
                        .page_count = page_count,
                        .instance_id = header.instance_id,
                        .epoch = header.epoch,
                        .lsn = header.lsn,
                        .next_lsn = header.next_lsn,
                        .durable_lsn = header.durable_lsn,
-                       .previous_checksum = header.previous_checksum};
+                       .previous_checksum = header.previous_checksum,
+                       .volume_record_count = header.volume_record ? 1U : 0U};
   store_record(prefix, encoded);
+  if (header.volume_record) store_record(*header.volume_record, encoded.subspan(sizeof(prefix)));
   for (std::size_t index = 0; index < page_count; ++index) {
     const auto& [key, checksum] = header.pages[index];
     store_record(EncodedPage{key.volume_id, key.page_number, checksum},
                  std::span(encoded).subspan(get_encoded_size(index)));
   }
-  prefix.checksum = compute_header_checksum(encoded, page_count);
+  prefix.checksum = compute_header_checksum(encoded, prefix);
   store_record(prefix, encoded);
   return prefix.checksum;
 }
@@ -113,14 +131,19 @@ std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byt
 std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> encoded) {
   if (encoded.size() < sizeof(EncodedPrefix)) return std::nullopt;
   const auto prefix = load_record<EncodedPrefix>(encoded);
-  if (!is_valid_prefix(prefix) || encoded.size() < get_encoded_size(prefix.page_count)) {
+  if (!is_valid_prefix(prefix) || encoded.size() < get_encoded_size(prefix)) {
     return std::nullopt;
   }
-  if (compute_header_checksum(encoded, prefix.page_count) != prefix.checksum) return std::nullopt;
+  if (compute_header_checksum(encoded, prefix) != prefix.checksum) return std::nullopt;
 
   DecodedBatch batch{{prefix.instance_id, prefix.epoch, prefix.lsn, prefix.next_lsn,
                       prefix.durable_lsn, prefix.previous_checksum},
                      prefix.checksum};
+  batch.header.format_version = prefix.format_version;
+  if (prefix.volume_record_count != 0) {
+    batch.header.volume_record = load_record<VolumeRecord>(encoded.subspan(sizeof(prefix)));
+    if (!is_valid_volume_record(*batch.header.volume_record)) return std::nullopt;
+  }
   batch.header.pages.reserve(prefix.page_count);
   for (std::size_t index = 0; index < prefix.page_count; ++index) {
     const auto page = load_record<EncodedPage>(std::span(encoded).subspan(get_encoded_size(index)));

@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "base/page_key.h"
+#include "base/volume_record.h"
 #include "storage/data_paths.h"
+#include "storage/encoding.h"
 
 namespace pagepool {
 
@@ -32,6 +34,9 @@ struct BatchHeader {
   Lsn durable_lsn = 0;  // The log was durable below this LSN when the batch was formed.
   std::uint32_t previous_checksum = 0;
   std::vector<LogPageRecord> pages;
+  std::optional<VolumeRecord> volume_record;  // Only in a batch without pages.
+  // The release that wrote version 1 did not log volume operations.
+  std::uint32_t format_version = kNewestFormatVersion;
 };
 
 struct DecodedBatch {
@@ -50,7 +55,7 @@ struct DecodedBatch {
                                 std::uint32_t page_size_bytes);
 
 // A packed header is one contiguous copy of the header's bytes, without padding.
-[[nodiscard]] std::size_t get_packed_header_size(std::size_t page_count);
+[[nodiscard]] std::size_t get_packed_header_size(const BatchHeader& header);
 
 // Fills the first get_packed_header_size() bytes of `encoded` and returns the header's checksum.
 std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byte> encoded);

@@ -23,7 +23,7 @@ SegmentSummary::SegmentSummary(Lsn segment_lsn) : segment_lsn_(segment_lsn), byt
 }
 
 void SegmentSummary::add_header(const BatchHeader& header) {
-  const std::size_t size_bytes = get_packed_header_size(header.pages.size());
+  const std::size_t size_bytes = get_packed_header_size(header);
   is_full_ |= bytes_.size() + size_bytes > kSlotSizeBytes;
   if (is_full_) return;
   bytes_.resize(bytes_.size() + size_bytes);
@@ -57,7 +57,7 @@ std::vector<DecodedBatch> read_log_summary(const File& file, std::uint64_t log_b
                              header.previous_checksum != batches.back().checksum)) {
       break;
     }
-    bytes = bytes.subspan(get_packed_header_size(header.pages.size()));
+    bytes = bytes.subspan(get_packed_header_size(header));
     batches.push_back(std::move(*batch));
   }
   return batches;

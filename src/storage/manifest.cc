@@ -13,7 +13,7 @@ static_assert(sizeof(InstanceRecord) == 2096 && sizeof(PoolRecord) == 88,
 
 struct TailRecord {
   [[nodiscard]] std::uint32_t get_format_version() const {
-    return spare.run_count == 0 ? kFormatVersion : kSpareFormatVersion;
+    return spare.run_count == 0 ? kFormatVersion : kNewestFormatVersion;
   }
 
   Lsn tail_lsn = 0;
@@ -76,7 +76,8 @@ Status persist_pool_record(const DataPaths& paths, const PoolRecord& record) {
 }
 
 Status persist_instance_record(const DataPaths& paths, const InstanceRecord& record) {
-  return write_section(paths.get_manifest_path(), RecordKind::kInstance, record);
+  return write_section(paths.get_manifest_path(), RecordKind::kInstance, record,
+                       record.get_format_version());
 }
 
 Result<PoolRecord> read_pool_record(const DataPaths& paths) {
@@ -124,7 +125,8 @@ Result<Manifest> read_manifest(const DataPaths& paths) {
 }
 
 Status write_manifest(const std::string& path, const Manifest& manifest) {
-  PAGEPOOL_TRY(write_section(path, RecordKind::kInstance, manifest.instance));
+  PAGEPOOL_TRY(write_section(path, RecordKind::kInstance, manifest.instance,
+                             manifest.instance.get_format_version()));
   const TailRecord tail{manifest.tail_lsn, manifest.spare};
   PAGEPOOL_TRY(write_section(path, RecordKind::kLogTail, tail, tail.get_format_version()));
   return write_section(path, RecordKind::kPool, manifest.pool);

@@ -9,6 +9,7 @@
 #include "base/sorted_run.h"
 #include "base/units.h"
 #include "storage/data_paths.h"
+#include "storage/encoding.h"
 
 namespace pagepool {
 
@@ -20,9 +21,14 @@ constexpr bool is_valid_page_size(std::uint64_t size_bytes) {
 }
 
 struct InstanceRecord {
+  // Of this record and the log identity, so that an older release refuses both files.
+  [[nodiscard]] std::uint32_t get_format_version() const {
+    return logs_volume_operations != 0 ? kNewestFormatVersion : kFormatVersion;
+  }
+
   InstanceId instance_id{};
   std::uint32_t page_size_bytes = 0;
-  std::uint32_t reserved = 0;
+  std::uint32_t logs_volume_operations = 0;  // 1 from the first start of a release that does.
   std::uint64_t log_block_count = 0;
   // A batch at or above epoch_start_lsn is valid only if it has this epoch.
   std::uint64_t start_epoch = 0;

@@ -32,9 +32,11 @@ class PrivateVersionTable final : public VersionTable {
     return versions;
   }
 
-  [[nodiscard]] std::span<PageVersion> get_versions_past_end(const CatalogEntry& volume) {
-    const std::span<PageVersion> versions = volumes_[volume.id];
-    return versions.subspan(std::min<std::size_t>(volume.page_count, versions.size()));
+  // Makes the pages from `page_count` on unwritten.
+  void truncate_volume(VolumeId volume_id, std::uint32_t page_count) {
+    std::vector<PageVersion>& versions = volumes_[volume_id];
+    if (page_count < versions.size()) versions.resize(page_count);
+    if (versions.empty()) volumes_.erase(volume_id);
   }
 
  private:

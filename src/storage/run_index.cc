@@ -13,7 +13,8 @@ constexpr std::uint32_t kRunIndexMagic = 0x49525050;  // "PPRI"
 struct RunIndexHeader {
   [[nodiscard]] std::uint64_t get_index_size() const {
     return sizeof(RunIndexHeader) + segment_count * sizeof(std::uint32_t) +
-           (std::uint64_t{image_count} + in_place_page_count) * sizeof(RunPage);
+           (std::uint64_t{image_count} + in_place_page_count) * sizeof(RunPage) +
+           truncation_count * sizeof(Truncation);
   }
 
   std::uint32_t magic;
@@ -25,7 +26,7 @@ struct RunIndexHeader {
   std::uint32_t image_count;
   std::uint32_t in_place_page_count;
   std::uint32_t segment_count;
-  std::uint32_t reserved;
+  std::uint32_t truncation_count;
 };
 
 bool are_pages_valid(const RunIndex& index, std::span<const RunPage> pages) {
@@ -43,19 +44,21 @@ bool are_pages_valid(const RunIndex& index, std::span<const RunPage> pages) {
 
 AlignedBuffer encode_run_index(const RunIndex& index) {
   const RunIndexHeader header{kRunIndexMagic,
-                              kSpareFormatVersion,
+                              kNewestFormatVersion,
                               index.first_lsn,
                               index.end_lsn,
                               index.start_position,
                               index.previous_index,
                               static_cast<std::uint32_t>(index.images.size()),
                               static_cast<std::uint32_t>(index.in_place_pages.size()),
-                              static_cast<std::uint32_t>(index.segments.size())};
+                              static_cast<std::uint32_t>(index.segments.size()),
+                              static_cast<std::uint32_t>(index.truncations.size())};
   AlignedBuffer buffer(round_up(header.get_index_size(), kBlockSizeBytes));
   auto output = buffer.get_bytes().begin();
   for (const std::span<const std::byte> part :
        {get_record_bytes(header), std::as_bytes(std::span(index.images)),
-        std::as_bytes(std::span(index.in_place_pages)), std::as_bytes(std::span(index.segments))}) {
+        std::as_bytes(std::span(index.in_place_pages)), std::as_bytes(std::span(index.segments)),
+        std::as_bytes(std::span(index.truncations))}) {
     output = std::copy(part.begin(), part.end(), output);
   }
   std::fill(output, buffer.get_bytes().end(), std::byte{0});
@@ -66,7 +69,7 @@ std::optional<RunIndex> decode_run_index(std::span<const std::byte> bytes,
                                          std::uint32_t segment_page_count) {
   if (bytes.size() < sizeof(RunIndexHeader) || segment_page_count == 0) return std::nullopt;
   const auto header = load_record<RunIndexHeader>(bytes);
-  if (header.magic != kRunIndexMagic || header.format_version != kSpareFormatVersion ||
+  if (header.magic != kRunIndexMagic || header.format_version != kNewestFormatVersion ||
       header.get_index_size() > bytes.size() || header.first_lsn < kFirstLsn ||
       header.first_lsn >= header.end_lsn || header.end_lsn >> kLsnBitCount != 0 ||
       header.segment_count != divide_rounding_up(header.image_count, segment_page_count)) {
@@ -76,10 +79,12 @@ std::optional<RunIndex> decode_run_index(std::span<const std::byte> bytes,
   index.images.resize(header.image_count);
   index.in_place_pages.resize(header.in_place_page_count);
   index.segments.resize(header.segment_count);
+  index.truncations.resize(header.truncation_count);
   bytes = bytes.subspan(sizeof(header));
   for (const std::span<std::byte> part : {std::as_writable_bytes(std::span(index.images)),
                                           std::as_writable_bytes(std::span(index.in_place_pages)),
-                                          std::as_writable_bytes(std::span(index.segments))}) {
+                                          std::as_writable_bytes(std::span(index.segments)),
+                                          std::as_writable_bytes(std::span(index.truncations))}) {
     std::copy_n(bytes.begin(), part.size(), part.begin());
     bytes = bytes.subspan(part.size());
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/sorted_run.h"
+#include "base/volume_record.h"
 #include "platform/aligned_buffer.h"
 
 namespace pagepool {
@@ -33,6 +34,8 @@ struct RunIndex {
   std::vector<RunPage> images;          // This and the next are in sweep key order.
   // They went to their volume files, and take precedence over the images of older runs.
   std::vector<RunPage> in_place_pages;
+  // Those of this range, in LSN order. They void images of this run and of older ones.
+  std::vector<Truncation> truncations;
 };
 
 // The result is padded to whole blocks.

@@ -69,35 +69,40 @@ Result<StoredRuns> StoredRuns::load(const DataPaths& paths, const Manifest& mani
     runs.entries_.push_back({std::move(index), location});
   }
   std::ranges::reverse(runs.entries_);
+  for (const Entry& entry : runs.entries_) {
+    for (const Truncation& truncation : entry.index.truncations)
+      runs.truncations_.add_truncation(truncation);
+  }
   return runs;
+}
+
+bool StoredRuns::is_effective(const Catalog& catalog, const RunIndex& index,
+                              const RunPage& page) const {
+  const Lsn lsn = index.get_version(page).lsn;
+  return !is_merged(index, page.key) && catalog.contains_image(page.key, lsn) &&
+         !truncations_.voids_image(page.key, lsn);
 }
 
 Status StoredRuns::apply_versions(const Catalog& catalog, VersionTable& table) const {
   for (const auto& [index, location] : entries_) {
     for (const std::vector<RunPage>* pages : {&index.images, &index.in_place_pages}) {
       for (const RunPage& page : *pages) {
-        if (is_merged(index, page.key)) continue;
-        const CatalogEntry* volume = catalog.find_volume(page.key.volume_id);
-        if (volume != nullptr && volume->contains_image(page.key, index.get_version(page).lsn)) {
+        if (is_effective(catalog, index, page))
           PAGEPOOL_TRY(table.set_version(page.key, index.get_version(page)));
-        }
       }
     }
   }
   return {};
 }
 
-void StoredRuns::apply_versions(const CatalogEntry& volume, std::uint32_t first_page_number,
+void StoredRuns::apply_versions(const Catalog& catalog, PageKey first_key,
                                 std::span<PageVersion> versions) const {
   for (const auto& [index, location] : entries_) {
     for (const std::vector<RunPage>* pages : {&index.images, &index.in_place_pages}) {
-      for (const RunPage& page : skip_pages_before(*pages, {volume.id, first_page_number})) {
-        const std::uint32_t page_index = page.key.page_number - first_page_number;
-        if (page.key.volume_id != volume.id || page_index >= versions.size()) break;
-        const PageVersion version = index.get_version(page);
-        if (!is_merged(index, page.key) && volume.contains_image(page.key, version.lsn)) {
-          versions[page_index] = version;
-        }
+      for (const RunPage& page : skip_pages_before(*pages, first_key)) {
+        const std::uint32_t page_index = page.key.page_number - first_key.page_number;
+        if (page.key.volume_id != first_key.volume_id || page_index >= versions.size()) break;
+        if (is_effective(catalog, index, page)) versions[page_index] = index.get_version(page);
       }
     }
   }

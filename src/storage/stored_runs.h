@@ -25,7 +25,7 @@ class StoredRuns {
 
   // The versions in runs that the sweep has not passed take precedence over the checksum files.
   Status apply_versions(const Catalog& catalog, VersionTable& table) const;
-  void apply_versions(const CatalogEntry& volume, std::uint32_t first_page_number,
+  void apply_versions(const Catalog& catalog, PageKey first_key,
                       std::span<PageVersion> versions) const;
 
   // Returns the offset in get_file() of a version that is not in its volume file yet.
@@ -39,12 +39,16 @@ class StoredRuns {
     return has_swept_keys(index.start_position, record_.sweep_position, get_sweep_key(key),
                           get_sweep_key(key));
   }
+  // Whether `page` is neither merged nor void.
+  [[nodiscard]] bool is_effective(const Catalog& catalog, const RunIndex& index,
+                                  const RunPage& page) const;
   [[nodiscard]] std::uint64_t get_image_offset(const RunIndex& index,
                                                std::size_t image_index) const;
 
   SpareRecord record_;
   std::uint32_t page_size_bytes_ = 0;
   std::vector<Entry> entries_;  // Oldest first.
+  TruncationSet truncations_;
   SharedFile file_;
 };
 

@@ -50,8 +50,9 @@ class VolumeReader {
   Status read_volume(VolumeId volume_id, std::span<const PageVersion> versions,
                      const ChunkVisitor& visit_chunk, std::uint64_t first_page_number = 0);
   // The same for `versions` that are all unwritten or in the log. It needs no volume file.
-  Status read_logged_pages(std::span<const PageVersion> versions, const ChunkVisitor& visit_chunk) {
-    return read_chunks(nullptr, /*volume_id=*/0, versions, visit_chunk, 0);
+  Status read_logged_pages(std::span<const PageVersion> versions, const ChunkVisitor& visit_chunk,
+                           std::uint64_t first_page_number = 0) {
+    return read_chunks(nullptr, /*volume_id=*/0, versions, visit_chunk, first_page_number);
   }
 
   // Writes the `versions` that are in the log or in a run to `pages`, without a sync. A corrupt

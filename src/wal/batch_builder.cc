@@ -25,6 +25,8 @@ void BatchBuilder::add_unpublished_versions(const BatchedWrite& write) {
 }
 
 void BatchBuilder::adopt_batch(const BatchRecord& batch) {
+  if (batch.volume_record_number != 0)
+    unpublished_volume_record_ = shared_.header->volume_operation.record;
   for (const BatchedWrite& write : get_writes(batch)) {
     get_cursor(write.channel_index).batched_count = write.position + 1;
     if (write.result.code == ErrorCode::kOk) add_unpublished_versions(write);
@@ -32,6 +34,7 @@ void BatchBuilder::adopt_batch(const BatchRecord& batch) {
 }
 
 void BatchBuilder::forget_batch(const BatchRecord& batch) {
+  if (batch.volume_record_number != 0) unpublished_volume_record_.reset();
   visit_logged_pages(shared_, batch, [this](const StagedPage& page, Lsn lsn) {
     const auto version = unpublished_versions_.find(page.key);
     if (version != unpublished_versions_.end() && version->second == lsn) {
@@ -89,6 +92,27 @@ bool BatchBuilder::has_full_batch() const {
   return false;
 }
 
+const VolumeRecord* BatchBuilder::poll_volume_record() const {
+  const VolumeOperationState& operation = shared_.header->volume_operation;
+  const bool is_submitted = operation.submitted_number.load() > operation.completed_number.load();
+  return is_submitted && !unpublished_volume_record_ ? &operation.record : nullptr;
+}
+
+void BatchBuilder::fill_volume_batch(BatchRecord& batch) {
+  batch.volume_record_number = shared_.header->volume_operation.submitted_number.load();
+  batch.next_lsn = batch.lsn + count_blocks(0);
+  adopt_batch(batch);
+}
+
+// A page must exist both before and after a volume record that is not published yet.
+ErrorCode BatchBuilder::check_key(PageKey key) const {
+  const std::optional<VolumeRecord>& record = unpublished_volume_record_;
+  if (record && record->id == key.volume_id && key.page_number >= record->page_count) {
+    return record->is_live() ? ErrorCode::kOutOfRange : ErrorCode::kNotFound;
+  }
+  return check_page_key(shared_, key);
+}
+
 Lsn BatchBuilder::get_newest_version(PageKey key) const {
   const auto unpublished = unpublished_versions_.find(key);
   return unpublished == unpublished_versions_.end() ? page_table_.load_lsn(key)
@@ -99,14 +123,14 @@ WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& r
   for (std::uint32_t index = 0; index < request.condition_count; ++index) {
     const auto& [key, version] = channel.conditions[index];
     if (key.volume_id == 0) continue;
-    if (check_page_key(shared_, key) != ErrorCode::kOk || get_newest_version(key) != version) {
+    if (check_key(key) != ErrorCode::kOk || get_newest_version(key) != version) {
       return {ErrorCode::kConflict, static_cast<std::uint16_t>(request.page_count + index)};
     }
   }
   for (std::uint32_t page_index = 0; page_index < request.page_count; ++page_index) {
     const auto failed_page_index = static_cast<std::uint16_t>(page_index);
     const auto& [frame, key, expected_version, checksum] = channel.get_page(request, page_index);
-    if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) {
+    if (const ErrorCode code = check_key(key); code != ErrorCode::kOk) {
       return {code, failed_page_index};
     }
     // Allocated now, because publishing a durable write must not fail.

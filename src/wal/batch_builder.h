@@ -38,6 +38,11 @@ class BatchBuilder {
   // Unless the code of `rejection` is kOk, every write gets that result.
   void fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection);
 
+  // Returns the submitted volume record, if no batch has it yet.
+  [[nodiscard]] const VolumeRecord* poll_volume_record() const;
+  // Makes the empty `batch` log that record. Later writes are checked against its result.
+  void fill_volume_batch(BatchRecord& batch);
+
  private:
   struct ChannelCursor {
     std::uint64_t batched_count = 0;
@@ -47,6 +52,7 @@ class BatchBuilder {
   [[nodiscard]] ChannelCursor& get_cursor(ChannelIndex channel_index);
   [[nodiscard]] const WriteRequest* find_next_write();
   [[nodiscard]] std::uint64_t count_blocks(std::uint32_t page_count) const;
+  [[nodiscard]] ErrorCode check_key(PageKey key) const;
   [[nodiscard]] Lsn get_newest_version(PageKey key) const;
   [[nodiscard]] WriteResult validate_write(Channel& channel, const WriteRequest& request);
   void add_unpublished_versions(const BatchedWrite& write);
@@ -59,6 +65,7 @@ class BatchBuilder {
   std::deque<ChannelIndex> channel_queue_;
   std::vector<ChannelCursor> cursors_;  // By channel index.
   std::unordered_map<PageKey, Lsn, PageKeyHash> unpublished_versions_;
+  std::optional<VolumeRecord> unpublished_volume_record_;
   std::optional<ReadReservation> reservation_;
   std::vector<ChannelIndex> blocked_channels_;  // Taken from the queue until the reservation ends.
 };

@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "pool/free_frames.h"
+#include "pool/volume_table.h"
 #include "wal/batch_record.h"
 
 namespace pagepool {
@@ -14,12 +15,35 @@ void BatchPublisher::publish_batch(const BatchRecord& batch) {
     log_index_.add_batch(batch.lsn, batch.next_lsn);
     visit_logged_pages(shared_, batch,
                        [this](const StagedPage& page, Lsn lsn) { publish_page(page, lsn); });
+    if (batch.volume_record_number != 0) publish_volume_record(batch.lsn);
     published_lsn.store(batch.next_lsn);
   }
+  if (has_incomplete_volume_record(batch)) complete_volume_record(ErrorCode::kOk);
   PAGEPOOL_FAILPOINT("wal_writer.before_acknowledge");
   for (const BatchedWrite& write : get_writes(batch)) complete_write(write, write.result);
   PAGEPOOL_FAILPOINT("wal_writer.before_wake");
   wake_owners();
+}
+
+bool BatchPublisher::has_incomplete_volume_record(const BatchRecord& batch) const {
+  return batch.volume_record_number != 0 &&
+         batch.volume_record_number > shared_.header->volume_operation.completed_number.load();
+}
+
+void BatchPublisher::publish_volume_record(Lsn lsn) {
+  VolumeOperationState& operation = shared_.header->volume_operation;
+  operation.unapplied_lsn.store(lsn);
+  PAGEPOOL_FAILPOINT("volume.before_publish");
+  log_index_.add_volume_record(operation.record, lsn);
+  VolumeTable(shared_).publish_record(operation.record);
+  PAGEPOOL_FAILPOINT("volume.after_publish");
+}
+
+void BatchPublisher::complete_volume_record(ErrorCode result) {
+  VolumeOperationState& operation = shared_.header->volume_operation;
+  operation.log_result = result;
+  operation.completed_number.store(operation.submitted_number.load());
+  waker_.wake_service(ServiceId::kCheckpointer);
 }
 
 void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
@@ -47,6 +71,7 @@ void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
 }
 
 void BatchPublisher::abandon_batch(const BatchRecord& batch) {
+  if (has_incomplete_volume_record(batch)) complete_volume_record(ErrorCode::kOutcomeUnknown);
   for (const BatchedWrite& write : get_writes(batch)) {
     const bool may_be_logged = write.result.code == ErrorCode::kOk;
     complete_write(write, {may_be_logged ? ErrorCode::kOutcomeUnknown : ErrorCode::kIo});

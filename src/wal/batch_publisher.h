@@ -13,7 +13,11 @@ namespace pagepool {
 class BatchPublisher {
  public:
   BatchPublisher(const SharedState& shared, Waker& waker)
-      : shared_(shared), wake_dispatcher_(shared, waker), page_table_(shared), log_index_(shared) {}
+      : shared_(shared),
+        waker_(waker),
+        wake_dispatcher_(shared, waker),
+        page_table_(shared),
+        log_index_(shared) {}
 
   // Makes the pages of a durable batch visible, and then completes its writes.
   void publish_batch(const BatchRecord& batch);
@@ -21,15 +25,21 @@ class BatchPublisher {
   // Fails the writes of a batch that could not be made durable.
   void abandon_batch(const BatchRecord& batch);
 
+  // Reports the result of the submitted volume record to the checkpointer.
+  void complete_volume_record(ErrorCode result);
+
   // Repeats the wake-ups that a predecessor may not have delivered.
   void wake_all_writers();
 
  private:
+  [[nodiscard]] bool has_incomplete_volume_record(const BatchRecord& batch) const;
+  void publish_volume_record(Lsn lsn);
   void publish_page(const StagedPage& page, Lsn lsn);
   void complete_write(const BatchedWrite& write, const WriteResult& result);
   void wake_owners();
 
   const SharedState& shared_;
+  Waker& waker_;
   WakeDispatcher wake_dispatcher_;
   PageTable page_table_;
   LogIndex log_index_;

@@ -39,6 +39,9 @@ std::uint32_t LogAppender::prepare_batch(const BatchRecord& batch) {
   header_.next_lsn = batch.next_lsn;
   header_.durable_lsn = batch.durable_lsn;
   header_.previous_checksum = batch.previous_checksum;
+  header_.volume_record.reset();
+  if (batch.volume_record_number != 0)
+    header_.volume_record = shared_.header->volume_operation.record;
   header_.pages.clear();
   visit_logged_pages(shared_, batch, [this](const StagedPage& page, Lsn /*lsn*/) {
     header_.pages.push_back({page.key, page.checksum});

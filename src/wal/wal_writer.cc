@@ -21,6 +21,9 @@ constexpr Duration kFullLogTimeout = std::chrono::seconds(1);
 // checkpoint round ends, and at least this long.
 constexpr Duration kMinThrottleHorizon = std::chrono::milliseconds(250);
 constexpr Duration kRateInterval = std::chrono::seconds(1);
+// Only deletions and truncations may use the last blocks of the log, because they can be the remedy
+// for checkpoints that fail.
+constexpr std::uint64_t kLogBlocksPerReservedBlock = 256;
 
 class WalWriter final : public Service {
  public:
@@ -38,6 +41,7 @@ class WalWriter final : public Service {
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
     appender_.process_completions(now);
     complete_batches();
+    record_volume_operation(now);
     const Duration timeout = record_batches(now);
     appender_.submit_writes(now);
     update_block_rate(now);
@@ -80,6 +84,7 @@ class WalWriter final : public Service {
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
     if (log_.write_errno.load() != 0) {
       for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;) {
+        builder_.forget_batch(get_batch_record(log_, number));
         publisher_.abandon_batch(get_batch_record(log_, number));
         log_.published_batch_count.store_release(++number);
       }
@@ -108,9 +113,32 @@ class WalWriter final : public Service {
   }
 
   // A position is reused only once it is checkpointed and no earlier write to it is in flight.
-  [[nodiscard]] std::uint64_t count_free_blocks() const {
+  [[nodiscard]] std::uint64_t count_reusable_blocks() const {
     return std::min(log_.tail_lsn.load(), log_.oldest_in_flight_lsn.load()) + log_block_count_ -
            head_lsn_;
+  }
+
+  [[nodiscard]] std::uint64_t count_free_blocks() const {
+    const std::uint64_t block_count = count_reusable_blocks();
+    return block_count - std::min(block_count, log_block_count_ / kLogBlocksPerReservedBlock);
+  }
+
+  void record_volume_operation(TimePoint now) {
+    const VolumeRecord* record = builder_.poll_volume_record();
+    if (record == nullptr || count_unpublished_batches() == kMaxUnpublishedBatchCount) return;
+    if (log_.write_errno.load() != 0 || log_.files.stops_volume_operation(!record->is_live())) {
+      return publisher_.complete_volume_record(ErrorCode::kIo);
+    }
+    if ((record->frees_space() ? count_reusable_blocks() : count_free_blocks()) == 0) {
+      request_log_space(now);
+      if (log_.checkpoint_errno.load() != 0 && now - full_log_time_ >= kFullLogTimeout)
+        publisher_.complete_volume_record(ErrorCode::kIo);
+      return;
+    }
+    BatchRecord& batch = begin_batch();
+    builder_.fill_volume_batch(batch);
+    commit_batch(batch);
+    idle_marker_time_ = now + kIdleMarkerDelay;
   }
 
   // Returns how long the wal_writer can sleep.
@@ -197,6 +225,7 @@ class WalWriter final : public Service {
     batch.durable_lsn = log_.published_lsn.load();
     batch.previous_checksum = head_checksum_;
     batch.write_count = 0;
+    batch.volume_record_number = 0;
     return batch;
   }
 

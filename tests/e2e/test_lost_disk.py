@@ -182,7 +182,7 @@ def test_restore_does_not_take_a_replaced_log_for_an_unused_one(server, run_rest
     assert "if there were any" in run_restore(expected_exit_code=1).stderr
 
 
-def test_restore_recovers_the_pages_of_volumes_that_the_backup_lacks(server, run_restore, tmp_path):
+def test_restore_applies_the_volume_operations_after_the_backup(server, run_restore, tmp_path):
     client = server.connect()
     for name in ("deleted", "sqlite.shop", "sqlite.shop-journal"):
         client.execute_command("VOLUME.CREATE", name, "64KiB")
@@ -191,21 +191,21 @@ def test_restore_recovers_the_pages_of_volumes_that_the_backup_lacks(server, run
     write_pages(client, [1], 2, "deleted")
     client.execute_command("VOLUME.DELETE", "deleted")
     client.execute_command("VOLUME.CREATE", "added", "64KiB")
+    write_pages(client, [20], 2)
+    client.execute_command("VOLUME.RESIZE", "main", 8 * PAGE_SIZE_BYTES)
     client.execute_command("VOLUME.RESIZE", "main", "32MiB")
     for volume, page_number in [("added", 3), ("main", 3000), ("sqlite.shop", 1)]:
         write_pages(client, [page_number], 2, volume)
     client.execute_command("VOLUME.DELETE", "sqlite.shop-journal")
+    client.execute_command("VOLUME.RENAME", "added", "renamed")
+    volumes = server.execute_json_command("VOLUME.LIST")
     lose_data_directory(server)
 
-    output = run_restore().stdout
-    assert "'deleted' was deleted" in output
-    added_name = re.search(r"'(\S+)' with page_count=4 was created", output)[1]
-    journal_name = re.search(r"'sqlite.shop-journal' is now '(\S+)'", output)[1]
+    assert "volume '" not in run_restore().stdout
     client = server.start().connect()
-    names = {volume["name"] for volume in server.execute_json_command("VOLUME.LIST")}
-    assert names == {"main", "sqlite.shop", added_name, journal_name}
-    assert read_write_ids(client, range(4), added_name) == [0, 0, 0, 2]
-    assert read_write_ids(client, [9, 2999, 3000]) == [1, 0, 2]
+    assert server.execute_json_command("VOLUME.LIST") == volumes
+    assert read_write_ids(client, range(4), "renamed") == [0, 0, 0, 2]
+    assert read_write_ids(client, [7, 8, 9, 20, 2999, 3000]) == [1, 0, 0, 0, 0, 2]
 
 
 def test_restore_leaves_the_log_of_an_existing_instance_alone(server, run_restore, tmp_path):

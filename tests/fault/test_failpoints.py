@@ -32,6 +32,8 @@ CREATION_NAMES = select_names("creation.*")
 RECOVERY_NAMES = select_names(
     "recovery.*", "log_replacement.*", "*.before_size_commit", "*.during_history_load"
 )
+# test_volume_faults.py and tests/e2e/test_volume_files.py test these.
+VOLUME_STORE_NAMES = select_names("volume_store.*")
 ROLLBACK_NAMES = select_names("coordinator.*rollback*", "coordinator.after_restore")
 EVERY_ROLE_NAMES = select_names("process.*", "participant.*")
 ADOPTION_NAMES = select_names("adoption.*")
@@ -40,7 +42,7 @@ PIN_NAMES = select_names("coordinator.after_kill_request")
 BUSY_INSTANCE_NAMES = sorted(
     set(ALL_NAMES).difference(
         CREATION_NAMES + RECOVERY_NAMES + ROLLBACK_NAMES + EVERY_ROLE_NAMES,
-        ADOPTION_NAMES + ATTACH_NAMES + PIN_NAMES,
+        ADOPTION_NAMES + ATTACH_NAMES + PIN_NAMES + VOLUME_STORE_NAMES,
     )
 )
 

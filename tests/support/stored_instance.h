@@ -110,15 +110,44 @@ class StoredInstance {
     return write_batch(volume_id, pages, next_lsn + block_count, durable_lsn);
   }
 
+  // Stores the log's volume records, as a start does.
   [[nodiscard]] VolumeStore open_store() const {
-    return require_value(VolumeStore::open(paths, kPageSizeBytes));
+    return require_value(VolumeStore::open(paths, load_catalog()));
+  }
+
+  [[nodiscard]] Catalog load_catalog() const {
+    return require_value(recover_catalog(paths, require_value(read_manifest(paths))));
+  }
+
+  // Returns the LSN of the batch. Like the server, it then frees the space of removed pages. It
+  // adds nothing to the files, as if a power loss had undone that.
+  Lsn append_record(const VolumeRecord& record, std::optional<Lsn> durable_lsn = std::nullopt) {
+    const Lsn lsn = write_batch(0, {}, next_lsn + 1, durable_lsn, record);
+    if (record.frees_space() && !durable_lsn)
+      std::ignore = release_volume_space(paths, record, kPageSizeBytes);
+    return lsn;
+  }
+
+  [[nodiscard]] VolumeRecord make_resize_record(std::uint32_t page_count,
+                                                VolumeId volume_id = kVolumeId) const {
+    return load_catalog().find_volume(volume_id)->make_record().make_successor(page_count);
+  }
+
+  void append_creation(VolumeId volume_id, std::string_view name, std::uint32_t page_count) {
+    append_record({volume_id, VolumeState::kLive, page_count, 0, VolumeName(name)});
+  }
+
+  void append_deletion(VolumeId volume_id = kVolumeId) {
+    VolumeRecord record = make_resize_record(0, volume_id);
+    record.state = VolumeState::kFree;
+    append_record(record);
   }
 
   // Copies the logged pages to the volume files, and advances the tail if `persists_tail`.
   void checkpoint(bool persists_tail = true) const {
     const Manifest manifest = require_value(read_manifest(paths));
-    const auto catalog =
-        require_value(Catalog::open_read_only(paths, manifest.instance.instance_id));
+    std::ignore = open_store();
+    Catalog catalog = require_value(Catalog::open_read_only(paths, manifest.instance.instance_id));
     PrivateVersionTable table;
     const LogScan log =
         require_value(recover_versions(paths, manifest, catalog, StoredRuns(), table));
@@ -135,12 +164,9 @@ class StoredInstance {
     if (persists_tail) require_value(persist_log_tail(paths, log.end_lsn));
   }
 
-  // Truncates "main" to a multiple of kChecksumsPerBlock, and extends it again.
-  void truncate_and_extend(std::uint32_t retained_page_count, std::uint32_t page_count) const {
-    VolumeStore store = open_store();
-    require_value(store.commit_truncation(kVolumeId, retained_page_count));
-    require_value(store.extend_volume(kVolumeId, page_count, ChecksumBlock{}, next_lsn,
-                                      require_value(read_manifest(paths)).tail_lsn));
+  void truncate_and_extend(std::uint32_t retained_page_count, std::uint32_t page_count) {
+    append_record(make_resize_record(retained_page_count));
+    append_record(make_resize_record(page_count));
   }
 
   InstanceOptions options;
@@ -148,14 +174,18 @@ class StoredInstance {
   PoolRecord pool;
   SharedState shared;
   Lsn next_lsn = 0;
+  std::uint32_t batch_format_version = kNewestFormatVersion;
 
  private:
   Lsn write_batch(VolumeId volume_id, const Pages& pages, Lsn end_lsn,
-                  std::optional<Lsn> durable_lsn) {
+                  std::optional<Lsn> durable_lsn,
+                  std::optional<VolumeRecord> record = std::nullopt) {
     const InstanceConfig& config = shared.get_config();
     BatchHeader header{
         config.instance_id, config.start_epoch, next_lsn, end_lsn, durable_lsn.value_or(next_lsn),
         previous_checksum_};
+    header.volume_record = record;
+    header.format_version = batch_format_version;
     std::vector<std::byte> blocks(get_header_block_count(pages.size()) * kBlockSizeBytes);
     for (const auto& [page_number, value] : pages) {
       const std::vector<std::byte> page = make_page(value);

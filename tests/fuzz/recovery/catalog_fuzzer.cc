@@ -9,10 +9,16 @@ namespace {
 void run_input(FuzzedDataProvider& input) {
   static StoredInstance instance(/*log_block_count=*/16, /*page_count=*/8);
   static const std::vector<std::byte> kOriginal = [] {
-    VolumeStore store = instance.open_store();
+    Catalog catalog =
+        require_value(Catalog::open(instance.paths, instance.shared.get_config().instance_id));
     for (std::uint32_t index = 0; index < 20; ++index) {
-      require_value(store.create_volume(StoredInstance::kVolumeId + index, "old", 0));
-      require_value(store.rename_volume(StoredInstance::kVolumeId + index, std::to_string(index)));
+      require_value(catalog.reserve_index(index));
+      VolumeRecord record{StoredInstance::kVolumeId + index, VolumeState::kLive};
+      for (const std::string& name : {std::string("old"), std::to_string(index)}) {
+        record = record.make_successor(0);
+        record.name = VolumeName(name);
+        require_value(catalog.store_records({&record, 1}));
+      }
     }
     return read_file_bytes(instance.paths.get_catalog_path(0));
   }();

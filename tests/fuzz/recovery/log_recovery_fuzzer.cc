@@ -23,6 +23,15 @@ void forge_header(FuzzedDataProvider& input, const StoredInstance& instance) {
     page.key = {static_cast<VolumeId>(StoredInstance::kVolumeId + consume_number()),
                 static_cast<std::uint32_t>(consume_number())};
   }
+  if (header.pages.empty() && input.ConsumeBool()) {
+    const auto consume_word = [&] { return static_cast<std::uint32_t>(consume_number()); };
+    header.volume_record = VolumeRecord{StoredInstance::kVolumeId + consume_word(),
+                                        VolumeState{consume_word()},
+                                        consume_word(),
+                                        consume_word(),
+                                        VolumeName("forged"),
+                                        consume_word()};
+  }
   std::vector<std::byte> block(kBlockSizeBytes);
   encode_batch_header(header, block);
   overwrite_file(instance.paths.get_log_path(), instance.get_log_offset(header.lsn), block);
@@ -31,7 +40,7 @@ void forge_header(FuzzedDataProvider& input, const StoredInstance& instance) {
 void run_input(FuzzedDataProvider& input) {
   static StoredInstance instance(kLogBlockCount, kPageCount);
   static const Manifest kManifest = require_value(read_manifest(instance.paths));
-  static const Catalog kCatalog =
+  Catalog catalog =
       require_value(Catalog::open_read_only(instance.paths, kManifest.instance.instance_id));
   const std::string log_path = instance.paths.get_log_path();
   overwrite_file(log_path, 0, std::vector<std::byte>(kLogBlockCount * kBlockSizeBytes));
@@ -39,10 +48,22 @@ void run_input(FuzzedDataProvider& input) {
 
   // The LSN of each page at each batch boundary.
   std::map<Lsn, std::array<Lsn, kPageCount>> states{{kFirstLsn, {}}};
+  std::map<Lsn, VolumeRecord> volumes{{kFirstLsn, catalog.get_entries().front().make_record()}};
   while (instance.next_lsn < kFirstLsn + kLogBlockCount - 8 && input.ConsumeBool()) {
+    const VolumeRecord volume = volumes.rbegin()->second;
+    if (input.ConsumeBool()) {
+      const VolumeRecord record =
+          volume.make_successor(input.ConsumeIntegralInRange(1U, kPageCount));
+      instance.append_record(record, input.ConsumeBool() ? kFirstLsn : instance.next_lsn);
+      auto state = states.rbegin()->second;
+      std::fill(state.begin() + record.page_count, state.end(), kUnwrittenLsn);
+      states[instance.next_lsn] = state;
+      volumes[instance.next_lsn] = record;
+      continue;
+    }
     StoredInstance::Pages pages;
     for (int count = input.ConsumeIntegralInRange(0, 3); count > 0; --count) {
-      pages[input.ConsumeIntegralInRange(0U, kPageCount - 1)] = count;
+      pages[input.ConsumeIntegralInRange(0U, volume.page_count - 1)] = count;
     }
     auto state = states.rbegin()->second;
     Lsn lsn = instance.append_batch(pages, input.ConsumeBool() ? kFirstLsn : instance.next_lsn);
@@ -61,11 +82,14 @@ void run_input(FuzzedDataProvider& input) {
 
   PrivateVersionTable table;
   const Result<LogScan> log =
-      recover_versions(instance.paths, kManifest, kCatalog, StoredRuns(), table);
+      recover_versions(instance.paths, kManifest, catalog, StoredRuns(), table);
   if (is_forged) return;
   PAGEPOOL_CHECK(log || damage_count > 1, "{}", log.error().message);
   if (!log) return;
   PAGEPOOL_CHECK(damage_count > 0 || log->end_lsn == instance.next_lsn, "end_lsn={}", log->end_lsn);
+  const std::uint32_t page_count = catalog.get_entries().front().page_count;
+  PAGEPOOL_CHECK(page_count == std::prev(volumes.upper_bound(log->end_lsn))->second.page_count,
+                 "page_count={}", page_count);
   for (std::uint32_t page_number = 0; page_number < kPageCount; ++page_number) {
     const Lsn lsn = table.get_version({StoredInstance::kVolumeId, page_number}).lsn;
     PAGEPOOL_CHECK(lsn == states.at(log->end_lsn)[page_number], "page_number={} lsn={}",

@@ -15,7 +15,7 @@ void run_input(FuzzedDataProvider& input) {
     require_value(persist_pool_record(instance.paths, {.generation = 9}));
     return read_file_bytes(instance.paths.get_manifest_path());
   }();
-  static const Catalog kCatalog = require_value(
+  static Catalog catalog = require_value(
       Catalog::open_read_only(instance.paths, instance.shared.get_config().instance_id));
 
   std::vector<std::byte> bytes = kOriginal;
@@ -31,7 +31,7 @@ void run_input(FuzzedDataProvider& input) {
   if (!manifest) return;
   PrivateVersionTable table;
   const Result<LogScan> log =
-      recover_versions(instance.paths, *manifest, kCatalog, StoredRuns(), table);
+      recover_versions(instance.paths, *manifest, catalog, StoredRuns(), table);
   PAGEPOOL_CHECK(is_forged || (log && manifest->tail_lsn == instance.next_lsn &&
                                manifest->pool.generation == 9),
                  "tail_lsn={} generation={}", manifest->tail_lsn, manifest->pool.generation);

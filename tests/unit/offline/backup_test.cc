@@ -83,12 +83,11 @@ TEST_F(BackupTest, AnExtensionAfterTheLastPassDoesNotExposeTruncatedPages) {
   checkpoint();
   int chunk_count = 0;
   require_value(run_backup([&] {
-    if (++chunk_count == kChunkCount) truncate_and_extend(256, 512);
-    if (chunk_count != kChunkCount + 1) return;
-    require_value(
-        open_store().extend_volume(kVolumeId, kPageCount, ChecksumBlock{}, next_lsn, next_lsn));
+    if (++chunk_count != kChunkCount) return;
+    truncate_and_extend(256, 512);
+    append_record(make_resize_record(kPageCount));
   }));
-  EXPECT_EQ(chunk_count, kChunkCount + 1);
+  EXPECT_EQ(chunk_count, kChunkCount);
   EXPECT_EQ(read_pages(get_path("backup")), (Pages{{1, 1}}));
 }
 
@@ -98,11 +97,9 @@ TEST_F(BackupTest, ReflectsVolumesThatAreCreatedAndDeletedMeanwhile) {
   bool is_first_chunk = true;
   const VolumeSummary summary = require_value(run_backup([&] {
     if (!std::exchange(is_first_chunk, false)) return;
-    VolumeStore store = open_store();
-    require_value(store.create_volume(kVolumeId + 1, "new", 10));
+    append_creation(kVolumeId + 1, "new", 10);
     append_batch({{2, 2}}, std::nullopt, kVolumeId + 1);
-    require_value(store.commit_deletion(kVolumeId));
-    require_value(store.release_space(kVolumeId));
+    append_deletion();
   }));
   EXPECT_EQ(summary.volume_count, 1U);
   EXPECT_EQ(read_pages(get_path("backup"), "new"), (Pages{{2, 2}}));

@@ -114,7 +114,7 @@ TEST_F(RecoveryTest, TruncatedAndDeletedPagesDoNotComeBackFromTheLog) {
   truncate_and_extend(256, 600);
   append_batch({{301, 4}});
   EXPECT_EQ(restart_and_read(), (Pages{{1, 1}, {301, 4}}));
-  require_value(open_store().commit_deletion(kVolumeId));
+  append_deletion();
   EXPECT_EQ(restart_and_read(), Pages{});
   EXPECT_FALSE(std::filesystem::exists(paths.get_pages_path(kVolumeId)));
 }

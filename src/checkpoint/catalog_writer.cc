@@ -1,0 +1,222 @@
+#include "checkpoint/catalog_writer.h"
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "checkpoint/checksum_snapshot.h"
+#include "pool/volume_table.h"
+#include "registry/service.h"
+#include "storage/durable_file.h"
+
+namespace pagepool {
+namespace {
+
+// The files of a volume that lives less long than this are never synced.
+constexpr Duration kCatalogUpdateDelay = std::chrono::seconds(1);
+constexpr Duration kCatalogRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kCatalogPollInterval = std::chrono::milliseconds(1);
+// Bounds how long a checkpoint round can wait for the catalog.
+constexpr std::size_t kMaxBacklogVolumeCount = 512;
+constexpr std::size_t kMaxVolumesPerUpdate = 16;
+
+ChecksumBlockRange merge_ranges(ChecksumBlockRange left, ChecksumBlockRange right) {
+  if (left.end_index == 0) return right;
+  if (right.end_index == 0) return left;
+  return {std::min(left.first_index, right.first_index), std::max(left.end_index, right.end_index)};
+}
+
+}  // namespace
+
+CatalogWriter::CatalogWriter(const SharedState& shared, Waker& waker, const DataPaths& paths,
+                             const VolumeFileWriter& checkpoint_writer)
+    : shared_(shared), waker_(waker), paths_(paths), checkpoint_writer_(checkpoint_writer) {
+  const std::uint32_t volume_count = shared.header->used_volume_count.load();
+  for (std::uint32_t index = 0; index < volume_count; ++index) {
+    if (const Lsn lsn = shared.volumes[index].unstored_lsn.load(); lsn != 0)
+      backlog_.emplace(lsn, index);
+  }
+}
+
+std::optional<Status> CatalogWriter::reserve_index(std::uint32_t volume_index) {
+  if (volume_index < reserved_index_count_) return Status();
+  if (!reservation_result_) requested_index_ = volume_index;
+  return std::exchange(reservation_result_, std::nullopt);
+}
+
+std::optional<Status> CatalogWriter::store_records_below(Lsn lsn) {
+  const Lsn unapplied_lsn = shared_.header->volume_operation.unapplied_lsn.load();
+  if (!has_records_below(lsn) && (unapplied_lsn == 0 || unapplied_lsn >= lsn)) return Status();
+  required_lsn_ = std::max(required_lsn_, lsn);
+  if (error_) return Status(Failure(*error_));
+  return std::nullopt;
+}
+
+std::optional<Status> CatalogWriter::limit_backlog(std::uint32_t volume_index,
+                                                   ChecksumBlockRange blocks) {
+  const VolumeSlot& slot = shared_.volumes[volume_index];
+  if (const Lsn lsn = slot.unstored_lsn.load(); lsn != 0) {
+    const auto [first_index, end_index] = merge_ranges(slot.unstored_blocks.load(), blocks);
+    if (end_index - first_index > kMaxUnstoredBlockCount) return store_records_below(lsn + 1);
+  } else if (backlog_.size() >= kMaxBacklogVolumeCount) {
+    return store_records_below(std::next(backlog_.begin(), kMaxVolumesPerUpdate)->first + 1);
+  }
+  return Status();
+}
+
+void CatalogWriter::add_record(std::uint32_t volume_index, Lsn lsn, ChecksumBlockRange blocks) {
+  if (backlog_.empty()) due_time_ = get_time() + kCatalogUpdateDelay;
+  VolumeSlot& slot = shared_.volumes[volume_index];
+  slot.unstored_blocks.store(merge_ranges(slot.unstored_blocks.load(), blocks));
+  if (slot.unstored_lsn.load() == 0) set_unstored_lsn(volume_index, lsn);
+}
+
+void CatalogWriter::set_unstored_lsn(std::uint32_t volume_index, Lsn lsn) {
+  backlog_.erase({shared_.volumes[volume_index].unstored_lsn.exchange(lsn), volume_index});
+  if (lsn != 0) backlog_.emplace(lsn, volume_index);
+}
+
+std::optional<VolumeId> CatalogWriter::find_awaited_volume() const {
+  if (!checkpoint_writer_.is_volume_open(awaited_volume_id_)) return std::nullopt;
+  return awaited_volume_id_;
+}
+
+Duration CatalogWriter::run_step() {
+  if (const std::optional<Status> result = task_.take_result()) {
+    if (catalog_) reserved_index_count_ = catalog_->get_entries().size();
+    if (!records_.empty()) {
+      finish_updates(*result);
+    } else if (!*result) {
+      reservation_result_ = result;
+    }
+    requested_index_.reset();  // A caller that still waits repeats its request.
+    return Duration::zero();
+  }
+  if (task_.is_pending()) return kMaxServiceSleep;
+  if (requested_index_) {
+    start_task([this, index = *requested_index_] {
+      const Status repaired = catalog_->repair_copies();
+      return repaired ? catalog_->reserve_index(index) : repaired;
+    });
+    return kMaxServiceSleep;
+  }
+  if (backlog_.empty()) return kMaxServiceSleep;
+  const TimePoint now = get_time();
+  if (now >= due_time_ || backlog_.size() >= kMaxBacklogVolumeCount / 2) {
+    required_lsn_ = shared_.header->log.published_lsn.load();
+    due_time_ = now + kCatalogUpdateDelay;
+  }
+  if (!has_records_below(required_lsn_) || now < retry_time_) return kMaxServiceSleep;
+  error_.reset();
+  if (const Status collected = collect_updates(); !collected) {
+    finish_updates(collected);
+    return Duration::zero();
+  }
+  if (records_.empty()) return kCatalogPollInterval;
+  start_task([this]() -> Status {
+    PAGEPOOL_TRY(write_files());
+    PAGEPOOL_FAILPOINT("volume.before_catalog_update");
+    return catalog_->store_records(records_);
+  });
+  return kMaxServiceSleep;
+}
+
+void CatalogWriter::start_task(std::function<Status()> function) {
+  task_.start(
+      [this, function = std::move(function)]() -> Status {
+        if (!catalog_) {
+          PAGEPOOL_ASSIGN(catalog_, Catalog::open(paths_, shared_.get_config().instance_id));
+        }
+        return function();
+      },
+      [this] { waker_.wake_service(ServiceId::kCheckpointer); });
+}
+
+// Takes the oldest volumes of the backlog, except those that are locked or in transition.
+Status CatalogWriter::collect_updates() {
+  const LogState& log = shared_.header->log;
+  const VolumeOperationState& operation = shared_.header->volume_operation;
+  awaited_volume_id_ = 0;
+  if (log.files.stops_writes()) return Failure(log.files.get_error());
+  collected_lsn_ = log.published_lsn.load();
+  for (const auto& [lsn, index] : backlog_) {
+    if (lsn >= required_lsn_ || records_.size() == kMaxVolumesPerUpdate) break;
+    const VolumeRecord record = VolumeTable(shared_).load_record(index);
+    if (operation.unapplied_lsn.load() != 0 && get_volume_index(operation.record.id) == index)
+      continue;
+    const ChecksumBlockRange blocks = shared_.volumes[index].unstored_blocks.load();
+    if (record.is_live() && blocks.end_index != 0) {
+      PAGEPOOL_ASSIGN(const bool is_collected, collect_file_update(record, blocks));
+      if (!is_collected) continue;
+    }
+    records_.push_back(record);
+  }
+  return {};
+}
+
+// The files stay locked from before the page table is read until the blocks are written, so these
+// never replace newer blocks of a checkpoint.
+Result<bool> CatalogWriter::collect_file_update(const VolumeRecord& record,
+                                                ChecksumBlockRange blocks) {
+  if (checkpoint_writer_.is_volume_open(record.id)) {
+    if (awaited_volume_id_ == 0) awaited_volume_id_ = record.id;
+    return false;
+  }
+  PAGEPOOL_ASSIGN(auto files, LockedVolumeFiles::try_open(paths_, record.id));
+  if (!files) return false;
+  const std::uint64_t offset_bytes = blocks.first_index * kBlockSizeBytes;
+  const std::uint64_t end_bytes = std::clamp<std::uint64_t>(
+      get_checksum_file_size(record.page_count), offset_bytes, blocks.end_index * kBlockSizeBytes);
+  AlignedBuffer buffer(end_bytes - offset_bytes);
+  std::uint32_t block_index = blocks.first_index;
+  for (auto bytes = buffer.get_bytes(); !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes)) {
+    encode_checksum_block(record.id, block_index,
+                          load_checksum_block(PageTable(shared_), record.id, block_index), bytes);
+    ++block_index;
+  }
+  file_updates_.push_back({std::move(*files), offset_bytes, std::move(buffer)});
+  return true;
+}
+
+// All writes come first, so that one commit of the file system's journal covers them.
+Status CatalogWriter::write_files() {
+  if (file_updates_.empty()) return {};
+  for (const auto& [files, offset_bytes, blocks] : file_updates_) {
+    if (!blocks.get_bytes().empty())
+      PAGEPOOL_TRY(files.checksums.write_at(offset_bytes, blocks.get_bytes()));
+  }
+  PAGEPOOL_FAILPOINT("volume.before_file_sync");
+  for (; !file_updates_.empty(); file_updates_.pop_back()) {
+    PAGEPOOL_TRY(file_updates_.back().files.checksums.sync_data());
+    PAGEPOOL_TRY(file_updates_.back().files.pages.sync_data());
+  }
+  return sync_directory(paths_.get_volume_directory());
+}
+
+void CatalogWriter::finish_updates(const Status& result) {
+  file_updates_.clear();
+  const std::vector<VolumeRecord> records = std::exchange(records_, {});
+  if (!result) {
+    if (retry_time_ == TimePoint()) {
+      log_error("cannot update the catalog, which is repeated until it succeeds: {}",
+                result.error().message);
+    }
+    error_ = result.error();
+    retry_time_ = get_time() + kCatalogRetryDelay;
+    awaited_volume_id_ = 0;
+    return;
+  }
+  retry_time_ = {};
+  PAGEPOOL_FAILPOINT("volume.after_catalog_update");
+  for (const VolumeRecord& record : records) {
+    const std::uint32_t index = get_volume_index(record.id);
+    VolumeSlot& slot = shared_.volumes[index];
+    // If a later record is being published, add_record() is still to come.
+    const bool is_current =
+        slot.last_id.load() == record.id && slot.sequence.load() == record.sequence;
+    if (is_current) slot.unstored_blocks.store({});
+    set_unstored_lsn(index, is_current ? 0 : collected_lsn_);
+  }
+}
+
+}  // namespace pagepool

@@ -1,0 +1,79 @@
+#include "storage/volume_files.h"
+
+#include "storage/durable_file.h"
+
+namespace pagepool {
+namespace {
+
+Result<LockedVolumeFiles> open_unlocked_files(const DataPaths& paths, VolumeId volume_id,
+                                              int extra_flags) {
+  const int flags = O_RDWR | O_DIRECT | extra_flags;
+  LockedVolumeFiles files;
+  PAGEPOOL_ASSIGN(files.pages,
+                  File::open_path(paths.get_pages_path(volume_id), flags, kVolumeFilePermissions));
+  PAGEPOOL_ASSIGN(files.checksums, File::open_path(paths.get_checksums_path(volume_id), flags,
+                                                   kVolumeFilePermissions));
+  return files;
+}
+
+}  // namespace
+
+Status create_checksum_file(const DataPaths& paths, VolumeId volume_id,
+                            std::span<const PageVersion> versions) {
+  PAGEPOOL_ASSIGN(const File file,
+                  File::open_path(paths.get_checksums_path(volume_id),
+                                  O_WRONLY | O_CREAT | O_DIRECT, kVolumeFilePermissions));
+  return write_checksum_blocks(file, volume_id, 0, versions.size(), versions);
+}
+
+Result<LockedVolumeFiles> LockedVolumeFiles::open(const DataPaths& paths, VolumeId volume_id,
+                                                  int extra_flags) {
+  PAGEPOOL_ASSIGN(LockedVolumeFiles files, open_unlocked_files(paths, volume_id, extra_flags));
+  PAGEPOOL_TRY(wait_for_lock(files.pages));
+  PAGEPOOL_TRY(wait_for_lock(files.checksums));
+  return files;
+}
+
+Result<std::optional<LockedVolumeFiles>> LockedVolumeFiles::try_open(const DataPaths& paths,
+                                                                     VolumeId volume_id) {
+  PAGEPOOL_ASSIGN(LockedVolumeFiles files, open_unlocked_files(paths, volume_id, 0));
+  for (const File* file : {&files.pages, &files.checksums}) {
+    PAGEPOOL_ASSIGN(const bool is_locked, file->try_lock(File::LockMode::kExclusive));
+    if (!is_locked) return std::nullopt;
+  }
+  return std::optional(std::move(files));
+}
+
+Status LockedVolumeFiles::allocate_pages(std::uint32_t old_page_count, std::uint32_t page_count,
+                                         std::uint64_t page_size_bytes) const {
+  PAGEPOOL_TRY(pages.allocate_range(old_page_count * page_size_bytes,
+                                    (page_count - old_page_count) * page_size_bytes));
+  const std::uint64_t old_size_bytes = get_checksum_file_size(old_page_count);
+  return checksums.allocate_range(old_size_bytes,
+                                  get_checksum_file_size(page_count) - old_size_bytes);
+}
+
+Status LockedVolumeFiles::truncate_pages(std::uint32_t page_count,
+                                         std::uint64_t page_size_bytes) const {
+  PAGEPOOL_TRY(pages.set_size(page_count * page_size_bytes));
+  return checksums.set_size(get_checksum_file_size(page_count));
+}
+
+Status remove_volume_files(const DataPaths& paths, VolumeId volume_id) {
+  PAGEPOOL_TRY(remove_file(paths.get_pages_path(volume_id)));
+  return remove_file(paths.get_checksums_path(volume_id));
+}
+
+Status release_volume_space(const DataPaths& paths, const VolumeRecord& volume,
+                            std::uint32_t page_size_bytes) {
+  const auto files = LockedVolumeFiles::open(paths, volume.id);
+  if (files) {
+    // Truncation frees the space even while other processes keep the files open.
+    PAGEPOOL_TRY(files->truncate_pages(volume.page_count, page_size_bytes));
+  } else if (volume.is_live() || files.error().code != ErrorCode::kNotFound) {
+    return Failure(files.error());
+  }
+  return volume.is_live() ? Status() : remove_volume_files(paths, volume.id);
+}
+
+}  // namespace pagepool
