@@ -204,6 +204,7 @@ bool CheckpointScheduler::advance_commit(TimePoint now) {
     spare_.find_free_segments();
   }
   committing_job_ = Job::kNone;
+  context_.copier.report_lost_images();
   waker_.wake_service(ServiceId::kWalWriter);
   return true;
 }

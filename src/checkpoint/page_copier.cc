@@ -16,11 +16,12 @@ constexpr std::uint32_t kMaxFailedReadCount = 32;
 }  // namespace
 
 bool PageCopier::copy_image(PageKey key, Lsn lsn, std::span<const std::byte> image,
-                            std::span<std::byte> destination) const {
+                            std::span<std::byte> destination) {
   if (image.empty() || page_table_.load_version(key) != PageVersion{lsn, compute_crc32c(image)}) {
     return false;
   }
   std::memcpy(destination.data(), image.data(), destination.size());
+  lost_images_.erase(lsn);
   return true;
 }
 
@@ -49,6 +50,7 @@ Result<PageCopier::Outcome> PageCopier::copy_page(PageKey key, Lsn lsn,
   }
   if (result.code == ErrorCode::kCorruption) return Outcome::kLost;
   if (result.code != ErrorCode::kOk) return handle_read_error(key, lsn, result.system_errno);
+  lost_images_.erase(lsn);
   if (compute_crc32c(destination) == version.checksum) return Outcome::kCopied;
 
   // A stray store has damaged the frame. Once it is evicted, the next attempt reads the disk.
@@ -58,6 +60,19 @@ Result<PageCopier::Outcome> PageCopier::copy_page(PageKey key, Lsn lsn,
   }
   return make_system_error(EBADMSG, "the cached copy of volume_id={} page_number={} is damaged",
                            key.volume_id, key.page_number);
+}
+
+void PageCopier::report_lost_images() {
+  std::erase_if(lost_images_, [this](const std::pair<const Lsn, PageKey>& image) {
+    const auto& [lsn, key] = image;
+    if (page_table_.load_lsn(key) != lsn) return true;
+    if (locate_image(shared_, key, lsn).source != ImageSource::kVolume) return false;
+    log_error(
+        "volume_id={} page_number={} is damaged: its image at lsn={} was unreadable, and the log "
+        "needed the space; write the page again or restore a backup",
+        key.volume_id, key.page_number, lsn);
+    return true;
+  });
 }
 
 // An unreadable image may become readable again, so it fails checkpoints while the log has room.
@@ -77,10 +92,7 @@ Result<PageCopier::Outcome> PageCopier::handle_read_error(PageKey key, Lsn lsn, 
   }
   if (std::exchange(unreadable_lsn_, lsn) != lsn) failed_read_count_ = 0;
   if (++failed_read_count_ > kMaxFailedReadCount) {
-    log_error(
-        "volume_id={} page_number={} is damaged: its image at lsn={} is unreadable, and the log "
-        "needs the space; write the page again or restore a backup",
-        key.volume_id, key.page_number, lsn);
+    lost_images_[lsn] = key;
     return Outcome::kLost;
   }
   const ImageLocation location = locate_image(shared_, key, lsn);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 
 #include "access/page_reader.h"
@@ -42,13 +43,16 @@ class PageCopier {
 
   // Copies `image`, which the caller has read, if it is intact and `lsn` is the page's version.
   [[nodiscard]] bool copy_image(PageKey key, Lsn lsn, std::span<const std::byte> image,
-                                std::span<std::byte> destination) const;
+                                std::span<std::byte> destination);
 
   // Returns false if the buffers for prefetching are all in use.
   bool prefetch_page(PageKey key, Lsn lsn) {
     return !page_table_.load_entry(key).is_stored_at(lsn) ||
            reader_.prefetch_page(key, ReadMode::kMaintenance);
   }
+
+  // Logs the unreadable images that a commit has given up.
+  void report_lost_images();
 
   void process_completions() {
     reader_.process_completions();
@@ -76,6 +80,7 @@ class PageCopier {
   const PageFiles& files_;
   std::function<void()> wake_;
   BackgroundTask probe_task_;
+  std::map<Lsn, PageKey> lost_images_;  // A repeated round may still read them.
   Lsn unreadable_lsn_ = 0;
   std::uint32_t failed_read_count_ = 0;  // Of that image, while the rest of its disk was readable.
 };
