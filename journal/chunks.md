@@ -75,3 +75,16 @@ On a shared, loaded 8-vCPU VM with Linux 7.3; thread CPU time, three runs.
 
 Each process pays that once, in the step in which it is admitted to the switch. Attaching each chunk at its first use would
 spread it, but all processes would then meet a new chunk at the same moment, without the admission's pacing. Not built.
+
+One process on 16 hot pages, the fastest of 1,500 slices, in four runs that alternated with 327642e. The new build
+has the other changes of this release too.
+
+| | 327642e | With chunks |
+|---|---|---|
+| Hit with a copy, ns | 87.5 to 91.2 | 88.8 to 92.7 |
+| Pin and unpin, ns | 40.5 to 42.9 | 41.9 to 43.1 |
+| Attach, read and detach, µs | 139 to 174 | 257 to 314 |
+| Shared memory beyond a pool of 256 MiB, MiB | 10.6 to 10.7 | 10.4 to 10.8 |
+
+A pin first took 47.5 to 51.9 ns. Callgrind showed a fifth of its instructions in the tree walk, which was not inlined,
+and the frame's bound was tested twice. Unrolling and inlining the walk and removing the second test were measured only together.

@@ -74,7 +74,7 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
     }
     FrameDescriptor& descriptor = shared_.descriptors[observed.get_frame().index];
     const Lsn lsn = descriptor.lsn.load();
-    copy_shared_page(destination, mapping_.get_frame_data(observed.get_frame().index),
+    copy_shared_page(destination, mapping_.get_accessible_frame_data(observed.get_frame().index),
                      page_size_bytes_);
     if (record.entry->load_after_copy() == observed) {
       record_resident_read(key, descriptor, mode);
@@ -219,7 +219,7 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
       continue;
     }
     FrameDescriptor& descriptor = shared_.descriptors[frame_index];
-    page = mapping_.get_frame_data(frame_index);
+    page = mapping_.get_accessible_frame_data(frame_index);
     __builtin_prefetch(page);  // Overlaps the caller's first cache miss with the descriptor's.
     pin.store(frame_index + 1);
     if (!descriptor.may_be_pinned.load()) descriptor.may_be_pinned.store(true);

@@ -36,7 +36,7 @@ class PageTable {
     return walk_tree(key, [](const Atomic<NodeIndex>& link, int /*level*/) { return link.load(); });
   }
 
-  [[nodiscard]] ObservedRecord observe_record(PageKey key) const {
+  [[nodiscard, gnu::always_inline]] ObservedRecord observe_record(PageKey key) const {
     const Atomic<std::uint64_t>& reuse_count = shared_.header->node_supply.reuse_count;
     while (true) {
       const std::uint64_t initial_reuse_count = reuse_count.load();
@@ -80,7 +80,8 @@ class PageTable {
     if (get_volume_index(key.volume_id) >= shared_.volumes.size()) return {};
     VolumeSlot& volume = shared_.volumes[get_volume_index(key.volume_id)];
     NodeIndex index = follow_link(volume.roots[leaf_number >> 2 * kBranchBitCount], 2);
-    for (const int level : {1, 0}) {
+#pragma GCC unroll 2
+    for (int level = 1; level >= 0; --level) {
       if (!is_mapped_node(index)) return {};
       const std::uint32_t child_index = leaf_number >> level * kBranchBitCount & kBranchMask;
       index = follow_link(shared_.nodes[index].branch.children[child_index], level);

@@ -59,6 +59,10 @@ class PoolMapping {
     if (index >= accessible_frame_count_.load(std::memory_order_acquire)) [[unlikely]] {
       extend_to_frame(index, /*may_fail=*/false);
     }
+    return get_accessible_frame_data(index);
+  }
+  // Requires that try_access_frame() has succeeded in this step.
+  [[nodiscard]] std::byte* get_accessible_frame_data(FrameIndex index) const {
     return range_.data() + std::uint64_t{index} * page_size_bytes_;
   }
 
