@@ -11,8 +11,6 @@
 namespace pagepool::library {
 namespace {
 
-// Nobody wakes a sleeper when the supervisor dies.
-constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kMinAttachInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxAttachInterval = std::chrono::milliseconds(100);
 // For events that produce no wake-up: a fence, or any event once descriptors are exhausted.

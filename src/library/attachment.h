@@ -11,6 +11,9 @@
 
 namespace pagepool::library {
 
+// Nobody wakes a sleeper when the supervisor dies.
+inline constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds(100);
+
 using SessionList = std::list<std::unique_ptr<Session>>;
 
 // The blocking operations of one handle in one process. It does all of the waiting, outside steps,

@@ -81,19 +81,6 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
   return {};
 }
 
-Status open_descriptors(RunningInstance& instance) {
-  const DataPaths& paths = instance.storage.paths;
-  PAGEPOOL_ASSIGN(instance.files.log, File::open_path(paths.get_log_path(), O_RDONLY | O_DIRECT));
-  PAGEPOOL_ASSIGN(instance.files.volume_directory,
-                  File::open_path(paths.get_volume_directory(), O_RDONLY | O_DIRECTORY));
-  PAGEPOOL_ASSIGN(instance.files.spare,
-                  File::open_path(paths.get_spare_path(), O_RDONLY | O_DIRECT));
-  for (FileDescriptor& event : instance.service_events) {
-    PAGEPOOL_ASSIGN(event, create_wake_event());
-  }
-  return {};
-}
-
 // Without `group_id`, revokes the access that an earlier start granted.
 Status set_group_access(const RunningInstance& instance, std::optional<std::uint32_t> group_id) {
   const File& directory = instance.files.volume_directory;
@@ -117,10 +104,7 @@ std::vector<int> RunningInstance::list_common_descriptors() const {
   return descriptors;
 }
 
-Result<RunningInstance> start_instance(const ServerOptions& options) {
-  PAGEPOOL_ASSIGN(OpenInstance storage, open_storage(options));
-  release_previous_memory(storage.paths, storage.record.instance_id);
-
+InstanceConfig make_instance_config(const ServerOptions& options, const OpenInstance& storage) {
   InstanceConfig config = options.config;
   config.instance_id = storage.record.instance_id;
   config.start_epoch = storage.record.start_epoch;
@@ -129,19 +113,42 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   config.set_spare_segment_capacity(storage.spare.segment_capacity);
   config.data_directory = decltype(config.data_directory)(storage.paths.data_directory);
   config.supervisor_pid = ::getpid();
+  return config;
+}
+
+Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInstance storage,
+                                          InstanceMemory memory) {
+  RunningInstance instance{std::move(storage), std::move(memory)};
+  instance.shared = instance.memory.control.get_state();
+  instance.connections = instance.memory.connections.table;
+  instance.connections.server->requested_worker_count.store(options.worker_count);
+  const DataPaths& paths = instance.storage.paths;
+  PAGEPOOL_ASSIGN(instance.files.log, File::open_path(paths.get_log_path(), O_RDONLY | O_DIRECT));
+  PAGEPOOL_ASSIGN(instance.files.volume_directory,
+                  File::open_path(paths.get_volume_directory(), O_RDONLY | O_DIRECTORY));
+  PAGEPOOL_ASSIGN(instance.files.spare,
+                  File::open_path(paths.get_spare_path(), O_RDONLY | O_DIRECT));
+  for (FileDescriptor& event : instance.service_events) {
+    PAGEPOOL_ASSIGN(event, create_wake_event());
+  }
+  return instance;
+}
+
+Result<RunningInstance> start_instance(const ServerOptions& options) {
+  PAGEPOOL_ASSIGN(OpenInstance storage, open_storage(options));
+  release_previous_memory(storage.paths, storage.record.instance_id);
+
+  InstanceConfig config = make_instance_config(options, storage);
   PAGEPOOL_ASSIGN(const PoolRecord pool, plan_pool(options, storage.pool, config));
   PAGEPOOL_ASSIGN(InstanceMemory memory, InstanceMemory::create(config, pool.pool_bytes));
   if (const Status status = memory.check_swap_protection(); !status) {
     log_warning("{}; raise ulimit -Hl (LimitMEMLOCK in systemd)", status.error().message);
   }
 
-  RunningInstance instance{std::move(storage), std::move(memory)};
-  instance.shared = instance.memory.control.get_state();
-  instance.connections = instance.memory.connections.table;
+  PAGEPOOL_ASSIGN(RunningInstance instance,
+                  assemble_instance(options, std::move(storage), std::move(memory)));
   PAGEPOOL_TRY(populate_control_header(instance));
-  instance.connections.server->requested_worker_count.store(options.worker_count);
   PAGEPOOL_TRY(recover_and_create_pool(instance, pool));
-  PAGEPOOL_TRY(open_descriptors(instance));
   PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
   record_control_segment(instance.storage.paths, instance.memory.control.get_segment_id());
   return instance;

@@ -29,4 +29,13 @@ struct RunningInstance {
 // Opens or creates the data directory, allocates the pool and recovers.
 Result<RunningInstance> start_instance(const ServerOptions& options);
 
+// The steps of start_instance() that do not depend on the host, for the simulation.
+
+[[nodiscard]] InstanceConfig make_instance_config(const ServerOptions& options,
+                                                  const OpenInstance& storage);
+
+// Opens the descriptors. The result has no frames and no recovered state yet.
+Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInstance storage,
+                                          InstanceMemory memory);
+
 }  // namespace pagepool

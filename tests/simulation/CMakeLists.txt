@@ -1,22 +1,44 @@
-# The production modules, compiled with preemption points. The simulation replaces src/platform.
+# The production modules, compiled with preemption points. The simulation replaces src/platform, and
+# the files below that are the supervisor's and the library's interfaces to the kernel.
 set(production_patterns)
-foreach(module base storage layout registry pool access wal checkpoint recovery resize)
-  list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${module}/*.cc)
+foreach(directory base protocol storage layout registry pool access wal checkpoint recovery resize
+        library server server/commands server/status server/worker supervisor)
+  list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
 endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})
+foreach(file library/process_local supervisor/fork_process supervisor/orphaned_processes
+        supervisor/pool_setup supervisor/previous_memory supervisor/process_control
+        supervisor/resource_limits supervisor/run_server supervisor/scheduling
+        supervisor/service_manager supervisor/signals supervisor/thread_sample)
+  list(REMOVE_ITEM production_sources ${PROJECT_SOURCE_DIR}/src/${file}.cc)
+endforeach()
 add_library(pagepool_simulated_modules STATIC ${production_sources})
 target_compile_definitions(pagepool_simulated_modules PUBLIC PAGEPOOL_SIMULATION)
+# A fortified call would have another name than the one that is wrapped below.
+target_compile_options(pagepool_simulated_modules PUBLIC -U_FORTIFY_SOURCE -ffunction-sections
+                       -fdata-sections)
 set_source_files_properties(${PROJECT_SOURCE_DIR}/src/layout/fingerprint.cc PROPERTIES
                             COMPILE_DEFINITIONS PAGEPOOL_LAYOUT_SOURCE_HASH=0)
-target_include_directories(pagepool_simulated_modules PUBLIC ${PROJECT_SOURCE_DIR}/src)
+set(server_sources ${production_sources})
+list(FILTER server_sources INCLUDE REGEX /src/server/)
+set_source_files_properties(${server_sources} PROPERTIES
+                            COMPILE_DEFINITIONS PAGEPOOL_VERSION="${PROJECT_VERSION}")
+target_include_directories(pagepool_simulated_modules
+                           PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(pagepool_simulated_modules PUBLIC fmt isal)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(pagepool_simulation ${sources})
 target_include_directories(pagepool_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(pagepool_simulation PRIVATE pagepool_simulated_modules)
-target_link_options(pagepool_simulation PRIVATE
-                    LINKER:--wrap=close,--wrap=pthread_mutex_lock,--wrap=pthread_mutex_unlock)
+# So the simulation need not provide what only unreachable production functions call.
+target_link_options(pagepool_simulation PRIVATE LINKER:--gc-sections)
+# Each has a SIMULATED_FUNCTION.
+foreach(function accept4 clock_gettime close epoll_create1 epoll_ctl epoll_wait fcntl getpid
+        getsockopt poll pthread_mutex_lock pthread_mutex_unlock recv send shutdown sigaction
+        socketpair syscall timerfd_create timerfd_settime)
+  target_link_options(pagepool_simulation PRIVATE LINKER:--wrap=${function})
+endforeach()
 
 # The simulation switches stacks and abandons those of killed processes, which ASan cannot follow.
 if(PAGEPOOL_SANITIZERS OR PAGEPOOL_FAILPOINTS)
@@ -24,4 +46,8 @@ if(PAGEPOOL_SANITIZERS OR PAGEPOOL_FAILPOINTS)
                         PROPERTIES EXCLUDE_FROM_ALL ON)
 else()
   add_test(NAME simulation COMMAND pagepool_simulation 1 2000)
+  # The output includes the number of preemption points.
+  add_test(NAME simulation_is_deterministic
+           COMMAND sh -c "first=$(\"$0\" 1 100) && test \"$first\" = \"$(\"$0\" 1 100)\""
+                   $<TARGET_FILE:pagepool_simulation>)
 endif()

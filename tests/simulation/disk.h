@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "platform/file.h"
-#include "simulation/scheduler.h"
+#include "simulation/descriptors.h"
 
 // The fault model: a sector is written whole or not at all. A power loss keeps any subset of the
 // unsynced sectors, size changes and directory changes. A failed write stores any subset of its
@@ -33,6 +33,8 @@ class Inode {
 
   bool is_directory = false;
   std::vector<const OpenFile*> open_files;
+  // If set, it receives the offset and the bytes of each asynchronous write at its submission.
+  std::function<void(std::uint64_t, std::span<const std::byte>)> observe_submitted_write;
 
  private:
   void settle_sectors(double keep_probability);
@@ -48,14 +50,13 @@ struct OpenFile final : KernelObject {
       : inode(std::move(opened_inode)), flags(open_flags) {
     inode->open_files.push_back(this);
   }
-  OpenFile(const OpenFile&) = delete;
-  OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile() override { std::erase(inode->open_files, this); }
 
   [[nodiscard]] bool has_conflicting_lock(File::LockMode mode, std::uint32_t lock_index) const;
 
   std::shared_ptr<Inode> inode;
   int flags;
+  std::string path;  // At the time of the open.
   std::map<std::uint32_t, File::LockMode> locks;
 };
 

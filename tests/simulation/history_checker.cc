@@ -1,7 +1,7 @@
 #include "simulation/history_checker.h"
 
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <cstring>
 
 #include "simulation/scheduler.h"
@@ -9,35 +9,82 @@
 namespace pagepool::simulation {
 namespace {
 
-using PageWords = std::array<std::uint64_t, kPageSizeBytes / sizeof(std::uint64_t)>;
-constexpr int kPositionBitCount = 8;
+// Every word of a written page has this value. No header of the log starts with the marker.
+struct PageWord {
+  std::uint32_t write_id;
+  std::uint16_t position;
+  std::uint16_t marker = 0x5157;
+};
+
+// Returns nothing unless all words of `page` are equal.
+std::optional<PageWord> parse_page(std::span<const std::byte> page) {
+  PageWord word;
+  if (page.size() != kPageSizeBytes ||
+      std::memcmp(page.data(), &page[sizeof(word)], page.size() - sizeof(word)) != 0) {
+    return std::nullopt;
+  }
+  std::memcpy(&word, page.data(), sizeof(word));
+  return word;
+}
+
+bool overlaps_event(std::uint64_t initial_count, std::uint64_t current_count) {
+  return initial_count % 2 == 1 || initial_count != current_count;
+}
 
 }  // namespace
 
-void HistoryChecker::fill_page(WriteId write_id, std::size_t position, std::span<std::byte> page) {
-  PageWords words;
-  words.fill((write_id + 1) << kPositionBitCount | position);
-  std::memcpy(page.data(), words.data(), sizeof(words));
+Page HistoryChecker::make_page(WriteId write_id, std::size_t position) {
+  std::array<std::uint64_t, kPageSizeBytes / sizeof(PageWord)> words;
+  words.fill(std::bit_cast<std::uint64_t>(
+      PageWord{static_cast<std::uint32_t>(write_id), static_cast<std::uint16_t>(position)}));
+  return std::bit_cast<Page>(words);
 }
 
-HistoryChecker::PageOperation HistoryChecker::start_operation(PageIndex page_index) const {
+void HistoryChecker::record_log_block(Lsn lsn, std::span<const std::byte> block) {
+  const std::optional<PageWord> word = parse_page(block);
+  if (!word || word->marker != PageWord().marker) return;
+  Write& write = writes_.at(word->write_id);
+  const Lsn first_version = lsn - word->position;
+  SIMULATION_REQUIRE(write.first_version.value_or(first_version) == first_version,
+                     "write {} was logged twice, the second time as version {}", word->write_id,
+                     first_version);
+  write.first_version = first_version;
+  pages_[write.pages.at(word->position).page_index].logged_versions.insert(lsn);
+}
+
+PageOperation HistoryChecker::start_operation(PageIndex page_index) const {
   const PageHistory& page = pages_[page_index];
-  return {page_index, page.newest_version, page.removed_version, page.removal_count};
+  return {page_index,         page.newest_version, page.removed_version,
+          page.removal_count, page.rename_count,   outage_count_};
 }
 
 bool HistoryChecker::overlaps_removal(const PageOperation& operation) const {
-  return operation.removal_count % 2 == 1 ||
-         operation.removal_count != pages_[operation.page_index].removal_count;
+  return overlaps_event(operation.removal_count, pages_[operation.page_index].removal_count);
 }
 
-void HistoryChecker::check_error(const PageOperation& operation, ErrorCode code) const {
-  const bool is_missing = code == ErrorCode::kNotFound || code == ErrorCode::kOutOfRange;
-  const bool is_io_error = code == ErrorCode::kIo || code == ErrorCode::kOutcomeUnknown ||
-                           code == ErrorCode::kResourceExhausted;
-  SIMULATION_REQUIRE(
-      (is_missing && overlaps_removal(operation)) || (is_io_error && allows_io_errors),
-      "P4: a request for page {} failed with code {}", operation.page_index,
-      static_cast<int>(code));
+void HistoryChecker::check_error(std::span<const PageOperation> pages, const Error& error) const {
+  const auto has_reason = [&](const PageOperation& operation) {
+    switch (error.code) {
+      case ErrorCode::kNotFound:
+        return overlaps_removal(operation) ||
+               overlaps_event(operation.rename_count, pages_[operation.page_index].rename_count);
+      case ErrorCode::kOutOfRange:
+        return overlaps_removal(operation);
+      case ErrorCode::kBusy:
+      case ErrorCode::kUnavailable:
+        return error.message.starts_with("nothing was written, because an earlier write") &&
+               overlaps_event(operation.outage_count, outage_count_);
+      case ErrorCode::kOutcomeUnknown:
+        return allows_io_errors || overlaps_event(operation.outage_count, outage_count_);
+      case ErrorCode::kIo:
+      case ErrorCode::kResourceExhausted:
+        return allows_io_errors;
+      default:
+        return false;
+    }
+  };
+  SIMULATION_REQUIRE(std::ranges::any_of(pages, has_reason), "P4: a request for page {} failed: {}",
+                     pages.front().page_index, error.message);
 }
 
 void HistoryChecker::observe_version(const PageOperation& operation, Lsn version) {
@@ -53,39 +100,42 @@ void HistoryChecker::observe_version(const PageOperation& operation, Lsn version
   page.confirmed_versions.insert(version);
 }
 
-void HistoryChecker::assign_versions(WriteId write_id, Lsn first_version) {
+// Returns the write's first version.
+Lsn HistoryChecker::confirm_write(WriteId write_id) {
   Write& write = writes_[write_id];
   SIMULATION_REQUIRE(!write.is_void, "write {} took effect after it was rejected or lost",
                      write_id);
-  SIMULATION_REQUIRE(write.first_version.value_or(first_version) == first_version,
-                     "write {} took effect twice, the second time as version {}", write_id,
-                     first_version);
-  write.first_version = first_version;
-  for (Lsn version = first_version; const PageOperation& page : write.pages) {
+  SIMULATION_REQUIRE(write.first_version, "P1: write {} took effect without being logged",
+                     write_id);
+  write.is_confirmed = true;
+  for (Lsn version = *write.first_version; const PageOperation& page : write.pages) {
     SIMULATION_REQUIRE(
         pages_[page.page_index].versions.try_emplace(version, write_id).first->second == write_id,
         "version {} of page {} was assigned twice", version, page.page_index);
     ++version;
   }
+  return *write.first_version;
 }
 
-void HistoryChecker::finish_read(const PageOperation& read, const ReadResult& result,
-                                 std::span<const std::byte> page) {
+Lsn HistoryChecker::finish_read(const PageOperation& read, std::span<const std::byte> page,
+                                std::optional<Lsn> reported_version) {
   ++get_scheduler().counters["reads"];
-  if (result.code != ErrorCode::kOk) return check_error(read, result.code);
-  PageWords words;
-  std::memcpy(words.data(), page.data(), sizeof(words));
-  SIMULATION_REQUIRE(std::equal(words.begin() + 1, words.end(), words.begin()),
-                     "P3: page {} is torn", read.page_index);
-  if (result.version != kUnwrittenLsn || words[0] != 0) {
-    const WriteId write_id = (words[0] >> kPositionBitCount) - 1;
-    const std::size_t position = words[0] % (1 << kPositionBitCount);
-    SIMULATION_REQUIRE(write_id < writes_.size() && position < writes_[write_id].pages.size() &&
+  const std::optional<PageWord> word = parse_page(page);
+  SIMULATION_REQUIRE(word, "P3: page {} is torn", read.page_index);
+  Lsn version = kUnwrittenLsn;
+  if (std::bit_cast<std::uint64_t>(*word) != 0) {
+    const auto [write_id, position, marker] = *word;
+    SIMULATION_REQUIRE(marker == PageWord().marker && write_id < writes_.size() &&
+                           position < writes_[write_id].pages.size() &&
                            writes_[write_id].pages[position].page_index == read.page_index,
                        "P3: page {} has contents that were not written to it", read.page_index);
-    assign_versions(write_id, result.version - position);
+    version = confirm_write(write_id) + position;
   }
-  observe_version(read, result.version);
+  SIMULATION_REQUIRE(reported_version.value_or(version) == version,
+                     "version {} of page {} was reported as version {}", version, read.page_index,
+                     *reported_version);
+  observe_version(read, version);
+  return version;
 }
 
 WriteId HistoryChecker::start_write(std::vector<PageOperation> pages) {
@@ -93,24 +143,52 @@ WriteId HistoryChecker::start_write(std::vector<PageOperation> pages) {
   return writes_.size() - 1;
 }
 
-void HistoryChecker::finish_write(WriteId write_id, const WriteResult& result) {
-  Write& write = writes_[write_id];
-  if (result.code == ErrorCode::kOk) {
-    ++get_scheduler().counters["acknowledged writes"];
-    assign_versions(write_id, result.lsn);
-    for (Lsn version = result.lsn; const PageOperation& page : write.pages) {
-      observe_version(page, version++);
-    }
-    return;
+void HistoryChecker::acknowledge_write(WriteId write_id, std::span<const Lsn> reported_versions) {
+  ++get_scheduler().counters["acknowledged writes"];
+  const Lsn first_version = confirm_write(write_id);
+  const std::vector<PageOperation>& pages = writes_[write_id].pages;
+  for (std::size_t position = 0; position < pages.size(); ++position) {
+    const Lsn version = first_version + position;
+    SIMULATION_REQUIRE(reported_versions.empty() || reported_versions[position] == version,
+                       "version {} was acknowledged as version {}", version,
+                       reported_versions[position]);
+    observe_version(pages[position], version);
   }
-  SIMULATION_REQUIRE(!write.first_version, "write {} was read and then failed", write_id);
-  write.is_void = result.code != ErrorCode::kOutcomeUnknown;
-  const PageOperation& page = write.pages.at(result.failed_page_index);
-  if (result.code != ErrorCode::kConflict) return check_error(page, result.code);
+}
+
+void HistoryChecker::fail_write(WriteId write_id, const Error& error,
+                                std::vector<PageOperation> reads) {
+  const Write& write = writes_[write_id];
+  if (error.code != ErrorCode::kOutcomeUnknown) reject_write(write_id);
+  SIMULATION_REQUIRE(
+      !write.is_confirmed || overlaps_event(write.pages[0].outage_count, outage_count_),
+      "write {} was read and then failed: {}", write_id, error.message);
+  if (error.code == ErrorCode::kConflict) return check_conflict(write_id, error.message);
+  reads.insert(reads.end(), write.pages.begin(), write.pages.end());
+  check_error(reads, error);
+}
+
+void HistoryChecker::reject_write(WriteId write_id) {
+  SIMULATION_REQUIRE(!writes_[write_id].is_confirmed, "write {} was read and then rejected",
+                     write_id);
+  writes_[write_id].is_void = true;
+}
+
+void HistoryChecker::check_conflict(WriteId write_id, const std::string& message) {
   ++get_scheduler().counters["conflicts"];
-  SIMULATION_REQUIRE(page.expected_version != kAnyVersion && page.expected_version != result.lsn,
-                     "write {} has a false conflict", write_id);
-  observe_version(page, result.lsn);
+  constexpr std::string_view kVersionPrefix = "has version ";
+  const std::size_t prefix_index = message.find(kVersionPrefix);
+  SIMULATION_REQUIRE(prefix_index != std::string::npos, "a conflict has no version: {}", message);
+  const Lsn version = std::stoull(message.substr(prefix_index + kVersionPrefix.size()));
+  const std::vector<PageOperation>& pages = writes_[write_id].pages;
+  const auto page = std::ranges::find_if(pages, [&](const PageOperation& operation) {
+    return operation.expected_version != kAnyVersion && operation.expected_version != version &&
+           (version == kUnwrittenLsn
+                ? overlaps_removal(operation)
+                : pages_[operation.page_index].logged_versions.contains(version));
+  });
+  SIMULATION_REQUIRE(page != pages.end(), "write {} has a false conflict: {}", write_id, message);
+  observe_version(*page, version);
 }
 
 void HistoryChecker::start_removal(PageIndex first_index) {
@@ -129,34 +207,44 @@ void HistoryChecker::finish_restoration(PageIndex first_index) {
   for (PageHistory& page : std::span(pages_).subspan(first_index)) ++page.removal_count;
 }
 
+void HistoryChecker::set_renaming(PageIndex first_index, bool is_renaming) {
+  for (PageHistory& page : std::span(pages_).subspan(first_index)) {
+    if ((page.rename_count % 2 == 1) != is_renaming) ++page.rename_count;
+  }
+}
+
 // Atomicity: a write of which one page was seen has taken effect on all of its pages.
 void HistoryChecker::start_read_back() {
   for (const Write& write : writes_) {
-    if (!write.first_version) continue;
+    if (!write.is_confirmed) continue;
     for (Lsn version = *write.first_version; const PageOperation& page : write.pages) {
       observe_version(page, version++);
     }
   }
 }
 
+// An attached process that survives the outage may still report a write that has been overwritten,
+// or submit one that was never logged. So only a logged write that a page lacks becomes void.
 void HistoryChecker::finish_read_back() {
   for (Write& write : writes_) {
-    write.is_void = !write.first_version;
     if (!write.first_version) continue;
     for (std::size_t position = 0; position < write.pages.size(); ++position) {
       const PageOperation& operation = write.pages[position];
       const Lsn version = *write.first_version + position;
       PageHistory& page = pages_[operation.page_index];
       if (overlaps_removal(operation)) continue;
+      write.is_void |= page.newest_version < version;
+      if (!write.is_confirmed) continue;
+      SIMULATION_REQUIRE(!write.is_void, "P1: page {} lacks its part of an atomic write",
+                         operation.page_index);
       page.confirmed_versions.insert(version);
-      SIMULATION_REQUIRE(page.newest_version >= version,
-                         "P1: page {} lacks its part of an atomic write", operation.page_index);
       SIMULATION_REQUIRE(operation.expected_version == kAnyVersion ||
                              *page.confirmed_versions.upper_bound(operation.expected_version) >=
                                  *write.first_version,
                          "a conditional write of page {} missed a conflict", operation.page_index);
     }
   }
+  outage_count_ += outage_count_ % 2;
 }
 
 }  // namespace pagepool::simulation

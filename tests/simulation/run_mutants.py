@@ -3,8 +3,10 @@
 Usage: run_mutants.py [SEED_COUNT [NAME]...]
 """
 
+import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -16,7 +18,7 @@ ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
 MUTANTS = {
     "read_without_validation": (
         "access/page_reader.cc",
-        "entry->load_after_copy() == observed",
+        "record.entry->load_after_copy() == observed",
         "true",
     ),
     "install_of_an_old_version": (
@@ -71,7 +73,7 @@ MUTANTS = {
     ),
     "checkpoint_writes_a_page_twice": (
         "checkpoint/checkpoint_round.cc",
-        "|| is_copied(key)",
+        "|| is_copied(page.key)",
         "",
     ),
     "early_checkpoint_outlives_its_log_position": (
@@ -84,13 +86,68 @@ MUTANTS = {
         "slot.step_count.load() % 2 == 0",
         "true",
     ),
+    "arrival_at_an_outdated_barrier": (
+        "registry/participant.cc",
+        "std::exchange(barrier, shared_.header->barrier.current.load())",
+        "barrier",
+    ),
+    "futex_sleeper_is_not_woken": (
+        "registry/waker.cc",
+        "mode == WaitMode::kFutex",
+        "false",
+    ),
+    "supervisor_reclaims_no_frames": (
+        "supervisor/supervisor.cc",
+        "reclaim_slot_frames(shared_, index);",
+        "",
+    ),
+    "exit_before_the_join_is_ignored": (
+        "supervisor/server_processes.cc",
+        "if (child.slot_index) record_owner_exit",
+        "if (false) record_owner_exit",
+    ),
+    "watchdog_kills_a_starved_process": (
+        "supervisor/watchdog.cc",
+        "was_in_state(ThreadState::kRunnable)",
+        "false",
+    ),
+    "watchdog_kills_an_attached_process_without_a_shrink": (
+        "supervisor/stall_monitor.cc",
+        "&& slot.blocks_resize.load()",
+        "",
+    ),
+    "connection_moves_during_a_system_call": (
+        "supervisor/connection_router.cc",
+        "table_.records[index].is_in_system_call.load()",
+        "false",
+    ),
+    "takeover_loses_received_bytes": (
+        "server/worker/connection_stream.cc",
+        "state_.input_end += get_commit().received.get_size_bytes();",
+        "",
+    ),
+    "takeover_repeats_sent_bytes": (
+        "server/worker/connection_stream.cc",
+        "advance_output(get_commit().sent.get_size_bytes())",
+        "advance_output(0)",
+    ),
+    "library_reads_from_a_dead_instance": (
+        "library/page_api.cc",
+        "session->read_page(",
+        "(ScopedStep(session->get_participant()), session->get_reader()).read_page(",
+    ),
+    "write_fence_does_not_wait": (
+        "access/write_fence.cc",
+        "return pending_queues_.empty();",
+        "return true;",
+    ),
 }
 
 
 def build_simulation(directory):
-    subprocess.run(
-        ["ninja", "-C", directory / "build", "pagepool_simulation"], check=True, capture_output=True
-    )
+    command = ["ninja", "-C", directory / "build", "pagepool_simulation"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout
 
 
 def run_mutant(directory, name, seed_count):
@@ -102,18 +159,18 @@ def run_mutant(directory, name, seed_count):
     path.write_text(source.replace(original, replacement))
     build_simulation(directory)
     path.write_text(source)
-    result = subprocess.run(
-        [directory / "build/pagepool_simulation", "1", str(seed_count)],
-        capture_output=True,
-        text=True,
-    )
-    failed_seeds = [int(seed) for seed in re.findall(r"seed (\d+) failed", result.stderr)]
-    if failed_seeds:
-        print(f"{name}: found by seed {min(failed_seeds)}; {result.stderr.splitlines()[0]}")
-    else:
-        print(f"{name}: NOT FOUND in {seed_count} seeds")
-    sys.stdout.flush()
-    return bool(failed_seeds)
+    command = [directory / "build/pagepool_simulation", "1", str(seed_count)]
+    options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, **options, process_group=0) as simulation:
+        lines = []
+        for line in simulation.stderr:
+            lines.append(line.strip())
+            if failure := re.match(r"seed (\d+) failed", line):
+                os.killpg(simulation.pid, signal.SIGKILL)
+                print(f"{name}: found by seed {failure[1]}; {lines[0]}", flush=True)
+                return True
+    print(f"{name}: NOT FOUND in {seed_count} seeds", flush=True)
+    return False
 
 
 def main():

@@ -2,15 +2,15 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <csetjmp>
+#include <csignal>
 #include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
 #include <memory>
-#include <random>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "platform/clock.h"
@@ -27,32 +27,68 @@ using namespace std::chrono_literals;
     if (!(condition)) ::pagepool::simulation::report_violation(fmt::format(__VA_ARGS__)); \
   } while (false)
 
-// What a descriptor refers to.
-struct KernelObject {
-  virtual ~KernelObject() = default;
-  [[nodiscard]] virtual bool is_readable() const { return false; }
+class KernelObject;
+struct Thread;
+
+enum class FaultExposure : std::uint8_t { kNone, kPauses, kPausesAndKills };
+
+enum class PauseKind : std::uint8_t {
+  kNone,
+  kStarved,          // The thread waits for a CPU.
+  kBlocked,          // As by a debugger, of which the parent is not told.
+  kUninterruptible,  // A kill takes effect only at the end of the pause.
+  kStopSignal,       // Every thread stops, and the parent is told.
 };
 
 struct Process {
+  [[nodiscard]] bool has_exited() const { return threads.empty(); }
+
   int pid = 0;
-  bool accepts_faults = true;
+  std::string name;
+  FaultExposure fault_exposure = FaultExposure::kNone;
+  Process* parent = nullptr;  // Set for a child of the supervisor.
+  std::vector<Thread*> threads;
+  std::vector<std::shared_ptr<KernelObject>> descriptors;
+  TimePoint resume_time;  // Until then, its threads can only finish their system calls.
   bool is_killed = false;
-  int thread_count = 0;
-  std::map<int, std::shared_ptr<KernelObject>> descriptors;
-  std::uint64_t accessible_pool_bytes = UINT64_MAX;
+  bool is_dumping_core = false;
+  bool has_stalled = false;        // It has had a pause other than PauseKind::kStarved.
+  bool has_thread_locals = false;  // Switching them takes time, and only the library has any.
+  int exit_signal = 0;             // 0 if it ended with `exit_code`.
+  int exit_code = 0;
+  std::function<void(bool is_stopped)> report_stop = [](bool) {};
+  // Whether a wait on a futex or on descriptors continues although this timeout has expired.
+  std::function<bool(Duration)> ignores_timeout = [](Duration) { return false; };
+  std::vector<std::function<void()>> exit_handlers;
 };
 
 struct Thread {
+  int id = 0;
   Process* process = nullptr;
   std::function<void()> function;
   std::jmp_buf context{};
-  std::unique_ptr<std::byte[]> stack;  // NOLINT(modernize-avoid-c-arrays)
+  std::byte* stack = nullptr;
+  std::vector<std::byte> thread_locals;
   bool is_finished = false;
+  bool is_sleeping = false;
+  bool is_waiting = false;         // wake_thread() ends its sleep.
   bool is_in_system_call = false;  // A kill takes effect only when the call returns.
-  bool is_waiting = false;         // Its sleep ends at the next notify_waiters().
+  bool is_waiting_for_mutex = false;
+  PauseKind pause_kind = PauseKind::kNone;
   TimePoint wake_time;
-  TimePoint pause_time = TimePoint::max();  // Since when an injected pause has stopped it.
+  Duration cpu_time{};
   std::vector<int*> liveness_words;
+};
+
+// The threads that wait for a change of one object.
+class WaitQueue {
+ public:
+  // Until the next wake_threads().
+  void add_current_thread();
+  void wake_threads();
+
+ private:
+  std::vector<Thread*> threads_;
 };
 
 struct FaultRates {
@@ -62,6 +98,7 @@ struct FaultRates {
   double delay_weight = 0;
   double pause_weight = 0;
   double kill_weight = 0;
+  double core_dump_probability = 0;  // Of each kill.
   double slow_io_probability = 0;
   double io_failure_probability = 0;
   double memory_failure_probability = 0;
@@ -71,38 +108,42 @@ struct FaultRates {
 // comes from one random number generator.
 class Scheduler {
  public:
-  explicit Scheduler(std::uint64_t seed) : generator_(seed) {}
+  explicit Scheduler(std::uint64_t seed);
 
   // Runs until a thread calls stop().
   void run();
   void stop() { is_stopped_ = true; }
 
-  Process& create_process();
+  // The process exits with its last thread.
+  Process& start_process(std::string name, FaultExposure exposure, std::function<void()> function);
   void start_thread(Process& process, std::function<void()> function);
-  void kill_process(Process& process);
-  void kill_other_processes();
+  // Does not return if the caller belongs to `process` and is in no system call.
+  void kill_process(Process& process, int signal_number = SIGKILL);
   // Ends every other process at once, as a power loss does, and drops all scheduled events.
   void halt_other_processes();
-  [[nodiscard]] Duration get_pause_duration(const Process& process) const;
 
   void reach_preemption_point(const void* site);
   void sleep_for(Duration duration);
-  // Evaluates `condition` again after each notify_waiters().
-  void wait_until(const std::function<bool()>& condition, Duration timeout);
-  void notify_waiters();
+  // Evaluates `condition` atomically, and again whenever a WaitQueue to which it has added the
+  // thread wakes it. Returns false after `timeout`.
+  template <typename Condition>
+  bool wait_until(const Condition& condition, Duration timeout);
+  void wake_thread(Thread& thread);
   // Runs `function`, which may sleep, as one system call of the current thread.
   void run_system_call(const std::function<void()>& function);
   void schedule_event(Duration delay, std::function<void()> function);
 
   [[nodiscard]] TimePoint get_time() const { return now_; }
-  [[nodiscard]] std::size_t get_finished_thread_count() const { return finished_threads_.size(); }
   [[nodiscard]] Thread* get_current_thread() const { return current_; }
   [[nodiscard]] Process& get_current_process() const { return *current_->process; }
+  // The first thread of a process has its pid as its id. Ids are never reused.
+  [[nodiscard]] Thread& get_thread(int thread_id);
+  [[nodiscard]] std::deque<Process>& get_processes() { return processes_; }
 
   // Returns a value in [0, limit).
-  std::uint64_t draw_integer(std::uint64_t limit) { return generator_() % limit; }
+  std::uint64_t draw_integer(std::uint64_t limit) { return draw_bits() % limit; }
   bool draw_boolean(double probability) { return draw_fraction() < probability; }
-  double draw_fraction() { return static_cast<double>(generator_() >> 11) * 0x1p-53; }
+  double draw_fraction() { return static_cast<double>(draw_bits() >> 11) * 0x1p-53; }
   // Log-uniform.
   Duration draw_duration(Duration minimum, Duration maximum);
   template <typename T>
@@ -116,20 +157,36 @@ class Scheduler {
  private:
   friend class ScopedAtomicSection;
 
+  struct SiteCount {
+    const void* site;
+    std::uint32_t count;
+  };
+
+  std::uint64_t draw_bits();
   static void enter_thread();
+  void fire_timers();
+  void set_timer(Thread& thread, TimePoint wake_time);
   void resume_thread(Thread& thread);
+  void switch_thread_locals(Thread& thread);
   void suspend_current_thread();
   void finish_thread(Thread& thread);
+  std::uint32_t count_visit(const void* site);
   void inject_fault(double scaled_fraction);
+  void inject_kill();
+  void pause_current_thread(PauseKind kind, Duration duration);
 
-  std::mt19937_64 generator_;
+  std::uint64_t random_state_;
   TimePoint now_{1h};
+  TimePoint next_timer_time_;  // No event is due, and no sleep ends, before this.
   std::deque<Process> processes_;
-  std::vector<std::unique_ptr<Thread>> threads_;
-  std::vector<std::unique_ptr<Thread>> finished_threads_;  // I/O may still refer to their stacks.
+  std::deque<Thread> threads_;
+  std::vector<Thread*> live_threads_;
+  std::vector<Thread*> runnable_threads_;  // Without the current one.
+  std::vector<std::byte*> spare_stacks_;
   std::multimap<TimePoint, std::function<void()>> events_;
-  std::unordered_map<const void*, std::uint32_t> site_counts_;
+  std::array<SiteCount, 8192> site_counts_{};  // A hash table.
   Thread* current_ = nullptr;
+  Thread* thread_local_owner_ = nullptr;
   std::jmp_buf context_{};
   int atomic_section_depth_ = 0;
   bool is_stopped_ = false;
@@ -147,5 +204,17 @@ class ScopedAtomicSection {
   ScopedAtomicSection& operator=(const ScopedAtomicSection&) = delete;
   ~ScopedAtomicSection() { --get_scheduler().atomic_section_depth_; }
 };
+
+template <typename Condition>
+bool Scheduler::wait_until(const Condition& condition, Duration timeout) {
+  const TimePoint deadline = now_ + std::min<Duration>(timeout, 24h);
+  while (true) {
+    if (const ScopedAtomicSection section; condition()) return true;
+    if (now_ >= deadline) return false;
+    current_->is_waiting = true;
+    sleep_for(deadline - now_);
+    current_->is_waiting = false;
+  }
+}
 
 }  // namespace pagepool::simulation

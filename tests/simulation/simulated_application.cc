@@ -1,8 +1,10 @@
-// The parts of platform/ that only attached processes use. A simulated process closes only the
+// What only attached processes use. A simulated process closes only the
 // descriptors that it owns, so no guard is ever enabled.
 
+#include "library/process_local.h"
 #include "platform/file_descriptor.h"
 #include "platform/io_engine.h"
+#include "simulation/scheduler.h"
 
 namespace pagepool {
 
@@ -11,9 +13,22 @@ Status FileDescriptor::enable_guard() { return {}; }
 
 bool DescriptorGuard::verify_descriptor(int /*descriptor*/) const { return !is_lost(); }
 
+void DescriptorGuard::verify_all_descriptors() {}
+
 std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend,
                                                        std::uint32_t queue_depth) {
   return std::move(*create_io_engine(backend, queue_depth));
+}
+
+// No simulated application forks.
+library::ProcessIdentity::ProcessIdentity() {
+  static std::atomic<std::uint64_t> constant_epoch = 0;
+  current_epoch_ = &constant_epoch;
+}
+
+std::atomic<void*>& library::get_process_variable(std::atomic<void*>& variable) {
+  static std::map<std::pair<int, const void*>, std::atomic<void*>> copies;
+  return copies[{simulation::get_scheduler().get_current_process().pid, &variable}];
 }
 
 }  // namespace pagepool

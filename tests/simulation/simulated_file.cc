@@ -48,12 +48,13 @@ Result<File> File::open_path(const std::string& path, int flags, unsigned /*perm
     return make_system_error(EEXIST, "cannot open '{}'", path);
   }
   if ((flags & O_TRUNC) != 0) entries[normal_path]->set_size(0);
-  return File(simulation::add_descriptor(std::make_shared<OpenFile>(entries[normal_path], flags)),
-              normal_path);
+  const auto file = std::make_shared<OpenFile>(entries[normal_path], flags);
+  file->path = normal_path;
+  return File(simulation::add_descriptor(file), normal_path);
 }
 
 Result<File> File::open_child(const std::string& name, int flags) const {
-  return open_path(path_ + "/" + name, flags);
+  return open_path(get_kernel_object<OpenFile>(get_descriptor())->path + "/" + name, flags);
 }
 
 Status File::read_at(std::uint64_t offset_bytes, std::span<std::byte> buffer) const {

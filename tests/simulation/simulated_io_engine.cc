@@ -11,7 +11,9 @@ namespace simulation {
 namespace {
 
 struct CompletionQueue final : KernelObject {
-  [[nodiscard]] bool is_readable() const override { return !completions.empty(); }
+  [[nodiscard]] std::uint32_t get_events() const override {
+    return completions.empty() ? 0 : POLLIN;
+  }
   std::vector<IoCompletion> completions;
 };
 
@@ -31,7 +33,7 @@ struct InFlightRequest {
 
   void complete_request() {
     queue->completions.push_back({request.tag, result});
-    get_scheduler().notify_waiters();
+    queue->signal_events(POLLIN);
   }
 
   IoRequest request;
@@ -47,8 +49,11 @@ class SimulatedIoEngine final : public IoEngine {
   SimulatedIoEngine(const SimulatedIoEngine&) = delete;
   SimulatedIoEngine& operator=(const SimulatedIoEngine&) = delete;
   ~SimulatedIoEngine() override {
-    get_scheduler().wait_until([this] { return queue_->completions.size() == in_flight_count_; },
-                               Duration::max());
+    const auto is_idle = [this] {
+      queue_->waiters.add_current_thread();
+      return queue_->completions.size() == in_flight_count_;
+    };
+    get_scheduler().wait_until(is_idle, Duration::max());
   }
 
   void submit_requests() override {
@@ -74,6 +79,10 @@ class SimulatedIoEngine final : public IoEngine {
     const auto in_flight = std::make_shared<InFlightRequest>(
         InFlightRequest{request, &get_scheduler().get_current_process(),
                         get_kernel_object<OpenFile>(request.descriptor), queue_});
+    const auto& observe_write = in_flight->file->inode->observe_submitted_write;
+    if (observe_write && request.operation != IoOperation::kRead) {
+      observe_write(request.offset_bytes, request.buffer);
+    }
     get_scheduler().schedule_event(draw_io_latency(), [in_flight] {
       in_flight->transfer_data();
       get_scheduler().schedule_event(draw_io_latency(), [in_flight] {

@@ -2,77 +2,164 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "platform/aligned_buffer.h"
 #include "platform/atomic.h"
-#include "platform/commit_limit.h"
-#include "platform/cpu_load.h"
 #include "platform/memory_file.h"
-#include "platform/memory_limits.h"
-#include "platform/shared_memory.h"
-#include "platform/wait.h"
-#include "simulation/scheduler.h"
+#include "simulation/descriptors.h"
 
 namespace pagepool {
 
-using simulation::get_pool_memory;
 using simulation::get_scheduler;
+using simulation::Process;
 
 namespace {
 
-std::optional<std::uint64_t> find_pool_offset(const void* address) {
-  const std::span<std::byte> pool = get_pool_memory().range;
-  const std::uint64_t offset_bytes =
-      reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(pool.data());
-  return offset_bytes < pool.size() ? std::optional(offset_bytes) : std::nullopt;
+// It disappears with its last attachment.
+struct Segment {
+  // A simulated chunk is a few pages, and the control segment several huge pages.
+  [[nodiscard]] bool is_chunk() const { return size_bytes < kHugePageSizeBytes; }
+
+  SegmentIdentity identity;
+  std::uint64_t size_bytes;
+  std::uint64_t file_offset_bytes;
+  std::vector<bool> populated_blocks = std::vector<bool>(size_bytes / kBlockSizeBytes);
+};
+
+struct SegmentAttachment {
+  [[nodiscard]] std::size_t get_block_index(const void* address) const {
+    return (static_cast<const std::byte*>(address) - first_byte) / kBlockSizeBytes;
+  }
+
+  const std::byte* first_byte;
+  std::shared_ptr<Segment> segment;
+  std::vector<bool> accessible_blocks = std::vector<bool>(segment->populated_blocks.size(), true);
+};
+
+struct MemoryFile final : simulation::KernelObject {
+  int real_descriptor = ::memfd_create("simulation", 0);
+  std::uint64_t size_bytes = 0;
+};
+
+std::vector<std::weak_ptr<Segment>> segments_by_id;
+std::map<const void*, SegmentAttachment> segment_attachments;  // By the address after their end.
+// By pid, and then by address.
+std::map<int, std::map<std::byte*, std::size_t>> reservation_sizes;
+
+// All segments are ranges of one real file.
+int get_segment_file() {
+  static const int kDescriptor = ::memfd_create("simulation", 0);
+  static const int kResult = ::ftruncate(kDescriptor, kTiB);
+  SIMULATION_REQUIRE(kResult == 0, "cannot create a memory file");
+  return kDescriptor;
+}
+
+SegmentAttachment* find_attachment(const void* address) {
+  const auto entry = segment_attachments.upper_bound(address);
+  const bool is_found = entry != segment_attachments.end() && entry->second.first_byte <= address;
+  return is_found ? &entry->second : nullptr;
+}
+
+SegmentAttachment* find_chunk_attachment(const void* address) {
+  SegmentAttachment* attachment = find_attachment(address);
+  return attachment != nullptr && attachment->segment->is_chunk() ? attachment : nullptr;
+}
+
+// Calls `visit_block(attachment, block_index)` for each block of `range` that belongs to a chunk.
+template <typename Visitor>
+void visit_chunk_blocks(std::span<std::byte> range, const Visitor& visit_block) {
+  if (range.size() >= kHugePageSizeBytes) return;
+  for (std::size_t offset_bytes = 0; offset_bytes < range.size(); offset_bytes += kBlockSizeBytes) {
+    if (SegmentAttachment* attachment = find_chunk_attachment(&range[offset_bytes])) {
+      visit_block(*attachment, attachment->get_block_index(&range[offset_bytes]));
+    }
+  }
+}
+
+void remove_attachments(std::span<std::byte> range) {
+  segment_attachments.erase(segment_attachments.upper_bound(range.data()),
+                            segment_attachments.upper_bound(range.data() + range.size()));
+}
+
+std::byte* map_addresses(void* address, std::size_t size_bytes, int descriptor = -1,
+                         std::uint64_t offset_bytes = 0) {
+  const int flags = (descriptor < 0 ? MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE : MAP_SHARED) |
+                    (address != nullptr ? MAP_FIXED : 0);
+  address = ::mmap(address, size_bytes, descriptor < 0 ? PROT_NONE : PROT_READ | PROT_WRITE, flags,
+                   descriptor, static_cast<off_t>(offset_bytes));
+  SIMULATION_REQUIRE(address != MAP_FAILED, "cannot map {} bytes: errno={}", size_bytes, errno);
+  return static_cast<std::byte*>(address);
+}
+
+void attach_segment(const std::shared_ptr<Segment>& segment, std::span<std::byte> range) {
+  SIMULATION_REQUIRE(range.size() == segment->size_bytes, "segment {} does not have {} bytes",
+                     segment->identity.id, range.size());
+  map_addresses(range.data(), range.size(), get_segment_file(), segment->file_offset_bytes);
+  segment_attachments.insert_or_assign(range.data() + range.size(),
+                                       SegmentAttachment{range.data(), segment});
+}
+
+void release_reservations(const Process& process) {
+  for (const auto& [address, size_bytes] : reservation_sizes[process.pid]) {
+    remove_attachments({address, size_bytes});
+    // The checks read an instance's state through its supervisor's mapping, also after its exit.
+    if (process.parent != nullptr) ::munmap(address, size_bytes);
+  }
 }
 
 void check_access(const void* address) {
-  const std::optional<std::uint64_t> offset_bytes = find_pool_offset(address);
-  if (!offset_bytes) return;
-  const simulation::Process& process = get_scheduler().get_current_process();
-  SIMULATION_REQUIRE(*offset_bytes < process.accessible_pool_bytes,
-                     "pid {} accessed pool offset {}, beyond its mapping", process.pid,
-                     *offset_bytes);
-  SIMULATION_REQUIRE(get_pool_memory().populated_blocks[*offset_bytes / kBlockSizeBytes],
-                     "pid {} accessed pool offset {}, which is released", process.pid,
-                     *offset_bytes);
+  const SegmentAttachment* attachment = find_chunk_attachment(address);
+  if (attachment == nullptr) return;
+  const Process& process = get_scheduler().get_current_process();
+  const std::size_t index = attachment->get_block_index(address);
+  SIMULATION_REQUIRE(attachment->accessible_blocks[index],
+                     "{} {} accessed a frame beyond its mapping", process.name, process.pid);
+  SIMULATION_REQUIRE(attachment->segment->populated_blocks[index],
+                     "{} {} accessed a frame that is released", process.name, process.pid);
 }
 
+// As in the kernel, the call holds the segments, so a concurrent unmap does not affect it.
 void set_populated(std::span<std::byte> range, bool is_populated) {
+  std::vector<std::pair<std::shared_ptr<Segment>, std::size_t>> blocks;
+  visit_chunk_blocks(range, [&](const SegmentAttachment& attachment, std::size_t index) {
+    blocks.emplace_back(attachment.segment, index);
+  });
   get_scheduler().run_system_call([&] {
-    sleep_for(
-        get_scheduler().draw_duration(std::chrono::microseconds(1), std::chrono::milliseconds(5)));
-    if (!is_populated) std::fill(range.begin(), range.end(), std::byte{0});
-    if (const std::optional<std::uint64_t> offset_bytes = find_pool_offset(range.data())) {
-      for (std::size_t index = 0; index < range.size() / kBlockSizeBytes; ++index) {
-        get_pool_memory().populated_blocks.at(*offset_bytes / kBlockSizeBytes + index) =
-            is_populated;
-      }
+    using namespace std::chrono_literals;
+    sleep_for(get_scheduler().draw_duration(1us, 5ms));
+    if (!is_populated) ::madvise(range.data(), range.size(), MADV_REMOVE);
+    for (const auto& [segment, index] : std::exchange(blocks, {})) {
+      segment->populated_blocks[index] = is_populated;
     }
   });
 }
 
-}  // namespace
-
-simulation::PoolMemory& simulation::get_pool_memory() {
-  static PoolMemory memory;
-  return memory;
+bool draw_memory_failure() {
+  return get_scheduler().draw_boolean(get_scheduler().fault_rates.memory_failure_probability);
 }
 
-std::span<std::byte> simulation::allocate_segment(std::size_t size_bytes) {
-  void* address =
-      ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  SIMULATION_REQUIRE(address != MAP_FAILED, "cannot map {} bytes", size_bytes);
-  return {static_cast<std::byte*>(address), size_bytes};
+}  // namespace
+
+simulation::MemoryLocation simulation::locate_memory(const void* address) {
+  const SegmentAttachment* attachment = find_attachment(address);
+  if (attachment == nullptr) return {-1, reinterpret_cast<std::uintptr_t>(address)};
+  return {attachment->segment->identity.id,
+          static_cast<const std::byte*>(address) - attachment->first_byte};
+}
+
+bool simulation::is_chunk_populated(SegmentIdentity chunk, std::uint64_t offset_bytes) {
+  const std::shared_ptr<Segment> segment = segments_by_id.at(chunk.id).lock();
+  return segment && segment->identity == chunk &&
+         segment->populated_blocks[offset_bytes / kBlockSizeBytes];
 }
 
 // Copies in two halves, so that a missing validation shows as a torn page.
 void copy_shared_bytes(void* destination, const void* source, std::size_t size_bytes) {
   for (const auto& [first_index, end_index] :
        {std::pair{std::size_t{0}, size_bytes / 2}, std::pair{size_bytes / 2, size_bytes}}) {
-    get_scheduler().reach_preemption_point(__builtin_return_address(0));
+    REACH_CALLER_PREEMPTION_POINT();
     check_access(destination);
     check_access(source);
     std::memcpy(static_cast<std::byte*>(destination) + first_index,
@@ -84,18 +171,108 @@ AlignedBuffer allocate_huge_buffer(std::size_t min_size_bytes) {
   return AlignedBuffer(min_size_bytes);
 }
 
+Result<AddressRange> AddressRange::reserve(std::uint64_t size_bytes) {
+  Process& process = get_scheduler().get_current_process();
+  if (!reservation_sizes.contains(process.pid)) {
+    process.exit_handlers.emplace_back([&process] { release_reservations(process); });
+  }
+  std::byte* address = map_addresses(nullptr, size_bytes);
+  reservation_sizes[process.pid][address] = size_bytes;
+  return AddressRange({address, size_bytes});
+}
+
+Result<AddressRange> AddressRange::reserve_between(std::uint64_t /*min_bytes*/,
+                                                   std::uint64_t max_bytes) {
+  return reserve(max_bytes);
+}
+
+AddressRange::~AddressRange() {
+  if (range_.empty()) return;
+  reservation_sizes[get_scheduler().get_current_process().pid].erase(range_.data());
+  remove_attachments(range_);
+  ::munmap(range_.data(), range_.size());
+}
+
+Status unmap_memory(std::span<std::byte> range) {
+  REACH_CALLER_PREEMPTION_POINT();
+  remove_attachments(range);
+  map_addresses(range.data(), range.size());
+  return {};
+}
+
+Result<SegmentIdentity> create_segment(std::span<std::byte> range, PageBacking /*backing*/,
+                                       std::optional<std::uint32_t> /*group_id*/) {
+  if (draw_memory_failure()) return make_system_error(ENOSPC, "cannot create a segment");
+  static std::uint64_t used_bytes = 0;
+  const SegmentIdentity identity{static_cast<int>(segments_by_id.size()),
+                                 get_scheduler().get_current_process().pid};
+  const auto segment = std::make_shared<Segment>(Segment{identity, range.size(), used_bytes});
+  used_bytes += range.size();
+  segments_by_id.push_back(segment);
+  attach_segment(segment, range);
+  return identity;
+}
+
+Status attach_segments(std::span<const SegmentIdentity> segments, std::span<std::byte> range) {
+  REACH_CALLER_PREEMPTION_POINT();
+  const std::size_t size_bytes = range.size() / segments.size();
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const std::shared_ptr<Segment> segment = segments_by_id.at(segments[index].id).lock();
+    if (!segment || segment->identity != segments[index]) {
+      return make_system_error(EIDRM, "cannot attach segment {}", segments[index].id);
+    }
+    attach_segment(segment, range.subspan(index * size_bytes, size_bytes));
+  }
+  return {};
+}
+
+Result<SegmentInfo> query_segment(int segment_id) {
+  const std::shared_ptr<Segment> segment = segments_by_id.at(segment_id).lock();
+  if (!segment) return make_system_error(EIDRM, "cannot find segment {}", segment_id);
+  return SegmentInfo{segment->identity, segment->size_bytes};
+}
+
+Status lock_segment(SegmentIdentity /*segment*/) { return {}; }
+
+// Nothing is swapped or allocated outside a resize, so the coordinator attaches no single chunk.
+std::vector<SegmentUsage> list_segment_usage() { return {}; }
+
+SegmentUsage sum_segment_usage() { return {}; }
+
+Result<SharedSegment> SharedSegment::attach(const SegmentInfo& segment) {
+  return make_system_error(EIDRM, "cannot attach segment {}", segment.identity.id);
+}
+
+Result<FileDescriptor> create_memory_file(const char* /*name*/) {
+  return simulation::add_descriptor(std::make_shared<MemoryFile>());
+}
+
+Status extend_memory_file(int descriptor, std::uint64_t size_bytes, bool /*preallocates*/) {
+  MemoryFile& file = *simulation::get_kernel_object<MemoryFile>(descriptor);
+  if (size_bytes <= file.size_bytes) return {};
+  file.size_bytes = size_bytes;
+  SIMULATION_REQUIRE(::ftruncate(file.real_descriptor, static_cast<off_t>(size_bytes)) == 0,
+                     "cannot extend a memory file to {} bytes: errno={}", size_bytes, errno);
+  return {};
+}
+
+Status map_memory_file(int descriptor, std::span<std::byte> range) {
+  map_addresses(range.data(), range.size(),
+                simulation::get_kernel_object<MemoryFile>(descriptor)->real_descriptor);
+  return {};
+}
+
 Status request_huge_pages(std::span<std::byte> /*range*/) { return {}; }
 
 Result<std::uint64_t> populate_memory(std::span<std::byte> range, PageBacking /*backing*/) {
-  if (const std::optional<std::uint64_t> offset_bytes = find_pool_offset(range.data())) {
-    if (*offset_bytes + range.size() >
-        get_scheduler().get_current_process().accessible_pool_bytes) {
-      return make_system_error(EINVAL, "cannot allocate inaccessible memory");
-    }
-    if (get_scheduler().draw_boolean(get_scheduler().fault_rates.memory_failure_probability)) {
-      set_populated(range.first(round_down(range.size() / 2, kBlockSizeBytes)), true);
-      return make_system_error(ENOMEM, "cannot allocate shared memory");
-    }
+  bool is_accessible = true;
+  visit_chunk_blocks(range, [&](const SegmentAttachment& attachment, std::size_t index) {
+    is_accessible = is_accessible && attachment.accessible_blocks[index];
+  });
+  if (!is_accessible) return make_system_error(EINVAL, "cannot allocate inaccessible memory");
+  if (find_chunk_attachment(range.data()) != nullptr && draw_memory_failure()) {
+    set_populated(range.first(round_down(range.size() / 2, kBlockSizeBytes)), true);
+    return make_system_error(ENOMEM, "cannot allocate shared memory");
   }
   set_populated(range, true);
   return 0;
@@ -110,78 +287,10 @@ Status drop_page_table_entries(std::span<std::byte> /*range*/) { return {}; }
 
 Status set_memory_access(std::span<std::byte> range, bool is_accessible) {
   reach_preemption_point();
-  if (const std::optional<std::uint64_t> offset_bytes = find_pool_offset(range.data())) {
-    auto& accessible_bytes = get_scheduler().get_current_process().accessible_pool_bytes;
-    accessible_bytes = is_accessible ? *offset_bytes + range.size()
-                                     : std::min<std::uint64_t>(accessible_bytes, *offset_bytes);
-  }
+  visit_chunk_blocks(range, [&](SegmentAttachment& attachment, std::size_t index) {
+    attachment.accessible_blocks[index] = is_accessible;
+  });
   return {};
 }
-
-// All processes share one address space, so a chunk is a range of it that is attached everywhere.
-Result<SegmentIdentity> create_segment(std::span<std::byte> range, PageBacking /*backing*/,
-                                       std::optional<std::uint32_t> /*group_id*/) {
-  if (get_scheduler().draw_boolean(get_scheduler().fault_rates.memory_failure_probability)) {
-    return make_system_error(ENOSPC, "cannot create a shared memory segment");
-  }
-  return SegmentIdentity{static_cast<int>(find_pool_offset(range.data()).value() / range.size()),
-                         /*creator_pid=*/1};
-}
-
-Status attach_segments(std::span<const SegmentIdentity> segments, std::span<std::byte> range) {
-  reach_preemption_point();
-  int chunk_index =
-      static_cast<int>(find_pool_offset(range.data()).value() / (range.size() / segments.size()));
-  for (const SegmentIdentity segment : segments) {
-    SIMULATION_REQUIRE(segment.creator_pid != 0 && segment.id == chunk_index,
-                       "chunk {} was attached before its creation", chunk_index);
-    ++chunk_index;
-  }
-  return {};
-}
-
-Status unmap_memory(std::span<std::byte> /*range*/) { return {}; }
-
-Status lock_segment(SegmentIdentity /*segment*/) { return {}; }
-
-// Nothing is swapped or allocated outside a resize, so the coordinator attaches no single chunk.
-std::vector<SegmentUsage> list_segment_usage() { return {}; }
-
-SegmentUsage sum_segment_usage() { return {}; }
-
-Result<SharedSegment> SharedSegment::attach(const SegmentInfo& segment) {
-  return make_system_error(EIDRM, "cannot attach segment {}", segment.identity.id);
-}
-
-AddressRange::~AddressRange() = default;
-
-Status extend_memory_file(int /*descriptor*/, std::uint64_t /*size_bytes*/, bool /*preallocates*/) {
-  return {};
-}
-
-std::optional<CommitLimit> read_commit_limit(const std::string& /*root_directory*/) {
-  return std::nullopt;
-}
-
-Status check_commit_headroom(std::uint64_t /*size_bytes*/, const std::string& /*root_directory*/) {
-  return {};
-}
-
-void wake_parent_process() {}
-
-Result<MemoryLimits> read_memory_limits(const std::string& /*root_directory*/) {
-  return MemoryLimits{.host_available_bytes = kTiB};
-}
-
-std::uint32_t count_usable_cpus() { return 8; }
-
-IdleCpuMeter::IdleCpuMeter(TimePoint now, std::string root_directory)
-    : root_directory_(std::move(root_directory)), sample_time_(now) {}
-
-Duration IdleCpuMeter::take_idle_time(TimePoint now) {
-  return now - std::exchange(sample_time_, now);
-}
-
-Duration get_thread_cpu_time() { return {}; }
 
 }  // namespace pagepool

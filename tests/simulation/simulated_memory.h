@@ -1,21 +1,20 @@
 #pragma once
 
-#include <cstddef>
-#include <span>
-#include <vector>
+#include <cstdint>
+#include <utility>
 
+#include "platform/shared_memory.h"
+
+// Each simulated process maps the shared memory at addresses of its own. Each copy from or to a
+// chunk of the pool is checked against what is populated and what that mapping has made accessible.
 namespace pagepool::simulation {
 
-// The pool segment. Each copy from or to it is checked against what is populated and against what
-// the current process has made accessible.
-struct PoolMemory {
-  std::span<std::byte> range;
-  std::vector<bool> populated_blocks;
-};
+// A segment id and an offset, which all processes share; or -1 and an address outside any segment.
+using MemoryLocation = std::pair<int, std::uint64_t>;
 
-PoolMemory& get_pool_memory();
+[[nodiscard]] MemoryLocation locate_memory(const void* address);
 
-// Returns zeroed memory that is never freed.
-std::span<std::byte> allocate_segment(std::size_t size_bytes);
+// False if the chunk does not exist.
+[[nodiscard]] bool is_chunk_populated(SegmentIdentity chunk, std::uint64_t offset_bytes);
 
 }  // namespace pagepool::simulation

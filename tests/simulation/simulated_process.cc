@@ -1,11 +1,13 @@
-// The simulated clock, threads, locks, descriptors and waits of src/platform.
+// The simulated clock, threads, locks and waits of src/platform.
 
 #include <algorithm>
+#include <cerrno>
 
 #include "platform/background_task.h"
 #include "platform/liveness_lock.h"
 #include "platform/wait.h"
 #include "simulation/descriptors.h"
+#include "simulation/simulated_memory.h"
 
 namespace pagepool {
 
@@ -14,28 +16,20 @@ using simulation::get_scheduler;
 
 namespace {
 
-constexpr int kFirstSimulatedDescriptor = 1 << 24;
+struct WakeObject final : simulation::ReadableFlag {};
 
-struct WakeObject final : simulation::KernelObject {
-  [[nodiscard]] bool is_readable() const override { return is_signaled; }
-  bool is_signaled = false;
+// Only wake_futex() ends a wait, so that a missing call shows as a hang.
+struct Futex {
+  std::uint64_t wake_count = 0;
+  simulation::WaitQueue waiters;
 };
 
-std::map<int, std::shared_ptr<WakeObject>> wake_pipes;
-// Only wake_futex() ends a wait, so that a missing call shows as a hang.
-std::map<const void*, std::uint64_t> futex_wake_counts;
+Futex& get_futex(const void* address) {
+  static std::map<simulation::MemoryLocation, Futex> futexes;
+  return futexes[simulation::locate_memory(address)];
+}
 
 }  // namespace
-
-FileDescriptor simulation::add_descriptor(std::shared_ptr<KernelObject> object) {
-  static int next_descriptor = kFirstSimulatedDescriptor;
-  get_scheduler().get_current_process().descriptors[next_descriptor] = std::move(object);
-  return FileDescriptor(next_descriptor++);
-}
-
-void reach_preemption_point() {
-  get_scheduler().reach_preemption_point(__builtin_return_address(0));
-}
 
 TimePoint get_time() { return get_scheduler().get_time(); }
 
@@ -49,43 +43,48 @@ Status start_thread(std::function<void()> function) {
 }
 
 void LivenessLock::acquire() {
-  mutex_.__data.__lock = get_scheduler().get_current_process().pid;
+  mutex_.__data.__lock = get_scheduler().get_current_thread()->id;
   get_scheduler().get_current_thread()->liveness_words.push_back(&mutex_.__data.__lock);
 }
 
 bool LivenessLock::release() {
-  mutex_.__data.__lock = 0;
-  get_scheduler().notify_waiters();
-  return std::erase(get_scheduler().get_current_thread()->liveness_words, &mutex_.__data.__lock) !=
-         0;
+  REACH_CALLER_PREEMPTION_POINT();
+  int& word = mutex_.__data.__lock;
+  if (std::erase(get_scheduler().get_current_thread()->liveness_words, &word) == 0) return false;
+  word = 0;
+  return true;
 }
 
 void wait_on_futex(const Atomic<std::uint32_t>& word, std::uint32_t expected_value,
                    Duration timeout) {
-  const std::uint64_t& wake_count = futex_wake_counts[&word];
+  Futex& futex = get_futex(&word);
   if (word.load() != expected_value) return;
-  get_scheduler().wait_until(
-      [&, initial_count = wake_count] { return wake_count != initial_count; }, timeout);
+  const auto is_woken = [&futex, initial_count = futex.wake_count] {
+    futex.waiters.add_current_thread();
+    return futex.wake_count != initial_count;
+  };
+  while (!get_scheduler().wait_until(is_woken, timeout) &&
+         get_scheduler().get_current_process().ignores_timeout(timeout)) {
+  }
 }
 
 void wake_futex(const Atomic<std::uint32_t>& word) {
   reach_preemption_point();
-  ++futex_wake_counts[&word];
-  get_scheduler().notify_waiters();
+  Futex& futex = get_futex(&word);
+  ++futex.wake_count;
+  futex.waiters.wake_threads();
 }
 
 std::uint32_t wait_until_readable(std::span<const int> descriptors, Duration timeout) {
+  std::array<pollfd, 32> requests;
+  for (std::size_t index = 0; index < descriptors.size(); ++index) {
+    requests.at(index) = {.fd = descriptors[index], .events = POLLIN};
+  }
+  simulation::poll_descriptors(std::span(requests).first(descriptors.size()), timeout);
   std::uint32_t readable_mask = 0;
-  const auto poll_descriptors = [&] {
-    for (std::size_t index = 0; index < descriptors.size(); ++index) {
-      if (descriptors[index] >= 0 &&
-          get_kernel_object<simulation::KernelObject>(descriptors[index])->is_readable()) {
-        readable_mask |= 1U << index;
-      }
-    }
-    return readable_mask != 0;
-  };
-  get_scheduler().wait_until(poll_descriptors, timeout);
+  for (std::size_t index = 0; index < descriptors.size(); ++index) {
+    if (requests[index].revents != 0) readable_mask |= 1U << index;
+  }
   return readable_mask;
 }
 
@@ -93,52 +92,56 @@ Result<FileDescriptor> create_wake_event() {
   return simulation::add_descriptor(std::make_shared<WakeObject>());
 }
 
-Result<FileDescriptor> create_wake_pipe() {
-  const auto pipe = std::make_shared<WakeObject>();
-  FileDescriptor descriptor = simulation::add_descriptor(pipe);
-  wake_pipes[descriptor.get()] = pipe;
-  return descriptor;
-}
+Result<FileDescriptor> create_wake_pipe() { return create_wake_event(); }
 
-Result<FileDescriptor> open_wake_pipe(int /*owner_pid*/, int owner_descriptor) {
-  return simulation::add_descriptor(wake_pipes.at(owner_descriptor));
+Result<FileDescriptor> open_wake_pipe(int owner_pid, int owner_descriptor) {
+  REACH_CALLER_PREEMPTION_POINT();
+  const auto pipe = std::dynamic_pointer_cast<WakeObject>(
+      find_kernel_object(*get_scheduler().get_thread(owner_pid).process, owner_descriptor));
+  if (!pipe) return make_system_error(ENOENT, "cannot open a wake pipe of pid {}", owner_pid);
+  return simulation::add_descriptor(pipe);
 }
 
 void signal_wake_descriptor(int descriptor) {
-  get_scheduler().reach_preemption_point(__builtin_return_address(0));
-  get_kernel_object<WakeObject>(descriptor)->is_signaled = true;
-  get_scheduler().notify_waiters();
+  REACH_CALLER_PREEMPTION_POINT();
+  get_kernel_object<WakeObject>(descriptor)->set_flag();
 }
 
 void drain_wake_descriptor(int descriptor) {
-  get_kernel_object<WakeObject>(descriptor)->is_signaled = false;
+  if (descriptor >= 0) get_kernel_object<WakeObject>(descriptor)->is_set = false;
+}
+
+// The word is 2 while a thread may be waiting.
+SIMULATED_FUNCTION(int, pthread_mutex_lock)(pthread_mutex_t* mutex) {
+  int& word = mutex->__data.__lock;
+  if (word == 0) return word++;
+  simulation::Thread& thread = *get_scheduler().get_current_thread();
+  thread.is_waiting_for_mutex = true;
+  const auto try_lock = [&word] {
+    get_futex(&word).waiters.add_current_thread();
+    return std::exchange(word, 2) == 0;
+  };
+  get_scheduler().wait_until(try_lock, Duration::max());
+  thread.is_waiting_for_mutex = false;
+  return 0;
+}
+
+SIMULATED_FUNCTION(int, pthread_mutex_unlock)(pthread_mutex_t* mutex) {
+  int& word = mutex->__data.__lock;
+  if (std::exchange(word, 0) == 2) get_futex(&word).waiters.wake_threads();
+  return 0;
+}
+
+// A fault signal must end the run.
+SIMULATED_FUNCTION(int, sigaction)
+(int /*signal_number*/, const void* /*action*/, void* /*old_action*/) { return 0; }
+
+// These two label the log records.
+SIMULATED_FUNCTION(int, getpid)() { return get_scheduler().get_current_process().pid; }
+
+SIMULATED_FUNCTION(int, clock_gettime)(clockid_t /*clock*/, timespec* time) {
+  *time = {get_unix_time().count() / std::nano::den, get_unix_time().count() % std::nano::den};
+  return 0;
 }
 
 }  // namespace pagepool
-
-// The linker's --wrap option redirects the calls in inline code, and prescribes these names.
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" {
-
-int __real_close(int descriptor);
-
-int __wrap_close(int descriptor) {
-  if (descriptor < pagepool::kFirstSimulatedDescriptor) return __real_close(descriptor);
-  pagepool::get_scheduler().get_current_process().descriptors.erase(descriptor);
-  return 0;
-}
-
-int __wrap_pthread_mutex_lock(pthread_mutex_t* mutex) {
-  pagepool::get_scheduler().wait_until([mutex] { return mutex->__data.__lock == 0; },
-                                       pagepool::Duration::max());
-  mutex->__data.__lock = 1;
-  return 0;
-}
-
-int __wrap_pthread_mutex_unlock(pthread_mutex_t* mutex) {
-  mutex->__data.__lock = 0;
-  pagepool::get_scheduler().notify_waiters();
-  return 0;
-}
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)

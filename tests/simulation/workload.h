@@ -1,16 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <optional>
+#include <string>
 
-#include "access/page_files.h"
 #include "layout/shared_state.h"
-#include "registry/participant.h"
-#include "registry/waker.h"
 #include "simulation/history_checker.h"
-#include "storage/data_paths.h"
+#include "simulation/scheduler.h"
 
 namespace pagepool::simulation {
 
@@ -18,6 +15,11 @@ inline constexpr std::uint32_t kMainPageCount = 48;
 // The second volume is truncated, extended, renamed, deleted and created under load.
 inline constexpr std::uint32_t kScratchPageCount = 8;
 inline constexpr std::uint32_t kTotalPageCount = kMainPageCount + kScratchPageCount;
+inline constexpr std::size_t kMaxPipelineDepth = 3;
+
+// The server listens on the first path. The second leads to it once its pages have been read back.
+inline constexpr const char* kServerSocketPath = "/run/server.sock";
+inline constexpr const char* kClientSocketPath = "/run/clients.sock";
 
 // What the clients know. It outlives every process and every start of the instance.
 struct Workload {
@@ -25,10 +27,26 @@ struct Workload {
     if (page_index < kMainPageCount) return {main_volume_id, page_index};
     return {scratch_volume_id, page_index - kMainPageCount};
   }
+  [[nodiscard]] std::string get_volume_name(PageIndex page_index) const {
+    return page_index < kMainPageCount ? "main" : scratch_name;
+  }
+
+  // Each of these starts operations on 1 to `max_count` pages, of which a few are hot.
+  [[nodiscard]] std::vector<PageOperation> draw_pages(std::size_t max_count) const;
+  [[nodiscard]] std::vector<PageOperation> draw_consecutive_pages(std::size_t max_count) const;
+
+  // Returns how long a client waits before its next request.
+  [[nodiscard]] Duration draw_think_time() const;
+
+  // Takes the volumes' ids and names from the instance, while no volume operation is in progress.
+  // Returns the page count of the scratch volume, which is 0 if it does not exist.
+  std::uint32_t refresh_volumes();
 
   HistoryChecker history{kTotalPageCount};
+  SharedState shared;  // Of the latest start. Only checks use it.
   VolumeId main_volume_id = 0;
   VolumeId scratch_volume_id = 0;
+  std::string scratch_name;
   // While the scratch volume is being removed and restored: the pages that it keeps. 0 deletes it.
   std::optional<std::uint32_t> retained_page_count;
   bool is_restoring_volume = false;
@@ -37,42 +55,24 @@ struct Workload {
   bool is_stopping = false;  // Clients finish their requests and start no more.
 };
 
-// One start of the instance.
-struct Instance {
-  SharedState shared;
-  std::span<std::byte> pool_range;
-  DataPaths paths;
-  PageFiles files;
-  ServiceDescriptors service_descriptors{};
-  int lock_descriptor = -1;  // Children do not inherit it.
-};
+// Each of these sends a random number of page requests: on one RESP connection, or from the threads
+// of an attached process.
+void run_resp_client(Workload& workload);
+void run_attached_process(Workload& workload);
 
-// A pipelining client. Like a connection's buffers, it passes from a worker to its successor.
-struct Connection {
-  ChannelIndex channel_index = 0;
-  std::uint64_t consumed_count = 0;
-  std::deque<WriteId> writes;  // Sent and not answered.
-  std::vector<HistoryChecker::PageOperation> reads;
-};
+// Reads every page through the library. No write may be in flight.
+void verify_all_pages(Workload& workload);
 
-// Generates and executes page requests as a worker, which never returns, or as an attached thread.
-void run_page_client(Workload& workload, const Instance& instance, Participant& participant,
-                     Connection& connection);
+// Each of these sends control requests until the workload stops. End its process at an outage.
+void run_volume_client(Workload& workload);
+void run_resize_client(Workload& workload);
+void run_cancellation_client(Workload& workload);
+void run_worker_count_client(Workload& workload);
 
-// Reads every page. No write may be in flight.
-void verify_all_pages(Workload& workload, const Instance& instance, Participant& participant);
+class RespConnection;
 
-// Each of these sends control requests until the workload stops.
-void run_volume_client(Workload& workload, const Instance& instance, ChannelIndex channel_index);
-void run_resize_client(Workload& workload, const Instance& instance, ChannelIndex channel_index);
-void run_cancellation_client(Workload& workload, const Instance& instance,
-                             ChannelIndex channel_index);
-
-// Requests one resize, checks P2 and P5 against its outcome, and returns its reply.
-ControlReply resize_pool(Workload& workload, const Instance& instance, ChannelIndex channel_index,
-                         const ResizeRequest& request);
-
-// Checks that generations never go back, skip none and have one size each.
-void check_committed_size(Workload& workload, const SharedState& shared);
+// Requests one resize, and checks P2 and P5 against its outcome.
+Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t extent_count,
+                   std::optional<Duration> timeout);
 
 }  // namespace pagepool::simulation

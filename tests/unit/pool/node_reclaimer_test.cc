@@ -1,5 +1,11 @@
 #include "pool/node_reclaimer.h"
 
+#include <sys/time.h>
+
+#include <atomic>
+#include <csignal>
+#include <functional>
+
 #include "support/pool_fixture.h"
 
 namespace pagepool {
@@ -76,6 +82,30 @@ TEST_F(NodeReclaimerTest, RunningStepNeitherDelaysTheReuseNorChangesTheNextOwner
 
   EXPECT_EQ(page_table_.find_record({kOtherVolumeId, 0}).entry, stale_record.entry);
   EXPECT_FALSE(stale_record.entry->compare_and_swap(stale_record.value, PageEntry()));
+}
+
+TEST_F(NodeReclaimerTest, LookupThatOverlapsAReuseReturnsNoEntryOfAnotherVolume) {
+  // A timer interrupts the lookups at random instructions, and swaps the two volumes' nodes.
+  static std::atomic<int> swap_count;
+  static std::function<void()> swap_nodes;
+  swap_count = 0;
+  swap_nodes = [this] {
+    for (const VolumeId id : {kVolumeId, kOtherVolumeId}) truncate_volume(id, /*page_count=*/0);
+    EXPECT_TRUE(page_table_.restore_version({kVolumeId, 0}, {kFirstLsn}));
+    EXPECT_TRUE(page_table_.restore_version({kOtherVolumeId, 0}, {kFirstLsn + 1}));
+    ++swap_count;
+  };
+  std::signal(SIGALRM, [](int) { swap_nodes(); });  // NOLINT(bugprone-signal-handler)
+  int wrong_entry_count = 0;
+  for (int round = 0; round < 500; ++round) {
+    const itimerval timer{.it_value = {.tv_usec = 50}};
+    ::setitimer(ITIMER_REAL, &timer, nullptr);
+    while (swap_count == round) {
+      wrong_entry_count += page_table_.load_entry({kVolumeId, 0}).get_lsn() > kFirstLsn ? 1 : 0;
+    }
+  }
+  std::signal(SIGALRM, SIG_DFL);
+  EXPECT_EQ(wrong_entry_count, 0);
 }
 
 TEST_F(NodeReclaimerTest, RollbackFreesTheRetiredFrameOfADeletedVolume) {

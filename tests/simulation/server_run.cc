@@ -1,0 +1,171 @@
+#include "simulation/server_run.h"
+
+#include "base/log.h"
+#include "platform/wait.h"
+#include "resize/initial_pool.h"
+#include "simulation/descriptors.h"
+#include "simulation/disk.h"
+#include "simulation/simulated_children.h"
+#include "simulation/state_checks.h"
+#include "supervisor/log_pipe.h"
+#include "supervisor/signals.h"
+#include "supervisor/supervisor.h"
+
+namespace pagepool::simulation {
+namespace {
+
+// It exits when every other process has closed the log. Records go directly to the real stderr.
+ProcessDefinition define_idle_logger(int read_end, int write_end) {
+  return {kLoggerName, {read_end}, [=] {
+            ::close(write_end);
+            reach_preemption_point();
+            return wait_for_descriptor(read_end, POLLIN, TimePoint::max());
+          }};
+}
+
+bool has_fault(const Process& process) {
+  return !process.has_exited() && (process.is_killed || process.is_dumping_core ||
+                                   std::ranges::any_of(process.threads, [](const Thread* thread) {
+                                     return thread->pause_kind != PauseKind::kNone;
+                                   }));
+}
+
+}  // namespace
+
+ServerRun::ServerRun(Workload& workload, const InstanceConfig& config)
+    : workload_(workload),
+      options_{.instance = {.paths = {"/host/data", "/host/data"},
+                            .allow_creation = true,
+                            .page_size_bytes = kPageSizeBytes,
+                            .log_size_bytes = config.log_block_count * kBlockSizeBytes,
+                            .pool_bytes = 2 * config.extent_size_bytes,
+                            .instance_id = InstanceId{1},
+                            .min_log_size_bytes = 0},
+               .config = config,
+               .worker_count = 1 + scheduler_.draw_integer(3)},
+      supervisor_(scheduler_.start_process("supervisor", FaultExposure::kNone, [this] {
+        Status status = start_instance();
+        if (status) status = run_supervisor();
+        check_exit(status);
+        exit_process(status);
+      })) {}
+
+Status ServerRun::start_instance() {
+  if (workload_.main_volume_id == 0) {
+    options_.instance.volumes = {{"main", std::uint64_t{kMainPageCount} * kPageSizeBytes},
+                                 {"scratch", std::uint64_t{kScratchPageCount} * kPageSizeBytes}};
+  }
+  PAGEPOOL_ASSIGN(OpenInstance storage, open_instance(options_.instance));
+  const InstanceConfig config = make_instance_config(options_, storage);
+  const PoolRecord pool = storage.pool;
+  PAGEPOOL_ASSIGN(InstanceMemory memory, InstanceMemory::create(config, pool.pool_bytes));
+  PAGEPOOL_ASSIGN(RunningInstance instance,
+                  assemble_instance(options_, std::move(storage), std::move(memory)));
+  PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
+  PAGEPOOL_TRY(create_initial_pool(instance.shared, instance.memory.pool.get_range(),
+                                   {pool.generation, pool.pool_bytes / config.extent_size_bytes}));
+  workload_.shared = instance_.emplace(std::move(instance)).shared;
+  workload_.refresh_volumes();
+  get_disk().entries.at(instance_->storage.paths.get_log_path())->observe_submitted_write =
+      std::bind_front(&ServerRun::observe_write, this);
+  return {};
+}
+
+Status ServerRun::run_supervisor() {
+  Listeners listeners;
+  PAGEPOOL_ASSIGN(listeners.unix_sockets.emplace_back(),
+                  listen_on_address({.path = kServerSocketPath}));
+  PAGEPOOL_ASSIGN(SocketPair log, create_socket_pair(SOCK_STREAM));
+  PAGEPOOL_ASSIGN(FileDescriptor signals, open_signal_descriptor());
+  supervisor_.fault_exposure = FaultExposure::kPauses;
+  observe_kills(std::bind_front(&ServerRun::check_kill, this));
+  Supervisor supervisor(
+      options_, *instance_, listeners,
+      {.signals = std::move(signals),
+       .auxiliaries = {define_idle_logger(log.remote_end.get(), log.local_end.get())},
+       .log_descriptor = log.local_end.get(),
+       .report_readiness = [this] { is_ready_ = true; },
+       .report_stop = [this] { is_stopping_ = true; },
+       .close_log = [&log] { log.local_end.reset(); }});
+  while (const std::optional<Duration> timeout = supervisor.run_step()) {
+    check_committed_size(workload_);
+    wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
+    was_shrinking_ = {is_shrinking(), was_shrinking_[0]};
+  }
+  return supervisor.get_result();
+}
+
+// A start may fail because of an I/O error, or because a child crashed before it had joined.
+void ServerRun::check_exit(const Status& status) {
+  if (status) return;
+  const bool has_crashed_child =
+      std::ranges::any_of(scheduler_.get_processes(), [this](const Process& process) {
+        return process.parent == &supervisor_ && process.is_dumping_core;
+      });
+  SIMULATION_REQUIRE(has_crashed_child || (workload_.history.allows_io_errors &&
+                                           status.error().code != ErrorCode::kCorruption),
+                     "the instance does not start: {}", status.error().message);
+  ++scheduler_.counters["failed starts"];
+  scheduler_.fault_rates.io_failure_probability /= 2;
+}
+
+// An unpublished block is less than the log's length beyond the published LSN.
+void ServerRun::observe_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes) {
+  const ScopedAtomicSection section;
+  const std::uint64_t block_count = options_.config.log_block_count;
+  const Lsn published_lsn = instance_->shared.header->log.published_lsn.load();
+  Lsn lsn = round_down(published_lsn, block_count) + offset_bytes / kBlockSizeBytes;
+  if (lsn < published_lsn) lsn += block_count;
+  for (; !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes)) {
+    workload_.history.record_log_block(lsn++, bytes.first(kBlockSizeBytes));
+  }
+}
+
+bool ServerRun::is_shrinking() const {
+  const ScopedAtomicSection section;
+  const ResizeOperation operation = instance_->shared.header->resize.operation.load();
+  return operation.phase != ResizePhase::kIdle && !operation.is_grow();
+}
+
+void ServerRun::check_kill(const Process& victim) const {
+  if (victim.parent == nullptr) {
+    SIMULATION_REQUIRE(was_shrinking_[0] || was_shrinking_[1] || is_shrinking(),
+                       "{} {} was killed although no shrink ran", victim.name, victim.pid);
+  } else if (!is_stopping_) {
+    SIMULATION_REQUIRE(victim.has_stalled || victim.is_dumping_core,
+                       "{} {} was killed although it never stalled", victim.name, victim.pid);
+  }
+  if (!is_stopping_) ++scheduler_.counters["watchdog kills: " + victim.name];
+}
+
+bool ServerRun::is_quiescent() const {
+  const ScopedAtomicSection section;
+  const SharedState& shared = instance_->shared;
+  const ServerState& server = *instance_->connections.server;
+  std::size_t slot_count = 0;
+  for (const ProcessSlot& slot : shared.get_used_slots()) {
+    if (slot.state.load() == SlotState::kFree) continue;
+    if (slot.role.load() == Role::kAttached || !slot.liveness.is_held()) return false;
+    ++slot_count;
+  }
+  const auto has_writes = [](const Channel& channel) {
+    return channel.completed_count.load() != channel.submitted_count.load();
+  };
+  return slot_count == server.requested_worker_count.load() + kServiceCount &&
+         server.connection_count.load() == 1 &&
+         std::ranges::none_of(shared.channels.first(shared.header->used_channel_count.load()),
+                              has_writes) &&
+         std::ranges::none_of(scheduler_.get_processes(), has_fault);
+}
+
+void ServerRun::send_stop_signal() { simulation::send_stop_signal(supervisor_); }
+
+void ServerRun::kill_supervisor(bool includes_children) {
+  for (Process& process : scheduler_.get_processes()) {
+    if (&process == &supervisor_ || (includes_children && process.parent == &supervisor_)) {
+      scheduler_.kill_process(process);
+    }
+  }
+}
+
+}  // namespace pagepool::simulation

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "simulation/workload.h"
+#include "supervisor/instance.h"
+
+namespace pagepool::simulation {
+
+// One `pagepool serve`: a process that recovers the instance and runs the production Supervisor.
+// It takes the place of run_server(), whose sizes and host checks do not apply to a tiny pool.
+// Children read its members, so it must outlive them.
+class ServerRun {
+ public:
+  ServerRun(Workload& workload, const InstanceConfig& config);
+
+  [[nodiscard]] bool has_exited() const { return supervisor_.has_exited(); }
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+
+  // Whether exactly the requested processes run, none of them has a fault, and no client, slot or
+  // write remains beside one idle connection.
+  [[nodiscard]] bool is_quiescent() const;
+
+  void send_stop_signal();
+  void kill_supervisor(bool includes_children);
+
+ private:
+  Status start_instance();
+  Status run_supervisor();
+  void observe_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes);
+  void check_exit(const Status& status);
+  void check_kill(const Process& victim) const;
+  [[nodiscard]] bool is_shrinking() const;
+
+  Scheduler& scheduler_ = get_scheduler();
+  Workload& workload_;
+  ServerOptions options_;
+  Process& supervisor_;
+  std::optional<RunningInstance> instance_;
+  bool is_ready_ = false;
+  bool is_stopping_ = false;
+  // Whether a shrink ran at the start of the supervisor's current step, or of the previous one.
+  std::array<bool, 2> was_shrinking_{};
+};
+
+}  // namespace pagepool::simulation

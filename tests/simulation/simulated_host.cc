@@ -1,0 +1,62 @@
+// What production code asks about its host, or sets in it. The simulated host has no limits.
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "platform/commit_limit.h"
+#include "platform/cpu_load.h"
+#include "platform/creation_time.h"
+#include "platform/memory_limits.h"
+#include "platform/socket_owner.h"
+#include "platform/text_file.h"
+#include "supervisor/previous_memory.h"
+#include "supervisor/resource_limits.h"
+#include "supervisor/scheduling.h"
+#include "supervisor/signals.h"
+
+namespace pagepool {
+
+Result<MemoryLimits> read_memory_limits(const std::string& /*root_directory*/) {
+  return MemoryLimits{.host_available_bytes = kTiB};
+}
+
+std::optional<CommitLimit> read_commit_limit(const std::string& /*root_directory*/) {
+  return std::nullopt;
+}
+
+Status check_commit_headroom(std::uint64_t /*size_bytes*/, const std::string& /*root_directory*/) {
+  return {};
+}
+
+std::uint32_t count_usable_cpus() { return 8; }
+
+IdleCpuMeter::IdleCpuMeter(TimePoint now, std::string root_directory)
+    : root_directory_(std::move(root_directory)), sample_time_(now) {}
+
+Duration IdleCpuMeter::take_idle_time(TimePoint now) {
+  return now - std::exchange(sample_time_, now);
+}
+
+Duration get_thread_cpu_time() { return {}; }
+
+std::uint32_t count_possible_workers(std::uint64_t /*client_descriptor_count*/) { return 1000; }
+
+// It works in huge pages, which are larger than the whole simulated pool.
+void release_instance_memory(const SharedState& /*shared*/) {}
+
+void lower_worker_priority() {}
+
+void request_short_time_slice() {}
+
+Result<std::string> read_text_file(const std::string& path, std::size_t /*max_size_bytes*/) {
+  return make_system_error(ENOENT, "cannot open '{}'", path);
+}
+
+Result<CreationTime> get_creation_time(int /*descriptor*/) { return CreationTime(); }
+
+// Only a TCP listener leads to these two.
+Result<uid_t> find_peer_user_id(int /*socket*/) { std::abort(); }
+
+void terminate_process_after(std::chrono::seconds /*timeout*/) { std::abort(); }
+
+}  // namespace pagepool

@@ -1,0 +1,142 @@
+#include "simulation/state_checks.h"
+
+#include <set>
+
+#include "pool/page_table.h"
+#include "pool/pins.h"
+#include "registry/channels.h"
+#include "resize/resize_status.h"
+#include "simulation/simulated_memory.h"
+
+namespace pagepool::simulation {
+namespace {
+
+void check_frames(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  const FrameIndex frame_count = shared.header->allocator.allocation_limit.load();
+  for (FrameIndex index = 0; index < frame_count; ++index) {
+    const FrameState state = shared.descriptors[index].status.load().state;
+    SIMULATION_REQUIRE(state == FrameState::kFree || state == FrameState::kResident,
+                       "frame {} leaked in state {}", index, static_cast<int>(state));
+  }
+  SIMULATION_REQUIRE(find_pinning_slots(shared, 0, shared.descriptors.size()).empty(),
+                     "a pin leaked");
+  for (const ProcessSlot& slot : shared.slots) {
+    SIMULATION_REQUIRE(slot.state.load() == SlotState::kFree || slot.liveness.is_held(),
+                       "the slot of pid {} leaked", slot.pid.load());
+  }
+}
+
+// Each node is in one tree or in the queue.
+void check_nodes(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  std::set<NodeIndex> indexes;
+  const auto add_node = [&](NodeIndex index) {
+    SIMULATION_REQUIRE(indexes.insert(index).second, "page table node {} is used twice", index);
+  };
+  NodeSupply& supply = shared.header->node_supply;
+  for (NodeQueue& queue : supply.queues) {
+    for (NodeIndex index = queue.head.load();; index = get_next_node(shared, queue, index).load()) {
+      if (index != 0) {
+        add_node(index);
+        for (const Atomic<PageEntry>& entry : shared.nodes[index].leaf.entries) {
+          SIMULATION_REQUIRE(entry.load() == PageEntry(), "free node {} is not empty", index);
+        }
+      }
+      if (index == queue.tail.load()) break;
+    }
+  }
+  for (const VolumeSlot& volume : shared.volumes) {  // Each has at most one leaf.
+    NodeIndex index = volume.roots[0].load();
+    for (int level = 0; level < 3 && index != 0; ++level) {
+      add_node(index);
+      index = shared.nodes[index].branch.children[0].load();
+    }
+  }
+  for (NodeIndex index = 1; index <= supply.last_populated.load(); ++index) {
+    SIMULATION_REQUIRE(indexes.contains(index), "page table node {} leaked", index);
+  }
+}
+
+bool is_frame_populated(const SharedState& shared, FrameIndex index) {
+  const std::uint64_t offset_bytes = std::uint64_t{index} * kPageSizeBytes;
+  const std::uint64_t chunk_bytes = shared.get_config().get_chunk_size_bytes();
+  return is_chunk_populated(shared.header->chunks.segments[offset_bytes / chunk_bytes].load(),
+                            offset_bytes % chunk_bytes);
+}
+
+}  // namespace
+
+void check_committed_size(Workload& workload) {
+  const ScopedAtomicSection section;
+  const std::uint64_t generation = workload.shared.header->barrier.committed.load().generation;
+  const std::uint64_t extent_count = workload.shared.header->barrier.committed.load().extent_count;
+  auto& extent_counts = workload.extent_counts;
+  const std::uint64_t last_generation =
+      extent_counts.empty() ? generation : extent_counts.rbegin()->first;
+  SIMULATION_REQUIRE(generation - last_generation <= 1, "P2: generation {} follows generation {}",
+                     generation, last_generation);
+  SIMULATION_REQUIRE(
+      extent_counts.try_emplace(generation, extent_count).first->second == extent_count,
+      "P2: generation {} has two sizes", generation);
+}
+
+void check_settled_pool(const SharedState& shared, bool is_committed) {
+  const ScopedAtomicSection section;
+  const CommittedSize committed = shared.header->barrier.committed.load();
+  const FrameIndex frame_count = shared.get_config().get_frame_count(committed.extent_count);
+  SIMULATION_REQUIRE(shared.header->allocator.allocation_limit.load() == frame_count,
+                     "P5: the allocation limit is not the committed size");
+  for (FrameIndex index = 0; index < shared.descriptors.size(); ++index) {
+    SIMULATION_REQUIRE(is_frame_populated(shared, index) == (index < frame_count),
+                       "P5: frame {} has the wrong backing in a pool of {} frames", index,
+                       frame_count);
+    SIMULATION_REQUIRE(index >= frame_count ||
+                           shared.descriptors[index].status.load().state != FrameState::kRetired,
+                       "P5: frame {} of {} is still retired", index, frame_count);
+  }
+  for (const ProcessSlot& slot : shared.get_used_slots()) {
+    const bool is_live = slot.state.load() == SlotState::kActive && slot.liveness.is_held();
+    // A process that is still joining is not listed, and uses no frame before it has arrived.
+    const std::uint64_t generation = slot.arrived_generation.load();
+    SIMULATION_REQUIRE(
+        !is_committed || !is_live || generation == 0 || generation == committed.generation,
+        "P2: pid {} is on generation {} instead of {}", slot.pid.load(), generation,
+        std::uint64_t{committed.generation});
+  }
+}
+
+void check_for_leaks(const SharedState& shared) {
+  check_frames(shared);
+  check_nodes(shared);
+}
+
+std::string describe_state(const SharedState& shared) {
+  if (shared.header == nullptr) return "the instance has never started";
+  const ScopedAtomicSection section;
+  const LogState& log = shared.header->log;
+  std::string text =
+      fmt::format("{}\ntail_lsn={} published_lsn={} oldest_in_flight_lsn={} batches={}/{}\n",
+                  format_resize_status(shared), log.tail_lsn.load(), log.published_lsn.load(),
+                  log.oldest_in_flight_lsn.load(), log.published_batch_count.load(),
+                  log.recorded_batch_count.load());
+  for (const Process& process : get_scheduler().get_processes()) {
+    if (!process.has_exited()) text += fmt::format("process {}: {}\n", process.pid, process.name);
+  }
+  for (SlotIndex index = 0; index < shared.get_used_slots().size(); ++index) {
+    const ProcessSlot& slot = shared.slots[index];
+    if (slot.state.load() == SlotState::kFree) continue;
+    text += fmt::format("slot {}: pid={} state={} step_count={}\n", index, slot.pid.load(),
+                        static_cast<int>(slot.state.load()), slot.step_count.load());
+  }
+  for (ChannelIndex index = 0; index < shared.header->used_channel_count.load(); ++index) {
+    const Channel& channel = shared.channels[index];
+    text +=
+        fmt::format("channel {}: slot={} writes={}/{} is_control_request_pending={}\n", index,
+                    channel.owner_slot_index.load(), channel.completed_count.load(),
+                    channel.submitted_count.load(), is_control_request_pending(channel.mailbox));
+  }
+  return text;
+}
+
+}  // namespace pagepool::simulation
