@@ -25,7 +25,6 @@ from library.sqlite_client import start_child
 
 MCL_CURRENT, MCL_FUTURE = 1, 2
 FIXED_TABLE_BYTES = 64 * MIB  # The arrays of the control segment that have no variable size.
-PAGES_PER_LEAF = 512
 
 CLIENT_SOURCE = """
 #include <pagepool/pagepool.h>
@@ -135,7 +134,8 @@ def test_process_under_valgrind_follows_resizes(server, tmp_path, last_action):
 
 
 def test_process_without_addresses_for_the_page_table_gets_errors(start_server):
-    server = start_server(volume="main=64GiB", pool_size="64MiB", max_pool_size="64MiB")
+    server = start_server(pool_size="64MiB", max_pool_size="64MiB")
+    server.execute_command("SET", "main:0", make_page(0, 1))
 
     def access_pages():
         handle, limit_bytes = None, psutil.Process().memory_info().vms + 2048 * MIB
@@ -146,20 +146,22 @@ def test_process_without_addresses_for_the_page_table_gets_errors(start_server):
                 handle = Handle(server.socket_path)
             assert handle or "ulimit -v" in get_last_error()
         resource.setrlimit(resource.RLIMIT_AS, (resource.RLIM_INFINITY,) * 2)
-        page_numbers = range(0, 2000 * PAGES_PER_LEAF, PAGES_PER_LEAF)
         with handle:
-            for numbers in (page_numbers[:1000], page_numbers[1000:]):
-                server.connect().mset(
-                    {f"main:{number}": make_page(number, 1) for number in numbers}
-                )
+            pipeline = server.connect().pipeline(transaction=False)
+            for index in range(700):  # Each volume adds three nodes.
+                pipeline.execute_command("VOLUME.CREATE", f"volume{index}", "8KiB")
+                pipeline.set(f"volume{index}:0", make_page(0, 1))
+            pipeline.execute()
+            last_id = handle.query_value("open_volume", ctypes.c_uint32, b"volume699").value
             assert handle.read_page(0) == make_page(0, 1)
             buffer = ctypes.create_string_buffer(make_page(0, 2))
             for name in ["read_page", "write_page", "pin_page"]:
-                result = handle.try_call(name, handle.volume_id, page_numbers[-1], buffer)
+                result = handle.try_call(name, last_id, 0, buffer)
                 assert result == Code.RESOURCE_EXHAUSTED
                 assert "ulimit -v" in get_last_error()
         with Handle(server.socket_path) as handle:
-            assert handle.read_page(page_numbers[-1]) == make_page(page_numbers[-1], 1)
+            handle.volume_id = last_id
+            assert handle.read_page(0) == make_page(0, 1)
 
     child = start_child(access_pages)
     child.join()
