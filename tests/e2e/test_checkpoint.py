@@ -2,8 +2,11 @@
 
 import itertools
 
+import pytest
+
 from harness.background import BackgroundLoop
 from harness.pages import PAGE_SIZE_BYTES, parse_write_id, write_pages
+from harness.spills import SPILLING_OPTIONS
 
 HOT_PAGE = 4095
 
@@ -15,8 +18,10 @@ def read_stored_write_id(server, page_number):
         return parse_write_id(page_number, file.read(PAGE_SIZE_BYTES))
 
 
-def test_checkpoint_includes_a_page_that_is_being_rewritten(start_server):
-    server = start_server()
+# With SPILLING_OPTIONS, the request finds the page in a run; otherwise it finds it in the log.
+@pytest.mark.parametrize("options", [{}, {"checkpoint_mode": "sequential"}, SPILLING_OPTIONS])
+def test_checkpoint_includes_a_page_that_is_being_rewritten(start_server, options):
+    server = start_server(**options)
     client, hot_page_client = server.connect(), server.connect()
     write_ids = itertools.count(1)
     acknowledged_ids = [0]
@@ -32,3 +37,4 @@ def test_checkpoint_includes_a_page_that_is_being_rewritten(start_server):
             min_write_id = acknowledged_ids[-1]
             server.execute_command("POOL.CHECKPOINT")
             assert read_stored_write_id(server, HOT_PAGE) >= min_write_id
+    assert not options or server.get_status()["spilled_page_count"] >= 5000

@@ -20,6 +20,7 @@ from harness.failpoints import Action, discover_failpoint_names
 from harness.load import VerifiedLoad
 from harness.pages import MIB, make_page, read_write_ids
 from harness.resizer import Resizer
+from harness.spills import SPILLING_OPTIONS, ScatteredWriter
 
 ALL_NAMES = discover_failpoint_names()
 
@@ -39,10 +40,11 @@ EVERY_ROLE_NAMES = select_names("process.*", "participant.*")
 ADOPTION_NAMES = select_names("adoption.*")
 ATTACH_NAMES = select_names("supervisor.*attach*")
 PIN_NAMES = select_names("coordinator.after_kill_request")
+SPARE_NAMES = select_names("spare.*")
 BUSY_INSTANCE_NAMES = sorted(
     set(ALL_NAMES).difference(
         CREATION_NAMES + RECOVERY_NAMES + ROLLBACK_NAMES + EVERY_ROLE_NAMES,
-        ADOPTION_NAMES + ATTACH_NAMES + PIN_NAMES + VOLUME_STORE_NAMES,
+        ADOPTION_NAMES + ATTACH_NAMES + PIN_NAMES + VOLUME_STORE_NAMES + SPARE_NAMES,
     )
 )
 
@@ -51,14 +53,14 @@ class FailpointDriver:
     """Fires one failpoint. While it has not fired, the driver makes the server do the things that
     a load and resizes alone do not cause."""
 
-    def __init__(self, load, name, role=None):
+    def __init__(self, load, name, role=None, requests_checkpoints=True):
         self._load = load
         self._name = name
         self._role = role
         connection = load.connect()
         self._stimuli = [
             lambda: load.connect().execute_command("QUIT"),
-            lambda: connection.execute_command("POOL.CHECKPOINT"),
+            lambda: requests_checkpoints and connection.execute_command("POOL.CHECKPOINT"),
             lambda: run_volume_cycle(connection),
             ProcessKiller(load, [role or "worker"]).kill_random_process,
         ]
@@ -113,6 +115,16 @@ def test_death_on_a_busy_instance(start_server, sampled_modes, name, role):
     with VerifiedLoad(server) as load, Resizer(load) as resizer:
         FailpointDriver(load, name, role).fire_all_actions()
         resizer.wait_for_steps(2)
+
+
+@pytest.mark.parametrize("name", SPARE_NAMES + select_names("checkpointer.*"))
+def test_death_while_the_spare_file_is_reused(start_server, sampled_modes, name):
+    server = start_server(failpoints=True, **sampled_modes | SPILLING_OPTIONS)
+    with VerifiedLoad(server) as load, Resizer(load), ScatteredWriter(load) as writer:
+        writer.wait_for_spare_reuse(1)
+        # A requested checkpoint would leave no run for the restart.
+        FailpointDriver(load, name, requests_checkpoints=False).fire_all_actions()
+        writer.wait_for_spare_reuse()
 
 
 @pytest.mark.parametrize(
