@@ -3,18 +3,13 @@
 #include <system_error>
 
 #include "access/access_sampling.h"
+#include "access/write_admission.h"
 #include "base/check.h"
 #include "base/checksum.h"
 #include "pool/volume_table.h"
 #include "registry/channels.h"
 
 namespace pagepool {
-namespace {
-
-// A stalled log must not turn the whole cache into unpublished writes.
-constexpr std::uint32_t kFramesPerUnpublishedPage = 4;
-
-}  // namespace
 
 PageWriter::PageWriter(Participant& participant, const Waker& waker)
     : participant_(participant),
@@ -45,27 +40,46 @@ SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t 
       return SubmitStatus::kChannelFull;
     }
   }
-  Atomic<std::int64_t>& unpublished_page_count = shared_.header->log.unpublished_page_count;
-  if (unpublished_page_count.load() >
-      shared_.header->allocator.allocation_limit.load() / kFramesPerUnpublishedPage) {
-    return SubmitStatus::kNoFrames;
+  LogState& log = shared_.header->log;
+  const WriteAdmission admission = channel.admission.load();
+  const bool is_granted =
+      admission.state == AdmissionState::kGranted && admission.page_count == write.page_count;
+  const WriteClass write_class = get_write_class(write.page_count);
+  if (!is_granted && (log.requires_grant[static_cast<std::size_t>(write_class)].load() ||
+                      get_remaining_page_budget(shared_, write_class) < 0)) {
+    return request_admission(channel_index, admission, write.page_count, AdmissionState::kWaiting);
   }
 
   for (std::uint32_t page_index = 0; page_index < write.page_count; ++page_index) {
     const std::optional<StagedPage> staged_page = stage_page(pages[page_index]);
     if (!staged_page) {
       holder_.free_held_frames();
-      return SubmitStatus::kNoFrames;
+      return request_admission(
+          channel_index, admission, write.page_count,
+          is_granted ? AdmissionState::kWaitingAgain : AdmissionState::kWaiting);
     }
     channel.get_page(write, page_index) = *staged_page;
     participant_.report_progress();
   }
   channel.get_write(position) = write;
   holder_.submit_held_frames(channel_index, position + 1);
-  unpublished_page_count.fetch_add(write.page_count);
+  count_unpublished_pages(log, write.page_count, /*sign=*/1);
+  if (admission.state != AdmissionState::kNone) channel.admission.store({admission.sequence});
   notify_service(shared_, waker_, ServiceId::kWalWriter, channel_index);
   for (const PageWrite& page : pages) sample_access(shared_, page.key, /*is_write=*/true);
   return SubmitStatus::kSubmitted;
+}
+
+// A repeated call keeps the position in the queue. It still notifies the wal_writer, which a killed
+// predecessor may not have done.
+SubmitStatus PageWriter::request_admission(ChannelIndex channel_index, WriteAdmission previous,
+                                           std::uint32_t page_count, AdmissionState state) {
+  if (!previous.is_waiting() || previous.page_count != page_count) {
+    shared_.channels[channel_index].admission.store(
+        {previous.sequence + 1, static_cast<std::uint16_t>(page_count), state});
+  }
+  notify_service(shared_, waker_, ServiceId::kWalWriter, channel_index);
+  return SubmitStatus::kNoFrames;
 }
 
 std::optional<StagedPage> PageWriter::stage_page(const PageWrite& page) {

@@ -22,7 +22,7 @@ struct PageWrite {
 enum class SubmitStatus : std::uint8_t {
   kSubmitted,
   kChannelFull,  // Repeat the call after consuming the result of an earlier write.
-  kNoFrames,     // Repeat the call after kFrameRetryInterval; nobody wakes the caller.
+  kNoFrames,     // The write is queued. Repeat the call when the channel's owner is woken.
 };
 
 inline constexpr Duration kFrameRetryInterval = std::chrono::milliseconds(2);
@@ -42,6 +42,8 @@ class PageWriter {
                                           std::uint32_t condition_count = 0);
 
  private:
+  SubmitStatus request_admission(ChannelIndex channel_index, WriteAdmission previous,
+                                 std::uint32_t page_count, AdmissionState state);
   [[nodiscard]] std::optional<StagedPage> stage_page(const PageWrite& page);
 
   Participant& participant_;

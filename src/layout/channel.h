@@ -59,6 +59,29 @@ struct WriteRequest {
   WriteResult result;             // Written by the wal_writer.
 };
 
+enum class WriteClass : std::uint8_t { kSmall, kBulk };
+inline constexpr std::size_t kWriteClassCount = 2;
+
+enum class AdmissionState : std::uint16_t {
+  kNone,
+  kWaiting,
+  kWaitingAgain,  // It found too few frames after its grant, and keeps its turn.
+  kGranted,
+};
+
+// The request of a channel's next write for frames. The wal_writer changes a waiting state to
+// kGranted and wakes the owner, which makes every other change.
+struct WriteAdmission {
+  bool operator==(const WriteAdmission&) const = default;
+  [[nodiscard]] bool is_waiting() const {
+    return state == AdmissionState::kWaiting || state == AdmissionState::kWaitingAgain;
+  }
+
+  std::uint32_t sequence;  // Distinguishes the requests of one channel.
+  std::uint16_t page_count;
+  AdmissionState state;
+};
+
 struct ControlReply {
   ErrorCode code;
   std::uint64_t value;
@@ -95,6 +118,7 @@ struct alignas(64) Channel {
   Atomic<SlotIndex> owner_slot_index;
   // Stored by the wal_writer after the result. Writes complete in order.
   Atomic<std::uint64_t> completed_count;
+  Atomic<WriteAdmission> admission;
   alignas(64) std::array<WriteRequest, kChannelWriteCapacity> writes;
   std::array<StagedPage, kMaxWritePageCount> pages;
   Mailbox mailbox;

@@ -64,8 +64,12 @@ struct LogState {
   // Hint: how long until the tail advances. Zero if the checkpointer keeps up, or is stuck.
   Atomic<Duration> remaining_round_time;
 
-  // Hint: pages submitted and not completed. The wal_writer resets it when it is idle.
+  // Hints: pages submitted and not completed, and those of WriteClass::kBulk among them. The
+  // wal_writer corrects them when it is idle, and while writes wait.
   alignas(64) Atomic<std::int64_t> unpublished_page_count;
+  Atomic<std::int64_t> unpublished_bulk_page_count;
+  // By WriteClass. Set by the wal_writer while the remaining budget belongs to earlier writes.
+  std::array<Atomic<bool>, kWriteClassCount> requires_grant;
 
   // The wal_writer writes the rest. Everything below this LSN is durable and in the page table.
   alignas(64) Atomic<Lsn> published_lsn;

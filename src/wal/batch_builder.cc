@@ -50,12 +50,14 @@ std::uint64_t BatchBuilder::count_blocks(std::uint32_t page_count) const {
 
 std::uint64_t BatchBuilder::poll_next_write() {
   if (reservation_ && reservation_->has_expired()) end_reservation();
-  for (const ChannelIndex channel_index : ready_channels_.take_channels()) {
+  const std::span<const ChannelIndex> channel_indexes = ready_channels_.take_channels();
+  for (const ChannelIndex channel_index : channel_indexes) {
     if (!std::exchange(get_cursor(channel_index).is_queued, true)) {
       __builtin_prefetch(&shared_.channels[channel_index]);
       channel_queue_.push_back(channel_index);
     }
   }
+  admission_queue_.add_waiters(channel_indexes);
   const WriteRequest* request = find_next_write();
   return request == nullptr ? 0 : count_blocks(request->page_count);
 }

@@ -9,6 +9,7 @@
 #include "layout/shared_state.h"
 #include "pool/page_table.h"
 #include "registry/channels.h"
+#include "wal/admission_queue.h"
 #include "wal/read_reservation.h"
 
 namespace pagepool {
@@ -18,7 +19,10 @@ namespace pagepool {
 class BatchBuilder {
  public:
   explicit BatchBuilder(const SharedState& shared)
-      : shared_(shared), page_table_(shared), ready_channels_(shared, ServiceId::kWalWriter) {
+      : shared_(shared),
+        page_table_(shared),
+        ready_channels_(shared, ServiceId::kWalWriter),
+        admission_queue_(shared) {
     page_table_.finish_allocation();
   }
 
@@ -43,6 +47,9 @@ class BatchBuilder {
   // Makes the empty `batch` log that record. Later writes are checked against its result.
   void fill_volume_batch(BatchRecord& batch);
 
+  // Each poll adds the writes that have started to wait for frames.
+  [[nodiscard]] AdmissionQueue& get_admission_queue() { return admission_queue_; }
+
  private:
   struct ChannelCursor {
     std::uint64_t batched_count = 0;
@@ -62,6 +69,7 @@ class BatchBuilder {
   const SharedState& shared_;
   PageTable page_table_;
   ReadyChannels ready_channels_;
+  AdmissionQueue admission_queue_;
   std::deque<ChannelIndex> channel_queue_;
   std::vector<ChannelCursor> cursors_;  // By channel index.
   std::unordered_map<PageKey, Lsn, PageKeyHash> unpublished_versions_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "access/write_admission.h"
 #include "base/failpoint.h"
 #include "pool/free_frames.h"
 #include "pool/volume_table.h"
@@ -89,15 +90,24 @@ void BatchPublisher::complete_write(const BatchedWrite& write, const WriteResult
     }
     WriteRequest& request = channel.get_write(write.position);
     request.result = result;
-    shared_.header->log.unpublished_page_count.fetch_add(-std::int64_t{request.page_count});
+    count_unpublished_pages(shared_.header->log, request.page_count, /*sign=*/-1);
     channel.completed_count.store(write.position + 1);
   }
   owner_slot_indexes_.push_back(channel.owner_slot_index.load());
 }
 
+void BatchPublisher::wake_channel_owners(std::span<const ChannelIndex> channel_indexes) {
+  if (channel_indexes.empty()) return;
+  for (const ChannelIndex index : channel_indexes) {
+    owner_slot_indexes_.push_back(shared_.channels[index].owner_slot_index.load());
+  }
+  wake_owners();
+}
+
 void BatchPublisher::wake_all_writers() {
   for (const Channel& channel : shared_.channels.first(shared_.header->used_channel_count.load())) {
-    if (channel.completed_count.load() != 0) {
+    if (channel.completed_count.load() != 0 ||
+        channel.admission.load().state == AdmissionState::kGranted) {
       owner_slot_indexes_.push_back(channel.owner_slot_index.load());
     }
   }

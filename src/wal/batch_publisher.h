@@ -28,6 +28,8 @@ class BatchPublisher {
   // Reports the result of the submitted volume record to the checkpointer.
   void complete_volume_record(ErrorCode result);
 
+  void wake_channel_owners(std::span<const ChannelIndex> channel_indexes);
+
   // Repeats the wake-ups that a predecessor may not have delivered.
   void wake_all_writers();
 

@@ -45,7 +45,9 @@ class WalWriter final : public Service {
     const Duration timeout = record_batches(now);
     appender_.submit_writes(now);
     update_block_rate(now);
-    return timeout;
+    AdmissionQueue& admission_queue = builder_.get_admission_queue();
+    publisher_.wake_channel_owners(admission_queue.grant_admissions(now));
+    return std::min(timeout, admission_queue.get_expiry_time() - now);
   }
 
   void append_io_descriptors(std::vector<int>& descriptors) const override {
@@ -194,6 +196,7 @@ class WalWriter final : public Service {
 
   void handle_idle_log(TimePoint now) {
     if (log_.unpublished_page_count.load() != 0) log_.unpublished_page_count.store(0);
+    if (log_.unpublished_bulk_page_count.load() != 0) log_.unpublished_bulk_page_count.store(0);
     if (now >= idle_marker_time_ && log_.write_errno.load() == 0 && count_free_blocks() != 0) {
       idle_marker_time_ = TimePoint::max();
       record_empty_batch(1);

@@ -2,14 +2,17 @@
 
 import contextlib
 import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
 
 from fault.disk_faults import restart_with_empty_pool
 from fault.raw_connection import RawConnection
-from harness.pages import PAGE_SIZE_BYTES, make_page, write_pages
-from library.binding import Code, Handle, Operation
+from fault.recorded_connection import encode_command
+from harness.pages import PAGE_SIZE_BYTES, make_key, make_page, write_pages
+from library.binding import Batch, Code, Handle, Operation
 
 PAGE_COUNT = 8192
 
@@ -82,3 +85,33 @@ def test_clients_that_read_no_replies_delay_nobody_and_lose_nothing(cold_server)
             connection.send_commands(scan)
         for connection in reversed(connections):
             assert connection.read_reply() == expected_pages
+
+
+@pytest.mark.parametrize("transport", ["resp", "library"])
+def test_no_write_is_overtaken_without_bound(start_server, transport):
+    server = start_server(pool_size="64MiB", wal_size="256MiB")
+    page_counts = [1] + [512] * 24
+    bulk_acknowledgements = []
+
+    def run_client(page_count):
+        """Returns the most bulk writes that were acknowledged during one write of this client."""
+        with Handle(server.socket_path) as handle, RawConnection(server, "unix") as connection:
+            batch = Batch(handle.volume_id, range(page_count))
+            pairs = [(make_key(page), make_page(page)) for page in range(page_count)]
+            request = encode_command(["MSET", *(part for pair in pairs for part in pair)])
+            max_count = 0
+            start_barrier.wait(timeout=60)
+            while (initial_count := len(bulk_acknowledgements)) < 300:
+                if transport == "library":
+                    handle.call_function("write_pages", *batch.arguments)
+                else:
+                    connection.socket.sendall(request)
+                    assert connection.read_reply() == "OK"
+                max_count = max(max_count, len(bulk_acknowledgements) - initial_count)
+                if page_count > 1:
+                    bulk_acknowledgements.append(page_count)
+            return max_count
+
+    start_barrier = threading.Barrier(len(page_counts))
+    with ThreadPoolExecutor(len(page_counts)) as executor:
+        assert max(executor.map(run_client, page_counts)) <= 3 * len(page_counts)

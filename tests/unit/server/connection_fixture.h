@@ -158,6 +158,7 @@ class ConnectionFixture : public testing::Test {
       channel.completed_count.fetch_add(1);
     }
     shared.header->log.unpublished_page_count.store(0);
+    shared.header->log.unpublished_bulk_page_count.store(0);
   }
 
   Mapping control_memory{SharedState::compute_size(kConfig)};
