@@ -176,6 +176,8 @@ int pagepool_get_volume_size(pagepool_handle* handle, uint32_t volume_id, uint64
 int pagepool_resize_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count);
 int pagepool_rename_volume(pagepool_handle* handle, uint32_t volume_id, const char* new_name);
 int pagepool_delete_volume(pagepool_handle* handle, uint32_t volume_id);
+/* Deletes the volume that has `name` after all earlier volume operations, which may rename it. */
+int pagepool_delete_volume_by_name(pagepool_handle* handle, const char* name);
 
 #pragma GCC visibility pop
 

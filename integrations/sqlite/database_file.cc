@@ -104,6 +104,10 @@ int DatabaseFile::control_file(int opcode, void* argument) {
     case SQLITE_FCNTL_CKPT_DONE:
       finish_checkpoint();
       return SQLITE_OK;
+    case SQLITE_FCNTL_HAS_MOVED:  // If so, SQLite does not delete the WAL when it closes.
+      *static_cast<int*>(argument) =
+          get_contents().has_lost_name() && !has_wal_under_its_name() ? 1 : 0;
+      return SQLITE_OK;
     case SQLITE_FCNTL_VFSNAME:
       *static_cast<char**>(argument) = sqlite3_mprintf("pagepool");
       return SQLITE_OK;
@@ -112,8 +116,17 @@ int DatabaseFile::control_file(int opcode, void* argument) {
   }
 }
 
+// SQLite finds the journal and the WAL by name, so they may now be those of another database.
+void DatabaseFile::require_original_name() {
+  if (!get_contents().has_lost_name()) return;
+  throw SqliteError(SQLITE_IOERR_LOCK,
+                    "the database's volume was renamed or replaced; open a new connection");
+}
+
 bool DatabaseFile::raise_lock(int level) {
   require_usable_connection();
+  // The last connection to a database that was renamed without its WAL still checkpoints it.
+  if (!has_wal_under_its_name()) require_original_name();
   const int old_level = lock_.get_level();
   if (!lock_.raise_level(level)) return false;
   if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
@@ -175,7 +188,10 @@ void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
 
 bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) {
   const bool is_release = (flags & SQLITE_SHM_UNLOCK) != 0;
-  if (!is_release) require_usable_connection();
+  if (!is_release) {
+    require_usable_connection();
+    require_original_name();
+  }
   if (wal_index_.value().is_inherited()) return true;
   if (is_release && first_index == kWalWriteLockIndex) has_wal_write_lock_ = false;
   // Changes that remain belong to a checkpoint or a transaction that did not complete.

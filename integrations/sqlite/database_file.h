@@ -54,6 +54,10 @@ class DatabaseFile final : public OpenFile {
   void prepare_spill() override;
   void sync_transaction(bool has_super_journal);
   void refresh_unless_locked();
+  void require_original_name();
+  [[nodiscard]] bool has_wal_under_its_name() const {
+    return wal_ != nullptr && !wal_->has_lost_name();
+  }
   void finish_checkpoint();
 
   std::uint32_t volume_id_;

@@ -180,10 +180,18 @@ std::uint32_t VolumeFile::bind_volume() {
   return bound_volume_id_.value();
 }
 
+bool VolumeFile::has_lost_name() {
+  if (const auto named_id = handle_->find_volume(volume_name_)) return named_id != bound_volume_id_;
+  std::uint64_t page_count = 0;
+  return bound_volume_id_ &&
+         pagepool_get_volume_size(handle_->get(), *bound_volume_id_, &page_count) == PAGEPOOL_OK;
+}
+
 void VolumeFile::delete_volume() {
-  if (const std::optional<std::uint32_t> volume_id = handle_->find_volume(volume_name_)) {
-    repeat_until_known([&] { return pagepool_delete_volume(handle_->get(), *volume_id); },
-                       PAGEPOOL_NOT_FOUND);
+  if (handle_->find_volume(volume_name_)) {
+    repeat_until_known(
+        [&] { return pagepool_delete_volume_by_name(handle_->get(), volume_name_.c_str()); },
+        PAGEPOOL_NOT_FOUND);
   }
   discard_changes();
   metadata_ = Metadata{};

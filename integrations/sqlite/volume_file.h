@@ -48,6 +48,8 @@ class VolumeFile {
   // Creates the volume unless it exists, and returns its id. The name is not looked up again, so
   // the deletion of the volume becomes an error.
   std::uint32_t bind_volume();
+  // Whether the volume of bind_volume() has another name, or another volume has its name.
+  [[nodiscard]] bool has_lost_name();
   // A missing volume is no error.
   void delete_volume();
 

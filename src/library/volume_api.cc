@@ -83,3 +83,11 @@ int pagepool_delete_volume(pagepool_handle* handle, uint32_t volume_id) {
     return change_volume(attachment, {VolumeOperation::kDelete, volume_id});
   });
 }
+
+int pagepool_delete_volume_by_name(pagepool_handle* handle, const char* name) {
+  return call_attachment(handle, [&](Attachment& attachment) -> Status {
+    VolumeRequest request{VolumeOperation::kDelete};
+    PAGEPOOL_ASSIGN(request.current_name, convert_name(name));
+    return change_volume(attachment, request);
+  });
+}

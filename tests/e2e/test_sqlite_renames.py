@@ -1,0 +1,82 @@
+"""The volumes of a SQLite database are renamed while it is open."""
+
+import sqlite3
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fault.raw_connection import RawConnection
+from harness.processes import pause_processes
+from library.sqlite_client import (
+    assert_integrity,
+    create_rows,
+    get_revisions,
+    get_volume_sizes,
+    open_database,
+)
+
+
+@pytest.fixture
+def server(start_server):
+    return start_server(volume="main=1MiB", workers=1, stall_timeout="1h")
+
+
+def rename_database(server):
+    for name in get_volume_sizes(server):
+        new_name = name.replace("test", "old")
+        server.execute_command("VOLUME.RENAME", f"sqlite.{name}", f"sqlite.{new_name}")
+
+
+def test_closing_a_renamed_database_keeps_the_wal_of_its_successor(server):
+    with open_database(server) as old_connection:
+        old_connection.execute("PRAGMA journal_mode = wal")
+        create_rows(old_connection, 1)
+        rename_database(server)
+        with open_database(server) as new_connection:
+            new_connection.execute("PRAGMA journal_mode = wal")
+            create_rows(new_connection, 2)
+            old_connection.close()
+    for name, row_count in [("old", 1), ("test", 2)]:
+        with open_database(server, name) as connection:
+            assert get_revisions(connection) == {0: row_count}
+
+
+def test_renamed_database_leaves_the_journal_of_its_successor_alone(server):
+    with open_database(server) as old_connection:
+        create_rows(old_connection, 1)
+        rename_database(server)
+        with open_database(server) as new_connection:
+            create_rows(new_connection, 12_000)
+            new_connection.executescript("BEGIN; UPDATE items SET revision = 1")
+            assert "test-journal" in get_volume_sizes(server)
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                get_revisions(old_connection)
+            new_connection.execute("ROLLBACK")
+    for name, row_count in [("old", 1), ("test", 12_000)]:
+        with open_database(server, name) as connection:
+            assert get_revisions(connection) == {0: row_count}
+            assert_integrity(connection)
+
+
+def test_database_renamed_without_its_wal_refuses_commits_and_checkpoints_at_close(server):
+    with open_database(server) as connection:
+        connection.execute("PRAGMA journal_mode = wal")
+        create_rows(connection, 1)
+        server.execute_command("VOLUME.RENAME", "sqlite.test", "sqlite.old")
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.execute("UPDATE items SET revision = 1")
+    with open_database(server, "old") as connection:
+        assert get_revisions(connection) == {0: 1}
+
+
+def test_deletion_does_not_follow_an_earlier_rename(server):
+    with RawConnection(server) as operator, open_database(server) as connection:
+        connection.execute("PRAGMA journal_mode = wal")
+        create_rows(connection, 1)
+        with ThreadPoolExecutor() as executor, pause_processes(server.get_pids("checkpointer")):
+            operator.send_commands(["VOLUME.RENAME", "sqlite.test-wal", "kept"])
+            executor.submit(connection.close)
+            time.sleep(0.5)
+        # Either operation can run first, but only one can succeed.
+        assert (operator.read_reply() == "OK") == ("kept" in get_volume_sizes(server))
