@@ -6,10 +6,10 @@
 #include "base/checksum.h"
 #include "base/failpoint.h"
 #include "offline/sqlite_adoption.h"
+#include "offline/user_file.h"
 #include "recovery/instance_directory.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
-#include "storage/instance_files.h"
 #include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
@@ -43,9 +43,14 @@ Result<AdoptionInput> inspect_input(const AdoptionOptions& options, const DataPa
     return refuse_input("it has other hard links, which would see every write; adopt a copy");
   }
   if (is_same_file(get_parent_directory(path), paths.get_volume_directory()) ||
-      std::ranges::any_of(list_required_files(paths), std::bind_front(is_same_file, path)) ||
-      std::ranges::any_of(list_optional_files(paths), std::bind_front(is_same_file, path))) {
-    return refuse_input("it is a file of this instance");
+      is_reserved_path(path)) {
+    return refuse_input(
+        "it is a file of this instance, of another one or of a backup; use 'volume export' to copy "
+        "a volume");
+  }
+  PAGEPOOL_ASSIGN(const bool is_in_use, is_file_in_use(path));
+  if (is_in_use) {
+    return refuse_input("another process locks it or has it open for writing; stop that process");
   }
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR));
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());

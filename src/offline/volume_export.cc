@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "offline/offline_reader.h"
+#include "offline/user_file.h"
 #include "storage/durable_file.h"
 #include "storage/sqlite_volume.h"
 
@@ -169,6 +170,12 @@ Status write_files(const ExportOptions& options, OfflineReader& reader,
 
 Result<VolumeSummary> export_volume(const ExportOptions& options, const VolumeObserver& observer) {
   PAGEPOOL_TRY(check_path_is_unused(options.output_path));
+  if (is_reserved_path(options.output_path)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot export to '{}': a server can remove or replace a file at that path; "
+                      "choose another path",
+                      options.output_path);
+  }
   PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open(options.paths));
   const CatalogEntry* volume = reader.get_catalog().find_volume(options.volume_name);
   if (volume == nullptr) {
