@@ -57,6 +57,18 @@ def test_metrics_count_the_requests_and_pass_promtool(server):
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 
 
+def test_transaction_counts_as_one_request(server):
+    client = server.connect()
+    client.pipeline().get("main:1").set("main:1", make_page(1)).set(
+        "main:2", make_page(2)
+    ).execute()
+    client.pipeline().get("main:1").get("main:2").execute()
+    client.pipeline().ping().execute()  # Its reply follows the recording of the other two.
+    samples = fetch_samples(server)
+    assert samples['request_duration_seconds_count{operation="write"}'] == 1 + 1
+    assert samples['request_duration_seconds_count{operation="read"}'] == 3 + 1
+
+
 def test_endpoints_answer_while_every_worker_is_stalled(server):
     with pause_processes(server.get_pids("worker")):
         wait_until(lambda: fetch_samples(server)["stalled_processes"] == 2)

@@ -29,8 +29,9 @@ BufferPermit::BufferPermit(ServerState& server, ChannelIndex channel_index)
   }
 }
 
-bool BufferPermit::try_acquire() {
-  for (Atomic<std::uint32_t>& element : server_.buffer_permit_owners) {
+bool BufferPermit::try_acquire(bool is_for_pipeline) {
+  const std::span<Atomic<std::uint32_t>> owners = server_.buffer_permit_owners;
+  for (Atomic<std::uint32_t>& element : owners.subspan(is_for_pipeline ? owners.size() / 2 : 0)) {
     if (!is_held() && element.compare_and_swap(0, owner_value_)) held_element_ = &element;
   }
   return is_held();

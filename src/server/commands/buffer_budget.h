@@ -27,16 +27,16 @@ class BufferBudget {
   bool is_exhausted_ = false;
 };
 
-// Lets a connection exceed the budget for one request or transaction. Otherwise incomplete requests
-// could fill the budget, and none of them could complete. A permit belongs to the connection, so it
-// survives a change of worker.
+// Lets a connection exceed the budget for one request, transaction or spilled pipeline. Otherwise
+// incomplete requests could fill the budget, and none of them could complete. A permit belongs to
+// the connection, so it survives a change of worker.
 class BufferPermit {
  public:
   BufferPermit(ServerState& server, ChannelIndex channel_index);
 
   [[nodiscard]] bool is_held() const { return held_element_ != nullptr; }
-  // Returns is_held().
-  [[nodiscard]] bool try_acquire();
+  // Returns is_held(). A pipeline need never end, so pipelines get only half of the permits.
+  [[nodiscard]] bool try_acquire(bool is_for_pipeline = false);
   void release();
 
  private:

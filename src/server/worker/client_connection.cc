@@ -15,19 +15,6 @@ constexpr int kMaxBatchRequestCount = 256;
 constexpr std::uint32_t kMaxFaultCount = 2;
 // The input that is buffered behind the first request while the client reads its replies.
 constexpr std::uint32_t kInputWindowBytes = 1 * kMiB;
-// Input buffers above the threshold hold spilled input, and together stay within the total.
-constexpr std::uint32_t kSpillThresholdBytes = 8 * kMiB;
-constexpr std::uint64_t kMaxTotalSpillBytes = 1 * kGiB;
-
-std::uint64_t count_spilled_bytes(const CommandEnvironment& environment) {
-  const std::uint32_t channel_count = environment.shared.header->used_channel_count.load();
-  std::uint64_t total_bytes = 0;
-  for (const ConnectionRecord& record : environment.connections.records.first(channel_count)) {
-    const std::uint32_t size_bytes = record.allocated_input_bytes.load();
-    if (size_bytes > kSpillThresholdBytes) total_bytes += size_bytes;
-  }
-  return total_bytes;
-}
 
 // In the latency histograms, a transaction counts as one write or one read, at its EXEC.
 CommandKind get_measured_kind(const ServerCommand* command, const TransactionState& transaction) {
@@ -76,16 +63,16 @@ void ClientConnection::run_batch() {
     if (!run_first_request()) break;
   }
   if (needs_input_ || state_.is_closing) read_client_.release_reads();
-  if (needs_input_ && stream_.is_readable() && get_receive_limit() == 0 &&
-      !context_.buffer_permit.try_acquire()) {
-    status_ = CommandStatus::kPolling;
-  }
   if (stream_.has_unsent_output() && !stream_.is_output_blocked()) {
     blocked_time_ = {};
     has_sent_output_ = true;
     if (state_.transaction.phase != TransactionPhase::kQueuing) memory_hold_time_ = {};
   }
   stream_.send_output();
+  if ((needs_input_ || is_spilling()) && stream_.is_readable() && get_receive_limit() == 0 &&
+      !context_.buffer_permit.try_acquire(/*is_for_pipeline=*/is_spilling()) && !is_waiting()) {
+    status_ = CommandStatus::kPolling;
+  }
   record_latencies();
   if (state_.is_closing) advance_closing();
   if (stream_.has_failed()) mark_closed();
@@ -122,25 +109,24 @@ bool ClientConnection::has_channel_result() const {
   return channel_.mailbox.completed_count.load() != state_.consumed_control_count;
 }
 
+// The client may be blocked in send(), and read its replies only after its last request.
+bool ClientConnection::is_spilling() const { return stream_.is_output_blocked() && !needs_input_; }
+
 // Returns how many bytes the connection would receive now.
 std::uint32_t ClientConnection::get_receive_limit() const {
   if (!stream_.is_readable()) return 0;
   const std::uint32_t buffered_bytes = stream_.get_input().size();
   const std::uint32_t queued_bytes = state_.transaction.queued_bytes;
-  // The client may be blocked in send(), and read its replies only after its last request.
-  const bool is_spilling = stream_.is_output_blocked() && !needs_input_;
   std::uint32_t limit_bytes = kInputWindowBytes;
   if (needs_input_ || state_.access_level != AccessLevel::kFull) {
     limit_bytes = get_request_limits(state_).max_request_bytes;
-  } else if (is_spilling && buffered_bytes >= kInputWindowBytes &&
-             count_spilled_bytes(environment_) < kMaxTotalSpillBytes) {
+  } else if (is_spilling()) {
     limit_bytes = kMaxSpillBytes - queued_bytes;
   }
   limit_bytes -= std::min(buffered_bytes, limit_bytes);
-  if (buffered_bytes + queued_bytes <= kRetainedBufferBytes || is_spilling ||
-      (needs_input_ && context_.buffer_permit.is_held())) {
-    return limit_bytes;
-  }
+  if (buffered_bytes + queued_bytes <= kRetainedBufferBytes) return limit_bytes;
+  // The holder of a permit receives only what it cannot do without, so that it can release it.
+  if (context_.buffer_permit.is_held()) return needs_input_ || is_spilling() ? limit_bytes : 0;
   // Only growth is subject to the budget, so a steady load never computes it.
   const std::uint32_t spare_bytes = record_.allocated_input_bytes.load() - state_.input_end;
   if (spare_bytes > 0) return std::min(limit_bytes, spare_bytes);
@@ -189,7 +175,10 @@ bool ClientConnection::run_first_request() {
   // A read that a successor ran again could otherwise observe a later write of this connection.
   stream_.commit_state();
   if (status_ != CommandStatus::kComplete) return false;
-  if (state_.transaction.queued_bytes == 0) release_buffer_permit();
+  // More than one receive's worth of input is the rest of a spilled pipeline.
+  if (state_.transaction.queued_bytes == 0 && stream_.get_input().size() <= kMaxReceiveBytes) {
+    release_buffer_permit();
+  }
   return true;
 }
 
@@ -318,7 +307,7 @@ void ClientConnection::run_maintenance() {
         "requests reach the limit of {} per connection or {} in total; use shorter pipelines",
         channel_index_, format_duration(kBlockedClientTimeout),
         format_size(stream_.get_input().size()), format_size(kMaxSpillBytes),
-        format_size(kMaxTotalSpillBytes));
+        format_size(kBufferBudgetBytes));
   }
   if (unauthenticated_time_ > kAuthenticationTimeout || blocked_time_ > kBlockedClientTimeout) {
     mark_closed();

@@ -53,6 +53,7 @@ class ClientConnection {
 
  private:
   [[nodiscard]] bool has_channel_result() const;
+  [[nodiscard]] bool is_spilling() const;
   [[nodiscard]] std::uint32_t get_receive_limit() const;
   void receive_requests();
   [[nodiscard]] Request make_request(const ParsedRequest& parsed);

@@ -7,8 +7,7 @@
 namespace pagepool {
 namespace {
 
-// These bound the time for which one connection occupies its worker.
-constexpr std::uint32_t kMaxReceiveBytes = 256 * kKiB;
+// Like kMaxReceiveBytes, these bound the time for which one connection occupies its worker.
 constexpr std::uint32_t kMaxEarlyCompactionBytes = 2 * kMiB;
 constexpr std::uint32_t kMaxTrimBytes = 32 * kMiB;
 // Freeing shared memory visits every worker's mapping. If connections did that after each short

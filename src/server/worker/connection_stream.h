@@ -8,6 +8,8 @@
 
 namespace pagepool {
 
+inline constexpr std::uint32_t kMaxReceiveBytes = 256 * kKiB;  // For one receive_input().
+
 // The bytes of one connection: its socket, its buffers in shared memory and its committed state.
 // A new object for the same record continues at the exact byte, whenever the last one ended.
 class ConnectionStream {

@@ -58,6 +58,25 @@ TEST_F(BufferBudgetTest, SnapshotWaitsForAPermitAndThenReturnsItsMemory) {
   EXPECT_FALSE(holds_permit());
 }
 
+TEST_F(BufferBudgetTest, PipelineWithUnreadRepliesWaitsForAPermitAndThenReturnsItsMemory) {
+  assign_all_permits(2);
+  table.server->buffer_permit_owners[0].store(0);  // It is kept for single requests.
+  std::string requests;
+  for (int count = 0; count < 1500; ++count) append_request(requests, {"ECHO", make_page(1)});
+  const std::string_view unsent_bytes = offer_requests(requests);
+  EXPECT_LE(record.allocated_input_bytes.load(), 640 * kKiB);
+  assign_all_permits(0);
+  EXPECT_TRUE(offer_requests(unsent_bytes).empty());
+  std::string replies = receive_available();
+  run_connection();
+  EXPECT_TRUE(holds_permit());
+  replies += exchange_bytes();
+  EXPECT_EQ(replies.size(), 1500 * make_bulk_string(make_page(1)).size());
+  // The last input, behind up to 4 times as much that was not worth a compaction.
+  EXPECT_LE(record.allocated_input_bytes.load(), 5 * kMaxReceiveBytes);
+  EXPECT_FALSE(holds_permit());
+}
+
 TEST_F(BufferBudgetTest, QueuedCommandsCountAsOneRequest) {
   assign_all_permits(2);
   std::string requests = "MULTI\r\n";

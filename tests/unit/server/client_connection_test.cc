@@ -148,11 +148,29 @@ TEST_F(ClientConnectionTest, FreesNoMemoryUntilTheLeaseOfAnotherWorkerExpires) {
 
 TEST_F(ClientConnectionTest, ClosesAClientThatReadsNothingAtTheTotalSpillLimit) {
   table.records[1].allocated_input_bytes.store(kGiB);
+  for (auto& owner : table.server->buffer_permit_owners) owner.store(2);
   EXPECT_GT(send_without_reading(repeat_text(echo_request, 1000)), kMiB);
   run_maintenance_for(kBlockedClientTimeout);
   EXPECT_FALSE(connection->is_closed());
   run_maintenance_for(kMaintenanceInterval);
   EXPECT_TRUE(connection->is_closed());
+}
+
+TEST_F(ClientConnectionTest, WorkerCountThatIsStillRequestedAfterItsTimeoutIsUnknown) {
+  table.server->max_worker_count.store(4);
+  take_over_connection();
+  worker->environment.report_worker_count_change = [] {};
+  EXPECT_EQ(exchange_bytes("POOL.WORKERS 3\r\n"), "");
+  connection->get_stream().get_state().request.operand = 1;  // The deadline.
+  EXPECT_THAT(exchange_bytes(), testing::StartsWith("-UNKNOWN "));
+  EXPECT_EQ(table.server->requested_worker_count.load(), 3);
+}
+
+TEST_F(ClientConnectionTest, InfoEscapesControlCharacters) {
+  shared.header->log.files.witness_message.store(FileStatus::Message("a\r\nrole:slave"));
+  const std::string reply = exchange_bytes("INFO\r\n");
+  EXPECT_THAT(reply, testing::HasSubstr("role:slave"));
+  EXPECT_THAT(reply, testing::Not(testing::HasSubstr("\nrole:slave")));
 }
 
 TEST_F(ClientConnectionTest, HalfClosedClientGetsItsReplies) {
