@@ -31,11 +31,12 @@ void restore_ring(Ring& ring, std::uint32_t first_record_index,
   ring.persisted_count.store(records.empty() ? 0 : ring.get_count());
 }
 
-// Appends the entries that are not in the file to `records`, and returns the ring's count.
+// Appends the entries from `first_position` on to `records`, and returns the ring's count.
 template <typename Ring>
-std::uint64_t collect_unwritten(const Ring& ring, std::uint32_t first_record_index,
-                                std::vector<HistoryRecord>& records) {
-  std::uint64_t position = std::max(ring.persisted_count.load(), ring.get_first_position());
+std::uint64_t collect_entries(const Ring& ring, std::uint64_t first_position,
+                              std::uint32_t first_record_index,
+                              std::vector<HistoryRecord>& records) {
+  std::uint64_t position = std::max(first_position, ring.get_first_position());
   for (; const auto entry = ring.load_element(position); ++position) {
     const std::uint32_t index = first_record_index + position % Ring::kElementCount;
     records.push_back({index, position, std::string(entry->json.get_text())});
@@ -44,6 +45,15 @@ std::uint64_t collect_unwritten(const Ring& ring, std::uint32_t first_record_ind
 }
 
 }  // namespace
+
+Status rewrite_history_file(const SharedState& shared, const DataPaths& paths) {
+  const HistoryState& history = shared.header->resize.history;
+  std::vector<HistoryRecord> records;
+  collect_entries(history.resizes, /*first_position=*/0, /*first_record_index=*/0, records);
+  collect_entries(history.kills, /*first_position=*/0, kFirstKillRecordIndex, records);
+  PAGEPOOL_TRY(load_history_file(paths.get_history_path(), kRecordCount));  // Allocates its space.
+  return write_history_records(paths.get_history_path(), records);
+}
 
 struct HistoryKeeper::LoadedFiles {
   std::vector<HistoryRecord> records;
@@ -98,8 +108,10 @@ void HistoryKeeper::copy_kills() {
 
 void HistoryKeeper::start_write() {
   std::vector<HistoryRecord> records;
-  written_resize_count_ = collect_unwritten(history_.resizes, 0, records);
-  written_kill_count_ = collect_unwritten(history_.kills, kFirstKillRecordIndex, records);
+  written_resize_count_ =
+      collect_entries(history_.resizes, history_.resizes.persisted_count.load(), 0, records);
+  written_kill_count_ = collect_entries(history_.kills, history_.kills.persisted_count.load(),
+                                        kFirstKillRecordIndex, records);
   if (records.empty()) return;
   task_.emplace("write the history", [path = paths_.get_history_path(), records] {
     return write_history_records(path, records);

@@ -192,7 +192,55 @@ def test_removed_socket_is_reported_and_writes_continue(server):
     write_pages(server.connect(), PAGE_NUMBERS)
 
 
-@pytest.mark.parametrize("change_file", [os.unlink, remove_owner_access])
+@pytest.mark.parametrize("mode", ["wb", "r+b"], ids=["cp", "without_truncation"])
+def test_older_pair_of_volume_files_is_reported_and_never_served(server, directory, mode):
+    server.execute_command("VOLUME.RESIZE", "main", 80 * MIB)  # More than one check compares.
+    page_numbers = [0, 1, 10_000]
+    server.execute_command("POOL.CHECKPOINT")
+    old_contents = {name: (directory / name).read_bytes() for name in VOLUME_FILES}
+    write_pages(server.connect(), page_numbers[1:], write_id=2)
+    server.execute_command("POOL.CHECKPOINT")
+    with pause_processes(server.get_pids("file_monitor")):
+        for name, contents in old_contents.items():
+            with (directory / name).open(mode) as file:
+                file.write(contents)
+                file.flush()
+                os.fsync(file.fileno())
+    wait_for_report(server, "checksums' was truncated or overwritten")
+    wait_for_log(server, "restored '.*checksums'")
+    restart(server)
+    unchanged_id, *errors = read_write_ids(server.connect(), page_numbers)
+    assert unchanged_id == 1
+    assert all(str(error).startswith("CORRUPT") for error in errors)
+
+
+def replace_file(path):
+    path.with_name("other").write_text("other contents")
+    path.with_name("other").rename(path)
+
+
+def wait_until_monitored(server, paths):
+    monitor = psutil.Process(server.get_pids("file_monitor")[0])
+    wait_until(lambda: set(map(str, paths)) <= {file.path for file in monitor.open_files()})
+
+
+def test_truncated_history_and_segment_are_written_again(server):
+    server.resize_pool("128MiB")
+    expected_history = server.get_history()
+    paths = [server.data_directory / name for name in ("history", "segment")]
+    wait_until_monitored(server, paths)
+    expected_contents = [path.read_bytes() for path in paths]
+    for path in paths:
+        path.write_text("x")
+    for path in paths:
+        wait_for_log(server, f"'{path}' was truncated")
+        wait_for_log(server, f"restored '{path}'")
+    assert [path.read_bytes() for path in paths] == expected_contents
+    restart(server)
+    wait_until(lambda: server.get_history() == expected_history)
+
+
+@pytest.mark.parametrize("change_file", [os.unlink, remove_owner_access, replace_file])
 def test_optional_files_are_restored(server, change_file):
     paths = [
         server.data_directory / name
@@ -203,8 +251,7 @@ def test_optional_files_are_restored(server, change_file):
         if not path.exists():
             path.write_text(path.name)
     server.log_path.write_text("")
-    monitor = psutil.Process(server.start().get_pids("file_monitor")[0])
-    wait_until(lambda: set(map(str, paths)) <= {file.path for file in monitor.open_files()})
+    wait_until_monitored(server.start(), paths)
     expected_contents = [path.read_bytes() for path in paths]
     for path in paths:
         change_file(path)

@@ -3,14 +3,18 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <map>
 
 #include "base/log.h"
 #include "platform/clock.h"
 #include "pool/run_table.h"
+#include "resize/history_keeper.h"
+#include "storage/hot_page_file.h"
 #include "storage/instance_files.h"
 #include "supervisor/file_monitor/file_copy.h"
 #include "supervisor/file_monitor/optional_file.h"
+#include "supervisor/previous_memory.h"
 
 namespace pagepool {
 namespace {
@@ -18,6 +22,26 @@ namespace {
 constexpr Duration kFileCheckInterval = std::chrono::milliseconds(100);
 // Repairs wait until nothing more has changed for this long, so that they do not make `rm -r` fail.
 constexpr Duration kRepairDelay = std::chrono::milliseconds(500);
+
+OptionalFile::Hooks make_optional_file_hooks(const std::string& path, const DataPaths& paths,
+                                             const SharedState& shared) {
+  OptionalFile::Hooks hooks;
+  const InstanceConfig& config = shared.get_config();
+  if (path == paths.get_history_path()) {
+    hooks.write_contents = [&] { return rewrite_history_file(shared, paths); };
+  } else if (path == paths.get_segment_path()) {
+    hooks.write_contents = [&] {
+      record_control_segment(paths, config.control_segment.id);
+      return Status();
+    };
+  } else if (path == paths.get_hot_pages_path()) {
+    hooks.accepts_replacement = [&config, path] {
+      const Result<HotPageList> list = load_hot_page_file(path, config.instance_id);
+      return list || list.error().system_errno == EIO;
+    };
+  }
+  return hooks;
+}
 
 class FileMonitor {
  public:
@@ -31,9 +55,11 @@ class FileMonitor {
         socket_files_(socket_files),
         shared_(shared),
         status_(shared.header->log.files),
-        volumes_(shared, storage.paths, volume_directory, baseline.volume_records) {
+        volumes_(shared, storage.paths, volume_directory, baseline.volume_records,
+                 baseline.unix_time) {
     for (const std::string& path : list_optional_files(storage.paths)) {
-      optional_files_.emplace_back(path, pins_.front().get_attributes().user_id);
+      optional_files_.emplace_back(path, pins_.front().get_attributes().user_id,
+                                   make_optional_file_hooks(path, paths_, shared));
     }
   }
 
@@ -195,6 +221,7 @@ class FileMonitor {
 
 Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const SharedState& shared) {
   FileBaseline baseline;
+  baseline.unix_time = get_unix_time() - std::chrono::seconds(1);  // File times can be that coarse.
   PAGEPOOL_ASSIGN(baseline.manifest, read_manifest(storage.paths));
   for (const PinnedPath& pin : storage.pins) {
     TruncationDetector& detector = baseline.truncation_detectors.emplace_back();

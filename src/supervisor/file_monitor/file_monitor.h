@@ -14,6 +14,7 @@ namespace pagepool {
 
 // What the supervisor records, beyond its pins, before it serves. Every file_monitor inherits it.
 struct FileBaseline {
+  Duration unix_time{};
   Manifest manifest;
   std::vector<TruncationDetector> truncation_detectors;  // One for each of OpenInstance::pins.
   VolumeFileChecker::Records volume_records;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -7,21 +8,31 @@
 
 namespace pagepool {
 
-// One of list_optional_files(). Its writer creates or replaces it at any time, and its reader
-// validates it, so any file at its path that the server can use is accepted.
+// One of list_optional_files(). Its writer can create it at any time, and never shortens it.
 class OptionalFile {
  public:
-  OptionalFile(std::string path, std::uint32_t directory_user_id)
-      : path_(std::move(path)), directory_user_id_(directory_user_id) {}
+  struct Hooks {
+    // Whether another file that is now at the path can have come from the instance.
+    std::function<bool()> accepts_replacement = [] { return false; };
+    // Writes what shared memory has of the contents. Otherwise the file's writer refills it.
+    std::function<Status()> write_contents = [] { return Status(); };
+  };
+
+  OptionalFile(std::string path, std::uint32_t directory_user_id, Hooks hooks)
+      : path_(std::move(path)), directory_user_id_(directory_user_id), hooks_(std::move(hooks)) {}
 
   [[nodiscard]] std::optional<FileFinding> check_file();
-  // Writes the file again if check_file() found it removed or inaccessible.
+  // Writes the file again if check_file() found a change.
   void repair_file();
 
  private:
+  Status adopt_file();
+  Status restore_file();
+
   std::string path_;
   std::uint32_t directory_user_id_;
-  std::optional<File> file_;  // The last one that was at the path.
+  Hooks hooks_;
+  std::optional<File> file_;  // The last one of the instance that was at the path.
   FileAttributes expected_;
   FileChange change_ = FileChange::kNone;
   Status repair_status_;

@@ -65,11 +65,13 @@ Result<VolumeFileChecker::Records> VolumeFileChecker::record_files(const SharedS
 }
 
 VolumeFileChecker::VolumeFileChecker(const SharedState& shared, const DataPaths& paths,
-                                     const File& volume_directory, Records records)
+                                     const File& volume_directory, Records records,
+                                     Duration start_unix_time)
     : shared_(shared),
       paths_(paths),
       volume_directory_(volume_directory),
       records_(std::move(records)),
+      scrubber_(shared, paths, start_unix_time),
       has_stable_creation_times_(!is_on_overlayfs(volume_directory)) {}
 
 std::optional<FileFinding> VolumeFileChecker::check_volumes() {
@@ -79,6 +81,11 @@ std::optional<FileFinding> VolumeFileChecker::check_volumes() {
     should_check_all |= read_notifications();
   } else if (volume_count > kMaxPolledVolumeCount) {
     should_check_all |= start_notifications();
+  }
+  // A pass starts one check after it is scheduled, when a new write would get another change time.
+  for (const VolumeId volume_id : scrubber_.scrub_next_blocks()) {
+    records_[get_volume_index(volume_id)].entries[1].permanent_change = FileChange::kTruncated;
+    pending_ids_.insert(volume_id);
   }
   for (const VolumeId volume_id : std::exchange(pending_ids_, {})) {
     const std::uint32_t index = get_volume_index(volume_id);
@@ -180,6 +187,7 @@ void VolumeFileChecker::check_volume(std::uint32_t index) {
     pending_ids_.insert(volume.id);
     return;
   }
+  if (volume.id != 0) scrubber_.schedule_volume(volume.id, records_[index].entries[1].expected);
   for (auto& findings : findings_) findings.erase(index);
   const std::size_t file_index = (*changes)[1] > (*changes)[0] ? 1 : 0;
   const FileChange change = (*changes)[file_index];

@@ -8,6 +8,7 @@
 
 #include "layout/shared_state.h"
 #include "storage/data_paths.h"
+#include "supervisor/file_monitor/checksum_scrubber.h"
 #include "supervisor/file_monitor/file_change.h"
 
 namespace pagepool {
@@ -36,7 +37,7 @@ class VolumeFileChecker {
   static Result<Records> record_files(const SharedState& shared, const DataPaths& paths);
 
   VolumeFileChecker(const SharedState& shared, const DataPaths& paths, const File& volume_directory,
-                    Records records);
+                    Records records, Duration start_unix_time);
 
   // Returns the most severe finding. The first call covers every volume.
   [[nodiscard]] std::optional<FileFinding> check_volumes();
@@ -53,6 +54,7 @@ class VolumeFileChecker {
   const DataPaths& paths_;
   const File& volume_directory_;
   Records records_;
+  ChecksumScrubber scrubber_;
   bool has_stable_creation_times_;
   FileDescriptor notifications_;
   bool has_warned_ = false;
