@@ -38,7 +38,7 @@ MUTANTS = {
     ),
     "log_read_ignores_the_tail": (
         "access/page_fetcher.cc",
-        "(fetch.is_from_log &&",
+        "(fetch.location.source != ImageSource::kVolume &&",
         "(false &&",
     ),
     "log_write_without_sync": (
@@ -72,13 +72,13 @@ MUTANTS = {
         "{&volume->checksums}",
     ),
     "checkpoint_writes_a_page_twice": (
-        "checkpoint/checkpoint_round.cc",
-        "|| is_copied(page.key)",
+        "checkpoint/in_place_writer.cc",
+        "|| checksums_.contains(page.key)",
         "",
     ),
     "early_checkpoint_outlives_its_log_position": (
         "checkpoint/checkpoint_round.cc",
-        "early_checkpoints_.remove_range(first_lsn_, end_lsn_);",
+        "context_.early_checkpoints.remove_range(index_.first_lsn, index_.end_lsn);",
         "",
     ),
     "proxy_arrival_inside_a_call": (

@@ -61,6 +61,7 @@ class Scenario {
     run_load(8s);
     scheduler_.fault_rates = {};
     memory_failure_probability_ = 0;
+    for (Process* client : clients_) client->stop_probability = 0;
     workload_.is_stopping = true;
     wait_until("the clients' requests", [this] {
       maintain_processes();
@@ -85,6 +86,8 @@ class Scenario {
         scheduler_.draw_element<std::uint64_t>({0, 4, 8, 8, 24, 24}) * config_.spare_segment_bytes;
     resp_client_count_ = 1 + scheduler_.draw_integer(3);
     attached_process_count_ = scheduler_.draw_integer(3);
+    // A stop inside a page copy that outlasts a whole resize would otherwise be too rare.
+    attached_stop_probability_ = scheduler_.draw_element({0.0, 0.002});
   }
 
   void run_load(Duration max_duration) {
@@ -115,7 +118,8 @@ class Scenario {
       start_client("RESP client", run_resp_client, FaultExposure::kPausesAndKills);
     }
     while (count_clients("attached") < attached_process_count_) {
-      start_client("attached", run_attached_process, FaultExposure::kPausesAndKills);
+      start_client("attached", run_attached_process, FaultExposure::kPausesAndKills)
+          .stop_probability = attached_stop_probability_;
     }
   }
 
@@ -199,6 +203,7 @@ class Scenario {
   std::vector<Process*> clients_;
   Stage stage_ = Stage::kStarting;
   double memory_failure_probability_ = 0;  // Applies from Stage::kServing on.
+  double attached_stop_probability_ = 0;
   std::size_t resp_client_count_ = 0;
   std::size_t attached_process_count_ = 0;
 };

@@ -240,6 +240,11 @@ void Scheduler::reach_preemption_point(const void* site) {
     const double scaled_fraction =
         static_cast<double>(random_bits >> 32) * 0x1p-32 * (count_visit(site) + 4);
     if (scaled_fraction < fault_rates.delay_weight) inject_fault(scaled_fraction);
+    const double stop_probability = current_->process->stop_probability;
+    if (stop_probability != 0 && draw_boolean(stop_probability)) {
+      ++counters["short stops"];
+      pause_current_thread(PauseKind::kStopSignal, draw_duration(10ms, 600ms));
+    }
   }
   const bool has_other_work = !runnable_threads_.empty() || now_ >= next_timer_time_;
   if (has_other_work && (random_bits & UINT32_MAX) * fault_rates.switch_interval <= UINT32_MAX) {

@@ -46,7 +46,8 @@ struct Process {
   int pid = 0;
   std::string name;
   FaultExposure fault_exposure = FaultExposure::kNone;
-  Process* parent = nullptr;  // Set for a child of the supervisor.
+  double stop_probability = 0;  // At each preemption point, however often that has been reached.
+  Process* parent = nullptr;    // Set for a child of the supervisor.
   std::vector<Thread*> threads;
   std::vector<std::shared_ptr<KernelObject>> descriptors;
   TimePoint resume_time;  // Until then, its threads can only finish their system calls.
