@@ -234,13 +234,15 @@ Result<SegmentInfo> query_segment(int segment_id) {
 
 Status lock_segment(SegmentIdentity /*segment*/) { return {}; }
 
-// Nothing is swapped or allocated outside a resize, so the coordinator attaches no single chunk.
+// Nothing is swapped or allocated outside a resize, so the coordinator has nothing to free.
 std::vector<SegmentUsage> list_segment_usage() { return {}; }
 
 SegmentUsage sum_segment_usage() { return {}; }
 
 Result<SharedSegment> SharedSegment::attach(const SegmentInfo& segment) {
-  return make_system_error(EIDRM, "cannot attach segment {}", segment.identity.id);
+  PAGEPOOL_ASSIGN(AddressRange addresses, AddressRange::reserve(segment.size_bytes));
+  PAGEPOOL_TRY(attach_segments({&segment.identity, 1}, addresses.get_range()));
+  return SharedSegment(segment.identity.id, std::move(addresses), segment.size_bytes);
 }
 
 Result<FileDescriptor> create_memory_file(const char* /*name*/) {
