@@ -62,11 +62,6 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
   }
   const CommittedSize size{record.generation, record.pool_bytes / kExtentSizeBytes};
   const std::span<std::byte> range = instance.memory.pool.get_range();
-  // The stored runs can use any segment below their capacity, which is 0 if there are none.
-  if (const std::uint64_t segment_count = instance.storage.spare.segment_capacity;
-      segment_count != 0) {
-    PAGEPOOL_TRY(instance.shared.extend_spare_index(segment_count));
-  }
   std::future<Status> population =
       std::async([&] { return create_initial_pool(instance.shared, range, size); });
   PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
@@ -120,6 +115,11 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
                                           InstanceMemory memory) {
   RunningInstance instance{std::move(storage), std::move(memory)};
   instance.shared = instance.memory.control.get_state();
+  // The stored runs can use any segment below their capacity, which is 0 if there are none.
+  if (const std::uint64_t segment_count = instance.storage.spare.segment_capacity;
+      segment_count != 0) {
+    PAGEPOOL_TRY(instance.shared.extend_spare_index(segment_count));
+  }
   instance.connections = instance.memory.connections.table;
   instance.connections.server->requested_worker_count.store(options.worker_count);
   const DataPaths& paths = instance.storage.paths;
