@@ -50,14 +50,14 @@ def test_asynchronous_scans_of_one_handle_read_each_page_once(cold_server):
     with Handle(cold_server.socket_path) as handle:
         initial_count = count_read_pages()
         batches = {
-            tag: handle.submit_request(Operation.SCAN, page_numbers[tag::64], tag=tag)
-            for tag in range(64)
+            tag: handle.submit_request(Operation.SCAN, page_numbers[tag::512], tag=tag)
+            for tag in range(512)
         }
         while batches:
             for tag, code in handle.poll_completions(-1).items():
                 assert code == Code.OK
                 contents = [buffer.raw for buffer in batches.pop(tag).buffers]
-                assert contents == [make_page(page) for page in page_numbers[tag::64]]
+                assert contents == [make_page(page) for page in page_numbers[tag::512]]
         assert PAGE_COUNT <= count_read_pages() - initial_count < PAGE_COUNT * 1.05
 
 
@@ -89,8 +89,8 @@ def test_clients_that_read_no_replies_delay_nobody_and_lose_nothing(cold_server)
 
 @pytest.mark.parametrize("transport", ["resp", "library"])
 def test_no_write_is_overtaken_without_bound(start_server, transport):
-    server = start_server(pool_size="64MiB", wal_size="256MiB")
-    page_counts = [1] + [512] * 24
+    server = start_server(pool_size="64MiB", workers=8)
+    page_counts = [1] + [1024] * 24
     bulk_acknowledgements = []
 
     def run_client(page_count):
@@ -101,7 +101,7 @@ def test_no_write_is_overtaken_without_bound(start_server, transport):
             request = encode_command(["MSET", *(part for pair in pairs for part in pair)])
             max_count = 0
             start_barrier.wait(timeout=60)
-            while (initial_count := len(bulk_acknowledgements)) < 300:
+            while (initial_count := len(bulk_acknowledgements)) < 200:
                 if transport == "library":
                     handle.call_function("write_pages", *batch.arguments)
                 else:

@@ -66,6 +66,7 @@ enum class CommandStatus : std::uint8_t {
   kYielding,  // It continues after the worker's other connections have run.
   kWaitingForOutputSpace,
   kWaitingForRead,     // For PageReader::process_completions().
+  kWaitingForFrames,   // For the grant of Channel::admission.
   kWaitingForChannel,  // For the result of its write or control request.
   kPolling,            // For a condition of which nobody notifies the worker.
 };

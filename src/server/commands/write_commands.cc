@@ -104,7 +104,7 @@ CommandResult run_write(Request& request) {
   if (!is_write_submitted(request)) {
     PAGEPOOL_ASSIGN(const SubmitStatus status,
                     submit_write_command(request, request.state.request_sequence));
-    if (status != SubmitStatus::kSubmitted) return CommandStatus::kPolling;
+    if (status != SubmitStatus::kSubmitted) return CommandStatus::kWaitingForFrames;
   }
   const WriteRequest* write = consume_write(request);
   if (write == nullptr) return CommandStatus::kWaitingForChannel;

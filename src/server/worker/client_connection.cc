@@ -92,8 +92,10 @@ bool ClientConnection::can_resume(bool is_poll_due) const {
   switch (status_) {
     case CommandStatus::kWaitingForRead:
       return !read_client_.is_waiting();
-    case CommandStatus::kWaitingForChannel:
-      return has_channel_result();
+    case CommandStatus::kWaitingForFrames:
+      return !channel_.admission.load().is_waiting();
+    case CommandStatus::kWaitingForChannel:  // A grant is then for a later write of the pipeline.
+      return has_channel_result() || channel_.admission.load().state == AdmissionState::kGranted;
     case CommandStatus::kPolling:
       return is_poll_due;
     default:
