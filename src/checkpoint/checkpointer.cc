@@ -17,7 +17,7 @@ class Checkpointer final : public Service {
                const PageFiles& files, std::unique_ptr<IoEngine> read_engine,
                std::unique_ptr<IoEngine> write_engine, std::unique_ptr<IoEngine> spare_engine)
       : shared_(participant.get_shared_state()),
-        copier_(participant, files, std::move(read_engine),
+        copier_(participant, paths, files, std::move(read_engine),
                 [&waker] { waker.wake_service(ServiceId::kCheckpointer); }),
         writer_(paths, std::move(write_engine)),
         catalog_writer_(shared_, waker, paths, writer_),

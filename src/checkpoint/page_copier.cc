@@ -35,7 +35,7 @@ Result<PageCopier::Outcome> PageCopier::copy_page(PageKey key, Lsn lsn,
     if (copy_image(key, lsn, *image, destination)) return Outcome::kCopied;
   }
   if (const std::optional<Status> probe = probe_task_.take_result(); probe && !*probe) {
-    failed_read_count_ = 0;
+    failed_read_counts_.clear();
     return Failure(probe->error());
   }
   // The checksum of a version that is being published may still be the previous one.
@@ -90,17 +90,23 @@ Result<PageCopier::Outcome> PageCopier::handle_read_error(PageKey key, Lsn lsn, 
                              "cannot read the image of volume_id={} page_number={} at lsn={}",
                              key.volume_id, key.page_number, lsn);
   }
-  if (std::exchange(unreadable_lsn_, lsn) != lsn) failed_read_count_ = 0;
-  if (++failed_read_count_ > kMaxFailedReadCount) {
+  failed_read_counts_.erase(failed_read_counts_.begin(),
+                            failed_read_counts_.lower_bound(RunTable(shared_).get_merged_lsn()));
+  if (++failed_read_counts_[lsn] > kMaxFailedReadCount) {
     lost_images_[lsn] = key;
     return Outcome::kLost;
   }
   const ImageLocation location = locate_image(shared_, key, lsn);
   const File& file = location.source == ImageSource::kLog ? files_.log : files_.spare;
   probe_task_.start(
-      [&file, location]() -> Status {
+      [&file, location, index_path = paths_.get_spare_index_path()]() -> Status {
         PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
         const AlignedBuffer block(kBlockSizeBytes);
+        if (location.source != ImageSource::kLog) {
+          // An unwritten block of the spare file is read without the disk. This one was written.
+          PAGEPOOL_ASSIGN(const File indexes, File::open_path(index_path, O_RDONLY | O_DIRECT));
+          PAGEPOOL_TRY(indexes.read_at(0, block.get_bytes()));
+        }
         return file.read_at(
             location.offset_bytes < size_bytes / 2 ? size_bytes - kBlockSizeBytes : 0,
             block.get_bytes());

@@ -8,6 +8,7 @@
 #include "access/page_reader.h"
 #include "checkpoint/log_read_ahead.h"
 #include "platform/background_task.h"
+#include "storage/data_paths.h"
 
 namespace pagepool {
 
@@ -27,13 +28,14 @@ class PageCopier {
   };
 
   // `wake` ends the sleep of this process. It is called on another thread.
-  PageCopier(Participant& participant, const PageFiles& files, std::unique_ptr<IoEngine> log_engine,
-             std::function<void()> wake)
+  PageCopier(Participant& participant, const DataPaths& paths, const PageFiles& files,
+             std::unique_ptr<IoEngine> log_engine, std::function<void()> wake)
       : participant_(participant),
         shared_(participant.get_shared_state()),
         page_table_(shared_),
         reader_(participant, files),
         log_reader_(shared_, files.log, std::move(log_engine)),
+        paths_(paths),
         files_(files),
         wake_(std::move(wake)) {}
 
@@ -77,12 +79,13 @@ class PageCopier {
   PageTable page_table_;
   PageReader reader_;
   LogReadAhead log_reader_;
+  const DataPaths& paths_;
   const PageFiles& files_;
   std::function<void()> wake_;
   BackgroundTask probe_task_;
   std::map<Lsn, PageKey> lost_images_;  // A repeated round may still read them.
-  Lsn unreadable_lsn_ = 0;
-  std::uint32_t failed_read_count_ = 0;  // Of that image, while the rest of its disk was readable.
+  // By image, while the rest of its disk was readable. A round and the sweep can each have one.
+  std::map<Lsn, std::uint32_t> failed_read_counts_;
 };
 
 }  // namespace pagepool

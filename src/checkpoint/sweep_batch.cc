@@ -18,7 +18,8 @@ SweepBatch::SweepBatch(const CheckpointContext& context)
     : context_(context),
       page_table_(context.shared),
       page_size_bytes_(context.shared.get_config().page_size_bytes),
-      plan_(plan_sweep(context)) {
+      plan_(plan_sweep(context)),
+      is_image_read_(plan_.buffer_page_count) {
   const std::size_t segment_bytes = context.shared.get_config().spare_segment_bytes;
   const std::uint32_t extent_count = CheckpointPace{.lag = 1}.get_segment_depth();
   // The same size for each batch, unless its last key has many images.
@@ -102,15 +103,19 @@ bool SweepBatch::advance_once(const CheckpointPace& pace) {
   return true;
 }
 
-// After a failed read the images fail their checksums, and each is read by itself.
+// After a failed read, each of its images is read by itself.
 void SweepBatch::read_next_images() {
   const auto [first_slot, page_count] = plan_.reads[next_read_index_++];
   const std::span<std::byte> bytes = get_pages(image_buffer_, read_page_count_, page_count);
+  const auto first_flag = is_image_read_.begin() + read_page_count_;
   read_page_count_ += page_count;
   reading_bytes_ += bytes.size();
   context_.transfers.start_transfer(
       IoOperation::kRead, context_.spare.get_files()->images, first_slot * page_size_bytes_, bytes,
-      [this, bytes](int /*system_errno*/) { reading_bytes_ -= bytes.size(); });
+      [this, bytes, first_flag](int system_errno) {
+        reading_bytes_ -= bytes.size();
+        std::fill_n(first_flag, bytes.size() / page_size_bytes_, system_errno == 0);
+      });
 }
 
 // An extent starts and ends with a page that is due, and has no gap that costs more than a write.
@@ -174,7 +179,7 @@ std::optional<bool> SweepBatch::patch_page(const SweepPlan::Page& page, Lsn lsn,
   using enum PageCopier::Outcome;
   const PageKey key = page.image.key;
   Result<PageCopier::Outcome> outcome = kCopied;
-  if (!page.buffer_index ||
+  if (!page.buffer_index || !is_image_read_[*page.buffer_index] ||
       !context_.copier.copy_image(key, page.image.lsn, get_pages(image_buffer_, *page.buffer_index),
                                   bytes)) {
     outcome = context_.copier.copy_page(key, lsn, bytes);
@@ -192,7 +197,10 @@ std::optional<bool> SweepBatch::patch_page(const SweepPlan::Page& page, Lsn lsn,
 // A bad read must never be written back over the only copy of a page.
 bool SweepBatch::can_rewrite_page(PageKey key, std::span<const std::byte> bytes) const {
   const PageVersion version = page_table_.load_version(key);
-  if (version.lsn == kUnwrittenLsn || compute_crc32c(bytes) == version.checksum) return true;
+  if (version.lsn == kUnwrittenLsn) {
+    return bytes[0] == std::byte{0} && std::memcmp(bytes.data(), &bytes[1], bytes.size() - 1) == 0;
+  }
+  if (compute_crc32c(bytes) == version.checksum) return true;
   const ImageSource source = locate_image(context_.shared, key, version.lsn).source;
   return source == ImageSource::kSpare ||
          (source == ImageSource::kLog && !context_.early_checkpoints.contains(version.lsn));

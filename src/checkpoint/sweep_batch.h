@@ -55,6 +55,7 @@ class SweepBatch {
   std::size_t page_size_bytes_;
   SweepPlan plan_;
   std::span<std::byte> image_buffer_;
+  std::vector<bool> is_image_read_;                   // By page of that buffer.
   std::vector<std::span<std::byte>> extent_buffers_;  // The unused ones.
   std::size_t next_read_index_ = 0;
   std::uint32_t read_page_count_ = 0;

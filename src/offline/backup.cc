@@ -120,6 +120,13 @@ class Backup {
     }
   }
 
+  // Images that were read before this call are valid if `runs_` still has them afterwards.
+  Status refresh_runs() {
+    PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(source_));
+    runs_.advance_sweep(manifest.spare);
+    return {};
+  }
+
   // Returns early after an overrun, which invalidates the tail that the passes use.
   Status copy_volumes() {
     const Lsn tail_lsn = follower_.get_manifest().tail_lsn;
@@ -199,11 +206,14 @@ class Backup {
     const std::span<std::byte> images = image_buffer_.get_bytes().first(bytes.size());
     std::vector<bool> has_image(bytes.size() / page_size_bytes_);
     PAGEPOOL_TRY(read_images(pipeline_, reads, images, has_image));
+    if (!reads.empty()) PAGEPOOL_TRY(refresh_runs());
     auto is_readable = read_stored_pages(*file, page_size_bytes_, first_key.page_number, bytes);
     for (const auto& [key, version] : pages) {
       const std::size_t index = key.page_number - first_key.page_number;
       const auto image = images.subspan(index * page_size_bytes_, page_size_bytes_);
-      if (!has_image[index] || compute_crc32c(image) != version.checksum) continue;
+      if (!has_image[index] || !runs_.find_image(key, version.lsn) ||
+          compute_crc32c(image) != version.checksum)
+        continue;
       std::ranges::copy(image, get_bytes(key, key).begin());
       is_readable[index] = true;
     }

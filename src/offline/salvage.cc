@@ -2,6 +2,8 @@
 // records, and stores records of versions that are only in the log. So without the log a page is
 //   - verified: it matches its record, but may be older than any write from the tail on; or
 //   - unverified: it is some older or newer version than its record names, or it is torn.
+// A page whose image in a run is lost is unverified too. If the run's index is lost, the page can
+// also be verified and older.
 
 #include "offline/salvage.h"
 
@@ -39,8 +41,8 @@ class VolumeSalvage {
         page_size_bytes_(manifest_.instance.page_size_bytes) {}
 
   // Returns the LSN up to which the records prove that the log was durable.
-  Result<Lsn> load_records() {
-    PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, manifest_));
+  Result<Lsn> load_records(const StoredRuns& runs) {
+    PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, manifest_, runs));
     PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
     PAGEPOOL_ASSIGN(const auto logged_pages,
                     load_checksum_files(paths_, catalog_.list_stored_volumes(), manifest_.tail_lsn,
@@ -165,7 +167,7 @@ Status try_recovery(const DataPaths& paths) {
   return {};
 }
 
-// Fails unless recovery fails, and for a reason that a new log removes.
+// Fails unless recovery fails, and for a reason that a new log without runs removes.
 Status check_salvage_is_needed(const DataPaths& paths) {
   const Status recovery = try_recovery(paths);
   if (recovery) {
@@ -239,6 +241,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
     PAGEPOOL_TRY(validate_log_size(*options.log_size_bytes, record.page_size_bytes));
   PAGEPOOL_ASSIGN(const WitnessRecord witness,
                   read_own_witness(paths.witness_path, record.instance_id));
+  PAGEPOOL_TRY(check_witness_is_unshared(paths));
   if (witness.epoch > record.start_epoch) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot salvage '{}' (epoch={}): it is older than the witness file '{}' "
@@ -255,6 +258,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   if (!instance.paths.log_directory.empty()) {
     PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(instance.paths.get_log_path()));
   }
+  PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load_remainder(paths, manifest));
   // The log's volume records tell which checksum records are valid, and those can prove that the
   // log is longer.
   LogRemainder log;
@@ -262,12 +266,18 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
        durable_lsn > log.end_lsn;) {
     log = search_log(ring, manifest.tail_lsn, durable_lsn);
     PAGEPOOL_ASSIGN(const Catalog catalog, replay_catalog(options, record, log, {}));
-    PAGEPOOL_ASSIGN(durable_lsn, VolumeSalvage(instance, catalog, {}).load_records());
+    PAGEPOOL_ASSIGN(durable_lsn, VolumeSalvage(instance, catalog, {}).load_records(runs));
   }
   PAGEPOOL_ASSIGN(const Catalog catalog, replay_catalog(options, record, log, observer));
   VolumeSalvage salvage(instance, catalog, observer);
-  PAGEPOOL_TRY(salvage.load_records());
+  PAGEPOOL_TRY(salvage.load_records(runs));
   PAGEPOOL_ASSIGN(VolumeSummary summary, salvage.verify_volumes(log));
+  if (runs.get_entries().size() < manifest.spare.run_count) {
+    observer.report_note(fmt::format(
+        "lost: the acknowledged writes below lsn={} that were only in '{}'; their pages are "
+        "unknown without '{}'",
+        runs.get_first_lsn(), paths.get_spare_path(), paths.get_spare_index_path()));
+  }
   report_missing_writes(log, observer);
   if (options.is_dry_run) return summary;
   if (summary.damaged_page_count != 0 && !options.allow_damaged_pages &&

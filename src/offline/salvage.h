@@ -16,9 +16,9 @@ struct SalvageOptions {
   bool keep_unverified_pages = false;  // Their bytes become a new version.
 };
 
-// Gives an instance whose log is missing or corrupt a new log, keeps the writes that the old one
-// still has, and reports which may be missing. Its LSN continues above any that the lost log can
-// have reached. It refuses an instance that recovery accepts. After a crash, repeat it.
+// Gives an instance whose log or runs are missing or corrupt a new log, keeps the writes that
+// remain in them, and reports which may be missing. Its LSN continues above any that the lost log
+// can have reached. It refuses an instance that recovery accepts. After a crash, repeat it.
 Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
                                        const VolumeObserver& observer);
 

@@ -76,6 +76,13 @@ Status check_log_is_unshared(const DataPaths& paths) {
                       "copy of them",
                       paths.get_volume_directory(), original->data_directory);
   }
+  for (const auto get_path : {&DataPaths::get_spare_path, &DataPaths::get_spare_index_path}) {
+    const std::string path = (paths.*get_path)();
+    if (!are_same_file(((*original).*get_path)(), path)) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "'{}' leads to a file of the data directory '{}'; replace it with a copy",
+                      path, original->data_directory);
+  }
   return {};
 }
 

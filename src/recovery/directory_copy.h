@@ -18,7 +18,7 @@ namespace pagepool {
 [[nodiscard]] bool is_copied_directory(const DataPaths& paths);
 
 // Fails if paths.get_log_path() is the current log of another data directory than
-// paths.data_directory, or if that directory has the same volume directory.
+// paths.data_directory, or if that directory has the same volume directory or spare files.
 Status check_log_is_unshared(const DataPaths& paths);
 
 // Fails if the witness file belongs to a data directory at another path that still exists.

@@ -17,8 +17,9 @@ namespace {
 
 Status checkpoint_volume(const DataPaths& paths, VolumeReader& reader, VolumeId volume_id,
                          std::span<const PageVersion> versions) {
-  if (std::ranges::none_of(
-          versions, [&](PageVersion version) { return version.lsn >= reader.get_merged_lsn(); }))
+  if (std::ranges::none_of(versions, [&](PageVersion version) {
+        return version.lsn >= reader.get_runs().get_first_lsn();
+      }))
     return {};
   PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths, volume_id));
   PAGEPOOL_TRY(reader.copy_images_to_volume(volume_id, versions, files.pages));
@@ -46,6 +47,7 @@ Result<Lsn> checkpoint_log(const StoppedInstance& instance) {
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
                            std::uint64_t block_count, ExistingLog existing_log) {
   PAGEPOOL_TRY(persist_log_tail(instance.paths, instance.manifest.tail_lsn));
+  instance.manifest.spare = {};
 
   InstanceRecord& record = instance.manifest.instance;
   record.log_block_count = block_count;

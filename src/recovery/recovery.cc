@@ -126,17 +126,26 @@ Status prepare_spare_files(const StoppedInstance& instance) {
       continue;
     }
     PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_CREAT));
-    PAGEPOOL_TRY(file.set_size(0));
+    // Not 0, so that the file_monitor can tell if the file is emptied right after it has grown.
+    PAGEPOOL_TRY(file.set_size(kBlockSizeBytes));
   }
   return sync_directory(paths.data_directory);
 }
 
-void publish_runs(const StoredRuns& runs, const SpareRecord& record, const SharedState& shared) {
+Status publish_runs(const StoredRuns& runs, const SpareRecord& record, const SharedState& shared) {
   shared.header->spare.sweep_position.store(record.sweep_position);
   for (const auto& [index, location] : runs.get_entries()) {
+    if (record.segment_page_count != shared.get_config().get_segment_page_count() ||
+        !RunTable(shared).has_room(index.segments.size())) {
+      return make_error(
+          ErrorCode::kUnsupportedVersion,
+          "cannot load run_count={} with segment_page_count={} and segment_capacity={}",
+          record.run_count, record.segment_page_count, record.segment_capacity);
+    }
     RunTable(shared).stage_run(index, location);
     shared.header->spare.end_run_number.add_as_owner(1);
   }
+  return {};
 }
 
 Status publish_volumes(const Catalog& catalog, const SharedState& shared) {
@@ -253,7 +262,7 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_TRY(
       create_initial_volumes(store, instance.record.page_size_bytes, instance.initial_volumes));
   PAGEPOOL_TRY(publish_volumes(store.get_catalog(), shared));
-  publish_runs(runs, manifest.spare, shared);
+  PAGEPOOL_TRY(publish_runs(runs, manifest.spare, shared));
   publish_log(log, manifest.tail_lsn, versions, shared);
 
   InstanceRecord record = instance.record;

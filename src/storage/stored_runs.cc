@@ -46,34 +46,64 @@ std::span<const RunPage> skip_pages_before(std::span<const RunPage> pages, PageK
 }  // namespace
 
 Result<StoredRuns> StoredRuns::load(const DataPaths& paths, const Manifest& manifest) {
-  StoredRuns runs;
-  runs.record_ = manifest.spare;
-  runs.page_size_bytes_ = manifest.instance.page_size_bytes;
+  StoredRuns runs(manifest);
   if (manifest.spare.run_count == 0) return runs;
-  Lsn end_lsn = manifest.tail_lsn;
-  PAGEPOOL_ASSIGN(runs.file_, open_spare_file(paths.get_spare_path(), end_lsn));
-  PAGEPOOL_ASSIGN(const auto index_file, open_spare_file(paths.get_spare_index_path(), end_lsn));
-  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, runs.file_->get_size());
-  const std::uint32_t segment_page_count = manifest.spare.segment_page_count;
-  for (RunIndexLocation location = manifest.spare.newest_index;
-       runs.entries_.size() < manifest.spare.run_count;
-       location = runs.entries_.back().index.previous_index) {
-    PAGEPOOL_ASSIGN(RunIndex index,
-                    read_run_index(*index_file, location, end_lsn, segment_page_count));
-    const std::uint64_t segment_count = std::min(
-        manifest.spare.segment_capacity, size_bytes / runs.page_size_bytes_ / segment_page_count);
+  PAGEPOOL_TRY(runs.open_images(paths));
+  PAGEPOOL_TRY(runs.load_indexes(paths));
+  const std::uint64_t segment_count =
+      std::min(manifest.spare.segment_capacity,
+               runs.file_size_bytes_ / runs.page_size_bytes_ / manifest.spare.segment_page_count);
+  for (const auto& [index, location] : runs.entries_) {
     if (!index.segments.empty() && std::ranges::max(index.segments) >= segment_count) {
-      return make_missing_run_error(paths.get_spare_path(), end_lsn);
+      return make_missing_run_error(paths.get_spare_path(), index.end_lsn);
     }
-    end_lsn = index.first_lsn;
-    runs.entries_.push_back({std::move(index), location});
-  }
-  std::ranges::reverse(runs.entries_);
-  for (const Entry& entry : runs.entries_) {
-    for (const Truncation& truncation : entry.index.truncations)
-      runs.truncations_.add_truncation(truncation);
   }
   return runs;
+}
+
+Result<StoredRuns> StoredRuns::load_remainder(const DataPaths& paths, const Manifest& manifest) {
+  StoredRuns runs(manifest);
+  if (manifest.spare.run_count == 0) return runs;
+  for (const Status& status : {runs.open_images(paths), runs.load_indexes(paths)}) {
+    if (!status && status.error().code != ErrorCode::kCorruption &&
+        status.error().code != ErrorCode::kIo) {
+      return Failure(status.error());
+    }
+  }
+  return runs;
+}
+
+Status StoredRuns::open_images(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(file_, open_spare_file(paths.get_spare_path(), first_lsn_));
+  PAGEPOOL_ASSIGN(file_size_bytes_, file_->get_size());
+  return {};
+}
+
+Status StoredRuns::load_indexes(const DataPaths& paths) {
+  Status status = read_index_chain(paths);
+  std::ranges::reverse(entries_);
+  for (const Entry& entry : entries_) {
+    for (const Truncation& truncation : entry.index.truncations)
+      truncations_.add_truncation(truncation);
+  }
+  return status;
+}
+
+Status StoredRuns::read_index_chain(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(const auto file, open_spare_file(paths.get_spare_index_path(), first_lsn_));
+  for (RunIndexLocation location = record_.newest_index; entries_.size() < record_.run_count;
+       location = entries_.back().index.previous_index) {
+    PAGEPOOL_ASSIGN(RunIndex index,
+                    read_run_index(*file, location, first_lsn_, record_.segment_page_count));
+    first_lsn_ = index.first_lsn;
+    entries_.push_back({std::move(index), location});
+  }
+  return {};
+}
+
+void StoredRuns::advance_sweep(const SpareRecord& record) {
+  if (record.run_count == 0) entries_.clear();
+  record_.sweep_position = record.sweep_position;
 }
 
 bool StoredRuns::is_effective(const Catalog& catalog, const RunIndex& index,
@@ -116,7 +146,9 @@ std::optional<std::uint64_t> StoredRuns::find_image(PageKey key, Lsn lsn) const 
   if (entry == entries_.end() || is_merged(entry->index, key)) return std::nullopt;
   const std::span<const RunPage> pages = skip_pages_before(entry->index.images, key);
   if (pages.empty() || pages.front().key != key) return std::nullopt;
-  return get_image_offset(entry->index, entry->index.images.size() - pages.size());
+  const std::uint64_t offset_bytes =
+      get_image_offset(entry->index, entry->index.images.size() - pages.size());
+  return offset_bytes < file_size_bytes_ ? std::optional(offset_bytes) : std::nullopt;
 }
 
 std::uint64_t StoredRuns::get_image_offset(const RunIndex& index, std::size_t image_index) const {

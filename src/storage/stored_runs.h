@@ -20,8 +20,15 @@ class StoredRuns {
     RunIndexLocation location;
   };
 
+  StoredRuns() = default;
+
   // Fails with kCorruption if a run is missing. Beside a server, it may just have been merged.
   static Result<StoredRuns> load(const DataPaths& paths, const Manifest& manifest);
+  // Loads the runs that are newer than any lost index. find_image() omits their lost images.
+  static Result<StoredRuns> load_remainder(const DataPaths& paths, const Manifest& manifest);
+
+  // Drops what the sweep has merged according to `record`, a later one of the same epoch.
+  void advance_sweep(const SpareRecord& record);
 
   // The versions in runs that the sweep has not passed take precedence over the checksum files.
   Status apply_versions(const Catalog& catalog, VersionTable& table) const;
@@ -33,8 +40,19 @@ class StoredRuns {
 
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
   [[nodiscard]] const SharedFile& get_file() const { return file_; }
+  // Of the oldest entry, or the log's tail if there is none.
+  [[nodiscard]] Lsn get_first_lsn() const { return first_lsn_; }
 
  private:
+  explicit StoredRuns(const Manifest& manifest)
+      : record_(manifest.spare),
+        page_size_bytes_(manifest.instance.page_size_bytes),
+        first_lsn_(manifest.tail_lsn) {}
+
+  Status open_images(const DataPaths& paths);
+  // After a failure, the entries are the runs that are newer than the missing one.
+  Status load_indexes(const DataPaths& paths);
+  Status read_index_chain(const DataPaths& paths);
   [[nodiscard]] bool is_merged(const RunIndex& index, PageKey key) const {
     return has_swept_keys(index.start_position, record_.sweep_position, get_sweep_key(key),
                           get_sweep_key(key));
@@ -47,9 +65,11 @@ class StoredRuns {
 
   SpareRecord record_;
   std::uint32_t page_size_bytes_ = 0;
+  Lsn first_lsn_ = 0;
   std::vector<Entry> entries_;  // Oldest first.
   TruncationSet truncations_;
   SharedFile file_;
+  std::uint64_t file_size_bytes_ = 0;
 };
 
 }  // namespace pagepool

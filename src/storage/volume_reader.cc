@@ -45,13 +45,19 @@ Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
 }
 
 Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest& manifest) {
+  PAGEPOOL_ASSIGN(StoredRuns runs, StoredRuns::load(paths, manifest));
+  return create(paths, manifest, std::move(runs));
+}
+
+Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest& manifest,
+                                          StoredRuns runs) {
   VolumeReader reader;
   reader.paths_ = paths;
   reader.ring_.instance = manifest.instance;
   if (!paths.log_directory.empty()) {
     PAGEPOOL_ASSIGN(reader.ring_.file, open_for_direct_reads(paths.get_log_path()));
   }
-  PAGEPOOL_ASSIGN(reader.runs_, StoredRuns::load(paths, manifest));
+  reader.runs_ = std::move(runs);
   reader.tail_lsn_ = manifest.tail_lsn;
   PAGEPOOL_ASSIGN(reader.pipeline_, IoPipeline::create());
   reader.buffer_ = allocate_huge_buffer(kPagesPerChunk * manifest.instance.page_size_bytes);

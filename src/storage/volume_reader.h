@@ -42,6 +42,8 @@ class VolumeReader {
   // Versions at or above manifest.tail_lsn come from the log. A backup has none, and its
   // paths.log_directory is empty.
   static Result<VolumeReader> create(const DataPaths& paths, const Manifest& manifest);
+  static Result<VolumeReader> create(const DataPaths& paths, const Manifest& manifest,
+                                     StoredRuns runs);
 
   using ChunkVisitor = std::function<Status(const PageChunk&)>;
 
@@ -61,10 +63,6 @@ class VolumeReader {
                                const File& pages);
 
   [[nodiscard]] const StoredRuns& get_runs() const { return runs_; }
-  // Every version below it is in its volume file.
-  [[nodiscard]] Lsn get_merged_lsn() const {
-    return runs_.get_entries().empty() ? tail_lsn_ : runs_.get_entries().front().index.first_lsn;
-  }
 
  private:
   Status read_chunks(const File* file, VolumeId volume_id, std::span<const PageVersion> versions,

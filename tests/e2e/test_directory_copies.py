@@ -103,7 +103,7 @@ def test_complete_copy_starts_beside_its_original(directory, create_instance, lo
         check_pages(server, write_id)
 
 
-@pytest.mark.parametrize("name", ["wal", "volumes"])
+@pytest.mark.parametrize("name", ["wal", "volumes", "spare", "spare_index"])
 def test_copy_is_refused_what_it_shares_through_a_symbolic_link(directory, create_instance, name):
     original = start_and_write(create_instance("original"))
     original.stop()
@@ -133,6 +133,16 @@ def test_copy_is_refused_the_witness_file_of_its_original(directory, create_inst
         create_instance("copy", witness_file=directory / "witness").start()
     check_pages(original.start())
     check_pages(create_instance("copy", witness_file=directory / "copy_witness").start())
+
+
+def test_salvage_of_a_copy_is_refused_the_witness_file_of_its_original(directory, create_instance):
+    original = start_and_write(create_instance("original", witness_file=directory / "witness"))
+    original.stop()
+    copy_tree(directory / "original", directory / "copy")
+    (directory / "copy/wal").unlink()
+    paths = "--data-dir", directory / "copy", "--witness-file", directory / "witness"
+    assert "pass another --witness-file" in run_cli("salvage", *paths, expected_exit_code=1).stderr
+    check_pages(original.start())
 
 
 @pytest.mark.parametrize("keeps_inode", [True, False])
