@@ -18,6 +18,8 @@ class VolumeClient {
 
   void run_requests() {
     while (!workload_.is_stopping || workload_.retained_page_count) {
+      // No operation succeeds until the next start, which continues the cycle.
+      if (workload_.shared.header->log.write_errno.load() != 0) return;
       if (workload_.retained_page_count) {
         advance_cycle(*workload_.retained_page_count);
         continue;
@@ -43,6 +45,8 @@ class VolumeClient {
       check_result(change_size(page_count, target_count));
     } else if (!std::exchange(workload_.is_restoring_volume, !workload_.is_restoring_volume)) {
       workload_.history.finish_removal(first_index);
+      // Lets a checkpoint or a crash find the volume truncated or deleted.
+      if (scheduler_.draw_boolean(0.3)) sleep_for(scheduler_.draw_duration(1ms, 100ms));
     } else {
       workload_.history.finish_restoration(first_index);
       workload_.retained_page_count.reset();
@@ -53,6 +57,7 @@ class VolumeClient {
   Status change_size(std::uint32_t old_page_count, std::uint32_t page_count) {
     const std::string name = workload_.scratch_name;
     VolumeId id = workload_.scratch_volume_id;
+    workload_.scratch_checker.start_operation({page_count == 0 ? "" : name, page_count});
     if (connection_) {
       if (page_count == 0)
         return connection_->execute_command({"VOLUME.DELETE", name}).get_status();
@@ -69,6 +74,7 @@ class VolumeClient {
 
   void rename_volume(const char* name) {
     workload_.history.set_renaming(kMainPageCount, true);
+    workload_.scratch_checker.start_operation({name, kScratchPageCount});
     check_result(
         connection_
             ? connection_->execute_command({"VOLUME.RENAME", workload_.scratch_name, name})
@@ -78,9 +84,13 @@ class VolumeClient {
   }
 
   void check_result(const Status& status) {
-    SIMULATION_REQUIRE(
-        status || (status.error().code == ErrorCode::kIo && workload_.history.allows_io_errors),
-        "a volume operation failed: {}", status.error().message);
+    const ErrorCode code = status ? ErrorCode::kOk : status.error().code;
+    const bool is_io_error =
+        code == ErrorCode::kIo || (code == ErrorCode::kOutcomeUnknown &&
+                                   workload_.shared.header->log.write_errno.load() != 0);
+    SIMULATION_REQUIRE(status || (is_io_error && workload_.history.allows_io_errors),
+                       "a volume operation failed: {}", status.error().message);
+    if (status) workload_.scratch_checker.acknowledge_operation();
     ++scheduler_.counters["volume operations"];
   }
 

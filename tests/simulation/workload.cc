@@ -39,6 +39,9 @@ std::uint32_t Workload::refresh_volumes() {
   SIMULATION_REQUIRE(volumes.size() <= 2, "a volume was created twice");
   SIMULATION_REQUIRE(volumes.size() == 2 || (volumes.size() == 1 && retained_page_count == 0U),
                      "P1: a volume is lost");
+  scratch_checker.check_state(volumes.size() == 1
+                                  ? VolumeChecker::State()
+                                  : VolumeChecker::State(volumes[1].name, volumes[1].page_count));
   main_volume_id = volumes[0].id;
   history.set_renaming(kMainPageCount, false);
   if (volumes.size() == 1) return 0;

@@ -8,6 +8,7 @@
 #include "layout/shared_state.h"
 #include "simulation/history_checker.h"
 #include "simulation/scheduler.h"
+#include "simulation/volume_checker.h"
 
 namespace pagepool::simulation {
 
@@ -47,6 +48,7 @@ struct Workload {
   VolumeId main_volume_id = 0;
   VolumeId scratch_volume_id = 0;
   std::string scratch_name;
+  VolumeChecker scratch_checker{{"scratch", kScratchPageCount}};
   // While the scratch volume is being removed and restored: the pages that it keeps. 0 deletes it.
   std::optional<std::uint32_t> retained_page_count;
   bool is_restoring_volume = false;
