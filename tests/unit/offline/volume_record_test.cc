@@ -77,6 +77,23 @@ TEST_F(VolumeRecordTest, AStartCreatesTheFilesOfAVolumeThatOnlyTheLogHas) {
   EXPECT_EQ(load_catalog().find_volume("other")->id, kVolumeId + 2);
 }
 
+TEST_F(VolumeRecordTest, TheUnloggedTruncationsOfFormat1StayInEffect) {
+  batch_format_version = kFormatVersion;
+  append_batch({{1, 1}, {20, 1}});
+  CatalogEntry entry = *load_catalog().find_volume(kVolumeId);
+  entry.marks[0] = {next_lsn, 10};
+  append_batch({{21, 2}, {40, 2}});
+  entry.page_count = 30;  // That release added the mark of a truncation at the next extension.
+  entry.sequence = 3;
+  require_value(
+      require_value(Catalog::open(paths, shared.get_config().instance_id)).store_entry(entry));
+  EXPECT_EQ(restart_and_read(), (Pages{{1, 1}, {21, 2}}));
+  batch_format_version = kNewestFormatVersion;
+  append_record(make_resize_record(600));
+  for (int start_count = 0; start_count < 2; ++start_count)
+    EXPECT_EQ(restart_and_read(), (Pages{{1, 1}, {21, 2}}));
+}
+
 TEST_F(VolumeRecordTest, ARecordAfterATornBatchHasNoEffect) {
   append_batch({{300, 1}});
   const VolumeRecord truncation = make_resize_record(1);
