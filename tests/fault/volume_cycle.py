@@ -12,7 +12,8 @@ _volume_numbers = itertools.count()
 
 def run_volume_cycle(connection):
     """A command that a crash interrupts must be applied completely or not at all."""
-    name = f"cycle{next(_volume_numbers)}"
+    volume_number = next(_volume_numbers)
+    name = f"cycle{volume_number}"
     new_name = f"{name}_renamed"
     pages = make_key(0, name), make_page(0, 7), make_key(2, name), make_page(2, 7)
     previous_state = {}
@@ -22,6 +23,8 @@ def run_volume_cycle(connection):
         (("VOLUME.RESIZE", name, 2 * PAGE_SIZE_BYTES), {name: [7, 0]}),
         (("VOLUME.RESIZE", name, 4 * PAGE_SIZE_BYTES), {name: [7, 0, 0, 0]}),
         (("VOLUME.RENAME", name, new_name), {new_name: [7, 0, 0, 0]}),
+        # Every second volume gets into the catalog; the others exist only in the log.
+        (("POOL.CHECKPOINT" if volume_number % 2 else "PING",), {new_name: [7, 0, 0, 0]}),
         (("VOLUME.DELETE", new_name), {}),
     ]:
         reply = connection.execute_command(*command)
