@@ -81,6 +81,7 @@ struct LogState {
   Atomic<std::uint64_t> block_rate;
   // The `previous_checksum` of this start's first batch.
   std::uint32_t recovered_header_checksum;
+  Lsn recovered_lsn;  // Where that batch starts.
   // Batch n is in batches[n % size], and is complete before recorded_batch_count exceeds n. It is
   // published only once durable_batch_count exceeds n, or abandoned once write_errno is set.
   Atomic<std::uint64_t> recorded_batch_count;

@@ -15,6 +15,17 @@ DirectoryId get_root_directory_id() {
   return {status.st_dev, status.st_ino};
 }
 
+ServerProgress ServerProgress::load(const SharedState& shared) {
+  const InstanceConfig& config = shared.get_config();
+  return {config.control_segment, config.start_epoch, shared.header->log.published_lsn.load()};
+}
+
+bool ServerProgress::is_continued_by(const SharedState& shared) const {
+  const InstanceConfig& config = shared.get_config();
+  if (config.start_epoch == start_epoch) return config.control_segment == control_segment;
+  return config.start_epoch > start_epoch && shared.header->log.recovered_lsn >= durable_lsn;
+}
+
 Error AttachTarget::classify_attach_error(Error error) const {
   if (error.code != ErrorCode::kUnavailable) return error;
   if (error.system_errno == ENOENT && get_root_directory_id() != root_directory_id &&

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/result.h"
-#include "layout/instance_config.h"
+#include "layout/shared_state.h"
 #include "platform/creation_time.h"
 
 namespace pagepool::library {
@@ -19,6 +19,18 @@ inline constexpr Duration kDefaultRestartTimeout =
 using DirectoryId = std::pair<dev_t, ino_t>;
 
 [[nodiscard]] DirectoryId get_root_directory_id();
+
+// How far one start of a server was seen to get.
+struct ServerProgress {
+  [[nodiscard]] static ServerProgress load(const SharedState& shared);
+
+  // False if `shared` belongs to a start from an older state of the data directory.
+  [[nodiscard]] bool is_continued_by(const SharedState& shared) const;
+
+  SegmentIdentity control_segment{};
+  std::uint64_t start_epoch = 0;
+  Lsn durable_lsn = 0;
+};
 
 // The part of a handle that a child of fork() keeps.
 struct AttachTarget {
@@ -33,6 +45,8 @@ struct AttachTarget {
   std::optional<decltype(InstanceConfig::instance_id)> instance_id;
   // Set with it. A restored instance keeps its id, but reuses volume ids and has other lock inodes.
   CreationTime volume_directory_creation_time;
+  // A directory that is rolled back in place keeps its creation time, and reuses volume ids too.
+  ServerProgress progress;
 };
 
 }  // namespace pagepool::library

@@ -75,12 +75,14 @@ Status Attachment::adopt_session(std::unique_ptr<Session> session) {
     target_.volume_directory_creation_time = creation_time;
   }
   if (target_.instance_id != instance_id ||
-      target_.volume_directory_creation_time != creation_time) {
+      target_.volume_directory_creation_time != creation_time ||
+      !target_.progress.is_continued_by(session->get_shared_state())) {
     return make_error(ErrorCode::kProtocol,
                       "{} now belongs to another instance or to a restored copy, in which this "
                       "handle's volume ids and locks are invalid; detach and attach again",
                       target_.socket_path);
   }
+  target_.progress = ServerProgress::load(session->get_shared_state());
   spare_list_node_.resize(1);
   session_ = std::move(session);
   return {};
@@ -93,6 +95,7 @@ void Attachment::move_session_to_list() {
 
 void Attachment::retire_session() {
   if (!session_) return;
+  target_.progress = ServerProgress::load(session_->get_shared_state());
   requests_.fail_submitted_writes();
   if (poll_descriptor_) poll_descriptor_->remove_sources();
   if (session_->has_pins()) move_session_to_list();
@@ -109,7 +112,10 @@ SessionList Attachment::take_sessions() {
   requests_.fail_unsubmitted_requests(ErrorCode::kUnavailable,
                                       "the submitting thread exited; the request had no effect");
   if (poll_descriptor_) poll_descriptor_->remove_sources();
-  if (session_) move_session_to_list();
+  if (session_) {
+    target_.progress = ServerProgress::load(session_->get_shared_state());
+    move_session_to_list();
+  }
   return std::exchange(pinning_sessions_, {});
 }
 

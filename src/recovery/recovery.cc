@@ -175,6 +175,7 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
     }
     state.recovered_header_checksum = checksum;
   }
+  state.recovered_lsn = log.end_lsn;
   state.published_lsn.store(log.end_lsn);
   state.oldest_in_flight_lsn.store(log.end_lsn);
 }

@@ -18,7 +18,7 @@ import redis
 
 from harness.binaries import BUILD_DIRECTORY
 from harness.pages import MIB, PAGE_SIZE_BYTES, ZERO_PAGE
-from harness.processes import list_segments, start_process
+from harness.processes import list_segments, pause_processes, start_process
 from harness.wait import wait_until
 from library.binding import Code, Handle, Info, Operation, get_last_error, make_page
 from library.scenario import (
@@ -246,6 +246,31 @@ def test_handle_refuses_a_restored_instance_which_reuses_volume_ids(server, tmp_
         assert server.execute_command("GET", "new:0") == ZERO_PAGE
         assert result == Code.PROTOCOL_ERROR
         assert "restored" in get_last_error()
+
+
+@pytest.mark.parametrize("restarts_after_snapshot", [False, True])
+def test_handle_refuses_a_directory_that_was_rolled_back_in_place(
+    start_server, tmp_path, restarts_after_snapshot
+):
+    server = start_server(volume="main=1MiB", wal_size="33MiB", workers=1, stall_timeout="1h")
+    snapshot_directory = tmp_path / "snapshot"
+    with pause_processes(server.get_pids("checkpointer") + server.get_pids("wal_writer")):
+        shutil.copytree(
+            server.data_directory, snapshot_directory, ignore=shutil.ignore_patterns("*.sock")
+        )
+    if restarts_after_snapshot:
+        server.restart()
+    with Handle(server.socket_path) as handle:
+        server.execute_command("VOLUME.CREATE", "lost", "1MiB")
+        volume_id = handle.query_value("open_volume", ctypes.c_uint32, b"lost").value
+        server.stop()
+        shutil.copytree(snapshot_directory, server.data_directory, dirs_exist_ok=True)
+        server.start().execute_command("VOLUME.CREATE", "new", "1MiB")
+        for _ in range(10):  # The log passes its old end.
+            server.execute_command("SET", "main:0", ZERO_PAGE)
+        result = handle.try_call("write_page", volume_id, 0, make_page(0, 2))
+        assert server.execute_command("GET", "new:0") == ZERO_PAGE
+        assert result == Code.PROTOCOL_ERROR
 
 
 def test_restart_marks_a_supervisor_whose_robust_mutex_the_kernel_did_not_release(server):
