@@ -17,5 +17,6 @@ worker computes it only when a buffer has to grow, and at most every 5 ms.
 250 clients each sent a request of 7 MiB, 1.7 GiB in all, and its last two bytes 5 s after the start.
 `connection_buffer_bytes` peaked at 1,069 MiB, and all had their reply after 5.7 s.
 
-The input of a client that reads no replies keeps its own limit. Stopping it at 64 KiB would deadlock
-clients that send a whole pipeline before they read.
+The input of a client that reads no replies first kept its own limit, which left 8 MiB per connection
+outside the total. Stopping it at 64 KiB would deadlock clients that send a whole pipeline before they
+read, so it now takes a permit. It can take only two of the four, because a slow reader may never return one.
