@@ -20,7 +20,7 @@ from harness.pages import (
 )
 from harness.processes import pause_processes
 from harness.server import ServerExitedError
-from harness.spills import SPILLING_OPTIONS, wait_for_empty_log
+from harness.spills import SPILLING_OPTIONS, wait_for_empty_log, wait_for_runs
 from harness.wait import wait_until
 
 OPTIONS = SPILLING_OPTIONS | {"wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
@@ -211,3 +211,28 @@ def test_killed_salvage_keeps_the_runs_after_a_lost_index(start_server, loss, lo
     assert rule.fire_count == 1
     assert "lost: the acknowledged writes below lsn=" in run_cli(*arguments).stdout
     assert read_all_ids(server.start()) == list_expected_ids(lost_ids)
+
+
+@pytest.mark.parametrize("name", ["spare", "spare_index"])
+@pytest.mark.parametrize("change", ["halved", "overwritten"])
+def test_truncation_of_a_file_that_grew_stops_writes(start_server, name, change):
+    server = start_server(**OPTIONS, volume="main=3MiB")
+    path = server.data_directory / name
+    if change == "halved":
+        write_pages(server.connect(), [0])
+        wait_for_runs(server)
+        # The second report comes from a check that began after the growth.
+        server.socket_path.chmod(0)
+        wait_until(lambda: server.get_status()["file_error"], "a check")
+        server.socket_path.chmod(0o700)
+        wait_until(lambda: not server.get_status()["file_error"], "another check")
+        os.truncate(path, path.stat().st_size // 2)
+    else:
+        with pause_processes(server.get_pids("file_monitor")):
+            write_pages(server.connect(), [0])
+            wait_for_runs(server)
+            path.write_bytes(path.read_bytes())
+    message = wait_until(lambda: server.get_status()["file_error"], "file_error", timeout_s=2)
+    assert f"/{name}' was truncated" in message
+    with pytest.raises(redis.ResponseError, match="IOERR"):
+        write_pages(server.connect(), [0])

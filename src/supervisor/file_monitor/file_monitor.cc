@@ -57,6 +57,7 @@ class FileMonitor {
         status_(shared.header->log.files),
         volumes_(shared, storage.paths, volume_directory, baseline.volume_records,
                  baseline.unix_time) {
+    for (const PinnedPath& pin : pins_) expected_attributes_.push_back(pin.get_attributes());
     for (const std::string& path : list_optional_files(storage.paths)) {
       optional_files_.emplace_back(path, pins_.front().get_attributes().user_id,
                                    make_optional_file_hooks(path, paths_, shared));
@@ -68,13 +69,15 @@ class FileMonitor {
     bool allows_repairs = true;
     for (std::size_t index = 0; index < pins_.size(); ++index) {
       if (auto finding =
-              check_pin(pins_[index], truncation_detectors_[index], FileFault::kLostRequiredFile)) {
+              make_finding(pins_[index], check_pin(index), FileFault::kLostRequiredFile)) {
         findings.push_back(std::move(*finding));
         allows_repairs &= !S_ISDIR(pins_[index].get_attributes().mode);
       }
     }
     for (const PinnedPath& socket : socket_files_) {
-      if (auto finding = check_pin(socket, {}, FileFault::kUnhealthy))
+      const FileChange change =
+          find_file_change(socket.get_attributes(), get_file_attributes(socket.get_path()));
+      if (auto finding = make_finding(socket, change, FileFault::kUnhealthy))
         findings.push_back(std::move(*finding));
     }
     for (OptionalFile& file : optional_files_) {
@@ -89,13 +92,28 @@ class FileMonitor {
   }
 
  private:
-  static std::optional<FileFinding> check_pin(const PinnedPath& pin,
-                                              const TruncationDetector& detector,
-                                              FileFault loss_fault) {
-    const Result<FileAttributes> actual = get_file_attributes(pin.get_path());
-    FileChange change = find_file_change(pin.get_attributes(), actual);
-    if (actual && !loses_contents(change) && detector.was_truncated())
-      change = FileChange::kTruncated;
+  FileChange check_pin(std::size_t index) {
+    FileAttributes& expected = expected_attributes_[index];
+    const Result<FileAttributes> actual = get_file_attributes(pins_[index].get_path());
+    const FileChange change = find_file_change(expected, actual);
+    if (!actual || loses_contents(change)) return change;
+    if (truncation_detectors_[index].was_truncated()) return FileChange::kTruncated;
+    if (is_spare_file(pins_[index]) && actual->size_bytes > expected.size_bytes) {
+      expected.size_bytes = actual->size_bytes;
+      auto detector = TruncationDetector::create(pins_[index], expected.size_bytes);
+      if (detector && !truncation_detectors_[index].was_truncated())
+        truncation_detectors_[index] = std::move(*detector);
+    }
+    return change;
+  }
+
+  [[nodiscard]] bool is_spare_file(const PinnedPath& pin) const {
+    return pin.get_path() == paths_.get_spare_path() ||
+           pin.get_path() == paths_.get_spare_index_path();
+  }
+
+  static std::optional<FileFinding> make_finding(const PinnedPath& pin, FileChange change,
+                                                 FileFault loss_fault) {
     if (change == FileChange::kNone) return std::nullopt;
     return FileFinding{
         loses_contents(change) ? loss_fault : FileFault::kUnhealthy,
@@ -206,7 +224,9 @@ class FileMonitor {
   const DataPaths& paths_;
   const Manifest& initial_manifest_;
   std::span<const PinnedPath> pins_;
-  std::span<const TruncationDetector> truncation_detectors_;
+  // By pin. For the spare files, both follow the largest size that this process has seen.
+  std::vector<FileAttributes> expected_attributes_;
+  std::vector<TruncationDetector> truncation_detectors_;
   std::span<const PinnedPath> socket_files_;
   const SharedState& shared_;
   FileStatus& status_;
@@ -227,7 +247,7 @@ Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const Sha
     TruncationDetector& detector = baseline.truncation_detectors.emplace_back();
     if (!S_ISREG(pin.get_attributes().mode) || pin.get_attributes().size_bytes == 0) continue;
     // The instance can run with an unreadable copy of a mirrored record.
-    if (auto created = TruncationDetector::create(pin)) {
+    if (auto created = TruncationDetector::create(pin, pin.get_attributes().size_bytes)) {
       detector = std::move(*created);
     } else {
       log_warning("{}", created.error().message);

@@ -13,11 +13,11 @@ constexpr std::uint64_t kTruncationMarker = 0x9d3c71e5b2a8f046;
 
 }  // namespace
 
-Result<TruncationDetector> TruncationDetector::create(const PinnedPath& file) {
+Result<TruncationDetector> TruncationDetector::create(const PinnedPath& file,
+                                                      std::uint64_t file_size_bytes) {
   PAGEPOOL_ASSIGN(const File readable, File::open_path(file.get_path(), O_RDONLY));
   const auto size_bytes = static_cast<std::size_t>(::getpagesize());
-  const auto offset_bytes =
-      static_cast<off_t>(round_down(file.get_attributes().size_bytes - 1, size_bytes));
+  const auto offset_bytes = static_cast<off_t>(round_down(file_size_bytes - 1, size_bytes));
   void* address = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE,
                          readable.get_descriptor(), offset_bytes);
   if (address == MAP_FAILED) return make_system_error(errno, "cannot map '{}'", file.get_path());

@@ -13,7 +13,8 @@ namespace pagepool {
 class TruncationDetector {
  public:
   TruncationDetector() = default;  // Detects nothing.
-  static Result<TruncationDetector> create(const PinnedPath& file);
+  // `file_size_bytes` is a size above 0 that the file has reached.
+  static Result<TruncationDetector> create(const PinnedPath& file, std::uint64_t file_size_bytes);
 
   // Raises SIGBUS if the file is shorter now, so check its size first.
   [[nodiscard]] bool was_truncated() const;
