@@ -1,6 +1,9 @@
 """The checksum of the on-disk formats."""
 
+import functools
 
+
+@functools.lru_cache
 def compute_crc32c(data):
     remainder = 0xFFFFFFFF
     for value in data:
