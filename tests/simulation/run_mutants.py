@@ -81,6 +81,91 @@ MUTANTS = {
         "context_.early_checkpoints.remove_range(index_.first_lsn, index_.end_lsn);",
         "",
     ),
+    "run_images_are_not_synced": (
+        "checkpoint/checkpoint_round.cc",
+        "PAGEPOOL_TRY(files->images.sync_data());",
+        "",
+    ),
+    "run_index_is_not_synced": (
+        "checkpoint/checkpoint_round.cc",
+        "return files->indexes.sync_data();",
+        "return {};",
+    ),
+    "run_index_omits_in_place_pages": (
+        "checkpoint/checkpoint_round.cc",
+        "if (version.lsn == page.lsn)",
+        "if (false)",
+    ),
+    "run_starts_inside_a_sweep_batch": (
+        "checkpoint/checkpoint_round.cc",
+        "sweep_end.value_or(",
+        "(",
+    ),
+    "run_starts_before_its_predecessor": (
+        "checkpoint/checkpoint_round.cc",
+        "is_before(sweep_position, previous.start_position.load())",
+        "false",
+    ),
+    "sweep_passes_an_uncommitted_run": (
+        "checkpoint/checkpoint_round.h",
+        "stage_ == Stage::kSpill;",
+        "stage_ != Stage::kInPlace;",
+    ),
+    "in_place_writes_overlap_a_sweep_batch": (
+        "checkpoint/checkpoint_round.cc",
+        "= sweep_end.has_value();",
+        "= sweep_end.has_value() && !context_.writer.is_idle();",
+    ),
+    "spare_reuse_ignores_late_writes": (
+        "checkpoint/spare_space.cc",
+        "if (!is_locked)",
+        "if (!is_locked && false)",
+    ),
+    "segment_is_reused_before_its_last_key_is_swept": (
+        "pool/run_table.cc",
+        "segment.last_key.load());",
+        "segment.first_key.load());",
+    ),
+    "reserved_segment_is_freed": (
+        "checkpoint/spare_space.cc",
+        "used_segments = reserved_segments_;",
+        "used_segments;",
+    ),
+    "run_index_overwrites_a_live_one": (
+        "checkpoint/spare_space.cc",
+        "offset_bytes + size_bytes <= location.offset_bytes",
+        "offset_bytes + size_bytes <= 2 * location.offset_bytes",
+    ),
+    "successor_ignores_a_pending_commit": (
+        "checkpoint/checkpoint_scheduler.cc",
+        "committer_.is_pending() && committing_job_ == Job::kNone",
+        "false",
+    ),
+    "tail_is_published_before_its_run": (
+        "checkpoint/checkpoint_committer.cc",
+        "spare_.end_run_number.store(",
+        "shared_.header->log.tail_lsn.store(commit.tail_lsn); spare_.end_run_number.store(",
+    ),
+    "sweep_writes_a_bad_read_back": (
+        "checkpoint/sweep_batch.cc",
+        " && can_rewrite_page(key, bytes)",
+        "",
+    ),
+    "spare_read_ignores_the_sweep": (
+        "access/page_fetcher.cc",
+        "(fetch.location.source != ImageSource::kVolume &&",
+        "(fetch.location.source == ImageSource::kLog &&",
+    ),
+    "run_search_is_not_validated": (
+        "pool/run_table.cc",
+        "if (spare_.sweep_position.load() == position &&",
+        "if (true ||",
+    ),
+    "recovery_ignores_the_sweep_position": (
+        "recovery/recovery.cc",
+        "sweep_position.store(record.sweep_position)",
+        "sweep_position.store(round_down(record.sweep_position, kSweepCycle))",
+    ),
     "proxy_arrival_inside_a_call": (
         "registry/barrier.cc",
         "slot.step_count.load() % 2 == 0",

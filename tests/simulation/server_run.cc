@@ -30,6 +30,26 @@ bool has_fault(const Process& process) {
                                    }));
 }
 
+// Adds the work of one start's checkpointers to the counters, which outlive a power loss.
+class SpillCounter {
+ public:
+  explicit SpillCounter(const SpareState& spare) : spare_(spare) {}
+
+  void update_counters() {
+    const ScopedAtomicSection section;
+    add_increase("spilled pages", spare_.spilled_page_count.load());
+    add_increase("swept runs", spare_.first_run_number.load());
+  }
+
+ private:
+  void add_increase(const std::string& name, std::uint64_t value) {
+    get_scheduler().counters[name] += value - std::exchange(values_[name], value);
+  }
+
+  const SpareState& spare_;
+  std::map<std::string, std::uint64_t> values_;
+};
+
 }  // namespace
 
 ServerRun::ServerRun(Workload& workload, const InstanceConfig& config)
@@ -87,8 +107,11 @@ Status ServerRun::run_supervisor() {
        .report_readiness = [this] { is_ready_ = true; },
        .report_stop = [this] { is_stopping_ = true; },
        .close_log = [&log] { log.local_end.reset(); }});
+  if (instance_->storage.spare.run_count != 0) ++scheduler_.counters["starts with runs"];
+  SpillCounter spill_counter(instance_->shared.header->spare);
   while (const std::optional<Duration> timeout = supervisor.run_step()) {
     check_committed_size(workload_);
+    spill_counter.update_counters();
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
     was_shrinking_ = {is_shrinking(), was_shrinking_[0]};
   }

@@ -18,10 +18,23 @@ struct CompletionQueue final : KernelObject {
 };
 
 struct InFlightRequest {
+  // Only a file's writer gets misplaced reads, since a client would rightly report corruption.
+  [[nodiscard]] std::uint64_t draw_read_offset() const {
+    Scheduler& scheduler = get_scheduler();
+    const auto lock = file->locks.find(0);
+    if (lock == file->locks.end() || lock->second != File::LockMode::kExclusive ||
+        request.offset_bytes == 0 ||
+        !scheduler.draw_boolean(scheduler.fault_rates.io_failure_probability)) {
+      return request.offset_bytes;
+    }
+    ++scheduler.counters["misplaced reads"];
+    return scheduler.draw_integer(request.offset_bytes / kBlockSizeBytes) * kBlockSizeBytes;
+  }
+
   void transfer_data() {
     if (process->is_killed) ++get_scheduler().counters["I/O requests after a kill"];
     if (request.operation == IoOperation::kRead) {
-      result = file->inode->read_bytes(request.offset_bytes, request.buffer);
+      result = file->inode->read_bytes(draw_read_offset(), request.buffer);
     } else if (request.operation != IoOperation::kSyncData) {
       result = file->inode->write_bytes(request.offset_bytes, request.buffer);
     }
