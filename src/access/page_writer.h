@@ -25,8 +25,6 @@ enum class SubmitStatus : std::uint8_t {
   kNoFrames,     // The write is queued. Repeat the call when the channel's owner is woken.
 };
 
-inline constexpr Duration kFrameRetryInterval = std::chrono::milliseconds(2);
-
 // Submits durable writes for one participant, without blocking.
 class PageWriter {
  public:

@@ -125,8 +125,7 @@ bool Attachment::is_in_use() const {
 }
 
 Duration Attachment::get_sleep_limit() const {
-  return std::min(session_->get_reader().get_sleep_limit(),
-                  requests_.is_waiting_for_frames() ? kFrameRetryInterval : kLivenessCheckInterval);
+  return std::min(session_->get_reader().get_sleep_limit(), kLivenessCheckInterval);
 }
 
 void Attachment::sleep_once(WaitTicket& ticket, WakeSource source, Duration timeout) {
@@ -135,7 +134,8 @@ void Attachment::sleep_once(WaitTicket& ticket, WakeSource source, Duration time
   if (source != WakeSource::kDiskRead && !requests_.has_reads()) {
     return ticket.wait_for_wake(timeout);
   }
-  if (source == WakeSource::kSlot || requests_.has_submitted_writes()) {
+  if (source == WakeSource::kSlot || requests_.has_submitted_writes() ||
+      requests_.has_unsubmitted_write()) {
     if (!session_->request_wake_pipe()) timeout = std::min(timeout, kPollingInterval);
     if (!ticket.arm_descriptor()) timeout = Duration::zero();
   }

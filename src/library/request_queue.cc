@@ -117,15 +117,15 @@ void RequestQueue::submit_write(Session& session) {
         {get_key(page), static_cast<const std::byte*>(page.buffer),
          is_conditional ? std::min(page.version, kAnyVersion - 1) : kAnyVersion});
   }
-  last_submit_status_ = session.submit_write(page_writes_);
-  if (last_submit_status_ == SubmitStatus::kNoFrames) {
+  const SubmitStatus submit_status = session.submit_write(page_writes_);
+  if (submit_status == SubmitStatus::kNoFrames) {
     const Status status = session.get_participant().get_mapping().check_access();
     if (!status && session.is_server_alive()) {
       return fail_requests(unsubmitted_write_, status.error().code,
                            status.error().message + "; nothing was written");
     }
   }
-  if (last_submit_status_ != SubmitStatus::kSubmitted) return;
+  if (submit_status != SubmitStatus::kSubmitted) return;
   submitted_writes_.splice(submitted_writes_.end(), unsubmitted_write_);
 }
 

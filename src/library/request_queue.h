@@ -53,9 +53,6 @@ class RequestQueue {
   [[nodiscard]] bool has_submitted_writes() const { return !submitted_writes_.empty(); }
   [[nodiscard]] bool has_unsubmitted_write() const { return !unsubmitted_write_.empty(); }
   [[nodiscard]] bool has_synchronous_result() const { return !synchronous_result_.empty(); }
-  [[nodiscard]] bool is_waiting_for_frames() const {
-    return has_unsubmitted_write() && last_submit_status_ == SubmitStatus::kNoFrames;
-  }
   // Counts the completions that were not taken too.
   [[nodiscard]] std::size_t get_request_count() const {
     return reads_.size() + unsubmitted_write_.size() + submitted_writes_.size() +
@@ -88,7 +85,6 @@ class RequestQueue {
   // The first write in `completions_` that the server did not answer. Until the application has
   // taken it, later writes fail, because they could survive although it was lost.
   const Request* first_lost_write_ = nullptr;
-  SubmitStatus last_submit_status_ = SubmitStatus::kSubmitted;
   bool has_new_session_ = false;  // Its reader has not started the disk reads of `reads_`.
   std::vector<PageWrite> page_writes_;
 };

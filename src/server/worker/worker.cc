@@ -21,6 +21,8 @@ namespace {
 
 // Bounds a step, and so the delay of a barrier, of a completed write and of a read's submission.
 constexpr std::size_t kMaxStepBatchCount = 64;
+// For conditions of which nobody notifies the worker.
+constexpr Duration kConditionPollInterval = std::chrono::milliseconds(2);
 constexpr int kMaxEventCount = 256;
 constexpr std::uint32_t kHangupEvents = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
 constexpr std::uint32_t kSocketEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
@@ -108,7 +110,7 @@ class Worker {
       wait_list_.push_back(&owned);
     }
     if (connection.get_status() == CommandStatus::kPolling) {
-      poll_time_ = std::min(poll_time_, now + kFrameRetryInterval);
+      poll_time_ = std::min(poll_time_, now + kConditionPollInterval);
     }
     if (connection.needs_maintenance()) {
       maintenance_time_ = std::min(maintenance_time_, now + kMaintenanceInterval);
@@ -153,7 +155,7 @@ class Worker {
   [[nodiscard]] int get_sleep_limit_ms() const {
     if (!run_queue_.empty() || participant_.has_unmap_work()) return 0;
     Duration limit = reader_.get_sleep_limit();
-    if (!unsent_messages_.empty()) limit = std::min(limit, kFrameRetryInterval);
+    if (!unsent_messages_.empty()) limit = std::min(limit, kConditionPollInterval);
     if (const TimePoint time = std::min(poll_time_, maintenance_time_); time != TimePoint::max()) {
       limit = std::min(limit, time - get_time());
     }
