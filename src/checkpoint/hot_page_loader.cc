@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kIdleReadDepth = 24;
 constexpr std::size_t kYieldingReadDepth = 4;
 constexpr Duration kLoadPacingInterval = std::chrono::milliseconds(10);
-constexpr std::uint32_t kMaxPagesPerStep = 1024;
+constexpr std::uint32_t kMaxHotPagesPerStep = 1024;
 
 }  // namespace
 
@@ -63,7 +63,7 @@ std::optional<HotPageLoader::HotPage> HotPageLoader::take_next_page() {
 bool HotPageLoader::advance_reads() {
   std::erase_if(pending_pages_, [this](HotPage page) { return try_load_page(page); });
   const std::size_t read_depth = select_read_depth();
-  for (std::uint32_t page_index = 0; page_index < kMaxPagesPerStep; ++page_index) {
+  for (std::uint32_t page_index = 0; page_index < kMaxHotPagesPerStep; ++page_index) {
     if (pending_pages_.size() >= read_depth) return false;
     const std::optional<HotPage> page = has_free_frames_ ? take_next_page() : std::nullopt;
     if (!page && pending_pages_.empty()) {

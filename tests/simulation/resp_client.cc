@@ -154,7 +154,10 @@ class RespClient {
     const PageOperation read = workload_.draw_pages(1).front();
     std::vector<PageOperation> pages = workload_.draw_pages(3);
     std::ranges::sort(pages, {}, &PageOperation::page_index);
-    pages.erase(std::ranges::unique(pages, {}, &PageOperation::page_index).begin(), pages.end());
+    const auto is_same_page = [](const PageOperation& left, const PageOperation& right) {
+      return left.page_index == right.page_index;
+    };
+    pages.erase(std::unique(pages.begin(), pages.end(), is_same_page), pages.end());
     add_conditions(pages, 0.3);
     const WriteId write_id = history_.start_write(pages);
 
