@@ -23,6 +23,21 @@ std::string assign_recovery_name(Catalog& catalog, const CatalogEntry& volume) {
   return std::string(record.name.get_text());
 }
 
+// A later record gives such a volume its name and size, but not the pages of an adopted file.
+void report_unlogged_creations(const Catalog& catalog, const LogRemainder& log,
+                               const VolumeObserver& observer) {
+  std::set<VolumeId> logged_ids;
+  for (const auto& [lsn, record] : log.volume_records) {
+    if (!logged_ids.insert(record.id).second || record.sequence == 0 || !record.is_live() ||
+        catalog.find_volume(record.id) != nullptr) {
+      continue;
+    }
+    observer.report_note(fmt::format(
+        "volume '{}' was created without a record in the log, and has only its logged pages",
+        record.name.get_text()));
+  }
+}
+
 // An image that no record voids belongs to a page that exists, unless its volume was deleted.
 void infer_pages(Catalog& catalog, const LogRemainder& log, const VolumeObserver& observer) {
   std::map<VolumeId, std::uint32_t, std::greater<>> page_counts;
@@ -100,6 +115,7 @@ void replay_volume_records(Catalog& catalog, const LogRemainder& log,
 void roll_catalog_forward(Catalog& catalog, const LogRemainder& log, bool is_complete,
                           const VolumeObserver& observer) {
   const std::vector<CatalogEntry> backup_volumes = catalog.list_volumes();
+  report_unlogged_creations(catalog, log, observer);
   replay_volume_records(catalog, log, observer);
   infer_pages(catalog, log, observer);
   if (is_complete) return;

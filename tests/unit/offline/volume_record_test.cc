@@ -159,6 +159,13 @@ TEST_F(VolumeRecordTest, RestoreKeepsNamesUniqueIfARenameIsLost) {
   EXPECT_EQ(read_pages(paths.data_directory, "recovered.131072"), (Pages{{1, 1}}));
 }
 
+TEST_F(VolumeRecordTest, RestoreReportsAVolumeThatWasAdoptedAfterTheBackup) {
+  back_up();
+  require_value(open_store().create_volume(kVolumeId + 1, "adopted", 10));
+  append_record(make_resize_record(20, kVolumeId + 1));
+  EXPECT_THAT(restore_lost_directory(), HasSubstr("'adopted' was created without a record"));
+}
+
 TEST_F(VolumeRecordTest, RestoreInfersTheOperationsOfAFormat1Log) {
   batch_format_version = kFormatVersion;
   require_value(open_store().create_volume(kVolumeId + 1, "sqlite.db", 10));
