@@ -166,6 +166,41 @@ MUTANTS = {
         "sweep_position.store(record.sweep_position)",
         "sweep_position.store(round_down(record.sweep_position, kSweepCycle))",
     ),
+    "write_passes_a_pending_truncation": (
+        "wal/batch_builder.cc",
+        "record && record->id == key.volume_id",
+        "false && record->id == key.volume_id",
+    ),
+    "tail_passes_an_unstored_volume_record": (
+        "checkpoint/checkpoint_scheduler.cc",
+        "store_records_below(end_lsn)",
+        "store_records_below(0)",
+    ),
+    "catalog_precedes_its_checksum_blocks": (
+        "checkpoint/catalog_writer.cc",
+        "files.checksums.sync_data()",
+        "files.pages.sync_data()",
+    ),
+    "catalog_precedes_its_directory_entries": (
+        "checkpoint/catalog_writer.cc",
+        "sync_directory(paths_.get_volume_directory())",
+        "Status()",
+    ),
+    "replay_trusts_truncated_checksums": (
+        "recovery/version_recovery.cc",
+        "catalog.list_stored_volumes()",
+        "catalog.list_volumes()",
+    ),
+    "replay_skips_a_deletion": (
+        "storage/catalog.cc",
+        "return !is_live();",
+        "return !is_live() || record.sequence == 0;",
+    ),
+    "run_ignores_truncations": (
+        "storage/stored_runs.cc",
+        "!truncations_.voids_image(page.key, lsn)",
+        "true",
+    ),
     "proxy_arrival_inside_a_call": (
         "registry/barrier.cc",
         "slot.step_count.load() % 2 == 0",
