@@ -240,17 +240,20 @@ void Scheduler::reach_preemption_point(const void* site) {
     const double scaled_fraction =
         static_cast<double>(random_bits >> 32) * 0x1p-32 * (count_visit(site) + 4);
     if (scaled_fraction < fault_rates.delay_weight) inject_fault(scaled_fraction);
-    const double stop_probability = current_->process->stop_probability;
-    if (stop_probability != 0 && draw_boolean(stop_probability)) {
-      ++counters["short stops"];
-      pause_current_thread(PauseKind::kStopSignal, draw_duration(10ms, 600ms));
-    }
+    inject_stop(/*weight=*/1);
   }
   const bool has_other_work = !runnable_threads_.empty() || now_ >= next_timer_time_;
   if (has_other_work && (random_bits & UINT32_MAX) * fault_rates.switch_interval <= UINT32_MAX) {
     runnable_threads_.push_back(current_);
     suspend_current_thread();
   }
+}
+
+void Scheduler::inject_stop(double weight) {
+  const double probability = weight * current_->process->stop_probability;
+  if (probability == 0 || !draw_boolean(probability)) return;
+  ++counters["short stops"];
+  pause_current_thread(PauseKind::kStopSignal, draw_duration(50ms, 800ms));
 }
 
 void Scheduler::inject_fault(double scaled_fraction) {

@@ -124,6 +124,8 @@ class Scheduler {
   void halt_other_processes();
 
   void reach_preemption_point(const void* site);
+  // Stops the current process for a while, with `weight` times its stop_probability.
+  void inject_stop(double weight);
   void sleep_for(Duration duration);
   // Evaluates `condition` atomically, and again whenever a WaitQueue to which it has added the
   // thread wakes it. Returns false after `timeout`.

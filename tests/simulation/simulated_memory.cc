@@ -160,6 +160,8 @@ void copy_shared_bytes(void* destination, const void* source, std::size_t size_b
   for (const auto& [first_index, end_index] :
        {std::pair{std::size_t{0}, size_bytes / 2}, std::pair{size_bytes / 2, size_bytes}}) {
     REACH_CALLER_PREEMPTION_POINT();
+    // A reader holds nothing, so only the barriers keep a shrink from releasing its frame.
+    if (find_chunk_attachment(source) != nullptr) get_scheduler().inject_stop(/*weight=*/50);
     check_access(destination);
     check_access(source);
     std::memcpy(static_cast<std::byte*>(destination) + first_index,
