@@ -16,6 +16,12 @@ Counts saturate at 15, and only evictions lower them. A pool that holds all of i
 with every count at 15. So when a tenth are saturated, a sweep halves the part above 3, which the
 eviction policy ignores. Its gain has not been measured: it needs a long run.
 
+The test of the curve was always close to its limit, and we blamed the estimate. But the estimate was
+right: the pool itself missed 16.5% of the first 15,000 reads after a shrink, and reached 12.4% only after
+100,000. Every retained page had a high count, so the first misses turned the clock until all were 0, and
+then evicted a tenth of the pool at random to fill the probation queue. The drain now subtracts the boundary
+count from the retained frames. The same first reads miss 11.8, 12.1 and 11.8% in three runs.
+
 ## The curve
 
 A stack-distance method such as SHARDS gives all sizes at once, but for LRU, which is not our policy.

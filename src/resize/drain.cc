@@ -28,6 +28,7 @@ Drain::Drain(Participant& participant, FrameIndex first_index, FrameIndex end_in
                      ++histogram[get_frame_rank(shared_.descriptors[index])];
                    }),
       retire_sweep_(first_index, end_index, [this](FrameIndex index) { retire_frame(index); }),
+      lowering_sweep_(0, first_index, [this](FrameIndex index) { lower_usage_count(index); }),
       pin_wait_(shared_, first_index, end_index) {}
 
 ActivityState Drain::run_step() {
@@ -49,6 +50,10 @@ ActivityState Drain::run_step() {
 ActivityState Drain::run_stage() {
   if (stage_ == Stage::kCount) return count_sweep_.run_step();
   if (stage_ == Stage::kHeldFrames) return retry_held_frames();
+  if (stage_ == Stage::kLowerCounts) {
+    return plan_.boundary_rank > 1 ? lowering_sweep_.run_step()
+                                   : ActivityState{.is_complete = true};
+  }
   if (stage_ != Stage::kRetire) return pin_wait_.run_step();
   ActivityState state = retire_sweep_.run_step();
   PAGEPOOL_FAILPOINT("coordinator.during_drain");
@@ -85,6 +90,15 @@ void Drain::retire_frame(FrameIndex index) {
     target = claim_target(get_frame_rank(descriptor));
   }
   if (!holder_.retire_frame(index, target)) held_frames_.push_back(index);
+}
+
+// Gives the coldest retained pages the count 0. Otherwise the first misses turn the clock hand
+// until all counts are 0, and then evict hot and cold pages alike.
+void Drain::lower_usage_count(FrameIndex index) const {
+  FrameDescriptor& descriptor = shared_.descriptors[index];
+  if (const FrameRank rank = get_frame_rank(descriptor); rank > 1) {
+    descriptor.usage_count.store_release(rank - std::min(rank, plan_.boundary_rank));
+  }
 }
 
 std::optional<FrameReference> Drain::claim_target(FrameRank source_rank) {

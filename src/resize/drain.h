@@ -26,6 +26,7 @@ class Drain : public Activity {
     kRetire,
     kHeldFrames,
     kLastPins,
+    kLowerCounts,
     kComplete
   };
 
@@ -33,6 +34,7 @@ class Drain : public Activity {
   void retire_pinned_frames();
   [[nodiscard]] ActivityState retry_held_frames();
   void retire_frame(FrameIndex index);
+  void lower_usage_count(FrameIndex index) const;
   [[nodiscard]] std::optional<FrameReference> claim_target(FrameRank source_rank);
 
   const SharedState& shared_;
@@ -49,6 +51,7 @@ class Drain : public Activity {
 
   FrameSweep count_sweep_;
   FrameSweep retire_sweep_;
+  FrameSweep lowering_sweep_;
   PinWait pin_wait_;
 };
 
