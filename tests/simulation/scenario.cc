@@ -42,6 +42,7 @@ FaultRates draw_fault_rates(Scheduler& scheduler, bool allows_io_errors) {
       .core_dump_probability = scheduler.draw_element({0.0, 0.0, 0.1}),
       .slow_io_probability = scheduler.draw_element({0.0, 0.001, 0.01}),
       .io_failure_probability = allows_io_errors ? scheduler.draw_element({0.003, 0.02, 0.2}) : 0,
+      .misplaced_read_probability = scheduler.draw_element({0.0, 0.2}),
       .memory_failure_probability = scheduler.draw_element({0.0, 0.1})};
 }
 

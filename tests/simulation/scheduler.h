@@ -102,6 +102,7 @@ struct FaultRates {
   double core_dump_probability = 0;  // Of each kill.
   double slow_io_probability = 0;
   double io_failure_probability = 0;
+  double misplaced_read_probability = 0;
   double memory_failure_probability = 0;
 };
 

@@ -24,7 +24,7 @@ struct InFlightRequest {
     const auto lock = file->locks.find(0);
     if (lock == file->locks.end() || lock->second != File::LockMode::kExclusive ||
         request.offset_bytes == 0 ||
-        !scheduler.draw_boolean(scheduler.fault_rates.io_failure_probability)) {
+        !scheduler.draw_boolean(scheduler.fault_rates.misplaced_read_probability)) {
       return request.offset_bytes;
     }
     ++scheduler.counters["misplaced reads"];
