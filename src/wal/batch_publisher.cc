@@ -43,6 +43,7 @@ void BatchPublisher::publish_volume_record(Lsn lsn) {
 void BatchPublisher::complete_volume_record(ErrorCode result) {
   VolumeOperationState& operation = shared_.header->volume_operation;
   operation.log_result = result;
+  PAGEPOOL_FAILPOINT("volume.before_completion");
   operation.completed_number.store(operation.submitted_number.load());
   waker_.wake_service(ServiceId::kCheckpointer);
 }

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import itertools
 import signal
+import time
 
 import pytest
 import redis
@@ -186,6 +187,20 @@ def test_deletion_ends_the_failing_checkpoints_that_filled_the_log(server, file_
             volumes = run_operations(client, volumes, [("RESIZE", "main", page_count)])
     volumes = run_operations(client, volumes, [("DELETE", "bad")])
     checkpoint_and_lose_power(server, file_system)
+    assert read_volumes(server.connect()) == volumes
+
+
+def test_tail_waits_for_a_record_that_the_checkpointer_has_not_received(start_server):
+    options = {"checkpoint_start_percent": 0, "stall_timeout": "30s"}
+    server = start_server(failpoints=True, **OPTIONS | options)
+    rule = server.failpoints.arm("volume.before_completion", Action.STOP)
+    client = server.connect()
+    client.connection.send_command("VOLUME.CREATE", "visible", "8KiB")
+    rule.wait_until_fired()
+    volumes = read_volumes(server.connect())
+    assert "visible" in volumes
+    time.sleep(1)  # A checkpoint round is due at once.
+    server.restart(kill=True)
     assert read_volumes(server.connect()) == volumes
 
 
