@@ -22,6 +22,7 @@ struct OpenFile;
 class Inode {
  public:
   [[nodiscard]] std::uint64_t get_size() const { return contents_.size(); }
+  [[nodiscard]] std::span<const std::byte> get_contents() const { return contents_; }
   void set_size(std::uint64_t size_bytes) { contents_.resize(size_bytes); }
 
   // These return a byte count or a negated errno value, and may inject a failure.

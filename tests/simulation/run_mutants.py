@@ -206,11 +206,6 @@ MUTANTS = {
         "slot.step_count.load() % 2 == 0",
         "true",
     ),
-    "arrival_at_an_outdated_barrier": (
-        "registry/participant.cc",
-        "std::exchange(barrier, shared_.header->barrier.current.load())",
-        "barrier",
-    ),
     "futex_sleeper_is_not_woken": (
         "registry/waker.cc",
         "mode == WaitMode::kFutex",

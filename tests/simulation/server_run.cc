@@ -140,7 +140,24 @@ void ServerRun::observe_write(std::uint64_t offset_bytes, std::span<const std::b
   Lsn lsn = round_down(published_lsn, block_count) + offset_bytes / kBlockSizeBytes;
   if (lsn < published_lsn) lsn += block_count;
   for (; !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes)) {
+    unpublished_blocks_[lsn].assign(bytes.begin(), bytes.begin() + kBlockSizeBytes);
     workload_.history.record_log_block(lsn++, bytes.first(kBlockSizeBytes));
+  }
+  check_published_blocks();
+}
+
+// A client would notice a lost block only if its page were read from the log or recovered.
+void ServerRun::check_published_blocks() {
+  const LogState& log = instance_->shared.header->log;
+  const Inode& file = *get_disk().entries.at(instance_->storage.paths.get_log_path());
+  const auto end = unpublished_blocks_.lower_bound(log.published_lsn.load());
+  for (auto block = unpublished_blocks_.begin(); block != end;
+       block = unpublished_blocks_.erase(block)) {
+    const auto& [lsn, bytes] = *block;
+    const std::byte* stored_bytes = &file.get_contents()[options_.config.get_log_offset_bytes(lsn)];
+    SIMULATION_REQUIRE(
+        lsn < log.tail_lsn.load() || std::memcmp(stored_bytes, bytes.data(), bytes.size()) == 0,
+        "P1: the published log block at lsn={} is not on the disk", lsn);
   }
 }
 

@@ -28,6 +28,7 @@ class ServerRun {
   Status start_instance();
   Status run_supervisor();
   void observe_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes);
+  void check_published_blocks();
   void check_exit(const Status& status);
   void check_kill(const Process& victim) const;
   [[nodiscard]] bool is_shrinking() const;
@@ -37,6 +38,7 @@ class ServerRun {
   ServerOptions options_;
   Process& supervisor_;
   std::optional<RunningInstance> instance_;
+  std::map<Lsn, std::vector<std::byte>> unpublished_blocks_;  // Of the log, at the last check.
   bool is_ready_ = false;
   bool is_stopping_ = false;
   // Whether a shrink ran at the start of the supervisor's current step, or of the previous one.

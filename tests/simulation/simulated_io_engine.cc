@@ -1,6 +1,9 @@
 // platform/io_engine.h on the simulated disk. A request transfers its data, syncs and completes at
 // three random times, even if its process has died meanwhile.
 
+#include <algorithm>
+#include <cstring>
+
 #include "platform/aligned_buffer.h"
 #include "platform/io_engine.h"
 #include "simulation/descriptors.h"
@@ -32,6 +35,7 @@ struct InFlightRequest {
   }
 
   void transfer_data() {
+    is_transferred = true;
     if (process->is_killed) ++get_scheduler().counters["I/O requests after a kill"];
     if (request.operation == IoOperation::kRead) {
       result = file->inode->read_bytes(draw_read_offset(), request.buffer);
@@ -54,7 +58,28 @@ struct InFlightRequest {
   std::shared_ptr<OpenFile> file;
   std::shared_ptr<CompletionQueue> queue;
   std::int64_t result = 0;
+  bool is_transferred = false;
 };
+
+// The disk may apply two pending writes in either order, so they must agree where they overlap.
+void check_concurrent_writes(const std::shared_ptr<InFlightRequest>& write) {
+  static std::vector<std::weak_ptr<InFlightRequest>> pending_writes;
+  std::erase_if(pending_writes,
+                [](const auto& other) { return other.expired() || other.lock()->is_transferred; });
+  for (const auto& reference : pending_writes) {
+    const InFlightRequest& other = *reference.lock();
+    const auto& [lower, upper] =
+        std::ranges::minmax(write->request, other.request, {}, &IoRequest::offset_bytes);
+    const std::uint64_t distance_bytes = upper.offset_bytes - lower.offset_bytes;
+    if (other.file->inode != write->file->inode || distance_bytes >= lower.buffer.size()) continue;
+    const std::size_t size_bytes =
+        std::min(lower.buffer.size() - distance_bytes, upper.buffer.size());
+    SIMULATION_REQUIRE(
+        std::memcmp(&lower.buffer[distance_bytes], upper.buffer.data(), size_bytes) == 0,
+        "two writes in flight differ at offset {} of '{}'", upper.offset_bytes, write->file->path);
+  }
+  pending_writes.push_back(write);
+}
 
 class SimulatedIoEngine final : public IoEngine {
  public:
@@ -92,9 +117,11 @@ class SimulatedIoEngine final : public IoEngine {
     const auto in_flight = std::make_shared<InFlightRequest>(
         InFlightRequest{request, &get_scheduler().get_current_process(),
                         get_kernel_object<OpenFile>(request.descriptor), queue_});
-    const auto& observe_write = in_flight->file->inode->observe_submitted_write;
-    if (observe_write && request.operation != IoOperation::kRead) {
-      observe_write(request.offset_bytes, request.buffer);
+    if (request.operation == IoOperation::kWrite ||
+        request.operation == IoOperation::kDurableWrite) {
+      check_concurrent_writes(in_flight);
+      const auto& observe_write = in_flight->file->inode->observe_submitted_write;
+      if (observe_write) observe_write(request.offset_bytes, request.buffer);
     }
     get_scheduler().schedule_event(draw_io_latency(), [in_flight] {
       in_flight->transfer_data();
