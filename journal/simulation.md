@@ -49,3 +49,33 @@ passing, all ten fail for their own reason:
 
 The last needs a pause inside one copy that outlasts a whole shrink. It is beyond the 2,000 seeds of
 `./test`, so run more seeds after a change to the barriers.
+
+## Running the real supervisor, workers and library
+
+A model of 450 lines stood in for them, and had drifted: it killed by its own rules, fenced nobody, and moved
+a connection by passing a pointer. No takeover, attach or restart of a handle was ever simulated.
+
+| Question | Rejected, by reasoning | Chosen |
+| --- | --- | --- |
+| The seam | Virtual interfaces for sockets and processes: edits in every caller, and an indirect call per request | Link-time replacement of four small headers, and `--wrap` for 20 calls. Workers needed no edit, the library one function |
+| Memory | One mapping for all processes, as before: the attach code could not run | Real mappings per process. System calls and page faults are now 37% of the time, and an access beyond a table's file raises SIGBUS as it would |
+| Versions, which `GET`, `MSET` and pins do not return | Sending only commands that return one | The checker reads each write's LSN off the log writes, and compares any reported version with it |
+| The library's 100 ms liveness poll, which hides a lost wake-up | Dropping that check | The simulated kernel ignores exactly that timeout while the server runs |
+
+A wake-up used to resume every waiting fiber, and each switch scanned all of them. With wait queues per object, a
+list of runnable fibers and a cheaper generator, a seed takes 50 to 85 ms depending on the machine's load,
+for about 675 reads and 225 writes. The model had 680 and 230. The three changes were not measured separately.
+
+The newly covered code showed no bug of its own. The start is the only sequence that is still repeated by hand, and it
+missed a new step at once: the sizing of the spare index. Such steps belong in `assemble_instance`, which both starts call.
+
+Planted bugs showed where the simulation had become weak, and again that a "found" must be read: five reports were unrelated failures.
+
+| Planted bug | Before | Change | First failing seed |
+| --- | --- | --- | --- |
+| The coordinator arrives for a process inside a call | Not in 5,000 seeds. Stopping attached processes at 0.2% of all points: not in 1,900 | Stop them in 10% of their copies from the pool | 34 |
+| A checkpoint writes a page twice | Not in 2,500 | Require that overlapping writes in flight agree | 22 |
+| Log syncs overlap | Not in 2,500 | Compare each published block with the disk. This may have gained nothing | 2,884 |
+| A process pairs an old barrier with a newer generation | Not in 5,000 | None; it needs a stop at one instruction for a whole grow | Not found, and not in the list |
+
+The ten other new planted bugs, in the supervisor, the takeover and the library, failed at seeds 1 to 876.
