@@ -1,4 +1,4 @@
-"""Spreads the I/O backends and the resize modes over the fault tests."""
+"""Spreads the I/O backends and the resize and checkpoint modes over the fault tests."""
 
 import hashlib
 
@@ -20,6 +20,8 @@ def _select_modes(test_name, is_inverted=False):
 def sampled_modes(request):
     """Server options that follow from the name of the test case, for tests with many cases."""
     modes = _select_modes(request.node.name)
+    if hashlib.sha256(request.node.name.encode()).digest()[3] % 2:
+        modes |= {"checkpoint_mode": "sequential", "spare_size": "8MiB"}
     print(modes)
     return modes
 

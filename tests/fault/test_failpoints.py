@@ -40,11 +40,13 @@ EVERY_ROLE_NAMES = select_names("process.*", "participant.*")
 ADOPTION_NAMES = select_names("adoption.*")
 ATTACH_NAMES = select_names("supervisor.*attach*")
 PIN_NAMES = select_names("coordinator.after_kill_request")
+SALVAGE_NAMES = select_names("salvage.*")  # tests/e2e/test_lost_disk.py tests these.
 SPARE_NAMES = select_names("spare.*")
 BUSY_INSTANCE_NAMES = sorted(
     set(ALL_NAMES).difference(
         CREATION_NAMES + RECOVERY_NAMES + ROLLBACK_NAMES + EVERY_ROLE_NAMES,
         ADOPTION_NAMES + ATTACH_NAMES + PIN_NAMES + VOLUME_STORE_NAMES + SPARE_NAMES,
+        SALVAGE_NAMES,
     )
 )
 
@@ -111,6 +113,8 @@ def test_only_the_failpoint_build_contains_failpoints():
     + [(name, role) for name in EVERY_ROLE_NAMES for role in POOL_ROLES],
 )
 def test_death_on_a_busy_instance(start_server, sampled_modes, name, role):
+    if name.startswith("checkpointer."):  # The next test has them in the other mode.
+        sampled_modes["checkpoint_mode"] = "in-place"
     server = start_server(failpoints=True, **sampled_modes)
     with VerifiedLoad(server) as load, Resizer(load) as resizer:
         FailpointDriver(load, name, role).fire_all_actions()
