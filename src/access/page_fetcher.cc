@@ -20,6 +20,8 @@ constexpr std::uint32_t kMaxClientReadCount = kMaxFetchCount + kMaxMergedPageCou
 constexpr std::uint32_t kMaxUnusedCount = 2 * kMaxFetchCount;
 // With the checkpointer's and the log's writes, this many reads fit a device queue of 128.
 constexpr std::int32_t kMaxDirectReadCount = 52;
+// Beyond this many the device stays busy while their processes sleep between two polls.
+constexpr std::int32_t kMaxSignaledReadCount = 128;
 // Each further read can block a kernel thread, and 1,500 processes would exhaust kernel.pid_max.
 // A worker limits those threads. In an attached process that would affect the application's own
 // I/O, so it limits its prefetches.
@@ -345,7 +347,8 @@ std::int32_t PageFetcher::count_disk_reads(std::int32_t increment) {
 
 void PageFetcher::submit_read(DiskRead& read, int descriptor) {
   read.state = DiskRead::State::kInFlight;
-  const bool is_device_busy = count_disk_reads(1) > kMaxDirectReadCount;
+  const std::int32_t total_read_count = count_disk_reads(1);
+  const bool is_device_busy = total_read_count > kMaxDirectReadCount;
   if (is_device_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   const bool is_merged = read.page_count > 1;
@@ -362,7 +365,8 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
          .offset_bytes = read.location.offset_bytes,
          .buffer = read.buffer.get_bytes().first(read.page_count * page_size_bytes),
          .tag = read.sequence,
-         .is_device_busy = is_device_busy});
+         .is_device_busy = is_device_busy,
+         .allows_polling = total_read_count > kMaxSignaledReadCount});
   } catch (const std::bad_alloc&) {
     engine_->add_local_completion({.tag = read.sequence, .result = -ENOMEM});
   }
@@ -476,9 +480,10 @@ Duration PageFetcher::get_sleep_limit() const {
   if (engine_->has_local_completions()) return Duration::zero();
   for (const DiskRead* read : started_reads_) {
     if (read->state == DiskRead::State::kOverdue) continue;
-    return std::max(read->state_time + kIoReissueDelay - get_time(), Duration::zero());
+    return std::clamp(read->state_time + kIoReissueDelay - get_time(), Duration::zero(),
+                      engine_->get_poll_delay());
   }
-  return Duration::max();
+  return engine_->get_poll_delay();
 }
 
 }  // namespace pagepool
