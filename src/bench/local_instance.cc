@@ -66,6 +66,9 @@ Status LocalInstance::create_server(const BenchOptions& options) {
       fmt::format("--pool-size={}", pool_bytes),
       fmt::format("--wal-size={}", scale.log_bytes),
       fmt::format("--workers={}", worker_count)};
+  if (scale.spare_bytes != 0) {
+    arguments.push_back(fmt::format("--spare-size={}", scale.spare_bytes));
+  }
   arguments.insert(arguments.end(), options.server_arguments.begin(),
                    options.server_arguments.end());
   server_options_ = {.executable_path = options.server_executable,

@@ -49,17 +49,18 @@ struct Scale {
   std::uint64_t large_pool_bytes;
   std::uint64_t data_bytes;
   std::uint64_t log_bytes;
-  std::uint64_t read_rate;  // Per second, as all rates.
+  std::uint64_t spare_bytes;  // 0 selects the server's default.
+  std::uint64_t read_rate;    // Per second, as all rates.
   std::uint64_t write_rate;
   std::uint64_t thread_count;
 };
 inline constexpr auto kPresetNames =
     std::to_array<std::string_view>({"quick", "small-host", "workstation", "production"});
 inline constexpr auto kPresets = std::to_array<Scale>({
-    {8, 64 * kMiB, 384 * kMiB, 512 * kMiB, 256 * kMiB, 5000, 800, 1},
-    {300, 512 * kMiB, 3 * kGiB, 4 * kGiB, kGiB, 12'500, 2000, 1},
-    {300, kGiB, 6400 * kMiB, 12 * kGiB, 8 * kGiB, 100'000, 16'000, 3},
-    {1500, 6656 * kMiB, 40 * kGiB, 44 * kGiB, 20 * kGiB, 250'000, 40'000, 16},
+    {8, 64 * kMiB, 384 * kMiB, 512 * kMiB, 256 * kMiB, 0, 5000, 800, 1},
+    {300, 512 * kMiB, 3 * kGiB, 4 * kGiB, kGiB, kGiB, 12'500, 2000, 1},
+    {300, kGiB, 6400 * kMiB, 12 * kGiB, 2 * kGiB, 6 * kGiB, 100'000, 16'000, 3},
+    {1500, 6656 * kMiB, 40 * kGiB, 44 * kGiB, 4 * kGiB, 22 * kGiB, 250'000, 40'000, 16},
 });
 
 struct FaultRate {
@@ -108,6 +109,7 @@ struct BenchOptions {
   bool skips_preload = false;
   bool skips_read_back = false;
   Duration warmup_duration = std::chrono::seconds(2);
+  bool ramps_up = false;
   std::optional<Duration> control_duration;
   Duration duration = std::chrono::seconds(10);
   std::uint64_t resize_count = 0;

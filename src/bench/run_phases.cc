@@ -39,11 +39,10 @@ class PhaseRunner {
 
  private:
   Status preload_pages(std::uint32_t page_count) {
+    if (instance_.is_reused()) return {};  // Its checkpoints stay in their steady state.
     const TimePoint start_time = get_time();
-    if (!instance_.is_reused()) {
-      PAGEPOOL_TRY(control_.transfer_range("preload", LoadPurpose::kPreparation, Operation::kWrite,
-                                           page_count));
-    }
+    PAGEPOOL_TRY(control_.transfer_range("preload", LoadPurpose::kPreparation, Operation::kWrite,
+                                         page_count));
     if (options_.has_own_instance()) {  // The preload's checkpoint would distort the control.
       PAGEPOOL_TRY(run_long_command(context_.server, {"POOL.CHECKPOINT"}, std::chrono::seconds(1),
                                     [](const auto&) { return check_interrupt().has_value(); }));

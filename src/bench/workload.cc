@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint32_t kBatchPageCount = 32;
 constexpr double kBurstRateFactor = 5;
+constexpr double kInitialRateFactor = 0.25;
 constexpr int kPeriodToBurstRatio = 10;
 constexpr std::uint32_t kHotSetPositionCount = 16;
 
@@ -18,6 +19,10 @@ class RandomSource {
   RandomSource(const BenchOptions& options, std::uint32_t page_count, Partition partition)
       : pattern_(options.pattern),
         period_(options.pattern_period),
+        // A process that replaces another starts at the full rates.
+        ramp_duration_(options.ramps_up && partition.index < partition.count
+                           ? options.warmup_duration
+                           : Duration::zero()),
         page_count_(page_count),
         read_rate_(static_cast<double>(options.scale.read_rate) / partition.count),
         write_rate_(static_cast<double>(options.scale.write_rate) / partition.count),
@@ -31,13 +36,21 @@ class RandomSource {
         pattern_ == AccessPattern::kWriteBursts && time % period_ < period_ / kPeriodToBurstRatio;
     const double total_rate = read_rate_ + write_rate_ * (is_burst ? kBurstRateFactor : 1);
     const bool is_read = draw_fraction(engine_) * total_rate < read_rate_;
-    const Duration gap = from_seconds(-std::log(1 - draw_fraction(engine_)) / total_rate);
+    const Duration gap = from_seconds(-std::log(1 - draw_fraction(engine_)) /
+                                      (total_rate * compute_rate_factor(previous_time)));
     return {.operation = is_read ? Operation::kRead : Operation::kWrite,
             .first_page_number = draw_page_number(is_read, time),
             .due_time = previous_time + gap};
   }
 
  private:
+  double compute_rate_factor(TimePoint time) {
+    start_time_ = std::min(start_time_, time);
+    if (time - start_time_ >= ramp_duration_) return 1;
+    return std::lerp(kInitialRateFactor, 1.0,
+                     to_seconds(time - start_time_) / to_seconds(ramp_duration_));
+  }
+
   std::uint32_t draw_page_number(bool is_read, Duration time) {
     if (pattern_ == AccessPattern::kUniform ||
         (pattern_ == AccessPattern::kUniformWrites && !is_read)) {
@@ -52,6 +65,8 @@ class RandomSource {
 
   AccessPattern pattern_;
   Duration period_;
+  Duration ramp_duration_;
+  TimePoint start_time_ = TimePoint::max();
   std::uint32_t page_count_;
   double read_rate_;
   double write_rate_;

@@ -32,6 +32,7 @@ constexpr auto kScaleOptions = std::to_array<ScaleOption>({
     {"--large-pool", &Scale::large_pool_bytes, true, "Target of grows"},
     {"--data-size", &Scale::data_bytes, true, "Size of the volume"},
     {"--wal-size", &Scale::log_bytes, true, "Size of the write-ahead log"},
+    {"--spare-size", &Scale::spare_bytes, true, "Size of the spare file, or 0 for its default"},
     {"--read-rate", &Scale::read_rate, false, "Reads per second"},
     {"--write-rate", &Scale::write_rate, false, "Writes per second"},
     {"--threads", &Scale::thread_count, false, "Threads that drive the connections"},
@@ -128,6 +129,8 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
 void add_phase_options(CLI::App& command, BenchOptions& options) {
   add_flag(command, "--no-preload", options.skips_preload, "Do not write every page first");
   add_duration_option(command, "--warmup", options.warmup_duration, "Length of the warm-up");
+  add_flag(command, "--ramp-up", options.ramps_up,
+           "Raise the rates from 25% to 100% during the warm-up, while the pool fills");
   add_duration_option(command, "--control", options.control_duration,
                       "Length of the control phase (default: --duration with resizes, else 0)");
   add_duration_option(command, "--duration", options.duration,
