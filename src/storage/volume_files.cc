@@ -5,6 +5,8 @@
 namespace pagepool {
 namespace {
 
+constexpr std::uint32_t kRemovalLockIndex = 65;  // In the manifest.
+
 Result<LockedVolumeFiles> open_unlocked_files(const DataPaths& paths, VolumeId volume_id,
                                               int extra_flags) {
   const int flags = O_RDWR | O_DIRECT | extra_flags;
@@ -59,7 +61,11 @@ Status LockedVolumeFiles::truncate_pages(std::uint32_t page_count,
   return checksums.set_size(get_checksum_file_size(page_count));
 }
 
+// A thread of a killed checkpointer can still be inside a removal. Without the lock, it could
+// remove the files that its successor creates for the same id.
 Status remove_volume_files(const DataPaths& paths, VolumeId volume_id) {
+  PAGEPOOL_ASSIGN(const File manifest, File::open_path(paths.get_manifest_path(), O_RDWR));
+  PAGEPOOL_TRY(wait_for_lock(manifest, kRemovalLockIndex));
   PAGEPOOL_TRY(remove_file(paths.get_pages_path(volume_id)));
   return remove_file(paths.get_checksums_path(volume_id));
 }

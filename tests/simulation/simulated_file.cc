@@ -10,6 +10,7 @@
 
 namespace pagepool {
 
+using namespace std::chrono_literals;
 using simulation::get_disk;
 using simulation::get_kernel_object;
 using simulation::get_scheduler;
@@ -172,7 +173,11 @@ Result<std::vector<std::string>> list_directory(const std::string& path) {
 
 Status remove_file(const std::string& path) {
   reach_preemption_point();
-  get_disk().entries.erase(path);
+  get_scheduler().run_system_call([&] {
+    // It can wait for the directory's lock, also beyond the replacement of a killed caller.
+    if (get_scheduler().draw_boolean(0.2)) sleep_for(get_scheduler().draw_duration(1ms, 50ms));
+    get_disk().entries.erase(path);
+  });
   return {};
 }
 
