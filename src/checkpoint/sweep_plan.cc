@@ -80,7 +80,9 @@ SweepPlan plan_sweep(const CheckpointContext& context) {
   std::priority_queue<RunCursor> cursors = create_cursors(shared, position);
   for (std::uint32_t image_count = 0; !cursors.empty() && image_count < max_image_count;) {
     const SweepKey sweep_key = cursors.top().key;
-    const PageKey key{shared.volumes[sweep_key >> 32].status.load().id,
+    const std::span<VolumeSlot> volumes = shared.get_used_volumes();
+    const std::uint32_t volume_index = sweep_key >> 32;
+    const PageKey key{volume_index < volumes.size() ? volumes[volume_index].status.load().id : 0,
                       static_cast<std::uint32_t>(sweep_key)};
     const Lsn lsn =
         check_page_key(shared, key) == ErrorCode::kOk ? PageTable(shared).load_lsn(key) : 0;

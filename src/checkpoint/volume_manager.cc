@@ -145,8 +145,10 @@ Result<VolumeRecord> VolumeManager::load_current_record(const VolumeRequest& req
   VolumeId id = request.volume_id;
   if (request.operation == VolumeOperation::kCreate) {
     PAGEPOOL_ASSIGN(id, volume_ids_.choose_id());
-    if (get_volume_index(id) < shared_.volumes.size()) return VolumeRecord{id, VolumeState::kLive};
-    return make_error(ErrorCode::kResourceExhausted, "the volume table is full");
+    if (get_volume_index(id) >= shared_.volumes.size())
+      return make_error(ErrorCode::kResourceExhausted, "the volume table is full");
+    PAGEPOOL_TRY(shared_.extend_volumes(get_volume_index(id)));
+    return VolumeRecord{id, VolumeState::kLive};
   }
   if (const std::string_view name = request.current_name.get_text(); !name.empty()) {
     const std::optional<VolumeStatus> named_volume = volume_table_.find_volume(name);

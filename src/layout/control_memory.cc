@@ -6,7 +6,7 @@ namespace pagepool {
 namespace {
 
 constexpr std::array<const char*, kGrowingTableCount> kTableNames = {
-    "held-frames", "channels", "spare-index", "next-nodes", "page-table"};
+    "held-frames", "channels", "volumes", "spare-index", "next-nodes", "page-table"};
 
 Result<InstanceConfig> read_instance_config(const SegmentInfo& control_segment) {
   PAGEPOOL_ASSIGN(const SharedSegment segment, SharedSegment::attach(control_segment));

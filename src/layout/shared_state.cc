@@ -24,7 +24,6 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.free_ring, config.hint_capacity);
   regions.assign_array(state.volume_name_hashes, config.volume_capacity);
   regions.assign_array(state.volume_name_buckets, divide_rounding_up(config.volume_capacity, 2));
-  regions.assign_array(state.volumes, config.volume_capacity);
   regions.assign_array(state.pin_groups, std::uint64_t{config.slot_capacity} * kPinGroupsPerSlot);
   regions.assign_array(state.log_index, config.log_block_count);
   regions.assign_array(state.superseded_images, divide_rounding_up(config.log_block_count, 64));
@@ -39,6 +38,7 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   const std::uint64_t segment_bytes = regions.get_size();
   regions.assign_array(state.held_frames, config.slot_capacity, kHugePageSizeBytes);
   regions.assign_array(state.channels, config.channel_capacity, kHugePageSizeBytes);
+  regions.assign_array(state.volumes, config.volume_capacity, kHugePageSizeBytes);
   // A run keeps its elements until the last of its segments is free, on average twice as long.
   regions.assign_array(state.run_segments, 4 * config.spare_segment_capacity, kHugePageSizeBytes);
   regions.assign_array(state.spare_keys,
@@ -96,8 +96,9 @@ std::span<std::byte> SharedState::get_table_memory(GrowingTable table) const {
       std::as_writable_bytes(run_segments).data(),
       std::as_writable_bytes(spare_keys).data() + spare_keys.size_bytes());
   const std::array<std::span<std::byte>, kGrowingTableCount> ranges = {
-      std::as_writable_bytes(held_frames), std::as_writable_bytes(channels), spare_index,
-      std::as_writable_bytes(next_nodes), std::as_writable_bytes(nodes)};
+      std::as_writable_bytes(held_frames), std::as_writable_bytes(channels),
+      std::as_writable_bytes(volumes),     spare_index,
+      std::as_writable_bytes(next_nodes),  std::as_writable_bytes(nodes)};
   return ranges[static_cast<std::size_t>(table)];
 }
 
@@ -105,6 +106,13 @@ Status SharedState::extend_table(GrowingTable table, std::uint64_t size_bytes) c
   const int descriptor = table_descriptors[static_cast<std::size_t>(table)];
   if (descriptor < 0) return {};
   return extend_memory_file(descriptor, size_bytes, get_config().has_strict_overcommit);
+}
+
+Status SharedState::extend_volumes(std::uint32_t index) const {
+  if (index < header->used_volume_count.load()) return {};
+  PAGEPOOL_TRY(extend_table(GrowingTable::kVolumes, volumes.first(index + 1).size_bytes()));
+  header->used_volume_count.store_maximum(index + 1);
+  return {};
 }
 
 Status SharedState::extend_spare_index(std::uint64_t segment_count) const {

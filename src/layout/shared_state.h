@@ -60,8 +60,15 @@ struct ControlHeader {
 
 // The arrays whose capacities are far beyond their usual use. Each is a memory file that ends after
 // the elements that were ever used; an access to another element raises SIGBUS.
-enum class GrowingTable : std::uint8_t { kHeldFrames, kChannels, kSpareIndex, kNextNodes, kNodes };
-inline constexpr std::size_t kGrowingTableCount = 5;
+enum class GrowingTable : std::uint8_t {
+  kHeldFrames,
+  kChannels,
+  kVolumes,
+  kSpareIndex,
+  kNextNodes,
+  kNodes
+};
+inline constexpr std::size_t kGrowingTableCount = 6;
 using TableDescriptors = std::array<int, kGrowingTableCount>;
 
 // This process's view of the control segment and of the growing tables, whose addresses follow it.
@@ -80,6 +87,9 @@ struct SharedState {
   [[nodiscard]] std::span<ProcessSlot> get_used_slots() const {
     return slots.first(header->used_slot_count.load());
   }
+  [[nodiscard]] std::span<VolumeSlot> get_used_volumes() const {
+    return {volumes.data(), header->used_volume_count.load()};
+  }
   [[nodiscard]] Waiter& get_waiter(ServiceId service) const {
     return header->service_waiters[static_cast<std::size_t>(service)];
   }
@@ -91,6 +101,8 @@ struct SharedState {
   [[nodiscard]] std::span<std::byte> get_table_memory(GrowingTable table) const;
   // Makes the first `size_bytes` of `table` usable in every process.
   Status extend_table(GrowingTable table, std::uint64_t size_bytes) const;
+  // Makes `index`, which is below the capacity of `volumes`, part of get_used_volumes().
+  Status extend_volumes(std::uint32_t index) const;
   // Makes `run_segments` usable, and the `spare_keys` of `segment_count` segments, which follow it.
   Status extend_spare_index(std::uint64_t segment_count) const;
   // False, from then on, in an attached process whose `nodes` the page table has outgrown. The
@@ -125,7 +137,7 @@ struct SharedState {
   std::span<Atomic<NodeIndex>> next_nodes;  // By node index: its successor in NodeSupply.
   std::span<PageTableNode> nodes;
   // -1 in a process that extends no table, and for a table that is not in a file.
-  TableDescriptors table_descriptors{-1, -1, -1, -1, -1};
+  TableDescriptors table_descriptors{-1, -1, -1, -1, -1, -1};
 };
 
 }  // namespace pagepool

@@ -45,6 +45,9 @@ void PageTable::finish_allocation() {
 }
 
 PageRecord PageTable::create_record(PageKey key) {
+  // Recovery restores versions before it publishes their volumes.
+  const std::uint32_t volume_index = get_volume_index(key.volume_id);
+  if (volume_index >= shared_.volumes.size() || !shared_.extend_volumes(volume_index)) return {};
   return walk_tree(key, [this](Atomic<NodeIndex>& link, int level) {
     if (link.load() == 0) allocate_node(link, level);
     return link.load();

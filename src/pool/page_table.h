@@ -77,7 +77,7 @@ class PageTable {
   [[nodiscard]] PageRecord walk_tree(PageKey key, FollowLink follow_link) const {
     constexpr std::uint32_t kBranchMask = (1U << kBranchBitCount) - 1;
     const std::uint32_t leaf_number = key.page_number >> kLeafBitCount;
-    if (get_volume_index(key.volume_id) >= shared_.volumes.size()) return {};
+    if (get_volume_index(key.volume_id) >= shared_.get_used_volumes().size()) return {};
     VolumeSlot& volume = shared_.volumes[get_volume_index(key.volume_id)];
     NodeIndex index = follow_link(volume.roots[leaf_number >> 2 * kBranchBitCount], 2);
 #pragma GCC unroll 2

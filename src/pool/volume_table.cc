@@ -1,5 +1,6 @@
 #include "pool/volume_table.h"
 
+#include "base/check.h"
 #include "base/checksum.h"
 
 namespace pagepool {
@@ -9,6 +10,12 @@ constexpr std::size_t kMaxCachedNameCount = 4096;
 
 std::uint32_t hash_name(std::string_view name) {
   return compute_crc32c(std::as_bytes(std::span(name)));
+}
+
+// A caller that must survive a failure calls SharedState::extend_volumes() first.
+void require_volume_slot(const SharedState& shared, std::uint32_t index) {
+  const Status status = shared.extend_volumes(index);
+  PAGEPOOL_CHECK(status, "volume_index={}: {}", index, status.error().message);
 }
 
 }  // namespace
@@ -110,7 +117,7 @@ VolumeRecord VolumeTable::load_record(std::uint32_t index) const {
 
 void VolumeTable::publish_record(const VolumeRecord& record) {
   const std::uint32_t index = get_volume_index(record.id);
-  shared_.header->used_volume_count.store_maximum(index + 1);
+  require_volume_slot(shared_, index);
   shared_.volumes[index].last_id.store(record.id);
   shared_.volumes[index].sequence.store(record.sequence);
   if (!record.is_live()) return remove_volume(record.id);
@@ -119,7 +126,7 @@ void VolumeTable::publish_record(const VolumeRecord& record) {
 
 void VolumeTable::publish_volume(const VolumeInfo& volume) {
   const std::uint32_t index = get_volume_index(volume.id);
-  shared_.header->used_volume_count.store_maximum(index + 1);
+  require_volume_slot(shared_, index);
   VolumeSlot& slot = shared_.volumes[index];
   const std::uint32_t name_version = slot.name_version.load();
   if (slot.names[name_version % 2].get_text() != volume.name) {

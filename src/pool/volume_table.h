@@ -20,7 +20,7 @@ struct VolumeInfo {
 // Returns kOk, kNotFound if the volume does not exist, or kOutOfRange.
 [[nodiscard]] inline ErrorCode check_page_key(const SharedState& shared, PageKey key) {
   const std::uint32_t index = get_volume_index(key.volume_id);
-  if (key.volume_id == 0 || index >= shared.volumes.size()) return ErrorCode::kNotFound;
+  if (key.volume_id == 0 || index >= shared.get_used_volumes().size()) return ErrorCode::kNotFound;
   const VolumeStatus status = shared.volumes[index].status.load();
   if (status.id != key.volume_id) return ErrorCode::kNotFound;
   return key.page_number < status.page_count ? ErrorCode::kOk : ErrorCode::kOutOfRange;

@@ -46,7 +46,7 @@ void check_nodes(const SharedState& shared) {
       if (index == queue.tail.load()) break;
     }
   }
-  for (const VolumeSlot& volume : shared.volumes) {  // Each has at most one leaf.
+  for (const VolumeSlot& volume : shared.get_used_volumes()) {  // Each has at most one leaf.
     NodeIndex index = volume.roots[0].load();
     for (int level = 0; level < 3 && index != 0; ++level) {
       add_node(index);

@@ -89,7 +89,7 @@ std::optional<FileFinding> VolumeFileChecker::check_volumes() {
   }
   for (const VolumeId volume_id : std::exchange(pending_ids_, {})) {
     const std::uint32_t index = get_volume_index(volume_id);
-    if (index >= shared_.volumes.size()) continue;
+    if (index >= shared_.get_used_volumes().size()) continue;
     // The files of a new volume exist before it is published.
     if (shared_.volumes[index].status.load().id != volume_id &&
         get_file_attributes(paths_.get_pages_path(volume_id))) {
