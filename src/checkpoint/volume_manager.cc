@@ -211,6 +211,9 @@ Duration VolumeManager::reserve_space() {
     finish_operation(*result);
   } else if (get_added_blocks().end_index != 0) {
     stage_ = Stage::kAllocate;
+  } else if (operation_.record.frees_space()) {
+    // At a thread limit it fails here, instead of keeping its disk space until the next start.
+    start_task(Stage::kAllocate, [] { return Status(); });
   } else {
     submit_record();
   }

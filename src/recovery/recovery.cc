@@ -25,8 +25,9 @@ namespace {
 constexpr std::uint32_t kDefaultPageSizeBytes = 8 * kKiB;
 constexpr std::uint64_t kDefaultLogSizeBytes = kGiB;
 
-Status check_volume_capacity(const SharedState& shared, VolumeId volume_id) {
-  if (get_volume_index(volume_id) < shared.volumes.size()) return {};
+Status reserve_volume_slot(const SharedState& shared, VolumeId volume_id) {
+  if (get_volume_index(volume_id) < shared.volumes.size())
+    return shared.extend_volumes(get_volume_index(volume_id));
   return make_error(ErrorCode::kResourceExhausted, "volume_id={} exceeds volume_capacity={}",
                     volume_id, shared.volumes.size());
 }
@@ -39,7 +40,7 @@ class SharedVersionTable final : public VersionTable {
     return page_table_.load_version(key);
   }
   Status set_version(PageKey key, PageVersion version) override {
-    PAGEPOOL_TRY(check_volume_capacity(shared_, key.volume_id));
+    PAGEPOOL_TRY(reserve_volume_slot(shared_, key.volume_id));
     return page_table_.restore_version(key, version);
   }
 
@@ -152,7 +153,7 @@ Status publish_volumes(const Catalog& catalog, const SharedState& shared) {
   VolumeTable volume_table(shared);
   for (const CatalogEntry& entry : catalog.get_entries()) {
     if (entry.id == 0) continue;
-    PAGEPOOL_TRY(check_volume_capacity(shared, entry.id));
+    PAGEPOOL_TRY(reserve_volume_slot(shared, entry.id));
     volume_table.publish_record(entry.make_record());
   }
   return {};
