@@ -6,8 +6,8 @@ import time
 from harness.pages import write_pages
 
 
-def test_slow_checkpoints_slow_the_writes_without_stopping_them(file_system, create_fuse_server):
-    server = create_fuse_server(wal_size="128MiB", volume="main=4GiB").start()
+def measure_write_durations(file_system, create_fuse_server, **options):
+    server = create_fuse_server(wal_size="128MiB", volume="main=4GiB", **options).start()
     client = server.connect()
     # A round of 2,048 pages then takes about 4 s.
     rule = file_system.add_rule("write", "*.pages", "delay", 100, count=None)
@@ -19,5 +19,18 @@ def test_slow_checkpoints_slow_the_writes_without_stopping_them(file_system, cre
         durations_s.append(time.monotonic() - start_time)
         time.sleep(0.005)
     rule.remove()
+    return durations_s, server.get_status()
+
+
+def test_slow_checkpoints_slow_the_writes_without_stopping_them(file_system, create_fuse_server):
+    durations_s, _ = measure_write_durations(
+        file_system, create_fuse_server, checkpoint_mode="in-place"
+    )
     assert sum(durations_s) > 3
+    assert max(durations_s) < 2
+
+
+def test_checkpoints_that_fall_behind_spill_by_default(file_system, create_fuse_server):
+    durations_s, status = measure_write_durations(file_system, create_fuse_server)
+    assert status["spilled_page_count"] > 0
     assert max(durations_s) < 2
