@@ -39,9 +39,10 @@ IoPipeline::Request& IoPipeline::add_request(IoOperation operation, SharedFile f
 }
 
 void IoPipeline::enqueue_read(SharedFile file, std::uint64_t offset_bytes, std::size_t size_bytes,
-                              ReadHandler handler) {
-  add_request(IoOperation::kRead, std::move(file), offset_bytes, size_bytes).handler =
-      std::move(handler);
+                              ReadHandler handler, ReadErrorHandler error_handler) {
+  Request& request = add_request(IoOperation::kRead, std::move(file), offset_bytes, size_bytes);
+  request.handler = std::move(handler);
+  request.error_handler = std::move(error_handler);
 }
 
 void IoPipeline::enqueue_write(SharedFile file, std::uint64_t offset_bytes,
@@ -56,9 +57,12 @@ Status IoPipeline::complete_request(const IoCompletion& completion) {
   const IoRequest& transfer = request.transfer;
   const bool is_read = transfer.operation == IoOperation::kRead;
   if (const int system_errno = completion.get_errno(transfer.buffer.size())) {
-    return make_system_error(system_errno, "cannot {} '{}' at offset {}",
-                             is_read ? "read" : "write", request.file->get_path(),
-                             transfer.offset_bytes);
+    if (!request.error_handler) {
+      return make_system_error(system_errno, "cannot {} '{}' at offset {}",
+                               is_read ? "read" : "write", request.file->get_path(),
+                               transfer.offset_bytes);
+    }
+    PAGEPOOL_TRY(request.error_handler(transfer.buffer));
   }
   if (is_read) PAGEPOOL_TRY(request.handler(transfer.buffer));
   free_buffers_.push_back(std::move(request.buffer));

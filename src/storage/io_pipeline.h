@@ -24,11 +24,13 @@ class IoPipeline {
  public:
   // Receives the bytes read. It may enqueue requests, but must not wait.
   using ReadHandler = std::function<Status(std::span<const std::byte>)>;
+  // Receives the buffer of a failed read. If it fills it and succeeds, the ReadHandler runs.
+  using ReadErrorHandler = std::function<Status(std::span<std::byte>)>;
 
   static Result<IoPipeline> create(IoBackend backend = IoBackend::kAuto);
 
   void enqueue_read(SharedFile file, std::uint64_t offset_bytes, std::size_t size_bytes,
-                    ReadHandler handler);
+                    ReadHandler handler, ReadErrorHandler error_handler = {});
   // Copies `bytes`.
   void enqueue_write(SharedFile file, std::uint64_t offset_bytes, std::span<const std::byte> bytes);
 
@@ -45,6 +47,7 @@ class IoPipeline {
     IoRequest transfer;
     AlignedBuffer buffer;
     ReadHandler handler;
+    ReadErrorHandler error_handler;
   };
 
   Request& add_request(IoOperation operation, SharedFile file, std::uint64_t offset_bytes,

@@ -1,5 +1,7 @@
 #include "storage/log_format.h"
 
+#include <isa-l/crc.h>
+
 #include <algorithm>
 #include <array>
 
@@ -18,6 +20,8 @@ constexpr std::uint32_t kBatchMagic = 0x424c5050;  // "PPLB"
 constexpr std::size_t kFragmentSizeBytes = kBlockSizeBytes / 2;
 
 struct EncodedPrefix {
+  [[nodiscard]] bool has_volume_record() const { return page_count == 0 && content_word != 0; }
+
   std::uint32_t magic;
   std::uint32_t checksum;  // Of the bytes from format_version to the end of the last record.
   std::uint32_t format_version;
@@ -28,7 +32,7 @@ struct EncodedPrefix {
   Lsn next_lsn;
   Lsn durable_lsn;
   std::uint32_t previous_checksum;
-  std::uint32_t volume_record_count;
+  std::uint32_t content_word;  // With pages: images_checksum. Without: the volume record count.
 };
 
 struct EncodedPage {
@@ -43,7 +47,7 @@ constexpr std::size_t get_encoded_size(std::size_t page_count, bool has_volume_r
 }
 
 std::size_t get_encoded_size(const EncodedPrefix& prefix) {
-  return get_encoded_size(prefix.page_count, prefix.volume_record_count != 0);
+  return get_encoded_size(prefix.page_count, prefix.has_volume_record());
 }
 
 using EncodedHeader =
@@ -62,7 +66,9 @@ std::uint32_t compute_header_checksum(std::span<const std::byte> encoded,
 bool is_valid_prefix(const EncodedPrefix& prefix) {
   return prefix.magic == kBatchMagic && prefix.format_version >= kFormatVersion &&
          prefix.format_version <= kNewestFormatVersion && prefix.page_count <= kMaxBatchPageCount &&
-         prefix.volume_record_count <= (prefix.page_count == 0 ? 1U : 0U);
+         (prefix.page_count == 0
+              ? prefix.content_word <= 1
+              : prefix.format_version > kFormatVersion || prefix.content_word == 0);
 }
 
 bool is_valid_volume_record(const VolumeRecord& record) {
@@ -85,6 +91,10 @@ std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
 }
 
 }  // namespace
+
+std::uint32_t compute_images_checksum(std::span<const std::byte> images) {
+  return crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(images.data()), images.size());
+}
 
 std::uint32_t get_header_block_count(std::size_t page_count) {
   return divide_rounding_up(get_encoded_size(page_count), kFragmentSizeBytes);
@@ -115,7 +125,8 @@ std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byt
                        .next_lsn = header.next_lsn,
                        .durable_lsn = header.durable_lsn,
                        .previous_checksum = header.previous_checksum,
-                       .volume_record_count = header.volume_record ? 1U : 0U};
+                       .content_word = header.volume_record ? 1U : 0U};
+  if (header.has_images_checksum()) prefix.content_word = header.images_checksum;
   store_record(prefix, encoded);
   if (header.volume_record) store_record(*header.volume_record, encoded.subspan(sizeof(prefix)));
   for (std::size_t index = 0; index < page_count; ++index) {
@@ -140,7 +151,7 @@ std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> enco
                       prefix.durable_lsn, prefix.previous_checksum},
                      prefix.checksum};
   batch.header.format_version = prefix.format_version;
-  if (prefix.volume_record_count != 0) {
+  if (prefix.has_volume_record()) {
     batch.header.volume_record = load_record<VolumeRecord>(encoded.subspan(sizeof(prefix)));
     if (!is_valid_volume_record(*batch.header.volume_record)) return std::nullopt;
   }
@@ -149,6 +160,7 @@ std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> enco
     const auto page = load_record<EncodedPage>(std::span(encoded).subspan(get_encoded_size(index)));
     batch.header.pages.push_back({{page.volume_id, page.page_number}, page.checksum});
   }
+  if (batch.header.has_images_checksum()) batch.header.images_checksum = prefix.content_word;
   return batch;
 }
 

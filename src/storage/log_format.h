@@ -26,6 +26,9 @@ struct LogPageRecord {
 // the ring: a batch without pages, whose next_lsn is the end of the ring, fills the remainder.
 struct BatchHeader {
   bool operator==(const BatchHeader&) const = default;
+  [[nodiscard]] bool has_images_checksum() const {
+    return format_version > kFormatVersion && !pages.empty();
+  }
 
   InstanceId instance_id{};
   std::uint64_t epoch = 0;
@@ -37,12 +40,17 @@ struct BatchHeader {
   std::optional<VolumeRecord> volume_record;  // Only in a batch without pages.
   // The release that wrote version 1 did not log volume operations.
   std::uint32_t format_version = kNewestFormatVersion;
+  std::uint32_t images_checksum = 0;  // Only if has_images_checksum().
 };
 
 struct DecodedBatch {
   BatchHeader header;
   std::uint32_t checksum = 0;
 };
+
+// Returns the CRC-32 (gzip) of all images of a batch. Pages that end in their own CRC32C all have
+// the same CRC32C, so only another polynomial distinguishes such an image from an older one.
+[[nodiscard]] std::uint32_t compute_images_checksum(std::span<const std::byte> images);
 
 [[nodiscard]] std::uint32_t get_header_block_count(std::size_t page_count);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "base/checksum.h"
 #include "storage/log_summary.h"
@@ -35,6 +36,9 @@ class LogScanner {
     start_segments();
     PAGEPOOL_TRY(pipeline_.wait_until_idle());
     link_batches();
+    // Every header below end_lsn is known. A later unreadable block may be an acknowledged header.
+    const auto error = read_errors_.lower_bound(scan_.end_lsn);
+    if (error != read_errors_.end()) PAGEPOOL_TRY(std::move(error->second));
     return std::move(scan_);
   }
 
@@ -80,9 +84,8 @@ class LogScanner {
       }
       return Status();
     };
-    pipeline_.enqueue_read(ring_.file, ring_.get_offset_bytes(last_lsn),
-                           ring_.get_max_header_block_count(last_lsn) * kBlockSizeBytes,
-                           check_header);
+    enqueue_blocks(last_lsn, ring_.get_max_header_block_count(last_lsn) * kBlockSizeBytes,
+                   check_header);
     return true;
   }
 
@@ -94,11 +97,31 @@ class LogScanner {
   void enqueue_read(Segment& segment, std::uint64_t block_count) {
     const std::size_t size_bytes =
         std::min(block_count, ring_.count_blocks_until_wrap(segment.position)) * kBlockSizeBytes;
-    pipeline_.enqueue_read(ring_.file, ring_.get_offset_bytes(segment.position), size_bytes,
-                           [this, &segment](std::span<const std::byte> window) -> Status {
-                             continue_segment(segment, parse_window(segment, window));
-                             return {};
-                           });
+    enqueue_blocks(segment.position, size_bytes,
+                   [this, &segment](std::span<const std::byte> window) -> Status {
+                     continue_segment(segment, parse_window(segment, window));
+                     return {};
+                   });
+  }
+
+  void enqueue_blocks(Lsn lsn, std::size_t size_bytes, IoPipeline::ReadHandler handler) {
+    pipeline_.enqueue_read(
+        ring_.file, ring_.get_offset_bytes(lsn), size_bytes, std::move(handler),
+        [this, lsn](std::span<std::byte> blocks) { return read_each_block(lsn, blocks); });
+  }
+
+  // Zeroes the unreadable blocks and records their errors. Fails if a whole window is unreadable.
+  Status read_each_block(Lsn lsn, std::span<std::byte> blocks) {
+    std::uint64_t error_count = 0;
+    for (; !blocks.empty(); ++lsn, blocks = blocks.subspan(kBlockSizeBytes)) {
+      const std::span<std::byte> block = blocks.first(kBlockSizeBytes);
+      Status status = ring_.file->read_at(ring_.get_offset_bytes(lsn), block);
+      if (status) continue;
+      if (++error_count == kWindowBlockCount) return status;
+      std::ranges::fill(block, std::byte{});
+      if (lsn < limit_lsn_) read_errors_.emplace(lsn, std::move(status));
+    }
+    return {};
   }
 
   // Advances `segment` through `window` and returns the number of blocks to read next.
@@ -148,6 +171,7 @@ class LogScanner {
   const std::uint64_t lookahead_block_count_;
   Lsn highest_next_lsn_;
   std::deque<Segment> segments_;
+  std::map<Lsn, Status> read_errors_;
   LogScan scan_;
 };
 
@@ -190,7 +214,10 @@ bool LogRing::has_intact_images(const BatchHeader& header,
       return false;
     }
   }
-  return true;
+  if (!header.has_images_checksum()) return true;
+  const std::span images(get_image(header, 0, blocks).data(),
+                         header.pages.size() * instance.page_size_bytes);
+  return compute_images_checksum(images) == header.images_checksum;
 }
 
 Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline,

@@ -3,6 +3,7 @@
 import io
 import shutil
 import struct
+import zlib
 
 import pytest
 
@@ -61,7 +62,11 @@ def apply_log(directory, instance, lsn, volume_id, pages):
         )
         if (magic, batch_id, batch_lsn) != (b"PPLB", instance_id, lsn):
             break
-        (volume_record_count,) = struct.unpack_from("<I", batch, 68)
+        version, content_word = struct.unpack_from("<8xI56xI", batch)
+        volume_record_count = 0 if page_count else content_word
+        if page_count:
+            images = batch[BLOCK_SIZE_BYTES:][: page_count * page_size_bytes]
+            assert content_word == (zlib.crc32(images) if version == 2 else 0)
         header = batch[: 72 + 12 * page_count + 148 * volume_record_count]
         assert batch[:2048] == batch[2048:BLOCK_SIZE_BYTES]
         assert checksum == compute_crc32c(header[8:])

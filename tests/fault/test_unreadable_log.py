@@ -8,6 +8,7 @@ import redis
 from fault.disk_faults import restart_with_empty_pool
 from fault.target_volume import TargetVolume
 from harness.pages import make_page, read_write_ids, write_pages
+from harness.server import ServerExitedError
 from harness.wait import wait_until
 
 UNREADABLE_PAGE = 5
@@ -71,4 +72,34 @@ def test_no_image_is_discarded_while_the_whole_log_is_unreadable(file_system, se
     )
     rule.remove()
     wait_for_recovery(server)
+    assert volume.find_damaged_pages() == []
+
+
+def write_small_batches_and_kill(server):
+    """Returns the volume, and the log offsets of the header and the image of UNREADABLE_PAGE."""
+    volume = TargetVolume(server, page_count=16)
+    for page_number in range(16):
+        volume.write_pages(7, [page_number])
+    server.kill()
+    log = (server.data_directory / "wal").read_bytes()
+    image_offset = log.index(make_page(UNREADABLE_PAGE, 7))
+    return volume, log.rindex(b"PPLB", 0, image_offset), image_offset
+
+
+def test_unreadable_image_in_a_small_batch_does_not_fail_the_start(file_system, server):
+    volume, _, image_offset = write_small_batches_and_kill(server)
+    rule = file_system.add_rule("read", "*/wal", "fail_at", image_offset, count=None)
+    server.start()
+    volume.write_pages(8, [UNREADABLE_PAGE])
+    assert volume.find_damaged_pages() == []
+    rule.remove()
+
+
+def test_unreadable_header_fails_the_start_and_loses_nothing(file_system, server):
+    volume, header_offset, _ = write_small_batches_and_kill(server)
+    rule = file_system.add_rule("read", "*/wal", "fail_at", header_offset, count=None)
+    with pytest.raises(ServerExitedError, match="Input/output error"):
+        server.start()
+    rule.remove()
+    server.start()
     assert volume.find_damaged_pages() == []

@@ -192,6 +192,8 @@ class StoredInstance {
       header.pages.push_back({{volume_id, page_number}, compute_crc32c(page)});
       blocks.insert(blocks.end(), page.begin(), page.end());
     }
+    header.images_checksum = compute_images_checksum(
+        std::span(blocks).subspan(get_header_block_count(pages.size()) * kBlockSizeBytes));
     previous_checksum_ = encode_batch_header(header, blocks);
     overwrite_file(paths.get_log_path(), get_log_offset(next_lsn), blocks);
     return std::exchange(next_lsn, end_lsn);
