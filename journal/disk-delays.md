@@ -55,6 +55,68 @@ RESP at 60% of the rates (150,000 reads, 40,000 of them misses), 8 s from an emp
 We did not build a limit on the reads of all processes together. It would avoid only the wait for tags, as
 `nr_requests` does, and would throttle a disk with many queues.
 
+## Without a host setting
+
+We expected sorted runs alone to reach the production rates. But with no checkpoint running, the library kept a backlog
+of 5 s and RESP one of 13 s, at 43,000 misses per second. Call graphs of the interrupt CPU showed 47% in waking the
+reader of each completion, and 35% in waking a thread that waits for a tag.
+
+A bare program with 1,500 processes, the log and 1 MiB background transfers was offered 90,000 misses per second, twice for 5 s:
+
+| A reader waits by | Reads admitted to the kernel | 1,000 misses per second | That CPU idle |
+|---|---|---|---|
+| `pread` | All | 66; 69 | 5; 10% |
+| `pread` | 160, by ticket | 63; 64 | 2; 1% |
+| A timer (kept) | All | 75; 76 | 38; 41% |
+| A timer | 160 | 66; 60 | 28; 21% |
+
+A timer fires on the reader's own CPU. An ordinary ring wakes its task for each completion, however the task sleeps, so
+this needs a second ring with `IORING_SETUP_DEFER_TASKRUN`. It is used with over 128 reads in flight, and only if the
+process's last read took 1 ms, so that a fast disk is not throttled. Only a system call shows that ring's completions, and
+an application can close its descriptor. Its reads therefore go to buffers of their own, which can be abandoned.
+
+By itself, through the library for 16 s from an empty pool during a sweep, one run each:
+
+| | Misses per second | Slowest request | Stolen CPUs |
+|---|---|---|---|
+| Wake-ups | 35,000 to 45,000 | 7.9 s, and rising | 0.2 to 1.6 |
+| Polling | 51,000 to 56,000 | 4.1 s | 1.5 to 3.4 |
+
+Through RESP the tag wake-ups then take 59% of that CPU. We prototyped tickets in shared memory, whose holders sleep in
+proportion to their position. 1,000 reads per second in the first 5 s from an empty pool, two runs:
+
+| | Library | RESP |
+|---|---|---|
+| Polling (kept) | 54; 46 | 49; 49 |
+| Polling, without io_uring's threads | 55; 70 | |
+| 256 or 320 tickets, no polling and no threads | 45; 57 | 39; 37 |
+| 320 or 400 tickets and polling; one thread per worker | 46; 74 | 59; 61 |
+| The same without threads | 58; 68 | 48; 67 |
+
+Tickets with polling are the next step: they cut RESP's slowest request from 3.9 to 2.1 s. They are not built, because they
+still need a timeout for stuck reads and stopped holders. Without threads, a stalled disk would block a step.
+One thread per worker instead of four gained nothing by itself.
+
+An empty pool needs over 70,000 misses per second at first, so a step to the full rates still exceeds 2 s. The sustained
+runs therefore use `--ramp-up`, for the old release too.
+
+Peaks of 0.5 to 1 s remain. In those minutes the device's mean read time rose from 0.4 ms to 1.0 to 2.6 ms, the interrupt
+CPU had more idle time than usual, and there was no steal time. That points to the host's storage, but does not prove it.
+Bare programs with this I/O had backlogs over 2 s in five of seven runs of a minute.
+
+## The cost of one sync in flight
+
+Library writers without checkpoints on 32 vCPUs, three alternating runs of 2 s:
+
+| | 300 writers, 1,000 per second | 4 writers | p50 at 40,000 per second, ms |
+|---|---|---|---|
+| Concurrent syncs (327642e) | 203, 192, 169 | 11.8, 12.8, 10.4 | 0.56, 0.66, 0.70 |
+| One sync | 143, 135, 142 | 8.5, 8.9, 9.6 | 0.88, 0.80, 0.88 |
+
+Two changes keep its [safety](damaged-log.md#a-sync-that-fails-beside-one-that-succeeds). In two noisy runs with 300 writers, against
+150 and 127 unchanged, submitting the next sync before publishing gave 127 and 155. Also leaving the batches that only await a sync
+out of the limit of four gave 191 and 106, and with limits of one or two 106 to 153. That proves no gain, so neither is kept.
+
 ## Attempts that addressed the wrong cause
 
 RESP at 40%, 33 s, alternating on a VM that lost up to 11 CPUs to its host:

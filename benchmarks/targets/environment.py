@@ -30,13 +30,14 @@ class Scale:
     resize_count: int
     churn_resize_count: int  # T7.
     peer_data_bytes: int  # T10; the other comparisons use multiples of it.
+    dirty_log_bytes: int  # T5: a log that holds the dirty pages of the large pool.
 
 
 SCALES = {
-    "smoke": Scale("quick", 8, 2, 2, 20, 64 * MIB),
-    "small-host": Scale("small-host", 300, 30, 20, 3000, 256 * MIB),
-    "workstation": Scale("workstation", 300, 40, 20, 3000, GIB),
-    "production": Scale("production", 1500, 40, 20, 3000, GIB),
+    "smoke": Scale("quick", 8, 2, 2, 20, 64 * MIB, 256 * MIB),
+    "small-host": Scale("small-host", 300, 30, 20, 3000, 256 * MIB, GIB),
+    "workstation": Scale("workstation", 300, 40, 20, 3000, GIB, 8 * GIB),
+    "production": Scale("production", 1500, 40, 20, 3000, GIB, 20 * GIB),
 }
 
 

@@ -32,7 +32,8 @@ def compare_transports(
 
 def make_phase_flags(environment: Environment, transport: str = "resp") -> str:
     seconds = environment.scale.phase_seconds
-    return f"--transport={transport} --warmup={seconds} --control={seconds} --duration={seconds}"
+    durations = f"--warmup={seconds} --control={seconds} --duration={seconds}"
+    return f"--transport={transport} --ramp-up {durations}"
 
 
 def require_commits(report: Report) -> Report:
@@ -141,6 +142,7 @@ def define_isolation(environment: Environment) -> Scenario:
 def measure_dirty_shrink(environment: Environment, drain_mode: str, flags: str) -> Metrics:
     report = environment.run_bench(
         f"--shrink-first --resizes=1 --control=0 --resize-interval=1 --resize-timeout=10m "
+        f"--wal-size={environment.scale.dirty_log_bytes} --spare-size=0 "
         f"--pattern=uniform-writes --dirty-ratio={DIRTY_PERCENT}% {flags}",
         server_flags=f"--checkpoint-start-percent=90 --drain-mode={drain_mode}",
         allows_slow_requests=drain_mode == "checkpoint",

@@ -106,11 +106,12 @@ def define_durable_writes(environment: Environment) -> Scenario:
     process_count = min(300, scale.process_count)
     scenario = Scenario()
     for name, exponent in [("zipf", 0.99), ("uniform", 0)]:
-        # The warm-up fills the log, so that the measured rate includes the checkpoints.
+        # The warm-up fills the log and the spare file, so that the rate includes the sweep.
         flags = (
             f"--transport=library --read-rate=0 --zipf-exponent={exponent} "
             f"--clients={process_count} --data-size={4 * scale.peer_data_bytes} "
-            f"--wal-size={2 * scale.peer_data_bytes} --small-pool={scale.peer_data_bytes} "
+            f"--wal-size={scale.peer_data_bytes // 2} "
+            f"--spare-size={scale.peer_data_bytes * 3 // 2} --small-pool={scale.peer_data_bytes} "
             f"--warmup={scale.phase_seconds / 4} --duration={scale.phase_seconds}"
         )
         scenario.variants[f"{name}-library"] = partial(measure_throughput, environment, flags)
