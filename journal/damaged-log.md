@@ -13,7 +13,18 @@ its sync and its completion were one event. With two, the old code failed one of
 | Read back each batch that overlapped another | The log's whole bandwidth again, in reads | Kept for the rare overlap |
 | Many writes, but one sync in flight | One more wake-up of the wal_writer for a batch that is not alone | Kept |
 
-A batch that is alone is still one durable write. The block layer has one flush in flight anyway.
+A batch that is alone is still one durable write. We expected no cost, because the block layer has one flush in flight
+anyway. That was wrong: on 32 vCPUs the median write at 40,000 a second takes 0.88 ms instead of 0.66, and 300 closed-loop
+writers reach 142,000 a second instead of 192,000. Reading back is no better. Whole builds on one 8-vCPU VM, 64 RESP
+connections with 14% writes, three alternating runs:
+
+| Build | 1,000 requests/s | Write p50, ms |
+|---|---|---|
+| 327642e | 157, 163, 172 | 1.00, 0.98, 0.93 |
+| One sync in flight | 175, 180, 154 | 0.93, 1.08, 1.34 |
+| Every write syncs, and overlaps are read back | 148, 160, 162 | 1.64, 1.51, 1.44 |
+
+On three other VMs, one pair each, the kept build had 87, 88 and 97% of 327642e's throughput.
 
 The same order exists in the manifest, where the coordinator and the checkpointer sync one file. Its records are now read back.
 

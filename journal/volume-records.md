@@ -53,3 +53,10 @@ written, and `volume adopt` has to recover the instance first.
 
 `volume adopt` and `serve --volume` change the catalog of a stopped instance and log nothing, so `restore --wal-dir` still infers
 those volumes.
+
+## A volume that lost its file
+
+A test with random kills failed once: a new volume's pages file did not exist. The server's log was not kept, and the cause is
+not proven. By reading we found one way. A role passes on when its main thread ends, so another thread of a killed checkpointer
+can still be inside the `unlink` that precedes a creation while its successor creates the same files. Removals now hold a file
+lock. The simulation delays `unlink` by up to 50 ms, but 2,000 seeds without the lock did not reproduce the failure.
