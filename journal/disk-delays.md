@@ -102,7 +102,8 @@ runs therefore use `--ramp-up`, for the old release too.
 
 Peaks of 0.5 to 1 s remain. In those minutes the device's mean read time rose from 0.4 ms to 1.0 to 2.6 ms, the interrupt
 CPU had more idle time than usual, and there was no steal time. That points to the host's storage, but does not prove it.
-Bare programs with this I/O had backlogs over 2 s in five of seven runs of a minute.
+Bare programs with this I/O had backlogs over 2 s in six of eight runs of a minute. On the VM of the worst one, RESP reached
+3.8 s before the sweep began and 8.8 s during it, at 36,000 to 41,000 misses per second. A sweep that yields to a backlog is untried.
 
 ## The cost of one sync in flight
 
