@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "simulation/scheduler.h"
+#include "simulation/workload.h"
 
 namespace pagepool::simulation {
 namespace {
@@ -182,7 +183,15 @@ void HistoryChecker::check_conflict(WriteId write_id, const std::string& message
   const Lsn version = std::stoull(message.substr(prefix_index + kVersionPrefix.size()));
   const std::vector<PageOperation>& pages = writes_[write_id].pages;
   const auto page = std::ranges::find_if(pages, [&](const PageOperation& operation) {
-    return operation.expected_version != kAnyVersion && operation.expected_version != version &&
+    // The version alone is ambiguous, because a start reuses those of a discarded batch.
+    const std::string number = std::to_string(operation.page_index % kMainPageCount);
+    const auto has_text = [&](const std::string& text) {
+      return message.find(text) != std::string::npos;
+    };
+    const bool is_named = has_text("page_number=" + number + ":") ||
+                          has_text(":" + number + "\"") || has_text("page " + number + " of");
+    return is_named && operation.expected_version != kAnyVersion &&
+           operation.expected_version != version &&
            (version == kUnwrittenLsn
                 ? overlaps_removal(operation)
                 : pages_[operation.page_index].logged_versions.contains(version));
