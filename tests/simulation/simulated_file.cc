@@ -87,7 +87,12 @@ Status File::sync_data() const {
 }
 
 Status File::allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const {
-  return set_size(std::max(*get_size(), size_bytes == 0 ? 0 : offset_bytes + size_bytes));
+  Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
+  run_blocking_io([&] {  // Another thread may extend the file meanwhile.
+    inode.set_size(std::max(inode.get_size(), size_bytes == 0 ? 0 : offset_bytes + size_bytes));
+    return 0;
+  });
+  return {};
 }
 
 Status File::deallocate_contents() const {
