@@ -63,3 +63,23 @@ Without a cap, with a 2 GiB log and the default spare size, 15 s each:
 |---|---|---|---|
 | Uniform | 64,600 | 66,400 | 58,200 |
 | Zipf | 98,200 | 102,700 | 115,300 |
+
+## Open problems
+
+**The tail on a host that is short of CPU.** `pagepool bench --preset workstation --wal-size 6GiB --warmup 15 --control 10
+--resizes 6 --resize-interval 3.1`, with the default spare size, at 6ec24d8. Each position is one 8-vCPU VM. Every run served
+the full rates with no request over 2 s. The in-place runs came last on each VM.
+
+| Read p99.9 during the resizes, ms | 327642e | `auto` | `in-place` |
+|---|---|---|---|
+| Library | 43, 4, 25, 45 | 59, 6, 60, 40 | 53, 23, 36, 37 |
+| RESP | 143, 164, 256 | 361, 294, 419 | 260, 159, 256 |
+
+Spilling explains only a part; the [single log sync](damaged-log.md) is the other suspect. The checkpointer uses a third of its
+earlier CPU time, and the wal_writer up to a third more. There is no profile of the slow seconds. In a series with other log
+sizes, one library run of each build exceeded 2 s: 8.9 s for 327642e and 4.6 s for eb78a9f.
+
+**The write throttle ignores the sweep.** With 100 ms per volume write and a full spare file of 8 or 32 MiB, a round waits for
+the sweep, publishes no estimate, and the log fills. Writes then stop for 8 to 10 s per round; in place the slowest takes 0.3 s.
+To reproduce it, give the workload of `test_write_pacing.py` 400 writes and such a spare size. We tried adding the time that the
+sweep needs for a run and a batch, at its recent rate. The slowest write took 1.4, 1.7, 2.3 and 7.8 s, so that is not merged.
