@@ -83,3 +83,11 @@ sizes, one library run of each build exceeded 2 s: 8.9 s for 327642e and 4.6 s f
 the sweep, publishes no estimate, and the log fills. Writes then stop for 8 to 10 s per round; in place the slowest takes 0.3 s.
 To reproduce it, give the workload of `test_write_pacing.py` 400 writes and such a spare size. We tried adding the time that the
 sweep needs for a run and a batch, at its recent rate. The slowest write took 1.4, 1.7, 2.3 and 7.8 s, so that is not merged.
+
+**Two failures in the last full test run, at 6ec24d8.** Neither test was changed or run again.
+
+- `test_thirty_second_wait_delays_no_client[io_uring-volume_write]` saw no volume write within 30 s, so its fault never fired.
+  The load had no violation, and its slowest request took 0.21 s. We suspect that `auto` spilled every page and no sweep was
+  due. That is not confirmed.
+- `test_report_has_t1_for_grows_and_shrinks[library-pin]` had requests of 2.9 s while builds with a higher priority ran on the
+  same cores. It passed in two earlier runs.
