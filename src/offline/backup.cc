@@ -235,7 +235,7 @@ class Backup {
 
   Result<VolumeSummary> commit_backup() {
     const Manifest& manifest = follower_.get_manifest();
-    if (manifest.instance.logs_volume_operations == 0) {
+    if (manifest.instance.get_format_version() == kFormatVersion) {
       PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
       if (!catalog.has_same_entries(*catalog_)) {
         return make_error(
@@ -249,7 +249,7 @@ class Backup {
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
     BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool, age.count()};
     record.instance.log_directory = {};
-    record.instance.logs_volume_operations = 0;
+    record.instance.set_format_version(kFormatVersion);
     return writer_.commit_backup(*catalog_, record, observer_);
   }
 

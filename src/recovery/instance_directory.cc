@@ -247,6 +247,13 @@ Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
   return instance;
 }
 
+Status upgrade_format(StoppedInstance& instance) {
+  InstanceRecord& record = instance.manifest.instance;
+  if (record.get_format_version() == kNewestFormatVersion) return {};
+  record.set_format_version(kNewestFormatVersion);
+  return persist_instance_record(instance.paths, record);
+}
+
 Status validate_log_size(std::uint64_t size_bytes, std::uint32_t page_size_bytes,
                          std::optional<std::uint64_t> min_size_bytes) {
   const std::uint64_t min_bytes = min_size_bytes.value_or(round_up(

@@ -45,6 +45,9 @@ struct StoppedInstance {
 // to both, and makes it durable.
 Result<StoppedInstance> load_stopped_instance(const DataPaths& paths);
 
+// Makes older releases refuse `instance`. Call it before writing a record that they would misread.
+Status upgrade_format(StoppedInstance& instance);
+
 // Without `min_size_bytes`, the minimum is 4 times the largest batch.
 Status validate_log_size(std::uint64_t size_bytes, std::uint32_t page_size_bytes,
                          std::optional<std::uint64_t> min_size_bytes = std::nullopt);

@@ -270,7 +270,7 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   InstanceRecord record = instance.record;
   record.start_epoch = shared.get_config().start_epoch;
   record.epoch_start_lsn = log.end_lsn;
-  record.logs_volume_operations = 1;
+  record.set_format_version(kNewestFormatVersion);
   PAGEPOOL_CHECK(record.start_epoch == manifest.instance.start_epoch + 1,
                  "config.start_epoch={} must be OpenInstance::record.start_epoch={}",
                  record.start_epoch, instance.record.start_epoch);

@@ -11,9 +11,11 @@ namespace pagepool {
 
 // The version of the records that have not changed since the first release.
 inline constexpr std::uint32_t kFormatVersion = 1;
+// That of the run indexes, and of a log tail record that names one.
+inline constexpr std::uint32_t kRunFormatVersion = 2;
 // That of the records that an older release must refuse. Increment it after any change to a record
 // that a release contains.
-inline constexpr std::uint32_t kNewestFormatVersion = 2;
+inline constexpr std::uint32_t kNewestFormatVersion = 3;
 
 static_assert(std::endian::native == std::endian::little, "disk records are copied bytewise");
 

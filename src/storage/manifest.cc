@@ -13,7 +13,7 @@ static_assert(sizeof(InstanceRecord) == 2096 && sizeof(PoolRecord) == 88,
 
 struct TailRecord {
   [[nodiscard]] std::uint32_t get_format_version() const {
-    return spare.run_count == 0 ? kFormatVersion : kNewestFormatVersion;
+    return spare.run_count == 0 ? kFormatVersion : kRunFormatVersion;
   }
 
   Lsn tail_lsn = 0;

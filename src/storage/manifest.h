@@ -23,12 +23,13 @@ constexpr bool is_valid_page_size(std::uint64_t size_bytes) {
 struct InstanceRecord {
   // Of this record and the log identity, so that an older release refuses both files.
   [[nodiscard]] std::uint32_t get_format_version() const {
-    return logs_volume_operations != 0 ? kNewestFormatVersion : kFormatVersion;
+    return kFormatVersion + format_increment;
   }
+  void set_format_version(std::uint32_t version) { format_increment = version - kFormatVersion; }
 
   InstanceId instance_id{};
   std::uint32_t page_size_bytes = 0;
-  std::uint32_t logs_volume_operations = 0;  // 1 from the first start of a release that does.
+  std::uint32_t format_increment = 0;
   std::uint64_t log_block_count = 0;
   // A batch at or above epoch_start_lsn is valid only if it has this epoch.
   std::uint64_t start_epoch = 0;

@@ -44,7 +44,7 @@ bool are_pages_valid(const RunIndex& index, std::span<const RunPage> pages) {
 
 AlignedBuffer encode_run_index(const RunIndex& index) {
   const RunIndexHeader header{kRunIndexMagic,
-                              kNewestFormatVersion,
+                              kRunFormatVersion,
                               index.first_lsn,
                               index.end_lsn,
                               index.start_position,
@@ -69,7 +69,7 @@ std::optional<RunIndex> decode_run_index(std::span<const std::byte> bytes,
                                          std::uint32_t segment_page_count) {
   if (bytes.size() < sizeof(RunIndexHeader) || segment_page_count == 0) return std::nullopt;
   const auto header = load_record<RunIndexHeader>(bytes);
-  if (header.magic != kRunIndexMagic || header.format_version != kNewestFormatVersion ||
+  if (header.magic != kRunIndexMagic || header.format_version != kRunFormatVersion ||
       header.get_index_size() > bytes.size() || header.first_lsn < kFirstLsn ||
       header.first_lsn >= header.end_lsn || header.end_lsn >> kLsnBitCount != 0 ||
       header.segment_count != divide_rounding_up(header.image_count, segment_page_count)) {
