@@ -19,8 +19,8 @@ foreach(module base platform storage layout registry pool access library)
   add_subdirectory(src/${module})
 endforeach()
 if(PAGEPOOL_BUILD_SERVER)
-  foreach(module protocol wal checkpoint recovery resize client offline server supervisor bench fleet
-                 cli)
+  foreach(module protocol wal checkpoint recovery sizing history resize client offline server
+                 supervisor bench fleet cli)
     add_subdirectory(src/${module})
   endforeach()
   add_subdirectory(integrations/sqlite)

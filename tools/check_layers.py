@@ -13,7 +13,7 @@ LAYERS = [
     ["layout", "storage", "protocol"],
     ["registry"],
     ["pool"],
-    ["access"],
+    ["access", "sizing", "history"],
     ["wal"],
     ["resize", "checkpoint", "recovery"],
     ["library", "client"],

@@ -9,7 +9,7 @@
 #include "bench/trace.h"
 #include "eviction/production_cache.h"
 #include "eviction/reference_policies.h"
-#include "resize/miniature_cache.h"
+#include "sizing/miniature_cache.h"
 
 namespace pagepool::eviction {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "pool/log_index.h"
-#include "resize/memory_budget.h"
+#include "sizing/memory_budget.h"
 
 namespace pagepool {
 namespace {

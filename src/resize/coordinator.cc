@@ -9,8 +9,8 @@
 #include "resize/memory_monitor.h"
 #include "resize/outcome.h"
 #include "resize/resize_machine.h"
-#include "resize/sizing_monitor.h"
 #include "resize/usage_aging.h"
+#include "sizing/sizing_monitor.h"
 
 namespace pagepool {
 namespace {

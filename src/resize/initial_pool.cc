@@ -5,7 +5,7 @@
 #include "registry/pool_chunks.h"
 #include "resize/pacing.h"
 #include "resize/population.h"
-#include "resize/sizing_monitor.h"
+#include "sizing/sizing_monitor.h"
 
 namespace pagepool {
 

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "layout/shared_state.h"
-#include "resize/memory_budget.h"
+#include "sizing/memory_budget.h"
 
 namespace pagepool {
 

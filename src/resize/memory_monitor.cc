@@ -6,8 +6,8 @@
 
 #include "base/log.h"
 #include "registry/pool_chunks.h"
-#include "resize/memory_budget.h"
 #include "resize/population.h"
+#include "sizing/memory_budget.h"
 
 namespace pagepool {
 namespace {

@@ -3,8 +3,9 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "history/history_entry.h"
 #include "resize/admission.h"
-#include "resize/memory_budget.h"
+#include "sizing/memory_budget.h"
 
 namespace pagepool {
 namespace {
@@ -42,15 +43,6 @@ static_assert(kReasons.size() == static_cast<std::size_t>(ReasonCode::kCheckpoin
 
 const ReasonInfo& get_reason_info(ReasonCode reason_code) {
   return kReasons.at(static_cast<std::size_t>(reason_code));
-}
-
-ReplyText encode_json(const ordered_json& value) {
-  return ReplyText(value.dump(-1, ' ', false, ordered_json::error_handler_t::replace));
-}
-
-HistoryEntry make_entry(const ordered_json& fields) {
-  return {fields.at("unix_time_ms"), RequestId(fields.value("request_id", "")),
-          encode_json(fields)};
 }
 
 ControlReply format_error_reply(std::string_view outcome, std::string_view reason_name,
@@ -156,41 +148,7 @@ HistoryEntry make_resize_entry(const SharedState& shared, const ResizeOperation&
     fields["retry_after_ms"] = reason.retry_after_ms;
   }
   fields["message"] = describe_outcome(config, operation);
-  return make_entry(fields);
-}
-
-HistoryEntry make_recovered_entry(const PoolRecord& record, const HistoryEntry& last_entry) {
-  auto last_fields =
-      ordered_json::parse(last_entry.json.get_text(), nullptr, /*allow_exceptions=*/false);
-  const bool has_previous_size =
-      last_fields.is_object() && last_fields["generation"] == record.generation - 1;
-  return make_entry(
-      {{"type", "resize"},
-       {"unix_time_ms", to_milliseconds(get_unix_time())},
-       {"outcome", "committed"},
-       {"generation", record.generation},
-       {"pool_bytes", record.pool_bytes},
-       {"previous_pool_bytes", has_previous_size ? last_fields["pool_bytes"] : ordered_json()},
-       {"requested_bytes", nullptr},
-       {"duration_ms", 0},
-       {"phase_ms", ordered_json::object()},
-       {"killed_pids", ordered_json::array()},
-       {"request_id", record.request_id.get_text()},
-       {"message", "the resize committed just before the instance stopped"}});
-}
-
-HistoryEntry make_kill_entry(const KillRecord& kill) {
-  return make_entry({{"type", "kill"},
-                     {"unix_time_ms", to_milliseconds(kill.unix_time)},
-                     {"pid", kill.pid},
-                     {"role", get_role_name(kill.role)},
-                     {"reason_code", kill.cause.get_text()}});
-}
-
-HistoryEntry parse_history_entry(std::string_view json) try {
-  return make_entry(ordered_json::parse(json));
-} catch (const nlohmann::json::exception&) {
-  return {};
+  return make_history_entry(fields);
 }
 
 ControlReply make_outcome_reply(const HistoryEntry& entry) {

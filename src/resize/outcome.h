@@ -5,7 +5,6 @@
 
 #include "layout/shared_state.h"
 #include "resize/activity.h"
-#include "storage/manifest.h"
 
 namespace pagepool {
 
@@ -23,13 +22,6 @@ namespace pagepool {
 // For an operation that has reached ResizePhase::kRecord.
 [[nodiscard]] HistoryEntry make_resize_entry(const SharedState& shared,
                                              const ResizeOperation& operation);
-// For a resize that the manifest shows as committed, although the instance stopped before it was
-// added to the history. `last_entry` is the newest resize in the history, or empty.
-[[nodiscard]] HistoryEntry make_recovered_entry(const PoolRecord& record,
-                                                const HistoryEntry& last_entry);
-[[nodiscard]] HistoryEntry make_kill_entry(const KillRecord& kill);
-// Returns an empty entry unless `json` is the text of one.
-[[nodiscard]] HistoryEntry parse_history_entry(std::string_view json);
 
 // Returns the reply to the request whose outcome is `entry`, and to each repetition of its id.
 [[nodiscard]] ControlReply make_outcome_reply(const HistoryEntry& entry);

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "platform/file.h"
-#include "resize/retried_task.h"
+#include "platform/retried_task.h"
 #include "storage/data_paths.h"
 #include "storage/durable_file.h"
 

@@ -10,12 +10,14 @@
 #include "base/log.h"
 #include "pool/free_frames.h"
 #include "registry/barrier.h"
+#include "resize/barrier_activities.h"
 #include "resize/checkpoint_wait.h"
 #include "resize/drain.h"
 #include "resize/kill_requests.h"
-#include "resize/memory_activities.h"
 #include "resize/outcome.h"
-#include "resize/process_activities.h"
+#include "resize/populate_activity.h"
+#include "resize/release_activity.h"
+#include "resize/unmap_round.h"
 #include "storage/manifest.h"
 
 namespace pagepool {

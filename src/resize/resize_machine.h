@@ -5,11 +5,11 @@
 #include <memory>
 #include <optional>
 
+#include "history/history_keeper.h"
 #include "pool/frame_holder.h"
 #include "registry/participant.h"
 #include "registry/waker.h"
 #include "resize/activity.h"
-#include "resize/history_keeper.h"
 #include "resize/predecessor_lock.h"
 
 namespace pagepool {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "resize/admission.h"
-#include "resize/memory_budget.h"
 #include "resize/outcome.h"
+#include "sizing/memory_budget.h"
 
 namespace pagepool {
 namespace {
@@ -66,16 +66,6 @@ std::uint64_t get_release_pending_bytes(const InstanceConfig& config, const Snap
          snapshot.progress.released_bytes;
 }
 
-template <typename Ring>
-std::uint64_t collect_entries(const Ring& ring, std::vector<HistoryEntry>& entries) {
-  const std::uint64_t end_position = ring.get_count();
-  for (std::uint64_t position = ring.get_first_position(); position < end_position; ++position) {
-    const std::optional<HistoryEntry> entry = ring.load_element(position);
-    if (entry && !entry->json.get_text().empty()) entries.push_back(*entry);
-  }
-  return end_position;
-}
-
 }  // namespace
 
 std::string format_resize_status(const SharedState& shared) {
@@ -111,33 +101,6 @@ std::string format_resize_status(const SharedState& shared) {
                                       : ordered_json()},
       {"miss_ratio_curve", std::move(curve)}};
   return fields.dump(-1, ' ', false, ordered_json::error_handler_t::replace);
-}
-
-std::string format_history(const SharedState& shared) {
-  const ResizeState& state = shared.header->resize;
-  std::vector<HistoryEntry> kills;
-  std::vector<HistoryEntry> resizes;
-  std::uint64_t kill_position = 0;
-  if (state.history.is_loaded.load()) {
-    kill_position =
-        collect_entries(state.history.kills, kills) - state.history.loaded_kill_count.load();
-    collect_entries(state.history.resizes, resizes);
-  }
-  // Kills that the coordinator has not copied yet.
-  for (; const auto kill = state.kills.load_element(kill_position); ++kill_position) {
-    kills.push_back(make_kill_entry(*kill));
-  }
-  std::string text = "[";
-  // The system clock can go back, so it only interleaves the two lists and reorders neither.
-  for (auto kill = kills.begin(), resize = resizes.begin();
-       kill != kills.end() || resize != resizes.end();) {
-    const bool is_kill_next = resize == resizes.end() ||
-                              (kill != kills.end() && kill->unix_time_ms <= resize->unix_time_ms);
-    const HistoryEntry& entry = is_kill_next ? *kill++ : *resize++;
-    if (text.size() > 1) text += ',';
-    text += entry.json.get_text();
-  }
-  return text + ']';
 }
 
 }  // namespace pagepool

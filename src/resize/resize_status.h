@@ -14,7 +14,4 @@ namespace pagepool {
 // `available_memory_bytes`, `memory_pressure_percent` and `miss_ratio_curve`.
 [[nodiscard]] std::string format_resize_status(const SharedState& shared);
 
-// Returns the JSON array of recent resizes and kills, oldest first.
-[[nodiscard]] std::string format_history(const SharedState& shared);
-
 }  // namespace pagepool

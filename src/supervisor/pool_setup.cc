@@ -6,7 +6,7 @@
 #include "base/log.h"
 #include "platform/clock.h"
 #include "platform/commit_limit.h"
-#include "resize/memory_budget.h"
+#include "sizing/memory_budget.h"
 #include "supervisor/instance_memory.h"
 
 namespace pagepool {

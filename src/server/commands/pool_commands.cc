@@ -1,6 +1,7 @@
 #include <cstring>
 
 #include "access/write_fence.h"
+#include "history/history_entry.h"
 #include "protocol/request_parser.h"
 #include "resize/resize_request.h"
 #include "resize/resize_status.h"

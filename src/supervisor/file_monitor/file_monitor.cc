@@ -7,9 +7,9 @@
 #include <map>
 
 #include "base/log.h"
+#include "history/history_keeper.h"
 #include "platform/clock.h"
 #include "pool/run_table.h"
-#include "resize/history_keeper.h"
 #include "storage/hot_page_file.h"
 #include "storage/instance_files.h"
 #include "supervisor/file_monitor/file_copy.h"

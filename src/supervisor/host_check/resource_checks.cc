@@ -3,7 +3,7 @@
 #include "access/page_fetcher.h"
 #include "base/text.h"
 #include "platform/text_file.h"
-#include "resize/memory_budget.h"
+#include "sizing/memory_budget.h"
 #include "supervisor/attached_handles.h"
 #include "supervisor/host_check/host_check.h"
 #include "supervisor/instance_memory.h"

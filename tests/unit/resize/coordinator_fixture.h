@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "history/history_entry.h"
 #include "platform/file.h"
 #include "platform/wait.h"
 #include "registry/channels.h"

@@ -3,11 +3,11 @@
 #include <cmath>
 #include <random>
 
-#include "resize/memory_budget.h"
-#include "resize/miss_ratio_curve.h"
 #include "resize/move_plan.h"
 #include "resize/resize_request.h"
 #include "resize/usage_aging.h"
+#include "sizing/memory_budget.h"
+#include "sizing/miss_ratio_curve.h"
 #include "support/pool_fixture.h"
 
 namespace pagepool {

@@ -1,4 +1,4 @@
-#include "resize/sizing_monitor.h"
+#include "sizing/sizing_monitor.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "layout/shared_state.h"
-#include "resize/miss_ratio_curve.h"
+#include "sizing/miss_ratio_curve.h"
 
 namespace pagepool {
 

@@ -1,10 +1,10 @@
-#include "resize/sizing_monitor.h"
+#include "sizing/sizing_monitor.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "platform/commit_limit.h"
-#include "resize/memory_budget.h"
+#include "sizing/memory_budget.h"
 
 namespace pagepool {
 namespace {

@@ -1,4 +1,4 @@
-#include "resize/miss_ratio_curve.h"
+#include "sizing/miss_ratio_curve.h"
 
 #include <algorithm>
 #include <bit>

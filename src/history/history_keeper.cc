@@ -1,10 +1,10 @@
-#include "resize/history_keeper.h"
+#include "history/history_keeper.h"
 
 #include <algorithm>
 #include <vector>
 
 #include "base/failpoint.h"
-#include "resize/outcome.h"
+#include "history/history_entry.h"
 #include "storage/history_file.h"
 #include "storage/manifest.h"
 

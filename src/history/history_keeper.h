@@ -5,7 +5,7 @@
 #include <string>
 
 #include "layout/shared_state.h"
-#include "resize/retried_task.h"
+#include "platform/retried_task.h"
 #include "storage/data_paths.h"
 
 namespace pagepool {

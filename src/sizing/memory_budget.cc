@@ -1,4 +1,4 @@
-#include "resize/memory_budget.h"
+#include "sizing/memory_budget.h"
 
 #include <fmt/format.h>
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "layout/resize_state.h"
-#include "resize/miniature_cache.h"
+#include "sizing/miniature_cache.h"
 
 namespace pagepool {
 

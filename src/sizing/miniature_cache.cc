@@ -1,4 +1,4 @@
-#include "resize/miniature_cache.h"
+#include "sizing/miniature_cache.h"
 
 #include <algorithm>
 

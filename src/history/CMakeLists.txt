@@ -1,0 +1,1 @@
+pagepool_add_module(history pagepool_layout pagepool_storage)
