@@ -14,7 +14,7 @@ install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/pagepool)
 install(EXPORT pagepool NAMESPACE pagepool:: FILE pagepoolConfig.cmake
         DESTINATION ${package_directory})
-write_basic_package_version_file(pagepoolConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(pagepoolConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pagepoolConfigVersion.cmake
         DESTINATION ${package_directory})
 
