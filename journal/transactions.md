@@ -19,6 +19,22 @@ Options without numbers were rejected by reasoning.
 | An error in one command | Fails the whole transaction | Redis runs the others, so a client raises an error although writes took effect |
 | Plain reads | May see a batch appear page by page, as for `MSET` | Waiting for `published_lsn` makes hits on hot pages wait whenever the wal_writer is preempted |
 
+## Version 0 recurs
+
+`EXEC` committed although a watched page had been written: the page was unwritten at the `WATCH`, and a
+truncation and an extension made it unwritten again. Every other version is an LSN, and volume ids are never
+reused, so a deleted and recreated volume was already detected. A transaction's own reads had the same gap.
+
+| Option | Result |
+|---|---|
+| Give the pages of an extension the LSN of its record | Breaks the documented version 0, and `IFVERSION 0` as "create if absent" |
+| Fail on any truncation, as on any rename | SQLite truncates its journal at every commit, so such a watch would rarely hold |
+| A condition records its volume's truncation count; the volume keeps the last eight sizes (chosen) | Exact for up to seven truncations of that volume, and only conservative beyond |
+
+`IFVERSION 0` and the library's conditional write are unchanged. They compare one value, and version 0 always
+means a page of zeros, so the write depends on exactly what the page holds. Only a watch lets a client read
+the page between its two comparisons.
+
 ## Starvation
 
 A page that always has a write in flight fails every attempt. The first two tests of that passed

@@ -37,6 +37,7 @@ inline constexpr std::uint32_t kMaxConditionCount = 1024;
 struct PageCondition {
   PageKey key;
   Lsn version;
+  std::uint64_t truncation_count = 0;  // Of its volume, from before `version` was loaded.
 };
 
 struct WriteResult {

@@ -37,6 +37,9 @@ struct alignas(64) VolumeSlot {
   // Of the last VolumeRecord with this index.
   Atomic<VolumeId> last_id;
   Atomic<std::uint32_t> sequence;
+  // Truncation n left truncated_sizes[n % size] pages. It is counted after its store to `status`.
+  Atomic<std::uint64_t> truncation_count;
+  std::array<Atomic<std::uint32_t>, 8> truncated_sizes;
   // The catalog has the applied records of this index below this LSN, or all of them if it is 0.
   Atomic<Lsn> unstored_lsn;
   // The blocks that the other records have added to the checksum file, or in which they added

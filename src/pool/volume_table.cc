@@ -20,6 +20,18 @@ void require_volume_slot(const SharedState& shared, std::uint32_t index) {
 
 }  // namespace
 
+bool may_version_have_recurred(const SharedState& shared, const PageCondition& condition) {
+  if (condition.version != kUnwrittenLsn) return false;
+  const VolumeSlot& slot = shared.volumes[get_volume_index(condition.key.volume_id)];
+  const std::size_t capacity = slot.truncated_sizes.size();
+  for (std::uint64_t position = condition.truncation_count;; ++position) {
+    const std::uint64_t count = slot.truncation_count.load();
+    if (count - condition.truncation_count >= capacity) return true;  // A size is overwritten.
+    if (position == count) return false;
+    if (slot.truncated_sizes[position % capacity].load() <= condition.key.page_number) return true;
+  }
+}
+
 VolumeTable::Snapshot VolumeTable::read_slot(std::uint32_t index) const {
   const VolumeSlot& slot = shared_.volumes[index];
   while (true) {
@@ -118,10 +130,16 @@ VolumeRecord VolumeTable::load_record(std::uint32_t index) const {
 void VolumeTable::publish_record(const VolumeRecord& record) {
   const std::uint32_t index = get_volume_index(record.id);
   require_volume_slot(shared_, index);
-  shared_.volumes[index].last_id.store(record.id);
-  shared_.volumes[index].sequence.store(record.sequence);
+  VolumeSlot& slot = shared_.volumes[index];
+  slot.last_id.store(record.id);
+  slot.sequence.store(record.sequence);
   if (!record.is_live()) return remove_volume(record.id);
   publish_volume({record.id, record.page_count, std::string(record.name.get_text())});
+  if (!record.frees_space()) return;
+  // A successor may count the truncation again, which affects only the pages that it removed.
+  const std::uint64_t count = slot.truncation_count.load();
+  slot.truncated_sizes[count % slot.truncated_sizes.size()].store(record.page_count);
+  slot.truncation_count.store(count + 1);
 }
 
 void VolumeTable::publish_volume(const VolumeInfo& volume) {

@@ -26,6 +26,17 @@ struct VolumeInfo {
   return key.page_number < status.page_count ? ErrorCode::kOk : ErrorCode::kOutOfRange;
 }
 
+// Requires that the volume of `key` exists or has existed.
+[[nodiscard]] inline std::uint64_t load_truncation_count(const SharedState& shared, PageKey key) {
+  return shared.volumes[get_volume_index(key.volume_id)].truncation_count.load();
+}
+
+// kUnwrittenLsn is the one version that a page can have twice: a truncation and an extension
+// restore it. Returns whether that may have happened since `condition` was recorded. Call it after
+// finding that the page exists and has the condition's version.
+[[nodiscard]] bool may_version_have_recurred(const SharedState& shared,
+                                             const PageCondition& condition);
+
 // Returns the cause of an error of check_page_key(), as a clause.
 [[nodiscard]] inline const char* describe_key_error(ErrorCode code) {
   return code == ErrorCode::kNotFound ? "the volume does not exist"

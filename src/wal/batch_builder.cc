@@ -123,9 +123,11 @@ Lsn BatchBuilder::get_newest_version(PageKey key) const {
 
 WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& request) {
   for (std::uint32_t index = 0; index < request.condition_count; ++index) {
-    const auto& [key, version] = channel.conditions[index];
-    if (key.volume_id == 0) continue;
-    if (check_key(key) != ErrorCode::kOk || get_newest_version(key) != version) {
+    const PageCondition& condition = channel.conditions[index];
+    if (condition.key.volume_id == 0) continue;
+    if (check_key(condition.key) != ErrorCode::kOk ||
+        get_newest_version(condition.key) != condition.version ||
+        may_version_have_recurred(shared_, condition)) {
       return {ErrorCode::kConflict, static_cast<std::uint16_t>(request.page_count + index)};
     }
   }

@@ -111,14 +111,21 @@ def test_queued_write_has_no_effect(connection, client, first_command, last_comm
             client.execute_command(command)
 
 
+def make_truncation_commands(size_bytes):
+    return [["VOLUME.RESIZE", "watched", size_bytes], ["VOLUME.RESIZE", "watched", "1MiB"]]
+
+
 @pytest.mark.parametrize(
     "commands",
     [
         [["SET", "watched:0", ZERO_PAGE]],
+        make_truncation_commands(0),
+        [["SET", "watched:0", PAGES[1]], *make_truncation_commands(0)],
+        make_truncation_commands(0) + make_truncation_commands(len(ZERO_PAGE)) * 8,
         [["VOLUME.DELETE", "watched"], ["VOLUME.CREATE", "watched", "1MiB"]],
         [["VOLUME.RENAME", "watched", "old"], ["VOLUME.CREATE", "watched", "1MiB"]],
     ],
-    ids=["write", "delete", "rename"],
+    ids=["write", "truncation", "write_and_truncation", "nine_truncations", "delete", "rename"],
 )
 def test_change_of_a_watched_key_cancels_the_transaction(client, commands):
     client.execute_command("VOLUME.CREATE", "watched", "1MiB")
@@ -132,6 +139,40 @@ def test_change_of_a_watched_key_cancels_the_transaction(client, commands):
     with pytest.raises(redis.WatchError):
         watching.set("main:0", PAGES[1]).execute()
     assert unwatched.get("main:0").set("main:0", PAGES[1]).execute() == [ZERO_PAGE, True]
+
+
+@pytest.mark.parametrize(("is_written", "truncation_count"), [(False, 7), (True, 10)])
+def test_truncation_of_other_pages_keeps_a_watch(client, is_written, truncation_count):
+    client.execute_command("VOLUME.CREATE", "watched", "1MiB")
+    for command in make_truncation_commands(0):
+        client.execute_command(*command)
+    if is_written:
+        client.set("watched:0", PAGES[1])
+    watching = client.pipeline()
+    watching.watch("watched:0")
+    for command in make_truncation_commands(len(ZERO_PAGE)) * truncation_count:
+        client.execute_command(*command)
+    watching.multi()
+    assert watching.get("watched:1").set("main:0", PAGES[1]).execute() == [ZERO_PAGE, True]
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        make_truncation_commands(0),
+        [["VOLUME.DELETE", "watched"], ["VOLUME.CREATE", "watched", "1MiB"]],
+    ],
+    ids=["truncation", "delete"],
+)
+def test_version_of_a_removed_page_never_matches_again(client, commands):
+    client.execute_command("VOLUME.CREATE", "watched", "1MiB")
+    version = client.execute_command("PAGE.SET", "watched:0", PAGES[1])
+    for command in commands:
+        client.execute_command(*command)
+    for _ in range(2):
+        with pytest.raises(redis.ResponseError, match="^CONFLICT"):
+            client.execute_command("PAGE.SET", "watched:0", PAGES[2], "IFVERSION", version)
+        client.set("watched:0", PAGES[1])
 
 
 def run_while_killing(server, function, client_count):

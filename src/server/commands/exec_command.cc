@@ -134,6 +134,7 @@ class TransactionRun {
       // The fences keep a kill during the copy from leaving a version with other bytes.
       read.version = kAnyVersion;
       std::atomic_signal_fence(std::memory_order_seq_cst);
+      read.truncation_count = load_truncation_count(shared_, read.key);
       const ReadResult result = environment_.reader.read_page(
           read.key, reinterpret_cast<std::byte*>(get_snapshot_page(index)));
       if (result.is_pending()) {
@@ -245,7 +246,8 @@ class TransactionRun {
   // The key is checked last, because a truncation or deletion clears the entry.
   [[nodiscard]] bool is_current(const PageCondition& condition) const {
     return PageTable(shared_).load_lsn(condition.key) == condition.version &&
-           check_page_key(shared_, condition.key) == ErrorCode::kOk;
+           check_page_key(shared_, condition.key) == ErrorCode::kOk &&
+           !may_version_have_recurred(shared_, condition);
   }
 
   [[nodiscard]] std::span<PageCondition> get_reads() const {

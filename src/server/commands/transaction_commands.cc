@@ -111,7 +111,11 @@ CommandResult run_watch(Request& request) {
     PAGEPOOL_ASSIGN(const PageKey key, resolve_key(request.environment.volumes, key_text));
     if (std::ranges::count(conditions.first(count), key, &PageCondition::key) != 0) continue;
     PAGEPOOL_TRY(check_condition_count(count + 1));
-    conditions[count++] = {key, PageTable(shared).load_lsn(key)};
+    const std::uint64_t truncation_count = load_truncation_count(shared, key);
+    const Lsn version = PageTable(shared).load_lsn(key);
+    // No page has kAnyVersion, so a removal since resolve_key() fails the transaction.
+    const bool is_removed = check_page_key(shared, key) != ErrorCode::kOk;
+    conditions[count++] = {key, is_removed ? kAnyVersion : version, truncation_count};
   }
   transaction.watched_page_count = count;
   return request.write_ok();
