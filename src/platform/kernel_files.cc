@@ -1,6 +1,9 @@
 #include "platform/kernel_files.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <filesystem>
 
 #include "platform/text_file.h"
 
@@ -9,6 +12,47 @@ namespace {
 
 bool contains_item(std::string_view comma_separated_list, std::string_view item) {
   return std::ranges::count(split_text(comma_separated_list, ','), item) != 0;
+}
+
+// Removes the leading "/.." components of `path`, and returns their number.
+int remove_parent_components(std::string_view& path) {
+  int count = 0;
+  for (; path == "/.." || path.starts_with("/../"); ++count) path.remove_prefix(3);
+  if (path == "/") path = {};
+  return count;
+}
+
+// Returns the cgroup with this process whose path is `directory`, `depth` names and `suffix`.
+std::optional<std::string> search_own_cgroup(const std::string& directory, int depth,
+                                             std::string_view suffix) {
+  if (depth == 0) {
+    const std::string candidate = directory + std::string(suffix);
+    const std::string pids = read_optional_file(candidate + "/cgroup.procs");
+    if (std::ranges::count(split_text(pids, '\n'), std::to_string(::getpid())) == 0) return {};
+    return candidate;
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (!entry->is_directory(error)) continue;
+    if (auto cgroup = search_own_cgroup(entry->path(), depth - 1, suffix)) return cgroup;
+  }
+  return {};
+}
+
+// Returns the directory of this process's cgroup `path`, if it is below `mount_root`. Both are
+// relative to the root of the cgroup namespace. A mount from outside that namespace has a root
+// such as "/../..", which hides the names of the cgroups in between.
+std::optional<std::string> locate_own_cgroup(const std::string& mount_directory,
+                                             std::string_view mount_root, std::string_view path) {
+  const int hidden_count = remove_parent_components(mount_root) - remove_parent_components(path);
+  if (hidden_count > 0 && mount_root.empty()) {
+    return search_own_cgroup(mount_directory, hidden_count, path);
+  }
+  if (hidden_count != 0 || !path.starts_with(mount_root)) return {};
+  path.remove_prefix(mount_root.size());
+  if (!path.empty() && !path.starts_with('/')) return {};
+  return mount_directory + std::string(path);
 }
 
 }  // namespace
@@ -46,20 +90,19 @@ CgroupChain find_cgroup_chain(const std::string& root_directory, std::string_vie
     const auto fields = split_text(line, ' ');
     if (fields.size() < 10) continue;
     const std::string_view type = fields[fields.size() - 3];
-    const std::string_view mount_root = fields[3] == "/" ? "" : fields[3];
     const bool has_controller = chain.is_version_1
                                     ? type == "cgroup" && contains_item(fields.back(), controller)
                                     : type == "cgroup2";
-    if (!has_controller || !path.starts_with(mount_root)) continue;
-    std::string directory = root_directory + std::string(fields[4]);
-    chain.directories = {directory};
-    for (const std::string_view name : split_text(path.substr(mount_root.size()), '/')) {
-      if (name.empty()) continue;
-      directory.append("/").append(name);
-      chain.directories.insert(chain.directories.begin(), directory);
+    if (!has_controller) continue;
+    const std::string mount_directory = root_directory + std::string(fields[4]);
+    std::optional<std::string> directory = locate_own_cgroup(mount_directory, fields[3], path);
+    if (!directory) continue;
+    for (; directory->size() >= mount_directory.size(); directory->resize(directory->rfind('/'))) {
+      chain.directories.push_back(*directory);
     }
     break;
   }
+  chain.is_hidden = !path.empty() && chain.directories.empty();
   return chain;
 }
 

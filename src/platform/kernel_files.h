@@ -35,6 +35,7 @@ std::optional<std::uint64_t> read_number(const std::string& path);
 // This process's cgroup for one controller, and its visible ancestors.
 struct CgroupChain {
   bool is_version_1 = false;
+  bool is_hidden = false;  // The process has a cgroup, but no mounted file system shows it.
   std::vector<std::string> directories;  // Innermost first.
 };
 

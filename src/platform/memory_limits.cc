@@ -109,15 +109,18 @@ std::optional<std::uint64_t> read_memory_headroom(const std::string& directory, 
   const auto read_limit = [&](const char* name) {
     return read_number(directory + name).value_or(kUnlimitedBytes);
   };
+  const std::string statistics = read_optional_file(directory + "/memory.stat");
+  // Only version 1 reports the limits of ancestors outside the mounted subtree.
+  const std::uint64_t inherited_bytes =
+      find_number(statistics, "hierarchical_memory_limit ").value_or(kUnlimitedBytes);
   const std::uint64_t limit_bytes =
-      is_version_1 ? read_limit("/memory.limit_in_bytes")
+      is_version_1 ? std::min(read_limit("/memory.limit_in_bytes"), inherited_bytes)
                    : std::min(read_limit("/memory.max"), read_limit("/memory.high"));
   if (limit_bytes >= kUnlimitedBytes) return std::nullopt;
   std::uint64_t used_bytes =
       read_number(directory + (is_version_1 ? "/memory.usage_in_bytes" : "/memory.current"))
           .value_or(0);
   // The file lists hold the reclaimable page cache. Shared memory is on the anonymous lists.
-  const std::string statistics = read_optional_file(directory + "/memory.stat");
   const std::string prefix = is_version_1 ? "total_" : "";
   for (const char* key : {"inactive_file ", "active_file "}) {
     used_bytes = subtract_saturating(used_bytes, find_number(statistics, prefix + key).value_or(0));
@@ -175,6 +178,7 @@ Result<MemoryLimits> read_memory_limits(const std::string& root_directory) {
   }
 
   const MemoryCgroups& cgroups = find_memory_cgroups(root_directory);
+  limits.is_cgroup_hidden = cgroups.memory.is_hidden;
   for (const std::string& directory : cgroups.memory.directories) {
     const auto headroom_bytes = read_memory_headroom(directory, cgroups.memory.is_version_1);
     if (!headroom_bytes) continue;

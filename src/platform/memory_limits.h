@@ -29,6 +29,8 @@ struct MemoryLimits {
   std::optional<double> pressure_percent;
   // The NUMA nodes with memory that cpuset.mems or the memory policy excludes.
   std::vector<std::uint32_t> excluded_numa_nodes;
+  // No mounted file system shows the cgroup, so it may have a limit that is not included above.
+  bool is_cgroup_hidden = false;
 };
 
 // Reads /proc and /sys, for cgroup v1 or v2. Tests pass a `root_directory` that contains both.

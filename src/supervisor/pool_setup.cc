@@ -99,6 +99,11 @@ Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& pre
   record.pool_bytes = clamp_pool_bytes(options, record.pool_bytes);
 
   PAGEPOOL_ASSIGN(MemoryLimits limits, read_memory_limits());
+  if (limits.is_cgroup_hidden) {
+    log_warning(
+        "no mounted cgroup file system contains this process, so a grow cannot check the "
+        "cgroup's memory limit; mount one, or set --max-pool-size below that limit");
+  }
   // With no other backing to choose, a committed size that does not fit is reduced below.
   const bool may_reduce = options.huge_pages == HugePagePolicy::kHugetlb && !is_new_size;
   PAGEPOOL_TRY(configure_memory(options, limits, may_reduce ? 0 : record.pool_bytes, config));

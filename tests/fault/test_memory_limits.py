@@ -56,6 +56,13 @@ def test_grow_beyond_the_cgroup_limit_is_refused(cgroup, start_server, modes):
     assert server.get_status()["restart_count"] == 0
 
 
+def test_grow_beyond_the_limit_is_refused_in_a_cgroup_namespace(cgroup, start_server):
+    cgroup.set_memory_limit(768 * MIB)
+    server = start_server(command_prefix=(*cgroup.command_prefix, "unshare", "--cgroup"))
+    with expect_memory_refusal(server):
+        server.resize_pool(1024 * MIB)
+
+
 def test_cgroup_limit_lowered_after_admission_refuses_the_grow(cgroup, start_server, modes):
     server = start_server(
         failpoints=True, command_prefix=cgroup.command_prefix, stall_timeout="60s", **modes

@@ -1,6 +1,7 @@
 #include "platform/memory_limits.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "base/units.h"
 #include "support/kernel_files_fixture.h"
@@ -48,6 +49,32 @@ TEST_F(MemoryLimitsTest, Version1InAContainerIsMountedAtItsOwnCgroup) {
   EXPECT_EQ(read_limits().cgroup_available_bytes, 400);
   write_file("memory/memory.limit_in_bytes", "9223372036854771712\n");
   EXPECT_EQ(read_limits().cgroup_available_bytes, std::nullopt);
+}
+
+TEST_F(MemoryLimitsTest, MountFromOutsideTheCgroupNamespaceIsSearchedForThisProcess) {
+  write_file("proc/self/mountinfo",
+             "29 1 0:2 /../other /sibling rw - cgroup2 cgroup2 rw\n"
+             "30 1 0:2 /../.. /cgroup rw - cgroup2 cgroup2 rw\n");
+  write_file("cgroup/slice/other/child/cgroup.procs", fmt::format("1{}\n", ::getpid()));
+  write_file("cgroup/slice/other/memory.max", "10\n");
+  write_file("cgroup/slice/own/child/cgroup.procs", fmt::format("0\n{}\n", ::getpid()));
+  write_file("cgroup/slice/memory.max", "1000\n");
+  for (const std::string path : {"/child", "/../own/child"}) {
+    write_file("proc/self/cgroup", "0::" + path + "\n");
+    EXPECT_EQ(read_limits().cgroup_available_bytes, 1000) << path;
+    EXPECT_FALSE(read_limits().is_cgroup_hidden) << path;
+  }
+  write_file("proc/self/cgroup", "0::/../../../outside\n");
+  EXPECT_TRUE(read_limits().is_cgroup_hidden);
+}
+
+TEST_F(MemoryLimitsTest, Version1ReportsTheLimitOfAnAncestorOutsideTheMount) {
+  write_file("proc/self/cgroup", "4:memory:/\n");
+  write_file("proc/self/mountinfo", "31 1 0:3 / /memory rw - cgroup cgroup rw,memory\n");
+  write_file("memory/memory.limit_in_bytes", "9223372036854771712\n");
+  write_file("memory/memory.usage_in_bytes", "700\n");
+  write_file("memory/memory.stat", "hierarchical_memory_limit 1000\n");
+  EXPECT_EQ(read_limits().cgroup_available_bytes, 300);
 }
 
 TEST_F(MemoryLimitsTest, HugetlbCountsFreeAndSurplusPagesWithinTheCgroupLimit) {
