@@ -435,7 +435,8 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   const std::uint32_t page_index = fetch.key.page_number - read.first_key.page_number;
   fetch.bytes = read.buffer.get_bytes().subspan(page_index * page_size_bytes, page_size_bytes);
-  if (fetch.version.lsn == kDamagedLsn || compute_crc32c(fetch.bytes) != fetch.version.checksum) {
+  if (fetch.version.lsn == kDamagedLsn ||
+      !matches_page_checksum(fetch.bytes, fetch.version.checksum)) {
     fetch.code = ErrorCode::kCorruption;
   }
 }

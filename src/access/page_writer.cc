@@ -90,7 +90,7 @@ std::optional<StagedPage> PageWriter::stage_page(const PageWrite& page) {
                                         shared_.get_config().page_size_bytes);
   copy_shared_bytes(frame_data.data(), page.data, frame_data.size());
   shared_.descriptors[frame->index].key.store_release(page.key);
-  return StagedPage{*frame, page.key, page.expected_version, compute_crc32c(frame_data)};
+  return StagedPage{*frame, page.key, page.expected_version, compute_page_checksum(frame_data)};
 }
 
 std::string describe_write_error(const SharedState& shared, const WriteResult& result) {

@@ -46,7 +46,7 @@ struct PageKeyHash {
   }
 };
 
-// Identifies the contents of a page: its version and the CRC32C of its bytes.
+// Identifies the contents of a page: its version and the checksum of its bytes.
 struct PageVersion {
   bool operator==(const PageVersion&) const = default;
 

@@ -17,7 +17,8 @@ constexpr std::uint32_t kMaxFailedReadCount = 32;
 
 bool PageCopier::copy_image(PageKey key, Lsn lsn, std::span<const std::byte> image,
                             std::span<std::byte> destination) {
-  if (image.empty() || page_table_.load_version(key) != PageVersion{lsn, compute_crc32c(image)}) {
+  const PageVersion version = page_table_.load_version(key);
+  if (image.empty() || version.lsn != lsn || !matches_page_checksum(image, version.checksum)) {
     return false;
   }
   std::memcpy(destination.data(), image.data(), destination.size());
@@ -51,7 +52,7 @@ Result<PageCopier::Outcome> PageCopier::copy_page(PageKey key, Lsn lsn,
   if (result.code == ErrorCode::kCorruption) return Outcome::kLost;
   if (result.code != ErrorCode::kOk) return handle_read_error(key, lsn, result.system_errno);
   lost_images_.erase(lsn);
-  if (compute_crc32c(destination) == version.checksum) return Outcome::kCopied;
+  if (matches_page_checksum(destination, version.checksum)) return Outcome::kCopied;
 
   // A stray store has damaged the frame. Once it is evicted, the next attempt reads the disk.
   if (const PageEntry entry = page_table_.load_entry(key); entry.is_resident()) {

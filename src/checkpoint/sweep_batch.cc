@@ -200,7 +200,7 @@ bool SweepBatch::can_rewrite_page(PageKey key, std::span<const std::byte> bytes)
   if (version.lsn == kUnwrittenLsn) {
     return bytes[0] == std::byte{0} && std::memcmp(bytes.data(), &bytes[1], bytes.size() - 1) == 0;
   }
-  if (compute_crc32c(bytes) == version.checksum) return true;
+  if (matches_page_checksum(bytes, version.checksum)) return true;
   const ImageSource source = locate_image(context_.shared, key, version.lsn).source;
   return source == ImageSource::kSpare ||
          (source == ImageSource::kLog && !context_.early_checkpoints.contains(version.lsn));

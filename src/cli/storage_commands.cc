@@ -107,6 +107,8 @@ CommandAction define_backup_command(CLI::App& command) {
                   "Data directory of a running or stopped server; by default that of --server");
   add_size_option(command, "--max-rate", options->max_bytes_per_second,
                   "Bytes per second to read from the volume files; 0 for no limit");
+  add_flag(command, "--for-downgrade", options->uses_format_1,
+           "Write format version 1, which every release can restore");
   add_client_options(command, *client);
   return [=]() -> Result<ExitCode> {
     if (options->data_directory.empty()) {

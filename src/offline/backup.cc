@@ -62,12 +62,20 @@ class Backup {
     return Catalog::open_read_only(source_, follower_.get_manifest().instance.instance_id);
   }
 
+  // Returns `version` with the checksum of the backup's format.
+  [[nodiscard]] PageVersion convert_version(PageVersion version,
+                                            std::span<const std::byte> image) const {
+    if (options_.uses_format_1 && version.lsn != kUnwrittenLsn)
+      version.checksum = compute_crc32c(image);
+    return version;
+  }
+
   // After an overrun it must not be called until the catalog has been read again.
   Status follow_log() {
     const auto store_image = [&](PageKey key, PageVersion version, std::span<const std::byte> image,
                                  bool is_intact) -> Status {
       PAGEPOOL_TRY(writer_.write_pages(key, image));
-      return writer_.set_version(key, version, is_intact);
+      return writer_.set_version(key, convert_version(version, image), is_intact);
     };
     const auto apply_record = [&](const VolumeRecord& record, Lsn lsn) {
       catalog_->apply_record(record, lsn);
@@ -212,7 +220,7 @@ class Backup {
       const std::size_t index = key.page_number - first_key.page_number;
       const auto image = images.subspan(index * page_size_bytes_, page_size_bytes_);
       if (!has_image[index] || !runs_.find_image(key, version.lsn) ||
-          compute_crc32c(image) != version.checksum)
+          !matches_page_checksum(image, version.checksum))
         continue;
       std::ranges::copy(image, get_bytes(key, key).begin());
       is_readable[index] = true;
@@ -227,8 +235,9 @@ class Backup {
     for (const auto& [key, version] : pages) {
       const bool is_intact = version.lsn != kDamagedLsn &&
                              is_readable[key.page_number - first_key.page_number] &&
-                             compute_crc32c(get_bytes(key, key)) == version.checksum;
-      PAGEPOOL_TRY(writer_.set_version(key, version, is_intact || version.lsn == kUnwrittenLsn));
+                             matches_page_checksum(get_bytes(key, key), version.checksum);
+      PAGEPOOL_TRY(writer_.set_version(key, convert_version(version, get_bytes(key, key)),
+                                       is_intact || version.lsn == kUnwrittenLsn));
     }
     return bytes.size();
   }
@@ -249,7 +258,8 @@ class Backup {
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
     BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool, age.count()};
     record.instance.log_directory = {};
-    record.instance.set_format_version(kFormatVersion);
+    record.instance.set_format_version(options_.uses_format_1 ? kFormatVersion
+                                                              : kNewestFormatVersion);
     return writer_.commit_backup(*catalog_, record, observer_);
   }
 

@@ -13,6 +13,9 @@ struct BackupOptions {
   std::string backup_directory;  // Must be empty or missing.
   // Limits reads of the volume files, not of the log. 0 means no limit.
   std::uint64_t max_bytes_per_second = 200 * kMiB;
+  // Lets older releases restore the backup. Off by default, because format 1 cannot distinguish
+  // pages that end in their own CRC32C; see journal/page-checksum.md.
+  bool uses_format_1 = false;
 };
 
 // Copies a running or stopped instance as it is at one LSN, near the end of the call. It only reads

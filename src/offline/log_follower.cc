@@ -90,7 +90,7 @@ Result<bool> LogFollower::visit_window(std::span<const std::byte>& window, Lsn d
       const auto image = ring_.get_image(header, index, window);
       const Lsn lsn = get_image_lsn(header, index, ring_.instance.page_size_bytes);
       PAGEPOOL_TRY(visitor.visit_image(key, {lsn, checksum}, image,
-                                       is_intact || compute_crc32c(image) == checksum));
+                                       is_intact || matches_page_checksum(image, checksum)));
     }
     window =
         window.subspan(std::min((header.next_lsn - header.lsn) * kBlockSizeBytes, window.size()));

@@ -31,6 +31,7 @@ Result<Manifest> make_manifest(const RestoreOptions& options, const BackupRecord
   PAGEPOOL_ASSIGN(const std::uint64_t tick, choose_counter_bound(known, get_unix_milliseconds()));
 
   Manifest manifest{source, tick * kLsnsPerTick, backup.pool};
+  manifest.instance.set_format_version(kNewestFormatVersion);
   manifest.instance.epoch_start_lsn = manifest.tail_lsn;
   manifest.instance.start_epoch = tick + 2;
   manifest.instance.log_block_count =

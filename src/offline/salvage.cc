@@ -107,7 +107,7 @@ class VolumeSalvage {
       if (version.lsn != kDamagedLsn && recorded_lsns_.contains(key)) version.lsn = new_lsn;
       if (keep_unverified_pages && is_unverified(key) &&
           files.pages.read_at(key.page_number * page_size_bytes_, page.get_bytes())) {
-        version = {new_lsn, compute_crc32c(page.get_bytes())};
+        version = {new_lsn, compute_page_checksum(page.get_bytes())};
       }
     }
     PAGEPOOL_TRY(write_logged_pages(volume, files.pages));
@@ -301,6 +301,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   if (File::open_path(paths.get_log_path(), O_PATH)) {
     PAGEPOOL_TRY(retain_log_file(paths.get_log_path(), record.start_epoch, observer));
   }
+  PAGEPOOL_TRY(upgrade_format(instance));
   PAGEPOOL_TRY(VolumeStore::open(paths, catalog));
   summary.damaged_page_count = 0;
   for (const CatalogEntry& volume : catalog.list_volumes()) {

@@ -91,7 +91,7 @@ Result<std::vector<PageVersion>> compute_versions(const File& file, std::uint32_
         std::min<std::size_t>(kPagesPerChunk, page_count - versions.size()) * page_size_bytes);
     PAGEPOOL_TRY(file.read_at(versions.size() * page_size_bytes, bytes));
     for (; !bytes.empty(); bytes = bytes.subspan(page_size_bytes)) {
-      versions.push_back({kAdoptedLsn, compute_crc32c(bytes.first(page_size_bytes))});
+      versions.push_back({kAdoptedLsn, compute_page_checksum(bytes.first(page_size_bytes))});
     }
     observer.report_progress(versions.size() * page_size_bytes, page_count * page_size_bytes);
   }
@@ -126,7 +126,7 @@ Status finish_move(const std::string& input_path, const std::string& pages_path)
 Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observer) {
   PAGEPOOL_TRY(validate_volume_name(options.volume_name));
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(options.paths, /*allow_creation=*/false));
-  PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(options.paths));
+  PAGEPOOL_ASSIGN(StoppedInstance instance, load_stopped_instance(options.paths));
   const DataPaths& paths = instance.paths;
   const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;
   PAGEPOOL_ASSIGN(const Catalog catalog, recover_catalog(paths, instance.manifest));
@@ -151,6 +151,7 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
                   count_volume_pages(input.volume_size_bytes, page_size_bytes));
   PAGEPOOL_ASSIGN(const VolumeId id, store.choose_volume_id());
   const std::string pages_path = paths.get_pages_path(id);
+  PAGEPOOL_TRY(upgrade_format(instance));
   PAGEPOOL_TRY(store.import_volume(id, options.volume_name, page_count, [&]() -> Status {
     PAGEPOOL_TRY(input.is_vfs_database
                      ? copy_sqlite_database(options.input_path, pages_path, page_size_bytes)

@@ -20,7 +20,8 @@ Result<BackupRecord> read_backup_record(const std::string& backup_directory) {
 Status persist_backup_record(const std::string& backup_directory, const BackupRecord& record) {
   const std::string path = get_backup_record_path(backup_directory);
   PAGEPOOL_ASSIGN(const File file, File::open_path(get_staging_path(path), O_RDWR | O_CREAT));
-  PAGEPOOL_TRY(MirroredRecord(file, RecordKind::kBackup).write_value(record));
+  PAGEPOOL_TRY(MirroredRecord(file, RecordKind::kBackup)
+                   .write_value(record, record.instance.get_format_version()));
   return commit_staged_file(path);
 }
 

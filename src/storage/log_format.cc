@@ -68,7 +68,7 @@ bool is_valid_prefix(const EncodedPrefix& prefix) {
          prefix.format_version <= kNewestFormatVersion && prefix.page_count <= kMaxBatchPageCount &&
          (prefix.page_count == 0
               ? prefix.content_word <= 1
-              : prefix.format_version > kFormatVersion || prefix.content_word == 0);
+              : prefix.format_version == kImagesChecksumFormatVersion || prefix.content_word == 0);
 }
 
 bool is_valid_volume_record(const VolumeRecord& record) {

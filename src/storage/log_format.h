@@ -14,12 +14,13 @@
 namespace pagepool {
 
 inline constexpr std::uint32_t kMaxBatchPageCount = 1024;
+inline constexpr std::uint32_t kImagesChecksumFormatVersion = 2;
 
 struct LogPageRecord {
   bool operator==(const LogPageRecord&) const = default;
 
   PageKey key;
-  std::uint32_t checksum;  // CRC32C of the page image.
+  std::uint32_t checksum;  // Of the page image.
 };
 
 // A batch is its header blocks followed by one image per element of `pages`. It never wraps around
@@ -27,7 +28,7 @@ struct LogPageRecord {
 struct BatchHeader {
   bool operator==(const BatchHeader&) const = default;
   [[nodiscard]] bool has_images_checksum() const {
-    return format_version > kFormatVersion && !pages.empty();
+    return format_version == kImagesChecksumFormatVersion && !pages.empty();
   }
 
   InstanceId instance_id{};
@@ -48,8 +49,8 @@ struct DecodedBatch {
   std::uint32_t checksum = 0;
 };
 
-// Returns the CRC-32 (gzip) of all images of a batch. Pages that end in their own CRC32C all have
-// the same CRC32C, so only another polynomial distinguishes such an image from an older one.
+// Returns the CRC-32 (gzip) of all images of a batch of version 2, whose page checksums cannot
+// distinguish pages that end in their own CRC32C.
 [[nodiscard]] std::uint32_t compute_images_checksum(std::span<const std::byte> images);
 
 [[nodiscard]] std::uint32_t get_header_block_count(std::size_t page_count);

@@ -210,7 +210,7 @@ std::span<const std::byte> LogRing::get_image(const BatchHeader& header, std::si
 bool LogRing::has_intact_images(const BatchHeader& header,
                                 std::span<const std::byte> blocks) const {
   for (std::size_t index = 0; index < header.pages.size(); ++index) {
-    if (compute_crc32c(get_image(header, index, blocks)) != header.pages[index].checksum) {
+    if (!matches_page_checksum(get_image(header, index, blocks), header.pages[index].checksum)) {
       return false;
     }
   }

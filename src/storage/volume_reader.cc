@@ -131,7 +131,7 @@ Status VolumeReader::read_chunk(const File* file, VolumeId volume_id,
     const std::span<std::byte> page = bytes.subspan(index * page_size_bytes, page_size_bytes);
     const auto [lsn, checksum] = versions[index];
     const bool is_damaged = lsn != kUnwrittenLsn && (lsn == kDamagedLsn || !is_readable[index] ||
-                                                     compute_crc32c(page) != checksum);
+                                                     !matches_page_checksum(page, checksum));
     if (is_damaged) chunk.damaged_page_numbers.push_back(chunk.first_page_number + index);
     if (is_damaged || lsn == kUnwrittenLsn) std::memset(page.data(), 0, page.size());
   }

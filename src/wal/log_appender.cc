@@ -57,8 +57,6 @@ std::uint32_t LogAppender::prepare_batch(const BatchRecord& batch) {
                       participant_.get_mapping().get_frame_data(page.frame.index), page_size_bytes);
     participant_.report_progress();
   });
-  header_.images_checksum =
-      compute_images_checksum(bytes.first(image.size_bytes).subspan(header_bytes));
   summary_writer_.add_header(header_);
   return encode_batch_header(header_, bytes.first(header_bytes));
 }

@@ -189,7 +189,7 @@ class StoredInstance {
     std::vector<std::byte> blocks(get_header_block_count(pages.size()) * kBlockSizeBytes);
     for (const auto& [page_number, value] : pages) {
       const std::vector<std::byte> page = make_page(value);
-      header.pages.push_back({{volume_id, page_number}, compute_crc32c(page)});
+      header.pages.push_back({{volume_id, page_number}, compute_page_checksum(page)});
       blocks.insert(blocks.end(), page.begin(), page.end());
     }
     header.images_checksum = compute_images_checksum(

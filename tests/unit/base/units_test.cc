@@ -36,6 +36,18 @@ TEST(ChecksumTest, MatchesTheCrc32cCheckValue) {
   EXPECT_EQ(compute_crc32c(std::as_bytes(std::span(std::string_view("123456789")))), 0xe3069283);
 }
 
+TEST(ChecksumTest, PageChecksumsDetectEveryFlippedBit) {
+  std::vector<std::byte> page(8192, std::byte{7});
+  for (const std::uint32_t checksum : {compute_page_checksum(page), compute_crc32c(page)}) {
+    ASSERT_TRUE(matches_page_checksum(page, checksum));
+    for (std::size_t bit_index = 0; bit_index < 8 * page.size(); ++bit_index) {
+      page[bit_index / 8] ^= std::byte{1} << bit_index % 8;
+      ASSERT_FALSE(matches_page_checksum(page, checksum)) << "bit_index=" << bit_index;
+      page[bit_index / 8] ^= std::byte{1} << bit_index % 8;
+    }
+  }
+}
+
 TEST(LogTest, EscapesControlCharacters) {
   EXPECT_EQ(escape_control_characters("a\nb\x1b"), "a\\x0ab\\x1b");
 }

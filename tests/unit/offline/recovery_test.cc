@@ -25,7 +25,7 @@ TEST_F(RecoveryTest, FillsTheSharedTablesWithTheNewestVersions) {
   EXPECT_EQ(page_table.load_lsn({kVolumeId, 0}), kUnwrittenLsn);
   EXPECT_EQ(page_table.load_lsn({kVolumeId, 1}), checkpointed_lsn + 1);
   EXPECT_EQ(page_table.load_version({kVolumeId, 2}),
-            (PageVersion{second_lsn + 1, compute_crc32c(make_page(4))}));
+            (PageVersion{second_lsn + 1, compute_page_checksum(make_page(4))}));
   const LogIndex log_index(shared);
   EXPECT_EQ(log_index.get_key(second_lsn), kBatchStartKey);
   EXPECT_EQ(log_index.get_key(first_lsn + 1), PageKey{});
