@@ -14,7 +14,7 @@ LAYERS = [
     ["registry"],
     ["pool"],
     ["access", "sizing", "history"],
-    ["wal"],
+    ["wal", "pacing"],
     ["resize", "checkpoint", "recovery"],
     ["library", "client"],
     ["server", "offline"],

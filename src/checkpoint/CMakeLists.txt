@@ -1,1 +1,1 @@
-pagepool_add_module(checkpoint pagepool_access)
+pagepool_add_module(checkpoint pagepool_access pagepool_pacing)

@@ -11,6 +11,7 @@
 #include "layout/frame_table.h"
 #include "layout/instance_config.h"
 #include "layout/log_state.h"
+#include "layout/pacing_state.h"
 #include "layout/page_table_node.h"
 #include "layout/process_slot.h"
 #include "layout/resize_state.h"
@@ -50,6 +51,7 @@ struct ControlHeader {
   BarrierState barrier;
   AllocatorState allocator;
   AccessSampling sampling;
+  PacingState pacing;
   std::array<ServiceWaiter, kServiceCount> service_waiters;
   VolumeOperationState volume_operation;
   ChunkTable chunks;

@@ -1,1 +1,1 @@
-pagepool_add_module(resize pagepool_access pagepool_history pagepool_sizing)
+pagepool_add_module(resize pagepool_access pagepool_history pagepool_sizing pagepool_pacing)

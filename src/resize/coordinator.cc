@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/failpoint.h"
+#include "pacing/delay_controller.h"
 #include "registry/channels.h"
 #include "resize/admission.h"
 #include "resize/memory_monitor.h"
@@ -26,6 +27,7 @@ class Coordinator final : public Service {
       : shared_(participant.get_shared_state()),
         waker_(waker),
         ready_channels_(shared_, ServiceId::kCoordinator),
+        delay_controller_(shared_),
         lock_(paths),
         history_(shared_, paths),
         machine_(participant, waker, paths, lock_, history_),
@@ -43,7 +45,8 @@ class Coordinator final : public Service {
   }
 
   Duration run_step() override {
-    Duration sleep_duration = machine_.run_step();
+    Duration sleep_duration = delay_controller_.run_step();
+    sleep_duration = std::min(sleep_duration, machine_.run_step());
     if (lock_.poll_lock()) history_.run_step();
     const ResizePhase phase = operation_.phase;
     answer_requests();
@@ -190,6 +193,7 @@ class Coordinator final : public Service {
   TimePoint start_time_ = get_time();
   ReadyChannels ready_channels_;
   std::vector<ChannelIndex> waiting_channels_;  // With an unanswered request, oldest first.
+  DelayController delay_controller_;
   PredecessorLock lock_;
   HistoryKeeper history_;
   ResizeMachine machine_;

@@ -5,15 +5,12 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "pacing/delay_budget.h"
 #include "platform/memory_limits.h"
 #include "platform/shared_memory.h"
 
 namespace pagepool {
 
-// A resize works for one slice and then sleeps, so that a process that was woken on the same CPU,
-// whatever its priority, waits less than a disk read takes.
-inline constexpr Duration kWorkSlice = std::chrono::microseconds(400);
-inline constexpr Duration kSlicePause = std::chrono::microseconds(20);
 // How often the coordinator checks on other processes and on its own threads.
 inline constexpr Duration kPollInterval = std::chrono::microseconds(500);
 
