@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "bench/interrupt.h"
 #include "cli/command_table.h"
 #include "cli/options.h"
 #include "cli/output.h"
@@ -75,19 +76,27 @@ void normalize_directories(DataPaths& paths) {
   paths.log_directory = normalize_directory(paths.log_directory);
 }
 
-// Returns the data directory of the server, after checking that this host has the same one.
-Result<std::string> find_data_directory(const ClientOptions& client) {
+// Makes the server that `client` addresses the source of the backup.
+Status select_server(const ClientOptions& client, BackupOptions& options) {
   PAGEPOOL_ASSIGN(const auto status, run_control_command(client, {"POOL.STATUS"}));
-  const DataPaths paths{.data_directory = status.at("data_directory").get<std::string>()};
-  const Result<Manifest> manifest = read_manifest(paths);
-  if (manifest && format_instance_id(manifest->instance.instance_id) == status.at("instance_id")) {
-    return paths.data_directory;
+  // A file that has stopped the writes can be an older copy.
+  if (const auto error = status.find("file_error");
+      error != status.end() && !error->is_null() && *error == status.at("write_error")) {
+    return make_error(ErrorCode::kIo, "cannot back up the server: {}", error->get<std::string>());
   }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "cannot read the server's data directory '{}': {}; run the backup on the "
-                    "server's host as the server's user",
-                    paths.data_directory,
-                    manifest ? "it contains another instance" : manifest.error().message);
+  options.data_directory = status.at("data_directory").get<std::string>();
+  ServerIdentity& server = options.server.emplace();
+  server.instance_id = status.at("instance_id").get<std::string>();
+  server.start_epoch = status.at("start_epoch").get<std::uint64_t>();
+  if (status.contains("start_token"))
+    server.start_token = status.at("start_token").get<StartToken>();
+  if (const Result<Manifest> manifest = read_manifest({options.data_directory}); !manifest) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot read the server's data directory '{}': {}; run the backup on the "
+                      "server's host as the server's user",
+                      options.data_directory, manifest.error().message);
+  }
+  return {};
 }
 
 }  // namespace
@@ -111,9 +120,9 @@ CommandAction define_backup_command(CLI::App& command) {
            "Write format version 1, which every release can restore");
   add_client_options(command, *client);
   return [=]() -> Result<ExitCode> {
-    if (options->data_directory.empty()) {
-      PAGEPOOL_ASSIGN(options->data_directory, find_data_directory(*client));
-    }
+    if (options->data_directory.empty()) PAGEPOOL_TRY(select_server(*client, *options));
+    bench::install_interrupt_handler();
+    options->check_interrupt = bench::check_interrupt;
     return run_volume_operation(create_backup, *options, "backed up");
   };
 }

@@ -79,6 +79,7 @@ struct InstanceConfig {
 
   std::array<std::uint8_t, 16> instance_id{};
   std::uint64_t start_epoch = 0;  // Increases at each start of the instance.
+  std::uint32_t start_token = 0;  // See recovery/start_token.h.
   std::uint32_t page_size_bytes = 8 * kKiB;
   std::uint64_t log_block_count = 0;
   FixedString<4095> data_directory;

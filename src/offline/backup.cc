@@ -18,11 +18,8 @@
 #include "offline/backup_writer.h"
 #include "offline/log_follower.h"
 #include "platform/clock.h"
-#include "recovery/directory_copy.h"
-#include "recovery/instance_directory.h"
 #include "recovery/instance_id.h"
 #include "storage/checksum_file.h"
-#include "storage/log_file.h"
 #include "storage/volume_reader.h"
 
 namespace pagepool {
@@ -72,6 +69,7 @@ class Backup {
 
   // After an overrun it must not be called until the catalog has been read again.
   Status follow_log() {
+    PAGEPOOL_TRY(options_.check_interrupt());
     const auto store_image = [&](PageKey key, PageVersion version, std::span<const std::byte> image,
                                  bool is_intact) -> Status {
       PAGEPOOL_TRY(writer_.write_pages(key, image));
@@ -283,18 +281,13 @@ class Backup {
 }  // namespace
 
 Result<VolumeSummary> create_backup(const BackupOptions& options, const VolumeObserver& observer) {
-  DataPaths source{.data_directory = options.data_directory};
-  // A directory that later appears at one of these paths must not contribute pages.
-  PAGEPOOL_ASSIGN(const PinnedPath data_pin, PinnedPath::pin_directory(source.data_directory));
-  PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(source));
-  source.log_directory = get_log_directory(source.data_directory, manifest.instance);
-  PAGEPOOL_TRY(check_log_file(source.get_log_path(), manifest.instance));
-  PAGEPOOL_ASSIGN(const PinnedPath log_pin, PinnedPath::pin_directory(source.log_directory));
-  PAGEPOOL_TRY(check_log_is_unshared(source));
-  PAGEPOOL_ASSIGN(LogFollower follower, LogFollower::create(source, manifest));
-  PAGEPOOL_ASSIGN(BackupWriter writer, BackupWriter::create(options.backup_directory,
-                                                            manifest.instance.page_size_bytes));
-  auto summary = Backup(options, source, std::move(follower), writer, observer).copy_instance();
+  PAGEPOOL_ASSIGN(const auto source, open_backup_source(options.data_directory, options.server));
+  PAGEPOOL_ASSIGN(LogFollower follower, LogFollower::create(source.paths, source.manifest));
+  PAGEPOOL_ASSIGN(
+      BackupWriter writer,
+      BackupWriter::create(options.backup_directory, source.manifest.instance.page_size_bytes));
+  auto summary =
+      Backup(options, source.paths, std::move(follower), writer, observer).copy_instance();
   if (!summary) writer.remove_files();
   return summary;
 }

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <string>
 
 #include "base/units.h"
+#include "offline/backup_source.h"
 #include "offline/volume_observer.h"
 
 namespace pagepool {
@@ -16,6 +19,9 @@ struct BackupOptions {
   // Lets older releases restore the backup. Off by default, because format 1 cannot distinguish
   // pages that end in their own CRC32C; see journal/page-checksum.md.
   bool uses_format_1 = false;
+  std::optional<ServerIdentity> server;  // If set, `data_directory` must be that server's.
+  // Called every few milliseconds. An error ends the backup.
+  std::function<Status()> check_interrupt = [] { return Status(); };
 };
 
 // Copies a running or stopped instance as it is at one LSN, near the end of the call. It only reads

@@ -1,5 +1,6 @@
 #include "offline/backup_writer.h"
 
+#include <array>
 #include <filesystem>
 
 #include "storage/durable_file.h"
@@ -10,24 +11,47 @@ namespace {
 
 constexpr std::size_t kMaxOpenFileCount = 256;
 
+std::array<std::string, 3> list_backup_data_paths(const DataPaths& paths) {
+  return {paths.get_volume_directory(), paths.get_catalog_path(0), paths.get_catalog_path(1)};
+}
+
+Status check_backup_directory(const DataPaths& paths) {
+  const std::string& directory = paths.data_directory;
+  const std::string staged_path = get_staging_path(get_backup_record_path(directory));
+  PAGEPOOL_ASSIGN(const std::vector<std::string> names, list_directory(directory));
+  std::set<std::string> unrelated_paths;
+  for (const std::string& name : names) {
+    if (name != "lost+found") unrelated_paths.insert(fmt::format("{}/{}", directory, name));
+  }
+  if (unrelated_paths.erase(staged_path) != 0) {
+    for (const std::string& path : list_backup_data_paths(paths)) unrelated_paths.erase(path);
+  }
+  if (unrelated_paths.empty()) return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    "cannot write a backup to '{}': it is not empty; choose a new directory",
+                    directory);
+}
+
 }  // namespace
 
 Result<BackupWriter> BackupWriter::create(const std::string& directory,
                                           std::uint32_t page_size_bytes) {
   PAGEPOOL_TRY(create_directory_durably(directory));
-  PAGEPOOL_ASSIGN(std::vector<std::string> names, list_directory(directory));
-  std::erase(names, "lost+found");
-  if (!names.empty()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "cannot write a backup to '{}': it is not empty; choose a new directory",
-                      directory);
-  }
   BackupWriter writer;
   writer.paths_.data_directory = directory;
   writer.page_size_bytes_ = page_size_bytes;
-  // Fails at once for a concurrent backup to this directory, or a file system without O_DIRECT.
-  PAGEPOOL_TRY(
-      File::open_path(writer.paths_.get_catalog_path(0), O_RDWR | O_CREAT | O_EXCL | O_DIRECT));
+  PAGEPOOL_TRY(check_backup_directory(writer.paths_));
+  // Fails at once on a file system without O_DIRECT.
+  PAGEPOOL_ASSIGN(writer.staged_record_,
+                  File::open_path(get_staging_path(get_backup_record_path(directory)),
+                                  O_RDWR | O_CREAT | O_DIRECT));
+  PAGEPOOL_ASSIGN(const bool is_locked, writer.staged_record_.try_lock(File::LockMode::kExclusive));
+  if (!is_locked) {
+    return make_error(ErrorCode::kAlreadyExists, "another backup is writing to '{}'", directory);
+  }
+  PAGEPOOL_TRY(check_backup_directory(writer.paths_));  // Another one may have just completed.
+  PAGEPOOL_TRY(sync_directory(directory));
+  writer.remove_data_files();
   PAGEPOOL_TRY(create_directory(writer.paths_.get_volume_directory()));
   return writer;
 }
@@ -98,13 +122,16 @@ Result<VolumeSummary> BackupWriter::commit_backup(const Catalog& catalog,
   return summary;
 }
 
-void BackupWriter::remove_files() {
+void BackupWriter::remove_data_files() const {
   std::error_code ignored_error;
-  for (const std::string& path :
-       {get_backup_record_path(paths_.data_directory), paths_.get_volume_directory(),
-        paths_.get_catalog_path(1), paths_.get_catalog_path(0)}) {
+  for (const std::string& path : list_backup_data_paths(paths_))
     std::filesystem::remove_all(path, ignored_error);
-  }
+}
+
+void BackupWriter::remove_files() {
+  std::ignore = remove_file(get_backup_record_path(paths_.data_directory));
+  remove_data_files();
+  std::ignore = remove_file(staged_record_.get_path());
 }
 
 }  // namespace pagepool

@@ -15,7 +15,7 @@ namespace pagepool {
 // The files of a backup in progress, and the version of each page in them.
 class BackupWriter {
  public:
-  // `directory` must be empty or missing.
+  // `directory` must be empty or missing, or hold only what a killed backup has left.
   static Result<BackupWriter> create(const std::string& directory, std::uint32_t page_size_bytes);
 
   [[nodiscard]] PageVersion get_version(PageKey key) const { return versions_.get_version(key); }
@@ -32,11 +32,13 @@ class BackupWriter {
   void remove_files();
 
  private:
+  void remove_data_files() const;
   Result<const File*> open_pages_file(VolumeId volume_id);
   Status finish_volume(const CatalogEntry& volume, VolumeSummary& summary,
                        const VolumeObserver& observer);
 
   DataPaths paths_;
+  File staged_record_;  // Locked. It marks the other files as those of an incomplete backup.
   std::uint64_t page_size_bytes_ = 0;
   PrivateVersionTable versions_;
   std::set<PageKey> damaged_pages_;

@@ -14,11 +14,8 @@ Status check_volumes_are_unlocked(const DataPaths& paths, std::span<const Catalo
     Result<File> opened = File::open_path(paths.get_pages_path(volume.id), O_RDONLY);
     if (!opened && opened.error().code == ErrorCode::kNotFound) continue;  // Only the log has it.
     PAGEPOOL_ASSIGN(const File file, std::move(opened));
-    struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};  // The whole file.
-    if (::fcntl(file.get_descriptor(), F_OFD_GETLK, &lock) != 0) {
-      return make_system_error(errno, "cannot test the locks of '{}'", file.get_path());
-    }
-    if (lock.l_type == F_UNLCK) continue;
+    PAGEPOOL_ASSIGN(const auto lock_index, file.find_lock_of_others(/*min_lock_index=*/0));
+    if (!lock_index) continue;
     return make_error(
         ErrorCode::kBusy,
         "volume '{}' is locked: a process still uses it; close its SQLite connections first",

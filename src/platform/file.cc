@@ -178,6 +178,16 @@ Result<bool> File::is_locked_by_others(std::uint32_t lock_index) const {
   return lock.l_type != F_UNLCK;
 }
 
+Result<std::optional<std::uint32_t>> File::find_lock_of_others(std::uint32_t min_lock_index) const {
+  struct flock lock = describe_lock(LockMode::kExclusive, min_lock_index);
+  lock.l_len = 0;  // Unlimited.
+  if (::fcntl(get_descriptor(), F_OFD_GETLK, &lock) != 0) {
+    return make_system_error(errno, "cannot test the locks of '{}'", path_);
+  }
+  if (lock.l_type == F_UNLCK) return std::nullopt;
+  return static_cast<std::uint32_t>(lock.l_start);
+}
+
 Status create_directory(const std::string& path) {
   PAGEPOOL_ASSIGN(const bool is_new, create_missing_directory(path, 0700));
   if (!is_new) return {};

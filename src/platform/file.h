@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -45,6 +46,8 @@ class File {
   enum class LockMode : std::uint8_t { kShared, kExclusive };
   Result<bool> try_lock(LockMode mode, std::uint32_t lock_index = 0) const;
   Result<bool> is_locked_by_others(std::uint32_t lock_index = 0) const;
+  // Returns the index of one such lock from `min_lock_index` on.
+  Result<std::optional<std::uint32_t>> find_lock_of_others(std::uint32_t min_lock_index) const;
 
   // See FileDescriptor::enable_guard().
   Status enable_guard() { return descriptor_.enable_guard(); }

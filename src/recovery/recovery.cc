@@ -12,9 +12,9 @@
 #include "recovery/instance_directory.h"
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
+#include "recovery/start_token.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
-#include "storage/instance_files.h"
 #include "storage/log_file.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
@@ -191,17 +191,6 @@ Status begin_epoch(const DataPaths& paths, const InstanceRecord& record) {
                                               record.epoch_start_lsn, directory});
 }
 
-Result<std::vector<PinnedPath>> pin_files(PinnedPath data_directory, const DataPaths& paths) {
-  std::vector<PinnedPath> pins = {std::move(data_directory)};
-  for (const std::string& path : {paths.log_directory, paths.get_volume_directory()}) {
-    PAGEPOOL_ASSIGN(pins.emplace_back(), PinnedPath::pin_directory(path));
-  }
-  for (const std::string& path : list_required_files(paths)) {
-    PAGEPOOL_ASSIGN(pins.emplace_back(), PinnedPath::pin_file(path));
-  }
-  return pins;
-}
-
 }  // namespace
 
 std::vector<int> OpenInstance::list_writer_descriptors() const {
@@ -237,7 +226,7 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
   }
   PAGEPOOL_TRY(prepare_spare_files(instance));
   ++record.start_epoch;
-  PAGEPOOL_ASSIGN(auto pins, pin_files(std::move(directory.pin), instance.paths));
+  PAGEPOOL_ASSIGN(auto pins, pin_instance_files(std::move(directory.pin), instance.paths));
   return OpenInstance{std::move(directory.lock),
                       std::move(directory.writer_lock),
                       instance.paths,

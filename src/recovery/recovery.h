@@ -48,8 +48,7 @@ struct OpenInstance {
   InstanceRecord record;
   PoolRecord pool;
   SpareRecord spare;
-  // The data, log and volume directories, followed by list_required_files().
-  std::vector<PinnedPath> pins;
+  std::vector<PinnedPath> pins;  // Of pin_instance_files().
   std::vector<InitialVolume> initial_volumes;
 };
 

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "platform/wait.h"
 #include "recovery/instance_directory.h"
+#include "recovery/start_token.h"
 #include "resize/initial_pool.h"
 #include "storage/volume_store.h"
 #include "supervisor/pool_setup.h"
@@ -139,6 +140,7 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   release_previous_memory(storage.paths, storage.record.instance_id);
 
   InstanceConfig config = make_instance_config(options, storage);
+  config.start_token = generate_start_token();
   PAGEPOOL_ASSIGN(const PoolRecord pool, plan_pool(options, storage.pool, config));
   PAGEPOOL_ASSIGN(InstanceMemory memory, InstanceMemory::create(config, pool.pool_bytes));
   if (const Status status = memory.check_swap_protection(); !status) {
@@ -150,6 +152,8 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   PAGEPOOL_TRY(populate_control_header(instance));
   PAGEPOOL_TRY(recover_and_create_pool(instance, pool));
   PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
+  PAGEPOOL_ASSIGN(instance.start_token_locks,
+                  lock_start_token(instance.storage.pins, config.start_token));
   record_control_segment(instance.storage.paths, instance.memory.control.get_segment_id());
   return instance;
 }

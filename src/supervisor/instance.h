@@ -24,6 +24,7 @@ struct RunningInstance {
   ConnectionTable connections;
   PageFiles files;
   std::array<FileDescriptor, kServiceCount> service_events;
+  std::vector<File> start_token_locks;
 };
 
 // Opens or creates the data directory, allocates the pool and recovers.

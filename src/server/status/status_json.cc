@@ -37,6 +37,7 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   status["data_directory"] = config.data_directory.get_text();
   status["version"] = PAGEPOOL_VERSION;
   status["start_epoch"] = config.start_epoch;
+  status["start_token"] = config.start_token;
   status.update(ordered_json::parse(format_resize_status(shared)));
   status["min_pool_bytes"] = config.min_extent_count * config.extent_size_bytes;
   status["max_pool_bytes"] = config.max_extent_count * config.extent_size_bytes;

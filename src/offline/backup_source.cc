@@ -1,0 +1,51 @@
+#include "offline/backup_source.h"
+
+#include "recovery/directory_copy.h"
+#include "recovery/instance_directory.h"
+#include "storage/log_file.h"
+
+namespace pagepool {
+namespace {
+
+Status check_server_identity(const BackupSource& source, const ServerIdentity& server) {
+  const InstanceRecord& record = source.manifest.instance;
+  bool is_same = format_instance_id(record.instance_id) == server.instance_id &&
+                 record.start_epoch == server.start_epoch;
+  if (is_same && !server.start_token) {
+    PAGEPOOL_ASSIGN(const File lock, File::open_path(source.paths.get_lock_path(), O_RDONLY));
+    PAGEPOOL_ASSIGN(is_same, lock.is_locked_by_others());
+  }
+  if (is_same) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the running server does not use the '{}' that this process sees, which has "
+                    "another instance or an older copy; run the backup on the server's host and in "
+                    "its mount namespace",
+                    source.paths.data_directory);
+}
+
+}  // namespace
+
+Result<BackupSource> open_backup_source(const std::string& data_directory,
+                                        const std::optional<ServerIdentity>& server) {
+  BackupSource source{.paths = {data_directory}};
+  DataPaths& paths = source.paths;
+  PAGEPOOL_ASSIGN(const PinnedPath data_pin, PinnedPath::pin_directory(data_directory));
+  PAGEPOOL_ASSIGN(source.manifest, read_manifest(paths));
+  if (server) PAGEPOOL_TRY(check_server_identity(source, *server));
+  paths.log_directory = get_log_directory(data_directory, source.manifest.instance);
+  PAGEPOOL_TRY(check_log_file(paths.get_log_path(), source.manifest.instance));
+
+  PAGEPOOL_ASSIGN(std::optional<StartToken> token, find_start_token(data_pin));
+  if (server && server->start_token) token = server->start_token;
+  if (token) {
+    PAGEPOOL_ASSIGN(source.pins, pin_instance_files(data_pin, paths));
+    PAGEPOOL_TRY(check_start_token(source.pins, *token));
+  } else {
+    PAGEPOOL_ASSIGN(const PinnedPath log_pin, PinnedPath::pin_directory(paths.log_directory));
+    source.pins = {data_pin, log_pin};
+  }
+  PAGEPOOL_TRY(check_log_is_unshared(paths));
+  return source;
+}
+
+}  // namespace pagepool
