@@ -3,12 +3,14 @@
 //   - verified: it matches its record, but may be older than any write from the tail on; or
 //   - unverified: it is some older or newer version than its record names, or it is torn.
 // A page whose image in a run is lost is unverified too. If the run's index is lost, the page can
-// also be verified and older.
+// also be verified and older. A page without a valid record is unverified whether or not the log
+// is lost.
 
 #include "offline/salvage.h"
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
@@ -44,8 +46,17 @@ class VolumeSalvage {
   Result<Lsn> load_records(const StoredRuns& runs) {
     PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, manifest_, runs));
     PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
+    std::vector<CatalogEntry> recorded_volumes;
+    for (const CatalogEntry& volume : catalog_.list_stored_volumes()) {
+      const auto attributes = get_file_attributes(paths_.get_checksums_path(volume.id));
+      if (attributes || attributes.error().code != ErrorCode::kNotFound) {
+        recorded_volumes.push_back(volume);
+      } else {
+        std::ranges::fill(stored_versions_.get_versions(volume), PageVersion{kDamagedLsn});
+      }
+    }
     PAGEPOOL_ASSIGN(const auto logged_pages,
-                    load_checksum_files(paths_, catalog_.list_stored_volumes(), manifest_.tail_lsn,
+                    load_checksum_files(paths_, recorded_volumes, manifest_.tail_lsn,
                                         stored_versions_, pipeline));
     PAGEPOOL_TRY(reader_.get_runs().apply_versions(catalog_, stored_versions_));
     Lsn durable_lsn = 0;
@@ -63,12 +74,15 @@ class VolumeSalvage {
     VolumeSummary summary =
         summarize_volumes(volumes_, log.gaps.empty() ? log.end_lsn : log.gaps.front().first_lsn);
     std::uint64_t completed_page_count = 0;
+    std::set<PageKey> mismatched_pages;
     for (const CatalogEntry& volume : volumes_) {
       if (catalog_.count_stored_pages(volume.id) == 0) continue;
       const std::span<PageVersion> versions = stored_versions_.get_versions(volume);
       PAGEPOOL_TRY(reader_.read_volume(volume.id, versions, [&](const PageChunk& chunk) {
-        for (const std::uint32_t page_number : chunk.damaged_page_numbers)
-          versions[page_number] = {kDamagedLsn};
+        for (const std::uint32_t page_number : chunk.damaged_page_numbers) {
+          if (std::exchange(versions[page_number], {kDamagedLsn}).lsn != kDamagedLsn)
+            mismatched_pages.insert({volume.id, page_number});
+        }
         completed_page_count += chunk.page_count;
         observer_.report_progress(completed_page_count * page_size_bytes_,
                                   summary.page_count * page_size_bytes_);
@@ -82,15 +96,8 @@ class VolumeSalvage {
         PAGEPOOL_TRY(logged_versions_.set_version(key, version));
       }
     }
-    for (const CatalogEntry& volume : volumes_) {
-      for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number) {
-        if (!is_unverified(key)) continue;
-        ++summary.damaged_page_count;
-        observer_.report_note(fmt::format("{} page {}:{}",
-                                          recorded_lsns_.contains(key) ? "outdated" : "unverified",
-                                          volume.name.get_text(), key.page_number));
-      }
-    }
+    for (const CatalogEntry& volume : volumes_)
+      summary.damaged_page_count += report_unverified_pages(volume, mismatched_pages);
     return summary;
   }
 
@@ -101,15 +108,11 @@ class VolumeSalvage {
     PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths_, volume.id));
     const std::span<PageVersion> versions = stored_versions_.get_versions(volume);
     PAGEPOOL_TRY(reader_.copy_images_to_volume(volume.id, versions, files.pages));
-    const AlignedBuffer page(page_size_bytes_);
     for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number) {
       PageVersion& version = versions[key.page_number];
       if (version.lsn != kDamagedLsn && recorded_lsns_.contains(key)) version.lsn = new_lsn;
-      if (keep_unverified_pages && is_unverified(key) &&
-          files.pages.read_at(key.page_number * page_size_bytes_, page.get_bytes())) {
-        version = {new_lsn, compute_page_checksum(page.get_bytes())};
-      }
     }
+    if (keep_unverified_pages) accept_unverified_pages(volume, files.pages, new_lsn);
     PAGEPOOL_TRY(write_logged_pages(volume, files.pages));
     PAGEPOOL_TRY(files.pages.sync_data());
     PAGEPOOL_TRY(write_checksum_blocks(files.checksums, volume.id, 0, volume.page_count, versions));
@@ -125,6 +128,50 @@ class VolumeSalvage {
   [[nodiscard]] bool is_unverified(PageKey key) const {
     return stored_versions_.get_version(key).lsn == kDamagedLsn &&
            logged_versions_.get_version(key).lsn == kUnwrittenLsn;
+  }
+
+  // Consecutive pages without a record share one line. Returns the number of pages.
+  [[nodiscard]] std::uint64_t report_unverified_pages(
+      const CatalogEntry& volume, const std::set<PageKey>& mismatched_pages) const {
+    const auto lacks_record = [&](std::uint32_t page_number) {
+      const PageKey key{volume.id, page_number};
+      return is_unverified(key) && !mismatched_pages.contains(key);
+    };
+    const std::string_view name = volume.name.get_text();
+    std::uint64_t page_count = 0;
+    for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number) {
+      if (!is_unverified(key)) continue;
+      const std::uint32_t first_number = key.page_number;
+      while (lacks_record(key.page_number) && lacks_record(key.page_number + 1)) ++key.page_number;
+      page_count += key.page_number - first_number + 1;
+      observer_.report_note(
+          key.page_number != first_number
+              ? fmt::format("unverified pages {0}:{1} to {0}:{2}", name, first_number,
+                            key.page_number)
+              : fmt::format("{} page {}:{}",
+                            recorded_lsns_.contains(key) ? "outdated" : "unverified", name,
+                            key.page_number));
+    }
+    return page_count;
+  }
+
+  // Gives the readable unverified pages the version `new_lsn`.
+  void accept_unverified_pages(const CatalogEntry& volume, const File& pages, Lsn new_lsn) {
+    const std::span<PageVersion> versions = stored_versions_.get_versions(volume);
+    const AlignedBuffer buffer(kPagesPerChunk * page_size_bytes_);
+    for (std::uint32_t first_number = 0; first_number < volume.page_count;) {
+      std::uint32_t page_count = 0;
+      while (page_count < kPagesPerChunk && is_unverified({volume.id, first_number + page_count}))
+        ++page_count;
+      const auto bytes = buffer.get_bytes().first(page_count * page_size_bytes_);
+      const auto is_readable = read_stored_pages(pages, page_size_bytes_, first_number, bytes);
+      for (std::uint32_t index = 0; index < page_count; ++index) {
+        const auto page = bytes.subspan(index * page_size_bytes_, page_size_bytes_);
+        if (is_readable[index])
+          versions[first_number + index] = {new_lsn, compute_page_checksum(page)};
+      }
+      first_number += std::max(page_count, 1U);
+    }
   }
 
   Status write_logged_pages(const CatalogEntry& volume, const File& pages) {
@@ -161,25 +208,35 @@ class VolumeSalvage {
   std::map<PageKey, Lsn> recorded_lsns_;
 };
 
-Status try_recovery(const DataPaths& paths) {
+// Returns whether a start would find a page without a valid checksum record.
+Result<bool> try_recovery(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
-  PAGEPOOL_TRY(recover_catalog(instance.paths, instance.manifest));
-  return {};
+  const Manifest& manifest = instance.manifest;
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, manifest.instance.instance_id));
+  PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));
+  PrivateVersionTable table;
+  PAGEPOOL_TRY(recover_versions(instance.paths, manifest, catalog, runs, table));
+  return std::ranges::any_of(catalog.list_volumes(), [&](const CatalogEntry& volume) {
+    return std::ranges::count(table.get_versions(volume), kDamagedLsn, &PageVersion::lsn) != 0;
+  });
 }
 
-// Fails unless recovery fails, and for a reason that a new log without runs removes.
-Status check_salvage_is_needed(const DataPaths& paths) {
-  const Status recovery = try_recovery(paths);
-  if (recovery) {
+// Fails unless pages lack their records, or recovery fails for a reason that a salvage removes.
+// Returns whether recovery succeeds.
+Result<bool> check_salvage_is_needed(const SalvageOptions& options) {
+  const Result<bool> lacks_records = try_recovery(options.paths);
+  if (lacks_records) {
+    if (*lacks_records && (options.keep_unverified_pages || !options.allow_damaged_pages))
+      return true;
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' needs no salvage: its log is usable; start the server",
-                      paths.data_directory);
+                      options.paths.data_directory);
   }
-  const ErrorCode code = recovery.error().code;
+  const ErrorCode code = lacks_records.error().code;
   if (code != ErrorCode::kNotFound && code != ErrorCode::kCorruption && code != ErrorCode::kIo)
-    return recovery;
-  log_info("recovery fails: {}", recovery.error().message);
-  return {};
+    return Failure(lacks_records.error());
+  log_info("recovery fails: {}", lacks_records.error().message);
+  return false;
 }
 
 // Returns the directory of what remains of the instance's current log, or an empty string.
@@ -212,8 +269,14 @@ Result<Catalog> replay_catalog(const SalvageOptions& options, const InstanceReco
   PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(options.paths, record.instance_id));
   PAGEPOOL_TRY(infer_deletions(catalog, options.paths, log, options.allow_damaged_pages, observer));
   replay_volume_records(catalog, log, observer);
-  PAGEPOOL_TRY(check_volume_files_exist(options.paths, catalog));
+  PAGEPOOL_TRY(check_volume_files_exist(options.paths, catalog, /*requires_checksum_files=*/false));
   return catalog;
+}
+
+// Gives a missing or short checksum file its size. The added records are invalid.
+Status extend_checksum_file(const DataPaths& paths, const CatalogEntry& volume) {
+  PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths, volume.id, O_CREAT));
+  return files.checksums.allocate_range(0, get_checksum_file_size(volume.page_count));
 }
 
 void report_missing_writes(const LogRemainder& log, const VolumeObserver& observer) {
@@ -248,7 +311,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
                       "(epoch={}); attach the current disk, or run 'pagepool restore'",
                       paths.data_directory, record.start_epoch, paths.witness_path, witness.epoch);
   }
-  PAGEPOOL_TRY(check_salvage_is_needed(paths));
+  PAGEPOOL_ASSIGN(const bool is_recoverable, check_salvage_is_needed(options));
   if (paths.log_directory.empty())
     paths.log_directory = get_log_directory(paths.data_directory, record);
 
@@ -272,13 +335,17 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   VolumeSalvage salvage(instance, catalog, observer);
   PAGEPOOL_TRY(salvage.load_records(runs));
   PAGEPOOL_ASSIGN(VolumeSummary summary, salvage.verify_volumes(log));
-  if (runs.get_entries().size() < manifest.spare.run_count) {
+  const bool has_all_runs = runs.get_entries().size() == manifest.spare.run_count;
+  if (!has_all_runs) {
     observer.report_note(fmt::format(
         "lost: the acknowledged writes below lsn={} that were only in '{}'; their pages are "
         "unknown without '{}'",
         runs.get_first_lsn(), paths.get_spare_path(), paths.get_spare_index_path()));
   }
-  report_missing_writes(log, observer);
+  const bool lacks_only_checksum_files = has_all_runs && log.gaps.empty() &&
+                                         check_log_file(instance.paths.get_log_path(), record) &&
+                                         !check_volume_files_exist(paths, catalog);
+  if (!is_recoverable && !lacks_only_checksum_files) report_missing_writes(log, observer);
   if (options.is_dry_run) return summary;
   if (summary.damaged_page_count != 0 && !options.allow_damaged_pages &&
       !options.keep_unverified_pages) {
@@ -302,6 +369,8 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
     PAGEPOOL_TRY(retain_log_file(paths.get_log_path(), record.start_epoch, observer));
   }
   PAGEPOOL_TRY(upgrade_format(instance));
+  for (const CatalogEntry& volume : catalog.list_stored_volumes())
+    PAGEPOOL_TRY(extend_checksum_file(paths, volume));
   PAGEPOOL_TRY(VolumeStore::open(paths, catalog));
   summary.damaged_page_count = 0;
   for (const CatalogEntry& volume : catalog.list_volumes()) {

@@ -7,15 +7,8 @@ namespace {
 
 constexpr std::uint32_t kRemovalLockIndex = 65;  // In the manifest.
 
-Result<LockedVolumeFiles> open_unlocked_files(const DataPaths& paths, VolumeId volume_id,
-                                              int extra_flags) {
-  const int flags = O_RDWR | O_DIRECT | extra_flags;
-  LockedVolumeFiles files;
-  PAGEPOOL_ASSIGN(files.pages,
-                  File::open_path(paths.get_pages_path(volume_id), flags, kVolumeFilePermissions));
-  PAGEPOOL_ASSIGN(files.checksums, File::open_path(paths.get_checksums_path(volume_id), flags,
-                                                   kVolumeFilePermissions));
-  return files;
+Result<File> open_volume_file(const std::string& path, int extra_flags = 0) {
+  return File::open_path(path, O_RDWR | O_DIRECT | extra_flags, kVolumeFilePermissions);
 }
 
 }  // namespace
@@ -30,16 +23,22 @@ Status create_checksum_file(const DataPaths& paths, VolumeId volume_id,
 
 Result<LockedVolumeFiles> LockedVolumeFiles::open(const DataPaths& paths, VolumeId volume_id,
                                                   int extra_flags) {
-  PAGEPOOL_ASSIGN(LockedVolumeFiles files, open_unlocked_files(paths, volume_id, extra_flags));
+  LockedVolumeFiles files;
+  PAGEPOOL_ASSIGN(files.pages, open_volume_file(paths.get_pages_path(volume_id), extra_flags));
   PAGEPOOL_TRY(wait_for_lock(files.pages));
+  PAGEPOOL_ASSIGN(files.checksums,
+                  open_volume_file(paths.get_checksums_path(volume_id), extra_flags));
   PAGEPOOL_TRY(wait_for_lock(files.checksums));
   return files;
 }
 
 Result<std::optional<LockedVolumeFiles>> LockedVolumeFiles::try_open(const DataPaths& paths,
                                                                      VolumeId volume_id) {
-  PAGEPOOL_ASSIGN(LockedVolumeFiles files, open_unlocked_files(paths, volume_id, 0));
-  for (const File* file : {&files.pages, &files.checksums}) {
+  LockedVolumeFiles files;
+  for (const auto& [file, path] :
+       {std::pair(&files.pages, paths.get_pages_path(volume_id)),
+        std::pair(&files.checksums, paths.get_checksums_path(volume_id))}) {
+    PAGEPOOL_ASSIGN(*file, open_volume_file(path));
     PAGEPOOL_ASSIGN(const bool is_locked, file->try_lock(File::LockMode::kExclusive));
     if (!is_locked) return std::nullopt;
   }

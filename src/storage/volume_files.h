@@ -16,7 +16,8 @@ inline constexpr unsigned kVolumeFilePermissions = 0644;
 Status create_checksum_file(const DataPaths& paths, VolumeId volume_id,
                             std::span<const PageVersion> versions);
 
-// The two files of a volume, open for direct writes and exclusively locked.
+// The two files of a volume, open for direct writes and exclusively locked. The checksum file is
+// opened under the lock of the pages file, whose holder may replace it with a rebuilt one.
 struct LockedVolumeFiles {
   // `extra_flags` is 0 or O_CREAT.
   static Result<LockedVolumeFiles> open(const DataPaths& paths, VolumeId volume_id,

@@ -158,7 +158,8 @@ Status VolumeStore::remove_orphan_files() {
   return sync_directory(paths_.get_volume_directory());
 }
 
-Status check_volume_files_exist(const DataPaths& paths, const Catalog& catalog) {
+Status check_volume_files_exist(const DataPaths& paths, const Catalog& catalog,
+                                bool requires_checksum_files) {
   const std::string directory = paths.get_volume_directory();
   PAGEPOOL_ASSIGN(const std::vector<std::string> names, list_directory(directory));
   std::set<std::string> available_names(names.begin(), names.end());
@@ -167,13 +168,16 @@ Status check_volume_files_exist(const DataPaths& paths, const Catalog& catalog) 
       available_names.insert({get_pages_file_name(entry.id), get_checksums_file_name(entry.id)});
   }
   for (const CatalogEntry& volume : catalog.list_volumes()) {
-    for (const auto& name : {get_pages_file_name(volume.id), get_checksums_file_name(volume.id)}) {
-      if (available_names.contains(name)) continue;
-      return make_error(ErrorCode::kCorruption,
-                        "the file '{}/{}' of volume '{}' is missing; restore a backup, or create "
-                        "an empty file of that name to start with the volume's pages damaged",
-                        directory, name, volume.name.get_text());
-    }
+    const std::string pages_name = get_pages_file_name(volume.id);
+    const bool has_pages = available_names.contains(pages_name);
+    const std::string name = has_pages ? get_checksums_file_name(volume.id) : pages_name;
+    if (has_pages && (!requires_checksum_files || available_names.contains(name))) continue;
+    return make_error(
+        ErrorCode::kCorruption,
+        "the file '{}/{}' of volume '{}' is missing; restore a backup, or {}", directory, name,
+        volume.name.get_text(),
+        has_pages ? "run 'pagepool salvage --keep-unverified-pages' to keep the volume's pages"
+                  : "create an empty file of that name to start with the volume's pages damaged");
   }
   return {};
 }

@@ -54,6 +54,7 @@ class VolumeStore {
 };
 
 // Fails if a volume lacks a file that the log cannot replace.
-Status check_volume_files_exist(const DataPaths& paths, const Catalog& catalog);
+Status check_volume_files_exist(const DataPaths& paths, const Catalog& catalog,
+                                bool requires_checksum_files = true);
 
 }  // namespace pagepool

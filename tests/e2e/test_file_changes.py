@@ -94,7 +94,7 @@ def remove_owner_access(path):
     return f"{path}' is no longer accessible"
 
 
-@pytest.mark.parametrize("name", ["data", "log", "data/volumes", *REQUIRED_FILES, *VOLUME_FILES])
+@pytest.mark.parametrize("name", ["data", "log", "data/volumes", *REQUIRED_FILES, VOLUME_FILES[0]])
 def test_writes_fail_until_a_renamed_file_is_moved_back(server, directory, name):
     moved_path = (directory / name).rename(directory / "moved")
     check_writes_stop(server, f"{name}' was removed or renamed")

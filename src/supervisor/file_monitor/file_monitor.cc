@@ -83,12 +83,20 @@ class FileMonitor {
     for (OptionalFile& file : optional_files_) {
       if (auto finding = file.check_file()) findings.push_back(std::move(*finding));
     }
+    bool has_lost_volume_file = false;
     if (auto finding = volumes_.check_volumes()) {
-      allows_repairs &= finding->fault != FileFault::kLostVolumeFile;
+      has_lost_volume_file = finding->fault == FileFault::kLostVolumeFile;
       findings.push_back(std::move(*finding));
     }
     publish_findings(std::move(findings));
-    if (allows_repairs && !findings_.empty() && get_time() >= repair_time_) repair_files();
+    if (!allows_repairs || findings_.empty() || get_time() < repair_time_) return;
+    if (has_lost_volume_file) {
+      wait_for_started_writes();
+      volumes_.rebuild_checksum_files();
+    } else {
+      repair_files();
+    }
+    repair_time_ = get_time() + kRepairDelay;
   }
 
  private:
@@ -170,7 +178,6 @@ class FileMonitor {
             pin.get_path(), saved.error().message);
       }
     }
-    repair_time_ = get_time() + kRepairDelay;
   }
 
   // Memory has all that a truncated manifest had. Returns false if the manifest is readable.

@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "pool/volume_table.h"
 #include "storage/checksum_file.h"
+#include "supervisor/file_monitor/checksum_rebuilder.h"
 
 namespace pagepool {
 namespace {
@@ -113,6 +114,42 @@ std::optional<FileFinding> VolumeFileChecker::check_volumes() {
   return std::nullopt;
 }
 
+void VolumeFileChecker::rebuild_checksum_files() {
+  for (const auto& [index, finding] : findings_[0]) {
+    const VolumeStatus volume = shared_.volumes[index].status.load();
+    const auto changes = volume.id != 0 ? find_changes(volume) : std::nullopt;
+    if (!changes) continue;
+    const auto [pages_change, change] = *changes;
+    if (pages_change == FileChange::kMissing || !loses_contents(change) ||
+        repaired_changes_.contains({volume.id, change})) {
+      continue;
+    }
+    if (const Status status = repair_checksum_file(volume, change)) {
+      unrepaired_ids_.erase(volume.id);
+      if (change != FileChange::kMissing) repaired_changes_.emplace(volume.id, change);
+    } else if (unrepaired_ids_.insert(volume.id).second) {
+      log_error(
+          "cannot rebuild '{}', which is lost if the server stops before a retry succeeds: {}",
+          paths_.get_checksums_path(volume.id), status.error().message);
+    }
+  }
+}
+
+// After a truncation, another program may still be writing to the volume's files.
+Status VolumeFileChecker::repair_checksum_file(VolumeStatus volume, FileChange change) const {
+  const std::string path = paths_.get_checksums_path(volume.id);
+  if (change == FileChange::kReplaced) {
+    PAGEPOOL_TRY(rebuild_checksum_file(shared_, paths_, volume, path + ".saved"));
+    log_warning("saved the replaced '{0}' as '{0}.saved'; stop the server and move it back", path);
+    return {};
+  }
+  PAGEPOOL_TRY(rebuild_checksum_file(shared_, paths_, volume, path));
+  PAGEPOOL_ASSIGN(records_[get_volume_index(volume.id)].entries[1].expected,
+                  get_file_attributes(path));
+  log_warning("restored '{}'", path);
+  return {};
+}
+
 bool VolumeFileChecker::start_notifications() {
   FileDescriptor descriptor(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   const std::string path = fmt::format("/proc/self/fd/{}", volume_directory_.get_descriptor());
@@ -200,6 +237,11 @@ void VolumeFileChecker::check_volume(std::uint32_t index) {
       describe_file_change(get_volume_paths(paths_, volume.id)[file_index], change));
   if (!loses_contents(change)) {
     findings_[1][index] = {FileFault::kUnhealthy, message + "; undo that change"};
+    return;
+  }
+  if (change == FileChange::kMissing && file_index == 1) {
+    findings_[0][index] = {FileFault::kLostVolumeFile,
+                           message + "; keep the server running until it has written it again"};
     return;
   }
   findings_[0][index] = {

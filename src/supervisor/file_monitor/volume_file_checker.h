@@ -41,12 +41,15 @@ class VolumeFileChecker {
 
   // Returns the most severe finding. The first call covers every volume.
   [[nodiscard]] std::optional<FileFinding> check_volumes();
+  // Writes the lost checksum files again. Call it once the writes have stopped.
+  void rebuild_checksum_files();
 
  private:
   // These two return true if changes may have gone unnoticed.
   [[nodiscard]] bool start_notifications();
   [[nodiscard]] bool read_notifications();
   void check_volume(std::uint32_t index);
+  Status repair_checksum_file(VolumeStatus volume, FileChange change) const;
   // Returns nothing if a volume operation has changed the volume meanwhile.
   [[nodiscard]] std::optional<std::array<FileChange, 2>> find_changes(VolumeStatus volume) const;
 
@@ -61,6 +64,8 @@ class VolumeFileChecker {
   bool has_checked_all_ = false;
   std::uint32_t next_index_ = 0;
   std::set<VolumeId> pending_ids_;
+  std::set<std::pair<VolumeId, FileChange>> repaired_changes_;  // The permanent ones.
+  std::set<VolumeId> unrepaired_ids_;                           // Their errors have been logged.
   // By volume index: the findings that stop writes, and the others.
   std::array<std::map<std::uint32_t, FileFinding>, 2> findings_;
 };
