@@ -22,6 +22,18 @@ The writer compares the inodes of the volume directories and sets a header field
 journal gets the end of its super-journal record only after its database is stored, at the cost of one more write. Otherwise a backup
 with a partly stored database would later ask the other instance, hear that the transaction committed, and keep the part.
 
+## Two later faults
+
+**SQLite 3.53.4 left the super-journal** after a recovery through another socket path; 3.40.1 did not. A trace of the VFS calls of 3.54.1
+showed it reading the list, probing both journals and then deleting nothing. It behaves as if it required the list to contain the recovering
+connection's own journal path: once that one entry is presented under that path, it deletes the file. The objection to rewriting above concerns the
+super-journal's path in the journals, which stays as it is.
+
+**The first write failed** with `journal_mode` `TRUNCATE` or `PERSIST` after a writer was killed past its commit point. SQLite finds that the hot journal
+needs no rollback, does not truncate it because it has read no record, and keeps it open for its own transaction. The VFS deleted the volume on taking the
+RESERVED lock, and the open file still held its id. Deleting through the open file there would have fixed the symptom, but `locking_mode=EXCLUSIVE` takes
+no such lock and would write over the old journal, leaving its super-journal record at the end. So the write of a header now starts an empty journal, in place of the open.
+
 ## Adoption and export
 
 The VFS keeps the file size in page 0, so a hard link cannot adopt a database. `FALLOC_FL_INSERT_RANGE` would avoid the copy, but changes

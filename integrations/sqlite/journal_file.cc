@@ -10,13 +10,12 @@
 
 namespace pagepool::sqlite {
 
-JournalFile::JournalFile(DatabaseFile& database, std::string volume_name, int open_flags)
-    : OpenFile(database.get_handle(), std::move(volume_name)),
+JournalFile::JournalFile(DatabaseFile& database, const char* full_path, int open_flags)
+    : OpenFile(database.get_handle(), get_sqlite_volume_name(full_path)),
       database_(database),
+      full_path_(full_path),
       is_read_only_((open_flags & SQLITE_OPEN_READONLY) != 0) {
   database_.require_usable_connection();
-  // SQLite creates a journal only when no existing one is needed for a rollback.
-  if ((open_flags & SQLITE_OPEN_CREATE) != 0) get_contents().delete_volume();
   database_.set_journal(&get_contents());
 }
 
@@ -26,7 +25,7 @@ std::size_t JournalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::b
     const std::string_view text(reinterpret_cast<const char*>(destination.data()), stored_bytes);
     if (offset_bytes + stored_bytes + sizeof(SqliteJournalTrailer) == get_size() &&
         is_full_path(text)) {
-      begin_recovery(get_handle(), get_contents(), std::string(text));
+      begin_recovery(get_handle(), get_contents(), full_path_, std::string(text));
     }
     return stored_bytes;
   } catch (const Exception& error) {
@@ -38,11 +37,13 @@ std::size_t JournalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::b
 }
 
 void JournalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
-  // With SQLITE_IOCAP_SAFE_APPEND a header is valid from its first write, so a zeroed header is
-  // journal_mode=PERSIST ending the transaction.
-  if (offset_bytes == 0 && !source.empty() && source[0] == std::byte{0}) return set_size(0);
-  if (offset_bytes != 0 &&
-      std::ranges::equal(source, std::as_bytes(std::span(kSqliteJournalMagic)))) {
+  if (offset_bytes == 0) {
+    // With SQLITE_IOCAP_SAFE_APPEND a header is written once, so this write begins a transaction
+    // or, if it is zeroed, ends one in journal_mode=PERSIST. SQLite reuses the open journal of a
+    // killed writer whose transaction had committed, with or without its volume.
+    set_size(0);
+    if (!source.empty() && source[0] == std::byte{0}) return;
+  } else if (std::ranges::equal(source, std::as_bytes(std::span(kSqliteJournalMagic)))) {
     return finish_super_journal_record(offset_bytes);
   }
   get_contents().write_bytes(offset_bytes, source);

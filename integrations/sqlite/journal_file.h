@@ -7,7 +7,8 @@ namespace pagepool::sqlite {
 // The rollback journal of `database`, which SQLite closes after it.
 class JournalFile final : public OpenFile {
  public:
-  JournalFile(DatabaseFile& database, std::string volume_name, int open_flags);
+  // `full_path` is SQLite's own copy, which outlives the object.
+  JournalFile(DatabaseFile& database, const char* full_path, int open_flags);
   ~JournalFile() override { database_.set_journal(nullptr); }
 
   void require_usable_connection() const override { database_.require_usable_connection(); }
@@ -20,6 +21,7 @@ class JournalFile final : public OpenFile {
   void store_journal_magic(std::uint64_t magic_offset);
 
   DatabaseFile& database_;
+  const char* full_path_;
   bool is_read_only_;
 };
 

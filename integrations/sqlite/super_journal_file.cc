@@ -1,14 +1,18 @@
 #include "sqlite/super_journal_file.h"
 
+#include <algorithm>
 #include <climits>
+#include <sstream>
 
 #include "base/fixed_string.h"
+#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
 
 // It has no destructor, because atexit handlers may use SQLite.
 struct Recovery {
+  FixedString<PATH_MAX> journal_path;        // As the recovering connection names it.
   FixedString<PATH_MAX> super_journal_path;  // As it is stored.
   FixedString<PATH_MAX> socket_path;         // Of the instance that is asked for that file.
   SuperJournalFile* open_super_journal = nullptr;
@@ -44,8 +48,9 @@ void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
   }
 }
 
-void begin_recovery(ThreadHandle& handle, VolumeFile& journal,
+void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view journal_path,
                     const std::string& super_journal_path) {
+  last_recovery.journal_path = FixedString<PATH_MAX>(journal_path);
   last_recovery.socket_path =
       FixedString<PATH_MAX>(locate_stored_path(handle, journal, super_journal_path).socket_path);
   last_recovery.super_journal_path = FixedString<PATH_MAX>(super_journal_path);
@@ -64,12 +69,43 @@ FilePath locate_file(const std::string& full_path) {
 SuperJournalFile::SuperJournalFile(const FilePath& location, std::string_view full_path)
     : OpenFile(ThreadHandle(location.socket_path), location.volume_name) {
   if (full_path == last_recovery.super_journal_path.get_text()) {
+    journal_list_ = read_journal_list();
     last_recovery.open_super_journal = this;
   }
 }
 
 SuperJournalFile::~SuperJournalFile() {
   if (last_recovery.open_super_journal == this) last_recovery.open_super_journal = nullptr;
+}
+
+// Recent versions of SQLite, such as 3.53, delete a super-journal only if it lists the recovered
+// journal under the path that the recovering connection uses, so that entry is replaced.
+std::string SuperJournalFile::read_journal_list() {
+  std::string stored_list(get_contents().get_size(), '\0');
+  get_contents().read_bytes(0, std::as_writable_bytes(std::span(stored_list)));
+  const std::string recovered_path(last_recovery.journal_path.get_text());
+  const FilePath recovered = parse_full_path(recovered_path);
+  std::istringstream entries(stored_list);
+  std::string list;
+  for (std::string path; std::getline(entries, path, '\0');) {
+    const bool is_recovered =
+        get_sqlite_volume_name(path) == recovered.volume_name &&
+        ThreadHandle(recovered.socket_path).is_same_instance(locate_journal(path).socket_path);
+    list.append(is_recovered ? recovered_path : path).push_back('\0');
+  }
+  return list;
+}
+
+std::size_t SuperJournalFile::read_bytes(std::uint64_t offset_bytes,
+                                         std::span<std::byte> destination) {
+  if (!journal_list_) return OpenFile::read_bytes(offset_bytes, destination);
+  std::ranges::fill(destination, std::byte{0});
+  return journal_list_->copy(reinterpret_cast<char*>(destination.data()), destination.size(),
+                             std::min(offset_bytes, journal_list_->size()));
+}
+
+std::uint64_t SuperJournalFile::get_size() {
+  return journal_list_ ? journal_list_->size() : OpenFile::get_size();
 }
 
 // Each write is the path of one journal and a NUL byte.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "sqlite/file_path.h"
 #include "sqlite/open_file.h"
 
@@ -19,8 +21,9 @@ namespace pagepool::sqlite {
 void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
                          const std::string& stored_path);
 
-// Declares that this thread has read `super_journal_path` from `journal`.
-void begin_recovery(ThreadHandle& handle, VolumeFile& journal,
+// Declares that this thread has read `super_journal_path` from `journal`, which its connection
+// calls `journal_path`.
+void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view journal_path,
                     const std::string& super_journal_path);
 
 // Returns the server and the volume that `full_path` names on this thread.
@@ -33,10 +36,17 @@ class SuperJournalFile final : public OpenFile {
   SuperJournalFile(const FilePath& location, std::string_view full_path);
   ~SuperJournalFile() override;
 
+  std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
+  std::uint64_t get_size() override;
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
   void sync_file() override { get_contents().flush_changes(); }
 
   [[nodiscard]] FilePath locate_journal(const std::string& stored_path);
+
+ private:
+  [[nodiscard]] std::string read_journal_list();
+
+  std::optional<std::string> journal_list_;  // What SQLite reads during a recovery.
 };
 
 }  // namespace pagepool::sqlite

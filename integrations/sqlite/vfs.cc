@@ -27,7 +27,7 @@ std::unique_ptr<OpenFile> create_file(const char* full_path, int flags) {
   }
   if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
     return std::make_unique<JournalFile>(get_database_file(sqlite3_database_file_object(full_path)),
-                                         path.volume_name, flags);
+                                         full_path, flags);
   }
   if ((flags & SQLITE_OPEN_WAL) != 0) {
     return std::make_unique<WalFile>(get_database_file(sqlite3_database_file_object(full_path)),

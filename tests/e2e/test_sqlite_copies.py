@@ -137,6 +137,20 @@ def test_restored_copy_resolves_its_own_super_journal(
     assert [read_file_revisions(tmp_path / name) for name in names] == expected
 
 
+@pytest.mark.parametrize("journal_mode", ["delete", "truncate", "persist"])
+def test_first_write_replaces_the_journal_of_a_committed_transaction(server, journal_mode):
+    for name in ("test", "other"):
+        create_database(server, name)
+    with open_database(server, "other") as survivor:
+        survivor.executescript(f"PRAGMA journal_mode = {journal_mode}; SELECT * FROM items")
+        crash_during_commit(server, make_uri(server, "other"), server, "other")
+        delete_super_journal(server.start())
+        assert "other-journal" in get_volume_sizes(server)
+        survivor.execute("UPDATE items SET revision = revision + 1")
+    assert read_revisions(server, "other") == {2: 10}
+    assert "other-journal" not in get_volume_sizes(server)
+
+
 def test_transaction_over_two_instances_is_rolled_back_in_both(server, start_server):
     other_server = start_server(**SMALL_SERVER_OPTIONS)
     for instance in (server, other_server):

@@ -6,6 +6,7 @@
 #include <sqlite3.h>
 
 #include <atomic>
+#include <memory>
 #include <random>
 #include <string>
 #include <thread>
@@ -64,6 +65,9 @@ class DatabaseFile {
     sqlite3_file_control(connection_, "main", SQLITE_FCNTL_JOURNAL_POINTER, &wal);
     return wal;
   }
+  const char* get_journal_path() {
+    return sqlite3_filename_journal(sqlite3_db_filename(connection_, "main"));
+  }
   bool is_reserved() {
     int result = 0;
     EXPECT_EQ(file_->pMethods->xCheckReservedLock(file_, &result), SQLITE_OK);
@@ -81,6 +85,48 @@ class DatabaseFile {
   sqlite3* connection_ = nullptr;
   sqlite3_file* file_ = nullptr;
 };
+
+using JournalPointer = std::unique_ptr<sqlite3_file, void (*)(sqlite3_file*)>;
+
+JournalPointer open_journal(const char* path, int flags) {
+  sqlite3_vfs* vfs = sqlite3_vfs_find("pagepool");
+  JournalPointer journal(static_cast<sqlite3_file*>(sqlite3_malloc(vfs->szOsFile)),
+                         [](sqlite3_file* file) {
+                           file->pMethods->xClose(file);
+                           sqlite3_free(file);
+                         });
+  EXPECT_EQ(vfs->xOpen(vfs, path, journal.get(), flags | SQLITE_OPEN_READWRITE, nullptr),
+            SQLITE_OK);
+  return journal;
+}
+
+// SQLite 3.53 deletes the super-journal only then.
+TEST(VfsTest, SuperJournalListsTheRecoveredJournalUnderItsCurrentPath) {
+  DatabaseFile database;
+  const std::string journal_path = database.get_journal_path();
+  const std::string stored_path = "pagepool:/." + journal_path.substr(journal_path.find('/'));
+  const std::string other_entry = stored_path + "-other" + '\0';
+  JournalPointer file = open_journal((journal_path + "-mj").c_str(), SQLITE_OPEN_SUPER_JOURNAL);
+  const std::string entry = stored_path + '\0';
+  ASSERT_EQ(file->pMethods->xWrite(file.get(), entry.data(), entry.size(), 0), SQLITE_OK);
+  ASSERT_EQ(
+      file->pMethods->xWrite(file.get(), other_entry.data(), other_entry.size(), entry.size()),
+      SQLITE_OK);
+  ASSERT_EQ(file->pMethods->xSync(file.get(), SQLITE_SYNC_NORMAL), SQLITE_OK);
+
+  std::string super_path = stored_path + "-mj";
+  const std::string record = super_path + std::string(16, 't');  // The length of the trailer.
+  file = open_journal(database.get_journal_path(), SQLITE_OPEN_MAIN_JOURNAL);
+  ASSERT_EQ(file->pMethods->xWrite(file.get(), record.data(), record.size(), 0), SQLITE_OK);
+  ASSERT_EQ(file->pMethods->xRead(file.get(), super_path.data(), super_path.size(), 0), SQLITE_OK);
+
+  file = open_journal(super_path.c_str(), SQLITE_OPEN_SUPER_JOURNAL);
+  sqlite3_int64 size_bytes = 0;
+  ASSERT_EQ(file->pMethods->xFileSize(file.get(), &size_bytes), SQLITE_OK);
+  std::string list(size_bytes, '?');
+  ASSERT_EQ(file->pMethods->xRead(file.get(), list.data(), list.size(), 0), SQLITE_OK);
+  EXPECT_EQ(list, journal_path + '\0' + other_entry);
+}
 
 TEST(VfsTest, AtomicWriteIsInvisibleUntilItsCommit) {
   DatabaseFile writer;
