@@ -47,6 +47,7 @@ std::optional<Status> CatalogWriter::reserve_index(std::uint32_t volume_index) {
 std::optional<Status> CatalogWriter::store_records_below(Lsn lsn) {
   const Lsn unapplied_lsn = shared_.header->volume_operation.unapplied_lsn.load();
   if (!has_records_below(lsn) && (unapplied_lsn == 0 || unapplied_lsn >= lsn)) return Status();
+  if (!has_records_below(lsn)) PAGEPOOL_FAILPOINT("volume_store.tail_awaits_unapplied_record");
   required_lsn_ = std::max(required_lsn_, lsn);
   if (error_) return Status(Failure(*error_));
   return std::nullopt;

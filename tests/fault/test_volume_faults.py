@@ -199,7 +199,10 @@ def test_tail_waits_for_a_record_that_the_checkpointer_has_not_received(start_se
     rule.wait_until_fired()
     volumes = read_volumes(server.connect())
     assert "visible" in volumes
-    time.sleep(1)  # A checkpoint round is due at once.
+    # A round is due at once. The second hit shows that it did not commit after the first.
+    name = "volume_store.tail_awaits_unapplied_record"
+    server.failpoints.arm(name, Action.SLEEP, count=2).wait_until_fired()
+    time.sleep(1)
     server.restart(kill=True)
     assert read_volumes(server.connect()) == volumes
 
