@@ -5,12 +5,14 @@
 #include <sys/shm.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <sstream>
 #include <tuple>
 
 #include "platform/kernel_files.h"
+#include "platform/transient_segment.h"
 
 namespace pagepool {
 namespace {
@@ -101,18 +103,12 @@ Result<SegmentIdentity> create_segment(std::span<std::byte> range, PageBacking b
                                        std::optional<std::uint32_t> group_id) {
   const int huge_page_flags =
       backing == PageBacking::kHugetlb ? SHM_HUGETLB | HUGETLB_FLAG_ENCODE_2MB : 0;
-  const SegmentIdentity segment{
-      ::shmget(IPC_PRIVATE, range.size(), IPC_CREAT | SHM_NORESERVE | huge_page_flags | 0600),
-      ::getpid()};
-  if (segment.id < 0) {
-    return make_system_error(errno,
-                             "cannot create a shared memory segment of {} (limits: kernel.shmmax, "
-                             "kernel.shmall, kernel.shmmni, CommitLimit)",
-                             format_size(range.size()));
-  }
-  const Status status = attach_segments({&segment, 1}, range);
-  ::shmctl(segment.id, IPC_RMID, nullptr);
-  PAGEPOOL_TRY(status);
+  PAGEPOOL_ASSIGN(
+      const int segment_id,
+      create_transient_segment(range.size(), SHM_NORESERVE | huge_page_flags, [&](int id) {
+        return attach_segments(std::array{SegmentIdentity{id, ::getpid()}}, range);
+      }));
+  const SegmentIdentity segment{segment_id, ::getpid()};
   if (group_id) PAGEPOOL_TRY(grant_group_access(segment.id, *group_id));
   return segment;
 }
