@@ -9,6 +9,7 @@
 #include "layout/channel.h"
 #include "layout/single_writer.h"
 #include "platform/atomic.h"
+#include "platform/clock.h"
 #include "platform/socket_transfer.h"
 
 namespace pagepool {
@@ -32,6 +33,13 @@ enum class AccessLevel : std::uint8_t {
   kNone,     // AUTH, HELLO and QUIT.
   kControl,  // Status, history and resize.
   kFull,
+};
+
+// What the supervisor knew when it accepted a connection.
+struct ConnectionOrigin {
+  AccessLevel access_level;
+  FixedString<62> peer;
+  TimePoint accept_time;
 };
 
 // What the first unanswered request has done so far. All zeros before it starts.
@@ -98,6 +106,10 @@ struct alignas(64) ConnectionRecord {
     return std::max({allocated_input_bytes.load(), allocated_output_bytes.load(),
                      allocated_snapshot_bytes.load()}) > kRetainedBufferBytes;
   }
+  [[nodiscard]] std::uint64_t get_buffer_bytes() const {
+    return allocated_input_bytes.load() + allocated_output_bytes.load() +
+           allocated_snapshot_bytes.load();
+  }
 
   Atomic<std::uint32_t> commit_count;
   // Set before the worker reports kConnectionClosed. A successor repeats the report.
@@ -114,14 +126,16 @@ struct alignas(64) ConnectionRecord {
   Atomic<std::uint32_t> fault_count;
   std::array<ConnectionCommit, 2> commits;
 
-  // The rest is read by any worker, for CLIENT KILL.
-  // Counts the accepted connections from 1. Stored after `name` is cleared, and before `is_closed`.
+  // The rest is read by any worker, for CLIENT KILL and CLIENT LIST.
+  // Counts the accepted connections from 1. Stored after `name` and `origin`, and before
+  // `is_closed`.
   Atomic<std::uint64_t> accept_sequence;
   // Stored before `is_closed` is set. Once the channel and its mailbox have completed this many
   // requests, no write or volume operation of the connection can take effect.
   Atomic<std::uint64_t> final_write_count;
   Atomic<std::uint64_t> final_control_count;
   PublishedValue<ClientName> name;
+  PublishedValue<ConnectionOrigin> origin;
 };
 
 }  // namespace pagepool

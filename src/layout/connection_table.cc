@@ -30,14 +30,15 @@ ConnectionTable ConnectionTable::open(std::span<std::byte> memory, const Instanc
 }
 
 void ConnectionTable::initialize_connection(ChannelIndex index, const Channel& channel,
-                                            AccessLevel access_level) const {
+                                            const ConnectionOrigin& origin) const {
   ConnectionRecord& record = records[index];
   record.commits[0] = {.state = {.consumed_write_count = channel.submitted_count.load(),
                                  .consumed_control_count = channel.mailbox.submitted_count.load(),
-                                 .access_level = access_level}};
+                                 .access_level = origin.access_level}};
   record.fault_count.store(0);
   record.commit_count.store(0);
   record.name.store({});
+  record.origin.store(origin);
   record.accept_sequence.store(server->accepted_connection_count.load() + 1);
   record.is_closed.store(false);
 }

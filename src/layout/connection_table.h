@@ -53,10 +53,12 @@ struct ServerState {
   Atomic<std::uint32_t> max_worker_count;  // POOL.WORKERS refuses a larger count.
   Atomic<std::uint32_t> connection_count;
   Atomic<std::uint64_t> accepted_connection_count;
+  Atomic<std::uint64_t> refused_client_count;
   Atomic<std::uint64_t> kill_count;     // Processes that the watchdog killed.
   Atomic<std::uint64_t> restart_count;  // Processes replaced after an unrequested exit.
   Atomic<std::uint32_t> stalled_process_count;
-  Atomic<bool> has_crash_loop;  // The restarts of some role are being delayed.
+  Atomic<TimePoint> last_check_time;  // Of the watchdog, which shows that the supervisor runs.
+  Atomic<bool> has_crash_loop;        // The restarts of some role are being delayed.
   std::array<AuxiliaryProcess, 8> auxiliary_processes;
 };
 
@@ -69,7 +71,7 @@ struct ConnectionTable {
 
   // Prepares the record of an accepted connection. `channel` has no incomplete request.
   void initialize_connection(ChannelIndex index, const Channel& channel,
-                             AccessLevel access_level) const;
+                             const ConnectionOrigin& origin) const;
 
   // Returns the buffer memory of a closed connection to the kernel.
   void release_buffers(ChannelIndex index) const;

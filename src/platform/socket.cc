@@ -26,6 +26,10 @@ using Clock = std::chrono::steady_clock;
 
 // One resolved form of a SocketAddress.
 struct Endpoint {
+  [[nodiscard]] std::uint16_t get_port() const {
+    return ntohs(generic.sa_family == AF_INET6 ? ipv6.sin6_port : ipv4.sin_port);
+  }
+
   union {
     sockaddr_storage storage{};
     sockaddr generic;
@@ -219,8 +223,22 @@ Result<std::uint16_t> get_local_port(int socket) {
   if (::getsockname(socket, &endpoint.generic, &endpoint.size_bytes) != 0) {
     return make_system_error(errno, "getsockname(socket={})", socket);
   }
-  const bool is_ipv6 = endpoint.generic.sa_family == AF_INET6;
-  return ntohs(is_ipv6 ? endpoint.ipv6.sin6_port : endpoint.ipv4.sin_port);
+  return endpoint.get_port();
+}
+
+std::string describe_peer(int socket) {
+  Endpoint endpoint;
+  if (::getpeername(socket, &endpoint.generic, &endpoint.size_bytes) != 0) return "?:0";
+  if (endpoint.generic.sa_family == AF_UNIX) {
+    ucred credentials{};
+    socklen_t size_bytes = sizeof(credentials);
+    ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size_bytes);
+    return fmt::format("pid:{}", credentials.pid);
+  }
+  char host[NI_MAXHOST] = "?";
+  ::getnameinfo(&endpoint.generic, endpoint.size_bytes, host, sizeof(host), nullptr, 0,
+                NI_NUMERICHOST);
+  return format_socket_address({host, endpoint.get_port()});
 }
 
 Result<SocketAddress> find_free_address(SocketAddress address) {

@@ -41,6 +41,9 @@ Result<FileDescriptor> listen_on_address(const SocketAddress& address);
 // Returns the local port of a TCP socket, which the kernel chooses when the address has port 0.
 Result<std::uint16_t> get_local_port(int socket);
 
+// Returns HOST:PORT of the other end of a TCP socket, pid:PID for a Unix socket, or "?:0".
+[[nodiscard]] std::string describe_peer(int socket);
+
 // Checks that a process could listen on the TCP `address` now, and replaces port 0 with a free one.
 Result<SocketAddress> find_free_address(SocketAddress address);
 

@@ -38,7 +38,7 @@ Status Acceptor::watch_tcp_listener(const FileDescriptor& listener, const Server
     add_connection(std::move(socket), AccessLevel::kFull);
   });
   return watch_listener(listener, [this](FileDescriptor socket) {
-    if (!has_spare_descriptors()) return refuse_connection(socket, kDescriptorLimitText);
+    if (!has_spare_descriptors()) return router_.refuse_client(socket, kDescriptorLimitText);
     authorizer_->authorize_connection(std::move(socket));
   });
 }
@@ -74,19 +74,19 @@ Status Acceptor::watch_listener(const FileDescriptor& listener,
 }
 
 void Acceptor::add_connection(FileDescriptor socket, AccessLevel access_level) {
-  if (!has_spare_descriptors()) return refuse_connection(socket, kDescriptorLimitText);
+  if (!has_spare_descriptors()) return router_.refuse_client(socket, kDescriptorLimitText);
   router_.add_connection(std::move(socket), access_level);
 }
 
 void Acceptor::wait_for_first_byte(FileDescriptor socket) {
   // A few may exceed the limit, so that the refusal can be in the client's own protocol.
   if (!has_spare_descriptors() && silent_sockets_.size() >= kReservedDescriptorCount / 4) {
-    return refuse_connection(socket, kDescriptorLimitText);
+    return router_.refuse_client(socket, kDescriptorLimitText);
   }
   const int descriptor = socket.get();
   auto watch =
       loop_.watch_descriptor(descriptor, [this, descriptor] { classify_socket(descriptor); });
-  if (!watch) return refuse_connection(socket, watch.error().message);
+  if (!watch) return router_.refuse_client(socket, watch.error().message);
   silent_sockets_.emplace(descriptor, SilentSocket{std::move(socket), std::move(*watch)});
 }
 
@@ -97,6 +97,7 @@ void Acceptor::classify_socket(int descriptor) {
   if (::recv(descriptor, &first_byte, 1, MSG_PEEK) != 1) return;
   if (first_byte != kAttachMagic[0]) return add_connection(std::move(socket), AccessLevel::kFull);
   if (has_spare_descriptors()) return handles_.attach_handle(std::move(socket));
+  router_.count_refused_client();
   send_attach_error(socket, {ErrorCode::kResourceExhausted,
                              fmt::format("too many clients: {}", kDescriptorLimitText)});
 }

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 
+#include "platform/socket.h"
 #include "platform/wait.h"
 #include "server/socket_pair.h"
 
@@ -24,11 +25,6 @@ Result<FileDescriptor> duplicate_for_link(const FileDescriptor& descriptor) {
 }
 
 }  // namespace
-
-void refuse_connection(const FileDescriptor& socket, std::string_view limit) {
-  const std::string reply = fmt::format("-ERR max number of clients reached: {}\r\n", limit);
-  ::send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
-}
 
 Result<ConnectionRouter::WorkerDescriptors> ConnectionRouter::add_worker(SlotIndex slot_index) {
   WorkerLink worker;
@@ -83,13 +79,21 @@ void ConnectionRouter::wake_worker(SlotIndex slot_index) const {
 
 void ConnectionRouter::add_connection(FileDescriptor socket, AccessLevel access_level) {
   const std::optional<ChannelIndex> index = channels_.allocate_channel();
-  if (!index) return refuse_connection(socket, "all channels are in use");
-  table_.initialize_connection(*index, channels_.get_channel(*index), access_level);
+  if (!index) return refuse_client(socket, "all channels are in use");
+  table_.initialize_connection(
+      *index, channels_.get_channel(*index),
+      {access_level, decltype(ConnectionOrigin::peer)(describe_peer(socket.get())), get_time()});
   closed_indexes_with_large_buffers_.erase(*index);  // From here on its worker trims them.
   sockets_.emplace(*index, std::move(socket));
   unassigned_indexes_.push_back(*index);
   table_.server->accepted_connection_count.add_as_owner(1);
   table_.server->connection_count.store(sockets_.size());
+}
+
+void ConnectionRouter::refuse_client(const FileDescriptor& socket, std::string_view limit) {
+  count_refused_client();
+  const std::string reply = fmt::format("-ERR max number of clients reached: {}\r\n", limit);
+  ::send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
 }
 
 void ConnectionRouter::close_connection(ChannelIndex channel_index) {

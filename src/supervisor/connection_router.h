@@ -49,6 +49,9 @@ class ConnectionRouter {
   void wake_worker(SlotIndex slot_index) const;
 
   void add_connection(FileDescriptor socket, AccessLevel access_level);
+  // Sends an error that names `limit`.
+  void refuse_client(const FileDescriptor& socket, std::string_view limit);
+  void count_refused_client() { table_.server->refused_client_count.add_as_owner(1); }
 
   // Assigns waiting connections and sends queued messages. Returns false if some remain.
   bool dispatch_connections();
@@ -96,8 +99,5 @@ class ConnectionRouter {
   std::set<std::pair<std::size_t, SlotIndex>> workers_by_load_;  // By connection count.
   std::set<SlotIndex> workers_with_unsent_messages_;
 };
-
-// Sends the error reply that stock clients expect from a full server. `limit` names the cause.
-void refuse_connection(const FileDescriptor& socket, std::string_view limit);
 
 }  // namespace pagepool

@@ -82,6 +82,7 @@ Duration Supervisor::supervise_processes(Duration max_sleep) {
     for (const SlotIndex index : monitor_.list_fenced_workers()) router_.abandon_worker(index);
     channels_.collect_drained_channels();
     router_.balance_connections();
+    server_.last_check_time.store(get_time());
     server_.has_crash_loop.store(processes_.has_crash_loop());
   }
   release_ended_slots(std::exchange(hangup_slots_, {}));

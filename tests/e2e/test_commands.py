@@ -167,7 +167,7 @@ def test_passwords_limit_every_command(address):
     def find_commands(prefix, error):
         return {name for name in names if error in exchange_bytes(address, prefix + name + b"\r\n")}
 
-    assert names - find_commands(b"AUTH wrong\r\n", b"-NOAUTH") == {b"AUTH", b"QUIT"}
+    assert names - find_commands(b"AUTH wrong\r\n", b"-NOAUTH") == {b"AUTH", b"QUIT", b"RESET"}
     assert find_commands(b"AUTH monitor\r\n", b"-NOPERM") == {
         *b"GET SET MGET MSET WATCH POOL.WORKERS POOL.CHECKPOINT".split(),
         *(name for name in names if name.startswith((b"PAGE.", b"VOLUME."))),

@@ -246,6 +246,8 @@ TransferStatus send_bytes(int socket, std::span<char> bytes, TransferRecord& rec
   });
 }
 
+std::string describe_peer(int socket) { return fmt::format("pid:{}", get_socket(socket).peer_pid); }
+
 bool is_socket_disconnected(int socket) {
   REACH_CALLER_PREEMPTION_POINT();
   return (get_socket(socket).get_events() & (POLLHUP | POLLERR)) != 0;

@@ -1,6 +1,7 @@
-// CLIENT: the id and name of a connection, and the fence that selects connections by them.
+// CLIENT: the id and name of a connection, and the list and the fence that select by them.
 
 #include <optional>
+#include <unordered_set>
 
 #include "protocol/encoder.h"
 #include "server/commands/arguments.h"
@@ -9,11 +10,6 @@
 namespace pagepool {
 namespace {
 
-struct ClientFilter {
-  std::optional<std::uint64_t> id;
-  std::string_view name;  // Used without an id.
-};
-
 // An id from before a restart must select nothing. Ids stay below 2^53 for JavaScript clients.
 std::uint64_t make_client_id(const SharedState& shared, std::uint64_t accept_sequence) {
   constexpr int kSequenceBitCount = 36;
@@ -21,16 +17,87 @@ std::uint64_t make_client_id(const SharedState& shared, std::uint64_t accept_seq
   return (epoch << kSequenceBitCount) + accept_sequence;
 }
 
-Result<ClientFilter> parse_client_filter(Arguments options) {
-  if (options.size() == 2 && matches_keyword(options[0], "ID")) {
-    PAGEPOOL_ASSIGN(const std::uint64_t id, parse_number_argument("client id", options[1]));
-    return ClientFilter{.id = id};
+struct ClientFilter {
+  [[nodiscard]] bool selects_connection(const SharedState& shared, std::uint64_t accept_sequence,
+                                        const ConnectionRecord& record) const {
+    return (!id || make_client_id(shared, accept_sequence) == *id) &&
+           (name.empty() || record.name.load().get_text() == name);
   }
-  if (options.size() == 2 && matches_keyword(options[0], "NAME") && !options[1].empty()) {
-    return ClientFilter{.name = options[1]};
+
+  std::optional<std::uint64_t> id;
+  std::string_view name;
+  bool skips_caller = true;
+};
+
+Result<ClientFilter> parse_kill_filter(Arguments options) {
+  ClientFilter filter;
+  for (; options.size() >= 2; options = options.subspan(2)) {
+    const bool is_yes = matches_keyword(options[1], "YES");
+    if (matches_keyword(options[0], "ID")) {
+      PAGEPOOL_ASSIGN(filter.id, parse_number_argument("client id", options[1]));
+    } else if (matches_keyword(options[0], "NAME") && !options[1].empty()) {
+      filter.name = options[1];
+    } else if (matches_keyword(options[0], "SKIPME") &&
+               (is_yes || matches_keyword(options[1], "NO"))) {
+      filter.skips_caller = is_yes;
+    } else {
+      break;
+    }
   }
+  if (options.empty() && (filter.id || !filter.name.empty())) return filter;
   return make_error(ErrorCode::kInvalidArgument,
-                    "syntax error: expected CLIENT KILL ID id or CLIENT KILL NAME name");
+                    "syntax error: expected CLIENT KILL ID id|NAME name [SKIPME yes|no]");
+}
+
+// Spaces separate the fields of CLIENT LIST, and newlines its connections.
+std::string escape_client_name(std::string_view name) {
+  std::string text;
+  for (const unsigned char byte : name) {
+    const bool needs_escape = byte <= ' ' || byte == '\\' || byte == 0x7f;
+    text += needs_escape ? fmt::format("\\x{:02x}", byte) : std::string(1, static_cast<char>(byte));
+  }
+  return text;
+}
+
+// Returns "" if the record has no open connection, or gets another one meanwhile.
+std::string describe_connection(const SharedState& shared, const ConnectionRecord& record) {
+  const std::uint64_t sequence = record.accept_sequence.load();
+  if (sequence == 0 || record.is_closed.load()) return "";
+  const ConnectionOrigin origin = record.origin.load();
+  const std::string line = fmt::format(
+      "id={} addr={} name={} age={} flags=N db=0 tot-mem={}\n", make_client_id(shared, sequence),
+      origin.peer.get_text(), escape_client_name(record.name.load().get_text()),
+      (get_time() - origin.accept_time) / std::chrono::seconds(1), record.get_buffer_bytes());
+  return record.accept_sequence.load() == sequence && !record.is_closed.load() ? line : "";
+}
+
+CommandResult run_client_list(Request& request) {
+  const Arguments options = request.arguments.subspan(2);
+  std::unordered_set<std::uint64_t> ids;
+  if (options.size() >= 2 && matches_keyword(options[0], "ID")) {
+    for (const std::string_view text : options.subspan(1)) {
+      PAGEPOOL_ASSIGN(const std::uint64_t id, parse_number_argument("client id", text));
+      ids.insert(id);
+    }
+  } else if (!options.empty() && !(options.size() == 2 && matches_keyword(options[0], "TYPE") &&
+                                   matches_keyword(options[1], "NORMAL"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "syntax error: expected CLIENT LIST [TYPE normal|ID id...]");
+  }
+  const SharedState& shared = request.environment.shared;
+  std::string text;
+  for (const ConnectionRecord& record :
+       request.environment.connections.records.first(shared.header->used_channel_count.load())) {
+    if (ids.empty() || ids.contains(make_client_id(shared, record.accept_sequence.load()))) {
+      text += describe_connection(shared, record);
+    }
+  }
+  if (text.size() > kOutputCapacityBytes / 2) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the list exceeds {}; use CLIENT LIST ID id...",
+                      format_size(kOutputCapacityBytes / 2));
+  }
+  return request.write_bulk_string(text);
 }
 
 // Replies once no request of a selected connection can change a page or a volume. That includes
@@ -38,10 +105,7 @@ Result<ClientFilter> parse_client_filter(Arguments options) {
 // RequestState::operand is the last accept sequence that the filter can select, and `step_index`
 // is 1 plus the number of selected connections that were open at first.
 CommandResult run_client_kill(Request& request) {
-  if (request.state.access_level != AccessLevel::kFull) {
-    return request.write_error_line("NOPERM the control password does not permit CLIENT KILL");
-  }
-  PAGEPOOL_ASSIGN(const ClientFilter filter, parse_client_filter(request.arguments.subspan(2)));
+  PAGEPOOL_ASSIGN(const ClientFilter filter, parse_kill_filter(request.arguments.subspan(2)));
   const CommandEnvironment& environment = request.environment;
   RequestState& state = request.state.request;
   if (state.step_index == 0) {
@@ -56,10 +120,7 @@ CommandResult run_client_kill(Request& request) {
     const ConnectionRecord& record = environment.connections.records[index];
     const std::uint64_t sequence = record.accept_sequence.load();
     if (index == request.channel_index || sequence == 0 || sequence > state.operand) continue;
-    if (filter.id ? make_client_id(environment.shared, sequence) != *filter.id
-                  : record.name.load().get_text() != filter.name) {
-      continue;
-    }
+    if (!filter.selects_connection(environment.shared, sequence, record)) continue;
     if (!record.is_closed.load()) {
       ++open_count;
       if (state.step_index != 0) environment.request_disconnection(index, sequence);
@@ -75,7 +136,11 @@ CommandResult run_client_kill(Request& request) {
     return CommandStatus::kYielding;  // Commits the count before it changes.
   }
   if (open_count != 0 || has_incomplete_requests) return CommandStatus::kPolling;
-  return request.write_integer(state.step_index - 1);
+  const ConnectionRecord& caller = request.get_record();
+  request.state.is_closing =
+      !filter.skips_caller &&
+      filter.selects_connection(environment.shared, caller.accept_sequence.load(), caller);
+  return request.write_integer(state.step_index - 1 + (request.state.is_closing ? 1 : 0));
 }
 
 }  // namespace
@@ -91,7 +156,18 @@ Result<ClientName> parse_client_name(std::string_view text) {
 CommandResult run_client(Request& request) {
   const std::string_view subcommand = request.arguments[1];
   if (matches_keyword(subcommand, "ID")) return request.write_integer(get_client_id(request));
-  if (matches_keyword(subcommand, "KILL")) return run_client_kill(request);
+  if (const bool is_kill = matches_keyword(subcommand, "KILL");
+      is_kill || matches_keyword(subcommand, "LIST")) {
+    if (request.state.access_level != AccessLevel::kFull) {
+      return request.write_error_line(
+          "NOPERM the control password does not permit CLIENT KILL or CLIENT LIST");
+    }
+    return is_kill ? run_client_kill(request) : run_client_list(request);
+  }
+  if (matches_keyword(subcommand, "INFO")) {
+    return request.write_bulk_string(
+        describe_connection(request.environment.shared, request.get_record()));
+  }
   if (matches_keyword(subcommand, "SETINFO")) return request.write_ok();
   if (matches_keyword(subcommand, "GETNAME")) {
     const ClientName name = request.get_record().name.load();
@@ -105,7 +181,7 @@ CommandResult run_client(Request& request) {
   }
   return make_error(
       ErrorCode::kInvalidArgument,
-      "syntax error at {}: expected CLIENT ID, GETNAME, SETNAME name, SETINFO or KILL",
+      "syntax error at {}: expected CLIENT ID, GETNAME, SETNAME name, SETINFO, INFO, LIST or KILL",
       quote_argument(subcommand));
 }
 

@@ -28,7 +28,7 @@ constexpr auto kCommands = std::to_array<ServerCommand>({
     {"EXEC", "", 1, 1, kControl, run_exec, kImmediate},
     {"DISCARD", "", 1, 1, kControl, run_discard, kImmediate},
     {"WATCH", "key... (at most 1024 keys)", 2, 1 + kMaxConditionCount, kFull, run_watch},
-    {"UNWATCH", "", 1, 1, kControl, run_unwatch},
+    {"UNWATCH", "", 1, 1, kControl, run_unwatch, kQuery},
     {"POOL.STATUS", "", 1, 1, kControl, run_pool_status, kQuery},
     {"POOL.PROCESSES", "", 1, 1, kControl, run_pool_processes, kQuery},
     {"POOL.HISTORY", "", 1, 1, kControl, run_pool_history, kQuery},
@@ -47,10 +47,11 @@ constexpr auto kCommands = std::to_array<ServerCommand>({
     {"AUTH", "[default] password", 2, 3, kNone, run_auth},
     {"HELLO", "[2|3 [AUTH default password] [SETNAME name]]", 1, 7, kNone, run_hello},
     {"QUIT", "", 1, 1, kNone, run_quit, kImmediate},
+    {"RESET", "", 1, 1, kNone, run_reset, kImmediate},
     {"INFO", "[section...]", 1, kMaxArgumentCount, kControl, run_info, kQuery},
     {"SELECT", "0", 2, 2, kControl, run_select, kQuery},
-    {"CLIENT", "ID|GETNAME|SETNAME|SETINFO [argument...]", 2, kMaxArgumentCount, kControl,
-     run_client},
+    {"CLIENT", "ID|GETNAME|SETNAME|SETINFO|INFO|LIST|KILL [argument...]", 2, kMaxArgumentCount,
+     kControl, run_client},
     {"COMMAND", "[COUNT|LIST|DOCS|INFO]", 1, kMaxArgumentCount, kControl, run_command_query,
      kQuery},
     {"CONFIG", "GET pattern...", 3, kMaxArgumentCount, kControl, run_config, kQuery},
@@ -84,7 +85,8 @@ bool check_command(const ServerCommand* command, Request& request) {
             : fmt::format("NOPERM the control password does not permit {}", command->name));
   } else if (!command->accepts_argument_count(request.arguments.size())) {
     request.write_error_line(trim_whitespace(fmt::format(
-        "ERR wrong number of arguments: expected {} {}", command->name, command->syntax)));
+        "{} wrong number of arguments: expected {} {}",
+        command->run == run_exec ? "EXECABORT" : "ERR", command->name, command->syntax)));
   } else {
     return true;
   }
@@ -115,7 +117,9 @@ CommandStatus dispatch_command(const ServerCommand* command, Request& request) {
   // The commands behind a rejected MULTI were meant as a transaction too, so they must not run.
   const bool is_rejected_multi =
       command != nullptr && command->run == run_multi && request.state.access_level != kNone;
-  if (transaction.phase == TransactionPhase::kQueuing || is_rejected_multi) {
+  if (command != nullptr && command->run == run_exec) {
+    transaction = {};
+  } else if (transaction.phase == TransactionPhase::kQueuing || is_rejected_multi) {
     transaction = {.phase = TransactionPhase::kAborted};
   }
   return CommandStatus::kComplete;

@@ -115,6 +115,7 @@ CommandResult run_ping(Request& request);
 CommandResult run_auth(Request& request);
 CommandResult run_hello(Request& request);
 CommandResult run_quit(Request& request);
+CommandResult run_reset(Request& request);
 CommandResult run_select(Request& request);
 CommandResult run_config(Request& request);
 

@@ -104,6 +104,14 @@ CommandResult run_quit(Request& request) {
   return request.write_ok();
 }
 
+CommandResult run_reset(Request& request) {
+  request.get_record().name.store({});
+  request.state.transaction = {};
+  request.state.uses_resp3 = false;
+  request.state.access_level = request.get_record().origin.load().access_level;
+  return request.write_encoded("+RESET\r\n");
+}
+
 CommandResult run_select(Request& request) {
   if (request.arguments[1] == "0") return request.write_ok();
   return make_error(ErrorCode::kInvalidArgument, "cannot select database {}: only 0 exists",

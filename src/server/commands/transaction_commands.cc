@@ -98,7 +98,8 @@ CommandResult run_discard(Request& request) {
   if (request.state.transaction.phase == TransactionPhase::kNone) {
     return make_error(ErrorCode::kInvalidArgument, "DISCARD without MULTI");
   }
-  return run_unwatch(request);
+  request.state.transaction = {};
+  return request.write_ok();
 }
 
 CommandResult run_watch(Request& request) {
@@ -122,7 +123,8 @@ CommandResult run_watch(Request& request) {
 }
 
 CommandResult run_unwatch(Request& request) {
-  request.state.transaction = {};
+  // Inside a transaction it runs after EXEC has checked the watches.
+  if (request.state.transaction.phase == TransactionPhase::kNone) request.state.transaction = {};
   return request.write_ok();
 }
 

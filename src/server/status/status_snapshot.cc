@@ -69,9 +69,7 @@ StatusSnapshot take_status_snapshot(const SharedState& shared, const ConnectionT
     status.read_error_count += slot.read_error_count.load();
   }
   for (const auto& record : connections.records.first(shared.header->used_channel_count.load())) {
-    status.connection_buffer_bytes += record.allocated_input_bytes.load() +
-                                      record.allocated_output_bytes.load() +
-                                      record.allocated_snapshot_bytes.load();
+    status.connection_buffer_bytes += record.get_buffer_bytes();
   }
   read_log_state(shared, status);
   return status;

@@ -74,6 +74,7 @@ void ClientConnection::run_batch() {
     status_ = CommandStatus::kPolling;
   }
   record_latencies();
+  if (state_.access_level != AccessLevel::kNone) unauthenticated_time_ = {};  // For RESET.
   if (state_.is_closing) advance_closing();
   if (stream_.has_failed()) mark_closed();
 }

@@ -192,7 +192,7 @@ TEST_F(ClientConnectionTest, HttpRequestRunsNoCommand) {
 }
 
 TEST_F(ClientConnectionTest, AccessLevelFollowsThePasswordAndSurvivesATakeover) {
-  table.initialize_connection(0, channel, AccessLevel::kNone);
+  table.initialize_connection(0, channel, {AccessLevel::kNone});
   for (const char* password : {"secre", "secretsecret", "Secret", ""}) {
     EXPECT_THAT(exchange_bytes(make_request({"AUTH", password})), StartsWith("-WRONGPASS"));
   }
@@ -205,7 +205,7 @@ TEST_F(ClientConnectionTest, AccessLevelFollowsThePasswordAndSurvivesATakeover) 
 }
 
 TEST_F(ClientConnectionTest, UnauthenticatedPeerHasASmallLimitAndATimeout) {
-  table.initialize_connection(0, channel, AccessLevel::kNone);
+  table.initialize_connection(0, channel, {AccessLevel::kNone});
   EXPECT_THAT(exchange_bytes("*2\r\n$4\r\nAUTH\r\n$100000\r\n"), StartsWith("-ERR Protocol error"));
   run_maintenance_for(kAuthenticationTimeout + kMaintenanceInterval);
   EXPECT_TRUE(connection->is_closed());

@@ -78,7 +78,7 @@ class ConnectionFixture : public testing::Test {
     EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
     client_socket.reset(sockets[0]);
     server_socket.reset(sockets[1]);
-    table.initialize_connection(0, channel, AccessLevel::kFull);
+    table.initialize_connection(0, channel, {AccessLevel::kFull});
   }
 
   static std::string make_page(std::uint64_t number) {
