@@ -1,4 +1,4 @@
-# docs/runbook.md has one entry per alert. PagepoolDown expects the scrape job's name to be pagepool.
+# docs/runbook.md has one entry per alert. The scrape jobs must be named pagepool and pagepool-autoscaler.
 groups:
   - name: pagepool
     rules:
@@ -13,6 +13,67 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Writes fail because the log cannot be written.
+      - alert: PagepoolSupervisorStalled
+        expr: pagepool_supervisor_delay_seconds > 5
+        labels: {severity: critical}
+        annotations:
+          summary: The supervisor is stopped or blocked, so no client can connect.
+      - alert: PagepoolWritesStalled
+        expr: >-
+          min_over_time(pagepool_pending_writes[2m]) > 0
+          and changes(pagepool_written_pages_total[2m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Writes are waiting, and none has completed for 2 minutes.
+      - alert: PagepoolReadsStalled
+        expr: >-
+          min_over_time(pagepool_pending_disk_reads[2m]) > 0
+          and changes(pagepool_misses_total[2m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Disk reads are waiting, and none has completed for 2 minutes.
+      - alert: PagepoolFileError
+        expr: pagepool_file_error == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A file or socket of the instance is missing or was changed.
+      - alert: PagepoolClientsRefused
+        expr: increase(pagepool_refused_clients_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: New clients are refused, because a descriptor or connection limit is reached.
+      - alert: PagepoolDiskAlmostFull
+        expr: pagepool_disk_available_bytes / pagepool_disk_bytes < 0.05
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Less than 5% of the file system is free.
+      - alert: PagepoolAutoscalerDown
+        expr: up{job="pagepool-autoscaler"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The autoscaler does not answer, so the pools keep their sizes.
+      - alert: PagepoolAutoscalerHostUnreachable
+        expr: pagepool_autoscaler_host_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The autoscaler gets no status from a host.
+      - alert: PagepoolAutoscalerHostsFileInvalid
+        expr: pagepool_autoscaler_hosts_file_error == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The autoscaler cannot use its hosts file, and keeps the previous list.
+      - alert: PagepoolHostLostState
+        expr: increase(pagepool_autoscaler_events_total{event="regression"}[30m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A host has started from an empty or old disk.
       - alert: PagepoolReadErrors
         expr: increase(pagepool_read_errors_total[10m]) > 0
         labels: {severity: critical}

@@ -12,6 +12,58 @@ tests:
         values: 0+0x30
       - series: 'pagepool_writes_stopped{instance="faulty"}'
         values: 1+0x30
+      - series: 'pagepool_supervisor_delay_seconds{instance="healthy"}'
+        values: 0.1+0x30
+      - series: 'pagepool_supervisor_delay_seconds{instance="faulty"}'
+        values: 0+60x30
+      - series: 'pagepool_pending_writes{instance="healthy"}'
+        values: 9+0x30
+      - series: 'pagepool_pending_writes{instance="faulty"}'
+        values: 9+0x30
+      - series: 'pagepool_written_pages_total{instance="healthy"}'
+        values: 0+5x30
+      - series: 'pagepool_written_pages_total{instance="faulty"}'
+        values: 5+0x30
+      - series: 'pagepool_pending_disk_reads{instance="healthy"}'
+        values: 9+0x30
+      - series: 'pagepool_pending_disk_reads{instance="faulty"}'
+        values: 9+0x30
+      - series: 'pagepool_misses_total{instance="healthy"}'
+        values: 0+5x30
+      - series: 'pagepool_misses_total{instance="faulty"}'
+        values: 5+0x30
+      - series: 'pagepool_file_error{instance="healthy"}'
+        values: 0+0x30
+      - series: 'pagepool_file_error{instance="faulty"}'
+        values: 1+0x30
+      - series: 'pagepool_refused_clients_total{instance="healthy"}'
+        values: 3+0x30
+      - series: 'pagepool_refused_clients_total{instance="faulty"}'
+        values: 0+1x30
+      - series: 'pagepool_disk_available_bytes{instance="healthy",directory="data"}'
+        values: 10+0x30
+      - series: 'pagepool_disk_available_bytes{instance="faulty",directory="data"}'
+        values: 4+0x30
+      - series: 'pagepool_disk_bytes{instance="healthy",directory="data"}'
+        values: 100+0x30
+      - series: 'pagepool_disk_bytes{instance="faulty",directory="data"}'
+        values: 100+0x30
+      - series: 'up{instance="healthy",job="pagepool-autoscaler"}'
+        values: 1+0x30
+      - series: 'up{instance="faulty",job="pagepool-autoscaler"}'
+        values: 0+0x30
+      - series: 'pagepool_autoscaler_host_up{instance="healthy",address="a:1"}'
+        values: 1+0x30
+      - series: 'pagepool_autoscaler_host_up{instance="faulty",address="a:1"}'
+        values: 0+0x30
+      - series: 'pagepool_autoscaler_hosts_file_error{instance="healthy"}'
+        values: 0+0x30
+      - series: 'pagepool_autoscaler_hosts_file_error{instance="faulty"}'
+        values: 1+0x30
+      - series: 'pagepool_autoscaler_events_total{instance="healthy",event="regression"}'
+        values: 1+0x30
+      - series: 'pagepool_autoscaler_events_total{instance="faulty",event="regression"}'
+        values: 0+1x30
       - series: 'pagepool_read_errors_total{instance="healthy"}'
         values: 3+0x30
       - series: 'pagepool_read_errors_total{instance="faulty"}'
@@ -82,6 +134,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="PagepoolDown",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolWritesStopped",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolSupervisorStalled",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolWritesStalled",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolReadsStalled",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolFileError",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolClientsRefused",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolDiskAlmostFull",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolAutoscalerDown",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolAutoscalerHostUnreachable",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolAutoscalerHostsFileInvalid",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolHostLostState",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolReadErrors",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolCrashLoop",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolCheckpointFailing",instance="faulty"}', value: 1}

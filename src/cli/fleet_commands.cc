@@ -1,5 +1,6 @@
 #include <poll.h>
 
+#include <filesystem>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -10,6 +11,7 @@
 #include "cli/resize_options.h"
 #include "fleet/autoscaler.h"
 #include "fleet/fleet_control.h"
+#include "fleet/fleet_reloader.h"
 #include "fleet/hosts_file.h"
 #include "fleet/local_fleet.h"
 #include "supervisor/signals.h"
@@ -19,21 +21,27 @@ namespace {
 
 using nlohmann::ordered_json;
 
+constexpr Duration kHostsFileInterval = std::chrono::milliseconds(500);
+
+struct FleetSource {
+  std::string hosts_path;
+  ClientOptions client{.timeout = std::chrono::seconds(3)};  // A healthy host answers within 2 s.
+};
+
 // Adds the options that select and reach the hosts, and passes the hosts to `run`.
-CommandAction define_fleet_action(CLI::App& command, std::uint64_t& concurrency_limit,
-                                  const std::function<Result<ExitCode>(const Fleet&)>& run) {
-  auto hosts_path = std::make_shared<std::string>();
-  auto client = std::make_shared<ClientOptions>();
-  client->timeout = std::chrono::seconds(3);  // A healthy host answers within 2 s.
-  add_hosts_option(command, *hosts_path);
+CommandAction define_fleet_action(
+    CLI::App& command, std::uint64_t& concurrency_limit,
+    const std::function<Result<ExitCode>(const Fleet&)>& run,
+    const std::shared_ptr<FleetSource>& source = std::make_shared<FleetSource>()) {
+  add_hosts_option(command, source->hosts_path);
   add_count_option(command, "--concurrency", concurrency_limit,
                    "Hosts to work on at the same time");
-  add_duration_option(command, "--timeout", client->timeout,
+  add_duration_option(command, "--timeout", source->client.timeout,
                       "A host that does not answer for this long is unreachable");
-  add_credential_options(command, *client);
+  add_credential_options(command, source->client);
   return [=, &concurrency_limit]() -> Result<ExitCode> {
     if (concurrency_limit == 0) return report_usage_error("--concurrency must be at least 1");
-    PAGEPOOL_ASSIGN(const Fleet fleet, load_fleet(*hosts_path, *client));
+    PAGEPOOL_ASSIGN(const Fleet fleet, load_fleet(source->hosts_path, source->client));
     return run(fleet);
   };
 }
@@ -114,13 +122,61 @@ void add_autoscale_settings(CLI::App& command, AutoscaleSettings& settings) {
                       "Time for which demand must stay low before a shrink");
 }
 
-void wait_for_stop_signal(const FileDescriptor& signals, std::optional<Duration> timeout) {
-  const auto now = std::chrono::steady_clock::now();
-  const auto deadline = now + std::min(timeout.value_or(Duration::max()),
-                                       std::chrono::steady_clock::time_point::max() - now);
-  while (!receive_stop_signal(signals) && std::chrono::steady_clock::now() < deadline) {
+// Returns false at `deadline`.
+bool wait_for_stop_signal(const FileDescriptor& signals,
+                          std::chrono::steady_clock::time_point deadline) {
+  while (!receive_stop_signal(signals)) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
     std::ignore = wait_for_descriptor(signals.get(), POLLIN, deadline);
   }
+  return true;
+}
+
+struct AutoscaleCommandOptions : AutoscalerOptions {
+  std::optional<Duration> duration;
+  SocketAddress metrics_address;
+  bool is_json = false;
+};
+
+Status check_budget(const AutoscaleSettings& settings, const Fleet& fleet) {
+  if (!settings.budget_bytes || *settings.budget_bytes / fleet.size() >= settings.min_pool_bytes) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--memory-budget is below --min-pool-size times {} hosts", fleet.size());
+}
+
+Status run_autoscaler(const AutoscaleCommandOptions& options, const FleetSource& source,
+                      const Fleet& initial_fleet) {
+  using std::chrono::steady_clock;
+  PAGEPOOL_ASSIGN(const FileDescriptor signals, open_signal_descriptor());
+  AutoscaleMetrics metrics(options.settings.budget_bytes);
+  if (options.metrics_address != SocketAddress()) {
+    PAGEPOOL_TRY(metrics.start_server(options.metrics_address));
+  }
+  Autoscaler autoscaler(options, metrics, [&](const AutoscaleEvent& event) {
+    // A closed or full stdout is no reason to stop resizing.
+    std::ignore = print_text(format_event(event, options.is_json));
+  });
+  autoscaler.set_fleet(initial_fleet);
+
+  FleetReloader reloader(initial_fleet, [&]() -> Result<Fleet> {
+    PAGEPOOL_ASSIGN(Fleet fleet, load_fleet(source.hosts_path, source.client));
+    PAGEPOOL_TRY(check_budget(options.settings, fleet));
+    return fleet;
+  });
+  std::error_code error;
+  // A pipe can be read only once.
+  const bool can_reload = std::filesystem::is_regular_file(source.hosts_path, error);
+  auto now = steady_clock::now();
+  const auto end_time = now + std::min(options.duration.value_or(Duration::max()),
+                                       steady_clock::time_point::max() - now);
+  for (; now < end_time; now = steady_clock::now()) {
+    if (wait_for_stop_signal(signals, std::min(end_time, now + kHostsFileInterval))) break;
+    if (can_reload && reloader.reload_file()) autoscaler.set_fleet(reloader.get_fleet());
+    metrics.set_hosts_file_error(reloader.has_error());
+  }
+  return {};
 }
 
 }  // namespace
@@ -193,37 +249,29 @@ CommandAction define_fleet_resize_command(CLI::App& command) {
 }
 
 CommandAction define_fleet_autoscale_command(CLI::App& command) {
-  struct Options : AutoscalerOptions {
-    std::optional<Duration> duration;
-    bool is_json = false;
-  };
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<AutoscaleCommandOptions>();
+  auto source = std::make_shared<FleetSource>();
   add_autoscale_settings(command, options->settings);
   add_duration_option(command, "--interval", options->poll_interval,
                       "Time between status requests to a host");
   add_duration_option(command, "--duration", options->duration, "Exit after this time");
+  add_listen_option(command, "--metrics-listen", options->metrics_address,
+                    "HOST:PORT for /metrics, which needs no password");
   add_flag(command, "--dry-run", options->is_dry_run, "Print the decisions, but resize nothing");
   add_json_flag(command, options->is_json);
-  const auto run = [options](const Fleet& fleet) -> Result<ExitCode> {
+  const auto run = [options, source](const Fleet& fleet) -> Result<ExitCode> {
     if (options->settings.min_pool_bytes > options->settings.max_pool_bytes) {
       return report_usage_error("--min-pool-size exceeds --max-pool-size");
     }
     if (options->poll_interval == Duration::zero())
       return report_usage_error("--interval must be positive");
-    const std::optional<std::uint64_t> budget_bytes = options->settings.budget_bytes;
-    if (budget_bytes && *budget_bytes / fleet.size() < options->settings.min_pool_bytes) {
-      return report_usage_error(
-          fmt::format("--memory-budget is below --min-pool-size times {} hosts", fleet.size()));
+    if (const Status status = check_budget(options->settings, fleet); !status) {
+      return report_usage_error(status.error().message);
     }
-    PAGEPOOL_ASSIGN(const FileDescriptor signals, open_signal_descriptor());
-    const Autoscaler autoscaler(fleet, *options, [&](const AutoscaleEvent& event) {
-      // A closed or full stdout is no reason to stop resizing.
-      std::ignore = print_text(format_event(event, options->is_json));
-    });
-    wait_for_stop_signal(signals, options->duration);
+    PAGEPOOL_TRY(run_autoscaler(*options, *source, fleet));
     return ExitCode::kSuccess;
   };
-  return define_fleet_action(command, options->settings.max_concurrent_resizes, run);
+  return define_fleet_action(command, options->settings.max_concurrent_resizes, run, source);
 }
 
 }  // namespace pagepool

@@ -1,1 +1,1 @@
-pagepool_add_module(fleet pagepool_client)
+pagepool_add_module(fleet pagepool_client pagepool_server)

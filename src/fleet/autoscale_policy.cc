@@ -31,14 +31,21 @@ std::optional<double> compute_read_rate(const HostStatus& previous, const HostSt
 }  // namespace
 
 AutoscalePolicy::AutoscalePolicy(const AutoscaleSettings& settings, std::size_t host_count)
-    : settings_(settings), hosts_(host_count) {}
+    : settings_(settings) {
+  while (hosts_.size() < host_count) add_host();
+}
+
+std::size_t AutoscalePolicy::add_host() {
+  hosts_.emplace(next_host_index_, Host());
+  return next_host_index_++;
+}
 
 std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index,
                                                           const HostStatus& status, TimePoint now) {
-  Host& host = hosts_[host_index];
+  Host& host = hosts_.at(host_index);
   std::optional<std::string> regression;
   if (host.status) regression = detect_regression(*host.status, status);
-  if (regression) host = Host();
+  if (regression) host = {.is_held = host.is_held};
 
   const auto clamp_to_host_limits = [&status](std::uint64_t size_bytes) {
     size_bytes = round_down(std::min(size_bytes, status.max_pool_bytes), kExtentSizeBytes);
@@ -72,13 +79,14 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
 }
 
 void AutoscalePolicy::record_unreachable(std::size_t host_index) {
-  hosts_[host_index].was_polled = true;
-  hosts_[host_index].is_reachable = false;
+  hosts_.at(host_index).was_polled = true;
+  hosts_.at(host_index).is_reachable = false;
 }
 
 AutoscaleDecision AutoscalePolicy::decide_size(std::size_t host_index, TimePoint now) {
-  Host& host = hosts_[host_index];
+  Host& host = hosts_.at(host_index);
   const std::uint64_t pool_bytes = host.status->pool_bytes;
+  if (host.is_held) return {pool_bytes, "held", "the hosts file marks this host with hold"};
   AutoscaleDecision decision =
       is_under_pressure(*host.status) ? relieve_pressure(host) : follow_demand(host, now);
   if (settings_.budget_bytes) decision = apply_budget(host, std::move(decision), now);
@@ -94,7 +102,7 @@ AutoscaleDecision AutoscalePolicy::decide_size(std::size_t host_index, TimePoint
 }
 
 void AutoscalePolicy::record_commit(std::size_t host_index, TimePoint now) {
-  Host& host = hosts_[host_index];
+  Host& host = hosts_.at(host_index);
   host.has_request_in_flight = false;
   host.backoff = Duration::zero();
   host.cooldown_end = now + settings_.cooldown;
@@ -102,7 +110,7 @@ void AutoscalePolicy::record_commit(std::size_t host_index, TimePoint now) {
 
 Duration AutoscalePolicy::record_failure(std::size_t host_index, Duration retry_after,
                                          TimePoint now) {
-  Host& host = hosts_[host_index];
+  Host& host = hosts_.at(host_index);
   host.has_request_in_flight = false;
   host.backoff =
       std::min(std::max({2 * host.backoff, settings_.cooldown, kMinBackoff}), kMaxBackoff);
@@ -186,18 +194,19 @@ std::uint64_t AutoscalePolicy::get_charged_bytes(const Host& host) const {
                    host.requested_bytes});
 }
 
-// Unreachable hosts keep what they have. The others get their minimum, and divide the rest in
-// proportion to what they desire above it.
+// Unreachable and held hosts keep what they have. The others get their minimum, and divide the rest
+// in proportion to what they desire above it.
 std::uint64_t AutoscalePolicy::get_budget_share(const Host& host, TimePoint now) const {
   const auto get_claim_bytes = [&](const Host& claimant) {
     return subtract_saturating(get_desired_bytes(claimant, now), claimant.min_bytes);
   };
   std::uint64_t divisible_bytes = *settings_.budget_bytes;
   std::uint64_t claimed_bytes = 0;
-  for (const Host& other : hosts_) {
+  for (const auto& [index, other] : hosts_) {
+    const bool is_resizable = other.is_reachable && !other.is_held;
     divisible_bytes = subtract_saturating(
-        divisible_bytes, other.is_reachable ? other.min_bytes : get_charged_bytes(other));
-    if (other.is_reachable) claimed_bytes += get_claim_bytes(other);
+        divisible_bytes, is_resizable ? other.min_bytes : get_charged_bytes(other));
+    if (is_resizable) claimed_bytes += get_claim_bytes(other);
   }
   if (claimed_bytes <= divisible_bytes) return host.min_bytes + get_claim_bytes(host);
   const std::uint64_t step_count = (get_claim_bytes(host) / kExtentSizeBytes) *
@@ -209,12 +218,12 @@ std::uint64_t AutoscalePolicy::get_budget_share(const Host& host, TimePoint now)
 AutoscaleDecision AutoscalePolicy::apply_budget(const Host& host, AutoscaleDecision proposal,
                                                 TimePoint now) const {
   const std::uint64_t pool_bytes = host.status->pool_bytes;
-  if (!std::ranges::all_of(hosts_, &Host::was_polled)) {
+  if (!std::ranges::all_of(hosts_, [](const auto& entry) { return entry.second.was_polled; })) {
     if (proposal.target_bytes <= pool_bytes) return proposal;
     return {pool_bytes, "budget", "the sizes of the other pools are not known yet"};
   }
   std::uint64_t charged_bytes = 0;
-  for (const Host& other : hosts_) charged_bytes += get_charged_bytes(other);
+  for (const auto& [index, other] : hosts_) charged_bytes += get_charged_bytes(other);
   const std::uint64_t share_bytes = get_budget_share(host, now);
   std::uint64_t limit_bytes = share_bytes;
   if (charged_bytes <= *settings_.budget_bytes && !is_significant_shrink(pool_bytes, share_bytes)) {
@@ -234,7 +243,8 @@ const char* AutoscalePolicy::find_delay_reason(const Host& host, TimePoint now) 
   if (host.status->resize_target_bytes) return "resize_in_progress";
   if (now < host.backoff_end) return "backoff";
   if (now < host.cooldown_end) return "cooldown";
-  const auto in_flight_count = std::ranges::count_if(hosts_, &Host::has_request_in_flight);
+  const auto in_flight_count = std::ranges::count_if(
+      hosts_, [](const auto& entry) { return entry.second.has_request_in_flight; });
   return static_cast<std::uint64_t>(in_flight_count) >= settings_.max_concurrent_resizes
              ? "concurrency_limit"
              : nullptr;

@@ -2,9 +2,9 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/units.h"
 #include "fleet/host_status.h"
@@ -41,6 +41,12 @@ class AutoscalePolicy {
 
   AutoscalePolicy(const AutoscaleSettings& settings, std::size_t host_count);
 
+  // Returns the new host's index. Indexes count from 0 and are not reused.
+  std::size_t add_host();
+  void remove_host(std::size_t host_index) { hosts_.erase(host_index); }
+  // A held host keeps its size, which counts against the budget.
+  void set_held(std::size_t host_index, bool is_held) { hosts_.at(host_index).is_held = is_held; }
+
   // Returns the result of detect_regression().
   std::optional<std::string> record_status(std::size_t host_index, const HostStatus& status,
                                            TimePoint now);
@@ -57,6 +63,7 @@ class AutoscalePolicy {
   struct Host {
     std::optional<HostStatus> status;  // The latest reply.
     TimePoint status_time;
+    bool is_held = false;
     bool was_polled = false;
     bool is_reachable = false;
     bool has_request_in_flight = false;
@@ -87,7 +94,8 @@ class AutoscalePolicy {
   [[nodiscard]] const char* find_delay_reason(const Host& host, TimePoint now) const;
 
   AutoscaleSettings settings_;
-  std::vector<Host> hosts_;
+  std::map<std::size_t, Host> hosts_;
+  std::size_t next_host_index_ = 0;
 };
 
 }  // namespace pagepool

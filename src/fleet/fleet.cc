@@ -11,14 +11,15 @@
 namespace pagepool {
 
 Result<Fleet> load_fleet(const std::string& hosts_path, const ClientOptions& shared_options) {
-  PAGEPOOL_ASSIGN(const std::vector<SocketAddress> addresses, read_hosts_file(hosts_path));
+  PAGEPOOL_ASSIGN(const std::vector<ListedHost> hosts, read_hosts_file(hosts_path));
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
   Fleet fleet;
-  for (const SocketAddress& address : addresses) {
-    fleet.emplace_back(shared_options).address = address;
+  for (const ListedHost& host : hosts) {
+    fleet.push_back({shared_options, host.is_held});
+    fleet.back().address = host.address;
     PAGEPOOL_TRY(check_password_transport(fleet.back()));
   }
   return fleet;

@@ -12,10 +12,17 @@ namespace pagepool {
 // The autoscaler runs one thread per host.
 inline constexpr std::size_t kMaxHostCount = 4096;
 
-// Parses one address per line; '#' starts a comment. An address may not appear twice. Errors start
-// with `path` and the line number.
-Result<std::vector<SocketAddress>> parse_hosts(std::string_view text, const std::string& path);
+struct ListedHost {
+  bool operator==(const ListedHost&) const = default;
 
-Result<std::vector<SocketAddress>> read_hosts_file(const std::string& path);
+  SocketAddress address;
+  bool is_held = false;  // The autoscaler does not resize it.
+};
+
+// Parses one address per line, which the word "hold" may follow; '#' starts a comment. An address
+// may not appear twice. Errors start with `path` and the line number.
+Result<std::vector<ListedHost>> parse_hosts(std::string_view text, const std::string& path);
+
+Result<std::vector<ListedHost>> read_hosts_file(const std::string& path);
 
 }  // namespace pagepool

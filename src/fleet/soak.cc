@@ -39,16 +39,16 @@ void wait_for_runs(std::vector<ChildProcess>& runs, const SignalWaiter& signals,
 Result<std::vector<std::string>> run_soak(
     const SoakOptions& options,
     const std::function<void(const std::string& text)>& report_progress) {
-  PAGEPOOL_ASSIGN(const std::vector<SocketAddress> hosts, read_hosts_file(options.hosts_path));
+  PAGEPOOL_ASSIGN(const std::vector<ListedHost> hosts, read_hosts_file(options.hosts_path));
   PAGEPOOL_TRY(create_output_directory(options.output_directory));
   const SignalWaiter signals;
   std::vector<std::string> report_paths;
   std::vector<ChildProcess> runs;
-  for (const SocketAddress& host : hosts) {
+  for (const ListedHost& host : hosts) {
     const std::string path_prefix =
         fmt::format("{}/host-{}", options.output_directory, runs.size());
     report_paths.push_back(path_prefix + ".json");
-    std::vector<std::string> arguments{"bench", "--server=" + format_socket_address(host),
+    std::vector<std::string> arguments{"bench", "--server=" + format_socket_address(host.address),
                                        "--report=" + report_paths.back()};
     arguments.insert(arguments.end(), options.bench_arguments.begin(),
                      options.bench_arguments.end());
@@ -59,7 +59,7 @@ Result<std::vector<std::string>> run_soak(
   wait_for_runs(runs, signals, report_progress);
   for (std::size_t index = 0; index < runs.size(); ++index) {
     if (runs[index].poll_exit_code() == 0) continue;
-    log_warning("the load on {} {}", format_socket_address(hosts[index]),
+    log_warning("the load on {} {}", format_socket_address(hosts[index].address),
                 runs[index].describe_exit());
   }
   return report_paths;

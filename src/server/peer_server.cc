@@ -22,7 +22,7 @@ class PeerServer {
 
   Status run_event_loop() {
     PAGEPOOL_ASSIGN(const auto watch, loop_.watch_descriptor(listener_, [this] { accept_peer(); }));
-    while (true) {
+    while (is_listening_) {
       const auto next = find_earliest_deadline();
       if (next != peers_.end() && next->second.deadline <= get_time()) {
         peers_.erase(next);
@@ -30,6 +30,7 @@ class PeerServer {
         loop_.dispatch_events(next == peers_.end() ? TimePoint::max() : next->second.deadline);
       }
     }
+    return {};
   }
 
  private:
@@ -46,6 +47,7 @@ class PeerServer {
 
   void accept_peer() {
     FileDescriptor socket(::accept4(listener_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    is_listening_ = socket.is_valid() || errno != EINVAL;
     if (!socket.is_valid()) return;
     if (peers_.size() >= max_connection_count_) {
       const auto oldest = find_earliest_deadline();
@@ -75,6 +77,7 @@ class PeerServer {
   }
 
   int listener_;
+  bool is_listening_ = true;
   std::size_t max_connection_count_;
   const PeerConnectionFactory& create_connection_;
   EventLoop loop_;

@@ -29,8 +29,9 @@ class PeerConnection {
 
 using PeerConnectionFactory = std::function<std::unique_ptr<PeerConnection>(FileDescriptor)>;
 
-// Serves the connections of `listener`, and returns only after an error. At `max_connection_count`,
-// a new connection replaces the one that has waited longest for its peer, or is closed.
+// Serves the connections of `listener` until an error, or shutdown(2) of it. At
+// `max_connection_count`, a new connection replaces the one that has waited longest for its peer,
+// or is closed.
 Status serve_peers(int listener, std::size_t max_connection_count,
                    const PeerConnectionFactory& create_connection);
 

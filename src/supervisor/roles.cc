@@ -68,7 +68,7 @@ Status run_metrics_role(const RunningInstance& instance, int listener) {
   PAGEPOOL_ASSIGN(
       const auto connections,
       ConnectionMemory::map(instance.memory.connection_file.get(), shared.get_config()));
-  return run_metrics_server(listener, shared, connections.table);
+  return run_metrics_server(listener, shared, connections.table, instance.storage.paths);
 }
 
 ProcessDefinition define_file_monitor(const RunningInstance& instance, const Listeners& listeners) {

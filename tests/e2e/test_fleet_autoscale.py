@@ -111,3 +111,22 @@ def test_host_that_returns_with_an_empty_disk_is_reported(tmp_path):
             assert (
                 "instance_id changed" in wait_for_event(autoscaler, event="regression")["message"]
             )
+
+
+def test_changed_hosts_file_adds_releases_and_removes_hosts(tmp_path):
+    hosts_path = tmp_path / "edited.txt"
+    with start_fleet(tmp_path, 2, "--pool-size=128M") as fleet:
+        first, second = fleet.addresses
+        hosts_path.write_text(f"{first} hold")
+        with start_autoscaler(hosts_path, "--max-pool-size=64M") as autoscaler:
+            wait_for_event(autoscaler, address=first, reason_code="held")
+            hosts_path.write_text(f"{first} hold\n{second}")
+            wait_for_event(autoscaler, address=second, event="committed")
+            assert fleet.get_pool_sizes_mib() == [128, 64]
+
+            hosts_path.write_text(first)
+            wait_for_event(autoscaler, address=first, event="committed")
+            for address in (second, first):
+                run_cli("resize", "128M", "--server", address)
+            wait_for_event(autoscaler, address=first, event="committed")
+            assert fleet.get_pool_sizes_mib() == [64, 128]

@@ -5,16 +5,18 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
+import time
 from urllib.parse import quote
 
 import pytest
 
 from harness.binaries import REPOSITORY_DIRECTORY
 from harness.pages import MIB, make_page
-from harness.processes import pause_processes
+from harness.processes import pause_processes, start_cli
 from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
 
@@ -41,8 +43,22 @@ def fetch_path(port, path, method="GET"):
 
 
 def fetch_samples(server):
-    _, text = fetch_path(get_logged_port(server, "metrics"), "/metrics")
+    return fetch_port_samples(get_logged_port(server, "metrics"))
+
+
+def fetch_port_samples(port):
+    _, text = fetch_path(port, "/metrics")
     return {name: float(value) for name, value in re.findall(r"^pagepool_(\S+) (.+)", text, re.M)}
+
+
+@pytest.fixture
+def autoscaler_port(server, tmp_path):
+    (tmp_path / "hosts.txt").write_text(f"{server.address} hold")
+    options = ["--hosts", tmp_path / "hosts.txt", "--metrics-listen=127.0.0.1:0"]
+    with start_cli("fleet", "autoscale", *options, stderr=subprocess.PIPE) as autoscaler:
+        yield int(re.search(r"metrics on \S+:(\d+)", autoscaler.stderr.readline())[1])
+        autoscaler.terminate()
+        assert autoscaler.wait(30) == 0
 
 
 def test_metrics_count_the_requests_and_pass_promtool(server):
@@ -84,6 +100,85 @@ def test_health_check_fails_during_a_crash_loop(server, tmp_path):
     wait_until(lambda: fetch_path(port, "/healthz")[0] == 200)
 
 
+def test_stopped_supervisor_is_unhealthy(server):
+    port = get_logged_port(server, "metrics")
+    with pause_processes([server.process.pid]):
+        wait_until(lambda: fetch_samples(server)["supervisor_delay_seconds"] > 2)
+        status_code, text = fetch_path(port, "/healthz")
+        assert status_code == 503
+        assert f"pid {server.process.pid}" in text
+    wait_until(lambda: fetch_path(port, "/healthz")[0] == 200)
+
+
+def test_removed_socket_and_free_space_have_metrics(server):
+    samples = fetch_samples(server)
+    assert samples["file_error"] == 0
+    assert samples['disk_bytes{directory="data"}'] == shutil.disk_usage(server.data_directory).total
+    assert (
+        0
+        < samples['disk_available_bytes{directory="wal"}']
+        < samples['disk_bytes{directory="wal"}']
+    )
+    server.socket_path.unlink()
+    wait_until(lambda: fetch_samples(server)["file_error"] == 1)
+
+
+@pytest.mark.parametrize(
+    ("operation", "command", "pending_name", "progress_name"),
+    [
+        ("write", ["SET", "main:1", make_page(1)], "pending_writes", "written_pages_total"),
+        ("read", ["PAGE.SCAN", "main", 1, 1], "pending_disk_reads", "misses_total"),
+    ],
+    ids=["write", "read"],
+)
+def test_stalled_disk_shows_as_pending_requests_without_progress(
+    file_system, start_server, operation, command, pending_name, progress_name
+):
+    server = start_server(data_dir=file_system.mount_directory / "data")
+    server.execute_command("SET", "main:1", make_page(1))
+    server.execute_command("POOL.CHECKPOINT")
+    server.options["metrics_listen"] = "127.0.0.1:0"
+    server.stop()
+    (server.data_directory / "hot_pages").unlink(missing_ok=True)
+    client = server.start().connect()
+    file_system.add_rule(operation, "*", "delay", 4000, count=None)
+    client.connection.send_command(*command)
+    wait_until(lambda: fetch_samples(server)[pending_name] > 0)
+    time.sleep(1)  # The request is issued again meanwhile.
+    samples = fetch_samples(server)
+    assert samples[pending_name] > 0 == samples[progress_name]
+
+
+def test_refused_clients_are_counted(start_server):
+    prefix = ["prlimit", "--nofile=200"]
+    server = start_server(metrics_listen="127.0.0.1:0", workers=1, command_prefix=prefix)
+    assert fetch_samples(server)["refused_clients_total"] == 0
+    with contextlib.ExitStack() as stack:
+        for _ in range(200):
+            stack.enter_context(socket.create_connection(("127.0.0.1", server.port)))
+        wait_until(lambda: fetch_samples(server)["refused_clients_total"] > 0)
+
+
+def test_autoscaler_metrics_follow_the_hosts_file(server, autoscaler_port, tmp_path):
+    def wait_for_sample(name, expected):
+        wait_until(
+            lambda: fetch_port_samples(autoscaler_port).get(f"autoscaler_{name}") == expected
+        )
+
+    label = f'address="{server.address}"'
+    wait_for_sample(f'last_event{{{label},event="hold",reason_code="held"}}', 1)
+    (tmp_path / "hosts.txt").write_text("no port")
+    wait_for_sample("hosts_file_error", 1)
+    wait_for_sample(f"pool_bytes{{{label}}}", 192 * MIB)
+    missing_path = f'{tmp_path}/"quoted".sock'
+    (tmp_path / "hosts.txt").write_text(missing_path)
+    wait_for_sample(f"host_up{{address={json.dumps(missing_path)}}}", 0)
+    wait_for_sample(f"host_up{{{label}}}", None)
+    wait_for_sample("hosts_file_error", 0)
+    _, text = fetch_path(autoscaler_port, "/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+
+
 def test_counters_outlive_the_metrics_process(server):
     os.kill(server.get_pids("metrics")[0], signal.SIGKILL)
     wait_for_log(server, r"metrics \d+ ended")
@@ -115,12 +210,13 @@ def test_alert_rules_pass_their_test_and_have_runbook_entries():
 
 
 @contextlib.contextmanager
-def start_prometheus(directory, metrics_port):
+def start_prometheus(directory, ports_by_job):
     config = {
         "global": {"scrape_interval": "1s"},
         "rule_files": [str(ALERTS_PATH)],
         "scrape_configs": [
-            {"job_name": "pagepool", "static_configs": [{"targets": [f"127.0.0.1:{metrics_port}"]}]}
+            {"job_name": job, "static_configs": [{"targets": [f"127.0.0.1:{port}"]}]}
+            for job, port in ports_by_job.items()
         ],
     }
     (directory / "prometheus.yml").write_text(json.dumps(config))
@@ -137,7 +233,7 @@ def start_prometheus(directory, metrics_port):
             process.kill()
 
 
-def test_prometheus_has_data_for_every_alert_and_panel(server, tmp_path):
+def test_prometheus_has_data_for_every_alert_and_panel(server, autoscaler_port, tmp_path):
     expressions = set(re.findall(r"pagepool_\w+(?:\{.*?\})?", ALERTS_PATH.read_text()))
     if server.get_status()["memory_pressure_percent"] is None:
         expressions.remove("pagepool_memory_pressure_percent")
@@ -145,12 +241,14 @@ def test_prometheus_has_data_for_every_alert_and_panel(server, tmp_path):
         for target in panel["targets"]:
             expression = target["expr"].replace("$__rate_interval", "1m")
             expressions.add(expression.replace("$instance", ".*"))
-    with start_prometheus(tmp_path, get_logged_port(server, "metrics")) as port:
+    ports = {"pagepool": get_logged_port(server, "metrics"), "pagepool-autoscaler": autoscaler_port}
+    with start_prometheus(tmp_path, ports) as port:
 
         def has_data(expression):
             _, body = fetch_path(port, f"/api/v1/query?query={quote(expression)}")
             return json.loads(body)["data"]["result"] != []
 
+        wait_until(lambda: has_data("pagepool_autoscaler_host_up"))
         wait_until(lambda: has_data("rate(pagepool_hits_total[1m])"))
         assert [expression for expression in expressions if not has_data(expression)] == []
         assert not has_data("pagepool_unknown_total")

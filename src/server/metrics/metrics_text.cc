@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "resize/outcome.h"
+#include "server/metrics/metrics_writer.h"
 #include "server/status/status_json.h"
 
 namespace pagepool {
@@ -55,27 +56,6 @@ constexpr StatusMetric kStatusMetrics[] = {
     {"checkpoint_written_bytes", "checkpoint_written_bytes_total", "Bytes that checkpoints wrote."},
     {"log_headroom_seconds", "log_headroom_seconds",
      "Time that the free log lasts at the current write rate."},
-};
-
-class MetricsWriter {
- public:
-  void begin_metric(std::string_view name, std::string_view help, std::string_view type = "") {
-    if (type.empty()) type = name.ends_with("_total") ? "counter" : "gauge";
-    name_ = fmt::format("pagepool_{}", name);
-    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
-  }
-
-  // `suffix` follows the metric's name and includes the labels.
-  template <typename Number>
-  void add_sample(std::string_view suffix, Number value) {
-    text_ += fmt::format("{}{} {}\n", name_, suffix, value);
-  }
-
-  [[nodiscard]] std::string take_text() { return std::move(text_); }
-
- private:
-  std::string name_;
-  std::string text_;
 };
 
 void write_status_metrics(MetricsWriter& writer, const nlohmann::json& status) {

@@ -97,6 +97,21 @@ TEST_F(AutoscalePolicyTest, ShrinksOnlyAfterObservingLowDemandForTheWholeDelay) 
   EXPECT_EQ(hosts_[0].pool_bytes, 11 * kGiB);
 }
 
+TEST_F(AutoscalePolicyTest, HeldHostKeepsItsPartOfTheBudgetUntilItIsRemoved) {
+  settings_.budget_bytes = 12 * kGiB;
+  add_host(2 * kGiB, 20 * kGiB);
+  add_host(8 * kGiB, kGiB);
+  policy_.set_held(1, true);
+  run_policy(1h);
+  EXPECT_EQ(decision_.reason_code, "held");
+  EXPECT_EQ(hosts_[0].pool_bytes, 4 * kGiB);
+  EXPECT_EQ(hosts_[1].pool_bytes, 8 * kGiB);
+  policy_.remove_host(1);
+  hosts_.pop_back();
+  run_policy(kPollInterval);
+  EXPECT_EQ(hosts_[0].pool_bytes, 11 * kGiB);
+}
+
 TEST_F(AutoscalePolicyTest, NoiseAndPeriodicDemandCauseNoOscillation) {
   add_host(11 * kGiB, 20 * kGiB);
   for (int period = 0; period < 200; ++period) {

@@ -20,8 +20,15 @@ std::string get_parse_error(std::string_view text) {
 
 TEST(HostsFileTest, IgnoresCommentsBlankLinesAndSurroundingWhitespace) {
   EXPECT_THAT(parse_hosts("# rack 1\n\n  Db1:7480 # primary\n\t[::1]:1\n/run/a b.sock", "").value(),
-              ElementsAre(SocketAddress{"db1", 7480}, SocketAddress{"::1", 1},
-                          SocketAddress{.path = "/run/a b.sock"}));
+              ElementsAre(ListedHost{{"db1", 7480}}, ListedHost{{"::1", 1}},
+                          ListedHost{{.path = "/run/a b.sock"}}));
+}
+
+TEST(HostsFileTest, HoldFollowsAnAddress) {
+  EXPECT_THAT(parse_hosts("db1:1 hold # migration\n/run/a b.sock\t HOLD\n/run/hold", "").value(),
+              ElementsAre(ListedHost{{"db1", 1}, true}, ListedHost{{.path = "/run/a b.sock"}, true},
+                          ListedHost{{.path = "/run/hold"}}));
+  EXPECT_THAT(get_parse_error("db1:1 held"), HasSubstr("hosts.txt:1: invalid address"));
 }
 
 TEST(HostsFileTest, ErrorsNameTheLineAndTheCause) {
