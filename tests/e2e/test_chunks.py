@@ -30,7 +30,7 @@ def get_chunk_ids(server):
 
 def count_mapped_chunks(server, pid):
     mappings = (line.split() for line in Path(f"/proc/{pid}/maps").read_text().splitlines())
-    segment_ids = {int(fields[4]) for fields in mappings if "/SYSV00000000" in fields}
+    segment_ids = {int(fields[4]) for fields in mappings if fields[-2].startswith("/SYSV")}
     return len(segment_ids & get_chunk_ids(server))
 
 

@@ -18,6 +18,7 @@ PAGES = {
 }
 # Their commands install packages, which tests/host does, or run test suites and benchmarks.
 PAGES_WITH_LONG_EXAMPLES = {"installation", "testing", "simulation", "benchmarking", "performance"}
+OTHER_OPTIONS = {"--bench-flags", "--server-flags", "--prefix", "--wrap"}
 START_SERVER = """
 pagepool serve --data-dir /srv/pagepool/data --init --volume main=8MiB --pool-size 128MiB &
 until redis-cli -p 7480 PING; do sleep 0.1; done
@@ -39,6 +40,9 @@ REPLACEMENTS = {
     r"(/srv/pagepool|/var/lib/pagepool|/mnt/backups|/var/tmp)\b": r"root\1",
     r"--init\b|pagepool restore": r"\g<0> --wal-size 64MiB",
     r"--preset small-host --duration 1h": "--data-size 16MiB --duration 1s",
+    r"resize 4GiB": "resize 256MiB",
+    r"--if-generation \d+": "--if-generation 2",
+    r"pagepool resize --cancel": r"\g<0> || test $? = 3",  # The resize may have ended.
     r"\bdb1\b": "localhost",
     r"\bpython3\b": sys.executable,
     r"\bredis-cli\b": "redis-cli -e",  # An error reply then fails the script.
@@ -124,7 +128,7 @@ def read_help_texts(*subcommands):
 
 
 def test_documented_options_exist():
-    known_options = find_options(read_help_texts())
+    known_options = find_options(read_help_texts()) | OTHER_OPTIONS
     for pattern in ("benchmarks/**/*.py", "tests/conftest.py"):
         for path in REPOSITORY_DIRECTORY.glob(pattern):
             known_options |= find_options(path.read_text())
