@@ -22,7 +22,7 @@ TARGETS = {
     "T6": resize_targets.define_grow,
     "T7": resize_targets.define_churn,
     "T8": resize_targets.define_hit_ratio,
-    "T9": resize_targets.define_highest_rate,
+    "T9": resize_targets.define_sustained_load,
     "T10": serving_targets.define_network_throughput,
     "T11": serving_targets.define_library_reads,
     "T12": serving_targets.define_durable_writes,

@@ -1,5 +1,6 @@
 """T1 to T9: latency, speed and hit ratio of resizes, with and without faults."""
 
+import math
 import statistics
 from collections.abc import Callable
 from functools import partial
@@ -14,12 +15,16 @@ from targets.environment import (
     run_program,
 )
 from targets.mariadb import DIRTY_PERCENT, measure_mariadb_shrink
-from targets.scenario import Goal, Metrics, Round, Scenario
+from targets.scenario import Goal, Metrics, Round, Scenario, get_metric
 
 KINDS = ("read", "write")
 MAX_RESIZE_IMPACT = 1.25
-MAX_DISK_RATIO = 3
-MAX_LATENCY_MS = 2000
+MAX_DISK_RATIOS = {"library": 1.5, "resp": 3}
+MAX_LATENCY_MS = 250
+CACHED_FLAGS = """
+    --preset=production --transport=library --data-size=2GiB --wal-size=2GiB --spare-size=0
+    --small-pool=16GiB --large-pool=100GiB --write-rate=0 --no-read-back --warmup=3 --control=6
+    --resizes=6 --resize-interval=4"""
 SERVICE_FAULTS = "wal_writer=0.1,checkpointer=0.1,coordinator=0.1"
 CHURN_FLAGS = {"resp": "--kill=worker=50", "library": "--exit-rate=25 --kill=attached=25"}
 
@@ -31,9 +36,12 @@ def compare_transports(
 
 
 def make_phase_flags(environment: Environment, transport: str = "resp") -> str:
-    seconds = environment.scale.phase_seconds
-    durations = f"--warmup={seconds} --control={seconds} --duration={seconds}"
-    return f"--transport={transport} --ramp-up {durations}"
+    scale = environment.scale
+    return f"""
+        --transport={transport} --zipf-exponent={scale.zipf_exponent} --ramp-up
+        --rate-percent={scale.resp_rate_percent if transport == "resp" else 100}
+        --warmup={scale.phase_seconds} --control={scale.phase_seconds}
+        --duration={scale.phase_seconds}"""
 
 
 def require_commits(report: Report) -> Report:
@@ -49,32 +57,42 @@ def run_resizes(environment: Environment, transport: str, flags: str = "") -> Re
     return require_commits(environment.run_bench(f"{phase_flags} {resize_flag} {flags}"))
 
 
-def get_resize_impact(report: Report) -> Metrics:
-    return {
-        f"{direction} {kind}": report[direction]["t1"][kind]["ratio"]["median"]
-        for direction in ("grow", "shrink")
-        for kind in KINDS
-    }
-
-
 def get_control_p999(report: Report) -> Metrics:
     return {f"control {kind} ms": report["control"][kind]["p999_ms"] for kind in KINDS}
 
 
-def measure_resize_impact(environment: Environment, transport: str) -> Metrics:
+def measure_resize_impact(
+    environment: Environment, scenario: Scenario, variant: str, run_bench: Callable[[], Report]
+) -> Metrics:
     from targets.plot import plot_resizes
 
-    report = run_resizes(environment, transport)
+    report = require_commits(run_bench())
     plot_resizes(report, environment.get_output_path(".png"))
-    send_delay_ms = report["control"]["send_delay"]["p999_ms"]
-    return get_resize_impact(report) | get_control_p999(report) | {"send delay ms": send_delay_ms}
+    for resize in report["resizes"]:
+        for kind, impact in resize["t1"].items():
+            for name in ("ratio", "worst_p999_ms", "control_ratio", "generator_share"):
+                row_name = f"{variant} {resize['direction']} {kind} {name}"
+                scenario.samples.setdefault(row_name, []).append(impact[name])
+    return {"slowest ms": report["slowest_request_ms"]}
 
 
 def define_resize_impact(environment: Environment) -> Scenario:
-    """Worst one-second p99.9 around a resize, over the control's"""
-    scenario = compare_transports(environment, measure_resize_impact)
+    """Worst one-second p99.9 around a resize, over the controls'; all rounds' resizes together"""
+    control_flag = f"--control={environment.scale.phase_seconds / 2}"
+    runs = {
+        transport + suffix: partial(run_resizes, environment, transport, f"{control_flag} {flag}")
+        for transport in ("resp", "library")
+        for suffix, flag in [("", ""), ("-filled", "--fill-before-shrink")]
+    }
+    if environment.scale.preset == "production":
+        runs["cached"] = partial(environment.run_bench, CACHED_FLAGS)
+    scenario = Scenario()
+    for name, run_bench in runs.items():
+        scenario.variants[name] = partial(
+            measure_resize_impact, environment, scenario, name, run_bench
+        )
     for metric in ("grow read", "grow write", "shrink read", "shrink write"):
-        scenario.limit_metric(metric, "<=", MAX_RESIZE_IMPACT)
+        scenario.limit_metric(f"{metric} ratio", "<=", MAX_RESIZE_IMPACT)
     return scenario
 
 
@@ -92,14 +110,17 @@ def measure_control(environment: Environment, transport: str) -> Metrics:
 def define_control_latency(environment: Environment) -> Scenario:
     """p99.9 of the control, over the bare disk's at the same rate"""
     scenario = compare_transports(environment, measure_control)
-    for kind in KINDS:
-        scenario.limit_metric(f"{kind}/disk", "<=", MAX_DISK_RATIO)
+    for transport, limit in MAX_DISK_RATIOS.items():
+        for metric in ("read/disk", "write/disk"):
+            get_value = partial(get_metric, transport, metric)
+            scenario.goals.append(Goal(f"{transport} {metric}", get_value, "<=", limit))
     return scenario
 
 
 def measure_faults(environment: Environment, transport: str, flags: str = "") -> Metrics:
     report = environment.run_bench(
-        f"--transport={transport} --control=0 --resizes={environment.scale.resize_count} "
+        f"{make_phase_flags(environment, transport)} --control=0 "
+        f"--resizes={environment.scale.resize_count} "
         f"--resize-interval=3 {CHURN_FLAGS[transport]},{SERVICE_FAULTS} "
         f"--stop=worker=0.2,{SERVICE_FAULTS} --change-workers-every=5 {flags}",
         suffix="-faults",
@@ -181,8 +202,19 @@ def define_dirty_shrink(environment: Environment) -> Scenario:
     return scenario
 
 
-def measure_grow(environment: Environment) -> Metrics:
-    report = run_resizes(environment, "resp", "--warmup=2 --control=0 --resizes=6")
+def measure_busy_grow(environment: Environment) -> Metrics:
+    report = run_resizes(environment, "library", "--control=0")
+    size_bytes = report["resizes"][0]["target_bytes"] - report["resizes"][0]["previous_pool_bytes"]
+    grow = report["grow"]
+    metrics = {"GiB/s": size_bytes / GIB / (grow["duration_ms"]["median"] / 1000)}
+    for name in ("first_usable_ms", "tenth_fewer_misses_ms"):
+        metrics[name] = grow[name]["median"] if grow[name] else math.inf
+    return metrics
+
+
+def measure_idle_grow(environment: Environment) -> Metrics:
+    flags = "--warmup=2 --control=0 --read-rate=1 --write-rate=0"
+    report = run_resizes(environment, "library", flags)
     grow = report["resizes"][0]
     size_bytes = grow["target_bytes"] - grow["previous_pool_bytes"]
     arguments = (size_bytes, report["server_status"]["page_backing"])
@@ -190,17 +222,20 @@ def measure_grow(environment: Environment) -> Metrics:
         float(run_program(BUILD_DIRECTORY / "population_speed", *arguments)) for _ in range(3)
     )
     grow_ms = report["grow"]["duration_ms"]["median"]
-    return {
-        "first ms": grow["duration_ms"],
-        "median ms": grow_ms,
-        "bare population ms": population_ms,
-        "ratio": grow_ms / population_ms,
-    }
+    return {"ms": grow_ms, "bare population ms": population_ms, "ratio": grow_ms / population_ms}
 
 
 def define_grow(environment: Environment) -> Scenario:
-    """Grow under load, over populating the same memory on an idle host"""
-    scenario = Scenario({"grow": partial(measure_grow, environment)})
+    """How soon a grow helps under load; its duration on an idle host, over populating alone"""
+    scenario = Scenario(
+        {
+            "busy": partial(measure_busy_grow, environment),
+            "idle": partial(measure_idle_grow, environment),
+        }
+    )
+    scenario.limit_metric("first_usable_ms", "<=", 500)
+    scenario.limit_metric("GiB/s", ">=", 3)
+    scenario.limit_metric("tenth_fewer_misses_ms", "<=", 6000)
     scenario.limit_metric("ratio", "<=", 1.25)
     return scenario
 
@@ -208,9 +243,10 @@ def define_grow(environment: Environment) -> Scenario:
 def measure_churn(environment: Environment, transport: str) -> Metrics:
     resize_count = environment.scale.churn_resize_count
     report = environment.run_bench(
-        f"--preset=quick --processes={environment.scale.process_count} --large-pool=128MiB "
+        f"--preset=quick --processes={environment.scale.process_count} --large-pool=576MiB "
         f"--transport={transport} --control=0 --resizes={resize_count} --resize-interval=0 "
         + CHURN_FLAGS[transport]
+        + (" --pin-holders=50" if transport == "library" else "")
     )
     committed_count = report["resize_outcomes"].get("committed", 0)
     return {
@@ -221,7 +257,7 @@ def measure_churn(environment: Environment, transport: str) -> Metrics:
 
 
 def define_churn(environment: Environment) -> Scenario:
-    """Resizes of a small pool with 50 forks and 50 exits or kills per second"""
+    """Resizes by 512 MiB with 50 forks and 50 exits or kills per second, and 50 pins"""
     scenario = compare_transports(environment, measure_churn)
     scenario.limit_metric("uncommitted%", "<=", 0.1, aggregate=max)
     scenario.limit_metric("healthy processes killed", "<=", 0, aggregate=max)
@@ -252,39 +288,24 @@ def define_hit_ratio(environment: Environment) -> Scenario:
             "refusal": partial(measure_hit_ratio_after_refusal, environment),
         }
     )
-    scenario.limit_metric("points lost", "<=", 2)
+    scenario.limit_metric("points lost", "<=", 1)
     return scenario
 
 
-def measure_rate(environment: Environment, transport: str, rate_percent: int) -> Metrics:
-    rate_flag = f"--rate-percent={rate_percent}"
-    report = run_resizes(environment, transport, rate_flag)
-    return {
-        "T1": max(get_resize_impact(report).values()),
-        "T2": max(compare_with_disk(environment, report["control"]).values()),
-        "T3": measure_faults(environment, transport, rate_flag)["slowest ms"],
-    }
+def measure_sustained_load(environment: Environment, transport: str) -> Metrics:
+    resize_count = environment.scale.resize_count * (7 if transport == "library" else 2)
+    report = environment.run_bench(
+        f"{make_phase_flags(environment, transport)} --zipf-exponent=0.99 --rate-percent=100 "
+        f"--control=0 --resizes={resize_count} "
+        f"--resize-interval={environment.scale.phase_seconds * 3 / 8}",
+        allows_slow_requests=True,
+    )
+    seconds = report["measurement"]["duration_ms"] / 1000
+    return {"seconds": seconds, "slowest ms": report["slowest_request_ms"]}
 
 
-def find_highest_rate(transport: str, runs: Round) -> float:
-    if not any(variant.startswith(transport) for variant in runs):
-        raise KeyError(transport)
-    limits = {"T1": MAX_RESIZE_IMPACT, "T2": MAX_DISK_RATIO, "T3": MAX_LATENCY_MS}
-    rate_percents = [
-        int(variant.split("-")[1])
-        for variant, metrics in runs.items()
-        if variant.startswith(transport) and all(metrics[name] <= limits[name] for name in limits)
-    ]
-    return max(rate_percents, default=0)
-
-
-def define_highest_rate(environment: Environment) -> Scenario:
-    """Highest rate that holds T1 to T3, in percent of the scale's"""
-    scenario = Scenario()
-    for transport in ("resp", "library"):
-        for percent in (50, 100, 150, 200):
-            measure = partial(measure_rate, environment, transport, percent)
-            scenario.variants[f"{transport}-{percent}"] = measure
-        goal = Goal(f"{transport} highest rate%", partial(find_highest_rate, transport), ">=", 200)
-        scenario.goals.append(goal)
+def define_sustained_load(environment: Environment) -> Scenario:
+    """Slowest request of the full rates with resizes: 10 minutes of the library, 3 of RESP"""
+    scenario = compare_transports(environment, measure_sustained_load)
+    scenario.limit_metric("slowest ms", "<=", MAX_LATENCY_MS, aggregate=max)
     return scenario

@@ -36,6 +36,8 @@ class Goal:
 class Scenario:
     variants: Variants = field(default_factory=dict)
     goals: list[Goal] = field(default_factory=list)
+    # Rows to which each run adds several values, such as one per resize.
+    samples: dict[str, list[float]] = field(default_factory=dict)
 
     def limit_metric(
         self, metric: str, comparison: str, limit: float, aggregate: Aggregate = statistics.median
@@ -54,7 +56,7 @@ class Scenario:
 
 @dataclass
 class ScenarioResult:
-    values: dict[str, list[float]] = field(default_factory=dict)  # By row, one for each round.
+    values: dict[str, list[float]] = field(default_factory=dict)  # By row.
     verdicts: dict[str, str] = field(default_factory=dict)  # Of the rows that have a goal.
     failures: list[str] = field(default_factory=list)
 
@@ -96,6 +98,7 @@ def run_scenario(
                 rows[goal.name] = goal.compute_value(runs)
         for name, value in rows.items():
             result.values.setdefault(name, []).append(value)
+    result.values.update(scenario.samples)
     for goal in scenario.goals:
         if goal.name in result.values:
             outcome = "met" if goal.is_met(result.values[goal.name]) else "MISSED"

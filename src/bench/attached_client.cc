@@ -3,6 +3,8 @@
 #include <pagepool/pagepool.h>
 #include <sys/prctl.h>
 
+#include <cstring>
+
 #include "bench/interrupt.h"
 
 namespace pagepool::bench {
@@ -35,6 +37,9 @@ class AttachedClient {
       epoch_ = *epoch;
       if (kind == ChildKind::kIdle) {
         wait_until_due(TimePoint::max());
+      } else if (kind == ChildKind::kPinHolder) {
+        const int error_code = hold_pin(source(get_time())->first_page_number);
+        if (error_code != 0) report_error(error_code);
       } else {
         const BenchOptions& options = context_.options;
         run_requests(source, kind == ChildKind::kBulk ? options.bulk.is_closed_loop()
@@ -159,6 +164,21 @@ class AttachedClient {
     if (error_code != 0) return error_code;
     check_page(page_number, ticket, page);
     return uses_pin ? pagepool_unpin_page(handle_, page) : 0;
+  }
+
+  int hold_pin(std::uint32_t page_number) {
+    const ReadTicket ticket = context_.checker.get_record().begin_read(page_number);
+    const void* page = nullptr;
+    const int error_code = pagepool_pin_page(handle_, volume_id_, page_number, &page);
+    if (error_code != 0) return error_code;
+    std::memcpy(page_.data(), page, page_.size());
+    check_page(page_number, ticket, page_.data());
+    wait_until_due(get_time() + context_.options.pin_duration);
+    if (std::memcmp(page_.data(), page, page_.size()) != 0) {
+      state_.report_violation(
+          {ViolationKind::kTorn, fmt::format("page {} changed while it was pinned", page_number)});
+    }
+    return pagepool_unpin_page(handle_, page);
   }
 
   int write_page(std::uint32_t page_number) {

@@ -33,6 +33,7 @@ class ClientParent {
         PAGEPOOL_TRY(fork_children(ChildKind::kBusy, options.get_client_count()));
         PAGEPOOL_TRY(fork_children(ChildKind::kBulk, options.bulk.client_count));
         PAGEPOOL_TRY(fork_children(ChildKind::kIdle, options.idle_process_count));
+        PAGEPOOL_TRY(fork_children(ChildKind::kPinHolder, options.pin_holder_count));
       }
       sleep_for(kPollInterval);
     }

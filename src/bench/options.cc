@@ -54,8 +54,9 @@ Status validate_options(const BenchOptions& options) {
        "--page-size must be 4KiB, 8KiB, 16KiB or 32KiB"},
       {scale.data_bytes < 32 * kKiB || scale.data_bytes > 8 * kTiB,
        "--data-size must be from 32KiB to 8TiB"},
-      {is_outside(options.get_client_count(), 50'000) || options.idle_process_count > 50'000,
-       "--clients must be from 1 to 50000, and --idle-processes at most 50000"},
+      {is_outside(options.get_client_count(), 50'000) ||
+           std::max(options.idle_process_count, options.pin_holder_count) > 50'000,
+       "--clients must be from 1 to 50000, and --idle-processes and --pin-holders at most 50000"},
       {is_outside(scale.thread_count, 256), "--threads must be from 1 to 256"},
       {is_outside(options.depth, 1024), "--depth must be from 1 to 1024"},
       {options.bulk.client_count > 50'000 || is_outside(options.bulk.page_count, 1024),
@@ -81,9 +82,9 @@ Status validate_options(const BenchOptions& options) {
        "--transport memcached, --reconnect, --save-record and --verify-record require --server"},
       {options.uses_library() && !options.has_own_instance() && !options.server.address.is_unix(),
        "the library requires a socket path as --server"},
-      {!options.uses_library() &&
-           (options.idle_process_count > 0 || options.exit_rate > 0 || options.touches_pool),
-       "--idle-processes, --exit-rate and --touch-pool require --transport library"},
+      {!options.uses_library() && (options.idle_process_count > 0 || options.pin_holder_count > 0 ||
+                                   options.exit_rate > 0 || options.touches_pool),
+       "--idle-processes, --pin-holders, --exit-rate and --touch-pool require --transport library"},
       {options.uses_library() &&
            (options.depth > 1 || options.stalled_threshold || !options.trace_path.empty()),
        "--depth, --stalled-threshold and --trace do not apply to --transport library"},

@@ -60,7 +60,7 @@ inline constexpr auto kPresets = std::to_array<Scale>({
     {8, 64 * kMiB, 384 * kMiB, 512 * kMiB, 256 * kMiB, 0, 5000, 800, 1},
     {300, 512 * kMiB, 3 * kGiB, 4 * kGiB, kGiB, kGiB, 12'500, 2000, 1},
     {300, kGiB, 6400 * kMiB, 12 * kGiB, 2 * kGiB, 6 * kGiB, 100'000, 16'000, 3},
-    {1500, 6656 * kMiB, 40 * kGiB, 44 * kGiB, 4 * kGiB, 22 * kGiB, 250'000, 40'000, 16},
+    {1500, 6656 * kMiB, 40 * kGiB, 44 * kGiB, 4 * kGiB, 22 * kGiB, 250'000, 40'000, 10},
 });
 
 struct FaultRate {
@@ -73,6 +73,9 @@ struct BenchOptions {
   [[nodiscard]] bool uses_library() const { return transport >= Transport::kLibrary; }
   [[nodiscard]] std::uint64_t get_client_count() const {
     return client_count.value_or(scale.process_count);
+  }
+  [[nodiscard]] Duration get_control_duration() const {
+    return control_duration.value_or(resize_count > 0 ? duration : Duration::zero());
   }
 
   // The target.
@@ -102,6 +105,8 @@ struct BenchOptions {
   std::optional<std::uint64_t> client_count;
   std::uint64_t depth = 1;
   std::uint64_t idle_process_count = 0;
+  std::uint64_t pin_holder_count = 0;
+  Duration pin_duration = std::chrono::seconds(30);
   std::uint64_t exit_rate = 0;
   bool touches_pool = false;
 

@@ -62,15 +62,20 @@ ordered_json summarize_direction(const ordered_json& resizes, std::string_view d
     if (row.at("direction") == direction && row.at("outcome") == "committed") rows.push_back(row);
   }
   ordered_json summary = {{"count", rows.size()}};
-  for (const std::string name :
-       {"duration_ms", "memory_return_ms", "dirty_ratio", "hit_ratio_after"}) {
+  for (const std::string name : {"duration_ms", "memory_return_ms", "dirty_ratio",
+                                 "hit_ratio_after", "first_usable_ms", "tenth_fewer_misses_ms"}) {
     summary[name] = summarize_field(rows, "/" + name);
   }
   for (const LatencyKind kind : kComparedKinds) {
-    for (const char* name : {"ratio", "worst_p999_ms", "control_p999_ms"}) {
-      summary["t1"][get_latency_name(kind)][name] =
-          summarize_field(rows, fmt::format("/t1/{}/{}", get_latency_name(kind), name));
+    ordered_json impact;
+    for (const char* name :
+         {"ratio", "worst_p999_ms", "control_p999_ms", "control_ratio", "generator_share"}) {
+      impact[name] = summarize_field(rows, fmt::format("/t1/{}/{}", get_latency_name(kind), name));
     }
+    impact["is_conclusive"] =
+        !impact["control_ratio"].is_null() && !impact["generator_share"].is_null() &&
+        is_conclusive(impact["control_ratio"]["median"], impact["generator_share"]["median"]);
+    summary["t1"][get_latency_name(kind)] = std::move(impact);
   }
   return summary;
 }
@@ -78,14 +83,19 @@ ordered_json summarize_direction(const ordered_json& resizes, std::string_view d
 class ReportBuilder {
  public:
   explicit ReportBuilder(const RunResult& result) : result_(result), timeline_(result.timeline) {
-    for (const LatencyKind kind : kComparedKinds) {
-      control_p999_[kind] =
-          compute_p999_by_second(timeline_.select_latencies(result.control), kind);
+    for (const LatencyKind kind :
+         {LatencyKind::kRead, LatencyKind::kWrite, LatencyKind::kSendDelay}) {
+      std::vector<P999Series>& controls = control_p999_[kind];
+      for (const TimeRange control : result.controls)
+        controls.push_back(compute_series(control, kind));
     }
   }
 
   void add_measurements(ordered_json& report) const {
-    report["control"] = describe_range(result_.control);
+    ordered_json controls = ordered_json::array();
+    for (const TimeRange control : result_.controls) controls.push_back(describe_range(control));
+    report["control"] = controls.empty() ? ordered_json() : controls.front();
+    report["controls"] = std::move(controls);
     report["measurement"] = describe_range(result_.measurement);
     report["measurement_over_control"] = compare_range(result_.measurement);
     report["total"] = describe_range({result_.start_time, TimePoint::max()});
@@ -159,19 +169,63 @@ class ReportBuilder {
     return rows;
   }
 
+  P999Series compute_series(TimeRange range, LatencyKind kind) const {
+    return compute_p999_by_second(timeline_.select_latencies(range), kind);
+  }
+
+  // Returns the last control before `time` and the first one after it, so that a drift cancels out.
+  std::span<const P999Series> select_controls(TimePoint time, LatencyKind kind) const {
+    const std::span<const P999Series> controls = control_p999_.at(kind);
+    const auto next = std::ranges::upper_bound(result_.controls, time, {}, &TimeRange::start);
+    const std::size_t index = std::max<std::ptrdiff_t>(next - result_.controls.begin() - 1, 0);
+    return controls.subspan(index, std::min<std::size_t>(2, controls.size() - index));
+  }
+
   ordered_json compare_range(TimeRange range) const {
     ordered_json fields = ordered_json::object();
+    const auto send_delay =
+        compare_with_controls(compute_series(range, LatencyKind::kSendDelay),
+                              select_controls(range.start, LatencyKind::kSendDelay));
     for (const LatencyKind kind : kComparedKinds) {
-      const auto impact = compare_with_control(
-          compute_p999_by_second(timeline_.select_latencies(range), kind), control_p999_.at(kind));
+      const P999Series window = compute_series(range, kind);
+      const std::span<const P999Series> controls = select_controls(range.start, kind);
+      const auto impact = compare_with_controls(window, controls);
       if (!impact) continue;
-      fields[get_latency_name(kind)] = {
-          {"ratio", impact->get_ratio()},
-          {"worst_p999_ms", impact->worst_p999_ns / kNanosecondsPerMillisecond},
-          {"control_p999_ms", impact->control_p999_ns / kNanosecondsPerMillisecond},
-          {"is_control_short", impact->is_control_short}};
+      ordered_json& row = fields[get_latency_name(kind)];
+      row = {{"ratio", impact->get_ratio()},
+             {"worst_p999_ms", impact->worst_p999_ns / kNanosecondsPerMillisecond},
+             {"control_p999_ms", impact->control_p999_ns / kNanosecondsPerMillisecond},
+             {"is_control_short", impact->is_control_short}};
+      if (controls.size() == 2) {
+        row["control_ratio"] =
+            convert_optional(compute_control_ratio(controls[0], controls[1], window.size()));
+      }
+      if (send_delay)
+        row["generator_share"] = send_delay->control_p999_ns / impact->control_p999_ns;
     }
     return fields;
+  }
+
+  // Adds the time from the request until the new memory takes pages, and until that shows.
+  void describe_grow_effect(const ResizeRecord& record, TimePoint limit,
+                            ordered_json& fields) const {
+    const TimePoint start = record.range.start;
+    const auto initial_ratio = timeline_.compute_hit_ratio({start - kHitRatioWindow, start});
+    const auto add_first_time = [&](const char* name, const auto& is_reached) {
+      const auto sample =
+          std::ranges::find_if(timeline_.statuses, [&](const StatusSample& candidate) {
+            return candidate.time > start && candidate.time <= limit && is_reached(candidate);
+          });
+      if (sample != timeline_.statuses.end()) fields[name] = to_milliseconds(sample->time - start);
+    };
+    add_first_time("first_usable_ms", [&](const StatusSample& sample) {
+      return sample.status.usable_bytes > record.before.pool_bytes;
+    });
+    add_first_time("tenth_fewer_misses_ms", [&](const StatusSample& sample) {
+      const auto ratio =
+          timeline_.compute_hit_ratio({sample.time - std::chrono::seconds(1), sample.time});
+      return initial_ratio && ratio && 1 - *ratio < 0.9 * (1 - *initial_ratio);
+    });
   }
 
   ordered_json describe_resize(const ResizeRecord& record) const {
@@ -190,8 +244,8 @@ class ReportBuilder {
       fields["memory_return_ms"] = duration->count() / kNanosecondsPerMillisecond;
     }
     if (!record.killed_phase.empty()) fields["killed_phase"] = record.killed_phase;
-    if (end + kResizeWindowTail <= limit)
-      fields["t1"] = compare_range({start, end + kResizeWindowTail});
+    if (record.get_window().end <= limit) fields["t1"] = compare_range(record.get_window());
+    if (!record.is_shrink()) describe_grow_effect(record, limit, fields);
     fields["hit_ratio_before"] =
         convert_optional(timeline_.compute_hit_ratio({start - kHitRatioWindow, start}));
     if (end + kHitRatioWindow <= limit) {
@@ -205,7 +259,7 @@ class ReportBuilder {
 
   const RunResult& result_;
   const Timeline& timeline_;
-  std::map<LatencyKind, std::vector<double>> control_p999_;
+  std::map<LatencyKind, std::vector<P999Series>> control_p999_;
 };
 
 }  // namespace

@@ -20,18 +20,29 @@ std::vector<double> compute_p999_by_second(std::span<const LatencySample> sample
   return values;
 }
 
-std::optional<LatencyImpact> compare_with_control(std::span<const double> window,
-                                                  std::span<const double> control) {
-  const std::size_t length = std::min(window.size(), control.size());
+std::optional<LatencyImpact> compare_with_controls(std::span<const double> window,
+                                                   std::span<const P999Series> controls) {
+  std::size_t length = 0;
+  for (const P999Series& control : controls) length = std::max(length, control.size());
+  length = std::min(length, window.size());
   if (length == 0) return std::nullopt;
   std::vector<double> control_maxima;
-  for (std::size_t index = 0; index + length <= control.size(); ++index) {
-    control_maxima.push_back(std::ranges::max(control.subspan(index, length)));
+  for (const std::span<const double> control : controls) {
+    for (std::size_t index = 0; index + length <= control.size(); ++index) {
+      control_maxima.push_back(std::ranges::max(control.subspan(index, length)));
+    }
   }
   const LatencyImpact impact{std::ranges::max(window), *compute_median(control_maxima),
-                             control.size() < window.size()};
+                             length < window.size()};
   if (impact.worst_p999_ns == 0 || impact.control_p999_ns == 0) return std::nullopt;
   return impact;
+}
+
+std::optional<double> compute_control_ratio(const P999Series& earlier, const P999Series& later,
+                                            std::size_t length) {
+  const auto impact = compare_with_controls(
+      std::span(later).first(std::min({length, earlier.size(), later.size()})), {&earlier, 1});
+  return impact ? std::optional(impact->get_ratio()) : std::nullopt;
 }
 
 }  // namespace pagepool::bench

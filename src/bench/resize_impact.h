@@ -10,7 +10,7 @@
 
 namespace pagepool::bench {
 
-// A resize's window extends this far past its reply.
+// A resize's window extends this far past its reply, which follows its memory work.
 inline constexpr Duration kResizeWindowTail = std::chrono::seconds(3);
 
 struct LatencyImpact {
@@ -18,7 +18,7 @@ struct LatencyImpact {
 
   double worst_p999_ns = 0;    // The p99.9 of the window's worst second.
   double control_p999_ns = 0;  // The median of the same over all equally long control windows.
-  // The control was shorter than the window and counted as a whole, which overstates the ratio.
+  // Every control was shorter than the window, which overstates the ratio.
   bool is_control_short = false;
 };
 
@@ -29,8 +29,22 @@ struct LatencyImpact {
 [[nodiscard]] std::vector<double> compute_p999_by_second(std::span<const LatencySample> samples,
                                                          LatencyKind kind);
 
-// Both arguments are from compute_p999_by_second(). Returns nothing if either has no request.
-[[nodiscard]] std::optional<LatencyImpact> compare_with_control(std::span<const double> window,
-                                                                std::span<const double> control);
+// The result of compute_p999_by_second() for one period.
+using P999Series = std::vector<double>;
+
+// Returns nothing if `window` or all of `controls` have no request.
+[[nodiscard]] std::optional<LatencyImpact> compare_with_controls(
+    std::span<const double> window, std::span<const P999Series> controls);
+
+// Returns the same ratio for a window without a resize: the first `length` values of `later`. It
+// differs from 1 by the noise and the drift of the run.
+[[nodiscard]] std::optional<double> compute_control_ratio(const P999Series& earlier,
+                                                          const P999Series& later,
+                                                          std::size_t length);
+
+// Whether ratios measured with this noise and this share of send delay decide anything.
+[[nodiscard]] constexpr bool is_conclusive(double control_ratio, double generator_share) {
+  return control_ratio >= 0.8 && control_ratio <= 1.25 && generator_share <= 0.5;
+}
 
 }  // namespace pagepool::bench

@@ -20,13 +20,14 @@ constexpr double kMemoryReturnShare = 0.9;
 class ResizeSchedule {
  public:
   ResizeSchedule(const LoadContext& context, RunControl& control, const LocalInstance& instance,
-                 std::vector<ResizeRecord>& records)
+                 RunResult& result)
       : context_(context),
         options_(context.options),
         data_set_(context.checker.get_data_set()),
         control_(control),
         instance_(instance),
-        records_(records) {}
+        records_(result.resizes),
+        controls_(result.controls) {}
 
   Status run_resizes() {
     const Scale& scale = options_.scale;
@@ -37,6 +38,7 @@ class ResizeSchedule {
       if (is_shrink) PAGEPOOL_TRY(dirty_pool());
       PAGEPOOL_TRY(run_resize(is_shrink ? scale.small_pool_bytes : scale.large_pool_bytes));
       PAGEPOOL_TRY(control_.wait_for(options_.resize_interval));
+      if (is_control_due()) PAGEPOOL_TRY(run_control());
     }
     for (const std::string& phase : options_.instance_kill_phases) {
       if (count_kills(phase) > 0) continue;
@@ -47,6 +49,27 @@ class ResizeSchedule {
   }
 
  private:
+  bool is_control_due() const {
+    return !controls_.empty() && options_.resize_interval >= kResizeWindowTail &&
+           records_.back().outcome == "committed" &&
+           records_.back().target_bytes == records_.front().before.pool_bytes;
+  }
+
+  // Waits until the time after the last resize's window can hold each window since the last
+  // control.
+  Status run_control() {
+    Duration duration = options_.get_control_duration();
+    for (const ResizeRecord& record : records_) {
+      if (record.range.start < controls_.back().end) continue;
+      duration = std::max(duration, record.get_window().get_duration() + kSampleInterval);
+    }
+    // No sample may belong to both a control and a resize.
+    const TimePoint start = records_.back().get_window().end + 2 * kSampleInterval;
+    PAGEPOOL_TRY(control_.wait_for(start + duration - get_time()));
+    controls_.push_back({start, get_time()});
+    return control_.wait_for(2 * kSampleInterval);
+  }
+
   Status refresh_status() {
     return control_.run_with_reconnect([&]() -> Status {
       PAGEPOOL_ASSIGN(status_, fetch_status(context_.server));
@@ -167,14 +190,15 @@ class ResizeSchedule {
   RunControl& control_;
   const LocalInstance& instance_;
   std::vector<ResizeRecord>& records_;
+  std::vector<TimeRange>& controls_;
   PoolStatus status_;
 };
 
 }  // namespace
 
 Status run_resize_schedule(const LoadContext& context, RunControl& control,
-                           const LocalInstance& instance, std::vector<ResizeRecord>& records) {
-  return ResizeSchedule(context, control, instance, records).run_resizes();
+                           const LocalInstance& instance, RunResult& result) {
+  return ResizeSchedule(context, control, instance, result).run_resizes();
 }
 
 }  // namespace pagepool::bench

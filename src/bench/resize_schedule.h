@@ -1,13 +1,12 @@
 #pragma once
 
-#include <vector>
-
 #include "bench/run_control.h"
 
 namespace pagepool::bench {
 
 // Alternates between the two pool sizes while the load runs, and checks each resize's effect.
+// Appends the resizes, and the controls between them, to `result`.
 Status run_resize_schedule(const LoadContext& context, RunControl& control,
-                           const LocalInstance& instance, std::vector<ResizeRecord>& records);
+                           const LocalInstance& instance, RunResult& result);
 
 }  // namespace pagepool::bench

@@ -80,8 +80,8 @@ class PhaseRunner {
 
   Status start_attached_processes() {
     PAGEPOOL_ASSIGN(client_parent_pid_, start_library_load(context_));
-    const std::uint64_t process_count =
-        options_.get_client_count() + options_.bulk.client_count + options_.idle_process_count;
+    const std::uint64_t process_count = options_.get_client_count() + options_.bulk.client_count +
+                                        options_.idle_process_count + options_.pin_holder_count;
     log_info("attaching {} processes", process_count);
     while (context_.state.get_count(Counter::kReadyProcesses) < process_count) {
       PAGEPOOL_TRY(control_.wait_for(kSampleInterval));
@@ -94,10 +94,9 @@ class PhaseRunner {
     load_threads_ = start_socket_load(context_);
     start_monitor();
     PAGEPOOL_TRY(control_.wait_for(options_.warmup_duration));
-    const Duration control_duration = options_.control_duration.value_or(
-        options_.resize_count > 0 ? options_.duration : Duration::zero());
+    const Duration control_duration = options_.get_control_duration();
     if (control_duration > Duration::zero()) {
-      PAGEPOOL_TRY(run_phase("control", result_.control,
+      PAGEPOOL_TRY(run_phase("control", result_.controls.emplace_back(),
                              [&] { return control_.wait_for(control_duration); }));
       // No sample may belong to both phases.
       PAGEPOOL_TRY(control_.wait_for(2 * kSampleInterval));
@@ -105,9 +104,8 @@ class PhaseRunner {
     const std::jthread fault_thread(inject_faults, std::cref(context_),
                                     std::ref(result_.fault_counts));
     return run_phase("measurement", result_.measurement, [&] {
-      return options_.resize_count > 0
-                 ? run_resize_schedule(context_, control_, instance_, result_.resizes)
-                 : control_.wait_for(options_.duration);
+      return options_.resize_count > 0 ? run_resize_schedule(context_, control_, instance_, result_)
+                                       : control_.wait_for(options_.duration);
     });
   }
 

@@ -6,12 +6,15 @@
 #include <vector>
 
 #include "bench/fault_injector.h"
-#include "bench/timeline.h"
+#include "bench/resize_impact.h"
 
 namespace pagepool::bench {
 
 struct ResizeRecord {
   [[nodiscard]] bool is_shrink() const { return target_bytes < before.pool_bytes; }
+  [[nodiscard]] TimeRange get_window() const {
+    return {range.start, range.end + kResizeWindowTail};
+  }
 
   std::uint64_t target_bytes = 0;
   PoolStatus before;
@@ -31,7 +34,9 @@ struct RunResult {
   TimePoint start_time;  // Of the load.
   Duration start_unix_time{};
   Duration preload_duration{};
-  TimeRange control;
+  // Periods without a resize: one before the measurement, and one after each return to its pool
+  // size.
+  std::vector<TimeRange> controls;
   TimeRange measurement;
   Timeline timeline;
   std::vector<ResizeRecord> resizes;

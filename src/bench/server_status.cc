@@ -27,7 +27,9 @@ Result<PoolStatus> fetch_status(Client& client) try {
                     .dirty_bytes = fields.at("dirty_bytes"),
                     .start_epoch = fields.at("start_epoch"),
                     .page_size_bytes = fields.at("page_size_bytes"),
-                    .worker_count = fields.at("requested_worker_count")};
+                    .worker_count = fields.at("requested_worker_count"),
+                    .usable_bytes = resize.contains("usable_bytes") ? resize.at("usable_bytes")
+                                                                    : fields.at("pool_bytes")};
 } catch (const ordered_json::exception& exception) {
   return make_error(ErrorCode::kProtocol, "invalid reply to POOL.STATUS: {}", exception.what());
 }

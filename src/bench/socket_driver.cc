@@ -15,6 +15,8 @@ namespace pagepool::bench {
 namespace {
 
 constexpr Duration kMaxWait = std::chrono::milliseconds(20);
+// The loop polls through shorter waits, because a wake-up is about 40 us late.
+constexpr Duration kMinSleep = std::chrono::microseconds(100);
 // After an outage begins, the replies that are already under way still count as acknowledgements.
 constexpr Duration kOutageReplyTimeout = std::chrono::milliseconds(200);
 // Bounds the memory of an overloaded open loop. Deferred requests keep their due time.
@@ -139,13 +141,14 @@ class SocketLoop {
 
   void dispatch_events(Duration timeout) {
     std::array<epoll_event, 256> events;
-    const timespec interval{0, timeout.count()};
+    const timespec interval{0, timeout < kMinSleep ? 0 : timeout.count()};
     const int count =
         ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &interval, nullptr);
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
       Connection& connection = *static_cast<Connection*>(event.data.ptr);
       if (event.events != EPOLLOUT) close_on_error(connection, receive_input(connection));
       refill_connection(connection, connection.progress_time);
+      issue_due_requests();  // A request must not wait for all the replies that have arrived.
     }
   }
 

@@ -77,9 +77,23 @@ std::string format_direction(const ordered_json& report, const char* direction) 
   for (const auto& [name, impact] : fields.at("t1").items()) {
     if (impact.at("ratio").is_null()) continue;
     text += fmt::format(
-        "  T1 {} {}: {:.2f}x (max {:.2f}x); p99.9 {:.3f} ms, control {:.3f} ms\n", direction, name,
-        get_number(impact, "/ratio/median"), get_number(impact, "/ratio/max"),
-        get_number(impact, "/worst_p999_ms/median"), get_number(impact, "/control_p999_ms/median"));
+        "  T1 {} {}: {:.2f}x ({:.2f} to {:.2f}x); p99.9 {:.3f} ms, control {:.3f} ms\n", direction,
+        name, get_number(impact, "/ratio/median"), get_number(impact, "/ratio/min"),
+        get_number(impact, "/ratio/max"), get_number(impact, "/worst_p999_ms/median"),
+        get_number(impact, "/control_p999_ms/median"));
+    const auto control_ratio = find_number(impact, "/control_ratio/median");
+    text +=
+        fmt::format("    between controls {}, generator's share {:.0f}%{}\n",
+                    control_ratio ? fmt::format("{:.2f}x", *control_ratio) : "unknown",
+                    100 * get_number(impact, "/generator_share/median"),
+                    impact.at("is_conclusive").get<bool>() ? "" : ": the ratio is inconclusive");
+  }
+  if (const auto usable_ms = find_number(fields, "/first_usable_ms/median")) {
+    text += fmt::format("  T6: new memory usable after {:.0f} ms", *usable_ms);
+    if (const auto effect_ms = find_number(fields, "/tenth_fewer_misses_ms/median")) {
+      text += fmt::format(", a tenth fewer misses after {:.0f} ms", *effect_ms);
+    }
+    text += '\n';
   }
   if (const auto duration_ms = find_number(fields, "/memory_return_ms/median")) {
     text += fmt::format("  T5: memory returned after {:.0f} ms with {:.1f}% of the pool dirty\n",

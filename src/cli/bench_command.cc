@@ -122,6 +122,10 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
   add_count_option(command, "--seed", arguments.seed, "Seed of the load (default: a new one)");
   add_count_option(command, "--idle-processes", options.idle_process_count,
                    "Further attached processes that issue no requests");
+  add_count_option(command, "--pin-holders", options.pin_holder_count,
+                   "Further attached processes that each keep one page pinned");
+  add_duration_option(command, "--pin-duration", options.pin_duration,
+                      "Time after which such a process checks its page and pins another");
   add_flag(command, "--touch-pool", options.touches_pool,
            "Each initial attached process first reads one page per MiB of data");
 }
@@ -132,7 +136,7 @@ void add_phase_options(CLI::App& command, BenchOptions& options) {
   add_flag(command, "--ramp-up", options.ramps_up,
            "Raise the rates from 25% to 100% during the warm-up, while the pool fills");
   add_duration_option(command, "--control", options.control_duration,
-                      "Length of the control phase (default: --duration with resizes, else 0)");
+                      "Least length of each control (default: --duration with resizes, else 0)");
   add_duration_option(command, "--duration", options.duration,
                       "Length of the measurement if there are no resizes");
   add_count_option(command, "--resizes", options.resize_count,

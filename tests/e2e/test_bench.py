@@ -169,6 +169,21 @@ def test_report_has_t1_for_grows_and_shrinks(run_with_own_instance, transport):
     assert sum(scan_counts) == report["total"]["scan"]["count"] > 0
 
 
+def test_control_follows_each_shrink_and_holds_its_window(run_with_own_instance):
+    report = run_with_own_instance("--control 1.5 --resizes 2 --resize-interval 3")
+    first_control, second_control = report["controls"]
+    grow, shrink = report["resizes"]
+    assert first_control["start_seconds"] < grow["start_seconds"]
+    window_end_seconds = shrink["start_seconds"] + shrink["duration_ms"] / 1000 + 3
+    assert second_control["start_seconds"] >= window_end_seconds
+    for resize in (grow, shrink):
+        impact = resize["t1"]["read"]
+        assert second_control["duration_ms"] >= resize["duration_ms"] + 3000
+        is_conclusive = 0.8 <= impact["control_ratio"] <= 1.25 and impact["generator_share"] <= 0.5
+        assert report[resize["direction"]]["t1"]["read"]["is_conclusive"] == is_conclusive
+    assert 0 <= grow["first_usable_ms"] / 1000 < shrink["start_seconds"] - grow["start_seconds"]
+
+
 @pytest.mark.parametrize(
     "faults",
     [

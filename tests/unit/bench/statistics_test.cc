@@ -42,12 +42,29 @@ TEST(ResizeImpactTest, FindsAStallThatSpansTwoWholeSeconds) {
 
 TEST(ResizeImpactTest, DividesByTheMedianOfEquallyLongControlWindows) {
   const std::vector<double> window{3, 12};
-  const std::vector<double> control{1, 2, 1, 4, 1, 100};  // Maxima of pairs: 2, 2, 4, 4, 100.
-  const LatencyImpact impact = compare_with_control(window, control).value();
+  const std::vector<P999Series> controls{
+      {1, 2, 1, 4, 1, 100}};  // Maxima of pairs: 2, 2, 4, 4, 100.
+  const LatencyImpact impact = compare_with_controls(window, controls).value();
   EXPECT_EQ(impact.get_ratio(), 3);
   EXPECT_FALSE(impact.is_control_short);
-  EXPECT_TRUE(compare_with_control(window, std::span(control).first(1)).value().is_control_short);
-  EXPECT_FALSE(compare_with_control(window, {}));
+  const std::vector<P999Series> short_controls{P999Series{1}};
+  EXPECT_TRUE(compare_with_controls(window, short_controls).value().is_control_short);
+  EXPECT_FALSE(compare_with_controls(window, {}));
+}
+
+TEST(ResizeImpactTest, DriftCancelsOutOfTheRatioAndShowsBetweenTheControls) {
+  const std::vector<P999Series> controls{{1, 2}, {5, 6}};
+  EXPECT_EQ(compare_with_controls(P999Series{3, 4}, controls).value().get_ratio(), 1);
+  const double control_ratio = compute_control_ratio(controls[0], controls[1], 2).value();
+  EXPECT_EQ(control_ratio, 3);
+  EXPECT_FALSE(is_conclusive(control_ratio, /*generator_share=*/0));
+  EXPECT_FALSE(is_conclusive(1, /*generator_share=*/0.6));
+  EXPECT_TRUE(is_conclusive(1.25, /*generator_share=*/0.5));
+}
+
+TEST(ResizeImpactTest, IgnoresAShortControlBesideOneThatHoldsTheWindow) {
+  const std::vector<P999Series> controls{P999Series{100}, {1, 2}};
+  EXPECT_EQ(compare_with_controls(P999Series{3, 4}, controls).value().get_ratio(), 2);
 }
 
 TEST(TimelineTest, HitRatioSkipsTheCounterResetOfARestart) {
