@@ -131,3 +131,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Without huge pages, page tables can exceed 4% of the pool.
+      - alert: PagepoolSlowLibraryCalls
+        expr: >-
+          1 - sum without (le) (rate(pagepool_library_duration_seconds_bucket{le="0.131072"}[5m]))
+          / rate(pagepool_library_duration_seconds_count[5m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 1% of the page requests of attached processes take longer than 131 ms.
+      - alert: PagepoolSlowDisk
+        expr: >-
+          1 - sum without (le) (rate(pagepool_disk_duration_seconds_bucket{le="0.065536"}[5m]))
+          / rate(pagepool_disk_duration_seconds_count[5m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 1% of the disk reads or log writes take longer than 66 ms.

@@ -128,6 +128,22 @@ tests:
         values: 12+0x30
       - series: 'pagepool_processes{instance="faulty"}'
         values: 300+0x30
+      - series: 'pagepool_library_duration_seconds_count{instance="healthy",operation="write"}'
+        values: 0+1000x30
+      - series: 'pagepool_library_duration_seconds_count{instance="faulty",operation="write"}'
+        values: 0+1000x30
+      - series: 'pagepool_library_duration_seconds_bucket{instance="healthy",operation="write",le="0.131072"}'
+        values: 0+995x30
+      - series: 'pagepool_library_duration_seconds_bucket{instance="faulty",operation="write",le="0.131072"}'
+        values: 0+980x30
+      - series: 'pagepool_disk_duration_seconds_count{instance="healthy",operation="log_write"}'
+        values: 0+1000x30
+      - series: 'pagepool_disk_duration_seconds_count{instance="faulty",operation="log_write"}'
+        values: 0+1000x30
+      - series: 'pagepool_disk_duration_seconds_bucket{instance="healthy",operation="log_write",le="0.065536"}'
+        values: 0+995x30
+      - series: 'pagepool_disk_duration_seconds_bucket{instance="faulty",operation="log_write",le="0.065536"}'
+        values: 0+980x30
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -154,3 +170,5 @@ tests:
           - {labels: '{alertname="PagepoolSlowRequests",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolMemoryPressure",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolSmallPages",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolSlowLibraryCalls",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolSlowDisk",instance="faulty"}', value: 1}

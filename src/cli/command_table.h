@@ -8,6 +8,7 @@ CommandDefinition define_serve_command;
 CommandDefinition define_status_command;
 CommandDefinition define_processes_command;
 CommandDefinition define_history_command;
+CommandDefinition define_slowlog_command;
 CommandDefinition define_resize_command;
 CommandDefinition define_workers_command;
 CommandDefinition define_checkpoint_command;
@@ -44,6 +45,7 @@ inline constexpr CommandEntry kCommandTable[] = {
     {"", "status", define_status_command, "Show the generation, size and counters of a server"},
     {"", "processes", define_processes_command, "List the processes that map the pool"},
     {"", "history", define_history_command, "List past resizes and kills with their causes"},
+    {"", "slowlog", define_slowlog_command, "List recent slow requests and what they waited for"},
     {"", "resize", define_resize_command, "Grow or shrink the pool"},
     {"", "workers", define_workers_command, "Change the number of worker processes"},
     {"", "checkpoint", define_checkpoint_command, "Copy every dirty page to its volume file"},

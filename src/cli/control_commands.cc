@@ -93,6 +93,10 @@ CommandAction define_history_command(CLI::App& command) {
   });
 }
 
+CommandAction define_slowlog_command(CLI::App& command) {
+  return define_query(command, "POOL.SLOWLOG", format_table);
+}
+
 CommandAction define_workers_command(CLI::App& command) {
   auto worker_count = std::make_shared<std::uint64_t>();
   require_option(add_count_option(command, "count", *worker_count, "Number of worker processes"));

@@ -99,6 +99,8 @@ void add_pool_options(CLI::App& command, ServerOptions& options) {
   add_count_option(command, "--workers", options.worker_count, "Number of worker processes");
   add_duration_option(command, "--stall-timeout", options.config.stall_timeout,
                       "Time without progress after which a server process is replaced");
+  add_duration_option(command, "--slowlog-threshold", options.config.slowlog_threshold,
+                      "Duration from which a page request enters the slow log");
 }
 
 void add_access_options(CLI::App& command, ServeArguments& arguments) {

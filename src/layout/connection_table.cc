@@ -9,7 +9,6 @@ namespace {
 // Sets the arrays of `table` relative to its header, and returns the size of the segment.
 std::uint64_t assign_arrays(ConnectionTable& table, const InstanceConfig& config) {
   RegionAllocator regions(reinterpret_cast<std::byte*>(table.server), sizeof(ServerState));
-  regions.assign_array(table.latencies, config.slot_capacity);
   regions.assign_array(table.records, config.channel_capacity);
   regions.assign_array(table.buffers, config.channel_capacity * ConnectionTable::kBufferStrideBytes,
                        kHugePageSizeBytes);

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -14,28 +12,6 @@
 #include "platform/clock.h"
 
 namespace pagepool {
-
-// Bucket i counts the requests that took less than 2^i microseconds and are in no lower bucket.
-// The last bucket has no upper bound.
-inline constexpr std::size_t kLatencyBucketCount = 27;
-
-// Written by the slot's owner. It accumulates over all owners, so its sums never decrease.
-struct LatencyCounters {
-  void record_requests(std::uint64_t request_count, Duration latency) {
-    const std::size_t bucket_index = std::bit_width<std::uint64_t>(latency.count() / 1000);
-    bucket_counts[std::min(bucket_index, kLatencyBucketCount - 1)].add_as_owner(request_count);
-    total_nanoseconds.add_as_owner(request_count * latency.count());
-  }
-
-  std::array<Atomic<std::uint64_t>, kLatencyBucketCount> bucket_counts;
-  Atomic<std::uint64_t> total_nanoseconds;
-};
-
-// From the receipt of a page request until its reply is passed to the socket.
-struct alignas(64) SlotLatencies {
-  LatencyCounters reads;
-  LatencyCounters writes;
-};
 
 // A server process without a slot. The supervisor writes `role` and then `pid`; 0 means unused.
 struct AuxiliaryProcess {
@@ -91,7 +67,6 @@ struct ConnectionTable {
       kOutputCapacityBytes + kInputCapacityBytes + kSnapshotCapacityBytes;
 
   ServerState* server = nullptr;
-  std::span<SlotLatencies> latencies;   // By slot index.
   std::span<ConnectionRecord> records;  // By channel index.
   std::span<char> buffers;
 };

@@ -96,6 +96,7 @@ struct InstanceConfig {
   bool requires_huge_pages = false;  // For frames: getting small pages instead is an error.
   std::int32_t supervisor_pid = 0;
 
+  Duration slowlog_threshold = std::chrono::milliseconds(10);
   IoBackend io_backend = IoBackend::kAuto;
   BarrierMode barrier_mode = BarrierMode::kConcurrent;
   DrainMode drain_mode = DrainMode::kLog;

@@ -10,6 +10,7 @@
 #include "layout/chunk_table.h"
 #include "layout/frame_table.h"
 #include "layout/instance_config.h"
+#include "layout/latency_state.h"
 #include "layout/log_state.h"
 #include "layout/pacing_state.h"
 #include "layout/page_table_node.h"
@@ -58,6 +59,7 @@ struct ControlHeader {
   ResizeState resize;
   LogState log;
   SpareState spare;
+  LatencyState latency;
 };
 
 // The arrays whose capacities are far beyond their usual use. Each is a memory file that ends after

@@ -33,13 +33,25 @@ Result<Session*> Attachment::get_live_session() {
   return replace_session();
 }
 
+Status Attachment::prepare_session(RequestTimer& timer) {
+  const TimePoint previous_attach_time = attach_time_;
+  PAGEPOOL_TRY(get_live_session());
+  if (attach_time_ != previous_attach_time) timer.add_wait(WaitCause::kAttach, attach_time_);
+  return {};
+}
+
 Result<Session*> Attachment::replace_session() try {
-  const TimePoint deadline = get_time() + target_.restart_timeout;
+  const TimePoint start_time = get_time();
+  const TimePoint deadline = start_time + target_.restart_timeout;
   for (Duration interval = kMinAttachInterval;;
        interval = std::min(2 * interval, kMaxAttachInterval)) {
     retire_session();
     const Status status = open_session(deadline - get_time());
-    if (status && session_->is_server_alive()) return session_.get();
+    if (status && session_->is_server_alive()) {
+      requests_.add_attach_wait(start_time);
+      attach_time_ = get_time();
+      return session_.get();
+    }
     if (status) continue;
     const Error& error = status.error();
     if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout) {
@@ -174,21 +186,21 @@ void Attachment::wait_for_requests(Predicate is_done, TimePoint deadline) {
 }
 
 Status Attachment::run_request(pagepool_operation operation, std::span<pagepool_page> pages) {
-  PAGEPOOL_TRY(get_live_session());
-  requests_.start_request(*session_,
-                          {.operation = operation, .pages = pages, .is_synchronous = true});
+  Request request{.operation = operation, .pages = pages, .is_synchronous = true};
+  PAGEPOOL_TRY(prepare_session(request.timer));
+  requests_.start_request(*session_, request);
   const auto has_result = [this] { return requests_.has_synchronous_result(); };
   if (!has_result()) wait_for_requests(has_result, TimePoint::max());
   return requests_.take_synchronous_result();
 }
 
-Status Attachment::submit_request(const Request& request) {
+Status Attachment::submit_request(Request request) {
   if (requests_.get_request_count() >= PAGEPOOL_MAX_PENDING_REQUEST_COUNT) {
     return make_error(ErrorCode::kBusy,
                       "the handle has {} pending requests; call pagepool_poll_completions first",
                       requests_.get_request_count());
   }
-  PAGEPOOL_TRY(get_live_session());
+  PAGEPOOL_TRY(prepare_session(request.timer));
   requests_.start_request(*session_, request);
   const auto is_submitted = [this] { return !requests_.has_unsubmitted_write(); };
   if (!is_submitted()) wait_for_requests(is_submitted, TimePoint::max());
@@ -203,15 +215,20 @@ void Attachment::wait_for_completion(TimePoint deadline) {
 }
 
 Result<const std::byte*> Attachment::pin_page(VolumeId volume_id, std::uint64_t page_number) {
+  const PageKey key = make_page_key(volume_id, page_number);
   const std::byte* page = nullptr;
   ReadResult result;
   const auto try_pin = [&] {
-    result = session_->pin_page(make_page_key(volume_id, page_number), page);
+    result = session_->pin_page(key, page);
     return !result.is_pending();
   };
-  do {
-    PAGEPOOL_TRY(get_live_session());
-  } while (!wait_in_session(WakeSource::kDiskRead, try_pin));
+  RequestTimer timer;
+  for (bool is_done = false; !is_done;) {
+    PAGEPOOL_TRY(prepare_session(timer));
+    is_done = wait_in_session(WakeSource::kDiskRead, try_pin);
+    timer.add_wait(WaitCause::kDiskRead);
+  }
+  session_->get_recorder().record_library_request({RequestKind::kPin, key}, timer);
   if (result.code != ErrorCode::kOk) return make_read_error(volume_id, page_number, result);
   return page;
 }

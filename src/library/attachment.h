@@ -40,7 +40,7 @@ class Attachment {
 
   Status run_request(pagepool_operation operation, std::span<pagepool_page> pages);
   // Waits until a write is in the channel, or has failed.
-  Status submit_request(const Request& request);
+  Status submit_request(Request request);
   // Returns once a completion is available, no request is pending, or `deadline` has passed.
   void wait_for_completion(TimePoint deadline);
   [[nodiscard]] std::optional<Request> take_completion() { return requests_.take_completion(); }
@@ -63,6 +63,8 @@ class Attachment {
   // What ends a sleep, besides the progress of the pending requests.
   enum class WakeSource : std::uint8_t { kNone, kDiskRead, kSlot };
 
+  // Like get_live_session(), and attributes the time of an attach.
+  Status prepare_session(RequestTimer& timer);
   Result<Session*> replace_session();
   void retire_session();
   void move_session_to_list();
@@ -80,6 +82,7 @@ class Attachment {
 
   std::unique_ptr<Session> session_;
   AttachTarget& target_;
+  TimePoint attach_time_;         // When replace_session() last succeeded.
   SessionList pinning_sessions_;  // Replaced ones. Each stays mapped until its last unpin.
   SessionList spare_list_node_;   // So that a detach or a thread exit need not allocate.
   // The last owner exited with writes in its channel, which a new channel could overtake.

@@ -69,10 +69,10 @@ int pagepool_read_page(pagepool_handle* handle, uint32_t volume_id, uint64_t pag
                        void* buffer) {
   return catch_exceptions([=]() -> int {
     Session* const session = get_owned_session(handle);
-    if (session != nullptr && buffer != nullptr) [[likely]] {
-      const ReadResult result = session->read_page(make_page_key(volume_id, page_number),
-                                                   static_cast<std::byte*>(buffer));
-      if (result.code == ErrorCode::kOk) return PAGEPOOL_OK;
+    if (session != nullptr && buffer != nullptr &&
+        session->try_read_hit(make_page_key(volume_id, page_number),
+                              static_cast<std::byte*>(buffer))) [[likely]] {
+      return PAGEPOOL_OK;
     }
     pagepool_page page{volume_id, page_number, buffer};
     return run_batch(handle, PAGEPOOL_READ, &page, 1);
@@ -85,7 +85,7 @@ int pagepool_pin_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page
     Session* const session = get_owned_session(handle);
     const std::byte* bytes = nullptr;
     if (session == nullptr || page == nullptr ||
-        session->pin_page(make_page_key(volume_id, page_number), bytes).code != ErrorCode::kOk) {
+        !session->try_pin_hit(make_page_key(volume_id, page_number), bytes)) {
       return wait_for_pin(handle, volume_id, page_number, page);
     }
     *page = bytes;

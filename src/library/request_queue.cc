@@ -25,6 +25,20 @@ Status apply_write_result(const SharedState& shared, const WriteResult& result,
   return {};
 }
 
+WaitCause get_read_wait_cause(const Request& request) {
+  return request.prefetched_page_count != 0 ? WaitCause::kDiskRead : WaitCause::kCpu;
+}
+
+// `cause` is what the request waited for last.
+void record_latency(const Session& session, Request& request, WaitCause cause) {
+  RequestKind kind = request.is_write() ? RequestKind::kWrite : RequestKind::kRead;
+  if (request.operation == PAGEPOOL_SCAN) kind = RequestKind::kScan;
+  request.timer.add_wait(cause);
+  session.get_recorder().record_library_request(
+      {kind, get_key(request.pages.front()), static_cast<std::uint32_t>(request.pages.size())},
+      request.timer);
+}
+
 }  // namespace
 
 template <typename Function>
@@ -49,7 +63,10 @@ void RequestQueue::start_request(Session& session, const Request& request) {
 void RequestQueue::advance_requests(Session& session) {
   collect_write_results(session);
   run_step(session, [&] {
-    if (has_unsubmitted_write()) submit_write(session);
+    if (has_unsubmitted_write()) {
+      unsubmitted_write_.front().timer.add_wait(WaitCause::kWriteAdmission);
+      submit_write(session);
+    }
     if (session.get_reader().process_completions() || std::exchange(has_new_session_, false)) {
       for (auto request = reads_.begin(); request != reads_.end();) {
         advance_read(session, request++);
@@ -81,11 +98,13 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
       return;
     }
     if (result.code != ErrorCode::kOk) {
+      record_latency(session, *request, get_read_wait_cause(*request));
       return finish_request(reads_, request,
                             make_read_error(page.volume_id, page.page_number, result));
     }
     page.version = result.version;
   }
+  record_latency(session, *request, get_read_wait_cause(*request));
   finish_request(reads_, request, {});
 }
 
@@ -94,6 +113,7 @@ void RequestQueue::collect_write_results(Session& session) {
     const WriteResult result = session.get_write_result();
     if (!session.is_server_alive()) return;
     const auto request = submitted_writes_.begin();
+    record_latency(session, *request, WaitCause::kLogWrite);
     finish_request(submitted_writes_, request,
                    apply_write_result(session.get_shared_state(), result, request->pages));
     session.consume_write_result();
@@ -126,6 +146,7 @@ void RequestQueue::submit_write(Session& session) {
     }
   }
   if (submit_status != SubmitStatus::kSubmitted) return;
+  request->timer.add_wait(WaitCause::kCpu);
   submitted_writes_.splice(submitted_writes_.end(), unsubmitted_write_);
 }
 
@@ -158,6 +179,16 @@ void RequestQueue::fail_submitted_writes() {
 void RequestQueue::fail_unsubmitted_requests(ErrorCode code, std::string_view message) {
   fail_requests(reads_, code, message);
   fail_requests(unsubmitted_write_, code, message);
+}
+
+void RequestQueue::add_attach_wait(TimePoint start_time) {
+  for (RequestList* list : {&reads_, &unsubmitted_write_}) {
+    for (Request& request : *list) {
+      request.timer.add_wait(request.is_write() ? WaitCause::kWriteAdmission : WaitCause::kDiskRead,
+                             start_time);
+      request.timer.add_wait(WaitCause::kAttach);
+    }
+  }
 }
 
 Status RequestQueue::take_synchronous_result() {

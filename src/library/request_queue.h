@@ -23,6 +23,7 @@ struct Request {
   std::size_t read_page_count = 0;
   std::size_t prefetched_page_count = 0;
   std::optional<Status> result;
+  RequestTimer timer = RequestTimer();
 };
 
 // The unfinished batches of one handle. It never waits. A request keeps its address as it moves
@@ -41,6 +42,8 @@ class RequestQueue {
   // Call it before a session ends. The other requests can continue in the next one.
   void fail_submitted_writes();
   void fail_unsubmitted_requests(ErrorCode code, std::string_view message);
+  // Tells the timers of those requests that getting a new session took from `start_time` until now.
+  void add_attach_wait(TimePoint start_time);
 
   // Removes the finished synchronous request and returns its result.
   Status take_synchronous_result();

@@ -74,6 +74,22 @@ Session::Session(std::string socket_path, FileDescriptor socket,
       socket_path_(std::move(socket_path)),
       socket_(std::move(socket)) {}
 
+bool Session::time_read_hit(PageKey key, std::byte* destination) {
+  RequestTimer timer;
+  if (read_page(key, destination).code != ErrorCode::kOk) return false;
+  timer.add_wait(WaitCause::kCpu);
+  recorder_.record_library_request({RequestKind::kRead, key}, timer, kHitSampleInterval);
+  return true;
+}
+
+bool Session::time_pin_hit(PageKey key, const std::byte*& page) {
+  RequestTimer timer;
+  if (pin_page(key, page).code != ErrorCode::kOk) return false;
+  timer.add_wait(WaitCause::kCpu);
+  recorder_.record_library_request({RequestKind::kPin, key}, timer, kHitSampleInterval);
+  return true;
+}
+
 void Session::revoke_slot() {
   clear_pins(instance_->shared, participant_.get_slot_index());
   participant_.get_slot().state.store(SlotState::kLeft);

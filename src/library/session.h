@@ -8,6 +8,7 @@
 #include "access/page_reader.h"
 #include "access/page_writer.h"
 #include "library/mapped_instance.h"
+#include "pacing/latency_recorder.h"
 #include "pool/volume_table.h"
 #include "registry/participant.h"
 
@@ -65,6 +66,16 @@ class Session {
     return {ErrorCode::kBusy};
   }
 
+  // The hit path: like read_page() and pin_page(), but they also time a sample of the hits.
+  [[nodiscard]] bool try_read_hit(PageKey key, std::byte* destination) {
+    return hit_sampler_.should_sample() ? time_read_hit(key, destination)
+                                        : read_page(key, destination).code == ErrorCode::kOk;
+  }
+  [[nodiscard]] bool try_pin_hit(PageKey key, const std::byte*& page) {
+    return hit_sampler_.should_sample() ? time_pin_hit(key, page)
+                                        : pin_page(key, page).code == ErrorCode::kOk;
+  }
+
   // Returns false if this session has not pinned `page`.
   bool unpin_page(const std::byte* page) {
     if (!reader_.unpin_page(page)) return false;
@@ -87,6 +98,7 @@ class Session {
   [[nodiscard]] Waiter& get_waiter() const { return participant_.get_slot().waiter; }
   [[nodiscard]] PageReader& get_reader() { return reader_; }
   [[nodiscard]] VolumeTable& get_volume_table() { return volume_table_; }
+  [[nodiscard]] const LatencyRecorder& get_recorder() const { return recorder_; }
 
   // Inside a step. Results are taken in submission order.
   [[nodiscard]] SubmitStatus submit_write(std::span<const PageWrite> pages) {
@@ -115,10 +127,15 @@ class Session {
     ProcessIdentity process;
   };
 
+  [[nodiscard]] bool time_read_hit(PageKey key, std::byte* destination);
+  [[nodiscard]] bool time_pin_hit(PageKey key, const std::byte*& page);
+
   std::shared_ptr<MappedInstance> instance_;
   const LivenessLock& server_liveness_;
   ScopedParticipant participant_;
   std::uint32_t pin_count_ = 0;
+  HitSampler hit_sampler_;
+  LatencyRecorder recorder_{instance_->shared, participant_.get_slot_index()};
   PageReader reader_;
   PageWriter writer_;
   VolumeTable volume_table_;

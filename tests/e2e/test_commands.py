@@ -169,7 +169,7 @@ def test_passwords_limit_every_command(address):
 
     assert names - find_commands(b"AUTH wrong\r\n", b"-NOAUTH") == {b"AUTH", b"QUIT", b"RESET"}
     assert find_commands(b"AUTH monitor\r\n", b"-NOPERM") == {
-        *b"GET SET MGET MSET WATCH POOL.WORKERS POOL.CHECKPOINT".split(),
+        *b"GET SET MGET MSET WATCH POOL.WORKERS POOL.CHECKPOINT POOL.SLOWLOG SLOWLOG".split(),
         *(name for name in names if name.startswith((b"PAGE.", b"VOLUME."))),
     }
 

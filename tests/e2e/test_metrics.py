@@ -19,6 +19,7 @@ from harness.pages import MIB, make_page
 from harness.processes import pause_processes, start_cli
 from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
+from library.binding import Handle
 
 ALERTS_PATH = REPOSITORY_DIRECTORY / "packaging/prometheus/alerts.yml"
 DASHBOARD_PATH = REPOSITORY_DIRECTORY / "packaging/grafana/dashboard.json"
@@ -83,6 +84,18 @@ def test_transaction_counts_as_one_request(server):
     samples = fetch_samples(server)
     assert samples['request_duration_seconds_count{operation="write"}'] == 1 + 1
     assert samples['request_duration_seconds_count{operation="read"}'] == 3 + 1
+
+
+def test_sampled_library_calls_count_with_their_weight(server):
+    with Handle(server.socket_path) as handle:
+        handle.write_pages([2, 3], sequence=1)
+        for _ in range(2 * 251):
+            handle.read_page(2)
+        for _ in range(251):
+            handle.call_function("unpin_page", handle.pin_page(3))
+    samples = fetch_samples(server)
+    assert samples['library_duration_seconds_count{operation="read"}'] == 3 * 251
+    assert samples['library_duration_seconds_count{operation="write"}'] == 1
 
 
 def test_endpoints_answer_while_every_worker_is_stalled(server):

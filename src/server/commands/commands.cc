@@ -37,6 +37,8 @@ constexpr auto kCommands = std::to_array<ServerCommand>({
     {"POOL.CANCEL", "[ID id]", 1, 3, kControl, run_pool_cancel},
     {"POOL.WORKERS", "count", 2, 2, kFull, run_pool_workers},
     {"POOL.CHECKPOINT", "", 1, 1, kFull, run_pool_checkpoint},
+    {"POOL.SLOWLOG", "", 1, 1, kFull, run_pool_slowlog, kQuery},
+    {"SLOWLOG", "GET [count]|LEN|RESET", 2, 3, kFull, run_slowlog},
     {"VOLUME.LIST", "", 1, 1, kFull, run_volume_list},
     {"VOLUME.CREATE", "name size", 3, 3, kFull, run_volume_create},
     {"VOLUME.RESIZE", "name size", 3, 3, kFull, run_volume_resize},

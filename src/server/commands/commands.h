@@ -103,6 +103,10 @@ CommandResult run_pool_workers(Request& request);
 CommandResult run_pool_checkpoint(Request& request);
 CommandResult run_info(Request& request);
 
+// slowlog_commands.cc
+CommandResult run_slowlog(Request& request);
+CommandResult run_pool_slowlog(Request& request);
+
 // volume_commands.cc
 CommandResult run_volume_list(Request& request);
 CommandResult run_volume_create(Request& request);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "resize/outcome.h"
+#include "server/metrics/latency_metrics.h"
 #include "server/metrics/metrics_writer.h"
 #include "server/status/status_json.h"
 
@@ -102,32 +103,6 @@ void write_resize_metrics(MetricsWriter& writer, const ResizeState& state) {
                             : to_seconds(get_time() - operation.start_time));
 }
 
-void write_latency_histogram(MetricsWriter& writer, std::string_view operation,
-                             std::span<const SlotLatencies> slots,
-                             LatencyCounters SlotLatencies::*member) {
-  std::array<std::uint64_t, kLatencyBucketCount> bucket_counts{};
-  double total_seconds = 0;
-  for (const SlotLatencies& slot : slots) {
-    const LatencyCounters& counters = slot.*member;
-    total_seconds += static_cast<double>(counters.total_nanoseconds.load()) / std::nano::den;
-    for (std::size_t index = 0; index < kLatencyBucketCount; ++index) {
-      bucket_counts[index] += counters.bucket_counts[index].load();
-    }
-  }
-  std::uint64_t request_count = 0;
-  for (std::size_t index = 0; index < kLatencyBucketCount; ++index) {
-    request_count += bucket_counts[index];
-    const std::string upper_bound =
-        index + 1 == kLatencyBucketCount
-            ? "+Inf"
-            : fmt::format("{}", to_seconds(std::chrono::microseconds(1 << index)));
-    writer.add_sample(fmt::format(R"(_bucket{{operation="{}",le="{}"}})", operation, upper_bound),
-                      request_count);
-  }
-  writer.add_sample(fmt::format(R"(_sum{{operation="{}"}})", operation), total_seconds);
-  writer.add_sample(fmt::format(R"(_count{{operation="{}"}})", operation), request_count);
-}
-
 }  // namespace
 
 std::string format_metrics(const SharedState& shared, const ConnectionTable& connections) {
@@ -138,11 +113,7 @@ std::string format_metrics(const SharedState& shared, const ConnectionTable& con
   writer.begin_metric("crash_loop", "1 while a server process keeps failing.");
   writer.add_sample("", connections.server->has_crash_loop.load() ? 1 : 0);
   write_resize_metrics(writer, shared.header->resize);
-
-  const auto slots = connections.latencies.first(shared.get_used_slots().size());
-  writer.begin_metric("request_duration_seconds", "Latency of RESP page requests.", "histogram");
-  write_latency_histogram(writer, "read", slots, &SlotLatencies::reads);
-  write_latency_histogram(writer, "write", slots, &SlotLatencies::writes);
+  write_latency_metrics(writer, shared);
   return writer.take_text();
 }
 

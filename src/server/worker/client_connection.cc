@@ -16,17 +16,6 @@ constexpr std::uint32_t kMaxFaultCount = 2;
 // The input that is buffered behind the first request while the client reads its replies.
 constexpr std::uint32_t kInputWindowBytes = 1 * kMiB;
 
-// In the latency histograms, a transaction counts as one write or one read, at its EXEC.
-CommandKind get_measured_kind(const ServerCommand* command, const TransactionState& transaction) {
-  if (command == nullptr) return CommandKind::kOther;
-  if (transaction.phase == TransactionPhase::kNone) return command->kind;
-  if (command->run != run_exec) return CommandKind::kOther;
-  if (transaction.written_page_count != 0 || transaction.first_version != 0) {
-    return CommandKind::kWrite;
-  }
-  return transaction.snapshot_bytes != 0 ? CommandKind::kRead : CommandKind::kOther;
-}
-
 }  // namespace
 
 ClientConnection::ClientConnection(CommandEnvironment& environment, SlotIndex slot_index,
@@ -39,9 +28,7 @@ ClientConnection::ClientConnection(CommandEnvironment& environment, SlotIndex sl
       state_(stream_.get_state()),
       read_client_(environment.reader.get_fetcher()),
       context_{socket, BufferPermit(*environment.connections.server, channel_index)},
-      latencies_(environment.connections.latencies[slot_index]),
-      arrival_time_(get_time()),
-      last_receive_time_(arrival_time_) {
+      batch_timer_(environment, slot_index) {
   environment.shared.channels[channel_index].owner_slot_index.store(slot_index);
   notify_pending_requests(environment.shared, environment.waker, channel_index);
   PAGEPOOL_FAILPOINT("worker.after_takeover");
@@ -73,7 +60,7 @@ void ClientConnection::run_batch() {
       !context_.buffer_permit.try_acquire(/*is_for_pipeline=*/is_spilling()) && !is_waiting()) {
     status_ = CommandStatus::kPolling;
   }
-  record_latencies();
+  batch_timer_.finish_batch(status_, stream_.is_output_blocked());
   if (state_.access_level != AccessLevel::kNone) unauthenticated_time_ = {};  // For RESET.
   if (state_.is_closing) advance_closing();
   if (stream_.has_failed()) mark_closed();
@@ -143,7 +130,9 @@ void ClientConnection::receive_requests() {
   }
   if (timed_bytes_ == 0) {
     timed_bytes_ = stream_.get_input().size();
-    arrival_time_ = last_receive_time_;
+    batch_timer_.restart_timer(last_receive_time_);
+  } else {
+    batch_timer_.resume_timer();
   }
 }
 
@@ -190,11 +179,10 @@ CommandStatus ClientConnection::execute_request(Request& request, std::uint32_t 
   PAGEPOOL_FAILPOINT("worker.before_request");
   const ServerCommand* command = find_command(request.arguments);
   const CommandKind kind = command == nullptr ? CommandKind::kOther : command->kind;
-  const CommandKind measured_kind = get_measured_kind(command, state_.transaction);
+  const std::optional<RequestSummary> summary = batch_timer_.classify_request(command, request);
   const CommandStatus status = dispatch_command(command, request);
   if (status == CommandStatus::kComplete) {
-    if (measured_kind == CommandKind::kRead) ++answered_read_count_;
-    if (measured_kind == CommandKind::kWrite) ++answered_write_count_;
+    if (summary) batch_timer_.add_answered_request(*summary, request.arguments);
   } else if (fault_count == 0) {  // A later request may have caused the fault.
     const bool is_writing =
         kind == CommandKind::kWrite && status == CommandStatus::kWaitingForChannel;
@@ -252,14 +240,6 @@ void ClientConnection::release_buffer_permit() {
   if (!context_.buffer_permit.is_held()) return;
   stream_.release_unused_memory();
   context_.buffer_permit.release();
-}
-
-void ClientConnection::record_latencies() {
-  if (answered_read_count_ == 0 && answered_write_count_ == 0) return;
-  const Duration latency = get_time() - arrival_time_;
-  if (answered_read_count_ != 0) latencies_.reads.record_requests(answered_read_count_, latency);
-  if (answered_write_count_ != 0) latencies_.writes.record_requests(answered_write_count_, latency);
-  answered_read_count_ = answered_write_count_ = 0;
 }
 
 bool ClientConnection::needs_maintenance() const {

@@ -4,6 +4,7 @@
 
 #include "platform/clock.h"
 #include "server/commands/request.h"
+#include "server/worker/batch_timer.h"
 #include "server/worker/connection_stream.h"
 #include "server/worker/lookahead.h"
 
@@ -66,7 +67,6 @@ class ClientConnection {
   void mark_closed();
   void release_buffer_permit();
   void apply_memory_timeout();
-  void record_latencies();
 
   CommandEnvironment& environment_;
   ChannelIndex channel_index_;
@@ -87,13 +87,10 @@ class ClientConnection {
   // How long the current request or transaction has held memory while it waited for the client.
   Duration memory_hold_time_{};
 
-  SlotLatencies& latencies_;
-  // The first `timed_bytes_` of the input had arrived at `arrival_time_`.
+  BatchTimer batch_timer_;
+  // The first `timed_bytes_` of the input had arrived when `batch_timer_` was restarted.
   std::size_t timed_bytes_ = 0;
-  TimePoint arrival_time_;
-  TimePoint last_receive_time_;
-  std::uint32_t answered_read_count_ = 0;
-  std::uint32_t answered_write_count_ = 0;
+  TimePoint last_receive_time_ = get_time();
 };
 
 }  // namespace pagepool
