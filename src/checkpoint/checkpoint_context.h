@@ -23,6 +23,7 @@ struct DirtyPage {
   PageKey key;
   Lsn lsn;
   bool is_in_log_order = false;  // Its image is read as part of a sequential pass over the log.
+  bool needs_successor = false;  // If it is superseded, the newest version is written instead.
 };
 
 // How much a job may do now.
@@ -43,7 +44,8 @@ struct CheckpointContext {
   // Returns the version that must be written for an image in a log range from `first_lsn`, if any.
   [[nodiscard]] std::optional<Lsn> find_due_lsn(const DirtyPage& page, Lsn first_lsn) const {
     const Lsn lsn = PageTable(shared).load_lsn(page.key);
-    const bool is_due = (lsn == page.lsn || goal.needs_successor(first_lsn, lsn)) &&
+    const bool is_due = (lsn == page.lsn || (page.needs_successor && lsn > page.lsn) ||
+                         goal.needs_successor(first_lsn, lsn)) &&
                         check_page_key(shared, page.key) == ErrorCode::kOk;
     return is_due ? std::optional(lsn) : std::nullopt;
   }

@@ -26,9 +26,9 @@ void sort_by_sweep_key(std::vector<DirtyPage>& pages) {
 }  // namespace
 
 CheckpointRound::CheckpointRound(const CheckpointContext& context, bool should_spill,
-                                 std::function<void()> wake)
+                                 bool includes_successors, std::function<void()> wake)
     : context_(context), runs_(context.shared), is_spilling_(should_spill), wake_(std::move(wake)) {
-  std::vector<DirtyPage> pages = select_pages();
+  std::vector<DirtyPage> pages = select_pages(includes_successors);
   sort_by_sweep_key(pages);
   const auto is_same_page = [](const DirtyPage& left, const DirtyPage& right) {
     return get_sweep_key(left.key) == get_sweep_key(right.key);
@@ -38,7 +38,7 @@ CheckpointRound::CheckpointRound(const CheckpointContext& context, bool should_s
 }
 
 // Also sets the round's range, which ends at a batch boundary.
-std::vector<DirtyPage> CheckpointRound::select_pages() {
+std::vector<DirtyPage> CheckpointRound::select_pages(bool includes_successors) {
   const InstanceConfig& config = context_.shared.get_config();
   const LogState& log = context_.shared.header->log;
   const LogIndex log_index(context_.shared);
@@ -49,7 +49,8 @@ std::vector<DirtyPage> CheckpointRound::select_pages() {
   const std::uint64_t max_page_count =
       is_spilling_ ? context_.spare.get_run_size() * std::uint64_t{config.get_segment_page_count()}
                    : kMaxRoundBlockCount;
-  const bool includes_superseded = context_.goal.includes_lsn(index_.first_lsn);
+  const bool includes_superseded =
+      includes_successors || context_.goal.includes_lsn(index_.first_lsn);
 
   std::vector<DirtyPage> pages;
   std::size_t selected_count = 0;
@@ -64,7 +65,7 @@ std::vector<DirtyPage> CheckpointRound::select_pages() {
       selected_count = pages.size();
       if (lsn >= std::min(limit_lsn, published_lsn)) break;
     } else if (key.volume_id != 0 && (includes_superseded || !log_index.is_superseded(lsn))) {
-      pages.push_back({key, lsn});
+      pages.push_back({.key = key, .lsn = lsn, .needs_successor = includes_successors});
     }
   }
   pages.resize(selected_count);

@@ -16,8 +16,10 @@ namespace pagepool {
 // visible before the caller commits it, so after a kill or an error the next round starts afresh.
 class CheckpointRound {
  public:
+  // With `includes_successors`, it also writes the pages that were rewritten after its range.
   // `wake` ends the sleep of this process. It is called on another thread.
-  CheckpointRound(const CheckpointContext& context, bool should_spill, std::function<void()> wake);
+  CheckpointRound(const CheckpointContext& context, bool should_spill, bool includes_successors,
+                  std::function<void()> wake);
 
   // `sweep_end` is the position at which the sweep's current batch ends, if it has one. Returns
   // true if it stopped only to keep the step short.
@@ -49,7 +51,7 @@ class CheckpointRound {
  private:
   enum class Stage : std::uint8_t { kSpill, kInPlace, kIndex, kFinished };
 
-  [[nodiscard]] std::vector<DirtyPage> select_pages();
+  [[nodiscard]] std::vector<DirtyPage> select_pages(bool includes_successors);
   void divide_pages(const std::vector<DirtyPage>& pages);
   bool advance_spill(CheckpointPace pace);
   bool advance_in_place(CheckpointPace pace, std::optional<SweepPosition> sweep_end);

@@ -28,6 +28,7 @@ CheckpointScheduler::CheckpointScheduler(const SharedState& shared, Waker& waker
       wake_([&waker] { waker.wake_service(ServiceId::kCheckpointer); }),
       runs_(shared),
       goal_(log_),
+      log_age_(shared.get_config().checkpoint_start_age),
       early_checkpoints_(shared.get_config().log_block_count),
       policy_(shared, /*has_runs=*/runs_.count_runs() != 0),
       spare_(shared, paths, wake_),
@@ -60,6 +61,7 @@ Duration CheckpointScheduler::run_step(VolumeId excluded_volume_id) {
 void CheckpointScheduler::sample_load(TimePoint now) {
   const Lsn published_lsn = log_.published_lsn.load();
   const Lsn previous_lsn = std::exchange(observed_lsn_, published_lsn);
+  log_age_.record_sample(published_lsn, now);
   if (previous_lsn != published_lsn) last_write_time_ = now;
   // The backlog that a start finds says nothing about the load.
   const bool has_writes = previous_lsn != published_lsn && previous_lsn != 0;
@@ -71,12 +73,12 @@ bool CheckpointScheduler::is_forced() const {
   return log_.requested_tail_lsn.load() > tail_lsn || goal_.includes_lsn(tail_lsn);
 }
 
-// Unless forced, rounds follow the log's head at a fixed distance. Their write rate is then that of
-// the clients, less the pages that they rewrite within that distance.
+// Unless forced, rounds follow the log's head at a fixed distance or age. Their write rate is then
+// that of the clients, less the pages that they rewrite within that distance.
 Lsn CheckpointScheduler::get_paced_lsn() const {
   const InstanceConfig& config = shared_.get_config();
   const std::uint64_t distance = config.log_block_count * config.checkpoint_start_percent / 100;
-  return observed_lsn_ - std::min(observed_lsn_, distance);
+  return std::max(observed_lsn_ - std::min(observed_lsn_, distance), log_age_.get_expired_lsn());
 }
 
 double CheckpointScheduler::compute_lag() const {
@@ -100,7 +102,8 @@ bool CheckpointScheduler::advance_round(VolumeId excluded_volume_id, TimePoint n
     const bool is_waiting = policy_.should_spill() ? spare_.is_preparing()
                                                    : runs_.count_runs() != 0 && !spare_.get_files();
     if (!is_due || is_waiting) return false;
-    round_ = std::make_unique<CheckpointRound>(context_, can_spill, wake_);
+    // On a quiet instance, a page that is rewritten all the time must leave the log too.
+    round_ = std::make_unique<CheckpointRound>(context_, can_spill, log_age_.is_quiet(), wake_);
     forced_start_time_ = is_forced() ? std::optional(now) : std::nullopt;
     return true;  // The sweep has its turn first.
   }

@@ -7,6 +7,7 @@
 #include "checkpoint/catalog_writer.h"
 #include "checkpoint/checkpoint_committer.h"
 #include "checkpoint/checkpoint_round.h"
+#include "checkpoint/log_age.h"
 #include "checkpoint/round_time_estimator.h"
 #include "checkpoint/spill_policy.h"
 #include "checkpoint/sweep_batch.h"
@@ -52,6 +53,7 @@ class CheckpointScheduler {
   std::function<void()> wake_;
   RunTable runs_;
   CheckpointGoal goal_;
+  LogAge log_age_;
   EarlyCheckpoints early_checkpoints_;
   SpillPolicy policy_;
   SpareSpace spare_;

@@ -21,7 +21,8 @@ RunWriter::RunWriter(const CheckpointContext& context, const std::vector<DirtyPa
   });
   // Runs are written because operations are scarce, so each counts twice.
   const bool is_dense = context.is_dense_in_log(2 * evicted_count, index.end_lsn - index.first_lsn);
-  for (const DirtyPage& page : pages) images_.push_back({{page.key, page.lsn, is_dense}});
+  for (const DirtyPage& page : pages)
+    images_.push_back({{page.key, page.lsn, is_dense, page.needs_successor}});
   std::iota(log_order_.begin(), log_order_.end(), 0);
   std::ranges::sort(log_order_, {},
                     [&](std::uint32_t page_index) { return pages[page_index].lsn; });

@@ -112,6 +112,8 @@ struct InstanceConfig {
   // Only tests change the rest. A capacity costs addresses, and memory only once it is used.
   std::uint64_t extent_size_bytes = kExtentSizeBytes;
   std::uint64_t spare_segment_bytes = kSpareSegmentBytes;
+  // A round starts when the oldest write has this age, and ends when its newest one has.
+  Duration checkpoint_start_age = std::chrono::seconds(20);
   std::uint32_t run_capacity = 2048;
   std::uint32_t slot_capacity = 16384;
   std::uint32_t channel_capacity = 65536;

@@ -81,6 +81,16 @@ MUTANTS = {
         "context_.early_checkpoints.remove_range(index_.first_lsn, index_.end_lsn);",
         "",
     ),
+    "old_write_stays_in_the_log": (
+        "checkpoint/log_age.h",
+        "return expired_lsn_;",
+        "return 0;",
+    ),
+    "rewritten_page_stays_in_the_log": (
+        "checkpoint/checkpoint_round.cc",
+        ".needs_successor = includes_successors",
+        ".needs_successor = false",
+    ),
     "run_images_are_not_synced": (
         "checkpoint/checkpoint_round.cc",
         "PAGEPOOL_TRY(files->images.sync_data());",

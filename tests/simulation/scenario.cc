@@ -24,6 +24,8 @@ InstanceConfig draw_config(Scheduler& scheduler) {
       .checkpoint_start_percent = scheduler.draw_element({0U, 30U, 90U}),
       .extent_size_bytes = std::uint64_t{12} * kPageSizeBytes,
       .spare_segment_bytes = scheduler.draw_element<std::uint64_t>({2, 4, 16}) * kPageSizeBytes,
+      .checkpoint_start_age =
+          scheduler.draw_element<Duration>({50ms, InstanceConfig().checkpoint_start_age}),
       .run_capacity = scheduler.draw_element({3U, 16U}),
       .slot_capacity = 64,
       .channel_capacity = 128,
@@ -178,12 +180,41 @@ class Scenario {
     }
   }
 
+  // A write leaves the log within a minute without a request, also if its page is rewritten.
+  void check_quiet_instance(RespConnection& connection) {
+    const bool rewrites_page = scheduler_.draw_boolean(0.5);
+    const std::string page(kPageSizeBytes, 'q');
+    const auto execute = [&](const std::vector<std::string>& arguments) {
+      wait_until(arguments[0].c_str(),
+                 [&] { return connection.execute_command(arguments).get_status().has_value(); });
+    };
+    const auto is_checkpointed = [&](const auto& entry) {
+      const auto& [path, inode] = entry;
+      const std::span<const std::byte> bytes = inode->get_contents();
+      return (path.ends_with(".pages") || path.ends_with("/spare")) &&
+             std::search_n(bytes.begin(), bytes.end(), kPageSizeBytes, std::byte{'q'}) !=
+                 bytes.end();
+    };
+    execute({"VOLUME.CREATE", "quiet", std::to_string(kPageSizeBytes)});
+    execute({"SET", "quiet:0", page});
+    for (const TimePoint deadline = get_time() + 60s;
+         std::ranges::none_of(get_disk().entries, is_checkpointed); sleep_for(1s)) {
+      SIMULATION_REQUIRE(get_time() < deadline,
+                         "a write is only in the log after 60 s, with rewrites_page={}",
+                         rewrites_page);
+      if (rewrites_page) execute({"SET", "quiet:0", page});
+    }
+    execute({"VOLUME.DELETE", "quiet"});
+    ++scheduler_.counters["quiet instances"];
+  }
+
   // Without faults, a checkpoint completes, every resize commits and nothing has leaked.
   void check_final_state() {
     RespConnection connection(workload_.history);
     const auto is_quiescent = [this] { return servers_.back().is_quiescent(); };
     connection.execute_command({"PING"});
     wait_until("the release of connections and slots", is_quiescent);
+    if (scheduler_.draw_boolean(0.05)) check_quiet_instance(connection);
     // A round that began before the faults stopped may still fail.
     wait_until("the checkpoint", [&] {
       return connection.execute_command({"POOL.CHECKPOINT"}).get_status().has_value();
