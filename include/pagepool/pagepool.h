@@ -107,7 +107,7 @@ int pagepool_write_page(pagepool_handle* handle, uint32_t volume_id, uint64_t pa
                         const void* buffer);
 
 /* Sets `*page` to the page's bytes in the pool, which do not change until they are unpinned.
- * A pin that blocks a shrink for 2 s gets the process killed or the shrink refused. */
+ * That holds through resizes: a shrink leaves the 2 MiB around a pinned page allocated. */
 int pagepool_pin_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
                       const void** page);
 int pagepool_unpin_page(pagepool_handle* handle, const void* page);

@@ -266,6 +266,7 @@ bool PageReader::unpin_page(const std::byte* page) {
   if (page == nullptr || pinned_page == pinned_pages_.end()) return false;
   *pinned_page = nullptr;
   get_pin(shared_, slot_index_, pinned_page - pinned_pages_.begin()).store_release(0);
+  mapping_.revoke_unpinned_memory();
   return true;
 }
 

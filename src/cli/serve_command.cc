@@ -94,7 +94,7 @@ void add_pool_options(CLI::App& command, ServerOptions& options) {
                     "Whether a shrink leaves dirty pages in the log or checkpoints them first");
   add_choice_option(command, "--pin-timeout-action", options.config.pin_timeout_action,
                     {{"kill", PinTimeoutAction::kKill}, {"refuse", PinTimeoutAction::kRefuse}},
-                    "What happens when a pin delays a shrink for 2 s");
+                    "What a shrink does at its timeout if pins keep over a quarter of its memory");
   options.worker_count = count_usable_cpus();
   add_count_option(command, "--workers", options.worker_count, "Number of worker processes");
   add_duration_option(command, "--stall-timeout", options.config.stall_timeout,

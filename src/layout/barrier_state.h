@@ -49,6 +49,9 @@ struct alignas(64) BarrierState {
   Atomic<TimePoint> access_change_deadline;
   // That hint applies until this time, which bounds the delay of a staggered barrier.
   Atomic<TimePoint> backpressure_end_time;
+  // Hint: processes keep a removed range mapped, because it has not been released yet. The release
+  // drops their page table entries, which they would otherwise do while a request waits.
+  Atomic<bool> is_revocation_deferred;
 };
 
 }  // namespace pagepool

@@ -44,6 +44,14 @@ enum class DrainMode : std::uint8_t { kLog, kCheckpoint };
 enum class CheckpointMode : std::uint8_t { kAuto, kInPlace, kSequential };
 enum class PinTimeoutAction : std::uint8_t { kKill, kRefuse };
 
+// Extents [first, end).
+struct ExtentRange {
+  [[nodiscard]] std::uint32_t get_count() const { return end - first; }
+
+  std::uint32_t first;
+  std::uint32_t end;
+};
+
 // Written by the supervisor before any other process attaches, and constant afterwards.
 struct InstanceConfig {
   [[nodiscard]] std::uint32_t get_frame_count(std::uint32_t extent_count) const {
@@ -54,6 +62,12 @@ struct InstanceConfig {
   }
   [[nodiscard]] std::uint32_t get_extents_per_chunk() const {
     return get_chunk_size_bytes() / extent_size_bytes;
+  }
+  [[nodiscard]] std::uint32_t get_chunk_index(std::uint32_t extent) const {
+    return extent / get_extents_per_chunk();
+  }
+  [[nodiscard]] ExtentRange get_chunk_extents(std::uint32_t index) const {
+    return {index * get_extents_per_chunk(), (index + 1) * get_extents_per_chunk()};
   }
   [[nodiscard]] std::uint32_t get_chunk_count(std::uint32_t extent_count) const {
     return divide_rounding_up(extent_count, get_extents_per_chunk());
@@ -111,6 +125,7 @@ struct InstanceConfig {
 
   // Only tests change the rest. A capacity costs addresses, and memory only once it is used.
   std::uint64_t extent_size_bytes = kExtentSizeBytes;
+  std::uint64_t huge_page_size_bytes = kHugePageSizeBytes;  // What one pin keeps allocated.
   std::uint64_t spare_segment_bytes = kSpareSegmentBytes;
   // A round starts when the oldest write has this age, and ends when its newest one has.
   Duration checkpoint_start_age = std::chrono::seconds(20);

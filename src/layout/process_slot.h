@@ -70,11 +70,6 @@ struct alignas(64) ProcessSlot {
   // The generation whose size the owner has mapped. Like `arrived_generation`, it is one more than
   // the committed generation between the switch and the commit.
   Atomic<std::uint64_t> mapped_generation;
-  // The owner's process may have page table entries for this many extents.
-  Atomic<std::uint32_t> touched_extent_count;
-  // Set by the coordinator after a drain. At its next step the owner spends one time slice on
-  // dropping its entries for extents beyond the allocation limit, and clears this.
-  Atomic<bool> is_unmap_requested;
   // Written by the coordinator: a resize cannot continue until the owner advances or ends.
   Atomic<bool> blocks_resize;
 };

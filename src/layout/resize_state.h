@@ -70,14 +70,6 @@ enum class ReasonCode : std::uint8_t {
   kCheckpointFailed,
 };
 
-// Extents [first, end).
-struct ExtentRange {
-  [[nodiscard]] std::uint32_t get_count() const { return end - first; }
-
-  std::uint32_t first;
-  std::uint32_t end;
-};
-
 // The current resize, or the last one. It is published at each change of phase, before the first
 // action of the new phase, and every phase can be repeated from its start.
 struct ResizeOperation {
@@ -111,6 +103,7 @@ struct ResizeOperation {
   TimePoint start_time;
   TimePoint phase_start_time;
   Duration timeout{};
+  bool kills_pin_holders = false;  // The timeout expired in a PinWait, and has been extended.
   Duration estimated_duration{};
   std::array<Duration, kResizePhaseCount> phase_durations{};
 
@@ -135,7 +128,6 @@ struct ResizeProgress {
   double completed_share = 0;  // Of the activity, from 0 to 1.
   std::uint32_t waiting_process_count = 0;
   std::array<std::int32_t, 16> waiting_pids{};
-  std::uint64_t released_bytes = 0;
 };
 
 struct KillRecord {
@@ -188,6 +180,15 @@ struct SizingSignals {
   std::array<MissRatioPoint, 16> miss_ratio_curve;
 };
 
+// Which memory beyond the pool may still be allocated: it awaits its release, or is pinned. A
+// shrink sets all bits of its range before the commit. The bits of extents in use mean nothing.
+struct RetainedMemory {
+  Atomic<std::uint32_t> end_extent;  // No later extent ever had a bit set.
+  std::array<Atomic<std::uint32_t>, kMaxPoolSizeBytes / kExtentSizeBytes> huge_page_masks;
+};
+
+static_assert(kExtentSizeBytes / kHugePageSizeBytes <= 32);
+
 // Written by the coordinator unless a comment says otherwise. Its successor needs nothing else.
 struct alignas(64) ResizeState {
   PublishedValue<ResizeOperation> operation;
@@ -202,6 +203,7 @@ struct alignas(64) ResizeState {
   RecordRing<KillRecord, 250> kills;
 
   HistoryState history;
+  RetainedMemory retained_memory;
   // Per extent: how many of its 2 MiB ranges did not get the transparent huge page they asked for.
   std::array<Atomic<std::uint8_t>, kMaxPoolSizeBytes / kExtentSizeBytes> missing_huge_page_counts;
 };

@@ -39,7 +39,7 @@ class FrameHolder {
   // For a drain: evicts the frame's page and retires the frame. With a `target`, which is the most
   // recently claimed frame, the page moves there instead, and stays cached throughout; the target
   // is consumed in every case. Returns false if another process holds the frame. A retired frame
-  // may still be pinned: call find_pinning_slots() after the last one.
+  // may still be pinned.
   bool retire_frame(FrameIndex index, std::optional<FrameReference> target = std::nullopt);
 
   // For a rollback: caches a retired frame's page again if it is still the newest version, and

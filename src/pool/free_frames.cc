@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pool/pins.h"
+
 namespace pagepool {
 namespace {
 
@@ -71,6 +73,8 @@ void initialize_frames(const SharedState& shared, FrameIndex first_index, FrameI
     descriptor.may_be_pinned.store_release(false);
     descriptor.status.store_release({FrameState::kFree, 0, version});
   }
+  for (const Pin& pin : list_pins(shared, first_index, end_index))
+    shared.descriptors[pin.frame_index].may_be_pinned.store(true);
 }
 
 void set_allocation_limit(const SharedState& shared, FrameIndex frame_count) {

@@ -33,7 +33,9 @@ void free_frame(const SharedState& shared, FrameReference frame, FrameState expe
 
 // Makes frames [first_index, end_index) free and empty, at the start or in a grow. They must be at
 // or above the allocation limit. `seed` must differ for each grow: it selects their first
-// version, so that a reference from before an earlier shrink does not match.
+// version, so that a reference from before an earlier shrink does not match. A frame that
+// is still pinned from before that shrink keeps its bytes until the unpin. Each call scans all
+// slots.
 void initialize_frames(const SharedState& shared, FrameIndex first_index, FrameIndex end_index,
                        std::uint64_t seed);
 

@@ -35,15 +35,19 @@ bool is_frame_pinned(const SharedState& shared, FrameIndex index) {
   return find_pinning_slot(shared, /*slot_index=*/0, index, index + 1).has_value();
 }
 
-std::vector<SlotIndex> find_pinning_slots(const SharedState& shared, FrameIndex first_index,
-                                          FrameIndex end_index) {
-  std::vector<SlotIndex> slot_indexes;
+std::vector<Pin> list_pins(const SharedState& shared, FrameIndex first_index,
+                           FrameIndex end_index) {
+  std::vector<Pin> pins;
   SlotIndex next_index = 0;
   while (const auto slot_index = find_pinning_slot(shared, next_index, first_index, end_index)) {
-    slot_indexes.push_back(*slot_index);
+    // Loaded before the pins, so that a slot's next owner is never blamed for them.
+    const SlotOwner owner{*slot_index, shared.slots[*slot_index].incarnation.load()};
+    visit_slot_pins(shared, *slot_index, first_index, end_index, [&](FrameIndex index) {
+      pins.push_back({owner, index});
+    });
     next_index = *slot_index + 1;
   }
-  return slot_indexes;
+  return pins;
 }
 
 void clear_pins(const SharedState& shared, SlotIndex slot_index) {

@@ -4,14 +4,9 @@
 #include <vector>
 
 #include "layout/shared_state.h"
+#include "registry/pinned_memory.h"
 
 namespace pagepool {
-
-[[nodiscard]] inline Atomic<std::uint32_t>& get_pin(const SharedState& shared, SlotIndex slot_index,
-                                                    std::uint32_t pin_index) {
-  return shared.pin_groups[pin_index / kPinsPerGroup * shared.slots.size() + slot_index]
-      .pins[pin_index % kPinsPerGroup];
-}
 
 // No shrink removes the first extent. Its frames form pairs, and at most one frame of a pair is
 // pinned, so the largest write finds enough frames whatever the number of pins and the pool's size.
@@ -29,13 +24,17 @@ namespace pagepool {
 
 static_assert(kExtentSizeBytes / kMaxPageSizeBytes / 2 >= kMaxWritePageCount);
 
-// Returns the slots that pin a frame in [first_index, end_index), without duplicates. Once no entry
-// references those frames, an empty result is final.
-[[nodiscard]] std::vector<SlotIndex> find_pinning_slots(const SharedState& shared,
-                                                        FrameIndex first_index,
-                                                        FrameIndex end_index);
+struct Pin {
+  SlotOwner owner;
+  FrameIndex frame_index;
+};
 
-// The same for one frame. It allocates no memory, so the caller may hold frames.
+// Returns the pins of frames [first_index, end_index), ordered by slot. Once no entry references
+// those frames, no other pin of them succeeds.
+[[nodiscard]] std::vector<Pin> list_pins(const SharedState& shared, FrameIndex first_index,
+                                         FrameIndex end_index);
+
+// Allocates no memory, so the caller may hold frames.
 [[nodiscard]] bool is_frame_pinned(const SharedState& shared, FrameIndex index);
 
 void clear_pins(const SharedState& shared, SlotIndex slot_index);

@@ -9,9 +9,9 @@ namespace pagepool {
 
 // Publishes a barrier under a new epoch and resumes paused processes; it wakes no sleeping one.
 // One resize publishes kStart (old size), kSwitch (new size) and kNone (new size), and kNone again
-// after the commit, which makes attached processes revoke a removed range. A rollback publishes
-// kNone with the old size. With `is_staggered`, no slot is admitted yet, and a WakeRound must
-// follow.
+// after the commit. One more after the release of a shrink makes the processes revoke its range. A
+// rollback publishes kNone with the old size. With `is_staggered`, no slot is admitted yet, and a
+// WakeRound must follow.
 Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count,
                         bool is_staggered = false);
 

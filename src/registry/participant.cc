@@ -21,6 +21,7 @@ Participant::Participant(const SharedState& shared, PoolMapping& mapping, SlotIn
       slot_index_(slot_index),
       role_(slot_.role.load()),
       step_count_(slot_.step_count.load()) {
+  mapping_.add_slot(slot_index);
   slot_.liveness.acquire();
   slot_.step_count.store(++step_count_);
   PAGEPOOL_FAILPOINT("participant.before_join");
@@ -48,11 +49,6 @@ void Participant::follow_resize() {
   } else if (slot_index_ < admitted_slot_count) {
     arrive_at_staggered_barrier();
   }
-  if (has_unmap_work()) {
-    mapping_.unmap_drained_extents();
-    slot_.touched_extent_count.store(mapping_.get_touched_extent_count());
-    slot_.is_unmap_requested.store(false);
-  }
 }
 
 // A change of access can hold or await the segment's mapping lock for longer than the admission
@@ -77,7 +73,6 @@ void Participant::arrive_at_current_barrier() {
   }
   mapping_.apply_barrier(/*waits_for_commit=*/role_ == Role::kAttached);
   applied_barrier_ = barrier;
-  slot_.touched_extent_count.store(mapping_.get_touched_extent_count());
   slot_.mapped_generation.store(generation);
   if (barrier.kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("participant.before_start_arrival");
   if (barrier.kind == BarrierKind::kSwitch) PAGEPOOL_FAILPOINT("participant.before_switch_arrival");

@@ -30,8 +30,7 @@ class Participant {
   // processes pause here.
   void begin_step() {
     slot_.step_count.store(++step_count_);
-    if (shared_.header->barrier.current.load() != applied_barrier_ || has_unmap_work())
-        [[unlikely]] {
+    if (shared_.header->barrier.current.load() != applied_barrier_) [[unlikely]] {
       follow_resize();
     }
   }
@@ -39,9 +38,6 @@ class Participant {
 
   // Tells the watchdog that a long step is advancing.
   void report_progress() { slot_.progress_count.add_as_owner(1); }
-
-  // Whether the next step would drop page table entries, so that the process should not sleep.
-  [[nodiscard]] bool has_unmap_work() const { return slot_.is_unmap_requested.load(); }
 
   [[nodiscard]] const SharedState& get_shared_state() const { return shared_; }
   [[nodiscard]] PoolMapping& get_mapping() const { return mapping_; }

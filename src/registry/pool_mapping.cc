@@ -7,15 +7,14 @@
 #include <vector>
 
 #include "base/check.h"
-#include "platform/clock.h"
+#include "registry/pinned_memory.h"
 
 namespace pagepool {
 namespace {
 
-// Bounds the one call that crosses from an unused range into one with an entry for every huge page.
-constexpr std::uint32_t kMaxUnmapExtentCount = 8;
-// With hugetlb, a call drops shared page tables of 1 GiB each, and mostly costs its one TLB flush.
-constexpr std::uint64_t kHugetlbUnmapBytes = 8 * kGiB;
+bool is_current_owner(const SharedState& shared, SlotOwner owner) {
+  return shared.slots[owner.slot_index].incarnation.load() == owner.incarnation;
+}
 
 Failure make_address_error(const char* name, std::uint64_t reserved_bytes) {
   return make_system_error(
@@ -42,6 +41,8 @@ void PoolMapping::apply_barrier(bool waits_for_commit) {
   const std::lock_guard lock(mutex_);
   const Barrier barrier = shared_.header->barrier.current.load();
   std::uint32_t extent_count = barrier.extent_count;
+  if (shared_.header->barrier.is_revocation_deferred.load())
+    extent_count = std::max(extent_count, accessible_extent_count_);
   if (waits_for_commit) {
     // A grow can commit while this thread is stopped. Either the load below observes that, or a
     // thread that meets one of the grow's frames observes this store.
@@ -52,12 +53,6 @@ void PoolMapping::apply_barrier(bool waits_for_commit) {
   }
   // An access to a frame that this could not map tries again, and reports the failure.
   std::ignore = set_accessible_extent_count(extent_count);
-  // After a rollback, extents whose entries were dropped are in use again.
-  if (barrier.kind == BarrierKind::kNone) {
-    touched_extent_count_ =
-        std::max(touched_extent_count_.load(),
-                 std::min<std::uint32_t>(barrier.extent_count, accessible_extent_count_));
-  }
 }
 
 Status PoolMapping::extend_access(std::uint32_t extent_count) {
@@ -82,41 +77,50 @@ Status PoolMapping::check_access() {
   }
 }
 
-Status PoolMapping::attach_chunks(std::uint32_t extent_count) {
+void PoolMapping::add_slot(SlotIndex slot_index) {
   const std::lock_guard lock(mutex_);
-  return attach_missing_chunks(extent_count);
+  std::erase_if(slots_, [this](SlotOwner owner) { return !is_current_owner(shared_, owner); });
+  slots_.push_back({slot_index, shared_.slots[slot_index].incarnation.load()});
 }
 
-void PoolMapping::detach_inaccessible_chunks() {
-  const std::lock_guard lock(mutex_);
-  detach_chunks_beyond(accessible_extent_count_);
-}
-
-void PoolMapping::unmap_drained_extents() {
-  const std::lock_guard lock(mutex_);
-  const std::uint64_t retained_extent_count =
-      std::uint64_t{shared_.header->allocator.allocation_limit.load()} * page_size_bytes_ /
-      extent_size_bytes_;
-  const std::uint64_t alignment =
-      config_.pool_backing == PageBacking::kHugetlb ? kHugetlbUnmapBytes / extent_size_bytes_ : 1;
-  TimePoint call_time = get_time();
-  const TimePoint deadline = call_time + kUnmapSlice;
-  // Each call interrupts other CPUs, so the calls grow while they find few entries.
-  std::uint32_t call_extent_count = 1;
-  while (touched_extent_count_ > retained_extent_count) {
-    call_extent_count =
-        std::min({call_extent_count, touched_extent_count_.load(), kMaxUnmapExtentCount});
-    const std::uint32_t first_extent = std::max(
-        retained_extent_count, round_down(touched_extent_count_ - call_extent_count, alignment));
-    // This fails in a process that has called mlockall. The release then drops the entries instead.
-    std::ignore = drop_page_table_entries(get_extents(first_extent, touched_extent_count_));
-    touched_extent_count_ = first_extent;
-    const TimePoint now = get_time();
-    const Duration duration = now - std::exchange(call_time, now);
-    if (now + duration / 2 >= deadline) break;
-    if (now + 2 * duration <= deadline && config_.pool_backing != PageBacking::kSmallPages)
-      call_extent_count *= 2;
+template <typename Visitor>
+void PoolMapping::visit_pins_beyond_prefix(Visitor visit_frame) const {
+  for (const SlotOwner owner : slots_) {
+    if (!is_current_owner(shared_, owner)) continue;
+    visit_slot_pins(shared_, owner.slot_index, config_.get_frame_count(accessible_extent_count_),
+                    shared_.descriptors.size(), visit_frame);
   }
+}
+
+void PoolMapping::revoke_unless_pinned() {
+  const std::lock_guard lock(mutex_);
+  bool is_pinned = false;
+  visit_pins_beyond_prefix([&](FrameIndex /*index*/) { is_pinned = true; });
+  if (!is_pinned) std::ignore = revoke_beyond_prefix(accessible_extent_count_);
+}
+
+Status PoolMapping::revoke_beyond_prefix(std::uint32_t end_extent) {
+  const ExtentRange extents{accessible_extent_count_,
+                            std::max(end_extent, pinned_extent_count_.load())};
+  HugePageSet pinned_pages;
+  std::uint32_t pinned_extent_count = 0;
+  try {
+    visit_pins_beyond_prefix([&](FrameIndex index) {
+      pinned_pages.insert(get_huge_page_index(config_, index));
+      pinned_extent_count = std::max(pinned_extent_count, index / config_.get_frame_count(1) + 1);
+    });
+  } catch (const std::bad_alloc&) {  // The start of a step cannot fail, so the last unpin revokes.
+    pinned_extent_count_ = extents.end;
+    return {};
+  }
+  pinned_extent_count_ = pinned_extent_count;
+  // A pinned chunk stays attached as a whole, so a grow never replaces the mapping of a pinned
+  // page.
+  detach_chunks_beyond(std::max(extents.first, pinned_extent_count));
+  return visit_unpinned_bytes(
+      config_, get_pool_bytes(config_, extents), pinned_pages, [this](PoolBytes bytes) {
+        return set_memory_access(range_.subspan(bytes.first, bytes.get_size()), false);
+      });
 }
 
 std::span<std::byte> PoolMapping::get_chunks(std::uint32_t first_index,
@@ -131,8 +135,7 @@ Status PoolMapping::set_accessible_extent_count(std::uint32_t extent_count) {
   if (extent_count == old_extent_count) return {};
   if (extent_count < old_extent_count) {
     accessible_extent_count_ = extent_count;
-    if (role_ != Role::kCoordinator) detach_chunks_beyond(extent_count);
-    PAGEPOOL_TRY(set_memory_access(get_extents(extent_count, old_extent_count), false));
+    PAGEPOOL_TRY(revoke_beyond_prefix(old_extent_count));
     return set_descriptor_access(extent_count, old_extent_count, false);
   }
   PAGEPOOL_TRY(attach_missing_chunks(extent_count));
@@ -140,7 +143,7 @@ Status PoolMapping::set_accessible_extent_count(std::uint32_t extent_count) {
   PAGEPOOL_TRY(set_descriptor_access(old_extent_count, extent_count, true));
   accessible_extent_count_ = extent_count;
   accessible_frame_count_ = config_.get_frame_count(extent_count);
-  touched_extent_count_ = std::max(touched_extent_count_.load(), extent_count);
+  if (pinned_extent_count_ <= extent_count) pinned_extent_count_ = 0;
   return {};
 }
 

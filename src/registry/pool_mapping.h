@@ -5,23 +5,22 @@
 #include <cstdint>
 #include <mutex>
 #include <span>
+#include <vector>
 
 #include "layout/shared_state.h"
 
 namespace pagepool {
 
-// The delay that dropping page table entries adds to one step.
-inline constexpr Duration kUnmapSlice = std::chrono::microseconds(100);
-
 // One process's view of the frames: a range of addresses in which it attaches the chunks, and of
-// which a prefix is accessible. The threads of a process share it.
+// which a prefix is accessible, and the huge pages that it has pinned beyond that. The threads of a
+// process share it.
 //
 // The limits or credentials of an attached process can keep it from extending that prefix. It still
 // arrives at barriers, and only its requests fail. Any other process aborts, and is replaced.
 class PoolMapping {
  public:
-  // `range` is an AddressRange for the largest pool; in an attached process it may be shorter. The
-  // coordinator keeps inaccessible chunks attached, to release them. An attached process can access
+  // `range` is an AddressRange for the largest pool; in an attached process it may be shorter.
+  // An attached process can access
   // only the descriptors of accessible frames, so that mlockall() allocates no others.
   PoolMapping(const SharedState& shared, std::span<std::byte> range,
               Role role = Role::kCoordinator);
@@ -36,16 +35,15 @@ class PoolMapping {
   // Tries to make the whole pool and page table accessible, and returns the reason if they are not.
   Status check_access();
 
-  // Attaches the chunks of the first `extent_count` extents, without changing what is accessible.
-  Status attach_chunks(std::uint32_t extent_count);
-  // Detaches the chunks that have no accessible extent.
-  void detach_inaccessible_chunks();
+  // Makes the frames that the slot's current owner pins stay accessible after a shrink.
+  void add_slot(SlotIndex slot_index);
 
-  // Drops page table entries beyond the allocation limit, from the top, for about kUnmapSlice.
-  // Revoking access to those extents and releasing them then finds nothing left to change.
-  void unmap_drained_extents();
-
-  [[nodiscard]] std::uint32_t get_touched_extent_count() const { return touched_extent_count_; }
+  // Call it after an unpin. The last one beyond the accessible prefix revokes that memory.
+  void revoke_unpinned_memory() {
+    if (pinned_extent_count_.load(std::memory_order_relaxed) != 0) [[unlikely]] {
+      revoke_unless_pinned();
+    }
+  }
 
   // Makes a frame and its descriptor accessible, if they are not. A process can meet such a frame
   // before it is admitted to a barrier, or after a rollback, which restores frames without waiting.
@@ -77,8 +75,12 @@ class PoolMapping {
   [[nodiscard]] std::span<std::byte> get_chunks(std::uint32_t first_index,
                                                 std::uint32_t end_index) const;
   [[gnu::cold]] bool extend_to_frame(FrameIndex index, bool may_fail);
+  [[gnu::cold]] void revoke_unless_pinned();
 
   // These require `mutex_`.
+  template <typename Visitor>
+  void visit_pins_beyond_prefix(Visitor visit_frame) const;
+  Status revoke_beyond_prefix(std::uint32_t end_extent);
   Status set_accessible_extent_count(std::uint32_t extent_count);
   Status set_descriptor_access(std::uint32_t first_extent, std::uint32_t end_extent,
                                bool is_accessible);
@@ -95,7 +97,9 @@ class PoolMapping {
   std::atomic<FrameIndex> accessible_frame_count_ = 0;
   std::uint32_t accessible_extent_count_ = 0;
   std::uint32_t attached_chunk_count_ = 0;
-  std::atomic<std::uint32_t> touched_extent_count_ = 0;
+  // The end of the pinned huge pages beyond the accessible prefix, or 0 if there are none.
+  std::atomic<std::uint32_t> pinned_extent_count_ = 0;
+  std::vector<SlotOwner> slots_;
   std::mutex mutex_;  // Serializes changes of the mapping and of the counts.
 };
 

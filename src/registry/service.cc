@@ -16,7 +16,7 @@ void run_service(Service& service, ServiceId service_id, Participant& participan
     participant.begin_step();
     const Duration timeout = std::min(service.run_step(), kMaxServiceSleep);
     participant.end_step();
-    if (timeout <= Duration::zero() || participant.has_unmap_work()) continue;
+    if (timeout <= Duration::zero()) continue;
 
     descriptors.assign(1, wake_descriptor);
     service.append_io_descriptors(descriptors);

@@ -37,8 +37,7 @@ void free_slot(ProcessSlot& slot) {
   slot.incarnation.fetch_add(1);
   slot.step_count.store(round_up(slot.step_count.load(), 2));
   slot.arrived_generation.store(0);
-  slot.touched_extent_count.store(0);
-  slot.is_unmap_requested.store(false);
+  slot.mapped_generation.store(0);
   slot.state.store(SlotState::kFree);
   slot.pid.store(0);
 }

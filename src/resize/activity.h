@@ -23,7 +23,7 @@ struct ActivityState {
   Duration sleep_duration = kPollInterval;
   double completed_share = 0;
   std::vector<SlotIndex> waiting_slots;
-  std::uint64_t released_bytes = 0;
+  bool waits_for_pins = false;  // --pin-timeout-action applies to `waiting_slots`.
   Duration cpu_wait_time{};  // Left to requests since the last step. It extends a default timeout.
   std::uint32_t populated_extent_count = 0;  // Since the last step.
 };
@@ -44,22 +44,31 @@ class Activity {
   [[nodiscard]] virtual bool stop_threads() { return true; }
 };
 
-// An activity that visits frames [first_index, end_index) in order.
+// An activity that visits frames [first_index, end_index) in order, `block_frame_count` at a time.
 class FrameSweep : public Activity {
  public:
-  FrameSweep(FrameIndex first_index, FrameIndex end_index,
-             std::function<void(FrameIndex)> visit_frame)
+  FrameSweep(FrameIndex first_index, FrameIndex end_index, FrameIndex block_frame_count,
+             std::function<void(FrameIndex first_index, FrameIndex end_index)> visit_block)
       : first_index_(first_index),
         next_index_(first_index),
         end_index_(end_index),
-        visit_frame_(std::move(visit_frame)) {}
+        block_frame_count_(block_frame_count),
+        visit_block_(std::move(visit_block)) {}
+
+  template <typename Visitor>
+  FrameSweep(FrameIndex first_index, FrameIndex end_index, Visitor visit_frame)
+      : FrameSweep(first_index, end_index, /*block_frame_count=*/32,
+                   [visit_frame](FrameIndex index, FrameIndex block_end_index) {
+                     for (; index < block_end_index; ++index) visit_frame(index);
+                   }) {}
 
   ActivityState run_step() override {
-    constexpr FrameIndex kFramesPerClockRead = 32;
     const TimePoint deadline = get_time() + kWorkSlice;
     while (next_index_ < end_index_) {
-      visit_frame_(next_index_++);
-      if (next_index_ % kFramesPerClockRead == 0 && get_time() >= deadline) {
+      const FrameIndex index = next_index_;
+      next_index_ = std::min(index + block_frame_count_, end_index_);
+      visit_block_(index, next_index_);
+      if (get_time() >= deadline) {
         return {
             .sleep_duration = kSlicePause,
             .completed_share = 1.0 * (next_index_ - first_index_) / (end_index_ - first_index_)};
@@ -72,7 +81,8 @@ class FrameSweep : public Activity {
   FrameIndex first_index_;
   FrameIndex next_index_;
   FrameIndex end_index_;
-  std::function<void(FrameIndex)> visit_frame_;
+  FrameIndex block_frame_count_;
+  std::function<void(FrameIndex, FrameIndex)> visit_block_;
 };
 
 }  // namespace pagepool

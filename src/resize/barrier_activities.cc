@@ -14,17 +14,14 @@ constexpr Duration kAdmissionInterval = std::chrono::microseconds(100);
 constexpr int kMaxAdmissionBurst = 16;
 // For this long per slot, a round admits no process while another one changes its access.
 constexpr Duration kMaxBackpressurePerSlot = std::chrono::microseconds(500);
-// Processes that make no step within this time are too few per second to form a queue.
-constexpr Duration kMaxRevocationWait = std::chrono::milliseconds(40);
 // A grow waits this long at each barrier for an attached process that is inside a step.
 constexpr Duration kMaxAttachedArrivalWait = std::chrono::milliseconds(200);
 
 }  // namespace
 
-WakeRound::WakeRound(const SharedState& shared, Waker& waker, bool includes_server_processes)
+WakeRound::WakeRound(const SharedState& shared, Waker& waker)
     : shared_(shared),
       waker_(waker),
-      includes_server_processes_(includes_server_processes),
       slot_count_(shared.get_used_slots().size()),
       barrier_(shared.header->barrier.current.load()),
       next_admission_time_(get_time() - kPollInterval) {
@@ -38,7 +35,7 @@ bool WakeRound::has_barrier_work(const ProcessSlot& slot) const {
     return barrier_.kind == BarrierKind::kNone ||
            barrier_.extent_count > shared_.header->barrier.committed.load().extent_count;
   }
-  return includes_server_processes_ && slot.arrived_epoch.load() < barrier_.epoch;
+  return slot.arrived_epoch.load() < barrier_.epoch;
 }
 
 ActivityState WakeRound::run_step() {
@@ -64,18 +61,6 @@ ActivityState WakeRound::run_step() {
   }
   admitted_slot_count.store_maximum(kAllSlotsAdmitted);
   return {.is_complete = true};
-}
-
-ActivityState RevocationWait::run_step() {
-  ActivityState state = wake_round_.run_step();
-  if (!state.is_complete) return state;
-  deadline_ = std::min(deadline_, get_time() + kMaxRevocationWait);
-  const std::uint64_t generation = shared_.header->barrier.committed.load().generation;
-  const auto is_pending = [generation](const ProcessSlot& slot) {
-    return slot.state.load() == SlotState::kActive && slot.mapped_generation.load() < generation;
-  };
-  return {.is_complete = get_time() >= deadline_ ||
-                         std::ranges::none_of(shared_.get_used_slots(), is_pending)};
 }
 
 BarrierWait::BarrierWait(const SharedState& shared, Waker& waker, bool is_grow)

@@ -14,7 +14,7 @@ namespace pagepool {
 // that busy processes keep their CPUs and do not queue for the segment's mapping lock.
 class WakeRound : public Activity {
  public:
-  WakeRound(const SharedState& shared, Waker& waker, bool includes_server_processes = true);
+  WakeRound(const SharedState& shared, Waker& waker);
 
   ActivityState run_step() override;
 
@@ -24,7 +24,6 @@ class WakeRound : public Activity {
 
   const SharedState& shared_;
   Waker& waker_;
-  bool includes_server_processes_;
   SlotIndex slot_count_;
   Barrier barrier_;
   TimePoint next_admission_time_;
@@ -44,21 +43,6 @@ class BarrierWait : public Activity {
   const SharedState& shared_;
   WakeRound wake_round_;
   TimePoint attached_deadline_;  // From then on, attached processes are not waited for.
-};
-
-// After the commit of a shrink, lets the busy attached processes revoke the removed range before
-// its release begins. During the release, each of them would wait for a hole punch.
-class RevocationWait : public Activity {
- public:
-  RevocationWait(const SharedState& shared, Waker& waker)
-      : shared_(shared), wake_round_(shared, waker, /*includes_server_processes=*/false) {}
-
-  ActivityState run_step() override;
-
- private:
-  const SharedState& shared_;
-  WakeRound wake_round_;
-  TimePoint deadline_ = TimePoint::max();
 };
 
 }  // namespace pagepool

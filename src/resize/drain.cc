@@ -5,6 +5,7 @@
 
 #include "base/failpoint.h"
 #include "pool/free_frames.h"
+#include "pool/pins.h"
 
 namespace pagepool {
 namespace {
@@ -16,11 +17,13 @@ constexpr std::uint32_t kMaxTargetCandidateCount = 65536;
 
 }  // namespace
 
-Drain::Drain(Participant& participant, FrameIndex first_index, FrameIndex end_index)
+Drain::Drain(Participant& participant, FrameIndex first_index, FrameIndex end_index,
+             PinPolicy pin_policy)
     : shared_(participant.get_shared_state()),
       holder_(participant),
       first_index_(first_index),
       end_index_(end_index),
+      pin_policy_(pin_policy),
       count_sweep_(0, end_index,
                    [this](FrameIndex index) {
                      auto& histogram =
@@ -54,14 +57,16 @@ ActivityState Drain::run_stage() {
     return plan_.boundary_rank > 1 ? lowering_sweep_.run_step()
                                    : ActivityState{.is_complete = true};
   }
-  if (stage_ != Stage::kRetire) return pin_wait_.run_step();
+  if (stage_ != Stage::kRetire) {
+    return pin_policy_ == PinPolicy::kLimit ? pin_wait_.run_step()
+                                            : ActivityState{.is_complete = true};
+  }
   ActivityState state = retire_sweep_.run_step();
   PAGEPOOL_FAILPOINT("coordinator.during_drain");
   return state;
 }
 
-// A long pin is the likeliest cause of a refusal. Waiting for these frames first finds it while
-// every other page is still cached.
+// Retiring these frames first finds too many long pins while every other page is still cached.
 void Drain::retire_pinned_frames() {
   for (const Pin& pin : list_pins(shared_, first_index_, end_index_)) retire_frame(pin.frame_index);
 }

@@ -10,12 +10,16 @@
 
 namespace pagepool {
 
+// Whether a drain includes a PinWait. Without one it cannot fail, and kills nobody for a pin.
+enum class PinPolicy : std::uint8_t { kLimit, kIgnore };
+
 // Retires frames [first_index, end_index), which are at or above the allocation limit afterwards,
 // and moves their hottest pages over the coldest retained frames. When it is complete, no entry
-// references these frames and no process holds or pins one.
+// references these frames and no process holds one. They may still be pinned.
 class Drain : public Activity {
  public:
-  Drain(Participant& participant, FrameIndex first_index, FrameIndex end_index);
+  Drain(Participant& participant, FrameIndex first_index, FrameIndex end_index,
+        PinPolicy pin_policy);
 
   ActivityState run_step() override;
 
@@ -41,6 +45,7 @@ class Drain : public Activity {
   FrameHolder holder_;
   FrameIndex first_index_;
   FrameIndex end_index_;
+  PinPolicy pin_policy_;
   Stage stage_ = Stage::kCount;
 
   RankHistogram removed_histogram_{};

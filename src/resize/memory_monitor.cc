@@ -1,18 +1,19 @@
 #include "resize/memory_monitor.h"
 
 #include <algorithm>
-#include <cerrno>
 #include <utility>
 
 #include "base/log.h"
 #include "registry/pool_chunks.h"
 #include "resize/population.h"
+#include "resize/retained_memory.h"
 #include "sizing/memory_budget.h"
 
 namespace pagepool {
 namespace {
 
 constexpr Duration kInspectionInterval = std::chrono::milliseconds(20);
+constexpr Duration kMaxReleaseRetryDelay = std::chrono::minutes(1);
 // An attempt that gets no huge page has made the kernel compact memory for nothing.
 constexpr Duration kRestorationRetryInterval = std::chrono::minutes(1);
 
@@ -22,9 +23,7 @@ SegmentUsage find_usage(const std::vector<SegmentUsage>& segments, SegmentIdenti
 }
 
 void log_release_failure(const Status& status) {
-  // A chunk disappears when its last process detaches it.
-  if (status || status.error().system_errno == EIDRM) return;
-  log_warning("cannot free memory beyond the pool: {}", status.error().message);
+  if (!status) log_warning("cannot free memory beyond the pool: {}", status.error().message);
 }
 
 }  // namespace
@@ -36,10 +35,10 @@ MemoryMonitor::MemoryMonitor(Participant& participant)
 
 void MemoryMonitor::run_step() {
   const std::uint32_t extent_count = shared_.header->barrier.committed.load().extent_count;
-  participant_.get_mapping().detach_inaccessible_chunks();
   request_chunks(shared_, extent_count);
   if (get_time() < next_inspection_time_) return;
   next_inspection_time_ = get_time() + kInspectionInterval;
+  release_unpinned_memory(extent_count);
   // The total costs one system call, and the list a line of text per segment of the host.
   if (const SegmentUsage total = sum_segment_usage();
       std::exchange(inspected_total_, total) != total) {
@@ -48,22 +47,34 @@ void MemoryMonitor::run_step() {
   if (config_.pool_backing == PageBacking::kTransparentHugePages) restore_huge_pages(extent_count);
 }
 
+// The punches run on this thread, so none is in progress when a grow starts.
+void MemoryMonitor::release_unpinned_memory(std::uint32_t extent_count) {
+  if (get_time() < next_release_time_) return;
+  const Status status =
+      release_retained_memory(shared_, extent_count, get_time() + kInspectionInterval / 2);
+  log_release_failure(status);
+  release_retry_delay_ =
+      status ? Duration::zero()
+             : std::clamp(2 * release_retry_delay_, kInspectionInterval, kMaxReleaseRetryDelay);
+  next_release_time_ = get_time() + release_retry_delay_;
+}
+
 void MemoryMonitor::inspect_segments(std::uint32_t extent_count) {
   const std::vector<SegmentUsage> segments = list_segment_usage();
-  const std::uint32_t extents_per_chunk = config_.get_extents_per_chunk();
   std::uint64_t swapped_bytes = 0;
   for (std::uint32_t index = 0; index < config_.get_chunk_count(config_.max_extent_count);
        ++index) {
     const SegmentIdentity chunk = shared_.header->chunks.segments[index].load();
     if (chunk == SegmentIdentity()) continue;
     const SegmentUsage usage = find_usage(segments, chunk);
-    const std::uint32_t first_extent = index * extents_per_chunk;
-    const ExtentRange extents{
-        first_extent, std::clamp(extent_count, first_extent, first_extent + extents_per_chunk)};
+    const auto [first_extent, end_extent] = config_.get_chunk_extents(index);
+    const ExtentRange extents{first_extent, std::clamp(extent_count, first_extent, end_extent)};
     const std::uint64_t pool_bytes = extents.get_count() * config_.extent_size_bytes;
-    if (usage.get_allocated_bytes() > pool_bytes && extents.get_count() < extents_per_chunk) {
-      log_release_failure(release_excess_frames(chunk, pool_bytes));
-      inspected_total_ = {};
+    if (extents.end != end_extent) {
+      const std::uint64_t retained_bytes =
+          count_retained_bytes(shared_, extents.end) - count_retained_bytes(shared_, end_extent);
+      if (usage.get_allocated_bytes() > pool_bytes + retained_bytes)
+        log_release_failure(release_excess_frames(index, {extents.end, end_extent}, usage));
     }
     if (usage.swapped_bytes != 0 && pool_bytes != 0) {
       record_swapped_frames(extents, std::min(usage.swapped_bytes, pool_bytes));
@@ -89,14 +100,19 @@ void MemoryMonitor::inspect_segments(std::uint32_t extent_count) {
   }
 }
 
-Status MemoryMonitor::release_excess_frames(SegmentIdentity chunk, std::uint64_t retained_bytes) {
-  PAGEPOOL_ASSIGN(const SharedSegment segment,
-                  SharedSegment::attach({chunk, config_.get_chunk_size_bytes()}));
-  for (std::span<std::byte> range = segment.get_range().subspan(retained_bytes); !range.empty();
-       range = range.subspan(config_.extent_size_bytes)) {
-    PAGEPOOL_TRY(release_memory(range.first(config_.extent_size_bytes)));
+Status MemoryMonitor::release_excess_frames(std::uint32_t chunk_index, ExtentRange extents,
+                                            const SegmentUsage& usage) {
+  if (irreducible_usages_[chunk_index] == usage) return {};
+  PAGEPOOL_ASSIGN(const ChunkReleaser releaser, ChunkReleaser::attach_chunk(shared_, chunk_index));
+  const HugePageSet pinned_pages = find_pinned_huge_pages(shared_, extents);
+  for (std::uint32_t extent = extents.first; extent < extents.end; ++extent) {
+    PAGEPOOL_TRY(
+        releaser.release_bytes(get_pool_bytes(config_, {extent, extent + 1}), pinned_pages));
     participant_.report_progress();
   }
+  const bool is_irreducible = find_usage(list_segment_usage(), usage.identity) == usage;
+  irreducible_usages_[chunk_index] = is_irreducible ? usage : SegmentUsage{};
+  inspected_total_ = {};
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "resize/pin_wait.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/failpoint.h"
 #include "pool/pins.h"
@@ -11,34 +12,38 @@ namespace {
 
 // A longer interval between two polls means that the machine was paused, the pin's owner too.
 constexpr Duration kMaxCountedInterval = std::chrono::milliseconds(100);
+constexpr Duration kPinPollInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
-std::vector<Pin> list_pins(const SharedState& shared, FrameIndex first_index,
-                           FrameIndex end_index) {
-  std::vector<Pin> pins;
-  for (const SlotIndex slot_index : find_pinning_slots(shared, first_index, end_index)) {
-    // Loaded before the pins, so that a slot's next owner is never blamed for them.
-    const SlotOwner owner{slot_index, shared.slots[slot_index].incarnation.load()};
-    const std::uint32_t pin_count = shared.header->used_pin_group_count.load() * kPinsPerGroup;
-    for (std::uint32_t pin_index = 0; pin_index < pin_count; ++pin_index) {
-      const FrameIndex index = get_pin(shared, slot_index, pin_index).load() - 1;
-      if (index >= first_index && index < end_index) pins.push_back({owner, index});
+std::vector<SlotOwner> PinWait::find_blocking_owners() const {
+  const InstanceConfig& config = shared_.get_config();
+  std::vector<std::pair<SlotOwner, HugePageSet>> holders;
+  for (const Pin& pin : list_pins(shared_, first_index_, end_index_)) {
+    if (shared_.descriptors[pin.frame_index].status.load().state != FrameState::kRetired) continue;
+    if (holders.empty() || holders.back().first != pin.owner)
+      holders.emplace_back(pin.owner, HugePageSet());
+    holders.back().second.insert(get_huge_page_index(config, pin.frame_index));
+  }
+  std::ranges::stable_sort(holders, {}, [](const auto& holder) { return holder.second.size(); });
+
+  const std::size_t max_page_count = get_huge_page_index(config, end_index_ - first_index_) / 4;
+  HugePageSet retained_pages;
+  std::vector<SlotOwner> owners;
+  for (auto& [owner, pages] : holders) {
+    std::erase_if(pages, [&](std::uint32_t page) { return retained_pages.contains(page); });
+    if (retained_pages.size() + pages.size() <= max_page_count) {
+      retained_pages.merge(pages);
+    } else {
+      owners.push_back(owner);
     }
   }
-  return pins;
+  std::ranges::sort(owners, {}, &SlotOwner::slot_index);
+  return owners;
 }
 
 ActivityState PinWait::run_step() {
-  ActivityState state;
-  std::vector<SlotOwner> owners;
-  for (const Pin& pin : list_pins(shared_, first_index_, end_index_)) {
-    if (shared_.descriptors[pin.frame_index].status.load().state == FrameState::kRetired &&
-        (owners.empty() || owners.back() != pin.owner)) {
-      owners.push_back(pin.owner);
-      state.waiting_slots.push_back(pin.owner.slot_index);
-    }
-  }
+  const std::vector<SlotOwner> owners = find_blocking_owners();
   if (owners.empty()) {
     request_kills(shared_, {});
     last_poll_time_.reset();
@@ -48,26 +53,14 @@ ActivityState PinWait::run_step() {
   const TimePoint now = get_time();
   waited_duration_ += std::min(now - last_poll_time_.value_or(now), kMaxCountedInterval);
   last_poll_time_ = now;
-  if (waited_duration_ >= kPinTimeout) state.failure = apply_timeout_action(std::move(owners));
-  return state;
-}
-
-std::optional<ResizeFailure> PinWait::apply_timeout_action(std::vector<SlotOwner> owners) {
-  // A server process keeps a pin only while it waits for I/O, which a kill would not end.
-  std::erase_if(owners, [this](SlotOwner owner) {
-    return shared_.slots[owner.slot_index].role.load() != Role::kAttached;
-  });
-  if (owners.empty()) return std::nullopt;
-  if (shared_.get_config().pin_timeout_action == PinTimeoutAction::kRefuse) {
-    return ResizeFailure{ReasonCode::kPinTimeout,
-                         fmt::format("pid {} has pinned a page in the removed range for {}; make "
-                                     "it unpin the page, or use --pin-timeout-action kill",
-                                     shared_.slots[owners.front().slot_index].pid.load(),
-                                     format_duration(kPinTimeout))};
+  if (waited_duration_ >= kMinPinWait &&
+      shared_.header->resize.operation.load().kills_pin_holders) {
+    request_kills(shared_, owners);
+    PAGEPOOL_FAILPOINT("coordinator.after_kill_request");
   }
-  request_kills(shared_, owners);
-  PAGEPOOL_FAILPOINT("coordinator.after_kill_request");
-  return std::nullopt;
+  ActivityState state{.sleep_duration = kPinPollInterval, .waits_for_pins = true};
+  for (const SlotOwner owner : owners) state.waiting_slots.push_back(owner.slot_index);
+  return state;
 }
 
 }  // namespace pagepool

@@ -7,19 +7,12 @@
 
 namespace pagepool {
 
-inline constexpr Duration kPinTimeout = std::chrono::seconds(2);
+// No process is killed for a pin that has delayed a shrink for less than this.
+inline constexpr Duration kMinPinWait = std::chrono::seconds(2);
 
-struct Pin {
-  SlotOwner owner;
-  FrameIndex frame_index;
-};
-
-// Returns the pins of frames [first_index, end_index), ordered by slot.
-[[nodiscard]] std::vector<Pin> list_pins(const SharedState& shared, FrameIndex first_index,
-                                         FrameIndex end_index);
-
-// Waits until no retired frame of [first_index, end_index) is pinned, and applies
-// --pin-timeout-action after kPinTimeout. It can run again after it has completed.
+// Waits while the pins of retired frames would keep over a quarter of the memory of frames
+// [first_index, end_index) allocated. Once ResizeOperation::kills_pin_holders is set, it has the
+// holders of the most memory killed. It can run again after it has completed.
 class PinWait : public Activity {
  public:
   PinWait(const SharedState& shared, FrameIndex first_index, FrameIndex end_index)
@@ -28,7 +21,8 @@ class PinWait : public Activity {
   ActivityState run_step() override;
 
  private:
-  [[nodiscard]] std::optional<ResizeFailure> apply_timeout_action(std::vector<SlotOwner> owners);
+  // Returns owners without which the pins are within the limit, ordered by slot.
+  [[nodiscard]] std::vector<SlotOwner> find_blocking_owners() const;
 
   const SharedState& shared_;
   FrameIndex first_index_;

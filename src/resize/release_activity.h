@@ -1,17 +1,18 @@
 #pragma once
 
-#include <list>
 #include <memory>
+#include <vector>
 
-#include "platform/retried_task.h"
+#include "platform/background_task.h"
 #include "registry/participant.h"
 #include "resize/activity.h"
 
 namespace pagepool {
 
-// Returns the frames and descriptors of extents that no process uses to the kernel. Each chunk has
-// its own locks there, so several threads release different ones. No thread of an earlier
-// coordinator may be left.
+// Returns the frames and descriptors of extents that no entry references to the kernel, except the
+// pinned huge pages. Each chunk has its own locks there, so several threads release different ones.
+// It tries each range once, and so always ends: what is left is in ResizeState::retained_memory. No
+// thread of an earlier coordinator may be left.
 class ReleaseActivity : public Activity {
  public:
   ReleaseActivity(Participant& participant, ExtentRange extents);
@@ -20,14 +21,12 @@ class ReleaseActivity : public Activity {
   bool stop_threads() override;
 
  private:
-  Status start_tasks();
+  struct Work;
 
   const SharedState& shared_;
-  PoolMapping& mapping_;
   ExtentRange extents_;
-  std::shared_ptr<Atomic<std::uint64_t>> released_bytes_;
-  bool has_started_ = false;
-  std::list<RetriedTask> tasks_;
+  std::shared_ptr<Work> work_;
+  std::vector<BackgroundTask> tasks_;
 };
 
 }  // namespace pagepool

@@ -17,7 +17,7 @@
 #include "resize/outcome.h"
 #include "resize/populate_activity.h"
 #include "resize/release_activity.h"
-#include "resize/unmap_round.h"
+#include "resize/retained_memory.h"
 #include "storage/manifest.h"
 
 namespace pagepool {
@@ -27,6 +27,8 @@ using enum ResizePhase;
 
 // A stalled history file delays a reply by at most this. The id of a commit is in the manifest.
 constexpr Duration kMaxHistoryWait = std::chrono::seconds(1);
+// The least time that a shrink gets to kill the holders of pins and reach its commit.
+constexpr Duration kMinPinKillTimeout = std::chrono::seconds(5);
 
 class ConditionWait : public Activity {
  public:
@@ -83,6 +85,7 @@ void ResizeMachine::start_rollback(const ResizeFailure& failure) {
 
 void ResizeMachine::enter_phase(ResizePhase phase) {
   plan_.clear();
+  waits_for_pins_ = false;
   wait_start_time_ = TimePoint::max();
   const TimePoint now = get_time();
   operation_.phase_durations.at(static_cast<std::size_t>(operation_.phase)) =
@@ -95,7 +98,7 @@ void ResizeMachine::enter_phase(ResizePhase phase) {
 Duration ResizeMachine::run_step() {
   if (operation_.phase == kIdle || operation_.phase == kReply) return Duration::max();
   if (operation_.is_reversible() && get_time() - operation_.start_time >= operation_.timeout) {
-    start_rollback(describe_timeout());
+    handle_timeout();
   }
   while (!activity_ && !plan_.empty()) {
     activity_ = plan_.front().create_activity();
@@ -111,6 +114,7 @@ Duration ResizeMachine::run_step() {
     operation_.populated_extent_count += state.populated_extent_count;
     state_.operation.store(operation_);
   }
+  waits_for_pins_ = state.waits_for_pins;
   // A grow continues without an attached process that has stalled.
   if (!operation_.is_grow() &&
       (!state.waiting_slots.empty() || wait_start_time_ != TimePoint::max())) {
@@ -127,6 +131,22 @@ Duration ResizeMachine::run_step() {
     return state.sleep_duration;
   }
   return Duration::zero();
+}
+
+void ResizeMachine::handle_timeout() {
+  if (waits_for_pins_ && shared_.get_config().pin_timeout_action == PinTimeoutAction::kRefuse) {
+    return start_rollback(
+        {ReasonCode::kPinTimeout,
+         fmt::format("at timeout={}, pins kept over a quarter of the removed memory; use "
+                     "--pin-timeout-action kill, or unpin the pages of pid {}",
+                     format_duration(operation_.timeout),
+                     fmt::join(state_.progress.load().get_waiting_pids(), " "))});
+  }
+  if (!waits_for_pins_ || operation_.kills_pin_holders || operation_.timeout < kMinPinWait)
+    return start_rollback(describe_timeout());
+  operation_.kills_pin_holders = true;
+  operation_.timeout += std::max(operation_.timeout, kMinPinKillTimeout);
+  state_.operation.store(operation_);
 }
 
 void ResizeMachine::add_action(std::function<void()> action) {
@@ -177,8 +197,8 @@ void ResizeMachine::plan_phase() {
     case kRelease:
       add_action([] { PAGEPOOL_FAILPOINT("coordinator.release"); });
       if (operation_.is_grow()) return;
-      add_activity<RevocationWait>("revoke_access", std::ref(shared_), std::ref(waker_));
-      return plan_release(operation_.get_changed_extents());
+      plan_release(operation_.get_changed_extents());
+      return plan_revocation();
     case kRollback:
       return plan_rollback();
     case kRecord:
@@ -194,21 +214,23 @@ void ResizeMachine::plan_grow() {
   add_activity<PopulateActivity>("populate", std::ref(participant_),
                                  operation_.get_unpopulated_extents());
   const std::uint64_t seed = shared_.header->barrier.current.load().epoch;
-  add_activity<FrameSweep>(
-      "initialize_frames", get_first_frame(), get_end_frame(),
-      [this, seed](FrameIndex index) { initialize_frames(shared_, index, index + 1, seed); });
+  add_activity<FrameSweep>("initialize_frames", get_first_frame(), get_end_frame(),
+                           /*block_frame_count=*/FrameIndex{16384},
+                           [this, seed](FrameIndex first_index, FrameIndex end_index) {
+                             initialize_frames(shared_, first_index, end_index, seed);
+                           });
 }
 
 void ResizeMachine::plan_drain() {
   if (shared_.get_config().drain_mode == DrainMode::kCheckpoint) {
     add_activity<CheckpointWait>("checkpoint", std::ref(shared_), std::ref(waker_));
   }
-  add_activity<Drain>("drain", std::ref(participant_), get_first_frame(), get_end_frame());
-  add_action([] { PAGEPOOL_FAILPOINT("coordinator.after_drain"); });
-  // Unmapping is optional, so it leaves half of the timeout for the barriers.
-  add_activity<UnmapRound>("unmap", std::ref(shared_), std::ref(waker_),
-                           operation_.target_extent_count,
-                           operation_.start_time + operation_.timeout / 2);
+  add_activity<Drain>("drain", std::ref(participant_), get_first_frame(), get_end_frame(),
+                      PinPolicy::kLimit);
+  add_action([this] {
+    PAGEPOOL_FAILPOINT("coordinator.after_drain");
+    shared_.header->barrier.is_revocation_deferred.store(true);
+  });
 }
 
 void ResizeMachine::plan_barrier(BarrierKind kind, std::uint32_t extent_count) {
@@ -257,16 +279,25 @@ void ResizeMachine::plan_commit() {
 void ResizeMachine::publish_commit() {
   PAGEPOOL_FAILPOINT("coordinator.after_manifest");
   const std::uint32_t extent_count = operation_.target_extent_count;
+  if (!operation_.is_grow()) record_retained_extents(shared_, operation_.get_changed_extents());
   shared_.header->barrier.committed.store({operation_.old_size.generation + 1U, extent_count});
   PAGEPOOL_FAILPOINT("coordinator.after_publish");
   set_allocation_limit(shared_, shared_.get_config().get_frame_count(extent_count));
-  publish_barrier(shared_, BarrierKind::kNone, extent_count,
-                  /*is_staggered=*/!operation_.is_grow());
+  publish_barrier(shared_, BarrierKind::kNone, extent_count);
 }
 
 void ResizeMachine::plan_release(ExtentRange extents) {
   add_predecessor_wait();
   add_activity<ReleaseActivity>("release_memory", std::ref(participant_), extents);
+}
+
+void ResizeMachine::plan_revocation() {
+  add_action([this] {
+    shared_.header->barrier.is_revocation_deferred.store(false);
+    publish_barrier(shared_, BarrierKind::kNone, operation_.target_extent_count,
+                    /*is_staggered=*/true);
+  });
+  add_activity<WakeRound>("revoke_access", std::ref(shared_), std::ref(waker_));
 }
 
 void ResizeMachine::plan_rollback() {
@@ -276,6 +307,7 @@ void ResizeMachine::plan_rollback() {
     PAGEPOOL_FAILPOINT("coordinator.rollback");
     publish_barrier(shared_, BarrierKind::kNone, operation_.old_size.extent_count,
                     /*is_staggered=*/has_switched);
+    shared_.header->barrier.is_revocation_deferred.store(false);
     PAGEPOOL_FAILPOINT("coordinator.after_rollback_barrier");
   });
   // The processes change their access back first. Later, each would wait for a hole punch, or all
@@ -329,8 +361,7 @@ void ResizeMachine::publish_progress(const char* activity_name, const ActivitySt
   ResizeProgress progress{.history_position = operation_.history_position,
                           .phase = operation_.phase,
                           .activity = decltype(ResizeProgress::activity)(activity_name),
-                          .completed_share = state.is_complete ? 1 : state.completed_share,
-                          .released_bytes = state.released_bytes};
+                          .completed_share = state.is_complete ? 1 : state.completed_share};
   progress.waiting_process_count = state.waiting_slots.size();
   for (std::size_t index = 0; index < progress.get_waiting_pids().size(); ++index) {
     progress.waiting_pids[index] = shared_.slots[state.waiting_slots[index]].pid.load();
@@ -343,7 +374,7 @@ std::optional<ResizeFailure> ResizeMachine::find_denied_kill(
   // A process whose kill was denied earlier may have recovered, so it gets the usual time first.
   const TimePoint now = get_time();
   wait_start_time_ = waiting_slots.empty() ? TimePoint::max() : std::min(wait_start_time_, now);
-  if (wait_start_time_ > now - kPinTimeout) return std::nullopt;
+  if (wait_start_time_ > now - kMinPinWait) return std::nullopt;
   for (const SlotIndex slot_index : waiting_slots) {
     if (!is_kill_denied(shared_, slot_index)) continue;
     return ResizeFailure{

@@ -47,6 +47,7 @@ class ResizeMachine {
   void plan_barrier(BarrierKind kind, std::uint32_t extent_count);
   void plan_commit();
   void plan_release(ExtentRange extents);
+  void plan_revocation();
   void plan_rollback();
   void plan_record();
 
@@ -56,6 +57,7 @@ class ResizeMachine {
   void add_activity(const char* name, Arguments... arguments);
   void add_predecessor_wait();
 
+  void handle_timeout();
   void publish_commit();
   void record_outcome();
   void publish_progress(const char* activity_name, const ActivityState& state);
@@ -77,6 +79,7 @@ class ResizeMachine {
   ResizeOperation operation_;           // Equal to the published one between steps.
   std::deque<PlannedActivity> plan_;    // The rest of the phase.
   std::unique_ptr<Activity> activity_;  // The first element of `plan_`, once it has started.
+  bool waits_for_pins_ = false;
   TimePoint wait_start_time_ = TimePoint::max();  // Of the current wait for other processes.
 };
 

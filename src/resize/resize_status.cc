@@ -6,6 +6,7 @@
 
 #include "resize/admission.h"
 #include "resize/outcome.h"
+#include "resize/retained_memory.h"
 #include "sizing/memory_budget.h"
 
 namespace pagepool {
@@ -56,14 +57,12 @@ ordered_json describe_resize(const InstanceConfig& config, const Snapshot& snaps
   return fields;
 }
 
-std::uint64_t get_release_pending_bytes(const InstanceConfig& config, const Snapshot& snapshot) {
+std::uint64_t get_release_pending_bytes(const SharedState& shared, const Snapshot& snapshot) {
   const ResizeOperation& operation = snapshot.operation;
-  const bool is_committed =
-      operation.phase == ResizePhase::kRelease ||
-      (operation.phase == ResizePhase::kCommit && snapshot.committed != operation.old_size);
-  if (operation.is_grow() ? operation.phase != ResizePhase::kRollback : !is_committed) return 0;
-  return operation.get_changed_extents().get_count() * config.extent_size_bytes -
-         snapshot.progress.released_bytes;
+  const bool is_growing =
+      operation.is_grow() && (operation.is_reversible() || operation.phase == ResizePhase::kCommit);
+  return count_retained_bytes(
+      shared, is_growing ? operation.target_extent_count : snapshot.committed.extent_count);
 }
 
 }  // namespace
@@ -91,7 +90,7 @@ std::string format_resize_status(const SharedState& shared) {
       {"pool_bytes", extent_count * config.extent_size_bytes},
       {"resize", describe_resize(config, snapshot)},
       {"last_resize", ordered_json::parse(last_resize.empty() ? "null" : last_resize)},
-      {"release_pending_bytes", get_release_pending_bytes(config, snapshot)},
+      {"release_pending_bytes", get_release_pending_bytes(shared, snapshot)},
       {"required_memory_bytes",
        estimate_pool_memory(config, extent_count, count_active_slots(shared))},
       {"small_page_bytes", small_page_bytes},

@@ -3,14 +3,13 @@
 #include <cerrno>
 #include <csignal>
 #include <future>
-#include <set>
 #include <vector>
 
 #include "base/log.h"
 #include "base/text.h"
 #include "platform/file.h"
 #include "platform/memory_limits.h"
-#include "pool/pins.h"
+#include "resize/retained_memory.h"
 
 namespace pagepool {
 namespace {
@@ -39,48 +38,20 @@ bool has_creator_exited(const SharedSegment& segment, int creator_pid) {
          errno == ESRCH;
 }
 
-// Returns the offsets of the huge pages in which a live process has pinned a frame.
-std::set<std::uint64_t> find_pinned_offsets(const SharedState& shared) {
-  std::set<std::uint64_t> offsets;
-  for (SlotIndex index = 0; index < shared.get_used_slots().size(); ++index) {
-    if (!shared.slots[index].liveness.is_held()) continue;
-    for (std::uint32_t pin_index = 0; pin_index < kMaxPinCount; ++pin_index) {
-      const std::uint64_t pin = get_pin(shared, index, pin_index).load();
-      if (pin == 0) continue;
-      offsets.insert(
-          round_down((pin - 1) * shared.get_config().page_size_bytes, kHugePageSizeBytes));
-    }
-  }
-  return offsets;
-}
-
-Status release_chunk(const SharedState& shared, std::uint32_t index,
-                     const std::set<std::uint64_t>& pinned_offsets) {
-  const std::uint64_t size_bytes = shared.get_config().get_chunk_size_bytes();
-  const SegmentIdentity identity = shared.header->chunks.segments[index].load();
-  if (identity == SegmentIdentity()) return {};
-  const Result<SharedSegment> chunk = SharedSegment::attach({identity, size_bytes});
-  if (!chunk) return chunk.error().system_errno == EIDRM ? Status() : Failure(chunk.error());
-  std::uint64_t offset = 0;
-  for (auto pinned = pinned_offsets.lower_bound(index * size_bytes);
-       pinned != pinned_offsets.end() && *pinned / size_bytes == index; ++pinned) {
-    PAGEPOOL_TRY(release_memory(chunk->get_range().first(*pinned % size_bytes).subspan(offset)));
-    offset = *pinned % size_bytes + kHugePageSizeBytes;
-  }
-  return release_memory(chunk->get_range().subspan(offset));
-}
-
 Status release_frames(const SharedState& shared) {
-  const std::set<std::uint64_t> pinned_offsets = find_pinned_offsets(shared);
+  const InstanceConfig& config = shared.get_config();
+  const HugePageSet pinned_pages = find_pinned_huge_pages(shared, {0, config.max_extent_count});
   log_info("freeing the pool of supervisor {}, except {} with pinned pages",
            shared.get_config().supervisor_pid,
-           format_size(pinned_offsets.size() * kHugePageSizeBytes));
+           format_size(pinned_pages.size() * kHugePageSizeBytes));
   const std::uint32_t chunk_count =
       shared.get_config().get_chunk_count(shared.get_config().max_extent_count);
   std::atomic<std::uint32_t> next_index = 0;
   const auto release_chunks = [&]() -> Status {
     for (std::uint32_t index = next_index++; index < chunk_count; index = next_index++) {
-      PAGEPOOL_TRY(release_chunk(shared, index, pinned_offsets));
+      PAGEPOOL_ASSIGN(const ChunkReleaser releaser, ChunkReleaser::attach_chunk(shared, index));
+      PAGEPOOL_TRY(releaser.release_bytes(get_pool_bytes(config, config.get_chunk_extents(index)),
+                                          pinned_pages));
     }
     return {};
   };

@@ -126,12 +126,13 @@ def test_exit_frees_a_slot_whose_robust_mutex_the_kernel_did_not_release(server)
     assert process.exitcode == 0
     wait_until(lambda: process.pid not in server.get_pids("attached"))
     resize_repeatedly(server, 1)
+    assert server.get_status()["release_pending_bytes"] == 0
 
 
 @pytest.mark.parametrize("scenario", ["stall_in_call", "hold_pins"])
 def test_process_that_blocks_a_shrink_is_killed_and_named(server, scenario):
     with start_driver(server, scenario) as driver:
-        outcome = server.resize_pool("64MiB")
+        outcome = server.resize_pool("64MiB", *["TIMEOUT", 2000] * (scenario == "hold_pins"))
         assert (outcome["outcome"], outcome["killed_pids"]) == ("committed", [driver.pid])
         assert driver.wait(timeout=60) == -signal.SIGKILL
     wait_until(lambda: re.search(rf"kill.*\b{driver.pid}\b", server.read_log()))
@@ -142,7 +143,7 @@ def test_blocking_pin_gets_the_shrink_refused_with_its_pid(server):
     with start_driver(server, "hold_pins") as driver:
         expected_text = rf"REFUSED reason_code=pin_timeout .*\b{driver.pid}\b"
         with pytest.raises(redis.ResponseError, match=expected_text):
-            server.resize_pool("64MiB")
+            server.resize_pool("64MiB", "TIMEOUT", 2000)
         assert server.get_status()["pool_bytes"] == 192 * MIB
         finish_process(driver)
     resize_repeatedly(server, 1)

@@ -134,6 +134,7 @@ void run_resize_client(Workload& workload) {
   while (!workload.is_stopping) {
     std::optional<Duration> timeout;
     if (scheduler.draw_boolean(0.3)) timeout = scheduler.draw_duration(1ms, 1s);
+    if (scheduler.draw_boolean(0.1)) timeout = 2s;  // The shortest that kills for a pin.
     std::ignore = resize_pool(
         workload, connection,
         1 + scheduler.draw_integer(workload.shared.get_config().max_extent_count), timeout);

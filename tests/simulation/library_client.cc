@@ -18,6 +18,7 @@ class LibraryClient {
     }
     for (auto count = scheduler_.draw_integer(60); count != 0 && !workload_.is_stopping; --count) {
       start_request();
+      check_long_pins();
       collect_completions(scheduler_.draw_integer(kMaxPipelineDepth));
       if (const Duration think_time = workload_.draw_think_time(); think_time != 0s) {
         sleep_for(think_time);
@@ -25,6 +26,7 @@ class LibraryClient {
     }
     if (scheduler_.draw_boolean(0.8)) collect_completions(/*max_pending_count=*/0);
     sleep_for(scheduler_.draw_duration(1us, 300ms));  // Idle outside the library.
+    check_long_pins();
     if (scheduler_.draw_boolean(0.5)) pagepool_detach(handle_);
     if (scheduler_.draw_boolean(0.2)) scheduler_.kill_process(scheduler_.get_current_process());
     library::Handle::release_thread_sessions();  // The destructor of the library's pthread key.
@@ -41,6 +43,11 @@ class LibraryClient {
     WriteId write_id = 0;
     std::vector<Page> buffers;
     std::vector<pagepool_page> pages;
+  };
+
+  struct PinnedCopy {
+    const void* address;
+    Page bytes;
   };
 
   Batch start_batch(pagepool_operation operation, std::vector<PageOperation> operations) {
@@ -140,17 +147,31 @@ class LibraryClient {
     const PageOperation read = workload_.draw_pages(1).front();
     const PageKey key = workload_.get_key(read.page_index);
     const void* address = nullptr;
+    ++scheduler_.counters["pin calls"];
     const Status status =
         convert_result(pagepool_pin_page(handle_, key.volume_id, key.page_number, &address));
     if (!status) return history_.check_error({&read, 1}, status.error());
-    ++scheduler_.counters["pins"];
-    std::array<Page, 2> copies;
-    copy_shared_bytes(copies[0].data(), address, kPageSizeBytes);
-    history_.finish_read(read, copies[0]);
+    PinnedCopy pin{address};
+    copy_shared_bytes(pin.bytes.data(), address, kPageSizeBytes);
+    history_.finish_read(read, pin.bytes);
+    if (long_pins_.size() < max_long_pin_count_) return long_pins_.push_back(pin);
     sleep_for(scheduler_.draw_duration(1us, scheduler_.draw_boolean(0.02) ? Duration(5s) : 5ms));
-    copy_shared_bytes(copies[1].data(), address, kPageSizeBytes);
-    SIMULATION_REQUIRE(copies[0] == copies[1], "P3: a pinned page changed");
-    require_success(pagepool_unpin_page(handle_, address));
+    check_pin(pin, /*unpins=*/true);
+  }
+
+  // Returns `unpins`.
+  bool check_pin(const PinnedCopy& pin, bool unpins) {
+    Page bytes;
+    copy_shared_bytes(bytes.data(), pin.address, kPageSizeBytes);
+    SIMULATION_REQUIRE(bytes == pin.bytes, "P3: a pinned page changed");
+    if (unpins) require_success(pagepool_unpin_page(handle_, pin.address));
+    return unpins;
+  }
+
+  void check_long_pins() {
+    std::erase_if(long_pins_, [this](const PinnedCopy& pin) {
+      return check_pin(pin, /*unpins=*/scheduler_.draw_boolean(0.04));
+    });
   }
 
   void collect_completions(std::size_t max_pending_count) {
@@ -178,6 +199,8 @@ class LibraryClient {
   int poll_descriptor_ = -1;
   std::map<std::uint64_t, Batch> pending_batches_;  // By tag.
   std::uint64_t next_tag_ = 0;
+  std::vector<PinnedCopy> long_pins_;  // Held across other calls, and so across resizes.
+  std::size_t max_long_pin_count_ = scheduler_.draw_element({0U, 1U, 4U});
 };
 
 }  // namespace

@@ -31,6 +31,36 @@ MUTANTS = {
         "descriptor.may_be_pinned.load()",
         "false",
     ),
+    "release_ignores_pins": (
+        "resize/release_activity.cc",
+        "find_pinned_huge_pages(shared, extents)",
+        "HugePageSet()",
+    ),
+    "retained_memory_is_released_while_pinned": (
+        "resize/retained_memory.cc",
+        "= find_pinned_huge_pages(shared, extents);",
+        ";",
+    ),
+    "retained_memory_is_not_recorded": (
+        "resize/retained_memory.cc",
+        "get_extent_mask(shared.get_config(), extent, pages)",
+        "0 * pages.size()",
+    ),
+    "retained_memory_is_never_released": (
+        "resize/memory_monitor.cc",
+        "release_unpinned_memory(extent_count);",
+        "",
+    ),
+    "holder_revokes_its_pinned_pages": (
+        "registry/participant.cc",
+        "mapping_.add_slot(slot_index);",
+        "",
+    ),
+    "grow_forgets_old_pins": (
+        "pool/free_frames.cc",
+        "may_be_pinned.store(true)",
+        "may_be_pinned.store(false)",
+    ),
     "reclaim_frees_submitted_frames": (
         "pool/frame_holder.cc",
         "is_submitted ? 0 :",

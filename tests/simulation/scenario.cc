@@ -23,6 +23,7 @@ InstanceConfig draw_config(Scheduler& scheduler) {
           scheduler.draw_element({PinTimeoutAction::kKill, PinTimeoutAction::kRefuse}),
       .checkpoint_start_percent = scheduler.draw_element({0U, 30U, 90U}),
       .extent_size_bytes = std::uint64_t{12} * kPageSizeBytes,
+      .huge_page_size_bytes = scheduler.draw_element<std::uint64_t>({1, 3}) * kPageSizeBytes,
       .spare_segment_bytes = scheduler.draw_element<std::uint64_t>({2, 4, 16}) * kPageSizeBytes,
       .checkpoint_start_age =
           scheduler.draw_element<Duration>({50ms, InstanceConfig().checkpoint_start_age}),
@@ -219,9 +220,13 @@ class Scenario {
     wait_until("the checkpoint", [&] {
       return connection.execute_command({"POOL.CHECKPOINT"}).get_status().has_value();
     });
+    wait_until("the release of unpinned memory",
+               [this] { return !has_retained_memory(workload_.shared); });
     for (const std::uint32_t extent_count : {config_.max_extent_count, 1U}) {
       const Status status = resize_pool(workload_, connection, extent_count, std::nullopt);
       SIMULATION_REQUIRE(status, "a resize without faults failed: {}", status.error().message);
+      SIMULATION_REQUIRE(!has_retained_memory(workload_.shared),
+                         "memory is retained without a pin");
     }
     sleep_for(20ms);
     check_for_leaks(workload_.shared);

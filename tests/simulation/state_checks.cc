@@ -6,6 +6,7 @@
 #include "pool/pins.h"
 #include "registry/channels.h"
 #include "resize/resize_status.h"
+#include "resize/retained_memory.h"
 #include "simulation/simulated_memory.h"
 
 namespace pagepool::simulation {
@@ -19,8 +20,7 @@ void check_frames(const SharedState& shared) {
     SIMULATION_REQUIRE(state == FrameState::kFree || state == FrameState::kResident,
                        "frame {} leaked in state {}", index, static_cast<int>(state));
   }
-  SIMULATION_REQUIRE(find_pinning_slots(shared, 0, shared.descriptors.size()).empty(),
-                     "a pin leaked");
+  SIMULATION_REQUIRE(list_pins(shared, 0, shared.descriptors.size()).empty(), "a pin leaked");
   for (const ProcessSlot& slot : shared.slots) {
     SIMULATION_REQUIRE(slot.state.load() == SlotState::kFree || slot.liveness.is_held(),
                        "the slot of pid {} leaked", slot.pid.load());
@@ -65,7 +65,20 @@ bool is_frame_populated(const SharedState& shared, FrameIndex index) {
                             offset_bytes % chunk_bytes);
 }
 
+bool is_frame_retained(const SharedState& shared, FrameIndex index) {
+  const InstanceConfig& config = shared.get_config();
+  const FrameIndex frames_per_extent = config.get_frame_count(1);
+  const std::uint32_t mask =
+      shared.header->resize.retained_memory.huge_page_masks[index / frames_per_extent].load();
+  return (mask >> get_huge_page_index(config, index % frames_per_extent) & 1) != 0;
+}
+
 }  // namespace
+
+bool has_retained_memory(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  return count_retained_bytes(shared, shared.header->barrier.committed.load().extent_count) != 0;
+}
 
 void check_committed_size(Workload& workload) {
   const ScopedAtomicSection section;
@@ -88,7 +101,10 @@ void check_settled_pool(const SharedState& shared, bool is_committed) {
   SIMULATION_REQUIRE(shared.header->allocator.allocation_limit.load() == frame_count,
                      "P5: the allocation limit is not the committed size");
   for (FrameIndex index = 0; index < shared.descriptors.size(); ++index) {
-    SIMULATION_REQUIRE(is_frame_populated(shared, index) == (index < frame_count),
+    const bool is_retained = index >= frame_count && is_frame_retained(shared, index);
+    if (is_retained) ++get_scheduler().counters["frames retained for pins"];
+    SIMULATION_REQUIRE(is_retained ? get_scheduler().counters["pin calls"] != 0
+                                   : is_frame_populated(shared, index) == (index < frame_count),
                        "P5: frame {} has the wrong backing in a pool of {} frames", index,
                        frame_count);
     SIMULATION_REQUIRE(index >= frame_count ||

@@ -13,6 +13,9 @@ void check_committed_size(Workload& workload);
 // After the reply to a resize, the frames, the memory and the processes have the committed size.
 void check_settled_pool(const SharedState& shared, bool is_committed);
 
+// Whether release_pending_bytes is above 0 between resizes.
+[[nodiscard]] bool has_retained_memory(const SharedState& shared);
+
 // An instance without clients or faults has leaked no frame, pin, slot or page table node.
 void check_for_leaks(const SharedState& shared);
 

@@ -1,4 +1,4 @@
-"""Checks spec/resize.pml exhaustively with Spin, and shows that the check finds planted bugs."""
+"""Checks the models in spec/ exhaustively with Spin, and shows that it finds planted bugs."""
 
 import re
 import subprocess
@@ -10,7 +10,7 @@ from harness.binaries import REPOSITORY_DIRECTORY
 BARRIER_MODES = ["CONCURRENT", "BLOCKING"]
 
 
-def check_model(directory, *definitions, checks_liveness=False):
+def check_model(directory, *definitions, checks_liveness=False, model_name="resize"):
     """Returns the verifier's report."""
 
     def run_command(*command):
@@ -19,7 +19,7 @@ def check_model(directory, *definitions, checks_liveness=False):
         ).stdout
 
     flags = [f"-D{definition}" for definition in definitions]
-    run_command("spin", *flags, "-a", REPOSITORY_DIRECTORY / "spec/resize.pml")
+    run_command("spin", *flags, "-a", REPOSITORY_DIRECTORY / f"spec/{model_name}.pml")
     compiler_flags = ["-DNFAIR=4"] if checks_liveness else ["-DSAFETY", "-DNOCLAIM"]
     run_command(
         "cc", "-O1", "-w", "-DNOREDUCE", "-DMEMLIM=8192", *compiler_flags, "-o", "pan", "pan.c"
@@ -68,3 +68,22 @@ def test_mutant_without_a_watchdog_never_ends_a_resize(tmp_path):
     assert "acceptance cycle (at depth" in check_model(
         tmp_path, "WITHOUT_WATCHDOG", checks_liveness=True
     )
+
+
+def test_pinned_frame_outlives_resizes(tmp_path):
+    assert_verified(check_model(tmp_path, model_name="pins"))
+
+
+@pytest.mark.parametrize(
+    ("mutant", "condition"),
+    [
+        ("WITHOUT_RETAINED_MAPPING", "is_mapped"),
+        ("WITHOUT_RELEASE_SCAN", "is_allocated|is_overwritten"),
+        ("WITHOUT_PIN_RESTORATION", "is_overwritten"),
+        ("WITHOUT_RETAINED_RECORD", "is_retained"),
+        ("WITHOUT_STEP_WAIT", "is_usable"),
+    ],
+)
+def test_mutant_of_the_pin_model_is_found(tmp_path, mutant, condition):
+    report = check_model(tmp_path, mutant, model_name="pins")
+    assert re.search(rf"assertion violated.*({condition})", report)

@@ -11,7 +11,7 @@ namespace {
 // A process that is still joining has mapped nothing, and its slot shows no generation of its own.
 bool is_running(const ProcessSlot& slot) {
   return slot.state.load() == SlotState::kActive && slot.liveness.is_held() &&
-         slot.pid.load() != 0 && slot.touched_extent_count.load() != 0 &&
+         slot.pid.load() != 0 && slot.mapped_generation.load() != 0 &&
          slot.arrived_generation.load() != 0;
 }
 

@@ -153,7 +153,7 @@ class Worker {
 
   // Returns the timeout for epoll_wait(2), which is -1 for an idle worker.
   [[nodiscard]] int get_sleep_limit_ms() const {
-    if (!run_queue_.empty() || participant_.has_unmap_work()) return 0;
+    if (!run_queue_.empty()) return 0;
     Duration limit = reader_.get_sleep_limit();
     if (!unsent_messages_.empty()) limit = std::min(limit, kConditionPollInterval);
     if (const TimePoint time = std::min(poll_time_, maintenance_time_); time != TimePoint::max()) {

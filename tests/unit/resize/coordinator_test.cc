@@ -135,7 +135,7 @@ TEST_F(CoordinatorTest, LongPinRefusesTheShrinkBeforeOtherPagesAreEvicted) {
   config_.pin_timeout_action = PinTimeoutAction::kRefuse;
   start_instance(4);
   get_pin(shared_, participant_->get_slot_index(), 3).store(page_count_);
-  submit_request(make_request(1));
+  submit_request({.size_bytes = kExtentBytes, .timeout = 2s});
   wait_until([&] { return !find_frame(page_count_ - 1); });
   EXPECT_GE(count_cached_pages(), page_count_ - 1);
   EXPECT_THAT(wait_for_reply(),
@@ -148,7 +148,7 @@ TEST_F(CoordinatorTest, LongPinGetsItsOwnerKilledAndNamedInTheOutcome) {
   start_instance(4);
   const SlotIndex slot_index = participant_->get_slot_index();
   get_pin(shared_, slot_index, 0).store(page_count_);
-  submit_request(make_request(1));
+  submit_request({.size_bytes = kExtentBytes, .timeout = 2s});
   wait_until([&] { return take_kill_requests(shared_) == std::vector{slot_index}; });
   EXPECT_EQ(count_allocated_bytes(), 4 * kExtentBytes);
   record_kill(shared_, 4242, Role::kAttached, "pin_timeout");
@@ -156,6 +156,27 @@ TEST_F(CoordinatorTest, LongPinGetsItsOwnerKilledAndNamedInTheOutcome) {
   EXPECT_EQ(json::parse(wait_for_reply())["killed_pids"], json{4242});
   expect_pool(2, 1);
   EXPECT_THAT(take_kill_requests(shared_), testing::IsEmpty());
+}
+
+TEST_F(CoordinatorTest, PinOutlivesAShrinkAndTheRollbackOfAGrow) {
+  start_instance(8, Role::kWorker);
+  const std::uint32_t page_number = page_count_ - 1;
+  const FrameIndex index = find_frame(page_number).value();
+  const std::byte* page = mapping_->get_frame_data(index);
+  get_pin(shared_, participant_->get_slot_index(), 0).store(index + 1);
+  submit_request(make_request(1));
+  wait_until([&] { return run_step(), has_reply(); });
+  submit_request(make_request(8));
+  wait_for_activity("start_barrier", "wait_for_processes");
+  submit_request(kCancellation, 1);
+  wait_until([&] { return get_status()["resize"]["phase"] != "start_barrier"; });
+  wait_until([&] { return run_step(), has_reply(); });
+  EXPECT_EQ(std::memcmp(page, &page_number, sizeof(page_number)), 0);
+  EXPECT_EQ(get_status()["release_pending_bytes"], kHugePageSizeBytes);
+  EXPECT_EQ(count_allocated_bytes(), kExtentBytes + kHugePageSizeBytes);
+  clear_pins(shared_, participant_->get_slot_index());
+  wait_until([&] { return get_status()["release_pending_bytes"] == 0; });
+  expect_pool(2, 1);
 }
 
 TEST_F(CoordinatorTest, CheckpointModeEvictsNothingBeforeTheCheckpoint) {
