@@ -101,6 +101,15 @@ AutoscaleDecision AutoscalePolicy::decide_size(std::size_t host_index, TimePoint
   return decision;
 }
 
+std::optional<std::string> AutoscalePolicy::decide_cancellation(std::size_t host_index,
+                                                                const HostStatus& status,
+                                                                TimePoint now) {
+  if (status.resize_target_bytes <= status.pool_bytes || !is_under_pressure(status)) return {};
+  // The rollback ends the pressure before the next record_status().
+  hosts_[host_index].pressure_hold_end = now + settings_.pressure_hold;
+  return describe_pressure(status);
+}
+
 void AutoscalePolicy::record_commit(std::size_t host_index, TimePoint now) {
   Host& host = hosts_.at(host_index);
   host.has_request_in_flight = false;
@@ -121,6 +130,14 @@ Duration AutoscalePolicy::record_failure(std::size_t host_index, Duration retry_
 bool AutoscalePolicy::is_under_pressure(const HostStatus& status) const {
   return status.memory_pressure_percent > settings_.pressure_threshold * 100 ||
          status.available_memory_bytes < settings_.memory_reserve_bytes;
+}
+
+std::string AutoscalePolicy::describe_pressure(const HostStatus& status) const {
+  return fmt::format(
+      "the host has {} available (reserve {}) and {:.1f}% memory pressure "
+      "(threshold {:.1f}%)",
+      format_size(status.available_memory_bytes), format_size(settings_.memory_reserve_bytes),
+      status.memory_pressure_percent, settings_.pressure_threshold * 100);
 }
 
 std::uint64_t AutoscalePolicy::get_growth_limit(const Host& host, TimePoint now) const {
@@ -146,11 +163,7 @@ AutoscaleDecision AutoscalePolicy::relieve_pressure(const Host& host) const {
   const std::uint64_t target_bytes =
       round_down(subtract_saturating(status.pool_bytes, released_bytes), kExtentSizeBytes);
   return {std::min(std::max(target_bytes, host.min_bytes), status.pool_bytes), "memory_pressure",
-          fmt::format("the host has {} available (reserve {}) and {:.1f}% memory pressure "
-                      "(threshold {:.1f}%)",
-                      format_size(status.available_memory_bytes),
-                      format_size(settings_.memory_reserve_bytes), status.memory_pressure_percent,
-                      settings_.pressure_threshold * 100)};
+          describe_pressure(status)};
 }
 
 AutoscaleDecision AutoscalePolicy::follow_demand(const Host& host, TimePoint now) const {

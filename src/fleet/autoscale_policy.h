@@ -55,6 +55,10 @@ class AutoscalePolicy {
   // Requires a status of the host. A decision to resize reserves its memory in the budget, and the
   // caller must answer it with record_commit() or record_failure().
   [[nodiscard]] AutoscaleDecision decide_size(std::size_t host_index, TimePoint now);
+  // Returns the reason to cancel a grow that `status` shows in progress, whoever requested it.
+  [[nodiscard]] std::optional<std::string> decide_cancellation(std::size_t host_index,
+                                                               const HostStatus& status,
+                                                               TimePoint now);
   void record_commit(std::size_t host_index, TimePoint now);
   // Returns the time until the next attempt.
   Duration record_failure(std::size_t host_index, Duration retry_after, TimePoint now);
@@ -80,6 +84,7 @@ class AutoscalePolicy {
   };
 
   [[nodiscard]] bool is_under_pressure(const HostStatus& status) const;
+  [[nodiscard]] std::string describe_pressure(const HostStatus& status) const;
   // The largest size that the host's memory and recent pressure permit.
   [[nodiscard]] std::uint64_t get_growth_limit(const Host& host, TimePoint now) const;
   [[nodiscard]] std::uint64_t get_desired_bytes(const Host& host, TimePoint now) const;

@@ -79,6 +79,7 @@ void Autoscaler::run_host_loop(Host& host, const std::stop_token& stop) {
 
 void Autoscaler::poll_host(Host& host, const std::stop_token& stop) {
   const Result<HostStatus> status = fetch_host_status(host.client);
+  if (status) cancel_grow_under_pressure(host, *status);
   std::unique_lock lock(mutex_);
   if (stop.stop_requested()) return;
   if (!status) {
@@ -111,6 +112,24 @@ void Autoscaler::poll_host(Host& host, const std::stop_token& stop) {
   resize_host(host, status->generation, std::move(event), stop);
 }
 
+void Autoscaler::cancel_grow_under_pressure(Host& host, const HostStatus& status) {
+  std::unique_lock lock(mutex_);
+  const auto reason = policy_.decide_cancellation(host.policy_index, status, SteadyClock::now());
+  if (!reason) return;
+  publish_event(host, {.type = "cancel",
+                       .reason_code = "memory_pressure",
+                       .pool_bytes = status.pool_bytes,
+                       .target_bytes = status.resize_target_bytes.value_or(0),
+                       .message = *reason});
+  lock.unlock();
+  if (options_.is_dry_run) return;
+  std::vector<std::string> command{"POOL.CANCEL"};
+  if (!status.resize_request_id.empty())
+    command.insert(command.end(), {"ID", status.resize_request_id});
+  // If this fails, the next status shows the grow again, or a committed size to shrink.
+  std::ignore = run_control_command(host.client, command);
+}
+
 void Autoscaler::resize_host(Host& host, std::uint64_t generation, AutoscaleEvent event,
                              const std::stop_token& stop) {
   // The expected generation makes the server refuse a decision that another resize has outdated.
@@ -118,10 +137,13 @@ void Autoscaler::resize_host(Host& host, std::uint64_t generation, AutoscaleEven
       .target_bytes = event.target_bytes,
       .expected_generation = generation,
       .request_id = fmt::format("autoscale-{}-{:08x}", event.reason_code, std::random_device()())};
+  const auto observe_status = [&](const ordered_json& fields) {
+    if (const auto status = parse_host_status(fields)) cancel_grow_under_pressure(host, *status);
+    return !stop.stop_requested();
+  };
   const SteadyClock::time_point start_time = SteadyClock::now();
-  const Result<ordered_json> reply =
-      run_long_command(host.client, make_resize_command(arguments), std::chrono::seconds(1),
-                       [&stop](const ordered_json&) { return !stop.stop_requested(); });
+  const Result<ordered_json> reply = run_long_command(host.client, make_resize_command(arguments),
+                                                      std::chrono::seconds(1), observe_status);
   const SteadyClock::time_point now = SteadyClock::now();
   const std::scoped_lock lock(mutex_);
   if (reply) {

@@ -43,6 +43,7 @@ class Autoscaler {
   void remove_other_hosts(const Fleet& fleet);
   void run_host_loop(Host& host, const std::stop_token& stop);
   void poll_host(Host& host, const std::stop_token& stop);
+  void cancel_grow_under_pressure(Host& host, const HostStatus& status);
   void resize_host(Host& host, std::uint64_t generation, AutoscaleEvent event,
                    const std::stop_token& stop);
   // Requires mutex_.

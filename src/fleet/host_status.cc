@@ -24,6 +24,7 @@ Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status) try {
   }
   if (const auto& resize = status.at("resize"); !resize.is_null()) {
     host.resize_target_bytes = resize.at("target_bytes").get<std::uint64_t>();
+    host.resize_request_id = resize.value("request_id", "");
   }
   for (const auto& point : status.at("miss_ratio_curve")) {
     host.miss_ratio_curve.push_back({point.at("pool_bytes"), point.at("miss_ratio")});

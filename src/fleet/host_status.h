@@ -25,6 +25,7 @@ struct HostStatus {
   std::uint64_t min_pool_bytes = 0;
   std::uint64_t max_pool_bytes = 0;
   std::optional<std::uint64_t> resize_target_bytes;  // Set during a resize.
+  std::string resize_request_id;
   std::uint64_t process_count = 0;
   std::uint64_t hit_count = 0;
   std::uint64_t miss_count = 0;

@@ -8,7 +8,7 @@ import threading
 from e2e.local_fleet import start_fleet
 from harness.binaries import query_json, run_cli
 from harness.pages import MIB
-from harness.processes import start_cli
+from harness.processes import pause_processes, start_cli
 from harness.wait import wait_until
 
 # The memory of the machine that runs the tests must not affect the decisions.
@@ -84,6 +84,18 @@ def test_pressure_shrinks_a_host_while_another_is_paused(tmp_path):
         event = wait_for_event(autoscaler, event="committed")
         autoscaler.kill()
     assert (event["reason_code"], event["target_bytes"]) == ("memory_pressure", 64 * MIB)
+
+
+def test_pressure_cancels_a_grow_in_progress(start_server, tmp_path):
+    server = start_server(pool_size="64MiB", stall_timeout="60s")
+    hosts_path = tmp_path / "hosts.txt"
+    hosts_path.write_text(str(server.socket_path))
+    with pause_processes(server.get_pids("checkpointer")):  # The grow waits at its first barrier.
+        server.resize_pool("128MiB", "ID", "manual", "NOWAIT")
+        with start_autoscaler(hosts_path, memory_reserve="1000TiB") as autoscaler:
+            wait_for_event(autoscaler, event="cancel", reason_code="memory_pressure")
+            wait_until(lambda: server.get_status()["last_resize"], "the outcome of the grow")
+    assert server.get_status()["last_resize"]["reason_code"] == "cancelled"
 
 
 def test_dry_run_explains_a_decision_and_resizes_nothing(tmp_path):

@@ -308,5 +308,19 @@ TEST_F(AutoscalePolicyTest, ReportsEachKindOfRegressionOnceAlsoAcrossAnOutage) {
   EXPECT_EQ(record_after_outage(), std::nullopt);
 }
 
+TEST_F(AutoscalePolicyTest, PressureCancelsOnlyAGrowAndPreventsTheNextOne) {
+  add_host(kGiB, 8 * kGiB);
+  HostStatus status = hosts_[0];
+  status.resize_target_bytes = 4 * kGiB;
+  EXPECT_EQ(policy_.decide_cancellation(0, status, now_), std::nullopt);
+  status.memory_pressure_percent = 50;
+  EXPECT_THAT(policy_.decide_cancellation(0, status, now_), Optional(HasSubstr("50.0%")));
+  status.resize_target_bytes = kGiB / 2;
+  EXPECT_EQ(policy_.decide_cancellation(0, status, now_), std::nullopt);
+  status.resize_target_bytes.reset();
+  EXPECT_EQ(policy_.decide_cancellation(0, status, now_), std::nullopt);
+  EXPECT_EQ(poll_host(policy_, 0).reason_code, "pressure_hold");
+}
+
 }  // namespace
 }  // namespace pagepool
