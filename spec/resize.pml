@@ -31,8 +31,7 @@ mtype:Phase = { IDLE, PREPARE, START_BARRIER, SWITCH_BARRIER, COMMIT, RELEASE, R
 mtype:BarrierKind = { NO_BARRIER, START, SWITCH };
 mtype:SlotState = { SLOT_FREE, RESERVED, ACTIVE, FENCED, ENDED };
 mtype:FrameState = { FRAME_FREE, HELD, RESIDENT, RETIRED };
-mtype:Position = { JOIN, SAFE_POINT, LOAD_ADMISSION, LOAD_BARRIER, MAP, ARRIVE, PAUSE, IN_STEP,
-                   CLAIM, ACCESS };
+mtype:Position = { JOIN, SAFE_POINT, LOAD_BARRIER, MAP, ARRIVE, PAUSE, IN_STEP, CLAIM, ACCESS };
 
 typedef Slot {
   mtype:SlotState state = SLOT_FREE;
@@ -45,7 +44,6 @@ typedef Slot {
   bit has_loaded_barrier; /* The barrier that it loaded last is current. */
   bit loaded_size;
   bit holds_frame;
-  bit is_deferred; /* The step began before the slot was admitted, and keeps the old mapping. */
   bit is_overtaken; /* A grow has continued without waiting for this step. */
   mtype:Position position = JOIN;
   byte mapped_generation
@@ -55,9 +53,8 @@ Slot slots[SLOT_COUNT];
 
 mtype:BarrierKind barrier_kind = NO_BARRIER;
 mtype:FrameState frame_state = RETIRED;
-bit barrier_size, committed_size, allocation_limit, is_populated;
+bit barrier_size, committed_size, usable_size, allocation_limit, is_populated;
 byte committed_generation, manifest_generation;
-byte admitted_slot_count = SLOT_COUNT;
 
 /* ResizeOperation, which outlives a coordinator. */
 mtype:Phase phase = IDLE;
@@ -72,19 +69,7 @@ hidden byte loop_index;
 
 #define IS_DUE(expected_phase, index) (phase == expected_phase && action_index == index)
 
-/* The publications after which slots are admitted one by one. A separate step has stored the 0. */
-#ifdef BLOCKING
-#define IS_SWITCH_STAGGERED false
-#else
-#define IS_SWITCH_STAGGERED (IS_DUE(SWITCH_BARRIER, 0) && barrier_kind != SWITCH)
-#endif
-/* A rollback is staggered only after the switch; admitting at once is a special case of this. */
-#define IS_STAGGERED \
-  (IS_SWITCH_STAGGERED || IS_DUE(COMMIT, 4) && target_size == SMALL || IS_DUE(ROLLBACK, 0))
-#define MAY_PUBLISH (!IS_STAGGERED || admitted_slot_count == 0)
-
 inline publish_barrier(kind, size) {
-  admitted_slot_count = (IS_STAGGERED -> 0 : SLOT_COUNT);
   barrier_kind = kind;
   barrier_size = size;
   for (loop_index : 0 .. SLOT_COUNT - 1) {
@@ -118,12 +103,7 @@ end:
 #ifndef WITHOUT_STEP_FENCE
        slot.is_in_step = true;
 #endif
-       slot.position = LOAD_ADMISSION }
-  :: d_step { IS_AT(LOAD_ADMISSION) ->
-       slot.is_deferred = (slot_index >= admitted_slot_count);
-       assert(!slot.is_deferred || phase != IDLE); /* P2: not once the resize has completed. */
-       slot.is_in_step = slot.is_in_step || slot.is_deferred;
-       slot.position = (slot.is_deferred -> IN_STEP : LOAD_BARRIER) }
+       slot.position = LOAD_BARRIER }
   :: d_step { IS_AT(LOAD_BARRIER) ->
        slot.position = (slot.has_loaded_barrier -> PAUSE : MAP);
        slot.has_loaded_barrier = true;
@@ -146,10 +126,7 @@ end:
        slot.position = IN_STEP }
   /* A request: a hit, or a miss that may allocate the frame, or one that needs neither. */
   :: atomic { IS_AT(IN_STEP) ->
-       /* P2, P3. The coordinator may have arrived for an attached process that it has not admitted. */
-       assert(slot.mapped_generation >= committed_generation || slot.is_overtaken ||
-              slot.is_deferred && slot.is_attached);
-       slot.is_deferred = false;
+       assert(slot.mapped_generation >= committed_generation || slot.is_overtaken); /* P2, P3 */
        if
        :: frame_state == RESIDENT -> slot.position = ACCESS
        :: allocation_limit == LARGE -> slot.position = CLAIM
@@ -162,7 +139,7 @@ end:
        slot.is_in_step = slot.holds_frame }
   /* PoolMapping::get_frame_data() extends the mapping if needed, so only the memory must exist. */
   :: d_step { IS_AT(ACCESS) ->
-       assert(is_populated && committed_size == LARGE); /* P3 */
+       assert(is_populated && usable_size == LARGE); /* P3 */
        frame_state = (slot.holds_frame -> RESIDENT : frame_state);
        slot.holds_frame = false;
        slot.is_in_step = false;
@@ -170,9 +147,22 @@ end:
   od
 }
 
-#define IS_SCANNING (IS_DUE(START_BARRIER, 1) || IS_DUE(SWITCH_BARRIER, 1))
-#define IS_PROXYING (IS_DUE(START_BARRIER, 2) || IS_DUE(SWITCH_BARRIER, 2))
+#define IS_SCANNING (IS_DUE(START_BARRIER, 1) || IS_DUE(SWITCH_BARRIER, 1) || IS_DUE(ROLLBACK, 4))
+#define IS_PROXYING (IS_DUE(START_BARRIER, 2) || IS_DUE(SWITCH_BARRIER, 2) || IS_DUE(ROLLBACK, 5))
+#define IS_GROW (target_size == LARGE)
+#ifdef WITHOUT_ROLLBACK_WAIT
+#define MAY_OVERTAKE true
+#else
+#define MAY_OVERTAKE (phase != ROLLBACK)
+#endif
 #define scanned slots[scan_index]
+
+/* A released descriptor reads as zeros, which is a free frame. */
+inline release_memory() {
+  assert(frame_state != RESIDENT && frame_state != HELD); /* P1, P3 */
+  is_populated = false;
+  frame_state = FRAME_FREE
+}
 
 /* ResizeMachine */
 proctype run_coordinator() {
@@ -182,24 +172,43 @@ end:
        started_resize_count++;
        old_generation = committed_generation;
        target_size = !committed_size;
-       enter_phase(PREPARE) }
+       enter_phase((IS_GROW -> START_BARRIER : PREPARE)) }
 
-  :: d_step { IS_DUE(PREPARE, 0) ->
-       is_populated = true;
+  /* Drain */
+  :: d_step { IS_DUE(PREPARE, 0) && !IS_GROW || IS_DUE(ROLLBACK, 1) && IS_GROW ->
        allocation_limit = SMALL;
        action_index++ }
-  :: d_step { IS_DUE(PREPARE, 1) && frame_state != HELD ->
-       frame_state = (target_size == LARGE -> FRAME_FREE : RETIRED);
+  :: d_step { (IS_DUE(PREPARE, 1) && !IS_GROW || IS_DUE(ROLLBACK, 2) && IS_GROW) &&
+              frame_state != HELD ->
+#ifdef WITHOUT_ROLLBACK_DRAIN
+       frame_state = (IS_GROW -> frame_state : RETIRED);
+#else
+       frame_state = RETIRED;
+#endif
        action_index++ }
-  :: d_step { IS_DUE(PREPARE, 2) -> enter_phase(START_BARRIER) }
+  :: d_step { IS_DUE(PREPARE, 2) && !IS_GROW -> enter_phase(START_BARRIER) }
 
-  :: d_step { !MAY_PUBLISH -> admitted_slot_count = 0 }
-  /* WakeRound */
-  :: d_step { (IS_SCANNING || IS_DUE(RELEASE, 0) || IS_DUE(ROLLBACK, 1)) &&
-              admitted_slot_count < SLOT_COUNT ->
-       admitted_slot_count++ }
+  /* PopulateActivity. A successor releases and populates again what is not usable yet. */
+  :: d_step { IS_DUE(PREPARE, 0) && IS_GROW ->
+       publish_barrier(NO_BARRIER, LARGE);
+#ifdef WITHOUT_USABLE_SIZE_IN_TAKEOVER
+       action_index = 1
+#else
+       action_index = (usable_size == LARGE -> 4 : 1)
+#endif
+     }
+  :: d_step { IS_DUE(PREPARE, 1) && IS_GROW -> release_memory(); action_index++ }
+  :: d_step { IS_DUE(PREPARE, 2) && IS_GROW ->
+       is_populated = true;
+#ifdef WITHOUT_USABLE_SIZE_BEFORE_LIMIT
+       allocation_limit = LARGE;
+#endif
+       action_index++ }
+  :: d_step { IS_DUE(PREPARE, 3) -> usable_size = LARGE; action_index++ }
+  :: d_step { IS_DUE(PREPARE, 4) -> allocation_limit = LARGE; action_index++ }
+  :: d_step { IS_DUE(PREPARE, 5) -> enter_phase(COMMIT) }
 
-  :: d_step { (IS_DUE(START_BARRIER, 0) || IS_DUE(SWITCH_BARRIER, 0)) && MAY_PUBLISH ->
+  :: d_step { IS_DUE(START_BARRIER, 0) || IS_DUE(SWITCH_BARRIER, 0) ->
        if
        :: phase == START_BARRIER && barrier_kind != START -> publish_barrier(START, committed_size)
        :: phase == SWITCH_BARRIER && barrier_kind != SWITCH -> publish_barrier(SWITCH, target_size)
@@ -218,7 +227,7 @@ end:
        action_index++ }
   :: d_step { IS_SCANNING && scan_index < SLOT_COUNT && scanned.state == ACTIVE &&
               !scanned.has_arrived && scanned.is_attached && scanned.is_in_step &&
-              target_size == LARGE ->
+              IS_GROW && MAY_OVERTAKE ->
        scanned.is_overtaken = true;
        action_index++ }
   /* The slot may have a new owner by the time of this store. */
@@ -226,41 +235,45 @@ end:
        scanned.has_arrived = true;
        scan_index++;
        action_index-- }
-  :: d_step { IS_SCANNING && scan_index == SLOT_COUNT && admitted_slot_count == SLOT_COUNT ->
-       enter_phase((phase == START_BARRIER -> SWITCH_BARRIER : COMMIT)) }
+  :: d_step { IS_SCANNING && scan_index == SLOT_COUNT ->
+       if
+       :: phase == START_BARRIER -> enter_phase(SWITCH_BARRIER)
+       :: phase == SWITCH_BARRIER -> enter_phase((IS_GROW -> PREPARE : COMMIT))
+       :: else -> action_index = 6
+       fi }
 
-  :: d_step { (IS_DUE(COMMIT, 0) || IS_DUE(COMMIT, 4)) && MAY_PUBLISH ->
-       publish_barrier(NO_BARRIER, target_size);
-       action_index++ }
+  :: d_step { IS_DUE(COMMIT, 0) -> publish_barrier(NO_BARRIER, target_size); action_index++ }
   :: d_step { IS_DUE(COMMIT, 1) -> manifest_generation = old_generation + 1; action_index++ }
-  :: d_step { IS_DUE(COMMIT, 2) ->
+  :: d_step { IS_DUE(COMMIT, 2) -> usable_size = usable_size && IS_GROW; action_index++ }
+  :: d_step { IS_DUE(COMMIT, 3) ->
        committed_generation = old_generation + 1;
        committed_size = target_size;
        assert(manifest_generation == committed_generation); /* P2 after a restart */
        action_index++ }
-  :: d_step { IS_DUE(COMMIT, 3) -> allocation_limit = target_size; action_index++ }
-  :: d_step { IS_DUE(COMMIT, 5) -> enter_phase(RELEASE) }
-  :: d_step { (IS_DUE(RELEASE, 0)
-#ifndef WITHOUT_REVOCATION_WAIT
-              && admitted_slot_count == SLOT_COUNT
-#endif
-       ) -> is_populated = (target_size == LARGE); action_index++ }
+  :: d_step { IS_DUE(COMMIT, 4) -> enter_phase(RELEASE) }
+  :: d_step { IS_DUE(RELEASE, 0) && IS_GROW -> action_index++ }
+  :: d_step { IS_DUE(RELEASE, 0) && !IS_GROW || IS_DUE(ROLLBACK, 7) ->
+       release_memory();
+       action_index++ }
 
-  :: d_step { IS_DUE(ROLLBACK, 0) && MAY_PUBLISH ->
+  /* A grow that has served continues with a drain and a barrier, which are actions 1 to 5. */
+  :: d_step { IS_DUE(ROLLBACK, 0) ->
        publish_barrier(NO_BARRIER, !target_size);
+       action_index = (usable_size == LARGE -> 1 : 6) }
+  :: d_step { IS_DUE(ROLLBACK, 3) -> publish_barrier(NO_BARRIER, SMALL); action_index++ }
+  :: d_step { IS_DUE(ROLLBACK, 6) -> usable_size = SMALL; action_index++ }
+  :: d_step { IS_DUE(ROLLBACK, 1) && !IS_GROW ->
+       frame_state = (frame_state == RETIRED -> RESIDENT : frame_state);
        action_index++ }
-  :: d_step { IS_DUE(ROLLBACK, 1) && admitted_slot_count == SLOT_COUNT ->
-       is_populated = (target_size == SMALL);
-       frame_state = (is_populated && frame_state == RETIRED -> RESIDENT : frame_state);
-       action_index++ }
-  :: d_step { IS_DUE(ROLLBACK, 2) -> allocation_limit = !target_size; action_index++ }
+  :: d_step { IS_DUE(ROLLBACK, 2) && !IS_GROW -> allocation_limit = LARGE; action_index = 8 }
 
-  :: d_step { IS_DUE(RELEASE, 1) || IS_DUE(ROLLBACK, 3) ->
+  :: d_step { IS_DUE(RELEASE, 1) || IS_DUE(ROLLBACK, 8) ->
        /* P5: applied completely or not at all. */
        assert(committed_generation == old_generation + (phase == RELEASE));
        assert(manifest_generation == committed_generation);
        assert(barrier_kind == NO_BARRIER && barrier_size == committed_size);
        assert(allocation_limit == committed_size && is_populated == committed_size);
+       assert(usable_size == committed_size);
        assert(committed_size == SMALL || frame_state != RETIRED);
        enter_phase(IDLE) }
   od
@@ -268,13 +281,13 @@ end:
 
 #define IS_STALLED (!slot.is_running && (slot.state == RESERVED || slot.state == ACTIVE))
 
-/* The supervisor's duties for one slot. It kills an attached process only if a shrink needs that. */
+/* The supervisor's duties for one slot. It kills an attached process only after a drain. */
 proctype run_supervisor(byte slot_index) {
 end:
   do
 #ifndef WITHOUT_WATCHDOG
   :: d_step { IS_STALLED && (slot.is_in_step || !slot.is_attached && !slot.has_arrived) &&
-              (!slot.is_attached || phase != IDLE && target_size == SMALL) ->
+              (!slot.is_attached || phase != IDLE && !IS_GROW || phase == ROLLBACK) ->
        slot.state = FENCED }
 #endif
   /* A fenced process may sleep forever, unless it holds the frame: a drain would then time out. */
@@ -286,7 +299,6 @@ end:
        slot.has_loaded_barrier = false;
        slot.loaded_size = SMALL;
        slot.holds_frame = false;
-       slot.is_deferred = false;
        slot.is_overtaken = false;
        slot.position = JOIN;
        slot.mapped_generation = 0 }
@@ -333,6 +345,7 @@ init {
     :: committed_size = LARGE; frame_state = FRAME_FREE
     fi;
     barrier_size = committed_size;
+    usable_size = committed_size;
     allocation_limit = committed_size;
     is_populated = committed_size;
     run run_coordinator();

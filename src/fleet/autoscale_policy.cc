@@ -105,8 +105,9 @@ std::optional<std::string> AutoscalePolicy::decide_cancellation(std::size_t host
                                                                 const HostStatus& status,
                                                                 TimePoint now) {
   if (status.resize_target_bytes <= status.pool_bytes || !is_under_pressure(status)) return {};
+  if (hosts_.at(host_index).is_held) return {};
   // The rollback ends the pressure before the next record_status().
-  hosts_[host_index].pressure_hold_end = now + settings_.pressure_hold;
+  hosts_.at(host_index).pressure_hold_end = now + settings_.pressure_hold;
   return describe_pressure(status);
 }
 

@@ -15,7 +15,7 @@ struct alignas(8) ChunkRequest {
   std::uint32_t chunk_count;
 };
 
-// The segments that contain the frames. All chunks have the same size.
+// The segments that contain the frames. InstanceConfig has their sizes.
 //
 // Invariants:
 //   1. The supervisor keeps the first `held_count` chunks attached, so they outlive every other
@@ -29,7 +29,7 @@ struct ChunkTable {
   Atomic<std::uint32_t> answered_sequence;
   Atomic<std::uint32_t> held_count;
   FixedString<255> error_text;  // Why `held_count` is not the requested count.
-  std::array<Atomic<SegmentIdentity>, kMaxPoolSizeBytes / kChunkSizeBytes> segments;
+  std::array<Atomic<SegmentIdentity>, kMaxPoolSizeBytes / kMinChunkSizeBytes> segments;
 };
 
 }  // namespace pagepool

@@ -48,7 +48,7 @@ Result<ControlMemory> ControlMemory::attach(int segment_id,
   PAGEPOOL_ASSIGN(AddressRange addresses,
                   AddressRange::reserve_between(size_bytes - optional_bytes, size_bytes));
   const std::span<std::byte> range = addresses.get_range();
-  PAGEPOOL_TRY(attach_segments({&segment.identity, 1}, range.first(segment.size_bytes)));
+  PAGEPOOL_TRY(attach_segment(segment.identity, range.first(segment.size_bytes)));
   PAGEPOOL_ASSIGN(SharedState state, SharedState::open(range.first(segment.size_bytes)));
   state.nodes = state.nodes.first(
       state.nodes.size() - divide_rounding_up(size_bytes - range.size(), sizeof(PageTableNode)));

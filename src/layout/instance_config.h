@@ -17,7 +17,8 @@ namespace pagepool {
 // The pool grows and shrinks by whole extents.
 inline constexpr std::uint64_t kExtentSizeBytes = 64 * kMiB;
 // Each chunk of the pool is one segment, with its own locks in the kernel.
-inline constexpr std::uint64_t kChunkSizeBytes = kGiB;
+inline constexpr std::uint64_t kMinChunkSizeBytes = kGiB;
+inline constexpr std::uint64_t kMaxChunkSizeBytes = 16 * kGiB;
 inline constexpr std::uint64_t kMaxPoolSizeBytes = 4 * kTiB;
 // The unit in which the spare file is written and reused.
 inline constexpr std::uint64_t kSpareSegmentBytes = kMiB;
@@ -57,24 +58,34 @@ struct InstanceConfig {
   [[nodiscard]] std::uint32_t get_frame_count(std::uint32_t extent_count) const {
     return static_cast<std::uint32_t>(extent_count * extent_size_bytes / page_size_bytes);
   }
-  [[nodiscard]] std::uint64_t get_chunk_size_bytes() const {
-    return std::min(max_chunk_size_bytes, max_extent_count * extent_size_bytes);
-  }
-  [[nodiscard]] std::uint32_t get_extents_per_chunk() const {
-    return get_chunk_size_bytes() / extent_size_bytes;
+  // Returns the chunk that starts at extent `first`. It is about an eighth of what precedes it:
+  // each chunk costs every process a mapping change, but one thread releases it
+  // (journal/chunks.md).
+  [[nodiscard]] ExtentRange get_chunk_from(std::uint32_t first) const {
+    const std::uint64_t unit_bytes =
+        std::min(min_chunk_size_bytes, max_extent_count * extent_size_bytes);
+    const std::uint64_t size_bytes =
+        std::max(round_down(first * extent_size_bytes / 8, unit_bytes), unit_bytes);
+    const std::uint32_t count = std::min(size_bytes, max_chunk_size_bytes) / extent_size_bytes;
+    return {first, first + count};
   }
   [[nodiscard]] std::uint32_t get_chunk_index(std::uint32_t extent) const {
-    return extent / get_extents_per_chunk();
+    std::uint32_t index = 0;
+    for (ExtentRange chunk = get_chunk_from(0); chunk.end <= extent; ++index)
+      chunk = get_chunk_from(chunk.end);
+    return index;
   }
   [[nodiscard]] ExtentRange get_chunk_extents(std::uint32_t index) const {
-    return {index * get_extents_per_chunk(), (index + 1) * get_extents_per_chunk()};
+    ExtentRange chunk = get_chunk_from(0);
+    for (; index != 0; --index) chunk = get_chunk_from(chunk.end);
+    return chunk;
   }
+  // Both describe the chunks that contain the first `extent_count` extents, at least one.
   [[nodiscard]] std::uint32_t get_chunk_count(std::uint32_t extent_count) const {
-    return divide_rounding_up(extent_count, get_extents_per_chunk());
+    return get_chunk_index(extent_count - 1) + 1;
   }
-  // Returns the size of the chunks that contain the first `extent_count` extents.
   [[nodiscard]] std::uint64_t get_pool_range_bytes(std::uint32_t extent_count) const {
-    return get_chunk_count(extent_count) * get_chunk_size_bytes();
+    return get_chunk_extents(get_chunk_index(extent_count - 1)).end * extent_size_bytes;
   }
   [[nodiscard]] std::uint32_t get_blocks_per_page() const {
     return page_size_bytes / kBlockSizeBytes;
@@ -100,7 +111,7 @@ struct InstanceConfig {
 
   std::uint32_t min_extent_count = 1;
   std::uint32_t max_extent_count = 0;
-  std::uint64_t max_chunk_size_bytes = kChunkSizeBytes;  // A whole number of extents.
+  std::uint64_t max_chunk_size_bytes = kMaxChunkSizeBytes;  // A whole number of extents.
   SegmentIdentity control_segment{};
   std::optional<std::uint32_t> access_group_id;  // Its members may attach the segments.
   bool has_strict_overcommit = false;            // vm.overcommit_memory was 2 at the start.
@@ -125,6 +136,7 @@ struct InstanceConfig {
 
   // Only tests change the rest. A capacity costs addresses, and memory only once it is used.
   std::uint64_t extent_size_bytes = kExtentSizeBytes;
+  std::uint64_t min_chunk_size_bytes = kMinChunkSizeBytes;
   std::uint64_t huge_page_size_bytes = kHugePageSizeBytes;  // What one pin keeps allocated.
   std::uint64_t spare_segment_bytes = kSpareSegmentBytes;
   // A round starts when the oldest write has this age, and ends when its newest one has.

@@ -67,9 +67,11 @@ struct alignas(64) ProcessSlot {
   // acknowledged for an attached process at a safe point.
   Atomic<std::uint64_t> arrived_epoch;
   Atomic<std::uint64_t> arrived_generation;
-  // The generation whose size the owner has mapped. Like `arrived_generation`, it is one more than
+  // The generation that the owner itself has seen. Like `arrived_generation`, it is one more than
   // the committed generation between the switch and the commit.
   Atomic<std::uint64_t> mapped_generation;
+  // PoolMapping::get_applied_sequence() at the start of the owner's last step.
+  Atomic<std::uint32_t> mapping_sequence;
   // Written by the coordinator: a resize cannot continue until the owner advances or ends.
   Atomic<bool> blocks_resize;
 };

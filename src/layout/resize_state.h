@@ -37,8 +37,9 @@ struct alignas(8) SlotOwner {
   std::uint32_t incarnation;
 };
 
-// A committed resize passes through all of these but kRollback, in order. A failure before kCommit
-// continues with kRollback, and a refusal by the first checks starts at kRecord.
+// A committed resize passes through all of these but kRollback, in order, except that a grow
+// has kPrepare after its barriers. A failure before kCommit continues with kRollback, and a refusal
+// by the first checks starts at kRecord.
 enum class ResizePhase : std::uint8_t {
   kIdle,
   kPrepare,
@@ -97,7 +98,7 @@ struct ResizeOperation {
   std::uint64_t request_position = 0;  // In the channel's mailbox.
   CommittedSize old_size{};
   std::uint64_t target_extent_count = 0;
-  // A replacement coordinator keeps this many extents of a grow. It is less than their number.
+  // A replacement coordinator keeps this many extents of a grow. They include the usable ones.
   std::uint32_t populated_extent_count = 0;
 
   TimePoint start_time;

@@ -12,6 +12,7 @@
 #include "layout/instance_config.h"
 #include "layout/latency_state.h"
 #include "layout/log_state.h"
+#include "layout/mapping_state.h"
 #include "layout/pacing_state.h"
 #include "layout/page_table_node.h"
 #include "layout/process_slot.h"
@@ -50,6 +51,7 @@ struct ControlHeader {
   alignas(64) Atomic<std::int32_t> disk_read_count;
 
   BarrierState barrier;
+  MappingState mapping;
   AllocatorState allocator;
   AccessSampling sampling;
   PacingState pacing;

@@ -80,10 +80,4 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
   return idle_time;
 }
 
-Duration get_thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 }  // namespace pagepool

@@ -33,7 +33,4 @@ class IdleCpuMeter {
   Duration total_idle_time_{};
 };
 
-// Returns the CPU time that the calling thread has used.
-[[nodiscard]] Duration get_thread_cpu_time();
-
 }  // namespace pagepool

@@ -106,22 +106,18 @@ Result<SegmentIdentity> create_segment(std::span<std::byte> range, PageBacking b
   PAGEPOOL_ASSIGN(
       const int segment_id,
       create_transient_segment(range.size(), SHM_NORESERVE | huge_page_flags, [&](int id) {
-        return attach_segments(std::array{SegmentIdentity{id, ::getpid()}}, range);
+        return attach_segment({id, ::getpid()}, range);
       }));
   const SegmentIdentity segment{segment_id, ::getpid()};
   if (group_id) PAGEPOOL_TRY(grant_group_access(segment.id, *group_id));
   return segment;
 }
 
-Status attach_segments(std::span<const SegmentIdentity> segments, std::span<std::byte> range) {
-  const std::size_t segment_bytes = range.size() / segments.size();
+Status attach_segment(SegmentIdentity segment, std::span<std::byte> range) {
   Status status;
   {
     const ScopedLockOnFault lock_on_fault(range.data());
-    for (std::size_t index = 0; status && index < segments.size(); ++index) {
-      status = attach_verified_segment(segments[index],
-                                       range.subspan(index * segment_bytes, segment_bytes));
-    }
+    status = attach_verified_segment(segment, range);
   }
   // The entries of a locked range cannot be dropped, and it counts against RLIMIT_MEMLOCK.
   ::munlock(range.data(), range.size());
@@ -176,8 +172,7 @@ Result<SharedSegment> SharedSegment::attach(int segment_id) {
 
 Result<SharedSegment> SharedSegment::attach(const SegmentInfo& segment) {
   PAGEPOOL_ASSIGN(AddressRange addresses, AddressRange::reserve(segment.size_bytes));
-  PAGEPOOL_TRY(
-      attach_segments({&segment.identity, 1}, addresses.get_range().first(segment.size_bytes)));
+  PAGEPOOL_TRY(attach_segment(segment.identity, addresses.get_range().first(segment.size_bytes)));
   return SharedSegment(segment.identity.id, std::move(addresses), segment.size_bytes);
 }
 

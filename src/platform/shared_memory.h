@@ -48,12 +48,12 @@ struct SegmentUsage {
 Result<SegmentIdentity> create_segment(std::span<std::byte> range, PageBacking backing,
                                        std::optional<std::uint32_t> group_id = std::nullopt);
 
-// Fills `range`, which is part of an AddressRange, with equally large segments, readable and
-// writable. It allocates none of their memory, even after mlockall(MCL_FUTURE). If one of them no
-// longer exists, the error's errno is EIDRM.
-Status attach_segments(std::span<const SegmentIdentity> segments, std::span<std::byte> range);
+// Attaches a segment as large as `range`, which is part of an AddressRange, readable and writable.
+// It allocates none of its memory, even after mlockall(MCL_FUTURE). If the segment no longer
+// exists, the error's errno is EIDRM.
+Status attach_segment(SegmentIdentity segment, std::span<std::byte> range);
 
-// Returns a remark, with a leading space, on what causes that errno in attach_segments(); or "".
+// Returns a remark, with a leading space, on what causes that errno in attach_segment(); or "".
 [[nodiscard]] constexpr const char* describe_attach_limits(int system_errno) {
   if (system_errno == EACCES) return " (only the server's user and --socket-group may)";
   return system_errno == ENOMEM

@@ -37,7 +37,8 @@ std::optional<FrameReference> FrameAllocator::allocate_frame(PageEntry current_e
   const FrameIndex frame_count = state_.allocation_limit.load();
   const FrameIndex replaced_index =
       current_entry.is_resident() ? current_entry.get_frame().index : 0;
-  if (!holder_.try_access_frames(std::max(frame_count - 1, replaced_index))) return std::nullopt;
+  if (!holder_.try_access_descriptors(std::max(frame_count - 1, replaced_index)))
+    return std::nullopt;
   std::uint8_t usage_count = 0;
   if (current_entry.is_resident()) {  // A new version of a cached page counts as a hit.
     const FrameDescriptor& replaced = shared_.descriptors[current_entry.get_frame().index];
@@ -51,6 +52,10 @@ std::optional<FrameReference> FrameAllocator::allocate_frame(PageEntry current_e
   if (!frame) frame = evict_protected(frame_count);
   if (!frame && pin_scan_budget_ == 0) frame = evict_from_first_extent();
   if (!frame) return std::nullopt;
+  if (!holder_.try_access_frame(frame->index)) [[unlikely]] {
+    holder_.free_last_frame(*frame);
+    return std::nullopt;
+  }
   reset_hints(frame->index, usage_count);
   if (!is_protected) put_on_probation(frame->index, frame_count);
   return frame;

@@ -16,10 +16,11 @@ class FrameHolder {
  public:
   explicit FrameHolder(Participant& participant);
 
-  // Returns false if this process cannot map the frames up to `last_index`, or the page table.
-  [[nodiscard]] bool try_access_frames(FrameIndex last_index) {
-    return mapping_.try_access_frame(last_index) && shared_.maps_all_nodes();
+  // Returns false if this process cannot map the descriptors up to `last_index`, or the page table.
+  [[nodiscard]] bool try_access_descriptors(FrameIndex last_index) {
+    return mapping_.try_access_descriptors(last_index) && shared_.maps_all_nodes();
   }
+  [[nodiscard]] bool try_access_frame(FrameIndex index) { return mapping_.try_access_frame(index); }
 
   // Takes a free or resident frame for overwriting, and evicts its page with `eviction_stamp`.
   // Fails if the frame is held, retired or pinned.
@@ -28,6 +29,7 @@ class FrameHolder {
 
   // Frees all held frames.
   void free_held_frames();
+  void free_last_frame(FrameReference frame);
 
   // Caches the most recently claimed frame, which now contains version `lsn` of `key`. If that is
   // not the newest version, or is cached already, it frees the frame and returns false.
@@ -49,7 +51,6 @@ class FrameHolder {
  private:
   [[nodiscard]] std::optional<FrameReference> hold_frame(FrameIndex index, FrameStatus observed);
   void finish_last_frame(FrameReference frame, FrameState state);
-  void free_last_frame(FrameReference frame);
   bool move_page(FrameReference source, FrameReference target);
 
   const SharedState& shared_;

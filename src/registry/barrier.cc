@@ -4,12 +4,10 @@
 
 namespace pagepool {
 
-Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count,
-                        bool is_staggered) {
+Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count) {
   BarrierState& state = shared.header->barrier;
   const Barrier barrier{
       .epoch = state.current.load().epoch + 1U, .kind = kind, .extent_count = extent_count};
-  state.admitted_slot_count.store(is_staggered ? 0 : kAllSlotsAdmitted);
   state.current.store(barrier);
   state.change_count.fetch_add(1);
   wake_futex(state.change_count);

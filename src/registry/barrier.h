@@ -8,12 +8,9 @@
 namespace pagepool {
 
 // Publishes a barrier under a new epoch and resumes paused processes; it wakes no sleeping one.
-// One resize publishes kStart (old size), kSwitch (new size) and kNone (new size), and kNone again
-// after the commit. One more after the release of a shrink makes the processes revoke its range. A
-// rollback publishes kNone with the old size. With `is_staggered`, no slot is admitted yet, and a
-// WakeRound must follow.
-Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count,
-                        bool is_staggered = false);
+// One resize publishes kStart (old size), kSwitch (new size) and kNone (new size). A rollback
+// publishes kNone with the old size.
+Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count);
 
 // Returns the active slots that have not arrived at `barrier`, which must be the published one.
 // Arrives on behalf of each attached process that is at a safe point or, without

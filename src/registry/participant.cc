@@ -1,5 +1,6 @@
 #include "registry/participant.h"
 
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -8,11 +9,6 @@
 #include "registry/barrier.h"
 
 namespace pagepool {
-namespace {
-
-constexpr Duration kAccessChangeLease = std::chrono::milliseconds(20);
-
-}  // namespace
 
 Participant::Participant(const SharedState& shared, PoolMapping& mapping, SlotIndex slot_index)
     : shared_(shared),
@@ -29,6 +25,9 @@ Participant::Participant(const SharedState& shared, PoolMapping& mapping, SlotIn
   PAGEPOOL_CHECK(was_reserved, "slot_index={} is not reserved", slot_index);
   PAGEPOOL_FAILPOINT("participant.after_join");
   arrive_at_current_barrier();
+  // An access to a frame that this could not map tries again, and reports the failure.
+  std::ignore = mapping_.check_access();
+  follow_mapping_bounds();
   end_step();
 }
 
@@ -38,28 +37,17 @@ bool Participant::leave() {
 }
 
 void Participant::follow_resize() {
-  // The old mapping stays usable: get_frame_data() extends it, and no page is in a drained frame.
-  const std::uint32_t admitted_slot_count = shared_.header->barrier.admitted_slot_count.load();
-  if (admitted_slot_count == kAllSlotsAdmitted) {
-    arrive_at_current_barrier();
-    if (shared_.get_config().barrier_mode == BarrierMode::kBlocking &&
-        (role_ == Role::kWorker || role_ == Role::kAttached)) {
-      pause_during_barriers();
-    }
-  } else if (slot_index_ < admitted_slot_count) {
-    arrive_at_staggered_barrier();
+  arrive_at_current_barrier();
+  if (shared_.get_config().barrier_mode == BarrierMode::kBlocking &&
+      (role_ == Role::kWorker || role_ == Role::kAttached)) {
+    pause_during_barriers();
   }
 }
 
-// A change of access can hold or await the segment's mapping lock for longer than the admission
-// interval. An attached process does not join that queue, and tries again in its next step.
-void Participant::arrive_at_staggered_barrier() {
-  Atomic<TimePoint>& deadline = shared_.header->barrier.access_change_deadline;
-  const TimePoint now = get_time();
-  if (role_ == Role::kAttached && shared_.header->barrier.has_backpressure(now)) return;
-  deadline.store(now + kAccessChangeLease);
-  arrive_at_current_barrier();
-  deadline.compare_and_swap(now + kAccessChangeLease, TimePoint());
+void Participant::follow_mapping_bounds() {
+  mapping_.follow_bounds();
+  mapping_sequence_ = mapping_.get_applied_sequence();
+  slot_.mapping_sequence.store_release(mapping_sequence_);
 }
 
 void Participant::arrive_at_current_barrier() {
@@ -71,7 +59,6 @@ void Participant::arrive_at_current_barrier() {
     generation = get_barrier_generation(shared_, barrier);
     previous = std::exchange(barrier, shared_.header->barrier.current.load());
   }
-  mapping_.apply_barrier(/*waits_for_commit=*/role_ == Role::kAttached);
   applied_barrier_ = barrier;
   slot_.mapped_generation.store(generation);
   if (barrier.kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("participant.before_start_arrival");

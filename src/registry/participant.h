@@ -26,12 +26,15 @@ class Participant {
   // returns false, and the slot stays allocated until that thread ends.
   bool leave();
 
-  // Acts on a new barrier, if there is one. With BarrierMode::kBlocking, workers and attached
+  // Acts on a new barrier and new mapping bounds. With BarrierMode::kBlocking, workers and attached
   // processes pause here.
   void begin_step() {
     slot_.step_count.store(++step_count_);
     if (shared_.header->barrier.current.load() != applied_barrier_) [[unlikely]] {
       follow_resize();
+    }
+    if (shared_.header->mapping.bounds.load().sequence != mapping_sequence_) [[unlikely]] {
+      follow_mapping_bounds();
     }
   }
   void end_step() { slot_.step_count.store_release(++step_count_); }
@@ -46,7 +49,7 @@ class Participant {
 
  private:
   void follow_resize();
-  void arrive_at_staggered_barrier();
+  void follow_mapping_bounds();
   void arrive_at_current_barrier();
   void pause_during_barriers();
 
@@ -57,6 +60,7 @@ class Participant {
   Role role_;
   std::uint64_t step_count_;
   Barrier applied_barrier_{};
+  std::uint32_t mapping_sequence_ = 0;
   std::uint64_t paused_start_epoch_ = 0;  // The start barrier of the last resize that paused it.
 };
 

@@ -13,7 +13,7 @@ Status hold_chunk(const SharedState& shared, std::uint32_t index, std::span<std:
   ChunkTable& table = shared.header->chunks;
   const SegmentIdentity previous = table.segments[index].load();
   if (previous != SegmentIdentity()) {
-    Status status = attach_segments({&previous, 1}, range);
+    Status status = attach_segment(previous, range);
     if (status || status.error().system_errno != EIDRM) return status;
   }
   const InstanceConfig& config = shared.get_config();
@@ -32,11 +32,20 @@ Status hold_chunk(const SharedState& shared, std::uint32_t index, std::span<std:
 
 }  // namespace
 
+SegmentInfo get_chunk_segment(const SharedState& shared, std::uint32_t chunk_index) {
+  const InstanceConfig& config = shared.get_config();
+  return {shared.header->chunks.segments[chunk_index].load(),
+          config.get_chunk_extents(chunk_index).get_count() * config.extent_size_bytes};
+}
+
 Status hold_chunks(const SharedState& shared, std::span<std::byte> pool_range,
                    std::uint32_t chunk_count) {
-  const std::uint64_t chunk_bytes = shared.get_config().get_chunk_size_bytes();
+  const InstanceConfig& config = shared.get_config();
+  const auto get_offset = [&](std::uint32_t index) {
+    return config.get_chunk_extents(index).first * config.extent_size_bytes;
+  };
   const auto get_chunks = [&](std::uint32_t first_index, std::uint32_t end_index) {
-    return pool_range.subspan(first_index * chunk_bytes, (end_index - first_index) * chunk_bytes);
+    return pool_range.first(get_offset(end_index)).subspan(get_offset(first_index));
   };
   Atomic<std::uint32_t>& held_count = shared.header->chunks.held_count;
   const std::uint32_t old_count = held_count.load();
@@ -45,7 +54,7 @@ Status hold_chunks(const SharedState& shared, std::span<std::byte> pool_range,
     held_count.store(chunk_count);
     return unmap_memory(get_chunks(chunk_count, old_count));
   }
-  if (chunk_count * chunk_bytes > pool_range.size()) {
+  if (get_offset(chunk_count) > pool_range.size()) {
     return make_error(ErrorCode::kResourceExhausted, "{} chunks exceed the largest pool of {}",
                       chunk_count, format_size(pool_range.size()));
   }
@@ -53,7 +62,7 @@ Status hold_chunks(const SharedState& shared, std::span<std::byte> pool_range,
   for (std::uint32_t index = old_count; status && index < chunk_count; ++index) {
     status = hold_chunk(shared, index, get_chunks(index, index + 1));
   }
-  if (status && shared.get_config().has_strict_overcommit) status = check_commit_headroom(0);
+  if (status && config.has_strict_overcommit) status = check_commit_headroom(0);
   if (status) {
     held_count.store(chunk_count);
   } else {

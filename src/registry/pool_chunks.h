@@ -11,6 +11,8 @@
 
 namespace pagepool {
 
+[[nodiscard]] SegmentInfo get_chunk_segment(const SharedState& shared, std::uint32_t chunk_index);
+
 // For the supervisor, whose addresses for the largest pool are `pool_range`. Attaches, creates or
 // detaches chunks until it holds `chunk_count`. After a failure it holds the same ones as before.
 Status hold_chunks(const SharedState& shared, std::span<std::byte> pool_range,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/failpoint.h"
 #include "registry/pinned_memory.h"
 
 namespace pagepool {
@@ -29,52 +30,87 @@ Failure make_address_error(const char* name, std::uint64_t reserved_bytes) {
 PoolMapping::PoolMapping(const SharedState& shared, std::span<std::byte> range, Role role)
     : shared_(shared),
       config_(shared.get_config()),
+      state_(shared.header->mapping),
       role_(role),
       range_(range),
-      extent_size_bytes_(config_.extent_size_bytes),
       page_size_bytes_(config_.page_size_bytes) {
-  std::ignore = set_descriptor_access(0, config_.max_extent_count, false);
-}
-
-void PoolMapping::apply_barrier(bool waits_for_commit) {
-  // The sizes are loaded under the mutex, so a thread never applies an older one than another did.
-  const std::lock_guard lock(mutex_);
-  const Barrier barrier = shared_.header->barrier.current.load();
-  std::uint32_t extent_count = barrier.extent_count;
-  if (shared_.header->barrier.is_revocation_deferred.load())
-    extent_count = std::max(extent_count, accessible_extent_count_);
-  if (waits_for_commit) {
-    // A grow can commit while this thread is stopped. Either the load below observes that, or a
-    // thread that meets one of the grow's frames observes this store.
-    accessible_frame_count_ =
-        config_.get_frame_count(std::min(extent_count, accessible_extent_count_));
-    extent_count = std::max<std::uint32_t>(extent_count,
-                                           shared_.header->barrier.committed.load().extent_count);
+  for (std::uint32_t first = 0; first < config_.max_extent_count;
+       first = chunks_.back().extents.end) {
+    chunks_.push_back({config_.get_chunk_from(first), first});
   }
-  // An access to a frame that this could not map tries again, and reports the failure.
-  std::ignore = set_accessible_extent_count(extent_count);
+  std::ignore = set_descriptor_access({0, config_.max_extent_count}, false);
 }
 
-Status PoolMapping::extend_access(std::uint32_t extent_count) {
+void PoolMapping::change_one_chunk() {
+  const TimePoint observed_end_time = state_.lease_end_time.load();
+  if (is_mapping_lease_held(observed_end_time, get_time())) return;
+  // The bounds are loaded under the mutex, so a thread never applies older ones than another did.
   const std::lock_guard lock(mutex_);
-  return set_accessible_extent_count(std::max(extent_count, accessible_extent_count_));
+  const MappingBounds bounds = state_.bounds.load();
+  const auto is_too_large = [&] {
+    return find_highest_excess_chunk(bounds.max_extent_count) != nullptr ||
+           descriptor_extent_count_ > bounds.max_extent_count;
+  };
+  const auto is_outside_bounds = [&] {
+    return is_too_large() || find_lowest_missing_chunk(bounds.min_extent_count) != nullptr;
+  };
+  if (is_outside_bounds()) {
+    const TimePoint end_time = get_time() + kMappingLeaseDuration;
+    if (!state_.lease_end_time.compare_and_swap(observed_end_time, end_time)) return;
+    PAGEPOOL_FAILPOINT("participant.before_mapping_change");
+    const bool is_reduction = is_too_large();
+    const Status status = is_reduction ? reduce_by_one_chunk(bounds.max_extent_count)
+                                       : extend_by_one_chunk(bounds.min_extent_count);
+    state_.lease_end_time.compare_and_swap(end_time, get_time() + state_.lease_pause.load());
+    // After a failure, the requests that need the memory try again and report the reason.
+    if (!status && !is_reduction) is_access_checked_ = false;
+    publish_access();
+    if (status && is_outside_bounds()) return;
+  }
+  applied_sequence_ = bounds.sequence;
 }
 
-bool PoolMapping::extend_to_frame(FrameIndex index, bool may_fail) {
-  const Status status = extend_access(index / config_.get_frame_count(1) + 1);
+std::uint32_t PoolMapping::count_required_extents(FrameIndex index) const {
+  return std::max<std::uint32_t>(index / config_.get_frame_count(1) + 1,
+                                 state_.bounds.load().min_extent_count);
+}
+
+bool PoolMapping::map_frame(FrameIndex index, bool may_fail) {
+  const std::lock_guard lock(mutex_);
+  Chunk& chunk = *std::ranges::find_if(
+      chunks_, [extent = index / config_.get_frame_count(1)](const Chunk& candidate) {
+        return extent < candidate.extents.end;
+      });
+  return finish_extension(extend_chunk(chunk, count_required_extents(index)), may_fail);
+}
+
+bool PoolMapping::finish_extension(const Status& status, bool may_fail) {
   PAGEPOOL_CHECK(status || may_fail, "{}", status.error().message);
+  if (!status) is_access_checked_ = false;
+  publish_access();
   return status.has_value();
+}
+
+bool PoolMapping::map_descriptors(FrameIndex last_index) {
+  const Status status = check_access();
+  const std::lock_guard lock(mutex_);
+  return finish_extension(status ? extend_descriptors(count_required_extents(last_index)) : status,
+                          /*may_fail=*/role_ == Role::kAttached);
 }
 
 Status PoolMapping::check_access() {
   if (!shared_.maps_all_nodes())
     return make_address_error("page table", shared_.nodes.size_bytes());
-  while (true) {
-    const CommittedSize size = shared_.header->barrier.committed.load();
-    Status status = extend_access(size.extent_count);
+  const std::lock_guard lock(mutex_);
+  while (!is_access_checked_) {
+    const MappingBounds bounds = state_.bounds.load();
+    Status status = extend_by_one_chunk(bounds.min_extent_count);
+    is_access_checked_ = status && find_lowest_missing_chunk(bounds.min_extent_count) == nullptr;
+    publish_access();
     // A shrink does not wait for a process that has not joined, and may have removed a chunk.
-    if (status || shared_.header->barrier.committed.load() == size) return status;
+    if (!status && state_.bounds.load().sequence == bounds.sequence) return status;
   }
+  return {};
 }
 
 void PoolMapping::add_slot(SlotIndex slot_index) {
@@ -84,99 +120,135 @@ void PoolMapping::add_slot(SlotIndex slot_index) {
 }
 
 template <typename Visitor>
-void PoolMapping::visit_pins_beyond_prefix(Visitor visit_frame) const {
+void PoolMapping::visit_inaccessible_pins(const Chunk& chunk, Visitor visit_frame) const {
   for (const SlotOwner owner : slots_) {
     if (!is_current_owner(shared_, owner)) continue;
-    visit_slot_pins(shared_, owner.slot_index, config_.get_frame_count(accessible_extent_count_),
-                    shared_.descriptors.size(), visit_frame);
+    visit_slot_pins(shared_, owner.slot_index, config_.get_frame_count(chunk.accessible_end),
+                    config_.get_frame_count(chunk.extents.end), visit_frame);
   }
 }
 
 void PoolMapping::revoke_unless_pinned() {
   const std::lock_guard lock(mutex_);
-  bool is_pinned = false;
-  visit_pins_beyond_prefix([&](FrameIndex /*index*/) { is_pinned = true; });
-  if (!is_pinned) std::ignore = revoke_beyond_prefix(accessible_extent_count_);
+  for (Chunk& chunk : chunks_) {
+    if (!chunk.is_pinned) continue;
+    bool is_pinned = false;
+    visit_inaccessible_pins(chunk, [&](FrameIndex /*index*/) { is_pinned = true; });
+    if (!is_pinned) std::ignore = reduce_chunk(chunk, chunk.accessible_end);
+  }
+  publish_access();
 }
 
-Status PoolMapping::revoke_beyond_prefix(std::uint32_t end_extent) {
-  const ExtentRange extents{accessible_extent_count_,
-                            std::max(end_extent, pinned_extent_count_.load())};
-  HugePageSet pinned_pages;
-  std::uint32_t pinned_extent_count = 0;
-  try {
-    visit_pins_beyond_prefix([&](FrameIndex index) {
-      pinned_pages.insert(get_huge_page_index(config_, index));
-      pinned_extent_count = std::max(pinned_extent_count, index / config_.get_frame_count(1) + 1);
-    });
-  } catch (const std::bad_alloc&) {  // The start of a step cannot fail, so the last unpin revokes.
-    pinned_extent_count_ = extents.end;
+std::span<std::byte> PoolMapping::get_extents(ExtentRange extents) const {
+  const PoolBytes bytes = get_pool_bytes(config_, extents);
+  return range_.subspan(bytes.first, bytes.get_size());
+}
+
+PoolMapping::Chunk* PoolMapping::find_lowest_missing_chunk(std::uint32_t extent_count) {
+  const auto found = std::ranges::find_if(chunks_, [&](const Chunk& chunk) {
+    return chunk.accessible_end < std::min(extent_count, chunk.extents.end);
+  });
+  return found == chunks_.end() ? nullptr : &*found;
+}
+
+PoolMapping::Chunk* PoolMapping::find_highest_excess_chunk(std::uint32_t extent_count) {
+  const auto found = std::find_if(chunks_.rbegin(), chunks_.rend(), [&](const Chunk& chunk) {
+    return chunk.accessible_end > std::max(extent_count, chunk.extents.first) ||
+           (chunk.is_attached && !chunk.is_pinned && chunk.extents.first >= extent_count);
+  });
+  return found == chunks_.rend() ? nullptr : &*found;
+}
+
+Status PoolMapping::extend_by_one_chunk(std::uint32_t extent_count) {
+  while (Chunk* chunk = find_lowest_missing_chunk(extent_count)) {
+    const bool is_added = chunk->accessible_end == chunk->extents.first;
+    PAGEPOOL_TRY(extend_chunk(*chunk, extent_count));
+    if (is_added) break;
+  }
+  return {};
+}
+
+Status PoolMapping::reduce_by_one_chunk(std::uint32_t extent_count) {
+  // A grow can put frames to use while this thread is stopped. Either the load below observes its
+  // bounds, or a thread that meets one of those frames observes this store.
+  publish_access(extent_count);
+  if (state_.bounds.load().max_extent_count > extent_count) return {};
+  bool has_removed_chunk = false;
+  while (Chunk* chunk = find_highest_excess_chunk(extent_count)) {
+    if (chunk->extents.first >= extent_count && std::exchange(has_removed_chunk, true)) return {};
+    PAGEPOOL_TRY(reduce_chunk(*chunk, extent_count));
+  }
+  if (descriptor_extent_count_ <= extent_count) return {};
+  return set_descriptor_access(
+      {extent_count, std::exchange(descriptor_extent_count_, extent_count)}, false);
+}
+
+Status PoolMapping::extend_chunk(Chunk& chunk, std::uint32_t extent_count) {
+  PAGEPOOL_TRY(extend_descriptors(extent_count));
+  const std::uint32_t end = std::min(extent_count, chunk.extents.end);
+  if (end <= chunk.accessible_end) return {};
+  if (chunk.is_attached) {
+    PAGEPOOL_TRY(set_memory_access(get_extents({chunk.accessible_end, end}), true));
+    chunk.accessible_end = end;
     return {};
   }
-  pinned_extent_count_ = pinned_extent_count;
-  // A pinned chunk stays attached as a whole, so a grow never replaces the mapping of a pinned
-  // page.
-  detach_chunks_beyond(std::max(extents.first, pinned_extent_count));
+  if (chunk.extents.end * config_.extent_size_bytes > range_.size())
+    return make_address_error("pool", range_.size());
+  PAGEPOOL_TRY(attach_segment(shared_.header->chunks.segments[&chunk - chunks_.data()].load(),
+                              get_extents(chunk.extents)));
+  chunk.is_attached = true;
+  chunk.accessible_end = end;
+  if (end == chunk.extents.end) return {};
+  return set_memory_access(get_extents({end, chunk.extents.end}), false);
+}
+
+Status PoolMapping::reduce_chunk(Chunk& chunk, std::uint32_t extent_count) {
+  chunk.accessible_end = std::max(extent_count, chunk.extents.first);
+  HugePageSet pinned_pages;
+  try {
+    visit_inaccessible_pins(
+        chunk, [&](FrameIndex index) { pinned_pages.insert(get_huge_page_index(config_, index)); });
+  } catch (const std::bad_alloc&) {  // The start of a step cannot fail, so the last unpin revokes.
+    chunk.is_pinned = true;
+    return {};
+  }
+  chunk.is_pinned = !pinned_pages.empty();
+  // A chunk that a pin or a limit keeps attached becomes inaccessible, and a later grow uses it
+  // again. So a grow never replaces the mapping of a pinned page.
+  if (!chunk.is_pinned && chunk.accessible_end == chunk.extents.first) {
+    Status status = unmap_memory(get_extents(chunk.extents));
+    chunk.is_attached = !status;
+    if (!status) std::ignore = set_memory_access(get_extents(chunk.extents), false);
+    return status;
+  }
   return visit_unpinned_bytes(
-      config_, get_pool_bytes(config_, extents), pinned_pages, [this](PoolBytes bytes) {
+      config_, get_pool_bytes(config_, {chunk.accessible_end, chunk.extents.end}), pinned_pages,
+      [this](PoolBytes bytes) {
         return set_memory_access(range_.subspan(bytes.first, bytes.get_size()), false);
       });
 }
 
-std::span<std::byte> PoolMapping::get_chunks(std::uint32_t first_index,
-                                             std::uint32_t end_index) const {
-  const std::uint32_t extents_per_chunk = config_.get_extents_per_chunk();
-  return get_extents(first_index * extents_per_chunk, end_index * extents_per_chunk);
-}
-
-Status PoolMapping::set_accessible_extent_count(std::uint32_t extent_count) {
-  const std::uint32_t old_extent_count = accessible_extent_count_;
-  accessible_frame_count_ = config_.get_frame_count(std::min(extent_count, old_extent_count));
-  if (extent_count == old_extent_count) return {};
-  if (extent_count < old_extent_count) {
-    accessible_extent_count_ = extent_count;
-    PAGEPOOL_TRY(revoke_beyond_prefix(old_extent_count));
-    return set_descriptor_access(extent_count, old_extent_count, false);
-  }
-  PAGEPOOL_TRY(attach_missing_chunks(extent_count));
-  PAGEPOOL_TRY(set_memory_access(get_extents(old_extent_count, extent_count), true));
-  PAGEPOOL_TRY(set_descriptor_access(old_extent_count, extent_count, true));
-  accessible_extent_count_ = extent_count;
-  accessible_frame_count_ = config_.get_frame_count(extent_count);
-  if (pinned_extent_count_ <= extent_count) pinned_extent_count_ = 0;
+Status PoolMapping::extend_descriptors(std::uint32_t extent_count) {
+  if (extent_count <= descriptor_extent_count_) return {};
+  PAGEPOOL_TRY(set_descriptor_access({descriptor_extent_count_, extent_count}, true));
+  descriptor_extent_count_ = extent_count;
   return {};
 }
 
-Status PoolMapping::set_descriptor_access(std::uint32_t first_extent, std::uint32_t end_extent,
-                                          bool is_accessible) {
-  if (role_ != Role::kAttached) return {};
-  return set_memory_access(shared_.get_descriptor_memory(config_.get_frame_count(first_extent),
-                                                         config_.get_frame_count(end_extent)),
-                           is_accessible);
+Status PoolMapping::set_descriptor_access(ExtentRange extents, bool is_accessible) {
+  const std::span<std::byte> range = shared_.get_descriptor_memory(
+      config_.get_frame_count(extents.first), config_.get_frame_count(extents.end));
+  if (role_ != Role::kAttached || range.empty()) return {};
+  return set_memory_access(range, is_accessible);
 }
 
-Status PoolMapping::attach_missing_chunks(std::uint32_t extent_count) {
-  const std::uint32_t chunk_count = config_.get_chunk_count(extent_count);
-  if (chunk_count <= attached_chunk_count_) return {};
-  if (config_.get_pool_range_bytes(extent_count) > range_.size())
-    return make_address_error("pool", range_.size());
-  std::vector<SegmentIdentity> segments;
-  for (std::uint32_t index = attached_chunk_count_; index < chunk_count; ++index) {
-    segments.push_back(shared_.header->chunks.segments[index].load());
-  }
-  const std::span<std::byte> range = get_chunks(attached_chunk_count_, chunk_count);
-  PAGEPOOL_TRY(attach_segments(segments, range));
-  attached_chunk_count_ = chunk_count;
-  return set_memory_access(range, false);
-}
-
-void PoolMapping::detach_chunks_beyond(std::uint32_t extent_count) {
-  const std::uint32_t chunk_count = config_.get_chunk_count(extent_count);
-  // Chunks that a limit keeps attached become inaccessible, and a later grow uses them again.
-  if (chunk_count < attached_chunk_count_ &&
-      unmap_memory(get_chunks(chunk_count, attached_chunk_count_))) {
-    attached_chunk_count_ = chunk_count;
-  }
+void PoolMapping::publish_access(std::uint32_t max_extent_count) {
+  const std::uint32_t extent_count = std::min(descriptor_extent_count_, max_extent_count);
+  const Chunk* missing = find_lowest_missing_chunk(extent_count);
+  accessible_frame_count_ =
+      config_.get_frame_count(missing != nullptr ? missing->accessible_end : extent_count);
+  accessible_descriptor_count_ = is_access_checked_ ? config_.get_frame_count(extent_count) : 0;
+  has_pinned_chunks_ = std::ranges::any_of(chunks_, &Chunk::is_pinned);
 }
 
 }  // namespace pagepool

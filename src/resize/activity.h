@@ -23,8 +23,7 @@ struct ActivityState {
   Duration sleep_duration = kPollInterval;
   double completed_share = 0;
   std::vector<SlotIndex> waiting_slots;
-  bool waits_for_pins = false;  // --pin-timeout-action applies to `waiting_slots`.
-  Duration cpu_wait_time{};  // Left to requests since the last step. It extends a default timeout.
+  bool waits_for_pins = false;               // --pin-timeout-action applies to `waiting_slots`.
   std::uint32_t populated_extent_count = 0;  // Since the last step.
 };
 

@@ -149,7 +149,8 @@ class Coordinator final : public Service {
                      : make_estimate_reply(shared_, operation, "dry_run");
     }
     const bool has_work = !failure && operation.get_changed_extents().get_count() != 0;
-    operation.phase = has_work ? ResizePhase::kPrepare : ResizePhase::kRecord;
+    operation.phase = operation.is_grow() ? ResizePhase::kStartBarrier : ResizePhase::kPrepare;
+    if (!has_work) operation.phase = ResizePhase::kRecord;
     // A controller that repeats the current size would otherwise flush the history.
     if (!has_work && !failure && request.request_id.get_text().empty()) {
       operation.first_kill_position = shared_.header->resize.kills.get_count();

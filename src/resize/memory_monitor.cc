@@ -145,17 +145,17 @@ void MemoryMonitor::restore_huge_pages(std::uint32_t extent_count) {
   if (!limits || !check_pool_memory(config_, *limits, /*extent_count=*/1, /*process_count=*/0))
     return;
 
-  const std::uint64_t chunk_bytes = config_.get_chunk_size_bytes();
-  const std::uint64_t offset_bytes = restored_extent_ * config_.extent_size_bytes;
-  const SegmentInfo chunk{shared_.header->chunks.segments[offset_bytes / chunk_bytes].load(),
-                          chunk_bytes};
+  const std::uint32_t chunk_index = config_.get_chunk_index(restored_extent_);
+  const SegmentInfo chunk = get_chunk_segment(shared_, chunk_index);
+  const std::uint64_t offset_bytes =
+      (restored_extent_ - config_.get_chunk_extents(chunk_index).first) * config_.extent_size_bytes;
   restoration_.start(
       [chunk, offset_bytes, size_bytes = config_.extent_size_bytes,
        result = small_page_bytes_]() -> Status {
         PAGEPOOL_ASSIGN(const SharedSegment segment, SharedSegment::attach(chunk));
-        PAGEPOOL_ASSIGN(*result, populate_memory(segment.get_range().subspan(
-                                                     offset_bytes % chunk.size_bytes, size_bytes),
-                                                 PageBacking::kTransparentHugePages));
+        PAGEPOOL_ASSIGN(*result,
+                        populate_memory(segment.get_range().subspan(offset_bytes, size_bytes),
+                                        PageBacking::kTransparentHugePages));
         return {};
       },
       [] {});

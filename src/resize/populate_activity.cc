@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/failpoint.h"
+#include "pool/free_frames.h"
 #include "registry/pool_chunks.h"
 #include "resize/admission.h"
 #include "sizing/memory_budget.h"
@@ -14,12 +15,17 @@ constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
-PopulateActivity::PopulateActivity(Participant& participant, ExtentRange extents)
-    : shared_(participant.get_shared_state()),
-      mapping_(participant.get_mapping()),
-      extents_(extents),
-      next_check_time_(get_time() + kMemoryCheckInterval) {
-  request_chunks(shared_, extents.end);
+PopulateActivity::PopulateActivity(const SharedState& shared, MappingPacer& pacer,
+                                   const ResizeOperation& operation)
+    : shared_(shared),
+      config_(shared.get_config()),
+      pacer_(pacer),
+      operation_(operation),
+      increment_{shared.header->mapping.usable_extent_count.load(),
+                 shared.header->mapping.usable_extent_count.load()} {
+  // A predecessor may have been killed between raising the usable size and this limit.
+  set_allocation_limit(shared_, config_.get_frame_count(increment_.first));
+  request_chunks(shared_, operation.target_extent_count);
 }
 
 bool PopulateActivity::stop_threads() {
@@ -28,19 +34,22 @@ bool PopulateActivity::stop_threads() {
   return population_->poll_result().has_value();
 }
 
-// Does nothing until the supervisor has answered.
-Status PopulateActivity::start_population() {
-  const std::optional<Status> answer = poll_chunk_request(shared_);
-  if (!answer) return {};
-  PAGEPOOL_TRY(*answer);
-  PAGEPOOL_TRY(mapping_.extend_access(extents_.end));
-  population_.emplace(shared_, extents_, mapping_.get_extents(extents_.first, extents_.end),
-                      get_population_thread_count(shared_.get_config().pool_backing),
-                      /*is_paced=*/true);
-  return {};
+Result<bool> PopulateActivity::poll_population() {
+  if (!population_) {
+    const std::optional<Status> answer = poll_chunk_request(shared_);
+    if (!answer) return false;
+    PAGEPOOL_TRY(*answer);
+    population_.emplace(shared_, operation_.get_unpopulated_extents(),
+                        get_population_thread_count(config_.pool_backing), /*is_paced=*/true);
+  }
+  const std::optional<Status> result = population_->poll_result();
+  PAGEPOOL_TRY(result.value_or(Status()));
+  if (get_time() >= next_check_time_) PAGEPOOL_TRY(check_remaining_memory());
+  return result.has_value();
 }
 
-Status PopulateActivity::check_remaining_memory() const {
+Status PopulateActivity::check_remaining_memory() {
+  next_check_time_ = get_time() + kMemoryCheckInterval;
   PAGEPOOL_ASSIGN(MemoryLimits limits, read_memory_limits());
   const std::uint32_t process_count = count_active_slots(shared_);
   // Ranges that got no huge page will need 8 bytes per 4 KiB in every process.
@@ -53,25 +62,58 @@ Status PopulateActivity::check_remaining_memory() const {
                            process_count);
 }
 
+// Each increment costs every busy process one mapping change. So it ends at the end of its chunk,
+// or at least doubles what the grow has added.
+void PopulateActivity::start_increment() {
+  const ExtentRange extents = operation_.get_changed_extents();
+  const std::uint32_t added_count = increment_.first - extents.first;
+  const std::uint32_t max_end = std::min(
+      config_.get_chunk_extents(config_.get_chunk_index(increment_.first)).end, extents.end);
+  const std::uint32_t end = std::min(operation_.get_unpopulated_extents().first, max_end);
+  if (end == increment_.first || end < std::min(increment_.first + added_count, max_end)) return;
+  increment_.end = end;
+  // Populated memory is of no use until it is mapped, so the mapping must not be the slower part.
+  const bool is_urgent =
+      added_count == 0 || operation_.get_unpopulated_extents().first >=
+                              std::min(end + increment_.get_count(), extents.end);
+  pacer_.publish_bounds(end, extents.end, /*urgency=*/is_urgent ? 1 : 0);
+  const std::uint64_t seed = shared_.header->barrier.current.load().epoch;
+  initialization_.emplace(config_.get_frame_count(increment_.first), config_.get_frame_count(end),
+                          /*block_frame_count=*/FrameIndex{16384},
+                          [this, seed](FrameIndex first_index, FrameIndex end_index) {
+                            initialize_frames(shared_, first_index, end_index, seed);
+                          });
+}
+
+// Once frames are allocated in the increment, every process that lacks it maps it on demand.
+void PopulateActivity::advance_increment() {
+  if (!initialization_->run_step().is_complete || !pacer_.is_quiescent()) return;
+  shared_.header->mapping.usable_extent_count.store(increment_.end);
+  PAGEPOOL_FAILPOINT("coordinator.after_raise_usable_size");
+  set_allocation_limit(shared_, config_.get_frame_count(increment_.end));
+  increment_.first = increment_.end;
+}
+
 ActivityState PopulateActivity::run_step() {
   PAGEPOOL_FAILPOINT("coordinator.during_populate");
-  Status status = population_ ? Status() : start_population();
-  if (status && !population_) return {};
-  const std::optional<Status> result = status ? population_->poll_result() : std::nullopt;
-  status = result.value_or(status);
-  if (status && get_time() >= next_check_time_) {
-    status = check_remaining_memory();
-    next_check_time_ = get_time() + kMemoryCheckInterval;
+  const Result<bool> is_populated = poll_population();
+  if (!is_populated) {
+    return {.failure = {{ReasonCode::kInsufficientMemory, is_populated.error().message}}};
   }
-  if (!status) return {.failure = {{ReasonCode::kInsufficientMemory, status.error().message}}};
-  return {
-      .is_complete = result.has_value(),
-      // Each wake-up costs CPU time too, so a long population is polled less often.
-      .sleep_duration =
-          std::clamp((get_time() - start_time_) / 64, kPollInterval, kMemoryCheckInterval / 2),
-      .completed_share = 1 - 1.0 * population_->count_remaining_extents() / extents_.get_count(),
-      .cpu_wait_time = population_->take_cpu_wait_time(),
-      .populated_extent_count = population_->take_populated_extents()};
+  if (!population_) return {};
+  if (increment_.get_count() != 0) advance_increment();
+  if (increment_.get_count() == 0) start_increment();
+  const ExtentRange extents = operation_.get_changed_extents();
+  const double completed_share = 1.0 * operation_.populated_extent_count / extents.get_count();
+  population_->get_budget().report_progress(completed_share,
+                                            operation_.start_time + operation_.timeout);
+  // Each wake-up costs CPU time too, so a long population is polled less often.
+  const Duration poll_interval = std::clamp((get_time() - operation_.phase_start_time) / 64,
+                                            kPollInterval, kMemoryCheckInterval / 2);
+  return {.is_complete = *is_populated && increment_.first == extents.end,
+          .sleep_duration = increment_.get_count() != 0 ? kPollInterval : poll_interval,
+          .completed_share = completed_share,
+          .populated_extent_count = population_->take_populated_extents()};
 }
 
 }  // namespace pagepool

@@ -2,30 +2,38 @@
 
 #include <optional>
 
-#include "registry/participant.h"
 #include "resize/activity.h"
+#include "resize/mapping_pacer.h"
 #include "resize/population.h"
 
 namespace pagepool {
 
-// Gets the chunks of a grow from the supervisor and populates its extents. It fails as soon as the
-// rest no longer fits into the memory limits. No thread of an earlier coordinator may be left.
+// Gets the chunks of a grow from the supervisor and populates its extents. Behind the population,
+// it raises the usable size in *increments*. It fails as soon as the rest no longer fits into the
+// memory limits. No thread of an earlier coordinator may be left.
 class PopulateActivity : public Activity {
  public:
-  PopulateActivity(Participant& participant, ExtentRange extents);
+  // The caller adds ActivityState::populated_extent_count to `operation` after each step.
+  PopulateActivity(const SharedState& shared, MappingPacer& pacer,
+                   const ResizeOperation& operation);
 
   ActivityState run_step() override;
   bool stop_threads() override;
 
  private:
-  Status start_population();
-  Status check_remaining_memory() const;
+  // Returns whether all threads have finished.
+  Result<bool> poll_population();
+  Status check_remaining_memory();
+  void start_increment();
+  void advance_increment();
 
   const SharedState& shared_;
-  PoolMapping& mapping_;
-  ExtentRange extents_;
+  const InstanceConfig& config_;
+  MappingPacer& pacer_;
+  const ResizeOperation& operation_;
   std::optional<Population> population_;  // Empty until the supervisor has answered.
-  TimePoint start_time_ = get_time();
+  ExtentRange increment_;                 // It starts at the usable size, and may be empty.
+  std::optional<FrameSweep> initialization_;
   TimePoint next_check_time_;
 };
 

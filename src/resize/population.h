@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "layout/shared_state.h"
+#include "pacing/delay_budget.h"
 #include "platform/background_task.h"
 
 namespace pagepool {
@@ -22,30 +23,27 @@ namespace pagepool {
 // shortage that the kernel reports is an error and never a signal.
 class Population {
  public:
-  // `frames` are the accessible addresses of `extents`. Each paced thread has a CpuBudget.
-  Population(const SharedState& shared, ExtentRange extents, std::span<std::byte> frames,
-             std::uint32_t thread_count, bool is_paced);
+  // The supervisor must hold the chunks of `extents`.
+  Population(const SharedState& shared, ExtentRange extents, std::uint32_t thread_count,
+             bool is_paced);
 
-  // Makes the threads return after their current 2 MiB.
+  // Makes the threads return after their current slice.
   void cancel();
 
-  // Returns the result once all threads have returned, and then records missing huge pages.
+  // Returns the result once all threads have returned.
   [[nodiscard]] std::optional<Status> poll_result();
 
   // Returns the number of extents of which nothing has been allocated.
   [[nodiscard]] std::uint32_t count_remaining_extents() const;
   [[nodiscard]] std::uint64_t get_small_page_bytes() const;
-  // Returns how long the average thread has waited for an idle CPU since the last call.
-  [[nodiscard]] Duration take_cpu_wait_time();
-  // Returns how many more of the first extents are complete, with all of their huge pages, than at
-  // the last call. The last extent never counts.
+  [[nodiscard]] DelayBudget& get_budget();
+  // Returns how many more of the first extents are complete than at the last call, and records
+  // their missing huge pages.
   [[nodiscard]] std::uint32_t take_populated_extents();
 
  private:
   struct Work;
 
-  const SharedState& shared_;
-  ExtentRange extents_;
   std::shared_ptr<Work> work_;
   std::vector<BackgroundTask> tasks_;
   Status result_;

@@ -10,7 +10,7 @@
 #include "base/log.h"
 #include "pool/free_frames.h"
 #include "registry/barrier.h"
-#include "resize/barrier_activities.h"
+#include "resize/barrier_wait.h"
 #include "resize/checkpoint_wait.h"
 #include "resize/drain.h"
 #include "resize/kill_requests.h"
@@ -27,6 +27,7 @@ using enum ResizePhase;
 
 // A stalled history file delays a reply by at most this. The id of a commit is in the manifest.
 constexpr Duration kMaxHistoryWait = std::chrono::seconds(1);
+constexpr Duration kMaxRevocationWait = std::chrono::milliseconds(40);
 // The least time that a shrink gets to kill the holders of pins and reach its commit.
 constexpr Duration kMinPinKillTimeout = std::chrono::seconds(5);
 
@@ -41,7 +42,10 @@ class ConditionWait : public Activity {
   std::function<bool()> is_complete_;
 };
 
-ResizePhase get_next_phase(ResizePhase phase) {
+ResizePhase get_next_phase(const ResizeOperation& operation) {
+  const ResizePhase phase = operation.phase;
+  if (operation.is_grow() && phase == kSwitchBarrier) return kPrepare;
+  if (operation.is_grow() && phase == kPrepare) return kCommit;
   return phase == kRelease ? kRecord : static_cast<ResizePhase>(static_cast<int>(phase) + 1);
 }
 
@@ -57,6 +61,7 @@ ResizeMachine::ResizeMachine(Participant& participant, Waker& waker, const DataP
       lock_(lock),
       history_(history),
       holder_(participant),
+      mapping_pacer_(shared_, waker),
       operation_(state_.operation.load()) {
   if (operation_.phase == kIdle) return;
   log_info("continuing a resize in phase {}", get_phase_name(operation_.phase));
@@ -96,6 +101,11 @@ void ResizeMachine::enter_phase(ResizePhase phase) {
 }
 
 Duration ResizeMachine::run_step() {
+  const Duration sleep_duration = advance_operation();
+  return std::min(sleep_duration, mapping_pacer_.run_step());
+}
+
+Duration ResizeMachine::advance_operation() {
   if (operation_.phase == kIdle || operation_.phase == kReply) return Duration::max();
   if (operation_.is_reversible() && get_time() - operation_.start_time >= operation_.timeout) {
     handle_timeout();
@@ -105,19 +115,16 @@ Duration ResizeMachine::run_step() {
     if (!activity_) plan_.pop_front();
   }
   if (!activity_) {
-    enter_phase(get_next_phase(operation_.phase));
+    enter_phase(get_next_phase(operation_));
     return Duration::zero();
   }
   ActivityState state = activity_->run_step();
-  if (state.cpu_wait_time != Duration::zero() || state.populated_extent_count != 0) {
-    if (!operation_.request.timeout) operation_.timeout += state.cpu_wait_time;
+  if (state.populated_extent_count != 0) {
     operation_.populated_extent_count += state.populated_extent_count;
     state_.operation.store(operation_);
   }
   waits_for_pins_ = state.waits_for_pins;
-  // A grow continues without an attached process that has stalled.
-  if (!operation_.is_grow() &&
-      (!state.waiting_slots.empty() || wait_start_time_ != TimePoint::max())) {
+  if (!state.waiting_slots.empty() || wait_start_time_ != TimePoint::max()) {
     mark_blocking_slots(shared_, state.waiting_slots);
   }
   if (!state.failure) state.failure = find_denied_kill(state.waiting_slots);
@@ -186,7 +193,12 @@ void ResizeMachine::plan_phase() {
   mark_blocking_slots(shared_, {});
   switch (operation_.phase) {
     case kPrepare:
-      add_action([] { PAGEPOOL_FAILPOINT("coordinator.prepare"); });
+      add_action([this] {
+        // Paused processes resume here.
+        if (operation_.is_grow())
+          publish_barrier(shared_, BarrierKind::kNone, operation_.target_extent_count);
+        PAGEPOOL_FAILPOINT("coordinator.prepare");
+      });
       return operation_.is_grow() ? plan_grow() : plan_drain();
     case kStartBarrier:
       return plan_barrier(BarrierKind::kStart, operation_.old_size.extent_count);
@@ -211,14 +223,8 @@ void ResizeMachine::plan_phase() {
 
 void ResizeMachine::plan_grow() {
   add_predecessor_wait();
-  add_activity<PopulateActivity>("populate", std::ref(participant_),
-                                 operation_.get_unpopulated_extents());
-  const std::uint64_t seed = shared_.header->barrier.current.load().epoch;
-  add_activity<FrameSweep>("initialize_frames", get_first_frame(), get_end_frame(),
-                           /*block_frame_count=*/FrameIndex{16384},
-                           [this, seed](FrameIndex first_index, FrameIndex end_index) {
-                             initialize_frames(shared_, first_index, end_index, seed);
-                           });
+  add_activity<PopulateActivity>("populate", std::ref(shared_), std::ref(mapping_pacer_),
+                                 std::ref(operation_));
 }
 
 void ResizeMachine::plan_drain() {
@@ -227,25 +233,20 @@ void ResizeMachine::plan_drain() {
   }
   add_activity<Drain>("drain", std::ref(participant_), get_first_frame(), get_end_frame(),
                       PinPolicy::kLimit);
-  add_action([this] {
-    PAGEPOOL_FAILPOINT("coordinator.after_drain");
-    shared_.header->barrier.is_revocation_deferred.store(true);
-  });
+  add_action([] { PAGEPOOL_FAILPOINT("coordinator.after_drain"); });
 }
 
 void ResizeMachine::plan_barrier(BarrierKind kind, std::uint32_t extent_count) {
   add_action([this, kind, extent_count] {
     // A successor keeps the epoch, so that no process pauses twice in one resize.
     if (shared_.header->barrier.current.load().kind != kind) {
-      const bool is_concurrent = shared_.get_config().barrier_mode == BarrierMode::kConcurrent;
-      publish_barrier(shared_, kind, extent_count,
-                      /*is_staggered=*/is_concurrent && kind == BarrierKind::kSwitch);
+      publish_barrier(shared_, kind, extent_count);
     }
     if (kind == BarrierKind::kStart) PAGEPOOL_FAILPOINT("coordinator.start_barrier");
     if (kind == BarrierKind::kSwitch) PAGEPOOL_FAILPOINT("coordinator.switch_barrier");
   });
   add_activity<BarrierWait>("wait_for_processes", std::ref(shared_), std::ref(waker_),
-                            operation_.is_grow());
+                            /*waits_for_attached=*/!operation_.is_grow());
 }
 
 void ResizeMachine::plan_commit() {
@@ -279,11 +280,18 @@ void ResizeMachine::plan_commit() {
 void ResizeMachine::publish_commit() {
   PAGEPOOL_FAILPOINT("coordinator.after_manifest");
   const std::uint32_t extent_count = operation_.target_extent_count;
-  if (!operation_.is_grow()) record_retained_extents(shared_, operation_.get_changed_extents());
+  if (!operation_.is_grow()) lower_usable_size();
   shared_.header->barrier.committed.store({operation_.old_size.generation + 1U, extent_count});
   PAGEPOOL_FAILPOINT("coordinator.after_publish");
-  set_allocation_limit(shared_, shared_.get_config().get_frame_count(extent_count));
-  publish_barrier(shared_, BarrierKind::kNone, extent_count);
+}
+
+// Requires a drain of the changed extents, and a barrier after it. Processes keep them mapped until
+// the release has dropped their page table entries, which they would otherwise do inside a request.
+void ResizeMachine::lower_usable_size() {
+  const ExtentRange extents = operation_.get_changed_extents();
+  record_retained_extents(shared_, extents);
+  shared_.header->mapping.usable_extent_count.store(extents.first);
+  mapping_pacer_.publish_bounds(extents.first, extents.end);
 }
 
 void ResizeMachine::plan_release(ExtentRange extents) {
@@ -291,33 +299,49 @@ void ResizeMachine::plan_release(ExtentRange extents) {
   add_activity<ReleaseActivity>("release_memory", std::ref(participant_), extents);
 }
 
+// A chunk disappears when its last process detaches it. With few processes that takes a moment,
+// and the reply waits for it. With many it continues after the reply.
 void ResizeMachine::plan_revocation() {
-  add_action([this] {
-    shared_.header->barrier.is_revocation_deferred.store(false);
-    publish_barrier(shared_, BarrierKind::kNone, operation_.target_extent_count,
-                    /*is_staggered=*/true);
+  const auto deadline = std::make_shared<TimePoint>();
+  add_action([this, deadline] {
+    const std::uint32_t extent_count = operation_.get_changed_extents().first;
+    mapping_pacer_.publish_bounds(extent_count, extent_count);
+    *deadline = get_time() + kMaxRevocationWait;
   });
-  add_activity<WakeRound>("revoke_access", std::ref(shared_), std::ref(waker_));
+  add_wait("revoke_access", [this, deadline] {
+    return get_time() >= *deadline ||
+           (mapping_pacer_.is_quiescent() && !mapping_pacer_.has_lagging_server_process());
+  });
+}
+
+// The part of a grow that is in use is removed as in a shrink, which nothing can refuse.
+void ResizeMachine::plan_grow_rollback() {
+  const FrameIndex end_frame =
+      shared_.get_config().get_frame_count(shared_.header->mapping.usable_extent_count.load());
+  if (end_frame > get_first_frame()) {
+    add_activity<Drain>("drain", std::ref(participant_), get_first_frame(), end_frame,
+                        PinPolicy::kIgnore);
+    add_action(
+        [this] { publish_barrier(shared_, BarrierKind::kNone, operation_.old_size.extent_count); });
+    add_activity<BarrierWait>("wait_for_processes", std::ref(shared_), std::ref(waker_),
+                              /*waits_for_attached=*/true);
+  }
+  add_action([this] { lower_usable_size(); });
+  plan_release(operation_.get_changed_extents());
+  plan_revocation();
 }
 
 void ResizeMachine::plan_rollback() {
-  const bool has_switched =
-      operation_.phase_durations[static_cast<int>(kSwitchBarrier)] != Duration::zero();
-  add_action([this, has_switched] {
+  add_action([this] {
     PAGEPOOL_FAILPOINT("coordinator.rollback");
-    publish_barrier(shared_, BarrierKind::kNone, operation_.old_size.extent_count,
-                    /*is_staggered=*/has_switched);
-    shared_.header->barrier.is_revocation_deferred.store(false);
+    publish_barrier(shared_, BarrierKind::kNone, operation_.old_size.extent_count);
     PAGEPOOL_FAILPOINT("coordinator.after_rollback_barrier");
   });
-  // The processes change their access back first. Later, each would wait for a hole punch, or all
-  // would meet the same restored page at once.
-  if (has_switched) add_activity<WakeRound>("wake_processes", std::ref(shared_), std::ref(waker_));
   if (const std::shared_ptr<Activity> activity = std::move(activity_)) {
     add_wait("stop_threads", [activity] { return activity->stop_threads(); });
   }
   if (operation_.is_grow()) {
-    plan_release(operation_.get_changed_extents());
+    plan_grow_rollback();
   } else {
     add_activity<FrameSweep>("restore_frames", get_first_frame(), get_end_frame(),
                              [this](FrameIndex index) { holder_.restore_frame(index); });
@@ -374,7 +398,7 @@ std::optional<ResizeFailure> ResizeMachine::find_denied_kill(
   // A process whose kill was denied earlier may have recovered, so it gets the usual time first.
   const TimePoint now = get_time();
   wait_start_time_ = waiting_slots.empty() ? TimePoint::max() : std::min(wait_start_time_, now);
-  if (wait_start_time_ > now - kMinPinWait) return std::nullopt;
+  if (wait_start_time_ > now - kMinPinWait || !operation_.is_reversible()) return std::nullopt;
   for (const SlotIndex slot_index : waiting_slots) {
     if (!is_kill_denied(shared_, slot_index)) continue;
     return ResizeFailure{

@@ -10,6 +10,7 @@
 #include "registry/participant.h"
 #include "registry/waker.h"
 #include "resize/activity.h"
+#include "resize/mapping_pacer.h"
 #include "resize/predecessor_lock.h"
 
 namespace pagepool {
@@ -24,7 +25,7 @@ class ResizeMachine {
 
   [[nodiscard]] const ResizeOperation& get_operation() const { return operation_; }
 
-  // Publishes `operation`, whose phase is kPrepare or kRecord, when the machine is idle.
+  // Publishes `operation`, which is in its first phase, when the machine is idle.
   void start_operation(const ResizeOperation& operation);
   // Only before ResizePhase::kCommit.
   void start_rollback(const ResizeFailure& failure);
@@ -40,6 +41,7 @@ class ResizeMachine {
     std::function<std::unique_ptr<Activity>()> create_activity;  // Returns null for an action.
   };
 
+  [[nodiscard]] Duration advance_operation();
   void enter_phase(ResizePhase phase);
   void plan_phase();
   void plan_grow();
@@ -49,6 +51,7 @@ class ResizeMachine {
   void plan_release(ExtentRange extents);
   void plan_revocation();
   void plan_rollback();
+  void plan_grow_rollback();
   void plan_record();
 
   void add_action(std::function<void()> action);
@@ -59,6 +62,7 @@ class ResizeMachine {
 
   void handle_timeout();
   void publish_commit();
+  void lower_usable_size();
   void record_outcome();
   void publish_progress(const char* activity_name, const ActivityState& state);
   [[nodiscard]] std::optional<ResizeFailure> find_denied_kill(
@@ -75,6 +79,7 @@ class ResizeMachine {
   const PredecessorLock& lock_;
   const HistoryKeeper& history_;
   FrameHolder holder_;
+  MappingPacer mapping_pacer_;
 
   ResizeOperation operation_;           // Equal to the published one between steps.
   std::deque<PlannedActivity> plan_;    // The rest of the phase.

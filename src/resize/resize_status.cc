@@ -19,6 +19,7 @@ struct Snapshot {
   ResizeOperation operation;
   ResizeProgress progress;  // Empty unless it describes the operation's phase.
   CommittedSize committed{};
+  std::uint32_t usable_extent_count = 0;
   std::optional<HistoryEntry> last_resize;
 };
 
@@ -27,7 +28,8 @@ Snapshot take_snapshot(const SharedState& shared) {
   while (true) {
     const std::uint64_t version = state.operation.get_version();
     Snapshot snapshot{state.operation.load(), state.progress.load(),
-                      shared.header->barrier.committed.load()};
+                      shared.header->barrier.committed.load(),
+                      shared.header->mapping.usable_extent_count.load()};
     const ResizeOperation& operation = snapshot.operation;
     if (!snapshot.progress.describes_phase(operation)) snapshot.progress = {};
     const std::uint64_t entry_count = state.history.resizes.get_count();
@@ -46,6 +48,7 @@ ordered_json describe_resize(const InstanceConfig& config, const Snapshot& snaps
   ordered_json fields = {
       {"phase", get_phase_name(operation.phase)},
       {"target_bytes", operation.target_extent_count * config.extent_size_bytes},
+      {"usable_bytes", snapshot.usable_extent_count * config.extent_size_bytes},
       {"activity", snapshot.progress.activity.get_text()},
       {"progress_percent", static_cast<int>(100 * snapshot.progress.completed_share)},
       {"elapsed_ms", to_milliseconds(get_time() - operation.start_time)},

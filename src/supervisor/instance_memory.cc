@@ -69,7 +69,8 @@ Status InstanceMemory::check_swap_protection() const {
   return make_error(
       ErrorCode::kResourceExhausted,
       "the pool can be swapped out, because its {} of chunks exceed the limit for locked memory",
-      format_size(chunks.held_count.load() * shared.get_config().get_chunk_size_bytes()));
+      format_size(shared.get_config().get_chunk_extents(chunks.held_count.load()).first *
+                  kExtentSizeBytes));
 }
 
 }  // namespace pagepool

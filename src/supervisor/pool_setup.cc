@@ -66,7 +66,7 @@ void adapt_to_commit_limit(const CommitLimit& limit, InstanceConfig& config) {
   config.has_strict_overcommit = true;
   config.max_chunk_size_bytes =
       std::clamp(std::bit_floor(limit.total_memory_bytes / kMinChunksPerHost), kExtentSizeBytes,
-                 kChunkSizeBytes);
+                 kMaxChunkSizeBytes);
   config.max_extent_count =
       std::clamp<std::uint64_t>(limit.total_memory_bytes / kExtentSizeBytes,
                                 config.min_extent_count, config.max_extent_count);

@@ -43,11 +43,11 @@ def start_grow(server, *arguments):
     return first_status, server.get_status()["resize"], cpu_s
 
 
-def test_grow_waits_for_an_idle_cpu_and_extends_the_default_timeout(saturated_server):
+def test_grow_waits_for_an_idle_cpu(saturated_server):
     first_status, last_status, cpu_s = start_grow(saturated_server)
     assert cpu_s < 0.5
     assert last_status["activity"] == "populate"
-    assert last_status["timeout_ms"] > first_status["timeout_ms"]
+    assert last_status["timeout_ms"] == first_status["timeout_ms"]
 
 
 def test_explicit_timeout_includes_the_wait_for_an_idle_cpu(saturated_server):

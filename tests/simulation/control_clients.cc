@@ -100,6 +100,13 @@ class VolumeClient {
   pagepool_handle* handle_ = nullptr;
 };
 
+bool is_grow_serving(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  return shared.header->mapping.usable_extent_count.load() >
+             shared.header->barrier.committed.load().extent_count &&
+         shared.header->resize.operation.load().is_reversible();
+}
+
 }  // namespace
 
 void run_volume_client(Workload& workload) { VolumeClient(workload).run_requests(); }
@@ -146,6 +153,11 @@ void run_cancellation_client(Workload& workload) {
   RespConnection connection(workload.history);
   while (!workload.is_stopping) {
     sleep_for(get_scheduler().draw_duration(2ms, 500ms));
+    // A grow serves before its commit for only a few milliseconds.
+    const TimePoint deadline = get_time() + get_scheduler().draw_element<Duration>({0s, 300ms});
+    while (!is_grow_serving(workload.shared) && get_time() < deadline) sleep_for(3ms);
+    if (is_grow_serving(workload.shared))
+      ++get_scheduler().counters["cancellations of serving grows"];
     connection.execute_command({"POOL.CANCEL"});
   }
 }

@@ -241,6 +241,31 @@ MUTANTS = {
         "!truncations_.voids_image(page.key, lsn)",
         "true",
     ),
+    "grow_serves_unpopulated_memory": (
+        "resize/populate_activity.cc",
+        "std::min(operation_.get_unpopulated_extents().first, max_end)",
+        "max_end",
+    ),
+    "grow_successor_releases_usable_memory": (
+        "resize/resize_machine.cc",
+        "plan_release(operation_.get_unpopulated_extents())",
+        "plan_release(operation_.get_changed_extents())",
+    ),
+    "grow_rollback_without_a_drain": (
+        "resize/resize_machine.cc",
+        "if (end_frame > get_first_frame()) {",
+        "set_allocation_limit(shared_, get_first_frame()); if (end_frame == 0) {",
+    ),
+    "grow_rollback_ignores_attached_steps": (
+        "resize/resize_machine.cc",
+        "/*waits_for_attached=*/true",
+        "false",
+    ),
+    "mapping_ignores_a_missing_chunk": (
+        "registry/pool_mapping.cc",
+        "missing != nullptr ?",
+        "missing != nullptr && false ?",
+    ),
     "proxy_arrival_inside_a_call": (
         "registry/barrier.cc",
         "slot.step_count.load() % 2 == 0",

@@ -164,7 +164,11 @@ void ServerRun::check_published_blocks() {
 bool ServerRun::is_shrinking() const {
   const ScopedAtomicSection section;
   const ResizeOperation operation = instance_->shared.header->resize.operation.load();
-  return operation.phase != ResizePhase::kIdle && !operation.is_grow();
+  if (!operation.is_grow()) return operation.phase != ResizePhase::kIdle;
+  // The rollback of a grow shrinks the usable size.
+  return operation.phase == ResizePhase::kRollback &&
+         instance_->shared.header->mapping.usable_extent_count.load() >
+             operation.old_size.extent_count;
 }
 
 void ServerRun::check_kill(const Process& victim) const {

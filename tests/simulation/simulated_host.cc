@@ -37,8 +37,6 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
   return now - std::exchange(sample_time_, now);
 }
 
-Duration get_thread_cpu_time() { return {}; }
-
 std::uint32_t count_possible_workers(std::uint64_t /*client_descriptor_count*/) { return 1000; }
 
 // It works in huge pages, which are larger than the whole simulated pool.

@@ -93,7 +93,7 @@ std::byte* map_addresses(void* address, std::size_t size_bytes, int descriptor =
   return static_cast<std::byte*>(address);
 }
 
-void attach_segment(const std::shared_ptr<Segment>& segment, std::span<std::byte> range) {
+void map_segment(const std::shared_ptr<Segment>& segment, std::span<std::byte> range) {
   SIMULATION_REQUIRE(range.size() == segment->size_bytes, "segment {} does not have {} bytes",
                      segment->identity.id, range.size());
   map_addresses(range.data(), range.size(), get_segment_file(), segment->file_offset_bytes);
@@ -211,20 +211,17 @@ Result<SegmentIdentity> create_segment(std::span<std::byte> range, PageBacking /
   const auto segment = std::make_shared<Segment>(Segment{identity, range.size(), used_bytes});
   used_bytes += range.size();
   segments_by_id.push_back(segment);
-  attach_segment(segment, range);
+  map_segment(segment, range);
   return identity;
 }
 
-Status attach_segments(std::span<const SegmentIdentity> segments, std::span<std::byte> range) {
+Status attach_segment(SegmentIdentity identity, std::span<std::byte> range) {
   REACH_CALLER_PREEMPTION_POINT();
-  const std::size_t size_bytes = range.size() / segments.size();
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    const std::shared_ptr<Segment> segment = segments_by_id.at(segments[index].id).lock();
-    if (!segment || segment->identity != segments[index]) {
-      return make_system_error(EIDRM, "cannot attach segment {}", segments[index].id);
-    }
-    attach_segment(segment, range.subspan(index * size_bytes, size_bytes));
+  const std::shared_ptr<Segment> segment = segments_by_id.at(identity.id).lock();
+  if (!segment || segment->identity != identity) {
+    return make_system_error(EIDRM, "cannot attach segment {}", identity.id);
   }
+  map_segment(segment, range);
   return {};
 }
 
@@ -243,7 +240,7 @@ SegmentUsage sum_segment_usage() { return {}; }
 
 Result<SharedSegment> SharedSegment::attach(const SegmentInfo& segment) {
   PAGEPOOL_ASSIGN(AddressRange addresses, AddressRange::reserve(segment.size_bytes));
-  PAGEPOOL_TRY(attach_segments({&segment.identity, 1}, addresses.get_range()));
+  PAGEPOOL_TRY(attach_segment(segment.identity, addresses.get_range()));
   return SharedSegment(segment.identity.id, std::move(addresses), segment.size_bytes);
 }
 

@@ -59,10 +59,12 @@ void check_nodes(const SharedState& shared) {
 }
 
 bool is_frame_populated(const SharedState& shared, FrameIndex index) {
-  const std::uint64_t offset_bytes = std::uint64_t{index} * kPageSizeBytes;
-  const std::uint64_t chunk_bytes = shared.get_config().get_chunk_size_bytes();
-  return is_chunk_populated(shared.header->chunks.segments[offset_bytes / chunk_bytes].load(),
-                            offset_bytes % chunk_bytes);
+  const InstanceConfig& config = shared.get_config();
+  const std::uint32_t chunk_index = config.get_chunk_index(index / config.get_frame_count(1));
+  const FrameIndex first_index =
+      config.get_frame_count(config.get_chunk_extents(chunk_index).first);
+  return is_chunk_populated(shared.header->chunks.segments[chunk_index].load(),
+                            std::uint64_t{index - first_index} * kPageSizeBytes);
 }
 
 bool is_frame_retained(const SharedState& shared, FrameIndex index) {
@@ -100,6 +102,11 @@ void check_settled_pool(const SharedState& shared, bool is_committed) {
   const FrameIndex frame_count = shared.get_config().get_frame_count(committed.extent_count);
   SIMULATION_REQUIRE(shared.header->allocator.allocation_limit.load() == frame_count,
                      "P5: the allocation limit is not the committed size");
+  const MappingBounds bounds = shared.header->mapping.bounds.load();
+  SIMULATION_REQUIRE(shared.header->mapping.usable_extent_count.load() == committed.extent_count &&
+                         bounds.min_extent_count == committed.extent_count &&
+                         bounds.max_extent_count == committed.extent_count,
+                     "P5: the usable size or a mapping bound is not the committed size");
   for (FrameIndex index = 0; index < shared.descriptors.size(); ++index) {
     const bool is_retained = index >= frame_count && is_frame_retained(shared, index);
     if (is_retained) ++get_scheduler().counters["frames retained for pins"];

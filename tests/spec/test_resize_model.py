@@ -59,9 +59,13 @@ def test_mutant_lets_a_process_serve_from_an_old_generation(tmp_path, mode, muta
     assert "mapped_generation>=committed_generation" in report
 
 
-def test_mutant_completes_a_shrink_before_every_process_is_admitted(tmp_path):
-    report = check_model(tmp_path, "WITHOUT_REVOCATION_WAIT")
-    assert re.search(r"assertion violated.*is_deferred.*phase", report)
+@pytest.mark.parametrize(
+    "mutant",
+    ["ROLLBACK_DRAIN", "ROLLBACK_WAIT", "USABLE_SIZE_BEFORE_LIMIT", "USABLE_SIZE_IN_TAKEOVER"],
+)
+def test_mutant_of_a_serving_grow_releases_a_usable_frame(tmp_path, mutant):
+    report = check_model(tmp_path, f"WITHOUT_{mutant}")
+    assert re.search(r"assertion violated.*(is_populated|frame_state!=)", report)
 
 
 def test_mutant_without_a_watchdog_never_ends_a_resize(tmp_path):

@@ -29,7 +29,7 @@ class PoolFixture : public testing::Test {
 
   void create_pool(std::uint32_t extent_count, Role role = Role::kAttached) {
     control_range_ = map_memory(SharedState::compute_size(config_));
-    pool_range_ = map_memory(config_.max_extent_count * kExtentBytes);
+    pool_range_ = map_memory(config_.get_pool_range_bytes(config_.max_extent_count));
     shared_ = SharedState::initialize(control_range_, config_);
     ASSERT_TRUE(create_initial_pool(shared_, pool_range_, {1, extent_count}));
     mapping_.emplace(shared_, pool_range_);

@@ -25,3 +25,5 @@ endforeach()
 # The pool fixture creates its pool as the supervisor does.
 target_link_libraries(pool_test PRIVATE pagepool_resize)
 target_link_libraries(wal_test PRIVATE pagepool_resize)
+# resize/mapping_cost_test.cc counts these calls.
+target_link_options(resize_test PRIVATE LINKER:--wrap=mmap,--wrap=mprotect,--wrap=shmat)

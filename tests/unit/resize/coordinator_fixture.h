@@ -32,7 +32,7 @@ class CoordinatorTest : public PoolFixture {
   // Starts with a full pool: page n is in frame n.
   void start_instance(std::uint32_t extent_count, Role role = Role::kAttached) {
     create_pool(extent_count, role);
-    page_count_ = extent_count * kExtentFrameCount;
+    page_count_ = config_.get_frame_count(extent_count);
     for (std::uint32_t number = 0; number < page_count_; ++number) access_page(number);
     ASSERT_TRUE(File::open_path(paths_.get_manifest_path(), O_RDWR | O_CREAT)->set_size(kMiB));
     ASSERT_TRUE(write_manifest(paths_.get_manifest_path(),

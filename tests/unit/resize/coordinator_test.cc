@@ -116,7 +116,7 @@ TEST_F(CoordinatorTest, StalledProcessThatCannotBeKilledCausesARollback) {
   expect_pool(1, 2);
 }
 
-TEST_F(CoordinatorTest, RollbackAfterTheSwitchAdmitsEveryProcess) {
+TEST_F(CoordinatorTest, ProcessArrivesInItsFirstStepAfterARollback) {
   start_instance(2, Role::kWorker);
   const BarrierState& barrier = shared_.header->barrier;
   submit_request(make_request(3));
@@ -125,7 +125,6 @@ TEST_F(CoordinatorTest, RollbackAfterTheSwitchAdmitsEveryProcess) {
   wait_until([&] { return barrier.current.load().kind == BarrierKind::kSwitch; });
   submit_request(kCancellation, 1);
   EXPECT_THAT(wait_for_reply(), StartsWith("ROLLEDBACK"));
-  EXPECT_EQ(barrier.admitted_slot_count.load(), kAllSlotsAdmitted);
   run_step();
   EXPECT_EQ(participant_->get_slot().arrived_epoch.load(), barrier.current.load().epoch);
   expect_pool(1, 2);

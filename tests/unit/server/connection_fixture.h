@@ -71,6 +71,7 @@ class ConnectionFixture : public testing::Test {
     shared.header->barrier.committed.store({.generation = 1, .extent_count = 1});
     EXPECT_TRUE(hold_chunks(shared, pool_memory.range, /*chunk_count=*/1));
     publish_barrier(shared, BarrierKind::kNone, 1);
+    shared.header->mapping.publish_bounds(1, 1);
     shared.header->allocator.allocation_limit.store(kConfig.get_frame_count(1));
     shared.header->used_channel_count.store(kConfig.channel_capacity);
     VolumeTable(shared).publish_volume({kVolumeId, kPageCount, "main"});

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "platform/atomic.h"
+#include "platform/clock.h"
+
+namespace pagepool {
+
+// Each process maps at least `min_extent_count` and at most `max_extent_count` extents.
+struct MappingBounds {
+  std::uint64_t sequence : 24;  // Changes with each publication.
+  std::uint64_t min_extent_count : 20;
+  std::uint64_t max_extent_count : 20;
+};
+
+static_assert(sizeof(MappingBounds) == 8);
+
+// How long a process that is killed or stopped during a mapping change delays the changes of
+// others.
+inline constexpr Duration kMappingLeaseDuration = std::chrono::milliseconds(5);
+
+// Written by the supervisor at the start, and then by the coordinator, except for `lease_end_time`.
+//
+// Invariant: allocation limit <= usable size <= minimum bound <= maximum bound.
+struct MappingState {
+  void publish_bounds(std::uint32_t min_extent_count, std::uint32_t max_extent_count) {
+    bounds.store({bounds.load().sequence + 1U, min_extent_count, max_extent_count});
+  }
+
+  alignas(64) Atomic<MappingBounds> bounds;
+  // The extents that are populated and initialized, and that entries and steps may refer to. A grow
+  // raises it before its commit. It falls only after a drain and a barrier.
+  Atomic<std::uint32_t> usable_extent_count;
+
+  // Hint: mapping changes take kernel locks that all processes share, so one process at a time
+  // holds a lease for them. It ends `lease_pause` after the change.
+  alignas(64) Atomic<TimePoint> lease_end_time;
+  Atomic<Duration> lease_pause;
+};
+
+// A later end time than a lease can have was stored by a process with another clock.
+[[nodiscard]] inline bool is_mapping_lease_held(TimePoint end_time, TimePoint now) {
+  return now < end_time && end_time <= now + kMappingLeaseDuration;
+}
+
+}  // namespace pagepool
