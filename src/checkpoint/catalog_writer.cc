@@ -8,6 +8,8 @@
 #include "pool/volume_table.h"
 #include "registry/service.h"
 #include "storage/durable_file.h"
+#include "storage/file_version.h"
+#include "storage/manifest.h"
 
 namespace pagepool {
 namespace {
@@ -85,7 +87,9 @@ std::optional<VolumeId> CatalogWriter::find_awaited_volume() const {
 Duration CatalogWriter::run_step() {
   if (const std::optional<Status> result = task_.take_result()) {
     if (catalog_) reserved_index_count_ = catalog_->get_entries().size();
-    if (!records_.empty()) {
+    if (*result && !file_updates_.empty()) {
+      start_catalog_update();
+    } else if (!records_.empty()) {
       finish_updates(*result);
     } else if (!*result) {
       reservation_result_ = result;
@@ -114,12 +118,27 @@ Duration CatalogWriter::run_step() {
     return Duration::zero();
   }
   if (records_.empty()) return kCatalogPollInterval;
-  start_task([this]() -> Status {
-    PAGEPOOL_TRY(write_files());
+  if (file_updates_.empty()) {
+    start_catalog_update();
+  } else {
+    start_task([this] { return write_files(); });
+  }
+  return kMaxServiceSleep;
+}
+
+void CatalogWriter::start_catalog_update() {
+  FileVersions versions;
+  for (const FileUpdate& update : file_updates_) {
+    const std::uint32_t index = get_volume_index(update.volume_id);
+    shared_.volumes[index].publish_file_version(update.volume_id, update.file_version);
+    versions[index] = shared_.volumes[index].file_version.load();
+  }
+  file_updates_.clear();
+  start_task([this, versions = std::move(versions)]() -> Status {
+    PAGEPOOL_TRY(persist_file_versions(paths_, versions));
     PAGEPOOL_FAILPOINT("volume.before_catalog_update");
     return catalog_->store_records(records_);
   });
-  return kMaxServiceSleep;
 }
 
 void CatalogWriter::start_task(std::function<Status()> function) {
@@ -165,31 +184,33 @@ Result<bool> CatalogWriter::collect_file_update(const VolumeRecord& record,
   }
   PAGEPOOL_ASSIGN(auto files, LockedVolumeFiles::try_open(paths_, record.id));
   if (!files) return false;
-  const std::uint64_t offset_bytes = blocks.first_index * kBlockSizeBytes;
-  const std::uint64_t end_bytes = std::clamp<std::uint64_t>(
-      get_checksum_file_size(record.page_count), offset_bytes, blocks.end_index * kBlockSizeBytes);
-  AlignedBuffer buffer(end_bytes - offset_bytes);
-  std::uint32_t block_index = blocks.first_index;
-  for (auto bytes = buffer.get_bytes(); !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes)) {
-    encode_checksum_block(record.id, block_index,
-                          load_checksum_block(PageTable(shared_), record.id, block_index), bytes);
-    ++block_index;
-  }
-  file_updates_.push_back({std::move(*files), offset_bytes, std::move(buffer)});
+  const std::uint32_t block_count = divide_rounding_up(record.page_count, kChecksumsPerBlock);
+  const std::uint32_t first_index = std::max(blocks.first_index, 1U);
+  const std::uint32_t end_index = std::max(std::min(blocks.end_index, block_count), first_index);
+  const PageTable page_table(shared_);
+  file_updates_.push_back(
+      {record.id, shared_.volumes[get_volume_index(record.id)].file_version.load(),
+       std::move(*files),
+       encode_checksum_snapshot(page_table, record.id, 0, std::min(block_count, 1U)),
+       first_index * kBlockSizeBytes,
+       encode_checksum_snapshot(page_table, record.id, first_index, end_index)});
   return true;
 }
 
 // All writes come first, so that one commit of the file system's journal covers them.
 Status CatalogWriter::write_files() {
   if (file_updates_.empty()) return {};
-  for (const auto& [files, offset_bytes, blocks] : file_updates_) {
+  for (auto& [volume_id, version, files, first_block, offset_bytes, blocks] : file_updates_) {
     if (!blocks.get_bytes().empty())
       PAGEPOOL_TRY(files.checksums.write_at(offset_bytes, blocks.get_bytes()));
+    if (first_block.get_bytes().empty()) continue;
+    PAGEPOOL_ASSIGN(
+        version, raise_file_version(files.checksums, volume_id, version, first_block.get_bytes()));
   }
   PAGEPOOL_FAILPOINT("volume.before_file_sync");
-  for (; !file_updates_.empty(); file_updates_.pop_back()) {
-    PAGEPOOL_TRY(file_updates_.back().files.checksums.sync_data());
-    PAGEPOOL_TRY(file_updates_.back().files.pages.sync_data());
+  for (const FileUpdate& update : file_updates_) {
+    PAGEPOOL_TRY(update.files.checksums.sync_data());
+    PAGEPOOL_TRY(update.files.pages.sync_data());
   }
   return sync_directory(paths_.get_volume_directory());
 }

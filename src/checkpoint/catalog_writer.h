@@ -46,9 +46,12 @@ class CatalogWriter {
 
  private:
   struct FileUpdate {
+    VolumeId volume_id;
+    std::uint64_t file_version;
     LockedVolumeFiles files;
+    AlignedBuffer first_block;
     std::uint64_t offset_bytes;
-    AlignedBuffer checksum_blocks;
+    AlignedBuffer later_blocks;
   };
 
   [[nodiscard]] bool has_records_below(Lsn lsn) const {
@@ -58,6 +61,7 @@ class CatalogWriter {
   Status collect_updates();
   Result<bool> collect_file_update(const VolumeRecord& record, ChecksumBlockRange blocks);
   Status write_files();
+  void start_catalog_update();
   void finish_updates(const Status& result);
   void set_unstored_lsn(std::uint32_t volume_index, Lsn lsn);
 

@@ -1,7 +1,6 @@
 #include "checkpoint/checkpoint_committer.h"
 
 #include "base/failpoint.h"
-#include "storage/manifest.h"
 
 namespace pagepool {
 
@@ -34,12 +33,27 @@ void CheckpointCommitter::begin_sweep_commit(SweepPosition position) {
   begin_commit(commit);
 }
 
+void CheckpointCommitter::collect_file_versions() {
+  const auto volumes = shared_.get_used_volumes();
+  collected_versions_.resize(volumes.size());
+  for (std::uint32_t index = 0; index < volumes.size(); ++index) {
+    const std::uint64_t version = volumes[index].file_version.load();
+    if (std::exchange(collected_versions_[index], version) != version)
+      unstored_versions_[index] = version;
+  }
+}
+
 std::optional<Status> CheckpointCommitter::advance_commit() {
   const CheckpointCommit& commit = spare_.pending_commit;
   if (!task_.is_pending()) {
     const SpareRecord record = runs_.make_spare_record(commit);
+    collect_file_versions();
     task_.start(
-        [this, lsn = commit.tail_lsn, record] { return persist_log_tail(paths_, lsn, record); },
+        [this, lsn = commit.tail_lsn, record]() -> Status {
+          PAGEPOOL_ASSIGN(const bool is_stored, persist_file_versions(paths_, unstored_versions_));
+          if (is_stored) unstored_versions_.clear();
+          return persist_log_tail(paths_, lsn, record);
+        },
         wake_);
   }
   std::optional<Status> outcome = task_.take_result();

@@ -5,7 +5,7 @@
 
 #include "platform/background_task.h"
 #include "pool/run_table.h"
-#include "storage/data_paths.h"
+#include "storage/manifest.h"
 
 namespace pagepool {
 
@@ -32,12 +32,15 @@ class CheckpointCommitter {
 
  private:
   void begin_commit(const CheckpointCommit& commit);
+  void collect_file_versions();
 
   const SharedState& shared_;
   SpareState& spare_;
   RunTable runs_;
   const DataPaths& paths_;
   std::function<void()> wake_;
+  std::vector<std::uint64_t> collected_versions_;  // By volume index.
+  FileVersions unstored_versions_;                 // Belongs to the task while one is pending.
   BackgroundTask task_;
 };
 

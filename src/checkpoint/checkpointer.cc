@@ -19,7 +19,7 @@ class Checkpointer final : public Service {
       : shared_(participant.get_shared_state()),
         copier_(participant, paths, files, std::move(read_engine),
                 [&waker] { waker.wake_service(ServiceId::kCheckpointer); }),
-        writer_(paths, std::move(write_engine)),
+        writer_(shared_, paths, std::move(write_engine)),
         catalog_writer_(shared_, waker, paths, writer_),
         scheduler_(shared_, waker, paths, copier_, writer_, catalog_writer_,
                    std::move(spare_engine)),

@@ -22,4 +22,17 @@ using ChecksumBlockVersions = std::array<PageVersion, kChecksumsPerBlock>;
   return versions;
 }
 
+// Returns the encoded blocks from `first_index` up to `end_index`.
+[[nodiscard]] inline AlignedBuffer encode_checksum_snapshot(const PageTable& page_table,
+                                                            VolumeId volume_id,
+                                                            std::uint32_t first_index,
+                                                            std::uint32_t end_index) {
+  AlignedBuffer blocks((end_index - first_index) * kBlockSizeBytes);
+  for (std::uint32_t index = first_index; index < end_index; ++index) {
+    encode_checksum_block(volume_id, index, load_checksum_block(page_table, volume_id, index),
+                          blocks.get_bytes().subspan((index - first_index) * kBlockSizeBytes));
+  }
+  return blocks;
+}
+
 }  // namespace pagepool

@@ -25,6 +25,11 @@ class ChecksumUpdates {
 
   // Starts one write, and returns the number of blocks in it.
   std::uint32_t write_adjacent_blocks(const CheckpointContext& context) {
+    context.writer.request_first_checksum_block();
+    if (blocks_.erase(0) != 0) {
+      context.count_written_bytes(kBlockSizeBytes);
+      return 1;
+    }
     const VolumeId volume_id = context.writer.get_current_volume();
     const std::span<std::byte> buffer = context.writer.get_buffer();
     const std::uint32_t first_index = blocks_.begin()->first;

@@ -4,6 +4,8 @@
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
+#include "checkpoint/checksum_snapshot.h"
+#include "storage/file_version.h"
 #include "storage/volume_files.h"
 
 namespace pagepool {
@@ -35,7 +37,15 @@ void VolumeFileWriter::close_volume() {
 void VolumeFileWriter::advance_closing(VolumeIterator volume) {
   if (volume->in_flight_count != 0) return;
   if (volume->state == OpenVolume::State::kSyncing) {
+    if (volume->file_version != 0 && !volume->has_failed)
+      shared_.volumes[get_volume_index(volume->id)].publish_file_version(volume->id,
+                                                                         volume->file_version);
     volumes_.erase(volume);
+  } else if (volume->state == OpenVolume::State::kClosing &&
+             std::exchange(volume->needs_first_block, false)) {
+    volume->state = OpenVolume::State::kReadingVersion;
+    enqueue_request(volume, volume->checksums, IoOperation::kRead, /*offset_bytes=*/0,
+                    get_buffer().first(kBlockSizeBytes));
   } else if (volume->state == OpenVolume::State::kClosing) {
     PAGEPOOL_FAILPOINT("checkpointer.before_sync");
     volume->state = OpenVolume::State::kSyncing;
@@ -44,6 +54,23 @@ void VolumeFileWriter::advance_closing(VolumeIterator volume) {
                       get_buffer().first(0));
     }
   }
+}
+
+// Reuses `request`, which has tried to read that block. An outdated file keeps its version.
+Status VolumeFileWriter::write_first_block(Request& request, bool is_read) {
+  OpenVolume& volume = *request.volume;
+  const std::span<std::byte> block = request.io.buffer;
+  std::uint64_t version = shared_.volumes[get_volume_index(volume.id)].file_version.load();
+  if (is_read) {
+    PAGEPOOL_ASSIGN(version, check_file_version(volume.checksums, volume.id, version, block));
+  }
+  // A restore raises the tail above the versions of all files from before it.
+  volume.file_version = std::max(version + 1, shared_.header->log.tail_lsn.load());
+  encode_checksum_block(volume.id, 0, load_checksum_block(PageTable(shared_), volume.id, 0), block);
+  encode_file_version(volume.id, volume.file_version, block);
+  request.io.operation = IoOperation::kWrite;
+  engine_->enqueue_request(request.io);
+  return {};
 }
 
 std::span<std::byte> VolumeFileWriter::get_buffer() {
@@ -98,6 +125,13 @@ void VolumeFileWriter::handle_completion(const IoCompletion& completion) {
   Request& request = requests_[completion.tag];
   IoRequest& io = request.io;
   int system_errno = completion.get_errno(io.buffer.size());
+  if (request.volume->state == OpenVolume::State::kReadingVersion) {
+    request.volume->state = OpenVolume::State::kClosing;
+    const Status started = write_first_block(request, system_errno == 0);
+    if (started) return;
+    if (!error_) error_ = started.error();
+    system_errno = EIO;
+  }
   if (system_errno == 0 && io.operation == IoOperation::kWrite &&
       request.file == &request.volume->checksums) {
     request.expected_checksum = compute_crc32c(io.buffer);
@@ -108,6 +142,7 @@ void VolumeFileWriter::handle_completion(const IoCompletion& completion) {
       compute_crc32c(io.buffer) != request.expected_checksum) {
     system_errno = EIO;
   }
+  request.volume->has_failed |= system_errno != 0;
   if (system_errno != 0 && !error_) {
     error_ = make_system_error(system_errno, "cannot {} '{}'",
                                io.operation == IoOperation::kSyncData ? "sync" : "write",

@@ -9,6 +9,7 @@
 
 #include "base/page_key.h"
 #include "base/units.h"
+#include "layout/shared_state.h"
 #include "platform/aligned_buffer.h"
 #include "platform/file.h"
 #include "platform/io_engine.h"
@@ -26,12 +27,16 @@ class VolumeFileWriter {
  public:
   enum class FileKind : std::uint8_t { kPages, kChecksums };
 
-  VolumeFileWriter(const DataPaths& paths, std::unique_ptr<IoEngine> engine)
-      : paths_(paths), engine_(std::move(engine)) {}
+  VolumeFileWriter(const SharedState& shared, const DataPaths& paths,
+                   std::unique_ptr<IoEngine> engine)
+      : shared_(shared), paths_(paths), engine_(std::move(engine)) {}
 
   // Makes the volume current. Returns false after an error, or while a predecessor's write to its
   // files may still be in flight.
   bool open_volume(VolumeId volume_id);
+
+  // Has close_volume() write the first checksum block, which raises the file version.
+  void request_first_checksum_block() { volumes_.back().needs_first_block = true; }
 
   // Syncs and closes the current volume once its writes have ended.
   void close_volume();
@@ -64,13 +69,16 @@ class VolumeFileWriter {
 
  private:
   struct OpenVolume {
-    enum class State : std::uint8_t { kCurrent, kClosing, kSyncing };
+    enum class State : std::uint8_t { kCurrent, kClosing, kReadingVersion, kSyncing };
 
     VolumeId id;
     File pages;
     File checksums;
     State state = State::kCurrent;
     std::uint32_t in_flight_count = 0;
+    bool needs_first_block = false;
+    bool has_failed = false;
+    std::uint64_t file_version = 0;  // Set once the first block is being written.
   };
   using VolumeIterator = std::list<OpenVolume>::iterator;
   struct Request {
@@ -87,7 +95,9 @@ class VolumeFileWriter {
                        std::uint64_t offset_bytes, std::span<std::byte> bytes);
   void handle_completion(const IoCompletion& completion);
   void advance_closing(VolumeIterator volume);
+  Status write_first_block(Request& request, bool is_read);
 
+  const SharedState& shared_;
   const DataPaths& paths_;
   std::list<OpenVolume> volumes_;  // The current one is last.
   std::vector<AlignedBuffer> huge_buffers_;

@@ -27,8 +27,13 @@ struct alignas(8) ChecksumBlockRange {
 };
 
 // One element of the volume table. Recovery and then the wal_writer write it. The checkpointer
-// removes from `roots`, and writes the last two fields.
+// removes from `roots`, and writes the last three fields.
 struct alignas(64) VolumeSlot {
+  // The caller still holds the lock of the checksum file, which it has synced with that version.
+  void publish_file_version(VolumeId volume_id, std::uint64_t version) {
+    if (status.load().id == volume_id) file_version.store(version);
+  }
+
   Atomic<VolumeStatus> status;
   std::array<Atomic<NodeIndex>, kRootsPerVolume> roots;
   // names[name_version % 2] is current. The writer fills the other one and then increments this.
@@ -45,6 +50,8 @@ struct alignas(64) VolumeSlot {
   // The blocks that the other records have added to the checksum file, or in which they added
   // pages.
   Atomic<ChecksumBlockRange> unstored_blocks;
+  // See storage/file_version.h. It is at least the manifest's, and rises after the file is synced.
+  Atomic<std::uint64_t> file_version;
 };
 
 // Hashes of VolumeSlot::names, kept in their own array so that a search by name is one dense scan.

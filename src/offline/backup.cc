@@ -19,7 +19,7 @@
 #include "offline/log_follower.h"
 #include "platform/clock.h"
 #include "recovery/instance_id.h"
-#include "storage/checksum_file.h"
+#include "storage/file_version.h"
 #include "storage/volume_reader.h"
 
 namespace pagepool {
@@ -140,6 +140,7 @@ class Backup {
     const std::uint64_t total_bytes = summarize_volumes(volumes, 0).page_count * page_size_bytes_;
     std::uint64_t completed_bytes = 0;
     PAGEPOOL_TRY(load_runs());
+    PAGEPOOL_TRY(check_file_versions(source_, volumes, pipeline_));
     for (const CatalogEntry& volume : volumes) {
       const auto count_pages = [&] { return catalog_->count_stored_pages(volume.id); };
       for (PageKey key{volume.id, 0}; key.page_number < count_pages() && !is_overrun_;) {
@@ -156,7 +157,7 @@ class Backup {
         PAGEPOOL_TRY(wait_for_next_read(*read_bytes));
       }
     }
-    return {};
+    return check_file_versions(source_, catalog_->list_stored_volumes(), pipeline_);
   }
 
   Result<std::vector<PageVersion>> read_versions(PageKey first_key,

@@ -23,6 +23,7 @@
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
 #include "recovery/version_recovery.h"
+#include "storage/file_version.h"
 #include "storage/log_file.h"
 #include "storage/private_version_table.h"
 #include "storage/volume_reader.h"
@@ -46,10 +47,14 @@ class VolumeSalvage {
   Result<Lsn> load_records(const StoredRuns& runs) {
     PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, manifest_, runs));
     PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
+    PAGEPOOL_ASSIGN(const auto outdated_volumes,
+                    find_outdated_volumes(paths_, catalog_.list_stored_volumes(), pipeline));
     std::vector<CatalogEntry> recorded_volumes;
     for (const CatalogEntry& volume : catalog_.list_stored_volumes()) {
       const auto attributes = get_file_attributes(paths_.get_checksums_path(volume.id));
-      if (attributes || attributes.error().code != ErrorCode::kNotFound) {
+      const bool is_outdated =
+          std::ranges::count(outdated_volumes, volume.id, &CatalogEntry::id) != 0;
+      if (!is_outdated && (attributes || attributes.error().code != ErrorCode::kNotFound)) {
         recorded_volumes.push_back(volume);
       } else {
         std::ranges::fill(stored_versions_.get_versions(volume), PageVersion{kDamagedLsn});
@@ -58,6 +63,16 @@ class VolumeSalvage {
     PAGEPOOL_ASSIGN(const auto logged_pages,
                     load_checksum_files(paths_, recorded_volumes, manifest_.tail_lsn,
                                         stored_versions_, pipeline));
+    PAGEPOOL_ASSIGN(const auto outdated_volumes,
+                    find_outdated_volumes(paths_, catalog_.list_stored_volumes(), pipeline));
+    for (const CatalogEntry& volume : outdated_volumes) {
+      observer_.report_note(
+          fmt::format("the files of volume '{}' are an older copy", volume.name.get_text()));
+      std::erase_if(logged_pages,
+                    [&](const VersionedPage& page) { return page.key.volume_id == volume.id; });
+      for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number)
+        PAGEPOOL_TRY(stored_versions_.set_version(key, {kDamagedLsn}));
+    }
     PAGEPOOL_TRY(reader_.get_runs().apply_versions(catalog_, stored_versions_));
     Lsn durable_lsn = 0;
     for (const auto& [key, version] : logged_pages) {
@@ -115,7 +130,8 @@ class VolumeSalvage {
     if (keep_unverified_pages) accept_unverified_pages(volume, files.pages, new_lsn);
     PAGEPOOL_TRY(write_logged_pages(volume, files.pages));
     PAGEPOOL_TRY(files.pages.sync_data());
-    PAGEPOOL_TRY(write_checksum_blocks(files.checksums, volume.id, 0, volume.page_count, versions));
+    PAGEPOOL_TRY(rewrite_checksum_blocks(paths_, files.checksums, volume.id, 0, volume.page_count,
+                                         versions));
     return std::ranges::count(versions, kDamagedLsn, &PageVersion::lsn);
   }
 

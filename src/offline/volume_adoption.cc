@@ -10,6 +10,7 @@
 #include "recovery/instance_directory.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
+#include "storage/file_version.h"
 #include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
@@ -162,7 +163,10 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
     PAGEPOOL_TRY(pages.sync_data());
     PAGEPOOL_ASSIGN(const auto versions,
                     compute_versions(pages, page_count, page_size_bytes, observer));
-    return create_checksum_file(paths, id, versions);
+    PAGEPOOL_ASSIGN(const File checksums,
+                    File::open_path(paths.get_checksums_path(id), O_RDWR | O_CREAT | O_DIRECT,
+                                    kVolumeFilePermissions));
+    return rewrite_checksum_blocks(paths, checksums, id, 0, page_count, versions);
   }));
   PAGEPOOL_FAILPOINT("adoption.after_commit");
   return finish_move(options.input_path, pages_path);

@@ -7,6 +7,7 @@
 #include "recovery/directory_copy.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
+#include "storage/file_version.h"
 #include "storage/log_file.h"
 #include "storage/private_version_table.h"
 #include "storage/volume_reader.h"
@@ -24,7 +25,7 @@ Status checkpoint_volume(const DataPaths& paths, VolumeReader& reader, VolumeId 
   PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths, volume_id));
   PAGEPOOL_TRY(reader.copy_images_to_volume(volume_id, versions, files.pages));
   PAGEPOOL_TRY(files.pages.sync_data());
-  return write_checksum_blocks(files.checksums, volume_id, 0, versions.size(), versions);
+  return rewrite_checksum_blocks(paths, files.checksums, volume_id, 0, versions.size(), versions);
 }
 
 // Returns the end of the log.

@@ -88,7 +88,7 @@ Status create_empty_instance(const InstanceOptions& options) {
                       "restore', or remove the witness file to create an empty instance",
                       options.paths.data_directory, options.paths.witness_path);
   }
-  const Manifest manifest{
+  Manifest manifest{
       .instance = {.instance_id =
                        options.instance_id ? *options.instance_id : generate_instance_id(),
                    .page_size_bytes = page_size_bytes,
@@ -97,6 +97,7 @@ Status create_empty_instance(const InstanceOptions& options) {
       .pool = {.generation = 1,
                .pool_bytes = options.pool_bytes,
                .configured_pool_bytes = options.pool_bytes}};
+  manifest.instance.set_format_version(kNewestFormatVersion);
   log_info("creating an instance in '{}'", options.paths.data_directory);
   return create_instance(options.paths, manifest, {}, [] { return Status(); });
 }
@@ -149,11 +150,15 @@ Status publish_runs(const StoredRuns& runs, const SpareRecord& record, const Sha
   return {};
 }
 
-Status publish_volumes(const Catalog& catalog, const SharedState& shared) {
+Status publish_volumes(const DataPaths& paths, const Catalog& catalog, const SharedState& shared) {
+  PAGEPOOL_ASSIGN(const auto file_versions,
+                  read_file_versions(paths, 0, catalog.get_entries().size()));
   VolumeTable volume_table(shared);
   for (const CatalogEntry& entry : catalog.get_entries()) {
     if (entry.id == 0) continue;
     PAGEPOOL_TRY(reserve_volume_slot(shared, entry.id));
+    const std::uint32_t index = get_volume_index(entry.id);
+    shared.volumes[index].file_version.store(file_versions[index]);
     volume_table.publish_record(entry.make_record());
   }
   return {};
@@ -252,7 +257,7 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, catalog));
   PAGEPOOL_TRY(
       create_initial_volumes(store, instance.record.page_size_bytes, instance.initial_volumes));
-  PAGEPOOL_TRY(publish_volumes(store.get_catalog(), shared));
+  PAGEPOOL_TRY(publish_volumes(paths, store.get_catalog(), shared));
   PAGEPOOL_TRY(publish_runs(runs, manifest.spare, shared));
   publish_log(log, manifest.tail_lsn, versions, shared);
 

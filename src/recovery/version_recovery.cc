@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "storage/file_version.h"
 #include "storage/log_summary.h"
 #include "storage/private_version_table.h"
 #include "storage/witness.h"
@@ -109,9 +110,10 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
       catalog.apply_record(*header.volume_record, header.lsn);
   }
 
+  const std::vector<CatalogEntry> volumes = catalog.list_stored_volumes();
+  PAGEPOOL_TRY(check_file_versions(paths, volumes, pipeline));
   PAGEPOOL_ASSIGN(const std::vector<VersionedPage> logged_pages,
-                  load_checksum_files(paths, catalog.list_stored_volumes(), manifest.tail_lsn,
-                                      table, pipeline));
+                  load_checksum_files(paths, volumes, manifest.tail_lsn, table, pipeline));
   PAGEPOOL_TRY(runs.apply_versions(catalog, table));
   // A checksum file names only published versions, so it proves that their batches were durable.
   for (const VersionedPage& page : logged_pages) {

@@ -14,10 +14,17 @@ namespace {
 
 // Occupies the top byte of the LSN field, so that a valid record is never all zeros.
 constexpr std::uint64_t kVersionTag = std::uint64_t{kFormatVersion} << 56;
+// Above the tag, record N of the first block has hexadecimal digit N % 16 of the file version.
+constexpr int kDigitShift = 60;
+constexpr std::uint32_t kDigitCount = 16;
 
 constexpr std::uint64_t kWriteSizeBytes = kMiB;
 
 struct EncodedVersion {
+  [[nodiscard]] Lsn get_lsn() const {
+    return (tagged_lsn & ((std::uint64_t{1} << kDigitShift) - 1)) ^ kVersionTag;
+  }
+
   std::uint64_t tagged_lsn;
   std::uint32_t page_checksum;
   std::uint32_t check_value;  // compute_record_checksum() XOR the page number.
@@ -51,8 +58,15 @@ EncodedVersion load_version_record(std::span<const std::byte> block, std::uint32
 
 // Returns the only page for which `record` is valid.
 std::optional<std::uint32_t> decode_page_number(VolumeId volume_id, const EncodedVersion& record) {
-  if ((record.tagged_lsn ^ kVersionTag) >> kLsnBitCount != 0) return std::nullopt;
+  if (record.get_lsn() >> kLsnBitCount != 0) return std::nullopt;
   return record.check_value ^ compute_record_checksum(volume_id, record);
+}
+
+void store_version_record(VolumeId volume_id, std::uint32_t page_number, PageVersion version,
+                          std::uint64_t digit, std::span<std::byte> block) {
+  EncodedVersion record{version.lsn | kVersionTag | digit << kDigitShift, version.checksum};
+  record.check_value = compute_record_checksum(volume_id, record) ^ page_number;
+  store_record(record, block.subspan(page_number % kChecksumsPerBlock * sizeof(record)));
 }
 
 }  // namespace
@@ -61,10 +75,8 @@ void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
                            std::span<const PageVersion, kChecksumsPerBlock> versions,
                            std::span<std::byte> block) {
   for (std::uint32_t index = 0; index < kChecksumsPerBlock; ++index) {
-    EncodedVersion record{versions[index].lsn | kVersionTag, versions[index].checksum};
-    record.check_value =
-        compute_record_checksum(volume_id, record) ^ (block_index * kChecksumsPerBlock + index);
-    store_record(record, block.subspan(index * sizeof(record)));
+    store_version_record(volume_id, block_index * kChecksumsPerBlock + index, versions[index],
+                         /*digit=*/0, block);
   }
 }
 
@@ -75,8 +87,8 @@ ChecksumBlock decode_checksum_block(VolumeId volume_id, std::uint32_t block_inde
     const EncodedVersion record = load_version_record(block, index);
     const bool is_valid =
         decode_page_number(volume_id, record) == block_index * kChecksumsPerBlock + index;
-    versions[index] = is_valid ? PageVersion{record.tagged_lsn ^ kVersionTag, record.page_checksum}
-                               : PageVersion{kDamagedLsn};
+    versions[index] =
+        is_valid ? PageVersion{record.get_lsn(), record.page_checksum} : PageVersion{kDamagedLsn};
   }
   return versions;
 }
@@ -91,6 +103,30 @@ std::optional<std::uint32_t> identify_checksum_block(VolumeId volume_id,
     return std::nullopt;
   }
   return *first_page / kChecksumsPerBlock;
+}
+
+void encode_file_version(VolumeId volume_id, std::uint64_t version, std::span<std::byte> block) {
+  const ChecksumBlock versions = decode_checksum_block(volume_id, 0, block);
+  for (std::uint32_t index = 0; index < kChecksumsPerBlock; ++index) {
+    store_version_record(volume_id, index, versions[index],
+                         version >> (index % kDigitCount * 4) & 0xf, block);
+  }
+}
+
+std::optional<std::uint64_t> decode_file_version(VolumeId volume_id,
+                                                 std::span<const std::byte> block) {
+  std::optional<std::uint64_t> max_version;
+  for (std::uint32_t first = 0; first < kChecksumsPerBlock; first += kDigitCount) {
+    std::uint64_t version = 0;
+    bool is_valid = true;
+    for (std::uint32_t index = 0; index < kDigitCount; ++index) {
+      const EncodedVersion record = load_version_record(block, first + index);
+      is_valid &= decode_page_number(volume_id, record) == first + index;
+      version |= record.tagged_lsn >> kDigitShift << (index * 4);
+    }
+    if (is_valid) max_version = std::max(max_version.value_or(0), version);
+  }
+  return max_version;
 }
 
 Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t first_block_index,

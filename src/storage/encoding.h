@@ -13,6 +13,8 @@ namespace pagepool {
 inline constexpr std::uint32_t kFormatVersion = 1;
 // That of the run indexes, and of a log tail record that names one.
 inline constexpr std::uint32_t kRunFormatVersion = 2;
+// From this version of an instance on, its checksum files have a file version.
+inline constexpr std::uint32_t kFileVersionFormatVersion = 3;
 // That of the records that an older release must refuse. Increment it after any change to a record
 // that a release contains.
 inline constexpr std::uint32_t kNewestFormatVersion = 3;

@@ -26,6 +26,23 @@ MirroredRecord get_section_record(const File& file, RecordKind kind) {
   return {file, kind, get_section_index(kind) * MirroredRecord::kSizeBytes};
 }
 
+constexpr std::uint32_t kFileVersionsPerRecord = 500;
+using FileVersionArray = std::array<std::uint64_t, kFileVersionsPerRecord>;
+
+// These records follow the other sections, and share one lock.
+MirroredRecord get_file_version_record(const File& file, std::uint32_t volume_index) {
+  const std::uint32_t section_index =
+      get_section_index(RecordKind::kPool) + 1 + volume_index / kFileVersionsPerRecord;
+  return {file, RecordKind::kFileVersions, section_index * MirroredRecord::kSizeBytes};
+}
+
+// A record that was never written has only zeros.
+Result<FileVersionArray> read_file_version_array(const MirroredRecord& record) {
+  Result<FileVersionArray> versions = record.read_value<FileVersionArray>();
+  if (!versions && versions.error().code == ErrorCode::kCorruption) return FileVersionArray{};
+  return versions;
+}
+
 // Holds the exclusive lock of one section.
 class Section {
  public:
@@ -37,6 +54,7 @@ class Section {
   }
 
   [[nodiscard]] MirroredRecord get_record() const { return get_section_record(file_, kind_); }
+  [[nodiscard]] const File& get_file() const { return file_; }
 
   Status sync_data() const { return file_.sync_data(); }
 
@@ -80,6 +98,41 @@ Status persist_instance_record(const DataPaths& paths, const InstanceRecord& rec
                        record.get_format_version());
 }
 
+Result<bool> persist_file_versions(const DataPaths& paths, const FileVersions& versions) {
+  if (versions.empty()) return true;
+  PAGEPOOL_ASSIGN(const Section section,
+                  Section::open(paths.get_manifest_path(), RecordKind::kFileVersions));
+  for (auto next = versions.begin(); next != versions.end();) {
+    const MirroredRecord record = get_file_version_record(section.get_file(), next->first);
+    PAGEPOOL_ASSIGN(FileVersionArray stored_versions, read_file_version_array(record));
+    const auto end = versions.lower_bound(round_up(next->first + 1, kFileVersionsPerRecord));
+    for (; next != end; ++next) {
+      std::uint64_t& version = stored_versions[next->first % kFileVersionsPerRecord];
+      version = std::max(version, next->second);
+    }
+    Status written = record.write_value(stored_versions, kFileVersionFormatVersion);
+    if (!written && written.error().code == ErrorCode::kResourceExhausted) return false;
+    PAGEPOOL_TRY(std::move(written));
+  }
+  return true;
+}
+
+Result<std::vector<std::uint64_t>> read_file_versions(const DataPaths& paths,
+                                                      std::uint32_t first_index,
+                                                      std::uint32_t end_index) {
+  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_manifest_path(), O_RDONLY | O_DIRECT));
+  std::vector<std::uint64_t> versions;
+  FileVersionArray stored_versions{};
+  for (std::uint32_t index = first_index; index < end_index; ++index) {
+    if (index == first_index || index % kFileVersionsPerRecord == 0) {
+      PAGEPOOL_ASSIGN(stored_versions,
+                      read_file_version_array(get_file_version_record(file, index)));
+    }
+    versions.push_back(stored_versions[index % kFileVersionsPerRecord]);
+  }
+  return versions;
+}
+
 Result<PoolRecord> read_pool_record(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const Section section,
                   Section::open(paths.get_manifest_path(), RecordKind::kPool));
@@ -91,7 +144,8 @@ Result<PoolRecord> read_pool_record(const DataPaths& paths) {
 }
 
 Status wait_for_manifest_writers(const DataPaths& paths) {
-  for (const RecordKind kind : {RecordKind::kInstance, RecordKind::kLogTail, RecordKind::kPool}) {
+  for (const RecordKind kind : {RecordKind::kInstance, RecordKind::kLogTail, RecordKind::kPool,
+                                RecordKind::kFileVersions}) {
     PAGEPOOL_ASSIGN(const Section section, Section::open(paths.get_manifest_path(), kind));
     PAGEPOOL_TRY(section.sync_data());
   }

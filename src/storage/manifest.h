@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <map>
+#include <vector>
 
 #include "base/fixed_string.h"
 #include "base/result.h"
@@ -69,6 +71,15 @@ struct Manifest {
 Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn, const SpareRecord& spare = {});
 Status persist_pool_record(const DataPaths& paths, const PoolRecord& record);
 Status persist_instance_record(const DataPaths& paths, const InstanceRecord& record);
+
+// By volume index; see storage/file_version.h. A new volume continues the versions of its index.
+using FileVersions = std::map<std::uint32_t, std::uint64_t>;
+// Never lowers a version. Returns false if the disk has no space for a new record.
+Result<bool> persist_file_versions(const DataPaths& paths, const FileVersions& versions);
+// Returns the versions from `first_index` up to `end_index`. Takes no lock.
+Result<std::vector<std::uint64_t>> read_file_versions(const DataPaths& paths,
+                                                      std::uint32_t first_index,
+                                                      std::uint32_t end_index);
 
 // Completes an interrupted update, so the returned record is durable.
 Result<PoolRecord> read_pool_record(const DataPaths& paths);

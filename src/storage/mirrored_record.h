@@ -17,6 +17,7 @@ enum class RecordKind : std::uint32_t {
   kLogIdentity,
   kWitness,
   kBackup,
+  kFileVersions,
 };
 
 // A small record stored in two consecutive blocks of a file. An update makes one copy durable

@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "storage/durable_file.h"
+#include "storage/file_version.h"
 #include "storage/manifest.h"
 
 namespace pagepool {
@@ -94,8 +95,8 @@ Status VolumeStore::initialize_files(VolumeId volume_id, std::uint32_t retained_
   if (version_count != 0) {
     PAGEPOOL_ASSIGN(versions, read_checksum_block(files.checksums, volume_id, block_index));
   }
-  PAGEPOOL_TRY(write_checksum_blocks(files.checksums, volume_id, block_index, page_count,
-                                     std::span(versions).first(version_count)));
+  PAGEPOOL_TRY(rewrite_checksum_blocks(paths_, files.checksums, volume_id, block_index, page_count,
+                                       std::span(versions).first(version_count)));
   // Last, so that one commit of the file system's journal covers both files.
   return files.pages.sync_data();
 }

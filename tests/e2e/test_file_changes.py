@@ -113,6 +113,7 @@ def test_removed_file_is_restored_for_the_next_start(server, directory, name):
     (directory / name).unlink()
     check_writes_stop(server, f"{name}' was re")
     wait_for_log(server, f"restored '.*{name}'")
+    check_writes_stop(server, f"{name}' was removed and has been restored; restart the server")
     restart(server)
     check_instance_works(server)
 
@@ -190,28 +191,6 @@ def test_removed_socket_is_reported_and_writes_continue(server):
     server.socket_path.unlink()
     wait_for_report(server, "pagepool.sock' was removed")
     write_pages(server.connect(), PAGE_NUMBERS)
-
-
-@pytest.mark.parametrize("mode", ["wb", "r+b"], ids=["cp", "without_truncation"])
-def test_older_pair_of_volume_files_is_reported_and_never_served(server, directory, mode):
-    server.execute_command("VOLUME.RESIZE", "main", 80 * MIB)  # More than one check compares.
-    page_numbers = [0, 1, 10_000]
-    server.execute_command("POOL.CHECKPOINT")
-    old_contents = {name: (directory / name).read_bytes() for name in VOLUME_FILES}
-    write_pages(server.connect(), page_numbers[1:], write_id=2)
-    server.execute_command("POOL.CHECKPOINT")
-    with pause_processes(server.get_pids("file_monitor")):
-        for name, contents in old_contents.items():
-            with (directory / name).open(mode) as file:
-                file.write(contents)
-                file.flush()
-                os.fsync(file.fileno())
-    wait_for_report(server, "checksums' was truncated or overwritten")
-    wait_for_log(server, "restored '.*checksums'")
-    restart(server)
-    unchanged_id, *errors = read_write_ids(server.connect(), page_numbers)
-    assert unchanged_id == 1
-    assert all(str(error).startswith("CORRUPT") for error in errors)
 
 
 def replace_file(path):

@@ -15,13 +15,15 @@ Status rebuild_checksum_file(const SharedState& shared, const DataPaths& paths, 
   PAGEPOOL_ASSIGN(const File pages, File::open_path(paths.get_pages_path(volume.id), O_RDWR));
   PAGEPOOL_TRY(wait_for_lock(pages, /*lock_index=*/0, std::chrono::seconds(1)));
   const PageTable page_table(shared);
+  const VolumeSlot& slot = shared.volumes[get_volume_index(volume.id)];
   const auto encode_blocks = [&](std::uint64_t offset_bytes, std::span<std::byte> bytes) -> Status {
     for (std::uint32_t index = offset_bytes / kBlockSizeBytes; !bytes.empty(); ++index) {
       encode_checksum_block(volume.id, index, load_checksum_block(page_table, volume.id, index),
                             bytes);
+      if (index == 0) encode_file_version(volume.id, slot.file_version.load(), bytes);
       bytes = bytes.subspan(kBlockSizeBytes);
     }
-    if (shared.volumes[get_volume_index(volume.id)].status.load() == volume) return {};
+    if (slot.status.load() == volume) return {};
     return make_error(ErrorCode::kNotFound, "volume_id={} was resized or deleted", volume.id);
   };
   return install_file(path, get_checksum_file_size(volume.page_count), kVolumeFilePermissions,

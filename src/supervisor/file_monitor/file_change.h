@@ -3,10 +3,14 @@
 #include <cstdint>
 #include <string>
 
+#include "base/units.h"
 #include "layout/file_status.h"
 #include "platform/file_attributes.h"
 
 namespace pagepool {
+
+// The coarsest that a supported file system has.
+inline constexpr Duration kFileTimeResolution = std::chrono::seconds(1);
 
 // By rising severity.
 enum class FileChange : std::uint8_t {

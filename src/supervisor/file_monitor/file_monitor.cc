@@ -120,15 +120,22 @@ class FileMonitor {
            pin.get_path() == paths_.get_spare_index_path();
   }
 
-  static std::optional<FileFinding> make_finding(const PinnedPath& pin, FileChange change,
-                                                 FileFault loss_fault) {
+  [[nodiscard]] static bool is_unlinked(const PinnedPath& pin) {
+    const Result<FileAttributes> attributes = get_file_attributes(pin.get_file());
+    return attributes && attributes->link_count == 0 && S_ISREG(attributes->mode);
+  }
+
+  [[nodiscard]] std::optional<FileFinding> make_finding(const PinnedPath& pin, FileChange change,
+                                                        FileFault loss_fault) const {
     if (change == FileChange::kNone) return std::nullopt;
-    return FileFinding{
-        loses_contents(change) ? loss_fault : FileFault::kUnhealthy,
-        fmt::format("{}; {}", describe_file_change(pin.get_path(), change),
-                    change == FileChange::kTruncated
-                        ? "stop the server and run 'pagepool verify'"
-                        : "undo that change, or read the server's log and restart it")};
+    if (const auto saved = save_results_.find(pin.get_path());
+        saved != save_results_.end() && saved->second)
+      return FileFinding{loss_fault, *saved->second};
+    const char* remedy = "undo that change, or read the server's log and restart it";
+    if (change == FileChange::kTruncated) remedy = "stop the server and run 'pagepool verify'";
+    if (is_unlinked(pin)) remedy = "do not stop the server before it has saved its own file";
+    return FileFinding{loses_contents(change) ? loss_fault : FileFault::kUnhealthy,
+                       fmt::format("{}; {}", describe_file_change(pin.get_path(), change), remedy)};
   }
 
   void publish_findings(std::vector<FileFinding> findings) {
@@ -163,14 +170,12 @@ class FileMonitor {
       log_warning("restored '{}'; restart the server to resume writes", paths_.get_manifest_path());
     }
     for (const PinnedPath& pin : pins_) {
-      const Result<FileAttributes> attributes = get_file_attributes(pin.get_file());
       const auto previous = save_results_.find(pin.get_path());
       const bool is_first_attempt = previous == save_results_.end();
-      if (!attributes || attributes->link_count != 0 || !S_ISREG(attributes->mode) ||
-          (!is_first_attempt && previous->second) || !status_.stops_writes()) {
+      if (!is_unlinked(pin) || (!is_first_attempt && previous->second) || !status_.stops_writes()) {
         continue;
       }
-      const Status saved = save_results_[pin.get_path()] = save_removed_file(pin);
+      const auto& saved = save_results_[pin.get_path()] = save_removed_file(pin);
       if (!saved && is_first_attempt) {
         log_error(
             "cannot save the removed '{}', which is lost if the server stops before a retry "
@@ -200,8 +205,9 @@ class FileMonitor {
     return true;
   }
 
-  // A required file without a name exists only as long as the instance runs.
-  Status save_removed_file(const PinnedPath& pin) const {
+  // A required file without a name exists only as long as the instance runs. Returns the message
+  // that describes the file from now on.
+  Result<std::string> save_removed_file(const PinnedPath& pin) const {
     wait_for_started_writes();
     const std::string& path = pin.get_path();
     PAGEPOOL_ASSIGN(
@@ -211,11 +217,11 @@ class FileMonitor {
       log_info("restoring '{}'; do not stop the server meanwhile", path);
       PAGEPOOL_TRY(install_file_copy(source, path));
       log_warning("restored '{}'; restart the server to resume writes", path);
-      return {};
+      return fmt::format("'{}' was removed and has been restored; restart the server", path);
     }
     PAGEPOOL_TRY(install_file_copy(source, path + ".saved"));
     log_warning("saved the replaced '{0}' as '{0}.saved'; stop the server and move it back", path);
-    return {};
+    return fmt::format("'{0}' was replaced; stop the server and rename '{0}.saved' to it", path);
   }
 
   // What began before the writes were stopped is still acknowledged, so a copy must include it.
@@ -240,7 +246,7 @@ class FileMonitor {
   VolumeFileChecker volumes_;
   std::vector<OptionalFile> optional_files_;
   std::vector<FileFinding> findings_;
-  std::map<std::string, Status> save_results_;  // By path.
+  std::map<std::string, Result<std::string>> save_results_;  // By path.
   TimePoint repair_time_;
 };
 
@@ -248,7 +254,7 @@ class FileMonitor {
 
 Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const SharedState& shared) {
   FileBaseline baseline;
-  baseline.unix_time = get_unix_time() - std::chrono::seconds(1);  // File times can be that coarse.
+  baseline.unix_time = get_unix_time() - kFileTimeResolution;
   PAGEPOOL_ASSIGN(baseline.manifest, read_manifest(storage.paths));
   for (const PinnedPath& pin : storage.pins) {
     TruncationDetector& detector = baseline.truncation_detectors.emplace_back();

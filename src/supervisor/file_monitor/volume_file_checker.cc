@@ -3,6 +3,7 @@
 #include <linux/magic.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
@@ -10,8 +11,9 @@
 #include <cstdlib>
 
 #include "base/log.h"
+#include "platform/clock.h"
 #include "pool/volume_table.h"
-#include "storage/checksum_file.h"
+#include "storage/file_version.h"
 #include "supervisor/file_monitor/checksum_rebuilder.h"
 
 namespace pagepool {
@@ -72,7 +74,7 @@ VolumeFileChecker::VolumeFileChecker(const SharedState& shared, const DataPaths&
       paths_(paths),
       volume_directory_(volume_directory),
       records_(std::move(records)),
-      scrubber_(shared, paths, start_unix_time),
+      start_unix_time_(start_unix_time),
       has_stable_creation_times_(!is_on_overlayfs(volume_directory)) {}
 
 std::optional<FileFinding> VolumeFileChecker::check_volumes() {
@@ -82,11 +84,6 @@ std::optional<FileFinding> VolumeFileChecker::check_volumes() {
     should_check_all |= read_notifications();
   } else if (volume_count > kMaxPolledVolumeCount) {
     should_check_all |= start_notifications();
-  }
-  // A pass starts one check after it is scheduled, when a new write would get another change time.
-  for (const VolumeId volume_id : scrubber_.scrub_next_blocks()) {
-    records_[get_volume_index(volume_id)].entries[1].permanent_change = FileChange::kTruncated;
-    pending_ids_.insert(volume_id);
   }
   for (const VolumeId volume_id : std::exchange(pending_ids_, {})) {
     const std::uint32_t index = get_volume_index(volume_id);
@@ -215,6 +212,24 @@ std::optional<std::array<FileChange, 2>> VolumeFileChecker::find_changes(
   return changes;
 }
 
+bool VolumeFileChecker::is_outdated(VolumeStatus volume) {
+  const std::uint32_t index = get_volume_index(volume.id);
+  const std::string name = get_checksums_file_name(volume.id);
+  const Duration unix_time = get_unix_time();
+  struct stat status {};
+  if (::fstatat(volume_directory_.get_descriptor(), name.c_str(), &status, 0) != 0) return false;
+  const Duration change_time =
+      std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
+  if (change_time < start_unix_time_ || change_time == verified_change_times_[index]) return false;
+  // Until the file system's clock advances, another write keeps the change time.
+  if (unix_time > change_time + kFileTimeResolution) verified_change_times_[index] = change_time;
+
+  const std::uint64_t min_version = shared_.volumes[index].file_version.load();
+  const Result<File> file = volume_directory_.open_child(name, O_RDONLY | O_DIRECT);
+  return file && !check_file_version(*file, volume.id, min_version) &&
+         shared_.volumes[index].status.load().id == volume.id;
+}
+
 void VolumeFileChecker::check_volume(std::uint32_t index) {
   const VolumeStatus volume = shared_.volumes[index].status.load();
   std::optional changes = volume.id != 0 ? find_changes(volume) : std::array<FileChange, 2>{};
@@ -224,7 +239,8 @@ void VolumeFileChecker::check_volume(std::uint32_t index) {
     pending_ids_.insert(volume.id);
     return;
   }
-  if (volume.id != 0) scrubber_.schedule_volume(volume.id, records_[index].entries[1].expected);
+  if (volume.page_count != 0 && !loses_contents((*changes)[1]) && is_outdated(volume))
+    (*changes)[1] = FileChange::kTruncated;
   for (auto& findings : findings_) findings.erase(index);
   const std::size_t file_index = (*changes)[1] > (*changes)[0] ? 1 : 0;
   const FileChange change = (*changes)[file_index];

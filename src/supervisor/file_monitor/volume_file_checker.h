@@ -8,7 +8,6 @@
 
 #include "layout/shared_state.h"
 #include "storage/data_paths.h"
-#include "supervisor/file_monitor/checksum_scrubber.h"
 #include "supervisor/file_monitor/file_change.h"
 
 namespace pagepool {
@@ -52,12 +51,15 @@ class VolumeFileChecker {
   Status repair_checksum_file(VolumeStatus volume, FileChange change) const;
   // Returns nothing if a volume operation has changed the volume meanwhile.
   [[nodiscard]] std::optional<std::array<FileChange, 2>> find_changes(VolumeStatus volume) const;
+  // Reads the file version if the checksum file has been modified since the last call.
+  [[nodiscard]] bool is_outdated(VolumeStatus volume);
 
   const SharedState& shared_;
   const DataPaths& paths_;
   const File& volume_directory_;
   Records records_;
-  ChecksumScrubber scrubber_;
+  Duration start_unix_time_;
+  std::map<std::uint32_t, Duration> verified_change_times_;  // Of checksum files, by volume index.
   bool has_stable_creation_times_;
   FileDescriptor notifications_;
   bool has_warned_ = false;

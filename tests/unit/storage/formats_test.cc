@@ -78,6 +78,23 @@ TEST(ChecksumFileTest, ZeroedAndMisplacedBlocksAreDamagedAndNotUnwritten) {
   EXPECT_EQ(identify_checksum_block(9, block), 3U);
 }
 
+TEST(ChecksumFileTest, FileVersionChangesNoRecordAndNeedsOnlyOneIntactCopy) {
+  constexpr std::uint64_t kFileVersion = 0xfedcba9876543210;
+  ChecksumBlock versions;
+  versions.fill({(Lsn{1} << kLsnBitCount) - 1, 0x12345678});
+  std::vector<std::byte> block(kBlockSizeBytes);
+  encode_checksum_block(9, 0, versions, block);
+  EXPECT_EQ(decode_file_version(9, block), 0U);
+  encode_file_version(9, kFileVersion, block);
+  EXPECT_EQ(decode_checksum_block(9, 0, block), versions);
+  EXPECT_FALSE(decode_file_version(8, block));
+  for (std::size_t offset = 7; offset < kBlockSizeBytes; offset += 256) {
+    EXPECT_EQ(decode_file_version(9, block), kFileVersion);
+    block[offset] ^= std::byte{0x10};
+  }
+  EXPECT_FALSE(decode_file_version(9, block));
+}
+
 TEST(VolumeNameTest, AcceptsFileNamesAndRefusesPathsAndSeparators) {
   for (const std::string& name :
        {std::string("app.db-journal"), {"données 1"}, std::string(127, 'a')}) {

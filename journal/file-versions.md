@@ -1,0 +1,49 @@
+# A version for each volume's files
+
+## The problem
+
+An older copy of a volume's pages file and checksum file matches its own checksums. A scrubber in the file
+monitor compared modified checksum files with the page table, which had two faults:
+
+- It knew better only while the server ran. Files that were exchanged during a stop were served.
+- It read state that two other processes change. With the wal_writer stopped between the publication of a
+  truncation and its reply, a checkpoint skipped a removed page whose entry still existed. The scrubber took
+  the record for outdated, and stopped all writes until a restart.
+
+## Options
+
+| Where the file says how new it is | Result |
+|---|---|
+| Nowhere: the commit names the newest record | Wrong. Checksum blocks are snapshots of the page table, so an old copy can have that record already |
+| A sum over all records | Would find any stale block, but the checkpointer needs the old value of each block that it overwrites, and a round that is repeated after a crash must count once |
+| A header block | Moves every record: the upgrade would rewrite 4 GB for 2 TB of data, and backups would keep a second layout |
+| A trailer block | Moves with each resize. `cp` reads it last, so a copy taken during a checkpoint has old blocks and a new version |
+| **Unused bits of the first block** | Chosen. Old files read as version 0, `cp` reads it first, and the records' checksums cover its 16 copies |
+
+| Where the commit stores it | Result |
+|---|---|
+| The catalog | Its 256-byte entry is full, and backups copy it |
+| A new file | One more file to pin, monitor and lose |
+| **Mirrored records at the end of the manifest** | Chosen. They are read back, and an older release ignores them |
+
+An update costs one more read of the first block, one more write and read-back unless the update includes
+that block anyway, and two synced 4 KiB writes for each 500 volumes of which one changed. None is on a
+request's path.
+
+## What the first design missed
+
+- Checkpoints are not the only writers. After a truncation and an extension, the older copy has pages where
+  zeros are expected. So the catalog's writer, the replay at a start, a change of the log, `adopt` and
+  `salvage` raise the version too.
+- A checkpoint into an overwritten file would give it the newest version. It therefore reads the first
+  block directly before it writes it, and fails if that is outdated. An overwrite between that read and that
+  write is not detected; closing this needs a second block that is written in turn.
+- Writing back the block that was read lets one bad read damage 256 pages. The block comes from the page table.
+- The start cannot adopt the file's version in place of the manifest's. After a kill that write may be
+  unsynced, and a later power loss would leave the manifest ahead of the file.
+- The version belongs to the index and not to the id, because a salvage can make ids repeat.
+
+The invariant is: manifest <= shared memory <= every valid first block that a crash can leave. A reader that
+loads the expected version first can therefore never raise a false alarm, whatever is paused.
+
+A start refuses an outdated volume and does not mark it as damaged, so that the right files can be put back.

@@ -1,0 +1,186 @@
+"""An older copy of both files of a volume matches its checksums, and must never be served."""
+
+import os
+import shutil
+import time
+
+import pytest
+import redis
+
+from harness.binaries import run_cli
+from harness.failpoints import Action
+from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
+from harness.processes import pause_processes
+from harness.server import ServerExitedError
+from harness.server_log import wait_for_log
+from harness.wait import wait_until
+
+CHANGED_PAGE_NUMBER = 700  # Outside the first checksum block.
+PAGE_NUMBERS = [0, CHANGED_PAGE_NUMBER]
+
+
+@pytest.fixture
+def server(start_server):
+    server = start_server(volume="main=8MiB", wal_size="33MiB", pool_size="64MiB", workers=1)
+    write_pages(server.connect(), PAGE_NUMBERS)
+    server.execute_command("POOL.CHECKPOINT")
+    return server
+
+
+def read_volume_files(server):
+    return {path: path.read_bytes() for path in server.data_directory.glob("volumes/*")}
+
+
+def write_files(contents_by_path, mode="wb"):
+    for path, contents in contents_by_path.items():
+        with path.open(mode) as file:
+            file.write(contents)
+            file.flush()
+            os.fsync(file.fileno())
+
+
+def run_offline(server, *arguments, **options):
+    return run_cli(*arguments, "--data-dir", server.data_directory, **options)
+
+
+def check_start_is_refused(server):
+    with pytest.raises(ServerExitedError, match="older copy, so any page of volume 'main'"):
+        server.start()
+
+
+def update_in_place(server):
+    write_pages(server.connect(), [CHANGED_PAGE_NUMBER], write_id=2)
+    server.execute_command("POOL.CHECKPOINT")
+    return 2
+
+
+def update_by_sweep(server):
+    server.options |= {"checkpoint_mode": "sequential", "spare_size": "64MiB"}
+    server.restart()
+    return update_in_place(server)
+
+
+def update_by_log_replacement(server):
+    write_pages(server.connect(), [CHANGED_PAGE_NUMBER], write_id=2)
+    server.options["wal_size"] = "34MiB"
+    server.restart(kill=True)
+    return 2
+
+
+def truncate_and_extend(server):
+    for size_bytes in (4 * MIB, 8 * MIB):
+        server.execute_command("VOLUME.RESIZE", "main", size_bytes)
+
+
+def update_by_extension(server):
+    catalog_path = server.data_directory / "catalog.1"
+    old_catalog = catalog_path.read_bytes()
+    truncate_and_extend(server)
+    wait_until(lambda: catalog_path.read_bytes() != old_catalog)
+    return 0
+
+
+def update_by_replayed_extension(server):
+    truncate_and_extend(server)
+    server.restart(kill=True)
+    return 0
+
+
+@pytest.mark.parametrize(
+    "update_files",
+    [
+        update_in_place,
+        update_by_sweep,
+        update_by_log_replacement,
+        update_by_extension,
+        update_by_replayed_extension,
+    ],
+)
+def test_start_is_refused_until_the_current_files_are_back(server, update_files):
+    old_files = read_volume_files(server)
+    write_id = update_files(server)
+    server.kill()
+    run_offline(server, "verify")
+    current_files = read_volume_files(server)
+    write_files(old_files)
+    check_start_is_refused(server)
+    write_files(current_files)
+    assert read_write_ids(server.start().connect(), PAGE_NUMBERS) == [1, write_id]
+
+
+@pytest.mark.parametrize("option", ["--allow-damaged-pages", "--keep-unverified-pages"])
+def test_only_salvage_accepts_outdated_files(server, tmp_path, option):
+    old_files = read_volume_files(server)
+    update_in_place(server)
+    write_pages(server.connect(), [5], write_id=3)
+    server.kill()
+    write_files(old_files)
+    for arguments in [
+        ["verify"],
+        ["backup", tmp_path / "backup"],
+        ["volume", "export", "main", tmp_path / "export"],
+    ]:
+        assert "is an older copy" in run_offline(server, *arguments, expected_exit_code=1).stderr
+    assert "nothing was changed" in run_offline(server, "salvage", expected_exit_code=1).stderr
+    run_offline(server, "salvage", option)
+    logged_id, changed_id = read_write_ids(server.start().connect(), [5, CHANGED_PAGE_NUMBER])
+    assert logged_id == 3
+    assert changed_id == 1 if "keep" in option else str(changed_id).startswith("CORRUPT")
+
+
+@pytest.mark.parametrize("mode", ["wb", "r+b"], ids=["cp", "without_truncation"])
+def test_running_server_reports_outdated_files_and_no_checkpoint_hides_them(server, mode):
+    old_files = read_volume_files(server)
+    update_in_place(server)
+    with pause_processes(server.get_pids("file_monitor")):
+        write_files(old_files, mode)
+        write_pages(server.connect(), [0], write_id=3)
+        with pytest.raises(redis.ResponseError, match="the checkpoint failed"):
+            server.execute_command("POOL.CHECKPOINT")
+    wait_until(lambda: server.get_status()["file_error"], "file_error", 1.0)
+    with pytest.raises(redis.ResponseError, match="checksums' was truncated or overwritten"):
+        write_pages(server.connect(), [0], write_id=4)
+    wait_for_log(server, "restored '.*checksums'")
+    server.restart()
+    logged_id, error = read_write_ids(server.connect(), PAGE_NUMBERS)
+    assert logged_id == 3 and str(error).startswith("CORRUPT")
+
+
+def test_new_volumes_at_a_used_index_are_not_outdated(server, tmp_path):
+    server.execute_command("VOLUME.DELETE", "main")
+    server.restart()  # Creates it again.
+    server.restart()
+    server.execute_command("VOLUME.DELETE", "main")
+    server.stop()
+    (tmp_path / "input").write_bytes(make_page(0, 7))
+    run_offline(server, "volume", "adopt", "main", tmp_path / "input")
+    assert read_write_ids(server.start().connect(), [0]) == [7]
+
+
+def test_restored_instance_refuses_the_files_from_before_the_restore(server, tmp_path):
+    run_offline(server, "backup", tmp_path / "backup")
+    for _ in range(3):
+        update_in_place(server)
+    server.stop()
+    old_files = read_volume_files(server)
+    shutil.rmtree(server.data_directory)
+    run_offline(server, "restore", tmp_path / "backup")
+    assert read_write_ids(server.start().connect(), PAGE_NUMBERS) == [1, 1]
+    update_in_place(server)
+    server.stop()
+    write_files(old_files)
+    check_start_is_refused(server)
+
+
+def test_checkpoint_during_the_publication_of_a_truncation_raises_no_alarm(start_server):
+    server = start_server(volume="main=8MiB", failpoints=True, workers=1)
+    write_pages(server.connect(), [10, 300])
+    rule = server.failpoints.arm("volume.after_publish", Action.STOP)
+    resize_client = server.connect()
+    resize_client.connection.send_command("VOLUME.RESIZE", "main", 290 * PAGE_SIZE_BYTES)
+    rule.wait_until_fired()
+    server.execute_command("POOL.CHECKPOINT")
+    resize_client.connection.read_response()
+    time.sleep(0.5)  # Five checks of the file_monitor.
+    write_pages(server.connect(), [1])
+    assert "writes have stopped" not in server.read_log()
