@@ -40,6 +40,8 @@ struct ControlHeader {
   InstanceConfig config;
 
   alignas(64) LivenessLock supervisor_liveness;
+  // Set by recovery and cleared by the supervisor. Until then the services run no step.
+  Atomic<bool> is_format_upgrade_pending;
   // Upper bounds of the indexes that were ever used. They never decrease.
   alignas(64) Atomic<std::uint32_t> used_slot_count;
   Atomic<std::uint32_t> used_channel_count;

@@ -264,7 +264,8 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   InstanceRecord record = instance.record;
   record.start_epoch = shared.get_config().start_epoch;
   record.epoch_start_lsn = log.end_lsn;
-  record.set_format_version(kNewestFormatVersion);
+  shared.header->is_format_upgrade_pending.store(record.get_format_version() <
+                                                 kNewestFormatVersion);
   PAGEPOOL_CHECK(record.start_epoch == manifest.instance.start_epoch + 1,
                  "config.start_epoch={} must be OpenInstance::record.start_epoch={}",
                  record.start_epoch, instance.record.start_epoch);
@@ -273,6 +274,19 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
            format_size((log.end_lsn - manifest.tail_lsn) * kBlockSizeBytes),
            format_duration(get_time() - start_time), record.start_epoch, manifest.tail_lsn,
            log.end_lsn);
+  return {};
+}
+
+Status complete_format_upgrade(const DataPaths& paths, const SharedState& shared) {
+  if (!shared.header->is_format_upgrade_pending.load()) return {};
+  StoppedInstance instance{paths};
+  PAGEPOOL_ASSIGN(instance.manifest, read_manifest(paths));
+  const InstanceRecord& record = instance.manifest.instance;
+  log_info("upgrading '{}' from format version {} to {}", paths.data_directory,
+           record.get_format_version(), kNewestFormatVersion);
+  PAGEPOOL_TRY(upgrade_format(instance));
+  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory));
+  shared.header->is_format_upgrade_pending.store(false);
   return {};
 }
 

@@ -61,4 +61,8 @@ Result<OpenInstance> open_instance(const InstanceOptions& options);
 // Call it before any other process attaches.
 Status recover_instance(const OpenInstance& instance, const SharedState& shared);
 
+// Gives a recovered instance the newest format version. It is the last step of a start that can
+// fail, so that the earlier release can take over after any other failure. Wake the services next.
+Status complete_format_upgrade(const DataPaths& paths, const SharedState& shared);
+
 }  // namespace pagepool

@@ -14,7 +14,9 @@ void run_service(Service& service, ServiceId service_id, Participant& participan
   while (shared.header->supervisor_liveness.is_held()) {
     WaitTicket ticket(shared.get_waiter(service_id));
     participant.begin_step();
-    const Duration timeout = std::min(service.run_step(), kMaxServiceSleep);
+    const Duration timeout = shared.header->is_format_upgrade_pending.load()
+                                 ? kMaxServiceSleep
+                                 : std::min(service.run_step(), kMaxServiceSleep);
     participant.end_step();
     if (timeout <= Duration::zero()) continue;
 

@@ -39,29 +39,6 @@ Status run_in_slot(const RunningInstance& instance, SlotIndex slot_index,
   exit_process(run_role(participant, waker));
 }
 
-Status run_created_service(Result<std::unique_ptr<Service>> service, ServiceId service_id,
-                           Participant& participant, const Waker& waker) {
-  if (!service) return Failure(service.error());
-  run_service(**service, service_id, participant, waker);
-  exit_process({});  // Background tasks may still refer to the service.
-}
-
-Status run_service_role(const RunningInstance& instance, Role role, Participant& participant,
-                        Waker& waker) {
-  const DataPaths& paths = instance.storage.paths;
-  if (role == Role::kWalWriter) {
-    request_short_time_slice();
-    return run_created_service(create_wal_writer(participant, waker, paths), ServiceId::kWalWriter,
-                               participant, waker);
-  }
-  if (role == Role::kCheckpointer) {
-    return run_created_service(create_checkpointer(participant, waker, paths, instance.files),
-                               ServiceId::kCheckpointer, participant, waker);
-  }
-  return run_created_service(create_coordinator(participant, waker, paths), ServiceId::kCoordinator,
-                             participant, waker);
-}
-
 Status run_metrics_role(const RunningInstance& instance, int listener) {
   PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
   const SharedState& shared = control.get_state();
@@ -83,14 +60,40 @@ ProcessDefinition define_file_monitor(const RunningInstance& instance, const Lis
 
 }  // namespace
 
-ProcessDefinition define_service(const RunningInstance& instance, Role role, SlotIndex slot_index) {
-  ProcessDefinition definition{std::string(get_role_name(role)),
+constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
+    {Role::kWalWriter, ServiceId::kWalWriter,
+     [](Participant& participant, Waker& waker, const RunningInstance& instance) {
+       request_short_time_slice();
+       return create_wal_writer(participant, waker, instance.storage.paths);
+     },
+     ProcessKind::kWalWriter},
+    {Role::kCheckpointer, ServiceId::kCheckpointer,
+     [](Participant& participant, Waker& waker, const RunningInstance& instance) {
+       return create_checkpointer(participant, waker, instance.storage.paths, instance.files);
+     },
+     ProcessKind::kBackgroundService},
+    {Role::kCoordinator, ServiceId::kCoordinator,
+     [](Participant& participant, Waker& waker, const RunningInstance& instance) {
+       return create_coordinator(participant, waker, instance.storage.paths);
+     },
+     ProcessKind::kBackgroundService},
+}};
+
+const ServiceDefinition& get_service_definition(Role role) {
+  return *std::ranges::find(kServiceDefinitions, role, &ServiceDefinition::role);
+}
+
+ProcessDefinition define_service(const RunningInstance& instance, const ServiceDefinition& service,
+                                 SlotIndex slot_index) {
+  ProcessDefinition definition{std::string(get_role_name(service.role)),
                                instance.list_common_descriptors()};
   std::ranges::copy(instance.storage.list_writer_descriptors(),
                     std::back_inserter(definition.descriptors));
-  definition.run = [&instance, role, slot_index] {
-    return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) {
-      return run_service_role(instance, role, participant, waker);
+  definition.run = [&instance, &service, slot_index] {
+    return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) -> Status {
+      PAGEPOOL_ASSIGN(const auto created, service.create_service(participant, waker, instance));
+      run_service(*created, service.id, participant, waker);
+      exit_process({});  // Background tasks may still refer to the service.
     });
   };
   return definition;

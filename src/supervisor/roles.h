@@ -1,17 +1,35 @@
 #pragma once
 
+#include "registry/service.h"
 #include "supervisor/fork_process.h"
 #include "supervisor/instance.h"
 #include "supervisor/listeners.h"
 #include "supervisor/log_pipe.h"
+#include "supervisor/watchdog.h"
 
 namespace pagepool {
 
 inline constexpr const char* kFileMonitorName = "file_monitor";
 
+// All that the supervisor knows of a role of which exactly one process runs.
+struct ServiceDefinition {
+  using Factory = Result<std::unique_ptr<Service>> (*)(Participant&, Waker&,
+                                                       const RunningInstance&);
+
+  Role role;
+  ServiceId id;
+  Factory create_service;
+  ProcessKind process_kind;  // Selects its stall policy.
+};
+
+extern const std::array<ServiceDefinition, kServiceCount> kServiceDefinitions;
+
+[[nodiscard]] const ServiceDefinition& get_service_definition(Role role);
+
 // A service or worker attaches the segments and joins in the reserved slot `slot_index`.
 
-[[nodiscard]] ProcessDefinition define_service(const RunningInstance& instance, Role role,
+[[nodiscard]] ProcessDefinition define_service(const RunningInstance& instance,
+                                               const ServiceDefinition& service,
                                                SlotIndex slot_index);
 
 [[nodiscard]] ProcessDefinition define_worker(const RunningInstance& instance, SlotIndex slot_index,

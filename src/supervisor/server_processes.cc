@@ -7,12 +7,10 @@
 #include "base/log.h"
 #include "registry/slots.h"
 #include "resize/kill_requests.h"
-#include "supervisor/roles.h"
 
 namespace pagepool {
 namespace {
 
-constexpr std::array kServiceRoles = {Role::kWalWriter, Role::kCheckpointer, Role::kCoordinator};
 constexpr std::size_t kMaxWorkersPerStart = 32;  // About 10 ms of forks.
 // A process that fails later than this after its start is not part of a crash loop.
 constexpr Duration kMinHealthyLifetime = std::chrono::seconds(1);
@@ -37,11 +35,11 @@ bool ServerProcesses::adjust_processes() {
     auxiliary.is_running = try_start(auxiliary_definitions_[index].name, auxiliary.backoff,
                                      [&] { return start_auxiliary(index); });
   }
-  for (const Role role : kServiceRoles) {
-    Singleton& service = get_service(role);
+  for (const ServiceDefinition& definition : kServiceDefinitions) {
+    Singleton& service = get_service(definition.role);
     if (service.is_running) continue;
-    service.is_running =
-        try_start(get_role_name(role), service.backoff, [&] { return start_service(role); });
+    service.is_running = try_start(get_role_name(definition.role), service.backoff,
+                                   [&] { return start_service(definition); });
   }
   const std::uint32_t requested_count = server_.requested_worker_count.load();
   while (router_.get_worker_count() > requested_count) {
@@ -104,11 +102,11 @@ Status ServerProcesses::register_child(SlotIndex slot_index, const Result<int>& 
   return {};
 }
 
-Status ServerProcesses::start_service(Role role) {
-  PAGEPOOL_ASSIGN(const SlotIndex slot_index, reserve_child_slot(role));
+Status ServerProcesses::start_service(const ServiceDefinition& service) {
+  PAGEPOOL_ASSIGN(const SlotIndex slot_index, reserve_child_slot(service.role));
   const Result<int> pid =
-      fork_process(define_service(instance_, role, slot_index), log_descriptor_);
-  return register_child(slot_index, pid, get_service(role).backoff);
+      fork_process(define_service(instance_, service, slot_index), log_descriptor_);
+  return register_child(slot_index, pid, get_service(service.role).backoff);
 }
 
 struct ServerProcesses::NewWorker {
@@ -270,7 +268,7 @@ bool ServerProcesses::has_crash_loop() const {
 }
 
 ServerProcesses::Singleton& ServerProcesses::get_service(Role role) {
-  return services_.at(std::ranges::find(kServiceRoles, role) - kServiceRoles.begin());
+  return services_.at(static_cast<std::size_t>(get_service_definition(role).id));
 }
 
 }  // namespace pagepool

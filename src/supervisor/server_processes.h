@@ -9,6 +9,7 @@
 #include "supervisor/fork_process.h"
 #include "supervisor/process_control.h"
 #include "supervisor/restart_backoff.h"
+#include "supervisor/roles.h"
 
 namespace pagepool {
 
@@ -76,7 +77,7 @@ class ServerProcesses {
   Status start_auxiliary(std::size_t index);
   Result<SlotIndex> reserve_child_slot(Role role) const;
   Status register_child(SlotIndex slot_index, const Result<int>& pid, RestartBackoff& backoff);
-  Status start_service(Role role);
+  Status start_service(const ServiceDefinition& service);
   struct NewWorker;
   Result<NewWorker> prepare_worker();
   Status start_workers(std::size_t max_count);

@@ -59,12 +59,7 @@ Duration Supervisor::serve_clients() {
   loop_.dispatch_events(get_time());
   if (phase_ == Phase::kStarting && result_ && !is_stop_requested_) {
     result_ = processes_.get_first_failure();
-    if (result_ && processes_.are_all_running()) {
-      phase_ = Phase::kServing;
-      acceptor_.emplace(loop_, router_, handles_, server_);
-      result_ = acceptor_->watch_listeners(listeners_, options_);
-      if (result_) environment_.report_readiness();
-    }
+    if (result_ && processes_.are_all_running()) result_ = begin_serving();
   }
   if (is_stop_requested_ || !result_) {
     enter_stop_phase(Phase::kFlushingWrites);
@@ -73,6 +68,16 @@ Duration Supervisor::serve_clients() {
   if (phase_ == Phase::kStarting) return supervise_processes(kRetryInterval);
   server_.max_worker_count.store(acceptor_->get_max_worker_count());
   return supervise_processes(kMaxWatchdogInterval);
+}
+
+Status Supervisor::begin_serving() {
+  phase_ = Phase::kServing;
+  acceptor_.emplace(loop_, router_, handles_, server_);
+  PAGEPOOL_TRY(acceptor_->watch_listeners(listeners_, options_));
+  PAGEPOOL_TRY(complete_format_upgrade(instance_.storage.paths, shared_));
+  for (const ServiceDefinition& service : kServiceDefinitions) waker_.wake_service(service.id);
+  environment_.report_readiness();
+  return {};
 }
 
 Duration Supervisor::supervise_processes(Duration max_sleep) {

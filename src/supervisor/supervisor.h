@@ -57,6 +57,7 @@ class Supervisor {
   };
 
   [[nodiscard]] Duration serve_clients();
+  Status begin_serving();
   [[nodiscard]] Duration supervise_processes(Duration max_sleep);
   void release_ended_slots(const std::vector<SlotIndex>& candidate_indexes);
   void handle_signals();

@@ -108,7 +108,7 @@ def test_specification_describes_a_volume_record_and_the_versions_that_guard_it(
     log = (server.data_directory / "wal").read_bytes()
     manifest = (server.data_directory / "manifest").read_bytes()
     for block in (manifest[:4096], manifest[4096:8192], log[-8192:], log[-4096:]):
-        assert struct.unpack_from("<8s4xI", block) == (b"PAGEPOOL", 2)
+        assert struct.unpack_from("<8s4xI", block) == (b"PAGEPOOL", 3)
     expected_record = (1 << 17, 1, 128, 3, b"main".ljust(128, b"\0"), 1024)
     header = struct.unpack_from("<4s4xII52xI4I128sI", log, lsn * 4096)
-    assert header == (b"PPLB", 2, 0, 1, *expected_record)
+    assert header == (b"PPLB", 3, 0, 1, *expected_record)

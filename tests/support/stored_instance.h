@@ -86,6 +86,7 @@ class StoredInstance {
                                    SharedState::compute_size(config)),
         config);
     PAGEPOOL_TRY(recover_instance(instance, shared));
+    PAGEPOOL_TRY(complete_format_upgrade(instance.paths, shared));
     paths = instance.paths;
     pool = instance.pool;
     next_lsn = shared.header->log.published_lsn.load();
