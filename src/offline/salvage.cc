@@ -63,16 +63,6 @@ class VolumeSalvage {
     PAGEPOOL_ASSIGN(const auto logged_pages,
                     load_checksum_files(paths_, recorded_volumes, manifest_.tail_lsn,
                                         stored_versions_, pipeline));
-    PAGEPOOL_ASSIGN(const auto outdated_volumes,
-                    find_outdated_volumes(paths_, catalog_.list_stored_volumes(), pipeline));
-    for (const CatalogEntry& volume : outdated_volumes) {
-      observer_.report_note(
-          fmt::format("the files of volume '{}' are an older copy", volume.name.get_text()));
-      std::erase_if(logged_pages,
-                    [&](const VersionedPage& page) { return page.key.volume_id == volume.id; });
-      for (PageKey key{volume.id, 0}; key.page_number < volume.page_count; ++key.page_number)
-        PAGEPOOL_TRY(stored_versions_.set_version(key, {kDamagedLsn}));
-    }
     PAGEPOOL_TRY(reader_.get_runs().apply_versions(catalog_, stored_versions_));
     Lsn durable_lsn = 0;
     for (const auto& [key, version] : logged_pages) {

@@ -84,15 +84,18 @@ Result<std::vector<CatalogEntry>> find_outdated_volumes(const DataPaths& paths,
     Result<SharedFile> opened = open_for_direct_reads(paths.get_checksums_path(volume.id));
     if (!opened && opened.error().code == ErrorCode::kNotFound) continue;
     PAGEPOOL_ASSIGN(const SharedFile file, std::move(opened));
-    PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file->get_size());
-    if (size_bytes < kBlockSizeBytes) continue;
-    pipeline.enqueue_read(
-        file, 0, kBlockSizeBytes,
-        [&outdated_volumes, &volume, file, min_version](std::span<const std::byte> block) {
-          if (!check_file_version(*file, volume.id, min_version, block))
-            outdated_volumes.push_back(volume);
-          return Status();
-        });
+    const auto check_block = [&outdated_volumes, &volume, file,
+                              min_version](std::span<const std::byte> block) {
+      if (!check_file_version(*file, volume.id, min_version, block))
+        outdated_volumes.push_back(volume);
+      return Status();
+    };
+    const auto read_unless_empty = [file](std::span<std::byte> block) -> Status {
+      std::ranges::fill(block, std::byte{0});
+      const Status status = file->read_at(0, block);
+      return status || status.error().code == ErrorCode::kCorruption ? Status() : status;
+    };
+    pipeline.enqueue_read(file, 0, kBlockSizeBytes, check_block, read_unless_empty);
     PAGEPOOL_TRY(pipeline.wait_for_capacity());
   }
   PAGEPOOL_TRY(pipeline.wait_until_idle());

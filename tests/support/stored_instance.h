@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "recovery/recovery.h"
 #include "recovery/version_recovery.h"
+#include "storage/file_version.h"
 #include "storage/log_format.h"
 #include "storage/private_version_table.h"
 #include "storage/volume_store.h"
@@ -144,6 +145,12 @@ class StoredInstance {
     append_record(record);
   }
 
+  void store_versions(VolumeId volume_id, std::span<const PageVersion> versions) const {
+    const auto files = require_value(LockedVolumeFiles::open(paths, volume_id));
+    require_value(
+        rewrite_checksum_blocks(paths, files.checksums, volume_id, 0, versions.size(), versions));
+  }
+
   // Copies the logged pages to the volume files, and advances the tail if `persists_tail`.
   void checkpoint(bool persists_tail = true) const {
     const Manifest manifest = require_value(read_manifest(paths));
@@ -160,7 +167,7 @@ class StoredInstance {
         overwrite_file(paths.get_pages_path(volume.id), page_number * kPageSizeBytes,
                        {&ring[get_log_offset(versions[page_number].lsn)], kPageSizeBytes});
       }
-      require_value(create_checksum_file(paths, volume.id, versions));
+      store_versions(volume.id, versions);
     }
     if (persists_tail) require_value(persist_log_tail(paths, log.end_lsn));
   }

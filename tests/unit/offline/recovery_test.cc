@@ -82,19 +82,22 @@ TEST_F(RecoveryTest, RefusesALogThatLacksAVersionInAChecksumFile) {
 TEST_F(RecoveryTest, TakesARecordAboveTheTailFromTheLogOrMarksItDamaged) {
   const Lsn lsn = append_batch({{1, 1}});
   const std::vector<PageVersion> versions = {{}, {lsn + 1, 12345}, {lsn + 1, 12345}};
-  require_value(create_checksum_file(paths, kVolumeId, versions));
+  store_versions(kVolumeId, versions);
   EXPECT_EQ(restart_and_read(), (Pages{{1, 1}, {2, kDamaged}}));
 }
 
 TEST_F(RecoveryTest, AChecksumBlockAtTheWrongOffsetDoesNotTurnPagesIntoZeros) {
   const std::string path = paths.get_checksums_path(kVolumeId);
   const std::vector<std::byte> old_blocks = read_file_bytes(path);
-  append_batch({{1, 1}});
+  append_batch({{257, 1}});
   checkpoint();
   const std::vector<std::byte> new_blocks = read_file_bytes(path);
   overwrite_file(path, 0, old_blocks);
-  overwrite_file(path, 2 * kBlockSizeBytes, std::span(new_blocks).first(kBlockSizeBytes));
-  Pages expected{{1, 1}};
+  overwrite_file(path, 2 * kBlockSizeBytes,
+                 std::span(new_blocks).subspan(kBlockSizeBytes, kBlockSizeBytes));
+  EXPECT_THAT(get_error_message(restart()), HasSubstr("is an older copy"));
+  overwrite_file(path, 0, std::span(new_blocks).first(kBlockSizeBytes));
+  Pages expected{{257, 1}};
   for (std::uint32_t page_number = 512; page_number < 600; ++page_number)
     expected[page_number] = kDamaged;
   EXPECT_EQ(restart_and_read(), expected);
