@@ -108,11 +108,10 @@ std::string describe_write_error(const SharedState& shared, const WriteResult& r
         return fmt::format("the log is full because checkpoints fail ({}); nothing was written",
                            std::generic_category().message(result.checkpoint_errno));
       }
-      if (log.write_errno.load() == 0)
-        return log.files.get_error().message + "; nothing was written";
+      if (result.log_errno == 0) return log.files.get_error().message + "; nothing was written";
       return fmt::format(
-          "the log cannot be written ({}); {}; repair the disk and restart the server",
-          std::generic_category().message(log.write_errno.load()),
+          "the log cannot be written ({}); {}; writes resume once the disk accepts them",
+          std::generic_category().message(result.log_errno),
           result.code == ErrorCode::kOutcomeUnknown ? "the outcome of this write is unknown"
                                                     : "nothing was written");
   }

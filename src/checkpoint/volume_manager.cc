@@ -271,13 +271,12 @@ void VolumeManager::mark_record_applied() {
 
 Error VolumeManager::describe_log_failure() const {
   const LogState& log = shared_.header->log;
-  if (const int system_errno = log.write_errno.load(); system_errno != 0) {
+  if (const int system_errno = operation_.log_errno; system_errno != 0) {
     return {operation_.log_result,
-            fmt::format(
-                "the log cannot be written ({}), so the volume operation {}; restart the server",
-                std::generic_category().message(system_errno),
-                operation_.log_result == ErrorCode::kIo ? "has no effect"
-                                                        : "may or may not be durable")};
+            fmt::format("the log cannot be written ({}), so the volume operation {}",
+                        std::generic_category().message(system_errno),
+                        operation_.log_result == ErrorCode::kIo ? "has no effect"
+                                                                : "may or may not be durable")};
   }
   if (log.files.stops_writes()) return log.files.get_error();
   return {ErrorCode::kIo,

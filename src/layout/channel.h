@@ -49,6 +49,7 @@ struct WriteResult {
   // kConflict: the current version of the failed page.
   Lsn lsn;
   std::int32_t checkpoint_errno;  // For kIo, if failing checkpoints have filled the log.
+  std::int32_t log_errno;         // If the log cannot be written.
 };
 
 // One atomic write of one or more pages.

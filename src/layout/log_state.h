@@ -31,7 +31,7 @@ struct BatchedWrite {
 struct BatchRecord {
   Lsn lsn;
   Lsn next_lsn;     // Equal to `lsn` if all writes were rejected, so there is nothing to log.
-  Lsn durable_lsn;  // The published LSN when the batch was formed.
+  Lsn durable_lsn;  // LogPositions::durable_lsn when the batch was formed.
   std::uint32_t previous_checksum;
   std::uint32_t header_checksum;
   std::uint32_t write_count;
@@ -40,8 +40,17 @@ struct BatchRecord {
   std::array<BatchedWrite, kMaxBatchWriteCount> writes;
 };
 
+// How far batches have advanced, from the first stage to the last. Only the wal_writer writes
+// these, and none decreases.
+struct alignas(64) LogPositions {
+  Atomic<Lsn> ordered_lsn;    // Versions are assigned, also to batches that were abandoned.
+  Atomic<Lsn> durable_lsn;    // In the local log.
+  Atomic<Lsn> visible_lsn;    // In the page table.
+  Atomic<Lsn> published_lsn;  // Committed: clients and checkpoints may rely on it.
+};
+
 // Recovery initializes this. Invariant: tail_lsn <= published_lsn, both at batch boundaries.
-struct LogState {
+struct LogState : LogPositions {
   // Written by the checkpointer. Every page version below it is in its volume file or in a
   // sorted run, and the manifest says so.
   alignas(64) Atomic<Lsn> tail_lsn;
@@ -53,7 +62,7 @@ struct LogState {
   Atomic<Lsn> checkpointed_lsn;
   // The errno value of the last checkpoint round; 0 if it succeeded.
   Atomic<std::int32_t> checkpoint_errno;
-  // Not 0 once the wal_writer has stopped all writes because it cannot write the log.
+  // Not 0 while the wal_writer rejects all writes because it cannot write the log.
   Atomic<std::int32_t> write_errno;
   FileStatus files;
 
@@ -71,19 +80,18 @@ struct LogState {
   // By WriteClass. Set by the wal_writer while the remaining budget belongs to earlier writes.
   std::array<Atomic<bool>, kWriteClassCount> requires_grant;
 
-  // The wal_writer writes the rest. Everything below this LSN is durable and in the page table.
-  alignas(64) Atomic<Lsn> published_lsn;
+  // The wal_writer writes the rest.
   // No write to the log below this LSN is in flight, in this wal_writer or a predecessor.
-  Atomic<Lsn> oldest_in_flight_lsn;
+  alignas(64) Atomic<Lsn> oldest_in_flight_lsn;
   Atomic<std::uint64_t> written_page_count;
   Atomic<std::uint64_t> reissued_batch_count;
   // Log blocks written per second, averaged over about one second.
   Atomic<std::uint64_t> block_rate;
-  // The `previous_checksum` of this start's first batch.
-  std::uint32_t recovered_header_checksum;
-  Lsn recovered_lsn;  // Where that batch starts.
+  // Of the last batch that published_batch_count includes and that was not abandoned.
+  std::uint32_t published_header_checksum;
+  Lsn recovered_lsn;  // Of this start's first batch.
   // Batch n is in batches[n % size], and is complete before recorded_batch_count exceeds n. It is
-  // published only once durable_batch_count exceeds n, or abandoned once write_errno is set.
+  // published only once durable_batch_count exceeds n, or abandoned while write_errno is set.
   Atomic<std::uint64_t> recorded_batch_count;
   Atomic<std::uint64_t> durable_batch_count;
   Atomic<std::uint64_t> published_batch_count;

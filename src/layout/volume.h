@@ -85,6 +85,7 @@ struct VolumeOperationState {
   // The wal_writer stores it here after `log_result`, which is kOk, kIo or kOutcomeUnknown.
   Atomic<std::uint64_t> completed_number;
   ErrorCode log_result;
+  std::int32_t log_errno;  // LogState::write_errno at that time.
   // The wal_writer stores the LSN of the durable record before it changes the volume table. The
   // checkpointer stores 0 once the page table and VolumeSlot::unstored_lsn reflect the record.
   Atomic<Lsn> unapplied_lsn;

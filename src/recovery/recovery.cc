@@ -179,11 +179,13 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
         log_index.add_page(key, lsn);
       }
     }
-    state.recovered_header_checksum = checksum;
+    state.published_header_checksum = checksum;
   }
   state.recovered_lsn = log.end_lsn;
-  state.published_lsn.store(log.end_lsn);
-  state.oldest_in_flight_lsn.store(log.end_lsn);
+  for (Atomic<Lsn>* position : {&state.ordered_lsn, &state.durable_lsn, &state.visible_lsn,
+                                &state.published_lsn, &state.oldest_in_flight_lsn}) {
+    position->store(log.end_lsn);
+  }
 }
 
 Status begin_epoch(const DataPaths& paths, const InstanceRecord& record) {

@@ -8,21 +8,31 @@
 namespace pagepool {
 namespace {
 
-constexpr std::uint64_t kFillSizeBytes = 8 * kMiB;
+constexpr std::uint64_t kFillBlockCount = 8 * kMiB / kBlockSizeBytes;
 
 // Written blocks need no extent conversion, which would slow the first durable write to each.
 Status fill_ring(const File& file, std::uint64_t size_bytes) {
   PAGEPOOL_TRY(file.allocate_range(0, size_bytes + MirroredRecord::kSizeBytes));
-  const AlignedBuffer zeros(std::min(kFillSizeBytes, size_bytes));
-  std::memset(zeros.get_bytes().data(), 0, zeros.get_bytes().size());
-  for (std::uint64_t offset = 0; offset < size_bytes; offset += kFillSizeBytes) {
-    PAGEPOOL_TRY(file.write_at(
-        offset, zeros.get_bytes().first(std::min(kFillSizeBytes, size_bytes - offset))));
-  }
-  return file.sync_data();
+  const std::uint64_t block_count = size_bytes / kBlockSizeBytes;
+  return erase_log_range(file, block_count, 0, block_count);
 }
 
 }  // namespace
+
+Status erase_log_range(const File& file, std::uint64_t log_block_count, Lsn first_lsn,
+                       Lsn end_lsn) {
+  const AlignedBuffer zeros(std::min(kFillBlockCount, end_lsn - first_lsn) * kBlockSizeBytes);
+  std::memset(zeros.get_bytes().data(), 0, zeros.get_bytes().size());
+  for (Lsn lsn = first_lsn; lsn < end_lsn;) {
+    const std::uint64_t block_index = lsn % log_block_count;
+    const std::uint64_t block_count =
+        std::min({kFillBlockCount, end_lsn - lsn, log_block_count - block_index});
+    PAGEPOOL_TRY(file.write_at(block_index * kBlockSizeBytes,
+                               zeros.get_bytes().first(block_count * kBlockSizeBytes)));
+    lsn += block_count;
+  }
+  return file.sync_data();
+}
 
 Status create_log_file(const std::string& path, const InstanceRecord& instance,
                        const std::string& data_directory) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "platform/file.h"
 #include "storage/directory_record.h"
 #include "storage/manifest.h"
 
@@ -28,5 +29,8 @@ Status persist_log_identity(const std::string& path, const InstanceRecord& insta
 
 // Fails unless the file at `path` is the current log of `instance`.
 Status check_log_file(const std::string& path, const InstanceRecord& instance);
+
+// Durably replaces the blocks from `first_lsn` up to `end_lsn` with zeros.
+Status erase_log_range(const File& file, std::uint64_t log_block_count, Lsn first_lsn, Lsn end_lsn);
 
 }  // namespace pagepool

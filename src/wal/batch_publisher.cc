@@ -10,15 +10,24 @@
 
 namespace pagepool {
 
-void BatchPublisher::publish_batch(const BatchRecord& batch) {
-  Atomic<Lsn>& published_lsn = shared_.header->log.published_lsn;
-  if (published_lsn.load() < batch.next_lsn) {
-    log_index_.add_batch(batch.lsn, batch.next_lsn);
-    visit_logged_pages(shared_, batch,
-                       [this](const StagedPage& page, Lsn lsn) { publish_page(page, lsn); });
-    if (batch.volume_record_number != 0) publish_volume_record(batch.lsn);
-    published_lsn.store(batch.next_lsn);
+void BatchPublisher::install_batch(const BatchRecord& batch) {
+  Atomic<Lsn>& visible_lsn = shared_.header->log.visible_lsn;
+  if (visible_lsn.load() >= batch.next_lsn) return;
+  log_index_.add_batch(batch.lsn, batch.next_lsn);
+  visit_logged_pages(shared_, batch,
+                     [this](const StagedPage& page, Lsn lsn) { publish_page(page, lsn); });
+  if (batch.volume_record_number != 0) publish_volume_record(batch.lsn);
+  visible_lsn.store_release(batch.next_lsn);
+}
+
+void BatchPublisher::acknowledge_batch(const BatchRecord& batch) {
+  for (; !superseded_images_.empty() && superseded_images_.front().successor_lsn < batch.next_lsn;
+       superseded_images_.pop_front()) {
+    log_index_.remove_page(superseded_images_.front().lsn);
   }
+  LogState& log = shared_.header->log;
+  log.published_header_checksum = batch.header_checksum;
+  log.published_lsn.store(batch.next_lsn);
   if (has_incomplete_volume_record(batch)) complete_volume_record(ErrorCode::kOk);
   PAGEPOOL_FAILPOINT("wal_writer.before_acknowledge");
   for (const BatchedWrite& write : get_writes(batch)) complete_write(write, write.result);
@@ -43,6 +52,7 @@ void BatchPublisher::publish_volume_record(Lsn lsn) {
 void BatchPublisher::complete_volume_record(ErrorCode result) {
   VolumeOperationState& operation = shared_.header->volume_operation;
   operation.log_result = result;
+  operation.log_errno = shared_.header->log.write_errno.load();
   PAGEPOOL_FAILPOINT("volume.before_completion");
   operation.completed_number.store(operation.submitted_number.load());
   waker_.wake_service(ServiceId::kCheckpointer);
@@ -62,8 +72,7 @@ void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
     descriptor.lsn.store_release(lsn);
     const PageEntry old_entry = record.entry->exchange(PageEntry::make_resident(page.frame));
     PAGEPOOL_FAILPOINT("wal_writer.during_publish");
-    // Not earlier: the checkpointer would pass an image that the entry still refers to.
-    log_index_.remove_page(old_lsn);
+    superseded_images_.push_back({old_lsn, lsn});
     // After a kill here the old frame stays resident, unreferenced, until it is evicted.
     if (old_entry.is_resident()) free_frame(shared_, old_entry.get_frame(), FrameState::kResident);
   }
@@ -76,7 +85,8 @@ void BatchPublisher::abandon_batch(const BatchRecord& batch) {
   if (has_incomplete_volume_record(batch)) complete_volume_record(ErrorCode::kOutcomeUnknown);
   for (const BatchedWrite& write : get_writes(batch)) {
     const bool may_be_logged = write.result.code == ErrorCode::kOk;
-    complete_write(write, {may_be_logged ? ErrorCode::kOutcomeUnknown : ErrorCode::kIo});
+    complete_write(write, {.code = may_be_logged ? ErrorCode::kOutcomeUnknown : ErrorCode::kIo,
+                           .log_errno = shared_.header->log.write_errno.load()});
   }
   wake_owners();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "layout/shared_state.h"
@@ -9,7 +10,7 @@
 
 namespace pagepool {
 
-// Ends the writes of a recorded batch. A successor can repeat either call after a kill.
+// Ends the writes of a recorded batch. A successor can repeat each call after a kill.
 class BatchPublisher {
  public:
   BatchPublisher(const SharedState& shared, Waker& waker)
@@ -19,8 +20,12 @@ class BatchPublisher {
         page_table_(shared),
         log_index_(shared) {}
 
-  // Makes the pages of a durable batch visible, and then completes its writes.
-  void publish_batch(const BatchRecord& batch);
+  // Makes the pages or the volume record of a batch visible.
+  void install_batch(const BatchRecord& batch);
+
+  // Commits an installed and durable batch: frees the images that it supersedes, and completes its
+  // writes.
+  void acknowledge_batch(const BatchRecord& batch);
 
   // Fails the writes of a batch that could not be made durable.
   void abandon_batch(const BatchRecord& batch);
@@ -34,6 +39,11 @@ class BatchPublisher {
   void wake_all_writers();
 
  private:
+  struct SupersededImage {
+    Lsn lsn;
+    Lsn successor_lsn;
+  };
+
   [[nodiscard]] bool has_incomplete_volume_record(const BatchRecord& batch) const;
   void publish_volume_record(Lsn lsn);
   void publish_page(const StagedPage& page, Lsn lsn);
@@ -45,6 +55,8 @@ class BatchPublisher {
   WakeDispatcher wake_dispatcher_;
   PageTable page_table_;
   LogIndex log_index_;
+  // After a kill they stay in the log index, and a checkpoint finds that they are obsolete.
+  std::deque<SupersededImage> superseded_images_;
   std::vector<SlotIndex> owner_slot_indexes_;
 };
 

@@ -5,60 +5,34 @@
 
 #include "access/page_fetcher.h"
 #include "base/log.h"
-#include "wal/batch_record.h"
+#include "storage/log_file.h"
 
 namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kMaxConsecutiveFailureCount = 5;
 constexpr Duration kAppendRetryDelay = std::chrono::milliseconds(40);
+constexpr Duration kEraseRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
-LogAppender::LogAppender(Participant& participant, File log_file, std::unique_ptr<IoEngine> engine)
-    : shared_(participant.get_shared_state()),
-      log_(shared_.header->log),
-      participant_(participant),
+LogAppender::LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine)
+    : shared_(shared),
+      log_(shared.header->log),
       log_file_(std::move(log_file)),
-      header_{.instance_id = shared_.get_config().instance_id,
-              .epoch = shared_.get_config().start_epoch},
       engine_(std::move(engine)) {}
 
-AlignedBuffer LogAppender::take_buffer(std::size_t size_bytes) {
-  AlignedBuffer buffer;
-  if (!spare_buffers_.empty()) {
-    buffer = std::move(spare_buffers_.back());
-    spare_buffers_.pop_back();
-  }
-  if (buffer.get_bytes().size() < size_bytes) buffer = allocate_huge_buffer(size_bytes);
-  return buffer;
+void LogAppender::append_batch(const std::shared_ptr<const EncodedBatch>& batch) {
+  images_[batch->lsn].batch = batch;
 }
 
-std::uint32_t LogAppender::prepare_batch(const BatchRecord& batch) {
-  header_.lsn = batch.lsn;
-  header_.next_lsn = batch.next_lsn;
-  header_.durable_lsn = batch.durable_lsn;
-  header_.previous_checksum = batch.previous_checksum;
-  header_.volume_record.reset();
-  if (batch.volume_record_number != 0)
-    header_.volume_record = shared_.header->volume_operation.record;
-  header_.pages.clear();
-  visit_logged_pages(shared_, batch, [this](const StagedPage& page, Lsn /*lsn*/) {
-    header_.pages.push_back({page.key, page.checksum});
-  });
-  const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
-  const std::size_t header_bytes = get_header_block_count(header_.pages.size()) * kBlockSizeBytes;
-  BatchImage& image = images_[batch.lsn];
-  image.size_bytes = header_bytes + header_.pages.size() * page_size_bytes;
-  image.buffer = take_buffer(image.size_bytes);
-  const std::span<std::byte> bytes = image.buffer.get_bytes();
-  visit_logged_pages(shared_, batch, [&](const StagedPage& page, Lsn lsn) {
-    copy_shared_bytes(&bytes[(lsn - batch.lsn) * kBlockSizeBytes],
-                      participant_.get_mapping().get_frame_data(page.frame.index), page_size_bytes);
-    participant_.report_progress();
-  });
-  summary_writer_.add_header(header_);
-  return encode_batch_header(header_, bytes.first(header_bytes));
+Lsn LogAppender::get_durable_lsn() const {
+  Lsn lsn = log_.durable_lsn.load();
+  for (auto image = images_.lower_bound(lsn); image != images_.end() && image->second.is_durable;
+       ++image) {
+    lsn = image->second.batch->next_lsn;
+  }
+  return lsn;
 }
 
 // Whether a sync that started after `time` is in flight.
@@ -101,16 +75,16 @@ void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoin
   BatchImage& image = images_.at(batch_lsn);
   ++image.in_flight_count;
   Attempt attempt{operation, batch_lsn, failure_count_, now};
-  std::span<std::byte> buffer = image.buffer.get_bytes();
+  std::span<std::byte> buffer = image.batch->bytes;
   if (operation == IoOperation::kRead) {
-    attempt.read_back_buffer = AlignedBuffer(image.size_bytes);
+    attempt.read_back_buffer = AlignedBuffer(buffer.size());
     buffer = attempt.read_back_buffer.get_bytes();
   }
   engine_->enqueue_request(
       {.operation = operation,
        .descriptor = log_file_.get_descriptor(),
        .offset_bytes = shared_.get_config().get_log_offset_bytes(batch_lsn),
-       .buffer = buffer.first(operation == IoOperation::kSyncData ? 0 : image.size_bytes),
+       .buffer = buffer.first(operation == IoOperation::kSyncData ? 0 : buffer.size()),
        .tag = next_tag_});
   attempts_.emplace(next_tag_++, std::move(attempt));
 }
@@ -126,10 +100,10 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
   BatchImage& image = images_.at(attempt.batch_lsn);
   --image.in_flight_count;
   const std::span<const std::byte> stored_bytes = attempt.read_back_buffer.get_bytes();
-  int system_errno =
-      completion.get_errno(attempt.operation == IoOperation::kSyncData ? 0 : image.size_bytes);
+  int system_errno = completion.get_errno(
+      attempt.operation == IoOperation::kSyncData ? 0 : image.batch->bytes.size());
   if (system_errno == 0 &&
-      !std::equal(stored_bytes.begin(), stored_bytes.end(), image.buffer.get_bytes().begin())) {
+      !std::equal(stored_bytes.begin(), stored_bytes.end(), image.batch->bytes.begin())) {
     system_errno = EIO;
   }
   if (system_errno != 0) return handle_failure(system_errno, attempt, now);
@@ -174,9 +148,9 @@ void LogAppender::handle_failure(int system_errno, const Attempt& attempt, TimeP
                 std::generic_category().message(system_errno));
     // ECANCELED means that io_uring could not create a thread, which says nothing about the disk.
     if (system_errno != ECANCELED && ++consecutive_failure_count_ == kMaxConsecutiveFailureCount)
-      permanent_errno_ = system_errno;
+      stop_errno_ = system_errno;
   }
-  retry_time_ = permanent_errno_ == 0 ? now + kAppendRetryDelay : TimePoint::max();
+  retry_time_ = stop_errno_ == 0 ? now + kAppendRetryDelay : TimePoint::max();
 }
 
 void LogAppender::release_published_images() {
@@ -187,7 +161,6 @@ void LogAppender::release_published_images() {
       continue;
     }
     consecutive_failure_count_ = 0;
-    spare_buffers_.push_back(std::move(image->second.buffer));
     image = images_.erase(image);
   }
   if (has_predecessor_io_) has_predecessor_io_ = log_file_.is_locked_by_others().value_or(true);
@@ -195,6 +168,26 @@ void LogAppender::release_published_images() {
     log_.oldest_in_flight_lsn.store_release(
         images_.empty() ? published_lsn : std::min(published_lsn, images_.begin()->first));
   }
+}
+
+// The zeros differ from what a write in flight would store, so they wait until there is none.
+bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
+  if (const std::optional<Status> result = erase_task_.take_result(); result && *result) {
+    stop_errno_ = 0;
+    consecutive_failure_count_ = 0;
+    retry_time_ = now;
+    return true;
+  }
+  if (erase_task_.is_pending() || now < erase_time_ || !attempts_.empty() || has_predecessor_io_)
+    return false;
+  images_.clear();
+  erase_time_ = now + kEraseRetryDelay;
+  erase_task_.start(
+      [this, first_lsn = log_.published_lsn.load(), end_lsn = log_.ordered_lsn.load()] {
+        return erase_log_range(log_file_, shared_.get_config().log_block_count, first_lsn, end_lsn);
+      },
+      [] {});
+  return false;
 }
 
 std::uint32_t LogAppender::count_undurable_batches() const {

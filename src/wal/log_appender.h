@@ -8,20 +8,18 @@
 
 #include "layout/shared_state.h"
 #include "platform/aligned_buffer.h"
+#include "platform/background_task.h"
 #include "platform/clock.h"
 #include "platform/file.h"
 #include "platform/io_engine.h"
-#include "registry/participant.h"
-#include "storage/log_format.h"
-#include "wal/log_summary_writer.h"
+#include "wal/batch_encoder.h"
 
 namespace pagepool {
 
 // Beyond this many batches in flight, only full ones are started, and none is issued again.
 inline constexpr std::uint32_t kNormalLogDepth = 4;
 
-// Writes batches to the log from private copies, so a write that outlives its batch or its process
-// holds no frame and can only store the same bytes again.
+// Makes batches durable in the local log.
 //
 // A failed sync can discard the data of any write, after which another sync succeeds without it. So
 // a sync proves a write durable only if no other sync's result is outstanding; otherwise the write
@@ -29,11 +27,10 @@ inline constexpr std::uint32_t kNormalLogDepth = 4;
 class LogAppender {
  public:
   // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
-  LogAppender(Participant& participant, File log_file, std::unique_ptr<IoEngine> engine);
+  LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine);
 
-  // Copies the batch and returns its header checksum. The next submit_writes() writes it, so the
-  // caller records the batch in between.
-  std::uint32_t prepare_batch(const BatchRecord& batch);
+  // The next submit_writes() writes `batch`, so the caller records it in between.
+  void append_batch(const std::shared_ptr<const EncodedBatch>& batch);
 
   // Starts the writes that are new, overdue or to be repeated after a failure.
   void submit_writes(TimePoint now);
@@ -41,17 +38,22 @@ class LogAppender {
   // Reaps completions and advances LogState::oldest_in_flight_lsn.
   void process_completions(TimePoint now);
 
-  [[nodiscard]] bool is_durable(Lsn batch_lsn) const { return images_.at(batch_lsn).is_durable; }
+  // Returns the LSN below which all batches are durable.
+  [[nodiscard]] Lsn get_durable_lsn() const;
   [[nodiscard]] std::uint32_t count_undurable_batches() const;
 
   // Returns the last errno value once repeating the writes has failed too often, and otherwise 0.
-  [[nodiscard]] int get_permanent_errno() const { return permanent_errno_; }
+  [[nodiscard]] int get_stop_errno() const { return stop_errno_; }
+
+  // Call it in each step once the unpublished batches are abandoned. Returns true when zeros have
+  // durably replaced them, so that no recovery applies them, and batches can be appended again.
+  bool try_erase_abandoned_batches(TimePoint now);
+
   [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
 
  private:
   struct BatchImage {
-    AlignedBuffer buffer;
-    std::size_t size_bytes = 0;
+    std::shared_ptr<const EncodedBatch> batch;
     std::uint32_t in_flight_count = 0;
     // Set once a write has ended: a sync with at least this tag covers it.
     std::optional<std::uint64_t> first_sync_tag;
@@ -66,7 +68,6 @@ class LogAppender {
     AlignedBuffer read_back_buffer;
   };
 
-  [[nodiscard]] AlignedBuffer take_buffer(std::size_t size_bytes);
   [[nodiscard]] bool has_sync_since(TimePoint time) const;
   [[nodiscard]] bool has_overdue_attempt(Lsn batch_lsn, TimePoint now) const;
   void enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now);
@@ -77,22 +78,20 @@ class LogAppender {
 
   const SharedState& shared_;
   LogState& log_;
-  Participant& participant_;
   File log_file_;
-  BatchHeader header_;
-  LogSummaryWriter summary_writer_{shared_.get_config()};
   std::map<Lsn, BatchImage> images_;           // Unpublished, or with a write in flight.
   std::map<std::uint64_t, Attempt> attempts_;  // By I/O tag.
   std::uint64_t next_tag_ = 0;
-  std::vector<AlignedBuffer> spare_buffers_;
   std::vector<IoCompletion> completions_;
   bool has_predecessor_io_ = true;
   std::uint64_t failure_count_ = 0;
   // Counts only the attempts that started after the last failure that it counted.
   std::uint32_t consecutive_failure_count_ = 0;
   std::uint64_t last_counted_failure_ = 0;  // A value of failure_count_.
-  int permanent_errno_ = 0;
+  int stop_errno_ = 0;
   TimePoint retry_time_;
+  TimePoint erase_time_;  // The earliest start of the next `erase_task_`.
+  BackgroundTask erase_task_;
   std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.
 };
 

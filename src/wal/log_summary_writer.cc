@@ -17,6 +17,10 @@ LogSummaryWriter::LogSummaryWriter(const InstanceConfig& config)
       log_block_count_(config.log_block_count) {}
 
 void LogSummaryWriter::add_header(const BatchHeader& header) {
+  if (header.lsn < std::exchange(next_lsn_, header.next_lsn)) {  // Batches were abandoned.
+    summaries_.clear();
+    segment_lsn_.reset();
+  }
   const Lsn segment_lsn = round_down(header.lsn, kScanSegmentBlockCount);
   // The first segment gets no summary, because another process may have written its first batch.
   if (std::exchange(segment_lsn_, segment_lsn).value_or(segment_lsn) != segment_lsn) {

@@ -34,13 +34,20 @@ class WalWriter final : public Service {
         waker_(waker),
         builder_(shared_),
         publisher_(shared_, waker),
-        appender_(participant, std::move(log_file), std::move(engine)) {}
+        encoder_(participant),
+        appender_(shared_, std::move(log_file), std::move(engine)) {}
 
   Duration run_step() override {
     const TimePoint now = get_time();
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
     appender_.process_completions(now);
-    complete_batches();
+    if (const int system_errno = appender_.get_stop_errno(); system_errno != 0)
+      stop_writes(system_errno);
+    if (log_.write_errno.load() != 0) abandon_batches(now);
+    if (log_.write_errno.load() == 0) {
+      skip_abandoned_lsns();
+      complete_batches();
+    }
     record_volume_operation(now);
     const Duration timeout = record_batches(now);
     appender_.submit_writes(now);
@@ -60,12 +67,13 @@ class WalWriter final : public Service {
     publisher_.wake_all_writers();
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
     head_lsn_ = log_.published_lsn.load();
-    head_checksum_ = log_.recovered_header_checksum;
-    if (recorded_count != 0) {
+    head_checksum_ = log_.published_header_checksum;
+    if (count_unpublished_batches() != 0) {
       head_lsn_ = get_batch_record(log_, recorded_count - 1).next_lsn;
       head_checksum_ = get_batch_record(log_, recorded_count - 1).header_checksum;
-      idle_marker_time_ = now + kIdleMarkerDelay;
+      log_.ordered_lsn.store_maximum(head_lsn_);
     }
+    if (recorded_count != 0) idle_marker_time_ = now + kIdleMarkerDelay;
     rate_start_time_ = now;
     rate_start_lsn_ = head_lsn_;
     if (log_.write_errno.load() != 0) return;
@@ -73,28 +81,44 @@ class WalWriter final : public Service {
          ++number) {
       const BatchRecord& batch = get_batch_record(log_, number);
       builder_.adopt_batch(batch);
-      if (batch.next_lsn != batch.lsn) appender_.prepare_batch(batch);
+      if (batch.next_lsn != batch.lsn) append_batch(batch);
+    }
+  }
+
+  void stop_writes(int system_errno) {
+    if (log_.write_errno.exchange(system_errno) != 0) return;
+    log_error("the log cannot be written ({}); all writes fail until the disk accepts them",
+              std::generic_category().message(system_errno));
+  }
+
+  // Fails the unpublished batches, and resumes writes once the log can be written.
+  void abandon_batches(TimePoint now) {
+    const std::uint64_t recorded_count = log_.recorded_batch_count.load();
+    for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;) {
+      builder_.forget_batch(get_batch_record(log_, number));
+      publisher_.abandon_batch(get_batch_record(log_, number));
+      log_.published_batch_count.store_release(++number);
+    }
+    log_.durable_batch_count.store(recorded_count);
+    head_lsn_ = log_.published_lsn.load();
+    head_checksum_ = log_.published_header_checksum;
+    if (!appender_.try_erase_abandoned_batches(now)) return;
+    log_.write_errno.store(0);
+    log_info("the log can be written again; writes resume");
+  }
+
+  // A version is never assigned twice: a backup may have read an abandoned batch.
+  void skip_abandoned_lsns() {
+    for (const Lsn end_lsn = log_.ordered_lsn.load(); head_lsn_ < end_lsn;) {
+      record_empty_batch(std::min(end_lsn - head_lsn_, count_blocks_until_wrap()));
     }
   }
 
   void complete_batches() {
-    if (const int system_errno = appender_.get_permanent_errno();
-        system_errno != 0 && log_.write_errno.exchange(system_errno) == 0) {
-      log_error("the log cannot be written ({}); all writes fail until the server is restarted",
-                std::generic_category().message(system_errno));
-    }
+    const Lsn durable_lsn = appender_.get_durable_lsn();
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
-    if (log_.write_errno.load() != 0) {
-      for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;) {
-        builder_.forget_batch(get_batch_record(log_, number));
-        publisher_.abandon_batch(get_batch_record(log_, number));
-        log_.published_batch_count.store_release(++number);
-      }
-      return;
-    }
-    for (std::uint64_t number = log_.durable_batch_count.load(); number < recorded_count;) {
-      const BatchRecord& batch = get_batch_record(log_, number);
-      if (batch.next_lsn != batch.lsn && !appender_.is_durable(batch.lsn)) break;
+    for (std::uint64_t number = log_.durable_batch_count.load();
+         number < recorded_count && get_batch_record(log_, number).next_lsn <= durable_lsn;) {
       PAGEPOOL_FAILPOINT("wal_writer.after_write");
       log_.durable_batch_count.store_release(++number);
     }
@@ -104,14 +128,21 @@ class WalWriter final : public Service {
   void publish_durable_batches() {
     const std::uint64_t durable_count = log_.durable_batch_count.load();
     for (std::uint64_t number = log_.published_batch_count.load(); number < durable_count;) {
-      builder_.forget_batch(get_batch_record(log_, number));
-      publisher_.publish_batch(get_batch_record(log_, number));
+      const BatchRecord& batch = get_batch_record(log_, number);
+      log_.durable_lsn.store_release(batch.next_lsn);
+      builder_.forget_batch(batch);
+      publisher_.install_batch(batch);
+      publisher_.acknowledge_batch(batch);
       log_.published_batch_count.store_release(++number);
     }
   }
 
   [[nodiscard]] std::uint64_t count_unpublished_batches() const {
     return log_.recorded_batch_count.load() - log_.published_batch_count.load();
+  }
+
+  [[nodiscard]] std::uint64_t count_blocks_until_wrap() const {
+    return log_block_count_ - head_lsn_ % log_block_count_;
   }
 
   // A position is reused only once it is checkpointed and no earlier write to it is in flight.
@@ -158,7 +189,7 @@ class WalWriter final : public Service {
         break;
       }
       const std::uint64_t free_count = count_free_blocks();
-      const std::uint64_t contiguous_count = log_block_count_ - head_lsn_ % log_block_count_;
+      const std::uint64_t contiguous_count = count_blocks_until_wrap();
       WriteResult rejection{ErrorCode::kOk};
       if (is_stopped) {
         rejection.code = ErrorCode::kIo;
@@ -225,7 +256,7 @@ class WalWriter final : public Service {
     BatchRecord& batch = get_batch_record(log_, log_.recorded_batch_count.load());
     batch.lsn = head_lsn_;
     batch.next_lsn = head_lsn_;
-    batch.durable_lsn = log_.published_lsn.load();
+    batch.durable_lsn = log_.durable_lsn.load();
     batch.previous_checksum = head_checksum_;
     batch.write_count = 0;
     batch.volume_record_number = 0;
@@ -233,12 +264,20 @@ class WalWriter final : public Service {
   }
 
   void commit_batch(BatchRecord& batch) {
-    if (batch.next_lsn != batch.lsn) head_checksum_ = appender_.prepare_batch(batch);
+    if (batch.next_lsn != batch.lsn) head_checksum_ = append_batch(batch);
     batch.header_checksum = head_checksum_;
     head_lsn_ = batch.next_lsn;
     PAGEPOOL_FAILPOINT("wal_writer.before_record");
     log_.recorded_batch_count.add_as_owner(1);
     PAGEPOOL_FAILPOINT("wal_writer.after_record");
+    log_.ordered_lsn.store_maximum(head_lsn_);
+  }
+
+  // Returns the header checksum.
+  std::uint32_t append_batch(const BatchRecord& batch) {
+    const std::shared_ptr<const EncodedBatch> encoded = encoder_.encode_batch(batch);
+    appender_.append_batch(encoded);
+    return encoded->header_checksum;
   }
 
   void update_block_rate(TimePoint now) {
@@ -256,6 +295,7 @@ class WalWriter final : public Service {
   Waker& waker_;
   BatchBuilder builder_;
   BatchPublisher publisher_;
+  BatchEncoder encoder_;
   LogAppender appender_;
   bool has_resumed_ = false;
   Lsn head_lsn_ = 0;  // Where the next batch starts.

@@ -23,7 +23,7 @@ def test_writes_fail_when_several_batches_fail_one_after_another(file_system, cr
     try:
         with ThreadPoolExecutor(len(page_numbers)) as executor:
             list(executor.map(write_in_own_batch, page_numbers))
+        assert server.get_status()["write_error"] == "Input/output error"
     finally:
         rule.remove()
-    assert server.get_status()["write_error"] == "Input/output error"
     assert read_write_ids(server.connect(), page_numbers) == [1, 1, 1]

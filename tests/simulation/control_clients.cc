@@ -18,8 +18,7 @@ class VolumeClient {
 
   void run_requests() {
     while (!workload_.is_stopping || workload_.retained_page_count) {
-      // No operation succeeds until the next start, which continues the cycle.
-      if (workload_.shared.header->log.write_errno.load() != 0) return;
+      while (workload_.shared.header->log.write_errno.load() != 0) sleep_for(20ms);
       if (workload_.retained_page_count) {
         advance_cycle(*workload_.retained_page_count);
         continue;
@@ -87,7 +86,7 @@ class VolumeClient {
     const ErrorCode code = status ? ErrorCode::kOk : status.error().code;
     const bool is_io_error =
         code == ErrorCode::kIo || (code == ErrorCode::kOutcomeUnknown &&
-                                   workload_.shared.header->log.write_errno.load() != 0);
+                                   workload_.shared.header->volume_operation.log_errno != 0);
     SIMULATION_REQUIRE(status || (is_io_error && workload_.history.allows_io_errors),
                        "a volume operation failed: {}", status.error().message);
     if (status) workload_.scratch_checker.acknowledge_operation();

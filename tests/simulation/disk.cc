@@ -35,7 +35,7 @@ std::int64_t Inode::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> 
 }
 
 std::int64_t Inode::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> buffer) {
-  const bool has_failed = draw_io_failure();
+  const bool has_failed = rejects_writes || draw_io_failure();
   const std::uint64_t end_bytes = offset_bytes + buffer.size();
   set_size(std::max(get_size(), end_bytes));
   for (std::uint64_t position = offset_bytes; position < end_bytes;) {
@@ -62,7 +62,7 @@ void Inode::settle_sectors(double keep_probability) {
 }
 
 std::int64_t Inode::sync_data() {
-  if (draw_io_failure()) {
+  if (rejects_syncs || draw_io_failure()) {
     settle_sectors(0.5);
     return -EIO;
   }

@@ -32,6 +32,8 @@ class Inode {
 
   void lose_power();
 
+  bool rejects_writes = false;
+  bool rejects_syncs = false;
   bool is_directory = false;
   std::vector<const OpenFile*> open_files;
   // If set, it receives the offset and the bytes of each asynchronous write at its submission.

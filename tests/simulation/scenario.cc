@@ -101,7 +101,21 @@ class Scenario {
          read_count < target_count && get_time() < deadline;) {
       maintain_processes();
       sleep_for(std::min(scheduler_.draw_duration(1ms, 10ms), deadline - get_time()));
+      if (stage_ == Stage::kServing && workload_.history.allows_io_errors &&
+          scheduler_.draw_boolean(0.01))
+        fail_log_temporarily();
     }
+  }
+
+  // Usually for long enough to stop the writes, which must then resume.
+  void fail_log_temporarily() {
+    Inode& log_file = *get_disk().entries.at("/host/data/wal");
+    bool& is_failing =
+        scheduler_.draw_boolean(0.5) ? log_file.rejects_writes : log_file.rejects_syncs;
+    is_failing = true;
+    sleep_for(scheduler_.draw_duration(200ms, 800ms));
+    is_failing = false;
+    if (workload_.shared.header->log.write_errno.load() != 0) ++scheduler_.counters["write stops"];
   }
 
   // Repeats a failed start, reads the pages back, and then keeps the clients running.
@@ -215,6 +229,8 @@ class Scenario {
     const auto is_quiescent = [this] { return servers_.back().is_quiescent(); };
     connection.execute_command({"PING"});
     wait_until("the release of connections and slots", is_quiescent);
+    wait_until("writes to resume",
+               [this] { return workload_.shared.header->log.write_errno.load() == 0; });
     if (scheduler_.draw_boolean(0.05)) check_quiet_instance(connection);
     // A round that began before the faults stopped may still fail.
     wait_until("the checkpoint", [&] {

@@ -70,6 +70,10 @@ Status File::read_at(std::uint64_t offset_bytes, std::span<std::byte> buffer) co
 Status File::write_at(std::uint64_t offset_bytes, std::span<const std::byte> buffer) const {
   get_scheduler().reach_preemption_point(__builtin_return_address(0));
   const OpenFile& file = *get_kernel_object<OpenFile>(get_descriptor());
+  if (file.inode->observe_submitted_write &&
+      get_scheduler().get_current_process().name == "wal_writer") {
+    file.inode->observe_submitted_write(offset_bytes, buffer);
+  }
   if (run_blocking_io([&] { return file.inode->write_bytes(offset_bytes, buffer); }) < 0) {
     return make_system_error(EIO, "cannot write '{}'", path_);
   }

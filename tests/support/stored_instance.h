@@ -91,7 +91,7 @@ class StoredInstance {
     paths = instance.paths;
     pool = instance.pool;
     next_lsn = shared.header->log.published_lsn.load();
-    previous_checksum_ = shared.header->log.recovered_header_checksum;
+    previous_checksum_ = shared.header->log.published_header_checksum;
     return {};
   }
 

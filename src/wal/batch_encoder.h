@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "platform/aligned_buffer.h"
+#include "registry/participant.h"
+#include "storage/log_format.h"
+#include "wal/log_summary_writer.h"
+
+namespace pagepool {
+
+// A private copy of a batch in the log's format. A write from it that outlives its batch or its
+// process holds no frame, and can only store the same bytes again.
+struct EncodedBatch {
+  Lsn lsn = 0;
+  Lsn next_lsn = 0;
+  std::uint32_t header_checksum = 0;
+  std::span<std::byte> bytes;  // The start of `buffer`.
+  AlignedBuffer buffer;
+};
+
+class BatchEncoder {
+ public:
+  explicit BatchEncoder(Participant& participant);
+
+  // Copies the pages of `batch`. The buffer is reused once the result has no other owner.
+  [[nodiscard]] std::shared_ptr<const EncodedBatch> encode_batch(const BatchRecord& batch);
+
+ private:
+  [[nodiscard]] std::shared_ptr<EncodedBatch> allocate_batch(std::size_t size_bytes);
+
+  const SharedState& shared_;
+  Participant& participant_;
+  BatchHeader header_;
+  LogSummaryWriter summary_writer_{shared_.get_config()};
+  std::vector<std::shared_ptr<EncodedBatch>> batches_;
+};
+
+}  // namespace pagepool
