@@ -1,5 +1,7 @@
 """Fixtures for every test that runs a real server."""
 
+import collections
+import itertools
 import shutil
 
 import pytest
@@ -19,6 +21,14 @@ def pytest_addoption(parser):
     parser.addoption(
         "--fault-seed", type=int, default=1, help="seed of the tests with the fault_seed fixture"
     )
+
+
+def pytest_collection_modifyitems(config, items):
+    """A parallel run takes one test of each file in turn. Heavy tests of one kind then rarely
+    coincide, and the run ends with the many short cases of the largest files."""
+    if hasattr(config, "workerinput"):
+        counters = collections.defaultdict(itertools.count)
+        items.sort(key=lambda item: next(counters[item.path]))
 
 
 @pytest.hookimpl(hookwrapper=True)

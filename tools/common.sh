@@ -43,7 +43,7 @@ configure_build() {
 # Usage: build_target BUILD_DIRECTORY TARGET [CMAKE_OPTION]...
 build_target() {
   configure_build "$1" "${@:3}"
-  cmake --build "$1" --target "$2" --parallel "$job_count"
+  nice cmake --build "$1" --target "$2" --parallel "$job_count"
 }
 
 job_count=${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}

@@ -20,10 +20,14 @@ target_compile_options(pagepool_simulated_modules PUBLIC -U_FORTIFY_SOURCE -ffun
                        -fdata-sections)
 set_source_files_properties(${PROJECT_SOURCE_DIR}/src/layout/fingerprint.cc PROPERTIES
                             COMPILE_DEFINITIONS PAGEPOOL_LAYOUT_SOURCE_HASH=0)
-set(server_sources ${production_sources})
-list(FILTER server_sources INCLUDE REGEX /src/server/)
-set_source_files_properties(${server_sources} PROPERTIES
-                            COMPILE_DEFINITIONS PAGEPOOL_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(pagepool_simulated_modules PRIVATE PAGEPOOL_VERSION="${PROJECT_VERSION}")
+# One translation unit per module takes a third of the time.
+set_target_properties(pagepool_simulated_modules PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
+foreach(source ${production_sources})
+  file(RELATIVE_PATH relative_path ${PROJECT_SOURCE_DIR}/src ${source})
+  string(REGEX MATCH "^[a-z_]+" module ${relative_path})
+  set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${module})
+endforeach()
 target_include_directories(pagepool_simulated_modules
                            PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(pagepool_simulated_modules PUBLIC fmt isal)
