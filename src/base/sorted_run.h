@@ -22,12 +22,16 @@ constexpr bool is_before(SweepPosition left, SweepPosition right) {
   return static_cast<std::int64_t>(left - right) < 0;
 }
 
-// Whether a sweep from `start` to `position` has passed every key from `first_key` to `last_key`.
-constexpr bool has_swept_keys(SweepPosition start, SweepPosition position, SweepKey first_key,
-                              SweepKey last_key) {
+// Returns where a sweep from `start` has passed every key from `first_key` to `last_key`.
+constexpr SweepPosition get_sweep_end(SweepPosition start, SweepKey first_key, SweepKey last_key) {
   const std::uint64_t distance = (last_key - start) % kSweepCycle;
   const bool includes_start = distance < last_key - first_key;
-  return is_before(start + (includes_start ? kSweepCycle - 1 : distance), position);
+  return start + (includes_start ? kSweepCycle : distance + 1);
+}
+
+constexpr bool has_swept_keys(SweepPosition start, SweepPosition position, SweepKey first_key,
+                              SweepKey last_key) {
+  return !is_before(position, get_sweep_end(start, first_key, last_key));
 }
 
 // Where the index of a run is in the spare index file.

@@ -5,17 +5,20 @@
 #include <optional>
 
 #include "checkpoint/checkpoint_goal.h"
+#include "checkpoint/disk_cost_model.h"
 #include "checkpoint/early_checkpoints.h"
 #include "checkpoint/page_copier.h"
 #include "checkpoint/spare_space.h"
-#include "checkpoint/transfer_queue.h"
 #include "checkpoint/volume_file_writer.h"
 #include "pool/volume_table.h"
+#include "storage/checksum_file.h"
 
 namespace pagepool {
 
 // One disk operation costs about as much as transferring this many more pages in another.
 inline constexpr std::uint32_t kPagesPerOperation = 4;
+// Work is counted in pages that go to a volume file. One in a large transfer counts this much.
+inline constexpr double kSequentialPageWork = 1.0 / kPagesPerOperation;
 inline constexpr std::uint32_t kMaxPagesPerStep = 1024;
 inline constexpr double kUnlimitedShare = std::numeric_limits<double>::infinity();
 
@@ -26,17 +29,27 @@ struct DirtyPage {
   bool needs_successor = false;  // If it is superseded, the newest version is written instead.
 };
 
+// Counts the checksum blocks of `pages`, which are in sweep key order.
+template <typename Page, typename Projection>
+std::uint64_t count_checksum_blocks(const std::vector<Page>& pages, Projection get_key) {
+  std::uint64_t block_count = 0;
+  PageKey previous_block{};
+  for (const Page& page : pages) {
+    PageKey block = std::invoke(get_key, page);
+    block.page_number /= kChecksumsPerBlock;
+    if (std::exchange(previous_block, block) != block) ++block_count;
+  }
+  return block_count;
+}
+
 // How much a job may do now.
 struct CheckpointPace {
   double target_share;          // It pauses once it has done this share of its work.
-  double lag;                   // From 0 to 1; it raises the number of requests in flight.
+  std::uint32_t depth;          // The most transfers in flight, up to kMaxVolumeWriteDepth.
   VolumeId excluded_volume_id;  // A volume that it must close and not open, or 0.
 
-  [[nodiscard]] std::uint32_t get_depth(std::uint32_t min_depth, std::uint32_t max_depth) const {
-    return min_depth + static_cast<std::uint32_t>((max_depth - min_depth) * lag);
-  }
-  // A client's request can queue behind each transfer of a whole segment.
-  [[nodiscard]] std::uint32_t get_segment_depth() const { return get_depth(2, 6); }
+  // A client's request can queue behind each transfer, and one of a whole segment takes longer.
+  [[nodiscard]] std::uint32_t get_segment_depth() const { return divide_rounding_up(depth, 8); }
 };
 
 // The parts of the checkpointer that outlive a round or a batch of the sweep.
@@ -56,6 +69,15 @@ struct CheckpointContext {
            block_count;
   }
 
+  // Returns the segments that one batch of the sweep reads. A round can wait for a whole batch, so
+  // that is no longer than a round.
+  [[nodiscard]] std::uint64_t get_batch_size() const {
+    const InstanceConfig& config = shared.get_config();
+    return std::min(divide_rounding_up(spare.get_run_size(), 2),
+                    divide_rounding_up(config.get_round_block_count() * kBlockSizeBytes,
+                                       config.spare_segment_bytes));
+  }
+
   void count_written_bytes(std::uint64_t size_bytes) const {
     shared.header->spare.written_bytes.add_as_owner(size_bytes);
   }
@@ -64,7 +86,9 @@ struct CheckpointContext {
   PageCopier& copier;
   VolumeFileWriter& writer;
   SpareSpace& spare;
-  TransferQueue& transfers;
+  IoQueue& queue;
+  BufferPool& buffers;
+  const DiskCostModel& costs;
   EarlyCheckpoints& early_checkpoints;
   const CheckpointGoal& goal;
 };

@@ -4,99 +4,41 @@
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
-#include "pool/log_index.h"
+#include "checkpoint/sweep_quota.h"
 
 namespace pagepool {
-namespace {
 
-// A longer round merges more writes and rewrites each checksum block less often, but the log
-// space that it covers becomes free only at its end. Longer runs also waste less of their segments.
-constexpr std::uint64_t kInPlaceRoundsPerLog = 8;
-constexpr std::uint64_t kSpillingRoundsPerLog = 4;
-constexpr std::uint64_t kMaxRoundBlockCount = 1 << 20;  // Keeps the sort under 50 ms.
-
-void sort_by_sweep_key(std::vector<DirtyPage>& pages) {
-  std::ranges::sort(pages, [](const DirtyPage& left, const DirtyPage& right) {
-    const SweepKey left_key = get_sweep_key(left.key);
-    const SweepKey right_key = get_sweep_key(right.key);
-    return left_key != right_key ? left_key < right_key : left.lsn > right.lsn;
-  });
-}
-
-}  // namespace
-
-CheckpointRound::CheckpointRound(const CheckpointContext& context, bool should_spill,
-                                 bool includes_successors, std::function<void()> wake)
-    : context_(context), runs_(context.shared), is_spilling_(should_spill), wake_(std::move(wake)) {
-  std::vector<DirtyPage> pages = select_pages(includes_successors);
-  sort_by_sweep_key(pages);
-  const auto is_same_page = [](const DirtyPage& left, const DirtyPage& right) {
-    return get_sweep_key(left.key) == get_sweep_key(right.key);
-  };
-  pages.erase(std::unique(pages.begin(), pages.end(), is_same_page), pages.end());
-  divide_pages(pages);
-}
-
-// Also sets the round's range, which ends at a batch boundary.
-std::vector<DirtyPage> CheckpointRound::select_pages(bool includes_successors) {
-  const InstanceConfig& config = context_.shared.get_config();
-  const LogState& log = context_.shared.header->log;
-  const LogIndex log_index(context_.shared);
-  index_.first_lsn = log.tail_lsn.load();
-  const std::uint64_t round_count = is_spilling_ ? kSpillingRoundsPerLog : kInPlaceRoundsPerLog;
-  const Lsn limit_lsn =
-      index_.first_lsn + std::min(config.log_block_count / round_count, kMaxRoundBlockCount);
-  const std::uint64_t max_page_count =
-      is_spilling_ ? context_.spare.get_run_size() * std::uint64_t{config.get_segment_page_count()}
-                   : kMaxRoundBlockCount;
-  const bool includes_superseded =
-      includes_successors || context_.goal.includes_lsn(index_.first_lsn);
-
-  std::vector<DirtyPage> pages;
-  std::size_t selected_count = 0;
-  const Lsn published_lsn = log.published_lsn.load();
-  for (Lsn lsn = index_.first_lsn + 1;; ++lsn) {
-    const PageKey key = lsn == published_lsn ? kBatchStartKey : log_index.get_key(lsn);
-    if (LogIndex::is_batch_start(key)) {
-      if (pages.size() > max_page_count && index_.end_lsn != 0) break;
-      if (const auto truncation = log_index.find_truncation(lsn - 1))  // Its batch has one block.
-        index_.truncations.push_back(*truncation);
-      index_.end_lsn = lsn;
-      selected_count = pages.size();
-      if (lsn >= std::min(limit_lsn, published_lsn)) break;
-    } else if (key.volume_id != 0 && (includes_superseded || !log_index.is_superseded(lsn))) {
-      pages.push_back({.key = key, .lsn = lsn, .needs_successor = includes_successors});
-    }
+CheckpointRound::CheckpointRound(const CheckpointContext& context, RoundPlan plan, bool is_spilling,
+                                 std::function<void()> wake)
+    : context_(context),
+      runs_(context.shared),
+      is_spilling_(is_spilling),
+      includes_superseded_(plan.includes_superseded),
+      run_size_(plan.compute_run_size(context.shared.get_config(), is_spilling)),
+      wake_(std::move(wake)),
+      index_{.first_lsn = plan.first_lsn,
+             .end_lsn = plan.end_lsn,
+             .truncations = std::move(plan.truncations)},
+      in_place_pages_(std::move(plan.in_place_pages)) {
+  if (run_size_.segment_count == 0) {
+    add_in_place_pages(plan.scattered_pages);
+    return;
   }
-  pages.resize(selected_count);
-  return pages;
+  run_writer_ = std::make_unique<RunWriter>(context_, plan.scattered_pages, index_);
+  spill_work_ = kSequentialPageWork * static_cast<double>(plan.scattered_pages.size());
 }
 
-// Consecutive pages that fill a large write, as in a bulk load, gain nothing from a run.
-void CheckpointRound::divide_pages(const std::vector<DirtyPage>& pages) {
-  const std::ptrdiff_t min_dense_count =
-      std::max(context_.shared.get_config().get_segment_page_count() / 2, kPagesPerOperation);
-  std::vector<DirtyPage> scattered_pages;
-  std::size_t scattered_count = 0;
-  for (auto first = pages.begin(), end = first; first != pages.end(); first = end) {
-    for (++end; end != pages.end() && get_sweep_key(end->key) == get_sweep_key(end[-1].key) + 1;) {
-      ++end;
-    }
-    for (const DirtyPage& page : std::span(first, end)) {
-      const bool is_scattered =
-          end - first < min_dense_count && !context_.early_checkpoints.contains(page.lsn);
-      scattered_count += is_scattered ? 1 : 0;
-      (is_scattered && is_spilling_ ? scattered_pages : in_place_pages_).push_back(page);
-    }
-  }
-  if (scattered_count == 0) return;
-  scattered_share_ = static_cast<double>(scattered_count) / static_cast<double>(pages.size());
-  if (is_spilling_) run_writer_ = std::make_unique<RunWriter>(context_, scattered_pages, index_);
+// `pages` are in sweep key order.
+void CheckpointRound::add_in_place_pages(const std::vector<DirtyPage>& pages) {
+  const auto middle = in_place_pages_.insert(in_place_pages_.end(), pages.begin(), pages.end());
+  std::ranges::inplace_merge(in_place_pages_, middle, {},
+                             [](const DirtyPage& page) { return get_sweep_key(page.key); });
 }
 
-bool CheckpointRound::advance(const CheckpointPace& pace, std::optional<SweepPosition> sweep_end) {
+bool CheckpointRound::advance(const CheckpointPace& pace, std::optional<SweepPosition> sweep_end,
+                              bool is_sweep_below_quota) {
   is_waiting_for_sweep_ = false;
-  if (stage_ == Stage::kSpill && advance_spill(pace)) return true;
+  if (stage_ == Stage::kSpill && advance_spill(pace, is_sweep_below_quota)) return true;
   if (stage_ == Stage::kInPlace && advance_in_place(pace, sweep_end)) return true;
   if (const std::optional<Status> outcome = index_task_.take_result()) {
     finish_round(*outcome);
@@ -106,9 +48,9 @@ bool CheckpointRound::advance(const CheckpointPace& pace, std::optional<SweepPos
   return false;
 }
 
-bool CheckpointRound::advance_spill(CheckpointPace pace) {
+bool CheckpointRound::advance_spill(CheckpointPace pace, bool is_sweep_below_quota) {
   if (run_writer_) {
-    pace.target_share /= scattered_share_;
+    pace.target_share *= get_total_work() / spill_work_;
     if (run_writer_->advance(pace)) return true;
     is_waiting_for_sweep_ = run_writer_->is_waiting_for_space();
     const std::optional<Status> outcome = run_writer_->get_outcome();
@@ -119,12 +61,11 @@ bool CheckpointRound::advance_spill(CheckpointPace pace) {
     stage_ = Stage::kFinished;
     return false;
   }
-  is_waiting_for_sweep_ = !runs_.has_room(index_.segments.size());
+  is_waiting_for_sweep_ =
+      is_sweep_below_quota ||
+      !has_room_for_run(context_, run_size_, context_.shared.header->spare.first_run_number.load());
   if (is_waiting_for_sweep_) return false;
-  if (run_writer_) {
-    std::ranges::copy(run_writer_->get_remaining_pages(), std::back_inserter(in_place_pages_));
-    sort_by_sweep_key(in_place_pages_);
-  }
+  if (run_writer_) add_in_place_pages(run_writer_->get_remaining_pages());
   stage_ = Stage::kInPlace;
   return false;
 }
@@ -215,12 +156,18 @@ double CheckpointRound::count_owed_segments() const {
          static_cast<double>(index_.segments.size());
 }
 
+double CheckpointRound::get_completed_share() const {
+  if (stage_ > Stage::kInPlace || get_total_work() == 0) return 1;
+  double work = run_writer_ ? run_writer_->get_completed_share() * spill_work_ : 0;
+  if (in_place_writer_)
+    work += in_place_writer_->get_completed_share() * (get_total_work() - spill_work_);
+  return work / get_total_work();
+}
+
 Lsn CheckpointRound::get_progress_lsn() const {
-  double share = stage_ > Stage::kInPlace ? 1 : 0;
-  if (in_place_writer_) share = in_place_writer_->get_completed_share();
-  if (run_writer_) share += scattered_share_ * (run_writer_->get_completed_share() - share);
   return index_.first_lsn +
-         static_cast<Lsn>(share * static_cast<double>(index_.end_lsn - index_.first_lsn));
+         static_cast<Lsn>(get_completed_share() *
+                          static_cast<double>(index_.end_lsn - index_.first_lsn));
 }
 
 std::uint64_t CheckpointRound::get_written_page_count() const {

@@ -9,8 +9,10 @@
 namespace pagepool {
 namespace {
 
-// Requests in flight rise from their minimum to their maximum as rounds fall this far behind.
-constexpr std::uint64_t kMaxLagPercent = 20;
+// Checkpoints give way to requests while this share of the log, or less, awaits them. With another
+// eighth they take the whole disk, and then the WriteThrottle begins.
+constexpr double kMaxYieldingLogShare = 5.0 / 8;
+constexpr std::uint64_t kMaxDistancePercent = 80;
 // The target moves this often, so that the writes of an interval share wake-ups and system calls.
 constexpr Duration kPacingInterval = std::chrono::milliseconds(8);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
@@ -20,7 +22,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 CheckpointScheduler::CheckpointScheduler(const SharedState& shared, Waker& waker,
                                          const DataPaths& paths, PageCopier& copier,
                                          VolumeFileWriter& writer, CatalogWriter& catalog_writer,
-                                         std::unique_ptr<IoEngine> engine)
+                                         IoQueue& queue, BufferPool& buffers)
     : shared_(shared),
       log_(shared.header->log),
       waker_(waker),
@@ -30,17 +32,17 @@ CheckpointScheduler::CheckpointScheduler(const SharedState& shared, Waker& waker
       goal_(log_),
       log_age_(shared.get_config().checkpoint_start_age),
       early_checkpoints_(shared.get_config().log_block_count),
-      policy_(shared, /*has_runs=*/runs_.count_runs() != 0),
+      costs_(shared.get_config().page_size_bytes, shared.get_config().get_segment_page_count()),
       spare_(shared, paths, wake_),
-      transfers_(std::move(engine)),
-      context_{shared, copier, writer, spare_, transfers_, early_checkpoints_, goal_},
+      context_{shared, copier, writer, spare_, queue, buffers, costs_, early_checkpoints_, goal_},
+      policy_(context_),
+      budget_(shared.header->pacing, WorkKind::kCheckpoint, kMaxVolumeWriteDepth),
       committer_(shared, paths, wake_),
+      sweep_(context_),
       sample_time_(get_time() - kPacingInterval) {}
 
 Duration CheckpointScheduler::run_step(VolumeId excluded_volume_id) {
   const TimePoint now = get_time();
-  transfers_.process_completions();
-  context_.writer.process_completions();
   advance_commit(now);
   // Until a predecessor's commit is published, shared memory does not show which space is in use.
   if (committer_.is_pending() && committing_job_ == Job::kNone) return kMaxServiceSleep;
@@ -48,13 +50,17 @@ Duration CheckpointScheduler::run_step(VolumeId excluded_volume_id) {
     waker_.wake_service(ServiceId::kCoordinator);
   if (now - sample_time_ >= kPacingInterval) sample_load(now);
 
-  bool has_work = advance_round(excluded_volume_id, now);
-  has_work |= advance_sweep(excluded_volume_id, now);
+  const Duration pause = acquire_budget();
+  const CheckpointPace pace{pause == Duration::zero() ? kUnlimitedShare : 0, depth_,
+                            excluded_volume_id};
+  bool has_work = advance_round(pace, now);
+  has_work |= advance_sweep(pace, now);
   has_work |= advance_commit(now);
+  if (round_) publish_progress();
   if (has_work) return Duration::zero();
-  const bool is_active = is_forced() || goal_.is_pending() ||
-                         now - last_write_time_ < kMaxServiceSleep ||
-                         (batch_ && !policy_.should_spill());
+  if (pause != Duration::zero()) return pause;
+  const bool is_active =
+      is_forced() || goal_.is_pending() || now - last_write_time_ < kMaxServiceSleep;
   return is_active ? sample_time_ + kPacingInterval - now : kMaxServiceSleep;
 }
 
@@ -63,9 +69,13 @@ void CheckpointScheduler::sample_load(TimePoint now) {
   const Lsn previous_lsn = std::exchange(observed_lsn_, published_lsn);
   log_age_.record_sample(published_lsn, now);
   if (previous_lsn != published_lsn) last_write_time_ = now;
-  // The backlog that a start finds says nothing about the load.
-  const bool has_writes = previous_lsn != published_lsn && previous_lsn != 0;
-  policy_.record_sample(now - std::exchange(sample_time_, now), has_writes && compute_lag() == 1);
+  costs_.record_writes(context_.queue.take_write_activity(), now);
+  policy_.record_load(previous_lsn == 0 ? 0 : published_lsn - previous_lsn,
+                      now - std::exchange(sample_time_, now), is_behind());
+  // One run, one batch and the transfers in flight.
+  context_.buffers.release_memory((spare_.get_run_size() + context_.get_batch_size()) *
+                                      shared_.get_config().spare_segment_bytes +
+                                  6 * BufferPool::kSlabSizeBytes);
 }
 
 bool CheckpointScheduler::is_forced() const {
@@ -77,121 +87,167 @@ bool CheckpointScheduler::is_forced() const {
 // that of the clients, less the pages that they rewrite within that distance.
 Lsn CheckpointScheduler::get_paced_lsn() const {
   const InstanceConfig& config = shared_.get_config();
-  const std::uint64_t distance = config.log_block_count * config.checkpoint_start_percent / 100;
+  const std::uint64_t distance =
+      config.log_block_count *
+      std::min<std::uint64_t>(config.checkpoint_start_percent, kMaxDistancePercent) / 100;
   return std::max(observed_lsn_ - std::min(observed_lsn_, distance), log_age_.get_expired_lsn());
 }
 
-double CheckpointScheduler::compute_lag() const {
-  const Lsn progress_lsn = round_ ? round_->get_progress_lsn() : log_.tail_lsn.load();
-  const std::uint64_t max_lag = shared_.get_config().log_block_count * kMaxLagPercent / 100;
-  const std::uint64_t lag = std::max(get_paced_lsn(), progress_lsn) - progress_lsn;
-  return static_cast<double>(std::min(lag, max_lag)) / static_cast<double>(max_lag);
+Lsn CheckpointScheduler::get_progress_lsn() const {
+  return round_ ? round_->get_progress_lsn() : log_.tail_lsn.load();
 }
 
-bool CheckpointScheduler::advance_round(VolumeId excluded_volume_id, TimePoint now) {
-  const Lsn target_lsn = is_forced() ? log_.published_lsn.load() : get_paced_lsn();
-  const bool is_due = target_lsn > log_.tail_lsn.load() && now >= round_failure_.retry_time;
+bool CheckpointScheduler::is_behind() const {
+  return get_paced_lsn() > get_progress_lsn() + shared_.get_config().get_round_block_count() ||
+         log_.requested_tail_lsn.load() > log_.tail_lsn.load();
+}
+
+// From 0 while the log has slack, to 1 once somebody waits for checkpoints.
+double CheckpointScheduler::compute_urgency() const {
+  if (is_forced() || goal_.is_pending()) return 1;
+  const Lsn progress_lsn = std::max(log_.tail_lsn.load(), progress_.get_lsn());
+  const double log_share = static_cast<double>(log_.published_lsn.load() - progress_lsn) /
+                           static_cast<double>(shared_.get_config().log_block_count);
+  return std::clamp(8 * (log_share - kMaxYieldingLogShare), 0.0, 1.0);
+}
+
+// Sets `depth_`, and returns for how long all work must pause.
+Duration CheckpointScheduler::acquire_budget() {
+  budget_.charge_time(depth_ * context_.queue.take_activity().busy_time);
+  if (!round_ && sweep_.get_batch() == nullptr) return Duration::zero();
+  budget_.set_urgency(compute_urgency());
+  depth_ = budget_.get_depth();
+  const Duration pause = budget_.acquire_slice();
+  return depth_ == kMaxVolumeWriteDepth ? Duration::zero() : pause;
+}
+
+// Returns whether a round can begin.
+bool CheckpointScheduler::prepare_spare_space(bool is_round_due, TimePoint now) {
   const bool uses_spare = (round_ && (round_->is_spilling() || round_->has_run())) ||
-                          (policy_.should_spill() && (is_due || spare_.has_space()));
-  if (const Status status = spare_.run_step(uses_spare); !status && is_due) {
-    policy_.record_round(/*has_succeeded=*/false);
+                          (policy_.may_spill() && (is_round_due || spare_.has_space()));
+  if (const Status status = spare_.run_step(uses_spare); !status && is_round_due) {
+    policy_.record_outcome(/*has_succeeded=*/false);
     record_outcome(round_failure_, status, now);
   }
-  const bool can_spill = policy_.should_spill() && spare_.has_space();
-  if (!round_) {
-    const bool is_waiting = policy_.should_spill() ? spare_.is_preparing()
-                                                   : runs_.count_runs() != 0 && !spare_.get_files();
-    if (!is_due || is_waiting) return false;
-    // On a quiet instance, a page that is rewritten all the time must leave the log too.
-    round_ = std::make_unique<CheckpointRound>(context_, can_spill, log_age_.is_quiet(), wake_);
-    forced_start_time_ = is_forced() ? std::optional(now) : std::nullopt;
-    return true;  // The sweep has its turn first.
+  return is_round_due && (policy_.may_spill() ? !spare_.is_preparing()
+                                              : runs_.count_runs() == 0 || spare_.get_files());
+}
+
+bool CheckpointScheduler::begin_round(TimePoint now) {
+  const InstanceConfig& config = shared_.get_config();
+  // On a quiet instance, a page that is rewritten all the time must leave the log too.
+  const bool is_quiet = log_age_.is_quiet();
+  RoundPlan plan = plan_round(context_, mode_.max_page_count, is_quiet);
+  policy_.record_plan(plan);
+  if (policy_.may_spill() && !prepare_spare_space(/*is_round_due=*/true, now)) return false;
+  const RoundMode previous_mode = std::exchange(
+      mode_, policy_.choose_mode(
+                 plan, /*delays_writers=*/!goal_.is_pending() && compute_urgency() == 1, now));
+  if (mode_.max_page_count != previous_mode.max_page_count) {
+    plan = plan_round(context_, mode_.max_page_count, is_quiet);
   }
+  const bool is_spilling = mode_.is_spilling && plan.compute_run_size(config, true).index_bytes <=
+                                                    spare_.get_index_capacity_bytes();
+  round_ = std::make_unique<CheckpointRound>(context_, std::move(plan), is_spilling, wake_);
+  sweep_.set_run_size(round_->get_run_size());
+  progress_ = {shared_, round_->get_first_lsn(), round_->get_end_lsn(), count_completed_work()};
+  forced_start_time_ = is_forced() ? std::optional(now) : std::nullopt;
+  return true;
+}
+
+bool CheckpointScheduler::advance_round(CheckpointPace pace, TimePoint now) {
+  const Lsn target_lsn = is_forced() ? log_.published_lsn.load() : get_paced_lsn();
+  const bool can_begin = prepare_spare_space(
+      target_lsn > log_.tail_lsn.load() && now >= round_failure_.retry_time, now);
+  if (!round_) return can_begin && begin_round(now);  // The sweep has its turn first.
   if (committing_job_ == Job::kRound) return false;
   if (log_.files.stops_writes()) round_->abort_job(log_.files.get_error());
-  if (round_->is_spilling() != can_spill && round_->has_scattered_pages() &&
-      round_->get_progress_lsn() < round_->get_end_lsn()) {
-    round_->abort_job({ErrorCode::kBusy});
-  }
 
   const Lsn first_lsn = round_->get_first_lsn();
   const Lsn end_lsn = round_->get_end_lsn();
-  const bool delays_sweep = !round_->allows_sweep() && compute_sweep_share(now) > 0;
-  const double share = static_cast<double>(std::max(target_lsn, first_lsn) - first_lsn) /
-                       static_cast<double>(end_lsn - first_lsn);
-  const bool has_work =
-      round_->advance({is_forced() || delays_sweep ? kUnlimitedShare : share,
-                       is_forced() ? 1 : compute_lag(), excluded_volume_id},
-                      batch_ ? std::optional(batch_->get_end_position()) : std::nullopt);
-  estimator_.record_progress(round_->get_progress_lsn(), is_forced() || target_lsn > end_lsn, now);
-  log_.remaining_round_time.store_release(
-      estimator_.estimate_time(end_lsn - round_->get_progress_lsn()));
+  const bool delays_sweep = !round_->allows_sweep() && count_due_images() > 0;
+  if (!is_forced() && !delays_sweep) {
+    pace.target_share = std::min(pace.target_share,
+                                 static_cast<double>(std::max(target_lsn, first_lsn) - first_lsn) /
+                                     static_cast<double>(end_lsn - first_lsn));
+  }
+  const SweepBatch* batch = sweep_.get_batch();
+  const bool has_work = round_->advance(
+      pace, batch != nullptr ? std::optional(batch->get_end_position()) : std::nullopt,
+      sweep_.is_below_quota());
 
   std::optional<Status> outcome = round_->get_outcome();
   if (outcome && *outcome) outcome = catalog_writer_.store_records_below(end_lsn);
   if (!outcome) return has_work;
   if (!*outcome) {
-    if (outcome->error().code != ErrorCode::kBusy) {
-      if (round_->is_spilling()) policy_.record_round(/*has_succeeded=*/false);
-      record_outcome(round_failure_, *outcome, now);
-    }
-    estimator_ = {};
-    log_.remaining_round_time.store_release({});
-    round_.reset();
-    spare_.end_reservations();
+    if (round_->is_spilling()) policy_.record_outcome(/*has_succeeded=*/false);
+    record_outcome(round_failure_, *outcome, now);
+    release_round();
     return true;
   }
   if (committer_.is_pending()) return false;
   committing_job_ = Job::kRound;
+  commit_start_time_ = now;
   committer_.begin_round_commit(end_lsn, round_->has_run());
   return false;
 }
 
-// Returns the share of a batch that the sweep should have done by now.
-double CheckpointScheduler::compute_sweep_share(TimePoint now) const {
-  if (runs_.count_runs() == 0 || spare_.get_batch_size() == 0) return 0;
+// As Sweep::count_due_images(), with the reasons to merge everything.
+double CheckpointScheduler::count_due_images() const {
+  const bool includes_slack = !is_behind();
+  if (runs_.count_runs() == 0 || context_.get_batch_size() == 0) return 0;
   // A requested checkpoint needs a whole cycle after its last round.
   const bool is_requested = goal_.is_pending() && !goal_.includes_lsn(log_.tail_lsn.load());
-  if (is_requested || (round_ && round_->is_waiting_for_sweep())) return kUnlimitedShare;
-  const double batch_size = spare_.get_batch_size();
-  // The fuller the spare file is, the more images each rewritten extent receives. A batch frees
-  // its segments at its end, and only about as many as it reads, so two are kept in reserve.
-  double segment_count = 2 * batch_size - static_cast<double>(spare_.count_free_segments()) +
-                         (round_ ? round_->count_owed_segments() : 0);
-  if (!policy_.should_spill()) {  // Empties the spare file slowly, one segment per interval.
-    segment_count =
-        1 + (batch_ ? to_seconds(now - batch_start_time_) / to_seconds(kPacingInterval) : 0);
-  } else if (!spare_.has_space() && !round_) {
-    return 0;
-  }
-  return segment_count / batch_size;
+  const bool is_unlimited = is_requested || (round_ && round_->is_waiting_for_sweep()) ||
+                            (includes_slack && !policy_.expects_runs());
+  return is_unlimited ? kUnlimitedShare : sweep_.count_due_images(round_.get(), includes_slack);
 }
 
-bool CheckpointScheduler::advance_sweep(VolumeId excluded_volume_id, TimePoint now) {
-  const double share = compute_sweep_share(now);
-  if (!batch_) {
-    if (share <= 0 || now < batch_failure_.retry_time || (round_ && !round_->allows_sweep())) {
+bool CheckpointScheduler::advance_sweep(CheckpointPace pace, TimePoint now) {
+  const double due_count = count_due_images();
+  if (sweep_.get_batch() == nullptr) {
+    if (due_count <= 0 || pace.target_share == 0 || now < batch_failure_.retry_time ||
+        (round_ && !round_->allows_sweep())) {
       return false;
     }
-    batch_ = std::make_unique<SweepBatch>(context_);
-    batch_start_time_ = now;
+    sweep_.begin_batch();
   }
   if (committing_job_ == Job::kBatch) return false;
-  if (log_.files.stops_writes()) batch_->abort_job(log_.files.get_error());
-  const bool has_work =
-      batch_->advance({share, std::clamp(share - 1, 0.0, 1.0), excluded_volume_id});
-  const std::optional<Status> outcome = batch_->get_outcome();
+  SweepBatch& batch = *sweep_.get_batch();
+  if (log_.files.stops_writes()) batch.abort_job(log_.files.get_error());
+  pace.target_share = std::min(pace.target_share, due_count / std::max(batch.count_images(), 1U));
+  const bool has_work = batch.advance(pace);
+  const std::optional<Status> outcome = batch.get_outcome();
   if (!outcome) return has_work;
   if (!*outcome) {
     record_outcome(batch_failure_, *outcome, now);
-    batch_.reset();
+    sweep_.end_batch(/*is_committed=*/false);
     return true;
   }
   if (committer_.is_pending()) return false;
   PAGEPOOL_FAILPOINT("spare.before_sweep_commit");
   committing_job_ = Job::kBatch;
-  committer_.begin_sweep_commit(batch_->get_end_position());
+  committer_.begin_sweep_commit(batch.get_end_position());
   return false;
+}
+
+// The jobs count a transfer when they start it.
+double CheckpointScheduler::count_completed_work() const {
+  return round_->get_completed_share() * round_->get_total_work() + sweep_.count_swept_images() -
+         static_cast<double>(context_.queue.count_pending());
+}
+
+void CheckpointScheduler::publish_progress() {
+  constexpr double kUnforeseenShare = 1.0 / 16;
+  progress_.record_work(
+      count_completed_work(),
+      (1 + kUnforeseenShare - round_->get_completed_share()) * round_->get_total_work() +
+          sweep_.count_awaited_images(*round_) +
+          static_cast<double>(context_.queue.count_pending()));
+  if (log_.checkpoint_progress_lsn.exchange(progress_.get_lsn()) != progress_.get_lsn() &&
+      log_.requested_tail_lsn.load() > log_.tail_lsn.load()) {
+    waker_.wake_service(ServiceId::kWalWriter);
+  }
 }
 
 // Returns true if it has published a commit.
@@ -203,8 +259,7 @@ bool CheckpointScheduler::advance_commit(TimePoint now) {
   if (committing_job_ == Job::kRound) finish_round(now);
   if (committing_job_ == Job::kBatch) {
     record_outcome(batch_failure_, {}, now);
-    batch_.reset();
-    spare_.find_free_segments();
+    sweep_.end_batch(/*is_committed=*/true);
   }
   committing_job_ = Job::kNone;
   context_.copier.report_lost_images();
@@ -220,11 +275,17 @@ void CheckpointScheduler::finish_round(TimePoint now) {
         static_cast<std::uint64_t>(static_cast<double>(round_->get_written_page_count()) /
                                    to_seconds(now - *forced_start_time_)));
   }
+  costs_.record_commit(now - commit_start_time_);
   round_->update_early_checkpoints();
+  release_round();
+  policy_.record_outcome(/*has_succeeded=*/true);
+  record_outcome(round_failure_, {}, now);
+}
+
+void CheckpointScheduler::release_round() {
   round_.reset();
   spare_.end_reservations();
-  policy_.record_round(/*has_succeeded=*/true);
-  record_outcome(round_failure_, {}, now);
+  sweep_.set_run_size({});
 }
 
 void CheckpointScheduler::record_outcome(FailureState& state, const Status& outcome,

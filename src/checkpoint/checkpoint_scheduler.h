@@ -6,11 +6,11 @@
 
 #include "checkpoint/catalog_writer.h"
 #include "checkpoint/checkpoint_committer.h"
-#include "checkpoint/checkpoint_round.h"
 #include "checkpoint/log_age.h"
-#include "checkpoint/round_time_estimator.h"
+#include "checkpoint/round_progress.h"
 #include "checkpoint/spill_policy.h"
-#include "checkpoint/sweep_batch.h"
+#include "checkpoint/sweep.h"
+#include "pacing/delay_budget.h"
 #include "registry/waker.h"
 
 namespace pagepool {
@@ -21,12 +21,10 @@ class CheckpointScheduler {
  public:
   CheckpointScheduler(const SharedState& shared, Waker& waker, const DataPaths& paths,
                       PageCopier& copier, VolumeFileWriter& writer, CatalogWriter& catalog_writer,
-                      std::unique_ptr<IoEngine> engine);
+                      IoQueue& queue, BufferPool& buffers);
 
   // Leaves the files of `excluded_volume_id` alone. Returns how long the checkpointer can sleep.
   Duration run_step(VolumeId excluded_volume_id);
-
-  [[nodiscard]] int get_io_descriptor() const { return transfers_.get_io_descriptor(); }
 
  private:
   enum class Job : std::uint8_t { kNone, kRound, kBatch };
@@ -37,13 +35,21 @@ class CheckpointScheduler {
 
   [[nodiscard]] bool is_forced() const;
   [[nodiscard]] Lsn get_paced_lsn() const;
-  [[nodiscard]] double compute_lag() const;
-  [[nodiscard]] double compute_sweep_share(TimePoint now) const;
+  [[nodiscard]] Lsn get_progress_lsn() const;
+  [[nodiscard]] bool is_behind() const;
+  [[nodiscard]] double compute_urgency() const;
+  [[nodiscard]] Duration acquire_budget();
+  [[nodiscard]] double count_due_images() const;
+  [[nodiscard]] double count_completed_work() const;
   void sample_load(TimePoint now);
-  bool advance_round(VolumeId excluded_volume_id, TimePoint now);
-  bool advance_sweep(VolumeId excluded_volume_id, TimePoint now);
+  bool prepare_spare_space(bool is_round_due, TimePoint now);
+  bool begin_round(TimePoint now);
+  bool advance_round(CheckpointPace pace, TimePoint now);
+  bool advance_sweep(CheckpointPace pace, TimePoint now);
+  void publish_progress();
   bool advance_commit(TimePoint now);
   void finish_round(TimePoint now);
+  void release_round();
   void record_outcome(FailureState& state, const Status& outcome, TimePoint now);
 
   const SharedState& shared_;
@@ -55,20 +61,23 @@ class CheckpointScheduler {
   CheckpointGoal goal_;
   LogAge log_age_;
   EarlyCheckpoints early_checkpoints_;
-  SpillPolicy policy_;
+  DiskCostModel costs_;
   SpareSpace spare_;
-  TransferQueue transfers_;  // After `spare_`, so that it is destroyed before the buffers.
   CheckpointContext context_;
+  SpillPolicy policy_;
+  DelayBudget budget_;
+  std::uint32_t depth_ = 1;
   CheckpointCommitter committer_;
   std::unique_ptr<CheckpointRound> round_;
-  std::unique_ptr<SweepBatch> batch_;
+  RoundMode mode_;  // Of the newest round.
+  RoundProgress progress_;
+  Sweep sweep_;
   Job committing_job_ = Job::kNone;
   FailureState round_failure_;
   FailureState batch_failure_;
   FailureState commit_failure_;
-  RoundTimeEstimator estimator_;
   std::optional<TimePoint> forced_start_time_;
-  TimePoint batch_start_time_;
+  TimePoint commit_start_time_;
   TimePoint sample_time_;
   TimePoint last_write_time_;
   Lsn observed_lsn_ = 0;

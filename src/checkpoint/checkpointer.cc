@@ -14,15 +14,14 @@ namespace {
 class Checkpointer final : public Service {
  public:
   Checkpointer(Participant& participant, Waker& waker, const DataPaths& paths,
-               const PageFiles& files, std::unique_ptr<IoEngine> read_engine,
-               std::unique_ptr<IoEngine> write_engine, std::unique_ptr<IoEngine> spare_engine)
+               const PageFiles& files, std::unique_ptr<IoEngine> engine)
       : shared_(participant.get_shared_state()),
-        copier_(participant, paths, files, std::move(read_engine),
+        queue_(std::move(engine)),
+        copier_(participant, paths, files, queue_, buffers_,
                 [&waker] { waker.wake_service(ServiceId::kCheckpointer); }),
-        writer_(shared_, paths, std::move(write_engine)),
+        writer_(shared_, paths, queue_, buffers_),
         catalog_writer_(shared_, waker, paths, writer_),
-        scheduler_(shared_, waker, paths, copier_, writer_, catalog_writer_,
-                   std::move(spare_engine)),
+        scheduler_(shared_, waker, paths, copier_, writer_, catalog_writer_, queue_, buffers_),
         volume_manager_(shared_, waker, paths, writer_, catalog_writer_),
         witness_writer_(shared_, paths),
         hot_page_loader_(participant, files, paths.get_hot_pages_path()),
@@ -31,23 +30,27 @@ class Checkpointer final : public Service {
   Duration run_step() override {
     witness_writer_.run_step();
     if (hot_page_loader_.is_finished()) hot_page_saver_.run_step();
+    queue_.process_completions();
     copier_.process_completions();
     const VolumeId excluded_volume_id =
         catalog_writer_.find_awaited_volume().value_or(volume_manager_.get_excluded_volume());
-    return std::min({scheduler_.run_step(excluded_volume_id), copier_.submit_reads(),
-                     volume_manager_.run_step(), catalog_writer_.run_step(),
-                     hot_page_loader_.run_step()});
+    const Duration timeout = std::min({scheduler_.run_step(excluded_volume_id),
+                                       copier_.submit_reads(), volume_manager_.run_step(),
+                                       catalog_writer_.run_step(), hot_page_loader_.run_step()});
+    queue_.submit_transfers();
+    return timeout;
   }
 
   void append_io_descriptors(std::vector<int>& descriptors) const override {
-    copier_.append_io_descriptors(descriptors);
-    descriptors.push_back(scheduler_.get_io_descriptor());
-    descriptors.push_back(writer_.get_io_descriptor());
+    descriptors.push_back(queue_.get_descriptor());
+    descriptors.push_back(copier_.get_io_descriptor());
     descriptors.push_back(hot_page_loader_.get_io_descriptor());
   }
 
  private:
   const SharedState& shared_;
+  BufferPool buffers_;
+  IoQueue queue_;  // After `buffers_`, so that it is destroyed before them.
   PageCopier copier_;
   VolumeFileWriter writer_;
   CatalogWriter catalog_writer_;
@@ -64,11 +67,8 @@ Result<std::unique_ptr<Service>> create_checkpointer(Participant& participant, W
                                                      const DataPaths& paths,
                                                      const PageFiles& files) {
   const IoBackend backend = participant.get_shared_state().get_config().io_backend;
-  PAGEPOOL_ASSIGN(auto read_engine, create_io_engine(backend, LogReadAhead::kWindowCount));
-  PAGEPOOL_ASSIGN(auto write_engine, create_io_engine(backend, 2 * kMaxVolumeWriteDepth));
-  PAGEPOOL_ASSIGN(auto spare_engine, create_io_engine(backend, kMaxVolumeWriteDepth));
-  return std::make_unique<Checkpointer>(participant, waker, paths, files, std::move(read_engine),
-                                        std::move(write_engine), std::move(spare_engine));
+  PAGEPOOL_ASSIGN(auto engine, create_io_engine(backend, 2 * kMaxVolumeWriteDepth));
+  return std::make_unique<Checkpointer>(participant, waker, paths, files, std::move(engine));
 }
 
 }  // namespace pagepool

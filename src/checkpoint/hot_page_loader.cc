@@ -5,10 +5,7 @@
 namespace pagepool {
 namespace {
 
-// Reads in flight, depending on whether a client missed during the last pacing interval.
-constexpr std::size_t kIdleReadDepth = 24;
-constexpr std::size_t kYieldingReadDepth = 4;
-constexpr Duration kLoadPacingInterval = std::chrono::milliseconds(10);
+constexpr double kMaxWarmUpDepth = 24;
 constexpr std::uint32_t kMaxHotPagesPerStep = 1024;
 
 }  // namespace
@@ -18,6 +15,7 @@ HotPageLoader::HotPageLoader(Participant& participant, const PageFiles& files, s
       mapping_(participant.get_mapping()),
       reader_(participant, files),
       holder_(participant),
+      budget_(shared_.header->pacing, WorkKind::kWarmUp, kMaxWarmUpDepth),
       list_(std::make_shared<HotPageList>()),
       buffer_(shared_.get_config().page_size_bytes) {
   task_.start(
@@ -41,16 +39,6 @@ Duration HotPageLoader::run_step() {
   return has_work ? Duration::zero() : reader_.get_sleep_limit();
 }
 
-std::size_t HotPageLoader::select_read_depth() {
-  if (const TimePoint now = get_time(); now >= next_pacing_time_) {
-    next_pacing_time_ = now + kLoadPacingInterval;
-    std::uint64_t miss_count = 0;
-    for (const ProcessSlot& slot : shared_.get_used_slots()) miss_count += slot.miss_count.load();
-    has_client_misses_ = std::exchange(client_miss_count_, miss_count) != miss_count;
-  }
-  return has_client_misses_ ? kYieldingReadDepth : kIdleReadDepth;
-}
-
 std::optional<HotPageLoader::HotPage> HotPageLoader::take_next_page() {
   while (next_key_index_ == (*list_)[next_usage_count_].size()) {
     if (next_usage_count_ == 0) return std::nullopt;
@@ -61,8 +49,12 @@ std::optional<HotPageLoader::HotPage> HotPageLoader::take_next_page() {
 }
 
 bool HotPageLoader::advance_reads() {
+  const TimePoint now = get_time();
+  if (!pending_pages_.empty()) budget_.charge_time(now - step_time_);
+  step_time_ = now;
   std::erase_if(pending_pages_, [this](HotPage page) { return try_load_page(page); });
-  const std::size_t read_depth = select_read_depth();
+  const std::size_t read_depth =
+      budget_.acquire_slice() == Duration::zero() ? budget_.get_depth() : 0;
   for (std::uint32_t page_index = 0; page_index < kMaxHotPagesPerStep; ++page_index) {
     if (pending_pages_.size() >= read_depth) return false;
     const std::optional<HotPage> page = has_free_frames_ ? take_next_page() : std::nullopt;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "access/page_reader.h"
+#include "pacing/delay_budget.h"
 #include "platform/background_task.h"
 #include "storage/hot_page_file.h"
 
@@ -30,7 +31,6 @@ class HotPageLoader {
     std::uint8_t usage_count;
   };
 
-  [[nodiscard]] std::size_t select_read_depth();
   [[nodiscard]] std::optional<HotPage> take_next_page();
   // Returns true if more reads could start at once.
   [[nodiscard]] bool advance_reads();
@@ -41,6 +41,7 @@ class HotPageLoader {
   PoolMapping& mapping_;
   PageReader reader_;
   FrameHolder holder_;
+  DelayBudget budget_;
   std::shared_ptr<HotPageList> list_;  // Filled by `task_`.
   BackgroundTask task_;
   std::uint8_t next_usage_count_ = kMaxUsageCount;
@@ -50,9 +51,7 @@ class HotPageLoader {
   bool has_free_frames_ = true;
   std::uint64_t loaded_count_ = 0;
   TimePoint start_time_ = get_time();
-  TimePoint next_pacing_time_;
-  std::uint64_t client_miss_count_ = 0;
-  bool has_client_misses_ = false;
+  TimePoint step_time_;
 };
 
 }  // namespace pagepool

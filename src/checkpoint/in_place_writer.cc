@@ -7,7 +7,6 @@
 namespace pagepool {
 namespace {
 
-constexpr std::uint32_t kMinWriteDepth = 8;
 // On each side of a write. A neighbor is written in vain if a client replaces it before it is due.
 constexpr std::uint32_t kMaxNeighborCount = kPagesPerOperation / 2;
 
@@ -24,12 +23,7 @@ InPlaceWriter::InPlaceWriter(const CheckpointContext& context, std::vector<Dirty
       pages_(std::move(pages)) {
   std::erase_if(
       pages_, [&](const DirtyPage& page) { return context.early_checkpoints.contains(page.lsn); });
-  PageKey previous_block{};
-  for (const DirtyPage& page : pages_) {
-    const PageKey block{page.key.volume_id,
-                        static_cast<std::uint32_t>(page.key.page_number / kChecksumsPerBlock)};
-    if (std::exchange(previous_block, block) != block) ++total_block_count_;
-  }
+  total_block_count_ = count_checksum_blocks(pages_, &DirtyPage::key);
   for (auto first = pages_.begin(); first != pages_.end();) {
     const auto end = std::find_if(first, pages_.end(), [&](const DirtyPage& page) {
       return page.key.volume_id != first->key.volume_id;
@@ -81,7 +75,7 @@ bool InPlaceWriter::advance(const CheckpointPace& pace) {
   if (std::optional<Error> error = writer_.take_error(); !error_) error_ = std::move(error);
   if (error_ && writer_.get_current_volume() != 0) writer_.close_volume();
   if (!error_) prefetch_pages();
-  writer_.submit_requests();
+  context_.queue.submit_transfers();
   if (action_count != 0) PAGEPOOL_FAILPOINT("checkpointer.after_write");
   return action_count == kMaxPagesPerStep;
 }
@@ -97,7 +91,7 @@ bool InPlaceWriter::advance_once(const CheckpointPace& pace) {
     writer_.close_volume();
     return true;
   }
-  if (writer_.get_in_flight_count() >= pace.get_depth(kMinWriteDepth, kMaxVolumeWriteDepth) ||
+  if (writer_.get_in_flight_count() >= pace.depth ||
       (!is_excluded && get_completed_share() >= pace.target_share)) {
     return false;
   }

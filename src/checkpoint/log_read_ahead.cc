@@ -23,19 +23,17 @@ LogReadAhead::Window& LogReadAhead::load_window(std::uint64_t window_number) {
   }
   const InstanceConfig& config = shared_.get_config();
   const std::uint64_t max_block_count = kWindowBlockCount + config.get_blocks_per_page() - 1;
-  if (!window.first_lsn) window.buffer = AlignedBuffer(max_block_count * kBlockSizeBytes);
   const std::uint64_t block_count =
       std::min({max_block_count, published_lsn - first_lsn,
                 config.log_block_count - first_lsn % config.log_block_count});
-  window.first_lsn = first_lsn;
-  window.bytes = window.buffer.get_bytes().first(block_count * kBlockSizeBytes);
-  window.is_in_flight = true;
-  window.start_time = get_time();
-  engine_->enqueue_request({.operation = IoOperation::kRead,
-                            .descriptor = log_file_.get_descriptor(),
-                            .offset_bytes = config.get_log_offset_bytes(first_lsn),
-                            .buffer = window.bytes,
-                            .tag = window_number % kWindowCount});
+  window = {first_lsn, buffers_.allocate_buffer(block_count * kBlockSizeBytes),
+            /*is_in_flight=*/true};
+  const auto finish_read = [&window, buffer = window.buffer](int system_errno) {
+    window.is_in_flight = false;
+    window.buffer = system_errno == 0 ? buffer : PooledBuffer();
+  };
+  queue_.enqueue_transfer(IoOperation::kRead, log_file_, config.get_log_offset_bytes(first_lsn),
+                          window.buffer.bytes, finish_read, kIoReissueDelay);
   return window;
 }
 
@@ -45,22 +43,11 @@ std::optional<std::span<const std::byte>> LogReadAhead::read_image(Lsn lsn) {
   for (std::uint32_t distance = 1; distance < kWindowCount; ++distance) {
     load_window(window_number + distance);
   }
-  if (window.is_in_flight && get_time() - window.start_time < kIoReissueDelay) return std::nullopt;
+  if (window.is_in_flight) return std::nullopt;
   const std::size_t offset_bytes = lsn % kWindowBlockCount * kBlockSizeBytes;
   const std::size_t size_bytes = shared_.get_config().page_size_bytes;
-  if (window.is_in_flight || offset_bytes + size_bytes > window.bytes.size()) {
-    return std::span<const std::byte>();
-  }
-  return window.bytes.subspan(offset_bytes, size_bytes);
-}
-
-void LogReadAhead::process_completions() {
-  engine_->reap_completions(completions_);
-  for (const IoCompletion& completion : completions_) {
-    Window& window = windows_[completion.tag];
-    window.is_in_flight = false;
-    if (completion.get_errno(window.bytes.size()) != 0) window.bytes = {};
-  }
+  if (offset_bytes + size_bytes > window.buffer.bytes.size()) return std::span<const std::byte>();
+  return window.buffer.bytes.subspan(offset_bytes, size_bytes);
 }
 
 }  // namespace pagepool

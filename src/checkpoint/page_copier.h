@@ -29,12 +29,12 @@ class PageCopier {
 
   // `wake` ends the sleep of this process. It is called on another thread.
   PageCopier(Participant& participant, const DataPaths& paths, const PageFiles& files,
-             std::unique_ptr<IoEngine> log_engine, std::function<void()> wake)
+             IoQueue& queue, BufferPool& buffers, std::function<void()> wake)
       : participant_(participant),
         shared_(participant.get_shared_state()),
         page_table_(shared_),
         reader_(participant, files),
-        log_reader_(shared_, files.log, std::move(log_engine)),
+        log_reader_(shared_, files.log, queue, buffers),
         paths_(paths),
         files_(files),
         wake_(std::move(wake)) {}
@@ -56,20 +56,13 @@ class PageCopier {
   // Logs the unreadable images that a commit has given up.
   void report_lost_images();
 
-  void process_completions() {
-    reader_.process_completions();
-    log_reader_.process_completions();
-  }
+  void process_completions() { reader_.process_completions(); }
   // Returns how long the caller may sleep.
   Duration submit_reads() {
     reader_.submit_reads();
-    log_reader_.submit_reads();
     return reader_.get_sleep_limit();
   }
-  void append_io_descriptors(std::vector<int>& descriptors) const {
-    descriptors.push_back(reader_.get_io_descriptor());
-    descriptors.push_back(log_reader_.get_io_descriptor());
-  }
+  [[nodiscard]] int get_io_descriptor() const { return reader_.get_io_descriptor(); }
 
  private:
   Result<Outcome> handle_read_error(PageKey key, Lsn lsn, int system_errno);

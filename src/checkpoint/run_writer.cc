@@ -10,11 +10,7 @@ namespace pagepool {
 
 RunWriter::RunWriter(const CheckpointContext& context, const std::vector<DirtyPage>& pages,
                      RunIndex& index)
-    : context_(context),
-      index_(index),
-      log_order_(pages.size()),
-      buffer_(context.spare.get_run_buffer(pages.size() *
-                                           context.shared.get_config().page_size_bytes)) {
+    : context_(context), index_(index), log_order_(pages.size()) {
   const PageTable page_table(context.shared);
   const std::uint64_t evicted_count = std::ranges::count_if(pages, [&](const DirtyPage& page) {
     return page_table.load_entry(page.key).is_stored_at(page.lsn);
@@ -23,14 +19,20 @@ RunWriter::RunWriter(const CheckpointContext& context, const std::vector<DirtyPa
   const bool is_dense = context.is_dense_in_log(2 * evicted_count, index.end_lsn - index.first_lsn);
   for (const DirtyPage& page : pages)
     images_.push_back({{page.key, page.lsn, is_dense, page.needs_successor}});
+  const InstanceConfig& config = context.shared.get_config();
+  while (segments_.size() * config.get_segment_page_count() < pages.size()) {
+    segments_.push_back(context.buffers.allocate_buffer(config.spare_segment_bytes));
+  }
   std::iota(log_order_.begin(), log_order_.end(), 0);
   std::ranges::sort(log_order_, {},
                     [&](std::uint32_t page_index) { return pages[page_index].lsn; });
 }
 
 std::span<std::byte> RunWriter::get_bytes(std::size_t index, std::size_t page_count) const {
-  const std::size_t page_size_bytes = context_.shared.get_config().page_size_bytes;
-  return buffer_.subspan(index * page_size_bytes, page_count * page_size_bytes);
+  const InstanceConfig& config = context_.shared.get_config();
+  const std::size_t segment_page_count = config.get_segment_page_count();
+  return segments_[index / segment_page_count].bytes.subspan(
+      index % segment_page_count * config.page_size_bytes, page_count * config.page_size_bytes);
 }
 
 double RunWriter::get_completed_share() const {
@@ -107,7 +109,7 @@ bool RunWriter::write_next_segment() {
   index_.segments.push_back(*context_.spare.reserve_segment());
   const File& file = context_.spare.get_files()->images;
   ++in_flight_count_;
-  context_.transfers.start_transfer(
+  context_.queue.enqueue_transfer(
       IoOperation::kWrite, file, index_.segments.back() * config.spare_segment_bytes,
       get_bytes(first_index, page_count), [this, &file](int system_errno) {
         --in_flight_count_;
@@ -116,6 +118,7 @@ bool RunWriter::write_next_segment() {
       });
   context_.shared.header->spare.spilled_page_count.add_as_owner(page_count);
   context_.count_written_bytes(page_count * config.page_size_bytes);
+  context_.queue.submit_transfers();
   PAGEPOOL_FAILPOINT("spare.after_write");
   return true;
 }

@@ -46,7 +46,7 @@ class RunWriter {
   std::vector<Image> images_;
   std::vector<std::uint32_t> log_order_;  // Indexes into `images_`.
   // First each image at its index in `images_`; then those still needed, without gaps.
-  std::span<std::byte> buffer_;
+  std::vector<PooledBuffer> segments_;
   std::size_t copied_count_ = 0;  // This and the next count elements of `log_order_`.
   std::size_t prefetched_count_ = 0;
   std::size_t written_count_ = 0;  // Of `images_`, with the skipped ones.

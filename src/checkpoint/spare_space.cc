@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "platform/memory_limits.h"
+#include "pool/volume_table.h"
 
 namespace pagepool {
 namespace {
@@ -17,12 +18,11 @@ constexpr std::uint64_t kMaxGrowthSegmentCount = 1024;
 // pages that went in place.
 constexpr std::uint64_t kIndexBytesPerSlot = 128;
 
-std::uint64_t count_volume_bytes(const SharedState& shared) {
-  std::uint64_t page_count = 0;
-  for (const VolumeSlot& volume : shared.volumes.first(shared.header->used_volume_count.load())) {
-    page_count += volume.status.load().page_count;
-  }
-  return page_count * shared.get_config().page_size_bytes;
+// Both copies of even the shortest run's index take a block.
+std::uint64_t choose_index_size(const InstanceConfig& config, std::uint64_t segment_count) {
+  return segment_count *
+             round_up(config.get_segment_page_count() * kIndexBytesPerSlot, kBlockSizeBytes) +
+         config.run_capacity / 8 * kBlockSizeBytes;
 }
 
 // With S segments, 2S/R runs of R segments are live, and a batch of R/2 segments reads from each.
@@ -32,14 +32,6 @@ std::uint32_t choose_run_size(std::uint64_t segment_count, std::uint64_t memory_
   const auto ideal_count = static_cast<std::uint64_t>(2 * std::sqrt(segment_count));
   return std::max<std::uint64_t>(std::min({ideal_count, segment_count / 4, memory_segment_count}),
                                  1);
-}
-
-std::span<std::byte> reuse_buffer(AlignedBuffer& buffer, std::size_t size_bytes) {
-  if (buffer.get_bytes().size() < size_bytes) {
-    buffer = {};
-    buffer = allocate_huge_buffer(size_bytes);
-  }
-  return buffer.get_bytes().first(size_bytes);
 }
 
 }  // namespace
@@ -52,6 +44,10 @@ Status SpareSpace::run_step(bool is_needed) {
         next_growth_time_ = get_time() + kGrowthRetryDelay;
       }
       allocated_count_ = std::max(allocated_count_, growth->segment_count);
+      limit_ = std::max(allocated_count_, *result ? growth->limit : 0);
+      if (has_space())
+        index_capacity_bytes_ = std::max(index_capacity_bytes_,
+                                         choose_index_size(shared_.get_config(), allocated_count_));
       run_size_ = std::max(run_size_, growth->run_size);
       find_free_segments();
     }
@@ -82,6 +78,9 @@ Status SpareSpace::open_files() {
     PAGEPOOL_ASSIGN(const bool is_locked, file->try_lock(File::LockMode::kExclusive));
     if (!is_locked) return {};
   }
+  if (runs_.count_runs() != 0) {
+    PAGEPOOL_ASSIGN(index_capacity_bytes_, files.indexes.get_size());
+  }
   files_ = std::make_shared<const Files>(std::move(files));
   return {};
 }
@@ -95,7 +94,7 @@ void SpareSpace::start_growth(std::uint64_t max_count) {
   task_.start(
       [=, &config, &shared = shared_, files = files_, growth = growth_,
        old_count = allocated_count_, used_bytes = shared_.header->spare.used_bytes.load(),
-       volume_bytes = count_volume_bytes(shared_)]() -> Status {
+       volume_bytes = count_volume_pages(shared_) * config.page_size_bytes]() -> Status {
         const std::uint64_t segment_bytes = config.spare_segment_bytes;
         PAGEPOOL_ASSIGN(const std::uint64_t free_bytes, files->images.get_free_space());
         const std::uint64_t held_bytes = std::max(old_count * segment_bytes, used_bytes);
@@ -103,6 +102,7 @@ void SpareSpace::start_growth(std::uint64_t max_count) {
         std::uint64_t limit = std::min(config.spare_segment_capacity,
                                        config.spare_bytes.value_or(default_bytes) / segment_bytes);
         if (limit < kMinSpareSegmentCount) limit = 0;
+        growth->limit = limit;
         PAGEPOOL_ASSIGN(const MemoryLimits memory, read_memory_limits());
         const std::uint64_t memory_bytes =
             std::min(pool_bytes / 8, memory.get_available_bytes() / 4);
@@ -111,8 +111,7 @@ void SpareSpace::start_growth(std::uint64_t max_count) {
         const std::uint64_t count = std::min(limit, max_count);
         if (count <= old_count) return {};
         PAGEPOOL_TRY(shared.extend_spare_index(count));
-        PAGEPOOL_TRY(files->indexes.allocate_range(
-            0, count * config.get_segment_page_count() * kIndexBytesPerSlot));
+        PAGEPOOL_TRY(files->indexes.allocate_range(0, choose_index_size(config, count)));
         PAGEPOOL_TRY(files->images.allocate_range(old_count * segment_bytes,
                                                   (count - old_count) * segment_bytes));
         growth->segment_count = count;
@@ -126,8 +125,8 @@ void SpareSpace::start_release() {
   if (has_space()) next_growth_time_ = {};
   allocated_count_ = 0;
   run_size_ = 0;
-  run_buffer_ = {};
-  batch_buffer_ = {};
+  limit_ = 0;
+  index_capacity_bytes_ = 0;
   find_free_segments();
   task_.start(
       [files = files_]() -> Status {
@@ -135,14 +134,6 @@ void SpareSpace::start_release() {
         return files->indexes.deallocate_contents();
       },
       wake_);
-}
-
-std::span<std::byte> SpareSpace::get_run_buffer(std::size_t size_bytes) {
-  return reuse_buffer(run_buffer_, size_bytes);
-}
-
-std::span<std::byte> SpareSpace::get_batch_buffer(std::size_t size_bytes) {
-  return reuse_buffer(batch_buffer_, size_bytes);
 }
 
 std::optional<std::uint32_t> SpareSpace::reserve_segment() {
@@ -182,20 +173,37 @@ void SpareSpace::find_free_segments() {
                               config.spare_segment_bytes);
 }
 
-std::uint64_t SpareSpace::find_index_space(std::uint64_t size_bytes) const {
-  const SpareState& state = shared_.header->spare;
+std::vector<SpareSpace::IndexGap> SpareSpace::list_index_gaps(
+    std::uint64_t first_run_number) const {
   std::vector<RunIndexLocation> locations;
-  for (auto number = state.first_run_number.load(); number < state.end_run_number.load();
+  for (auto number = first_run_number; number < shared_.header->spare.end_run_number.load();
        ++number) {
     locations.push_back(runs_.get_run(number).index);
   }
   std::ranges::sort(locations, {}, &RunIndexLocation::offset_bytes);
+  std::vector<IndexGap> gaps;
   std::uint64_t offset_bytes = 0;
   for (const RunIndexLocation& location : locations) {
-    if (offset_bytes + size_bytes <= location.offset_bytes) break;
+    gaps.push_back({offset_bytes, location.offset_bytes - offset_bytes});
     offset_bytes = location.offset_bytes + 2 * std::uint64_t{location.size_bytes};
   }
-  return offset_bytes;
+  gaps.push_back({offset_bytes, std::max(offset_bytes, index_capacity_bytes_) - offset_bytes});
+  return gaps;
+}
+
+std::uint64_t SpareSpace::count_index_positions(std::uint64_t size_bytes,
+                                                std::uint64_t first_run_number) const {
+  std::uint64_t position_count = 0;
+  for (const IndexGap& gap : list_index_gaps(first_run_number))
+    position_count += gap.size_bytes / size_bytes;
+  return position_count;
+}
+
+std::uint64_t SpareSpace::find_index_space(std::uint64_t size_bytes) const {
+  const std::vector<IndexGap> gaps = list_index_gaps(shared_.header->spare.first_run_number.load());
+  return std::find_if(gaps.begin(), gaps.end() - 1,
+                      [=](const IndexGap& gap) { return gap.size_bytes >= size_bytes; })
+      ->offset_bytes;
 }
 
 }  // namespace pagepool

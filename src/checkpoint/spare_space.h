@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "platform/background_task.h"
@@ -15,8 +14,8 @@
 
 namespace pagepool {
 
-// The disk space and the buffers for sorted runs. It takes them when runs need them, and returns
-// them once all runs are merged. No call blocks. Sizes are in segments.
+// The disk space for sorted runs. It takes it when runs need it, and returns it once all runs are
+// merged. No call blocks. Sizes are in segments.
 class SpareSpace {
  public:
   // Locked, so that a successor waits for the writes of this process.
@@ -39,13 +38,15 @@ class SpareSpace {
   [[nodiscard]] bool has_space() const { return allocated_count_ != 0; }
   [[nodiscard]] bool is_growing() const { return task_.is_pending(); }
   [[nodiscard]] std::uint64_t count_free_segments() const { return free_segments_.size(); }
+  // The size to which it can grow, and the segments that are free or still to be allocated.
+  [[nodiscard]] std::uint64_t get_limit() const { return limit_; }
+  [[nodiscard]] std::uint64_t count_available_segments() const {
+    return free_segments_.size() + limit_ - allocated_count_;
+  }
+  [[nodiscard]] std::uint64_t count_reserved_segments() const { return reserved_segments_.size(); }
 
-  // The most that one run holds, and that one batch of the sweep reads.
+  // The most that one run holds.
   [[nodiscard]] std::uint32_t get_run_size() const { return run_size_; }
-  [[nodiscard]] std::uint32_t get_batch_size() const { return divide_rounding_up(run_size_, 2); }
-  // Each stays valid until the next call of the same function, or until no job is left.
-  [[nodiscard]] std::span<std::byte> get_run_buffer(std::size_t size_bytes);
-  [[nodiscard]] std::span<std::byte> get_batch_buffer(std::size_t size_bytes);
 
   [[nodiscard]] std::optional<std::uint32_t> reserve_segment();
   // Call it once the round's run is published, or has failed and has no write in flight.
@@ -53,6 +54,10 @@ class SpareSpace {
   // Call it after the sweep has advanced.
   void find_free_segments();
 
+  [[nodiscard]] std::uint64_t get_index_capacity_bytes() const { return index_capacity_bytes_; }
+  // Returns how often `size_bytes` fit beside the indexes of the runs from `first_run_number` on.
+  [[nodiscard]] std::uint64_t count_index_positions(std::uint64_t size_bytes,
+                                                    std::uint64_t first_run_number) const;
   // Returns an offset in the index file where no live run has its index.
   [[nodiscard]] std::uint64_t find_index_space(std::uint64_t size_bytes) const;
 
@@ -61,8 +66,14 @@ class SpareSpace {
     std::uint64_t max_count;  // 0 if it only chooses the run size.
     std::uint64_t segment_count;
     std::uint32_t run_size;
+    std::uint64_t limit;
+  };
+  struct IndexGap {
+    std::uint64_t offset_bytes;
+    std::uint64_t size_bytes;
   };
 
+  [[nodiscard]] std::vector<IndexGap> list_index_gaps(std::uint64_t first_run_number) const;
   Status open_files();
   void start_growth(std::uint64_t max_count);
   void start_release();
@@ -77,11 +88,11 @@ class SpareSpace {
   TimePoint next_growth_time_;
   bool may_hold_space_ = true;  // A predecessor may have allocated some.
   std::uint64_t allocated_count_ = 0;
+  std::uint64_t limit_ = 0;
+  std::uint64_t index_capacity_bytes_ = 0;
   std::uint32_t run_size_ = 0;                // 0 until it is chosen.
   std::vector<std::uint32_t> free_segments_;  // The lowest is last.
   std::vector<std::uint32_t> reserved_segments_;
-  AlignedBuffer run_buffer_;
-  AlignedBuffer batch_buffer_;
 };
 
 }  // namespace pagepool

@@ -1,51 +1,46 @@
 #pragma once
 
-#include <algorithm>
-
-#include "layout/shared_state.h"
+#include "checkpoint/round_plan.h"
 
 namespace pagepool {
 
-// Decides whether checkpoints write scattered pages in place, which moves the fewest bytes, or to
-// sorted runs, which takes the fewest operations. See journal/sorted-runs.md.
+struct RoundMode {
+  bool is_spilling = false;
+  std::uint64_t max_page_count = UINT64_MAX;
+};
+
+// Decides whether a round writes scattered pages in place, which moves the fewest bytes, or to a
+// sorted run, which takes the fewest operations. See journal/checkpoint-costs.md.
 class SpillPolicy {
  public:
-  // `has_runs` says that a predecessor was spilling.
-  SpillPolicy(const SharedState& shared, bool has_runs)
-      : shared_(shared), client_depth_(has_runs ? kBusyDepth : 0), is_disk_busy_(has_runs) {}
+  explicit SpillPolicy(const CheckpointContext& context);
 
-  // `is_behind` says that checkpoints do not keep up with the clients.
-  void record_sample(Duration interval, bool is_behind) {
-    const LogState& log = shared_.header->log;
-    const std::uint64_t published_count = log.published_batch_count.load();
-    const double depth = static_cast<double>(log.recorded_batch_count.load() - published_count) +
-                         shared_.header->disk_read_count.load();
-    client_depth_ +=
-        (depth - client_depth_) * std::min(to_seconds(interval) / kAverageSeconds, 1.0);
-    if (is_behind) client_depth_ = std::max(client_depth_, kBusyDepth);
-    is_disk_busy_ = client_depth_ >= (is_disk_busy_ ? kQuietDepth : kBusyDepth);
-  }
-
+  // The log grew by `block_count` in `interval`. `is_behind` says that rounds do not keep up.
+  void record_load(std::uint64_t block_count, Duration interval, bool is_behind);
+  // Call it before choose_mode(), and let the spare file prepare in between if may_spill().
+  void record_plan(const RoundPlan& plan);
   // The spare file may be the cause of a failure, so rounds go in place until one succeeds.
-  void record_round(bool has_succeeded) { has_failed_ = !has_succeeded; }
+  void record_outcome(bool has_succeeded) { has_failed_ = !has_succeeded; }
 
-  [[nodiscard]] bool should_spill() const {
-    const InstanceConfig& config = shared_.get_config();
-    if (has_failed_ || config.spare_bytes == 0) return false;
-    return config.checkpoint_mode == CheckpointMode::kSequential ||
-           (config.checkpoint_mode == CheckpointMode::kAuto && is_disk_busy_);
-  }
+  [[nodiscard]] RoundMode choose_mode(const RoundPlan& plan, bool delays_writers, TimePoint now);
+
+  // Whether rounds need spare space to be ready.
+  [[nodiscard]] bool may_spill() const;
+  // Whether more runs are expected. Otherwise the sweep gains nothing by waiting.
+  [[nodiscard]] bool expects_runs() const { return may_spill() && is_spilling_cheaper_; }
 
  private:
-  // The mean number of the clients' requests at the disk. From the first on they queue behind each
-  // other, and would behind scattered writes. The second is far lower because spilling lowers it.
-  static constexpr double kBusyDepth = 2;
-  static constexpr double kQuietDepth = 0.25;
-  static constexpr double kAverageSeconds = 1;
+  void update_utilization();
+  void compare_costs(const RoundPlan& plan);
 
-  const SharedState& shared_;
-  double client_depth_;
-  bool is_disk_busy_;
+  const CheckpointContext context_;
+  const InstanceConfig& config_;
+  double blocks_per_second_;
+  double scattered_pages_per_block_;
+  TimePoint next_probe_time_;
+  bool is_behind_ = false;
+  bool is_busy_ = false;
+  bool is_spilling_cheaper_ = true;
   bool has_failed_ = false;
 };
 

@@ -60,10 +60,11 @@ void plan_reads(const SharedState& shared, std::vector<SpilledImage> images, Swe
     while (first != end && is_cached(end[-1])) --end;
     if (first == end) continue;
     for (const SpilledImage& image : std::span(first, end)) {
-      plan.pages[image.page_index].buffer_index = plan.buffer_page_count + image.slot - first->slot;
+      plan.pages[image.page_index].read_index = plan.reads.size();
+      plan.pages[image.page_index].image_index = image.slot - first->slot;
     }
     plan.reads.push_back({first->slot, static_cast<std::uint32_t>(end[-1].slot - first->slot + 1)});
-    plan.buffer_page_count += plan.reads.back().page_count;
+    plan.read_page_count += plan.reads.back().page_count;
   }
 }
 
@@ -74,11 +75,11 @@ SweepPlan plan_sweep(const CheckpointContext& context) {
   const RunTable runs(shared);
   const SweepPosition position = shared.header->spare.sweep_position.load();
   const std::uint32_t max_image_count =
-      context.spare.get_batch_size() * shared.get_config().get_segment_page_count();
+      context.get_batch_size() * shared.get_config().get_segment_page_count();
   SweepPlan plan{.first_lsn = runs.get_merged_lsn()};
   std::vector<SpilledImage> images;
   std::priority_queue<RunCursor> cursors = create_cursors(shared, position);
-  for (std::uint32_t image_count = 0; !cursors.empty() && image_count < max_image_count;) {
+  while (!cursors.empty() && plan.image_count < max_image_count) {
     const SweepKey sweep_key = cursors.top().key;
     const std::span<VolumeSlot> volumes = shared.get_used_volumes();
     const std::uint32_t volume_index = sweep_key >> 32;
@@ -87,7 +88,7 @@ SweepPlan plan_sweep(const CheckpointContext& context) {
     const Lsn lsn =
         check_page_key(shared, key) == ErrorCode::kOk ? PageTable(shared).load_lsn(key) : 0;
     bool is_due = context.goal.needs_successor(plan.first_lsn, lsn);
-    for (; !cursors.empty() && cursors.top().key == sweep_key; ++image_count) {
+    for (; !cursors.empty() && cursors.top().key == sweep_key; ++plan.image_count) {
       RunCursor cursor = cursors.top();
       cursors.pop();
       if (lsn >= cursor.run->first_lsn.load() && lsn < cursor.run->end_lsn.load()) {

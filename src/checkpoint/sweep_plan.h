@@ -12,9 +12,10 @@ namespace pagepool {
 struct SweepPlan {
   struct Page {
     DirtyPage image;
-    std::optional<std::uint32_t> buffer_index;  // Where one of `reads` puts its image.
+    std::optional<std::uint32_t> read_index;  // Of the element of `reads` that has its image.
+    std::uint32_t image_index = 0;            // Within that read.
   };
-  // Consecutive slots of the spare file. The reads fill the batch's buffer in order.
+  // Consecutive slots of the spare file.
   struct Read {
     std::uint64_t first_slot;
     std::uint32_t page_count;
@@ -24,7 +25,8 @@ struct SweepPlan {
   Lsn first_lsn = 0;        // Of the oldest run.
   std::vector<Page> pages;  // In sweep key order.
   std::vector<Read> reads;
-  std::uint32_t buffer_page_count = 0;
+  std::uint32_t read_page_count = 0;
+  std::uint32_t image_count = 0;  // Of all runs, with the superseded ones.
 };
 
 // Plans the next batch, which takes its images from all runs. There must be a run.

@@ -16,6 +16,22 @@ constexpr std::uint64_t kWritesPerSubmission = 8;
 
 }  // namespace
 
+template <typename Handler>
+void VolumeFileWriter::start_request(const Request& request, Handler handler) {
+  ++request.volume->in_flight_count;
+  ++in_flight_count_;
+  in_flight_bytes_ += request.buffer.bytes.size();
+  const auto finish_request = [this, request, handler](int system_errno) {
+    handler(request, system_errno);
+    --request.volume->in_flight_count;
+    --in_flight_count_;
+    in_flight_bytes_ -= request.buffer.bytes.size();
+    advance_closing(request.volume);
+  };
+  queue_.enqueue_transfer(request.operation, *request.file, request.offset_bytes,
+                          request.buffer.bytes, finish_request);
+}
+
 bool VolumeFileWriter::open_volume(VolumeId volume_id) {
   Result<bool> is_open = open_files(volume_id);
   if (!is_open && !error_) error_ = is_open.error();
@@ -43,23 +59,26 @@ void VolumeFileWriter::advance_closing(VolumeIterator volume) {
     volumes_.erase(volume);
   } else if (volume->state == OpenVolume::State::kClosing &&
              std::exchange(volume->needs_first_block, false)) {
-    volume->state = OpenVolume::State::kReadingVersion;
-    enqueue_request(volume, volume->checksums, IoOperation::kRead, /*offset_bytes=*/0,
-                    get_buffer().first(kBlockSizeBytes));
+    start_request({volume, &volume->checksums, IoOperation::kRead, /*offset_bytes=*/0,
+                   buffers_.allocate_buffer(kBlockSizeBytes)},
+                  [this](const Request& request, int system_errno) {
+                    const Status started = write_first_block(request, system_errno == 0);
+                    if (!started && !error_) error_ = started.error();
+                  });
   } else if (volume->state == OpenVolume::State::kClosing) {
     PAGEPOOL_FAILPOINT("checkpointer.before_sync");
     volume->state = OpenVolume::State::kSyncing;
     for (const File* file : {&volume->pages, &volume->checksums}) {
-      enqueue_request(volume, *file, IoOperation::kSyncData, /*offset_bytes=*/0,
-                      get_buffer().first(0));
+      start_request({volume, file, IoOperation::kSyncData},
+                    std::bind_front(&VolumeFileWriter::record_result, this));
     }
   }
 }
 
 // Reuses `request`, which has tried to read that block. An outdated file keeps its version.
-Status VolumeFileWriter::write_first_block(Request& request, bool is_read) {
+Status VolumeFileWriter::write_first_block(Request request, bool is_read) {
   OpenVolume& volume = *request.volume;
-  const std::span<std::byte> block = request.io.buffer;
+  const std::span<std::byte> block = request.buffer.bytes;
   std::uint64_t version = shared_.volumes[get_volume_index(volume.id)].file_version.load();
   if (is_read) {
     PAGEPOOL_ASSIGN(version, check_file_version(volume.checksums, volume.id, version, block));
@@ -68,91 +87,56 @@ Status VolumeFileWriter::write_first_block(Request& request, bool is_read) {
   volume.file_version = std::max(version + 1, shared_.header->log.tail_lsn.load());
   encode_checksum_block(volume.id, 0, load_checksum_block(PageTable(shared_), volume.id, 0), block);
   encode_file_version(volume.id, volume.file_version, block);
-  request.io.operation = IoOperation::kWrite;
-  engine_->enqueue_request(request.io);
+  request.operation = IoOperation::kWrite;
+  start_write(request);
   return {};
 }
 
 std::span<std::byte> VolumeFileWriter::get_buffer() {
-  if (unused_request_indexes_.empty()) {
-    unused_request_indexes_.push_back(requests_.size());
-    if (unassigned_bytes_.empty()) {
-      huge_buffers_.push_back(allocate_huge_buffer(kMaxVolumeWriteBytes));
-      unassigned_bytes_ = huge_buffers_.back().get_bytes();
-    }
-    requests_.push_back({.buffer = unassigned_bytes_.first(kMaxVolumeWriteBytes)});
-    unassigned_bytes_ = unassigned_bytes_.subspan(kMaxVolumeWriteBytes);
-  }
-  return requests_[unused_request_indexes_.back()].buffer;
+  if (!next_buffer_.slab) next_buffer_ = buffers_.allocate_buffer(kMaxVolumeWriteBytes);
+  return next_buffer_.bytes;
 }
 
 void VolumeFileWriter::write_buffer(FileKind kind, std::uint64_t offset_bytes,
                                     std::span<std::byte> bytes) {
   const auto volume = std::prev(volumes_.end());
-  enqueue_request(volume, kind == FileKind::kPages ? volume->pages : volume->checksums,
-                  IoOperation::kWrite, offset_bytes, bytes);
-  if (++write_count_ % kWritesPerSubmission == 0) submit_requests();
+  start_write({volume,
+               kind == FileKind::kPages ? &volume->pages : &volume->checksums,
+               IoOperation::kWrite,
+               offset_bytes,
+               {bytes, std::exchange(next_buffer_, {}).slab}});
 }
 
-void VolumeFileWriter::write_pages(std::uint64_t offset_bytes, std::span<std::byte> bytes,
-                                   std::uint32_t& in_flight_count) {
-  std::ignore = get_buffer();
-  requests_[unused_request_indexes_.back()].caller_count = &++in_flight_count;
-  write_buffer(FileKind::kPages, offset_bytes, bytes);
-}
-
-void VolumeFileWriter::enqueue_request(VolumeIterator volume, const File& file,
-                                       IoOperation operation, std::uint64_t offset_bytes,
-                                       std::span<std::byte> bytes) {
-  const std::size_t request_index = unused_request_indexes_.back();
-  unused_request_indexes_.pop_back();
-  Request& request = requests_[request_index];
-  request.volume = volume;
-  request.file = &file;
-  request.io = {operation, file.get_descriptor(), offset_bytes, bytes, request_index};
-  ++volume->in_flight_count;
-  engine_->enqueue_request(request.io);
-}
-
-void VolumeFileWriter::process_completions() {
-  engine_->reap_completions(completions_);
-  for (const IoCompletion& completion : completions_) handle_completion(completion);
+void VolumeFileWriter::write_pages(std::uint64_t offset_bytes, PooledBuffer buffer) {
+  const auto volume = std::prev(volumes_.end());
+  start_write({volume, &volume->pages, IoOperation::kWrite, offset_bytes, std::move(buffer)});
 }
 
 // A lost or misplaced page write fails its checksum later. A lost checksum write would leave
 // records that say "never written", and so give zeros. Checksum blocks are therefore read back.
-void VolumeFileWriter::handle_completion(const IoCompletion& completion) {
-  Request& request = requests_[completion.tag];
-  IoRequest& io = request.io;
-  int system_errno = completion.get_errno(io.buffer.size());
-  if (request.volume->state == OpenVolume::State::kReadingVersion) {
-    request.volume->state = OpenVolume::State::kClosing;
-    const Status started = write_first_block(request, system_errno == 0);
-    if (started) return;
-    if (!error_) error_ = started.error();
-    system_errno = EIO;
-  }
-  if (system_errno == 0 && io.operation == IoOperation::kWrite &&
-      request.file == &request.volume->checksums) {
-    request.expected_checksum = compute_crc32c(io.buffer);
-    io.operation = IoOperation::kRead;
-    return engine_->enqueue_request(io);
-  }
-  if (system_errno == 0 && io.operation == IoOperation::kRead &&
-      compute_crc32c(io.buffer) != request.expected_checksum) {
-    system_errno = EIO;
-  }
+void VolumeFileWriter::start_write(const Request& request) {
+  start_request(request, [this](Request write, int system_errno) {
+    if (system_errno != 0 || write.file == &write.volume->pages)
+      return record_result(write, system_errno);
+    write.operation = IoOperation::kRead;
+    start_request(write, [this, checksum = compute_crc32c(write.buffer.bytes)](const Request& read,
+                                                                               int read_errno) {
+      const bool is_lost = read_errno == 0 && compute_crc32c(read.buffer.bytes) != checksum;
+      record_result(read, is_lost ? EIO : read_errno);
+    });
+  });
+  if (++write_count_ % kWritesPerSubmission == 0 ||
+      request.buffer.bytes.size() > kMaxVolumeWriteBytes)
+    queue_.submit_transfers();
+}
+
+void VolumeFileWriter::record_result(const Request& request, int system_errno) {
   request.volume->has_failed |= system_errno != 0;
-  if (system_errno != 0 && !error_) {
-    error_ = make_system_error(system_errno, "cannot {} '{}'",
-                               io.operation == IoOperation::kSyncData ? "sync" : "write",
-                               request.file->get_path())
-                 .value();
-  }
-  if (request.caller_count != nullptr) --*std::exchange(request.caller_count, nullptr);
-  unused_request_indexes_.push_back(completion.tag);
-  --request.volume->in_flight_count;
-  advance_closing(request.volume);
+  if (system_errno == 0 || error_) return;
+  error_ = make_system_error(system_errno, "cannot {} '{}'",
+                             request.operation == IoOperation::kSyncData ? "sync" : "write",
+                             request.file->get_path())
+               .value();
 }
 
 VolumeId VolumeFileWriter::get_current_volume() const {

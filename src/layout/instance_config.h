@@ -40,8 +40,8 @@ enum class BarrierMode : std::uint8_t { kConcurrent, kBlocking };
 enum class DrainMode : std::uint8_t { kLog, kCheckpoint };
 // Where checkpoints write scattered pages. kInPlace needs no spare space and writes the fewest
 // bytes, but its small writes saturate a busy disk. kSequential always avoids them, for a disk that
-// charges by the operation. kAuto is the first on a quiet disk and the second on a busy one. See
-// journal/sorted-runs.md.
+// charges by the operation. kAuto is the first on a quiet disk, and otherwise the cheaper one. See
+// journal/checkpoint-costs.md.
 enum class CheckpointMode : std::uint8_t { kAuto, kInPlace, kSequential };
 enum class PinTimeoutAction : std::uint8_t { kKill, kRefuse };
 
@@ -97,6 +97,16 @@ struct InstanceConfig {
   void set_spare_segment_capacity(std::uint64_t stored_count) {
     spare_segment_capacity =
         std::max(stored_count, spare_bytes.value_or(kMaxDefaultSpareBytes) / spare_segment_bytes);
+  }
+  // Only deletions and truncations may use the rest of the log, because they can be the remedy for
+  // checkpoints that fail.
+  [[nodiscard]] std::uint64_t get_writable_block_count() const {
+    return log_block_count - log_block_count / 256;
+  }
+  // A longer checkpoint round merges more writes, but frees its log space only at its end. The
+  // maximum keeps its sort under 50 ms.
+  [[nodiscard]] std::uint64_t get_round_block_count() const {
+    return std::min<std::uint64_t>(log_block_count / 8, 1 << 20);
   }
   [[nodiscard]] std::uint64_t get_log_offset_bytes(Lsn lsn) const {
     return lsn % log_block_count * kBlockSizeBytes;

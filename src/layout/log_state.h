@@ -70,8 +70,8 @@ struct LogState : LogPositions {
   Atomic<std::uint64_t> failed_checkpoint_count;
   // Pages per second in the last forced checkpoint round; 0 before the first.
   Atomic<std::uint64_t> forced_checkpoint_rate;
-  // Hint: how long until the tail advances. Zero if the checkpointer keeps up, or is stuck.
-  Atomic<Duration> remaining_round_time;
+  // Hint: moves from `tail_lsn` by up to a round's length, with the work that the round needs.
+  Atomic<Lsn> checkpoint_progress_lsn;
 
   // Hints: pages submitted and not completed, and those of WriteClass::kBulk among them. The
   // wal_writer corrects them when it is idle, and while writes wait.

@@ -6,21 +6,6 @@
 #include "storage/run_index.h"
 
 namespace pagepool {
-namespace {
-
-// Returns the first index in [first_index, end_index) that satisfies `predicate`, or `end_index`.
-// It also ends if a concurrent writer leaves the elements unordered.
-template <typename Predicate>
-std::uint64_t search_indexes(std::uint64_t first_index, std::uint64_t end_index,
-                             Predicate predicate) {
-  while (first_index < end_index) {
-    const std::uint64_t index = first_index + (end_index - first_index) / 2;
-    predicate(index) ? end_index = index : first_index = index + 1;
-  }
-  return end_index;
-}
-
-}  // namespace
 
 ImageLocation locate_image(const SharedState& shared, PageKey key, Lsn lsn) {
   const InstanceConfig& config = shared.get_config();
@@ -66,7 +51,9 @@ std::uint32_t RunTable::find_first_image(const Run& run, SweepKey key) const {
       segment_page_count_ * search_indexes(0, count_segments(run), [&](std::uint64_t index) {
         return key <= get_segment(run, index).last_key.load();
       });
-  if (key <= get_image_key(run, first_index)) return first_index;
+  if (key <= get_image_key(run, first_index)) {
+    return std::min<std::uint64_t>(first_index, run.image_count.load());
+  }
   return search_indexes(first_index, first_index + segment_page_count_,
                         [&](std::uint64_t index) { return key <= get_image_key(run, index); });
 }
@@ -80,10 +67,10 @@ SweepKey RunTable::get_image_key(const Run& run, std::uint32_t image_index) cons
   return shared_.spare_keys[get_image_slot(run, image_index)].load();
 }
 
-bool RunTable::is_swept(const Run& run, std::uint32_t segment_index, SweepPosition position) const {
+SweepPosition RunTable::get_release_position(const Run& run, std::uint32_t segment_index) const {
   const RunSegment& segment = get_segment(run, segment_index);
-  return has_swept_keys(run.start_position.load(), position, segment.first_key.load(),
-                        segment.last_key.load());
+  return get_sweep_end(run.start_position.load(), segment.first_key.load(),
+                       segment.last_key.load());
 }
 
 Lsn RunTable::get_merged_lsn() const {
@@ -98,12 +85,30 @@ std::uint64_t RunTable::get_end_segment_number() const {
 }
 
 bool RunTable::has_room(std::uint64_t segment_count) const {
-  if (count_runs() == 0) return true;
-  const std::uint64_t used_count =
-      get_end_segment_number() -
-      get_run(spare_.first_run_number.load()).first_segment_number.load();
   return count_runs() < shared_.runs.size() &&
-         used_count + segment_count <= shared_.run_segments.size();
+         count_ring_elements(spare_.first_run_number.load()) + segment_count <=
+             shared_.run_segments.size();
+}
+
+std::uint64_t RunTable::count_ring_elements(std::uint64_t first_number) const {
+  if (first_number == spare_.end_run_number.load()) return 0;
+  return get_end_segment_number() - get_run(first_number).first_segment_number.load();
+}
+
+std::uint64_t RunTable::count_images_before(SweepPosition end) const {
+  const SweepPosition position = spare_.sweep_position.load();
+  std::uint64_t image_count = 0;
+  for (auto number = spare_.first_run_number.load(); number < spare_.end_run_number.load();
+       ++number) {
+    const Run& run = get_run(number);
+    const SweepPosition first = std::max(position, run.start_position.load(), is_before);
+    const SweepPosition last = std::min(end, run.start_position.load() + kSweepCycle, is_before);
+    if (!is_before(first, last)) continue;
+    if (first / kSweepCycle != last / kSweepCycle) image_count += run.image_count.load();
+    image_count += find_first_image(run, last % kSweepCycle);
+    image_count -= find_first_image(run, first % kSweepCycle);
+  }
+  return image_count;
 }
 
 CheckpointCommit RunTable::load_newest_commit() const {

@@ -23,6 +23,18 @@ struct ImageLocation {
 
 [[nodiscard]] const char* describe_image_source(ImageSource source);
 
+// Returns the first index in [first_index, end_index) that satisfies `predicate`, or `end_index`.
+// It also ends if a concurrent writer leaves the elements unordered.
+template <typename Predicate>
+std::uint64_t search_indexes(std::uint64_t first_index, std::uint64_t end_index,
+                             Predicate predicate) {
+  while (first_index < end_index) {
+    const std::uint64_t index = first_index + (end_index - first_index) / 2;
+    predicate(index) ? end_index = index : first_index = index + 1;
+  }
+  return end_index;
+}
+
 struct RunIndex;
 struct SpareRecord;
 
@@ -43,6 +55,10 @@ class RunTable {
     return spare_.end_run_number.load() - spare_.first_run_number.load();
   }
   [[nodiscard]] bool has_room(std::uint64_t segment_count) const;
+  // Counts the elements of the segment ring that the live runs from `first_number` on occupy.
+  [[nodiscard]] std::uint64_t count_ring_elements(std::uint64_t first_number) const;
+  // Counts the images between the sweep's position and `end`, superseded ones too.
+  [[nodiscard]] std::uint64_t count_images_before(SweepPosition end) const;
 
   // Returns the pending commit, or else the published state.
   [[nodiscard]] CheckpointCommit load_newest_commit() const;
@@ -61,8 +77,13 @@ class RunTable {
     const std::span<RunSegment> ring = shared_.run_segments;
     return ring[(run.first_segment_number.load() + segment_index) % ring.size()];
   }
+  // Returns the position of the sweep from which the segment is free.
+  [[nodiscard]] SweepPosition get_release_position(const Run& run,
+                                                   std::uint32_t segment_index) const;
   [[nodiscard]] bool is_swept(const Run& run, std::uint32_t segment_index,
-                              SweepPosition position) const;
+                              SweepPosition position) const {
+    return !is_before(position, get_release_position(run, segment_index));
+  }
 
   // Returns the index of the first image from `key` on, which the sweep must not have passed.
   [[nodiscard]] std::uint32_t find_first_image(const Run& run, SweepKey key) const;

@@ -37,6 +37,13 @@ struct VolumeInfo {
 [[nodiscard]] bool may_version_have_recurred(const SharedState& shared,
                                              const PageCondition& condition);
 
+[[nodiscard]] inline std::uint64_t count_volume_pages(const SharedState& shared) {
+  std::uint64_t page_count = 0;
+  for (const VolumeSlot& slot : shared.get_used_volumes())
+    page_count += slot.status.load().page_count;
+  return page_count;
+}
+
 // Returns the cause of an error of check_page_key(), as a clause.
 [[nodiscard]] inline const char* describe_key_error(ErrorCode code) {
   return code == ErrorCode::kNotFound ? "the volume does not exist"

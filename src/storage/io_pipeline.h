@@ -3,14 +3,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "platform/aligned_buffer.h"
 #include "platform/file.h"
-#include "platform/io_engine.h"
+#include "storage/io_queue.h"
 
 namespace pagepool {
 
@@ -18,7 +17,7 @@ using SharedFile = std::shared_ptr<const File>;
 
 Result<SharedFile> open_for_direct_reads(const std::string& path);
 
-// Keeps many direct transfers in flight for synchronous code. After an error it may only be
+// An IoQueue for synchronous code, with its own buffers. After an error it may only be
 // destroyed.
 class IoPipeline {
  public:
@@ -34,7 +33,7 @@ class IoPipeline {
   // Copies `bytes`.
   void enqueue_write(SharedFile file, std::uint64_t offset_bytes, std::span<const std::byte> bytes);
 
-  [[nodiscard]] bool has_capacity() const { return requests_.size() < kQueueDepth; }
+  [[nodiscard]] bool has_capacity() const { return queue_.count_pending() < kQueueDepth; }
   // Both run handlers, and return the first error of a transfer or a handler.
   Status wait_for_capacity() { return wait_until_below(kQueueDepth); }
   Status wait_until_idle() { return wait_until_below(1); }
@@ -42,23 +41,20 @@ class IoPipeline {
  private:
   static constexpr std::uint32_t kQueueDepth = 64;
 
-  struct Request {
-    SharedFile file;
-    IoRequest transfer;
-    AlignedBuffer buffer;
-    ReadHandler handler;
-    ReadErrorHandler error_handler;
+  // The handlers refer to it, and the pipeline can be moved.
+  struct Results {
+    Status status;
+    std::vector<AlignedBuffer> free_buffers;
   };
 
-  Request& add_request(IoOperation operation, SharedFile file, std::uint64_t offset_bytes,
-                       std::size_t size_bytes);
-  Status complete_request(const IoCompletion& completion);
+  // Returns the transfer's buffer.
+  std::span<std::byte> add_transfer(IoOperation operation, SharedFile file,
+                                    std::uint64_t offset_bytes, std::size_t size_bytes,
+                                    ReadHandler handler, ReadErrorHandler error_handler);
   Status wait_until_below(std::size_t request_count);
 
-  std::map<std::uint64_t, Request> requests_;  // By tag.
-  std::uint64_t next_tag_ = 0;
-  std::vector<AlignedBuffer> free_buffers_;
-  std::unique_ptr<IoEngine> engine_;  // Destroyed first, which waits for the transfers in flight.
+  std::unique_ptr<Results> results_ = std::make_unique<Results>();
+  IoQueue queue_{nullptr};
 };
 
 }  // namespace pagepool

@@ -42,6 +42,14 @@ bool are_pages_valid(const RunIndex& index, std::span<const RunPage> pages) {
 
 }  // namespace
 
+std::uint64_t get_run_index_size(std::uint32_t page_count, std::uint32_t segment_count,
+                                 std::uint32_t truncation_count) {
+  const RunIndexHeader header{.image_count = page_count,
+                              .segment_count = segment_count,
+                              .truncation_count = truncation_count};
+  return round_up(header.get_index_size(), kBlockSizeBytes);
+}
+
 AlignedBuffer encode_run_index(const RunIndex& index) {
   const RunIndexHeader header{kRunIndexMagic,
                               kRunFormatVersion,

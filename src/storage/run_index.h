@@ -38,6 +38,11 @@ struct RunIndex {
   std::vector<Truncation> truncations;
 };
 
+// Returns the size of encode_run_index() for an index with these numbers of elements.
+[[nodiscard]] std::uint64_t get_run_index_size(std::uint32_t page_count,
+                                               std::uint32_t segment_count,
+                                               std::uint32_t truncation_count);
+
 // The result is padded to whole blocks.
 [[nodiscard]] AlignedBuffer encode_run_index(const RunIndex& index);
 

@@ -9,6 +9,7 @@
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
 #include "wal/log_appender.h"
+#include "wal/write_throttle.h"
 
 namespace pagepool {
 namespace {
@@ -17,13 +18,7 @@ namespace {
 constexpr Duration kIdleMarkerDelay = std::chrono::milliseconds(20);
 // Writes wait this long for log space before a failing checkpoint fails them too.
 constexpr Duration kFullLogTimeout = std::chrono::seconds(1);
-// With less than a quarter of the log free, writes slow to a rate at which the rest lasts until the
-// checkpoint round ends, and at least this long.
-constexpr Duration kMinThrottleHorizon = std::chrono::milliseconds(250);
 constexpr Duration kRateInterval = std::chrono::seconds(1);
-// Only deletions and truncations may use the last blocks of the log, because they can be the remedy
-// for checkpoints that fail.
-constexpr std::uint64_t kLogBlocksPerReservedBlock = 256;
 
 class WalWriter final : public Service {
  public:
@@ -153,7 +148,8 @@ class WalWriter final : public Service {
 
   [[nodiscard]] std::uint64_t count_free_blocks() const {
     const std::uint64_t block_count = count_reusable_blocks();
-    return block_count - std::min(block_count, log_block_count_ / kLogBlocksPerReservedBlock);
+    return block_count - std::min(block_count, log_block_count_ -
+                                                   shared_.get_config().get_writable_block_count());
   }
 
   void record_volume_operation(TimePoint now) {
@@ -188,7 +184,8 @@ class WalWriter final : public Service {
           !builder_.has_full_batch()) {
         break;
       }
-      const std::uint64_t free_count = count_free_blocks();
+      const std::uint64_t free_count =
+          throttle_.count_admitted_blocks(head_lsn_, count_free_blocks());
       const std::uint64_t contiguous_count = count_blocks_until_wrap();
       WriteResult rejection{ErrorCode::kOk};
       if (is_stopped) {
@@ -200,9 +197,8 @@ class WalWriter final : public Service {
       } else if (required_count > contiguous_count) {
         record_empty_batch(contiguous_count);  // A batch never wraps.
         continue;
-      } else if (free_count < log_block_count_ / 4) {
-        const TimePoint resume_time = last_batch_time_ + get_throttle_delay(free_count);
-        if (now < resume_time) return std::min(timeout, resume_time - now);
+      } else if (const TimePoint time = throttle_.get_resume_time(free_count); now < time) {
+        return std::min(timeout, time - now);
       }
       if (rejection.code == ErrorCode::kOk) full_log_time_ = TimePoint::max();
       if (!record_writes(std::min(free_count, contiguous_count), rejection, now)) {
@@ -210,12 +206,6 @@ class WalWriter final : public Service {
       }
     }
     return timeout;
-  }
-
-  [[nodiscard]] Duration get_throttle_delay(std::uint64_t free_block_count) const {
-    const Duration horizon = std::max(kMinThrottleHorizon, log_.remaining_round_time.load());
-    return horizon * static_cast<std::int64_t>(last_batch_block_count_) /
-           static_cast<std::int64_t>(free_block_count + last_batch_block_count_);
   }
 
   void request_log_space(TimePoint now) {
@@ -240,8 +230,7 @@ class WalWriter final : public Service {
     builder_.fill_batch(batch, head_lsn_ + max_block_count, rejection);
     commit_batch(batch);
     if (batch.next_lsn == batch.lsn) return false;
-    last_batch_time_ = now;
-    last_batch_block_count_ = batch.next_lsn - batch.lsn;
+    throttle_.record_batch(batch.next_lsn - batch.lsn, now);
     idle_marker_time_ = now + kIdleMarkerDelay;
     return true;
   }
@@ -300,8 +289,7 @@ class WalWriter final : public Service {
   bool has_resumed_ = false;
   Lsn head_lsn_ = 0;  // Where the next batch starts.
   std::uint32_t head_checksum_ = 0;
-  TimePoint last_batch_time_;
-  std::uint64_t last_batch_block_count_ = 0;
+  WriteThrottle throttle_{shared_};
   TimePoint idle_marker_time_ = TimePoint::max();
   TimePoint full_log_time_ = TimePoint::max();  // Since when the log has been full.
   TimePoint rate_start_time_;

@@ -61,6 +61,7 @@ struct OpenFile final : KernelObject {
   int flags;
   std::string path;  // At the time of the open.
   std::map<std::uint32_t, File::LockMode> locks;
+  bool is_opened_as_child = false;  // As a PageFetcher opens a volume file, and the sweep does not.
 };
 
 struct Disk {
@@ -70,6 +71,9 @@ struct Disk {
   std::map<std::string, std::shared_ptr<Inode>> entries;
   std::map<std::string, std::shared_ptr<Inode>> durable_entries;
   std::map<std::string, std::string> renamed_paths;  // Both names of a rename persist, or neither.
+  // If not zero, the volume files take one asynchronous write after another, each in this time.
+  Duration volume_write_time{};
+  TimePoint volume_idle_time;
 
  private:
   void persist_entries(const std::function<bool(const std::string&)>& should_persist);

@@ -117,9 +117,29 @@ MUTANTS = {
         "return 0;",
     ),
     "rewritten_page_stays_in_the_log": (
-        "checkpoint/checkpoint_round.cc",
+        "checkpoint/round_plan.cc",
         ".needs_successor = includes_successors",
         ".needs_successor = false",
+    ),
+    "writers_wait_for_a_whole_round": (
+        "wal/write_throttle.h",
+        "end_lsn - progress_lsn",
+        "0 * progress_lsn",
+    ),
+    "admission_ignores_the_sweep": (
+        "checkpoint/checkpoint_scheduler.cc",
+        "sweep_.count_awaited_images(*round_)",
+        "0",
+    ),
+    "run_slots_do_not_pace_the_sweep": (
+        "checkpoint/sweep_quota.cc",
+        "2 * free_count >= capacity",
+        "true",
+    ),
+    "overdue_read_keeps_its_buffer": (
+        "checkpoint/sweep_batch.cc",
+        "read.buffer = context_.buffers.allocate_buffer(buffer.bytes.size());",
+        "",
     ),
     "run_images_are_not_synced": (
         "checkpoint/checkpoint_round.cc",

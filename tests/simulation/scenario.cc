@@ -1,6 +1,7 @@
 #include "simulation/scenario.h"
 
 #include "simulation/disk.h"
+#include "simulation/overload_scenario.h"
 #include "simulation/resp_connection.h"
 #include "simulation/server_run.h"
 #include "simulation/simulated_socket.h"
@@ -52,6 +53,7 @@ FaultRates draw_fault_rates(Scheduler& scheduler, bool allows_io_errors) {
 class Scenario {
  public:
   void run() {
+    if (scheduler_.draw_boolean(0.025)) return run_overload_scenario(config_);
     workload_.history.allows_io_errors = scheduler_.draw_boolean(0.25);
     workload_.max_think_time = scheduler_.draw_element<Duration>({200us, 3ms, 30ms});
     for (std::uint64_t outage_count = scheduler_.draw_integer(4); outage_count != 0;

@@ -55,7 +55,10 @@ Result<File> File::open_path(const std::string& path, int flags, unsigned /*perm
 }
 
 Result<File> File::open_child(const std::string& name, int flags) const {
-  return open_path(get_kernel_object<OpenFile>(get_descriptor())->path + "/" + name, flags);
+  Result<File> file =
+      open_path(get_kernel_object<OpenFile>(get_descriptor())->path + "/" + name, flags);
+  if (file) get_kernel_object<OpenFile>(file->get_descriptor())->is_opened_as_child = true;
+  return file;
 }
 
 Status File::read_at(std::uint64_t offset_bytes, std::span<std::byte> buffer) const {

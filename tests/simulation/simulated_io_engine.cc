@@ -21,17 +21,26 @@ struct CompletionQueue final : KernelObject {
 };
 
 struct InFlightRequest {
-  // Only a file's writer gets misplaced reads, since a client would rightly report corruption.
+  // Only the sweep gets misplaced reads, since a client would rightly report corruption.
   [[nodiscard]] std::uint64_t draw_read_offset() const {
     Scheduler& scheduler = get_scheduler();
     const auto lock = file->locks.find(0);
-    if (lock == file->locks.end() || lock->second != File::LockMode::kExclusive ||
+    const bool is_locked = lock != file->locks.end() && lock->second == File::LockMode::kExclusive;
+    if (!(is_locked || (file->path.ends_with(".pages") && !file->is_opened_as_child)) ||
         request.offset_bytes == 0 ||
         !scheduler.draw_boolean(scheduler.fault_rates.misplaced_read_probability)) {
       return request.offset_bytes;
     }
     ++scheduler.counters["misplaced reads"];
     return scheduler.draw_integer(request.offset_bytes / kBlockSizeBytes) * kBlockSizeBytes;
+  }
+
+  // Returns the time until the disk has served this request and those before it.
+  [[nodiscard]] Duration reserve_disk_time() const {
+    if (request.operation != IoOperation::kWrite || !file->path.ends_with(".pages")) return {};
+    Disk& disk = get_disk();
+    disk.volume_idle_time = std::max(disk.volume_idle_time, get_time()) + disk.volume_write_time;
+    return disk.volume_idle_time - get_time();
   }
 
   void transfer_data() {
@@ -123,7 +132,7 @@ class SimulatedIoEngine final : public IoEngine {
       const auto& observe_write = in_flight->file->inode->observe_submitted_write;
       if (observe_write) observe_write(request.offset_bytes, request.buffer);
     }
-    get_scheduler().schedule_event(draw_io_latency(), [in_flight] {
+    get_scheduler().schedule_event(in_flight->reserve_disk_time() + draw_io_latency(), [in_flight] {
       in_flight->transfer_data();
       get_scheduler().schedule_event(draw_io_latency(), [in_flight] {
         const IoOperation operation = in_flight->request.operation;

@@ -39,8 +39,10 @@ void read_log_state(const SharedState& shared, StatusSnapshot& status) {
   status.spilled_page_count = spare.spilled_page_count.load();
   status.checkpoint_written_bytes = spare.written_bytes.load();
   if (const std::uint64_t block_rate = log.block_rate.load(); block_rate != 0) {
+    const std::uint64_t max_count =
+        config.get_writable_block_count() - config.get_round_block_count();
     status.log_headroom_seconds =
-        static_cast<double>(config.log_block_count - used_block_count) / block_rate;
+        static_cast<double>(max_count - std::min(max_count, used_block_count)) / block_rate;
   }
 }
 

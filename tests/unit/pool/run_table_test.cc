@@ -144,6 +144,20 @@ class RunTableProperty : public PoolFixture {
     }
   }
 
+  void check_image_counts() {
+    const SweepPosition position = shared_.header->spare.sweep_position.load();
+    const SweepKey end_key = random_() % kPageCount;
+    for (const std::uint64_t distance : {(end_key - position) % kSweepCycle, kSweepCycle}) {
+      std::uint64_t expected_count = 0;
+      for (const ModelRun& run : model_) {
+        expected_count += std::ranges::count_if(run.slots, [&](const auto& page) {
+          return (page.first - position) % kSweepCycle < distance;
+        });
+      }
+      RC_ASSERT(RunTable(shared_).count_images_before(position + distance) == expected_count);
+    }
+  }
+
   std::mt19937_64 random_{*rc::gen::arbitrary<std::uint64_t>()};
 
  private:
@@ -160,6 +174,7 @@ RC_GTEST_FIXTURE_PROP(RunTableProperty, FindsExactlyTheUnmergedImagesWhileSegmen
     random_() % 2 == 0 ? add_run() : advance_sweep();
     check_locations();
     check_segments();
+    check_image_counts();
   }
   RC_ASSERT(shared_.header->spare.first_run_number.load() > config_.run_capacity);
 }

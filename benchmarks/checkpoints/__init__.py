@@ -1,0 +1,1 @@
+"""Benchmarks of checkpoints on a disk that limits them. They need root."""

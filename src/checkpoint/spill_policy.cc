@@ -1,0 +1,103 @@
+#include "checkpoint/spill_policy.h"
+
+#include <algorithm>
+
+namespace pagepool {
+namespace {
+
+// `auto` borrows spare space once writes in place would take the first share of the device's time,
+// until they would take less than the second.
+constexpr double kBusyUtilization = 1.0 / 4;
+constexpr double kQuietUtilization = 1.0 / 16;
+// A device that takes a burst faster than this still delays reads when the writes go on.
+constexpr double kMinOperationSeconds = 100e-6;
+constexpr double kLoadAveragingSeconds = 1;
+// Spilling rounds show nothing of the time of small writes. While they limit the writers, a short
+// round in place measures it.
+constexpr std::uint64_t kProbePageCount = 2048;
+constexpr Duration kMinProbeInterval = std::chrono::seconds(30);
+
+}  // namespace
+
+SpillPolicy::SpillPolicy(const CheckpointContext& context)
+    : context_(context),
+      config_(context.shared.get_config()),
+      blocks_per_second_(static_cast<double>(context.shared.header->log.block_rate.load())),
+      scattered_pages_per_block_(1.0 / config_.get_blocks_per_page()) {
+  update_utilization();
+}
+
+void SpillPolicy::record_load(std::uint64_t block_count, Duration interval, bool is_behind) {
+  const double seconds = to_seconds(interval);
+  blocks_per_second_ += (static_cast<double>(block_count) - blocks_per_second_ * seconds) /
+                        std::max(seconds, kLoadAveragingSeconds);
+  // The backlog that a start finds says nothing about the load.
+  is_behind_ = is_behind && (is_behind_ || block_count != 0);
+  update_utilization();
+}
+
+void SpillPolicy::record_plan(const RoundPlan& plan) {
+  if (plan.count_pages() == 0) return;
+  scattered_pages_per_block_ = static_cast<double>(plan.scattered_pages.size()) /
+                               static_cast<double>(plan.end_lsn - plan.first_lsn);
+  update_utilization();
+}
+
+// Writers that wait for checkpoints would use all of the device's time.
+void SpillPolicy::update_utilization() {
+  const double operation_seconds =
+      std::max(context_.costs.get_operation_seconds(), kMinOperationSeconds);
+  const double utilization =
+      scattered_pages_per_block_ * std::max(blocks_per_second_ * operation_seconds,
+                                            is_behind_ ? config_.get_blocks_per_page() : 0.0);
+  is_busy_ = utilization >= (is_busy_ ? kQuietUtilization : kBusyUtilization);
+}
+
+bool SpillPolicy::may_spill() const {
+  if (has_failed_ || config_.spare_bytes == 0) return false;
+  return config_.checkpoint_mode == CheckpointMode::kSequential ||
+         (config_.checkpoint_mode == CheckpointMode::kAuto && is_busy_);
+}
+
+RoundMode SpillPolicy::choose_mode(const RoundPlan& plan, bool delays_writers, TimePoint now) {
+  if (!may_spill() || !context_.spare.has_space()) return {};
+  if (config_.checkpoint_mode == CheckpointMode::kAuto) {
+    if (!plan.scattered_pages.empty()) compare_costs(plan);
+    if (!is_spilling_cheaper_) return {};
+    if (delays_writers && !context_.costs.has_measured_ratio() && now >= next_probe_time_) {
+      next_probe_time_ = now + kMinProbeInterval;
+      return {.max_page_count = kProbePageCount};
+    }
+  }
+  return {true, std::uint64_t{context_.spare.get_run_size()} * config_.get_segment_page_count()};
+}
+
+void SpillPolicy::compare_costs(const RoundPlan& plan) {
+  std::vector<SweepKey> keys;
+  keys.reserve(plan.scattered_pages.size());
+  for (const DirtyPage& page : plan.scattered_pages) keys.push_back(get_sweep_key(page.key));
+  const double density_per_image =
+      estimate_density(std::move(keys), count_volume_pages(context_.shared)) /
+      static_cast<double>(plan.scattered_pages.size());
+  const double round_image_count =
+      scattered_pages_per_block_ * static_cast<double>(config_.get_round_block_count());
+  // A cycle merges twice what the spare file holds, or the runs in two thirds of the slots.
+  const double segment_page_count = config_.get_segment_page_count();
+  const double run_image_count =
+      std::min(round_image_count, context_.spare.get_run_size() * segment_page_count);
+  const double cycle_image_count =
+      std::min(2 * segment_page_count * static_cast<double>(context_.spare.get_limit()),
+               run_image_count * config_.run_capacity * 2 / 3);
+  const double batch_image_count =
+      static_cast<double>(context_.get_batch_size()) * segment_page_count;
+  const DiskCostModel& costs = context_.costs;
+  const double spill_seconds =
+      costs.estimate_spill_seconds(density_per_image * cycle_image_count) +
+      costs.get_job_end_seconds() * (1 / run_image_count + 1 / batch_image_count);
+  const double in_place_seconds =
+      costs.estimate_in_place_seconds(density_per_image * round_image_count) +
+      costs.get_job_end_seconds() / round_image_count;
+  is_spilling_cheaper_ = spill_seconds < in_place_seconds;
+}
+
+}  // namespace pagepool
