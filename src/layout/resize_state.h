@@ -78,6 +78,7 @@ struct ResizeOperation {
   [[nodiscard]] bool is_reversible() const {
     return phase != ResizePhase::kIdle && phase < ResizePhase::kCommit;
   }
+  [[nodiscard]] TimePoint get_deadline() const { return start_time + timeout; }
   void set_failure(ReasonCode code, std::string_view text) {
     reason_code = code;
     reason = decltype(reason)(text);
@@ -190,6 +191,9 @@ struct RetainedMemory {
 
 static_assert(kExtentSizeBytes / kHugePageSizeBytes <= 32);
 
+// Beside the main thread. This many copy pages about as fast as one socket's memory allows.
+inline constexpr std::uint32_t kMaxDrainThreadCount = 15;
+
 // Written by the coordinator unless a comment says otherwise. Its successor needs nothing else.
 struct alignas(64) ResizeState {
   PublishedValue<ResizeOperation> operation;
@@ -205,6 +209,9 @@ struct alignas(64) ResizeState {
 
   HistoryState history;
   RetainedMemory retained_memory;
+  // See resize/drain_threads.h. The count is raised before a thread starts.
+  Atomic<std::uint32_t> drain_thread_count;
+  std::array<HeldFrames, kMaxDrainThreadCount> drain_held_frames;
   // Per extent: how many of its 2 MiB ranges did not get the transparent huge page they asked for.
   std::array<Atomic<std::uint8_t>, kMaxPoolSizeBytes / kExtentSizeBytes> missing_huge_page_counts;
 };

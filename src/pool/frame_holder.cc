@@ -25,11 +25,16 @@ void unlink_frame(const SharedState& shared, FrameReference held_frame,
 }  // namespace
 
 FrameHolder::FrameHolder(Participant& participant)
+    : FrameHolder(participant,
+                  participant.get_shared_state().held_frames[participant.get_slot_index()],
+                  participant.get_slot_index()) {}
+
+FrameHolder::FrameHolder(Participant& participant, HeldFrames& held, std::uint16_t owner_index)
     : shared_(participant.get_shared_state()),
       mapping_(participant.get_mapping()),
       page_table_(shared_),
-      held_(shared_.held_frames[participant.get_slot_index()]),
-      slot_index_(participant.get_slot_index()) {}
+      held_(held),
+      slot_index_(owner_index) {}
 
 std::optional<FrameReference> FrameHolder::hold_frame(FrameIndex index, FrameStatus observed) {
   const FrameReference frame{index, observed.version + 1};
@@ -160,8 +165,7 @@ void FrameHolder::restore_frame(FrameIndex index) {
   install_frame(*frame, descriptor.key.load(), lsn);
 }
 
-void reclaim_slot_frames(const SharedState& shared, SlotIndex slot_index) {
-  HeldFrames& held = shared.held_frames[slot_index];
+void reclaim_held_frames(const SharedState& shared, HeldFrames& held, std::uint16_t owner_index) {
   const std::uint64_t submitting_count = held.submitting_count.load();
   const Channel& channel = shared.channels[held.submitting_channel_index.load()];
   const bool is_submitted =
@@ -170,8 +174,7 @@ void reclaim_slot_frames(const SharedState& shared, SlotIndex slot_index) {
   for (std::uint32_t held_index = 0; held_index < held_count; ++held_index) {
     const FrameReference frame = held.frames[held_index].load();
     FrameDescriptor& descriptor = shared.descriptors[frame.index];
-    const FrameStatus held_status{FrameState::kHeld, static_cast<std::uint16_t>(slot_index),
-                                  frame.version};
+    const FrameStatus held_status{FrameState::kHeld, owner_index, frame.version};
     if (descriptor.status.load() != held_status) continue;
     if (PageTable(shared).load_entry(descriptor.key.load()) == PageEntry::make_resident(frame)) {
       descriptor.status.store({FrameState::kResident, 0, frame.version});
@@ -182,6 +185,10 @@ void reclaim_slot_frames(const SharedState& shared, SlotIndex slot_index) {
   }
   held.count.store(0);
   held.submitting_count.store(0);
+}
+
+void reclaim_slot_frames(const SharedState& shared, SlotIndex slot_index) {
+  reclaim_held_frames(shared, shared.held_frames[slot_index], slot_index);
   clear_pins(shared, slot_index);
 
   shared.slots[slot_index].disk_read_count.store(0);

@@ -15,6 +15,8 @@ namespace pagepool {
 class FrameHolder {
  public:
   explicit FrameHolder(Participant& participant);
+  // For another thread of the participant's process. `owner_index` is not the index of a slot.
+  FrameHolder(Participant& participant, HeldFrames& held, std::uint16_t owner_index);
 
   // Returns false if this process cannot map the descriptors up to `last_index`, or the page table.
   [[nodiscard]] bool try_access_descriptors(FrameIndex last_index) {
@@ -60,6 +62,9 @@ class FrameHolder {
   std::uint16_t slot_index_;
   std::uint32_t held_count_ = 0;
 };
+
+// Finishes or undoes the transitions in `held`, whose owner has ended.
+void reclaim_held_frames(const SharedState& shared, HeldFrames& held, std::uint16_t owner_index);
 
 // Finishes or undoes the frame transitions of a slot whose owner has ended, and clears its pins.
 // The supervisor calls it before it frees the slot or passes on the owner's channels.

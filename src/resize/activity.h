@@ -68,12 +68,14 @@ class FrameSweep : public Activity {
       next_index_ = std::min(index + block_frame_count_, end_index_);
       visit_block_(index, next_index_);
       if (get_time() >= deadline) {
-        return {
-            .sleep_duration = kSlicePause,
-            .completed_share = 1.0 * (next_index_ - first_index_) / (end_index_ - first_index_)};
+        return {.sleep_duration = kSlicePause, .completed_share = get_completed_share()};
       }
     }
     return {.is_complete = true};
+  }
+
+  [[nodiscard]] double get_completed_share() const {
+    return 1.0 * (next_index_ - first_index_) / std::max(end_index_ - first_index_, 1U);
   }
 
  private:

@@ -10,69 +10,110 @@
 namespace pagepool {
 namespace {
 
-// Far enough ahead to hide the cache miss on a page's entry.
-constexpr FrameIndex kPrefetchDistance = 8;
-// Bounds the time for one page. Without a target among this many frames, the page is evicted.
-constexpr std::uint32_t kMaxTargetCandidateCount = 65536;
+// The shares of a drain's time that the sweeps before and after the retirement take, at most.
+constexpr double kCountShare = 0.1;
+constexpr double kLoweringShare = 0.02;
+
+std::uint32_t get_max_drain_concurrency(const InstanceConfig& config, FrameIndex frame_count) {
+  return std::clamp(frame_count / config.get_frame_count(1), 1U,
+                    std::min(count_usable_cpus(), kMaxDrainThreadCount + 1));
+}
 
 }  // namespace
 
-Drain::Drain(Participant& participant, FrameIndex first_index, FrameIndex end_index,
-             PinPolicy pin_policy)
+Drain::Drain(Participant& participant, const PredecessorLock& lock, FrameIndex first_index,
+             FrameIndex end_index, PinPolicy pin_policy)
     : shared_(participant.get_shared_state()),
-      holder_(participant),
-      first_index_(first_index),
-      end_index_(end_index),
+      lock_(lock),
       pin_policy_(pin_policy),
+      budget_(shared_.header->pacing, WorkKind::kDrain,
+              get_max_drain_concurrency(shared_.get_config(), end_index - first_index)),
+      cursors_{.first_index = first_index, .end_index = end_index},
+      retirer_(shared_, FrameHolder(participant), cursors_),
+      threads_(participant, cursors_, budget_),
       count_sweep_(0, end_index,
-                   [this](FrameIndex index) {
+                   [this, first_index](FrameIndex index) {
                      auto& histogram =
-                         index < first_index_ ? retained_histogram_ : removed_histogram_;
+                         index < first_index ? retained_histogram_ : removed_histogram_;
                      ++histogram[get_frame_rank(shared_.descriptors[index])];
                    }),
-      retire_sweep_(first_index, end_index, [this](FrameIndex index) { retire_frame(index); }),
       lowering_sweep_(0, first_index, [this](FrameIndex index) { lower_usage_count(index); }),
-      pin_wait_(shared_, first_index, end_index) {}
+      pin_wait_(shared_, first_index, end_index) {
+  cursors_.next_index.store(first_index);
+  // The other half is for the barriers and the release.
+  const ResizeOperation operation = shared_.header->resize.operation.load();
+  deadline_ = get_time() + (operation.get_deadline() - get_time()) / 2;
+}
+
+Drain::~Drain() {
+  while (!stop_threads()) sleep_for(kPollInterval);
+}
+
+double Drain::get_completed_share() const {
+  const double retired_share = 1.0 * (cursors_.next_index.load() - cursors_.first_index) /
+                               std::max(cursors_.end_index - cursors_.first_index, 1U);
+  return kCountShare * count_sweep_.get_completed_share() +
+         (1 - kCountShare - kLoweringShare) * std::min(retired_share, 1.0) +
+         kLoweringShare * lowering_sweep_.get_completed_share();
+}
 
 ActivityState Drain::run_step() {
-  ActivityState state = run_stage();
-  if (stage_ != Stage::kRetire) state.completed_share = stage_ < Stage::kRetire ? 0 : 1;
-  if (!state.is_complete) return state;
-  stage_ = static_cast<Stage>(static_cast<int>(stage_) + 1);
-  if (stage_ == Stage::kFirstPins) {
-    plan_ = plan_moves(removed_histogram_, retained_histogram_);
-    set_allocation_limit(shared_, first_index_);
-    PAGEPOOL_FAILPOINT("coordinator.after_lower_limit");
-    retire_pinned_frames();
+  budget_.report_progress(get_completed_share(), deadline_);
+  ActivityState state{.sleep_duration = Duration::zero()};
+  if (stage_ != Stage::kCount && stage_ != Stage::kRetire && stage_ != Stage::kLowerCounts) {
+    state = run_stage();
+  } else if ((state.sleep_duration = budget_.acquire_slice()) == Duration::zero()) {
+    const TimePoint start_time = get_time();
+    state = run_stage();
+    budget_.charge_time(get_time() - start_time);
   }
-  return {.is_complete = stage_ == Stage::kComplete,
-          .sleep_duration = Duration::zero(),
-          .completed_share = stage_ > Stage::kRetire ? 1.0 : 0.0};
+  if (state.is_complete) {
+    stage_ = static_cast<Stage>(static_cast<int>(stage_) + 1);
+    if (stage_ == Stage::kFirstPins) start_retirement();
+    state = {.is_complete = stage_ == Stage::kComplete, .sleep_duration = Duration::zero()};
+  }
+  state.completed_share = get_completed_share();
+  return state;
+}
+
+bool Drain::stop_threads() {
+  cursors_.next_index.store(cursors_.end_index);
+  return threads_.collect_threads(held_frames_);
 }
 
 ActivityState Drain::run_stage() {
   if (stage_ == Stage::kCount) return count_sweep_.run_step();
+  if (stage_ == Stage::kRetire) return retire_frames();
   if (stage_ == Stage::kHeldFrames) return retry_held_frames();
   if (stage_ == Stage::kLowerCounts) {
-    return plan_.boundary_rank > 1 ? lowering_sweep_.run_step()
-                                   : ActivityState{.is_complete = true};
+    if (cursors_.plan.boundary_rank > 1) return lowering_sweep_.run_step();
+  } else if (pin_policy_ == PinPolicy::kLimit) {
+    return pin_wait_.run_step();
   }
-  if (stage_ != Stage::kRetire) {
-    return pin_policy_ == PinPolicy::kLimit ? pin_wait_.run_step()
-                                            : ActivityState{.is_complete = true};
-  }
-  ActivityState state = retire_sweep_.run_step();
-  PAGEPOOL_FAILPOINT("coordinator.during_drain");
-  return state;
+  return {.is_complete = true};
 }
 
-// Retiring these frames first finds too many long pins while every other page is still cached.
-void Drain::retire_pinned_frames() {
-  for (const Pin& pin : list_pins(shared_, first_index_, end_index_)) retire_frame(pin.frame_index);
+void Drain::start_retirement() {
+  cursors_.plan = plan_moves(removed_histogram_, retained_histogram_);
+  set_allocation_limit(shared_, cursors_.first_index);
+  PAGEPOOL_FAILPOINT("coordinator.after_lower_limit");
+  // Retiring these frames first finds too many long pins while every other page is still cached.
+  for (const Pin& pin : list_pins(shared_, cursors_.first_index, cursors_.end_index))
+    retirer_.retire_frame(pin.frame_index);
+}
+
+ActivityState Drain::retire_frames() {
+  if (!cursors_.has_unclaimed_frames())
+    return {.is_complete = threads_.collect_threads(held_frames_)};
+  if (lock_.is_held()) threads_.start_threads();
+  retirer_.retire_blocks(get_time() + kWorkSlice);
+  PAGEPOOL_FAILPOINT("coordinator.during_drain");
+  return {.sleep_duration = kSlicePause};
 }
 
 ActivityState Drain::retry_held_frames() {
-  for (const FrameIndex index : std::exchange(held_frames_, {})) retire_frame(index);
+  for (const FrameIndex index : held_frames_) retirer_.retire_frame(index);
+  held_frames_ = retirer_.take_skipped_frames();
   ActivityState state{.is_complete = held_frames_.empty()};
   for (const FrameIndex index : held_frames_) {
     const FrameStatus status = shared_.descriptors[index].status.load();
@@ -84,51 +125,13 @@ ActivityState Drain::retry_held_frames() {
   return state;
 }
 
-void Drain::retire_frame(FrameIndex index) {
-  if (index + kPrefetchDistance < end_index_) {
-    const PageKey key = shared_.descriptors[index + kPrefetchDistance].key.load();
-    __builtin_prefetch(PageTable(shared_).find_record(key).entry, /*rw=*/1);
-  }
-  const FrameDescriptor& descriptor = shared_.descriptors[index];
-  std::optional<FrameReference> target;
-  if (descriptor.status.load().state == FrameState::kResident) {
-    target = claim_target(get_frame_rank(descriptor));
-  }
-  if (!holder_.retire_frame(index, target)) held_frames_.push_back(index);
-}
-
 // Gives the coldest retained pages the count 0. Otherwise the first misses turn the clock hand
 // until all counts are 0, and then evict hot and cold pages alike.
 void Drain::lower_usage_count(FrameIndex index) const {
   FrameDescriptor& descriptor = shared_.descriptors[index];
   if (const FrameRank rank = get_frame_rank(descriptor); rank > 1) {
-    descriptor.usage_count.store_release(rank - std::min(rank, plan_.boundary_rank));
+    descriptor.usage_count.store_release(rank - std::min(rank, cursors_.plan.boundary_rank));
   }
-}
-
-std::optional<FrameReference> Drain::claim_target(FrameRank source_rank) {
-  if (source_rank == plan_.boundary_rank) {
-    if (plan_.source_quota == 0) return std::nullopt;
-    --plan_.source_quota;
-  }
-  for (std::uint32_t attempt = 0;
-       attempt < kMaxTargetCandidateCount && source_rank >= plan_.boundary_rank; ++attempt) {
-    if (next_target_index_ == first_index_) {
-      // Hits since the count have used up the planned targets. Hotter pages still deserve a frame.
-      plan_ = {.boundary_rank = plan_.boundary_rank + 1, .source_quota = UINT64_MAX};
-      next_target_index_ = 0;
-      continue;
-    }
-    const FrameIndex index = next_target_index_++;
-    const FrameRank rank = get_frame_rank(shared_.descriptors[index]);
-    if (rank > plan_.boundary_rank || rank >= source_rank) continue;
-    if (rank == plan_.boundary_rank) {
-      if (plan_.target_quota == 0) continue;
-      --plan_.target_quota;
-    }
-    if (const auto target = holder_.claim_frame(index)) return target;
-  }
-  return std::nullopt;
 }
 
 }  // namespace pagepool

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
-#include "pool/frame_holder.h"
 #include "resize/activity.h"
-#include "resize/move_plan.h"
+#include "resize/drain_threads.h"
 #include "resize/pin_wait.h"
+#include "resize/predecessor_lock.h"
 
 namespace pagepool {
 
@@ -16,12 +15,15 @@ enum class PinPolicy : std::uint8_t { kLimit, kIgnore };
 // Retires frames [first_index, end_index), which are at or above the allocation limit afterwards,
 // and moves their hottest pages over the coldest retained frames. When it is complete, no entry
 // references these frames and no process holds one. They may still be pinned.
-class Drain : public Activity {
+class Drain final : public Activity {
  public:
-  Drain(Participant& participant, FrameIndex first_index, FrameIndex end_index,
-        PinPolicy pin_policy);
+  // has_drain_threads() must be false. The drain uses one thread until `lock` is held.
+  Drain(Participant& participant, const PredecessorLock& lock, FrameIndex first_index,
+        FrameIndex end_index, PinPolicy pin_policy);
+  ~Drain() override;
 
   ActivityState run_step() override;
+  bool stop_threads() override;
 
  private:
   enum class Stage : std::uint8_t {
@@ -34,28 +36,28 @@ class Drain : public Activity {
     kComplete
   };
 
+  [[nodiscard]] double get_completed_share() const;
   [[nodiscard]] ActivityState run_stage();
-  void retire_pinned_frames();
+  void start_retirement();
+  [[nodiscard]] ActivityState retire_frames();
   [[nodiscard]] ActivityState retry_held_frames();
-  void retire_frame(FrameIndex index);
   void lower_usage_count(FrameIndex index) const;
-  [[nodiscard]] std::optional<FrameReference> claim_target(FrameRank source_rank);
 
   const SharedState& shared_;
-  FrameHolder holder_;
-  FrameIndex first_index_;
-  FrameIndex end_index_;
+  const PredecessorLock& lock_;
   PinPolicy pin_policy_;
   Stage stage_ = Stage::kCount;
+  DelayBudget budget_;
+  TimePoint deadline_;
 
   RankHistogram removed_histogram_{};
   RankHistogram retained_histogram_{};
-  MovePlan plan_;
-  FrameIndex next_target_index_ = 0;
+  RetirementCursors cursors_;
+  FrameRetirer retirer_;
+  DrainThreads threads_;
   std::vector<FrameIndex> held_frames_;  // Not retired, because another process held them.
 
   FrameSweep count_sweep_;
-  FrameSweep retire_sweep_;
   FrameSweep lowering_sweep_;
   PinWait pin_wait_;
 };

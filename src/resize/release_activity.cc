@@ -1,83 +1,145 @@
 #include "resize/release_activity.h"
 
 #include <algorithm>
+#include <deque>
 #include <utility>
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "pacing/delay_budget.h"
 #include "resize/population.h"
 #include "resize/retained_memory.h"
 
 namespace pagepool {
 
+// The extents of one chunk. A thread claims them for one hole punch at a time.
+struct ReleasePart {
+  [[nodiscard]] std::uint64_t count_remaining_bytes() const {
+    return has_failed.load() ? 0 : end_offset_bytes - offset_bytes.load();
+  }
+
+  std::uint32_t recorded_end_extent = 0;  // Of the progress that shared memory shows.
+  std::uint64_t end_offset_bytes = 0;
+  Atomic<std::uint64_t> offset_bytes;
+  Atomic<bool> has_failed;
+  Atomic<bool> is_claimed;
+  std::optional<ChunkReleaser> releaser;
+};
+
+namespace {
+
+std::deque<ReleasePart> divide_into_parts(const InstanceConfig& config, ExtentRange extents) {
+  std::deque<ReleasePart> parts;
+  while (extents.first < extents.end) {
+    const std::uint32_t end_extent =
+        std::min(extents.end, config.get_chunk_extents(config.get_chunk_index(extents.first)).end);
+    ReleasePart& part = parts.emplace_back();
+    part.offset_bytes.store(extents.first * config.extent_size_bytes);
+    part.end_offset_bytes = end_extent * config.extent_size_bytes;
+    part.recorded_end_extent = std::exchange(extents.first, end_extent);
+  }
+  return parts;
+}
+
+}  // namespace
+
 // Shared with the threads.
 struct ReleaseActivity::Work {
   Work(const SharedState& shared_state, ExtentRange extents)
       : shared(shared_state),
+        config(shared.get_config()),
         descriptors(get_descriptor_memory(shared, extents)),
-        pinned_pages(find_pinned_huge_pages(shared, extents)) {
-    const InstanceConfig& config = shared.get_config();
-    for (std::uint32_t extent = extents.first; extent < extents.end; extent = parts.back().end) {
-      const ExtentRange chunk = config.get_chunk_extents(config.get_chunk_index(extent));
-      parts.push_back({extent, std::min(chunk.end, extents.end)});
-    }
-    std::ranges::stable_sort(parts, std::greater(), &ExtentRange::get_count);
-    released_counts = std::vector<Atomic<std::uint32_t>>(parts.size());
-    recorded_counts.resize(parts.size());
+        pinned_pages(find_pinned_huge_pages(shared, extents)),
+        parts(divide_into_parts(config, extents)),
+        thread_count(std::min<std::uint32_t>(parts.size(), count_usable_cpus())),
+        budget(shared.header->pacing, WorkKind::kRelease, thread_count) {}
+
+  [[nodiscard]] std::uint32_t count_unfinished_parts() const {
+    return std::ranges::count_if(parts, &ReleasePart::count_remaining_bytes);
+  }
+
+  // The part with the most bytes left decides when the release ends.
+  [[nodiscard]] ReleasePart* claim_largest_part() {
+    ReleasePart& part = *std::ranges::max_element(parts, {}, [](const ReleasePart& candidate) {
+      return candidate.is_claimed.load() ? 0 : candidate.count_remaining_bytes();
+    });
+    return part.is_claimed.exchange(true) ? nullptr : &part;
   }
 
   // A hole punch delays each attach and exit that involves its chunk, so it must be short. It takes
   // about as long per process for an extent on huge pages as for 2 MiB on small ones.
-  Status release_extent(const ChunkReleaser& releaser, std::uint32_t extent) const {
-    const InstanceConfig& config = shared.get_config();
+  Status punch_hole(ReleasePart& part) const {
+    if (part.count_remaining_bytes() == 0) return {};
+    const std::uint64_t offset_bytes = part.offset_bytes.load();
+    const std::uint32_t extent = offset_bytes / config.extent_size_bytes;
+    if (!part.releaser) {
+      PAGEPOOL_ASSIGN(ChunkReleaser releaser,
+                      ChunkReleaser::attach_chunk(shared, config.get_chunk_index(extent)));
+      part.releaser.emplace(std::move(releaser));
+    }
     const bool has_small_pages = config.pool_backing == PageBacking::kSmallPages ||
                                  shared.header->resize.missing_huge_page_counts[extent].load() != 0;
-    const std::uint64_t slice_bytes =
-        has_small_pages ? config.huge_page_size_bytes : config.extent_size_bytes;
-    const PoolBytes bytes = get_pool_bytes(config, {extent, extent + 1});
-    for (std::uint64_t offset = bytes.first; offset < bytes.end; offset += slice_bytes) {
-      PAGEPOOL_TRY(releaser.release_bytes({offset, offset + slice_bytes}, pinned_pages));
-      PAGEPOOL_FAILPOINT("coordinator.after_punch");
-      sleep_for(kSlicePause);
+    const std::uint64_t end_offset_bytes = round_up(
+        offset_bytes + 1, has_small_pages ? config.huge_page_size_bytes : config.extent_size_bytes);
+    PAGEPOOL_TRY(part.releaser->release_bytes({offset_bytes, end_offset_bytes}, pinned_pages));
+    PAGEPOOL_FAILPOINT("coordinator.after_punch");
+    part.offset_bytes.store(end_offset_bytes);
+    return {};
+  }
+
+  Status run_thread(std::uint32_t thread_index) {
+    Status result = thread_index == 0 ? release_descriptors() : Status();
+    const auto should_stop = [&] { return count_unfinished_parts() <= thread_index; };
+    for (budget.wait_for_slice(thread_index, Duration::zero(), should_stop); !should_stop();) {
+      const TimePoint start_time = get_time();
+      if (ReleasePart* part = claim_largest_part()) {
+        if (Status status = punch_hole(*part); !status) {
+          part->has_failed.store(true);
+          result = std::move(status);
+        }
+        part->is_claimed.store(false);
+      }
+      budget.wait_for_slice(thread_index, get_time() - start_time, should_stop);
+    }
+    return result;
+  }
+
+  // Every attach and exit involves the control segment, so these punches are the smallest.
+  Status release_descriptors() {
+    for (; !descriptors.empty(); descriptors = descriptors.subspan(kHugePageSizeBytes)) {
+      const TimePoint start_time = get_time();
+      PAGEPOOL_TRY(release_memory(descriptors.first(kHugePageSizeBytes)));
+      budget.wait_for_slice(/*thread_index=*/0, get_time() - start_time, [] { return false; });
     }
     return {};
   }
 
-  Status release_parts() {
-    std::size_t index = 0;
-    while ((index = next_part_index.fetch_add(1)) < parts.size()) {
-      const std::uint32_t chunk_index = shared.get_config().get_chunk_index(parts[index].first);
-      PAGEPOOL_ASSIGN(const ChunkReleaser releaser,
-                      ChunkReleaser::attach_chunk(shared, chunk_index));
-      for (std::uint32_t extent = parts[index].first; extent < parts[index].end; ++extent) {
-        PAGEPOOL_TRY(release_extent(releaser, extent));
-        released_counts[index].add_as_owner(1);
-      }
-    }
-    return index == parts.size() ? release_memory(descriptors) : Status();
-  }
-
   const SharedState& shared;
+  const InstanceConfig& config;
   std::span<std::byte> descriptors;
   HugePageSet pinned_pages;
-  std::vector<ExtentRange> parts;  // One per chunk, the largest first.
-  Atomic<std::size_t> next_part_index;
-  std::vector<Atomic<std::uint32_t>> released_counts;  // Extents, by part.
-  std::vector<std::uint32_t> recorded_counts;          // The same, as shared memory shows them.
+  std::deque<ReleasePart> parts;
+  std::uint32_t thread_count;
+  DelayBudget budget;
 };
 
 ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents)
     : shared_(participant.get_shared_state()),
       extents_(extents),
+      deadline_(shared_.header->resize.operation.load().get_deadline()),
       work_(std::make_shared<Work>(shared_, extents)),
-      tasks_(std::min<std::size_t>(work_->parts.size(), get_resize_cpu_count())) {
+      tasks_(work_->thread_count) {
   record_retained_extents(shared_, extents);
-  for (BackgroundTask& task : tasks_) {
-    task.start([work = work_] { return work->release_parts(); }, [] {});
-  }
+  for (std::uint32_t index = 0; index < tasks_.size(); ++index)
+    tasks_[index].start([work = work_, index] { return work->run_thread(index); }, [] {});
 }
 
 bool ReleaseActivity::stop_threads() {
+  work_->budget.set_urgency(1);
+  return run_step().is_complete;
+}
+
+ActivityState ReleaseActivity::run_step() {
   std::erase_if(tasks_, [](BackgroundTask& task) {
     const std::optional<Status> status = task.take_result();
     if (status && !*status) {
@@ -86,21 +148,17 @@ bool ReleaseActivity::stop_threads() {
     }
     return status.has_value();
   });
-  return tasks_.empty();
-}
-
-ActivityState ReleaseActivity::run_step() {
-  const bool is_complete = stop_threads();
-  std::uint32_t total_count = 0;
-  for (std::size_t index = 0; index < work_->parts.size(); ++index) {
-    const std::uint32_t first = work_->parts[index].first;
-    const std::uint32_t count = work_->released_counts[index].load();
-    const std::uint32_t old_count = std::exchange(work_->recorded_counts[index], count);
-    record_retained_pages(shared_, {first + old_count, first + count}, work_->pinned_pages);
-    total_count += count;
+  for (ReleasePart& part : work_->parts) {
+    const std::uint32_t end_extent = part.offset_bytes.load() / work_->config.extent_size_bytes;
+    const ExtentRange extents{std::exchange(part.recorded_end_extent, end_extent), end_extent};
+    record_retained_pages(shared_, extents, work_->pinned_pages);
+    released_extent_count_ += extents.get_count();
   }
-  return {.is_complete = is_complete,
-          .completed_share = 1.0 * total_count / std::max(extents_.get_count(), 1U)};
+  const double completed_share = 1.0 * released_extent_count_ / std::max(extents_.get_count(), 1U);
+  work_->budget.report_progress(completed_share, deadline_);
+  return {.is_complete = tasks_.empty(),
+          .sleep_duration = 4 * kPollInterval,
+          .completed_share = completed_share};
 }
 
 }  // namespace pagepool

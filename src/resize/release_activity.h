@@ -25,6 +25,8 @@ class ReleaseActivity : public Activity {
 
   const SharedState& shared_;
   ExtentRange extents_;
+  TimePoint deadline_;
+  std::uint32_t released_extent_count_ = 0;
   std::shared_ptr<Work> work_;
   std::vector<BackgroundTask> tasks_;
 };

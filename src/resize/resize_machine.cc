@@ -107,6 +107,11 @@ Duration ResizeMachine::run_step() {
 
 Duration ResizeMachine::advance_operation() {
   if (operation_.phase == kIdle || operation_.phase == kReply) return Duration::max();
+  if (has_predecessor_drain_threads_) {
+    if (!lock_.is_held()) return kPollInterval;
+    reclaim_drain_frames(shared_);
+    has_predecessor_drain_threads_ = false;
+  }
   if (operation_.is_reversible() && get_time() - operation_.start_time >= operation_.timeout) {
     handle_timeout();
   }
@@ -231,8 +236,8 @@ void ResizeMachine::plan_drain() {
   if (shared_.get_config().drain_mode == DrainMode::kCheckpoint) {
     add_activity<CheckpointWait>("checkpoint", std::ref(shared_), std::ref(waker_));
   }
-  add_activity<Drain>("drain", std::ref(participant_), get_first_frame(), get_end_frame(),
-                      PinPolicy::kLimit);
+  add_activity<Drain>("drain", std::ref(participant_), std::cref(lock_), get_first_frame(),
+                      get_end_frame(), PinPolicy::kLimit);
   add_action([] { PAGEPOOL_FAILPOINT("coordinator.after_drain"); });
 }
 
@@ -319,8 +324,8 @@ void ResizeMachine::plan_grow_rollback() {
   const FrameIndex end_frame =
       shared_.get_config().get_frame_count(shared_.header->mapping.usable_extent_count.load());
   if (end_frame > get_first_frame()) {
-    add_activity<Drain>("drain", std::ref(participant_), get_first_frame(), end_frame,
-                        PinPolicy::kIgnore);
+    add_activity<Drain>("drain", std::ref(participant_), std::cref(lock_), get_first_frame(),
+                        end_frame, PinPolicy::kIgnore);
     add_action(
         [this] { publish_barrier(shared_, BarrierKind::kNone, operation_.old_size.extent_count); });
     add_activity<BarrierWait>("wait_for_processes", std::ref(shared_), std::ref(waker_),

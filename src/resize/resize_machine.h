@@ -10,6 +10,7 @@
 #include "registry/participant.h"
 #include "registry/waker.h"
 #include "resize/activity.h"
+#include "resize/drain_threads.h"
 #include "resize/mapping_pacer.h"
 #include "resize/predecessor_lock.h"
 
@@ -84,6 +85,7 @@ class ResizeMachine {
   ResizeOperation operation_;           // Equal to the published one between steps.
   std::deque<PlannedActivity> plan_;    // The rest of the phase.
   std::unique_ptr<Activity> activity_;  // The first element of `plan_`, once it has started.
+  bool has_predecessor_drain_threads_ = has_drain_threads(shared_);
   bool waits_for_pins_ = false;
   TimePoint wait_start_time_ = TimePoint::max();  // Of the current wait for other processes.
 };

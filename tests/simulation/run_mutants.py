@@ -61,6 +61,16 @@ MUTANTS = {
         "may_be_pinned.store(true)",
         "may_be_pinned.store(false)",
     ),
+    "frames_of_killed_drain_threads_stay_held": (
+        "resize/resize_machine.cc",
+        "reclaim_drain_frames(shared_);",
+        "",
+    ),
+    "drain_forgets_frames_that_a_thread_skipped": (
+        "resize/drain_threads.cc",
+        "skipped_frames.push_back(index);",
+        "skipped_frames.reserve(index);",
+    ),
     "reclaim_frees_submitted_frames": (
         "pool/frame_holder.cc",
         "is_submitted ? 0 :",
