@@ -221,8 +221,7 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
     FrameDescriptor& descriptor = shared_.descriptors[frame_index];
     page = mapping_.get_accessible_frame_data(frame_index);
     __builtin_prefetch(page);  // Overlaps the caller's first cache miss with the descriptor's.
-    pin.store(frame_index + 1);
-    if (!descriptor.may_be_pinned.load()) descriptor.may_be_pinned.store(true);
+    publish_pin(pin, frame_index, descriptor);
     const Lsn lsn = descriptor.lsn.load();
     if (record.entry->load() == observed &&
         !is_frame_reserved(shared_, frame_index, frames_per_extent_)) {

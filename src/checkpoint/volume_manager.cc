@@ -5,8 +5,8 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
-#include "pool/free_frames.h"
 #include "pool/page_table.h"
+#include "pool/page_versions.h"
 #include "registry/service.h"
 #include "storage/volume_store.h"
 
@@ -304,8 +304,8 @@ void VolumeManager::clear_entries() {
         page_table.find_record({id, static_cast<std::uint32_t>(next_cleared_page_++)}).entry;
     if (entry == nullptr) {
       next_cleared_page_ = round_up(next_cleared_page_, kPagesPerLeaf);
-    } else if (const PageEntry old_entry = entry->exchange({}); old_entry.is_resident()) {
-      free_frame(shared_, old_entry.get_frame(), FrameState::kResident);
+    } else {
+      clear_page_entry(shared_, *entry);
     }
   }
   if (!node_reclaimer_.unlink_nodes(id, operation_.record.page_count)) return;

@@ -8,6 +8,12 @@
 
 namespace pagepool {
 
+// The pin holds if the page's entry still references the frame afterwards. Storing 0 removes it.
+inline void publish_pin(Atomic<std::uint32_t>& pin, FrameIndex index, FrameDescriptor& descriptor) {
+  pin.store(index + 1);
+  if (!descriptor.may_be_pinned.load()) descriptor.may_be_pinned.store(true);
+}
+
 // No shrink removes the first extent. Its frames form pairs, and at most one frame of a pair is
 // pinned, so the largest write finds enough frames whatever the number of pins and the pool's size.
 // A pinning process sets its frame's `may_be_pinned`, and keeps the pin only if this then returns

@@ -5,6 +5,7 @@
 #include "access/write_admission.h"
 #include "base/failpoint.h"
 #include "pool/free_frames.h"
+#include "pool/page_versions.h"
 #include "pool/volume_table.h"
 #include "wal/batch_record.h"
 
@@ -62,22 +63,14 @@ void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
   const Lsn old_lsn = page_table_.load_lsn(page.key);
   if (old_lsn > lsn) return;
   log_index_.add_page(page.key, lsn);
-  FrameDescriptor& descriptor = shared_.descriptors[page.frame.index];
   const PageRecord record = page_table_.find_record(page.key);
-  if (old_lsn == lsn) {  // A predecessor replaced the entry, and may have released the frame.
-    if (record.entry->load() != PageEntry::make_resident(page.frame)) return;
-    const FrameStatus status = descriptor.status.load();
-    if (status.state != FrameState::kHeld || status.version != page.frame.version) return;
-  } else {
-    descriptor.lsn.store_release(lsn);
-    const PageEntry old_entry = record.entry->exchange(PageEntry::make_resident(page.frame));
-    PAGEPOOL_FAILPOINT("wal_writer.during_publish");
+  if (old_lsn != lsn) {
+    link_written_frame(shared_, record, page.frame, lsn);
     superseded_images_.push_back({old_lsn, lsn});
-    // After a kill here the old frame stays resident, unreferenced, until it is evicted.
-    if (old_entry.is_resident()) free_frame(shared_, old_entry.get_frame(), FrameState::kResident);
+  } else if (!is_written_frame_unfinished(shared_, record, page.frame)) {
+    return;  // A predecessor published the page.
   }
-  record.checksum->store_release(page.checksum);
-  descriptor.status.store_release({FrameState::kResident, 0, page.frame.version});
+  finish_written_frame(shared_, record, page.frame, page.checksum);
   shared_.header->log.written_page_count.add_as_owner(1);
 }
 
