@@ -32,6 +32,14 @@ bool overlaps_event(std::uint64_t initial_count, std::uint64_t current_count) {
   return initial_count % 2 == 1 || initial_count != current_count;
 }
 
+// The library's errors have the volume's id, and those of RESP its name.
+bool names_main_volume(const std::string& message) {
+  constexpr std::string_view kIdPrefix = "volume_id=";
+  const std::size_t prefix_index = message.find(kIdPrefix);
+  if (prefix_index == std::string::npos) return message.find("\"main") != std::string::npos;
+  return get_volume_index(std::stoul(message.substr(prefix_index + kIdPrefix.size()))) == 0;
+}
+
 }  // namespace
 
 Page HistoryChecker::make_page(WriteId write_id, std::size_t position) {
@@ -190,8 +198,8 @@ void HistoryChecker::check_conflict(WriteId write_id, const std::string& message
     };
     const bool is_named = has_text("page_number=" + number + ":") ||
                           has_text(":" + number + "\"") || has_text("page " + number + " of");
-    return is_named && operation.expected_version != kAnyVersion &&
-           operation.expected_version != version &&
+    return is_named && names_main_volume(message) == (operation.page_index < kMainPageCount) &&
+           operation.expected_version != kAnyVersion && operation.expected_version != version &&
            (version == kUnwrittenLsn
                 ? overlaps_removal(operation)
                 : pages_[operation.page_index].logged_versions.contains(version));
