@@ -63,6 +63,7 @@ struct alignas(64) ProcessSlot {
   Atomic<std::int32_t> disk_read_count;
 
   alignas(64) Waiter waiter;
+  Atomic<bool> has_timer;  // Written by a worker: its current sleep has a timeout.
   // The last barrier epoch, and its generation, that the owner arrived at or that the coordinator
   // acknowledged for an attached process at a safe point.
   Atomic<std::uint64_t> arrived_epoch;

@@ -1,7 +1,6 @@
 #include "supervisor/connection_router.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -15,6 +14,8 @@ namespace {
 
 // The numbers below this stay free for the descriptors that the next workers inherit.
 constexpr int kFirstLinkDescriptor = 128;
+// Added to the slot index of a wake pipe. The tag of a socket is its channel index.
+constexpr std::uint64_t kWakePipeTag = std::uint64_t{1} << 32;
 
 Result<FileDescriptor> duplicate_for_link(const FileDescriptor& descriptor) {
   for (const int min_descriptor : {kFirstLinkDescriptor, 0}) {
@@ -35,6 +36,7 @@ Result<ConnectionRouter::WorkerDescriptors> ConnectionRouter::add_worker(SlotInd
   PAGEPOOL_ASSIGN(worker.watch,
                   loop_.watch_descriptor(worker.control_socket.get(),
                                          [this, slot_index] { receive_messages(slot_index); }));
+  PAGEPOOL_TRY(input_watcher_.add_descriptor(worker.wake_pipe.get(), kWakePipeTag + slot_index));
   WorkerDescriptors descriptors{worker.wake_pipe.get(), std::move(wake_pipe),
                                 std::move(sockets.remote_end)};
   workers_.emplace(slot_index, std::move(worker));
@@ -49,9 +51,11 @@ void ConnectionRouter::remove_worker(SlotIndex slot_index) {
     // Otherwise a successor that is fenced before it takes the connection would keep it.
     table_.records[index].is_in_system_call.store(false);
     unassigned_indexes_.push_front(index);
+    owners_.erase(index);
   }
   workers_by_load_.erase({channel_indexes.size(), slot_index});
   workers_with_unsent_messages_.erase(slot_index);
+  input_watcher_.remove_descriptor(workers_.at(slot_index).wake_pipe.get());
   workers_.erase(slot_index);
 }
 
@@ -63,6 +67,7 @@ void ConnectionRouter::abandon_worker(SlotIndex slot_index) {
   std::erase_if(worker.channel_indexes, [this](ChannelIndex index) {
     if (table_.records[index].is_in_system_call.load()) return false;
     unassigned_indexes_.push_front(index);
+    owners_.erase(index);
     return true;
   });
 }
@@ -80,6 +85,10 @@ void ConnectionRouter::wake_worker(SlotIndex slot_index) const {
 void ConnectionRouter::add_connection(FileDescriptor socket, AccessLevel access_level) {
   const std::optional<ChannelIndex> index = channels_.allocate_channel();
   if (!index) return refuse_client(socket, "all channels are in use");
+  if (const Status watched = input_watcher_.add_descriptor(socket.get(), *index); !watched) {
+    channels_.release_channel(*index);
+    return refuse_client(socket, watched.error().message);
+  }
   table_.initialize_connection(
       *index, channels_.get_channel(*index),
       {access_level, decltype(ConnectionOrigin::peer)(describe_peer(socket.get())), get_time()});
@@ -99,6 +108,7 @@ void ConnectionRouter::refuse_client(const FileDescriptor& socket, std::string_v
 void ConnectionRouter::close_connection(ChannelIndex channel_index) {
   // A child that was stopped directly after fork() still has a duplicate.
   ::shutdown(sockets_.at(channel_index).get(), SHUT_WR);
+  input_watcher_.remove_descriptor(sockets_.at(channel_index).get());
   sockets_.erase(channel_index);
   table_.server->connection_count.store(sockets_.size());
   if (table_.records[channel_index].has_large_buffers()) {
@@ -136,7 +146,9 @@ void ConnectionRouter::set_ownership(SlotIndex slot_index, ChannelIndex channel_
   const bool is_retired = workers_by_load_.erase({worker.channel_indexes.size(), slot_index}) == 0;
   if (is_owner) {
     worker.channel_indexes.insert(channel_index);
+    owners_[channel_index] = slot_index;
   } else {
+    owners_.erase(channel_index);
     worker.channel_indexes.erase(channel_index);
     if (worker.releasing_index == channel_index) worker.releasing_index.reset();
   }
@@ -218,23 +230,14 @@ void ConnectionRouter::receive_messages(SlotIndex slot_index) {
   callbacks_.on_hangup(slot_index);
 }
 
-std::vector<SlotIndex> ConnectionRouter::find_unread_input() const {
-  std::vector<pollfd> requests;
-  std::vector<SlotIndex> owner_indexes;
-  for (auto entry = workers_by_load_.lower_bound({1, 0}); entry != workers_by_load_.end();
-       ++entry) {
-    const SlotIndex slot_index = entry->second;
-    const WorkerLink& worker = workers_.at(slot_index);
-    requests.push_back({.fd = worker.wake_pipe.get(), .events = POLLIN});
-    for (const ChannelIndex index : worker.channel_indexes) {
-      requests.push_back({.fd = sockets_.at(index).get(), .events = POLLIN});
-    }
-    owner_indexes.resize(requests.size(), slot_index);
-  }
+std::vector<SlotIndex> ConnectionRouter::find_unread_input() {
   std::vector<SlotIndex> found_indexes;
-  if (::poll(requests.data(), requests.size(), 0) <= 0) return found_indexes;
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    if (requests[index].revents != 0) found_indexes.push_back(owner_indexes[index]);
+  for (const std::uint64_t tag : input_watcher_.list_readable_tags()) {
+    if (tag >= kWakePipeTag) {
+      found_indexes.push_back(tag - kWakePipeTag);
+    } else if (const auto owner = owners_.find(tag); owner != owners_.end()) {
+      found_indexes.push_back(owner->second);
+    }
   }
   return found_indexes;
 }

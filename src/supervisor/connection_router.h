@@ -9,6 +9,7 @@
 #include "server/event_loop.h"
 #include "server/worker/worker.h"
 #include "supervisor/channel_allocator.h"
+#include "supervisor/input_watcher.h"
 #include "supervisor/instance.h"
 
 namespace pagepool {
@@ -62,8 +63,11 @@ class ConnectionRouter {
   // Starts moving connections, one at a time, until the workers' counts differ by at most 1.
   void balance_connections();
 
-  // Returns the workers that have connections, and an unread wake-up, message or request.
-  [[nodiscard]] std::vector<SlotIndex> find_unread_input() const;
+  // Returns the workers that have an unread wake-up, message or request.
+  [[nodiscard]] std::vector<SlotIndex> find_unread_input();
+  [[nodiscard]] bool has_connections(SlotIndex slot_index) const {
+    return !workers_.at(slot_index).channel_indexes.empty();
+  }
 
   [[nodiscard]] std::size_t get_link_count() const { return workers_.size(); }
   // Unlike get_link_count(), excludes the workers that were asked to exit.
@@ -93,6 +97,8 @@ class ConnectionRouter {
   ChannelAllocator& channels_;
   Callbacks callbacks_;
   std::unordered_map<ChannelIndex, FileDescriptor> sockets_;
+  std::unordered_map<ChannelIndex, SlotIndex> owners_;
+  InputWatcher input_watcher_;  // Of the sockets and the wake pipes.
   std::deque<ChannelIndex> unassigned_indexes_;
   std::set<ChannelIndex> closed_indexes_with_large_buffers_;
   std::unordered_map<SlotIndex, WorkerLink> workers_;

@@ -17,7 +17,7 @@ class CoreDumps {
 
   void add_process(int pid, Role role);
 
-  // Kills the processes whose dumps cannot continue. Call it every kMaxWatchdogInterval.
+  // Kills the processes whose dumps cannot continue. Call it every kWatchdogInterval.
   void check_dumps();
 
  private:

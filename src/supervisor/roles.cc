@@ -66,17 +66,31 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
        request_short_time_slice();
        return create_wal_writer(participant, waker, instance.storage.paths);
      },
-     ProcessKind::kWalWriter},
+     ProcessKind::kWalWriter,
+     [](const SharedState& shared) {
+       return shared.header->log.unpublished_page_count.load() > 0 ||
+              shared.header->volume_operation.is_active.load();
+     }},
     {Role::kCheckpointer, ServiceId::kCheckpointer,
      [](Participant& participant, Waker& waker, const RunningInstance& instance) {
        return create_checkpointer(participant, waker, instance.storage.paths, instance.files);
      },
-     ProcessKind::kBackgroundService},
+     ProcessKind::kCheckpointer,
+     [](const SharedState& shared) {
+       // Writes are admitted at the pace of the checkpoint while the log fills.
+       const LogState& log = shared.header->log;
+       const Lsn half_full_lsn = log.tail_lsn.load() + shared.get_config().log_block_count / 2;
+       return (log.unpublished_page_count.load() > 0 && log.published_lsn.load() > half_full_lsn) ||
+              shared.header->volume_operation.is_active.load();
+     }},
     {Role::kCoordinator, ServiceId::kCoordinator,
      [](Participant& participant, Waker& waker, const RunningInstance& instance) {
        return create_coordinator(participant, waker, instance.storage.paths);
      },
-     ProcessKind::kBackgroundService},
+     ProcessKind::kCoordinator,
+     [](const SharedState& shared) {
+       return shared.header->resize.operation.load().phase != ResizePhase::kIdle;
+     }},
 }};
 
 const ServiceDefinition& get_service_definition(Role role) {

@@ -5,7 +5,7 @@
 #include "supervisor/instance.h"
 #include "supervisor/listeners.h"
 #include "supervisor/log_pipe.h"
-#include "supervisor/watchdog.h"
+#include "supervisor/stall_policy.h"
 
 namespace pagepool {
 
@@ -19,7 +19,8 @@ struct ServiceDefinition {
   Role role;
   ServiceId id;
   Factory create_service;
-  ProcessKind process_kind;  // Selects its stall policy.
+  ProcessKind process_kind;                           // Selects its stall policy.
+  bool (*has_accepted_requests)(const SharedState&);  // Whether one is waiting for it.
 };
 
 extern const std::array<ServiceDefinition, kServiceCount> kServiceDefinitions;

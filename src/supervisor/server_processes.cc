@@ -106,6 +106,7 @@ Status ServerProcesses::start_service(const ServiceDefinition& service) {
   PAGEPOOL_ASSIGN(const SlotIndex slot_index, reserve_child_slot(service.role));
   const Result<int> pid =
       fork_process(define_service(instance_, service, slot_index), log_descriptor_);
+  get_service(service.role).slot_index = slot_index;
   return register_child(slot_index, pid, get_service(service.role).backoff);
 }
 
@@ -208,7 +209,10 @@ void ServerProcesses::handle_exit(const ChildEvent& event, const Child& child) {
 }
 
 void ServerProcesses::update_availability(const Child& child) {
-  if (child.role != Role::kWorker || !child.slot_index) return;
+  if (!child.slot_index) return;
+  stopped_slots_.erase(*child.slot_index);
+  if (child.is_stopped) stopped_slots_.insert(*child.slot_index);
+  if (child.role != Role::kWorker) return;
   if (child.is_stopped || child.is_exit_requested) {
     unavailable_slots_.insert(*child.slot_index);
   } else {
@@ -224,11 +228,16 @@ void ServerProcesses::release_slot(SlotIndex slot_index) {
       send_kill_signal(entry->first);  // The watchdog no longer sees it.
   }
   unavailable_slots_.erase(slot_index);
-  if (slot.role.load() == Role::kWorker) {
-    router_.remove_worker(slot_index);
-  } else {
-    get_service(slot.role.load()).is_running = false;
-  }
+  stopped_slots_.erase(slot_index);
+  if (slot.role.load() == Role::kWorker) return router_.remove_worker(slot_index);
+  abandon_slot(slot_index);
+}
+
+void ServerProcesses::abandon_slot(SlotIndex slot_index) {
+  const Role role = instance_.shared.slots[slot_index].role.load();
+  if (role == Role::kWorker) return router_.abandon_worker(slot_index);
+  if (Singleton& service = get_service(role); service.slot_index == slot_index)
+    service.is_running = false;
 }
 
 void ServerProcesses::kill_child(int pid) {

@@ -32,6 +32,9 @@ class ServerProcesses {
   // Call it when a worker or service has ended, after its frames have been reclaimed.
   void release_slot(SlotIndex slot_index);
 
+  // The same for one that is fenced. Its successor starts, and its slot is released later.
+  void abandon_slot(SlotIndex slot_index);
+
   // Sends SIGKILL. The exit is then not reported as a crash.
   void kill_child(int pid);
 
@@ -58,6 +61,8 @@ class ServerProcesses {
     return unavailable_slots_;
   }
 
+  [[nodiscard]] const std::set<SlotIndex>& get_stopped_slots() const { return stopped_slots_; }
+
   // Whether every service and every requested worker has joined.
   [[nodiscard]] bool are_all_running() const;
 
@@ -70,6 +75,7 @@ class ServerProcesses {
   struct Singleton {
     bool is_running = false;
     RestartBackoff backoff;
+    SlotIndex slot_index = 0;  // Of the newest process of a service.
   };
 
   bool try_start(std::string_view name, RestartBackoff& backoff,
@@ -93,6 +99,7 @@ class ServerProcesses {
   int log_descriptor_;
   std::unordered_map<int, Child> children_;  // By pid.
   std::set<SlotIndex> unavailable_slots_;
+  std::set<SlotIndex> stopped_slots_;
   std::vector<Singleton> auxiliaries_;
   std::array<Singleton, kServiceCount> services_;
   RestartBackoff worker_backoff_;

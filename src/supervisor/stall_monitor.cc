@@ -13,9 +13,9 @@ namespace {
 // The watchdog's indexes are those of the auxiliary processes, followed by those of the slots.
 constexpr std::uint32_t kFirstSlotIndex =
     std::tuple_size_v<decltype(ServerState::auxiliary_processes)>;
-// Polling the sockets finds a sleeping worker that a debugger or the cgroup freezer has stopped.
-constexpr Duration kMinInputCheckInterval = std::chrono::milliseconds(200);
-constexpr Duration kInputCheckIntervalPerConnection = std::chrono::microseconds(400);
+// A worker that is frozen while it awaits a disk read has no input. Waking all that wait so at each
+// check would add load while the disk is slow.
+constexpr Duration kTimerCheckInterval = std::chrono::milliseconds(500);
 
 std::uint64_t get_progress_count(const ProcessSlot& slot) {
   return slot.step_count.load() + slot.progress_count.load();
@@ -24,7 +24,7 @@ std::uint64_t get_progress_count(const ProcessSlot& slot) {
 }  // namespace
 
 StallMonitor::StallMonitor(const RunningInstance& instance, Waker& waker,
-                           ServerProcesses& processes, const ConnectionRouter& router,
+                           ServerProcesses& processes, ConnectionRouter& router,
                            const AttachedHandles& handles)
     : shared_(instance.shared),
       server_(*instance.connections.server),
@@ -43,7 +43,8 @@ std::vector<SlotIndex> StallMonitor::check_processes() {
   server_.stalled_process_count.store(actions.stalled_count);
   for (const ProcessObservation& process : actions.wakeups) {
     if (process.kind == ProcessKind::kWorker) router_.wake_worker(process.index - kFirstSlotIndex);
-    if (is_service(process.kind)) waker_.wake_slot(process.index - kFirstSlotIndex);
+    if (get_stall_policy(process.kind).is_service)
+      waker_.wake_slot(process.index - kFirstSlotIndex);
   }
   for (const Stall& stall : actions.kills) kill_stalled_process(stall);
   for (const ProcessObservation& process : actions.core_dumps) {
@@ -54,7 +55,6 @@ std::vector<SlotIndex> StallMonitor::check_processes() {
   for (const SlotIndex slot_index : take_kill_requests(shared_)) {
     kill_slot_owner(slot_index, "pin_timeout", "it pins a page that a shrink must remove");
   }
-  fence_killed_processes();
   return ended_slots;
 }
 
@@ -63,7 +63,8 @@ void StallMonitor::observe_auxiliaries() {
     const int pid = server_.auxiliary_processes[index].pid.load();
     if (const ServerProcesses::Child* child = processes_.find_child(pid)) {
       observations_.push_back({index, static_cast<std::uint32_t>(pid), child->continue_count,
-                               ProcessKind::kAuxiliary, /*has_work=*/child->is_stopped});
+                               ProcessKind::kAuxiliary, /*has_work=*/child->is_stopped,
+                               /*delays_requests=*/false, child->is_stopped});
     }
   }
 }
@@ -72,47 +73,54 @@ std::vector<SlotIndex> StallMonitor::observe_slots() {
   // In this order: a sleeping worker is due only once the coordinator has woken it.
   const std::uint64_t barrier_epoch = shared_.header->barrier.current.load().epoch;
   const bool is_barrier_due = are_arrivals_due(shared_);
-  const std::vector<bool> has_other_work = find_workers_with_work(get_time());
+  std::vector<bool> has_input(shared_.get_used_slots().size());
+  for (const SlotIndex index : router_.find_unread_input()) has_input[index] = true;
+  const bool checks_timers = get_time() >= next_timer_check_time_;
+  if (checks_timers) next_timer_check_time_ = get_time() + kTimerCheckInterval;
 
   std::vector<SlotIndex> ended_slots;
-  for (SlotIndex index = 0; index < has_other_work.size(); ++index) {
+  for (SlotIndex index = 0; index < has_input.size(); ++index) {
     const ProcessSlot& slot = shared_.slots[index];
     if (has_owner_ended(slot)) ended_slots.push_back(index);
     const SlotState state = slot.state.load();
     const Role role = slot.role.load();
     if (state == SlotState::kFree || state == SlotState::kFenced) continue;
     ProcessObservation process{kFirstSlotIndex + index, slot.incarnation.load(),
-                               get_progress_count(slot), ProcessKind::kBackgroundService,
-                               /*has_work=*/true};
+                               get_progress_count(slot)};
+    process.is_stopped = processes_.get_stopped_slots().contains(index);
     const bool is_in_step = slot.step_count.load() % 2 == 1;
-    if (role == Role::kWalWriter) {
-      process.kind = ProcessKind::kWalWriter;
-      process.blocks_all_writers = shared_.header->log.unpublished_page_count.load() > 0;
-    } else if (role == Role::kAttached) {
+    if (role == Role::kAttached) {
       process.kind = ProcessKind::kAttached;
       process.has_work = is_in_step && slot.blocks_resize.load();
     } else if (role == Role::kWorker) {
-      process.kind = ProcessKind::kWorker;
-      // A worker that has not joined yet is awake too.
-      process.has_work = is_in_step || slot.waiter.mode.load() == WaitMode::kAwake ||
-                         has_other_work[index] ||
+      // A worker that has not joined yet, or that pauses at a blocking barrier, is awake too.
+      const bool is_awake = slot.waiter.mode.load() == WaitMode::kAwake;
+      const bool may_pause = is_awake && !is_in_step && !process.is_stopped &&
+                             shared_.get_config().barrier_mode == BarrierMode::kBlocking;
+      const bool has_timer = slot.has_timer.load();
+      const bool is_busy = is_in_step || is_awake || has_input[index] ||
+                           processes_.get_unavailable_slots().contains(index);
+      process.has_work = is_busy || (has_timer && checks_timers) ||
                          (is_barrier_due && slot.arrived_epoch.load() < barrier_epoch);
+      process.delays_requests =
+          (is_busy || has_timer) && !may_pause && router_.has_connections(index);
+    } else {
+      observe_service(get_service_definition(role), process);
     }
     observations_.push_back(process);
   }
   return ended_slots;
 }
 
-// Returns one element per used slot.
-std::vector<bool> StallMonitor::find_workers_with_work(TimePoint now) {
-  std::vector<bool> has_work(shared_.get_used_slots().size());
-  for (const SlotIndex index : processes_.get_unavailable_slots()) has_work[index] = true;
-  if (now < next_input_check_time_) return has_work;
-  next_input_check_time_ =
-      now + std::max<Duration>(kMinInputCheckInterval,
-                               kInputCheckIntervalPerConnection * router_.get_connection_count());
-  for (const SlotIndex index : router_.find_unread_input()) has_work[index] = true;
-  return has_work;
+void StallMonitor::observe_service(const ServiceDefinition& service,
+                                   ProcessObservation& process) const {
+  const auto ready_words = shared_.ready_channels[static_cast<std::size_t>(service.id)].first(
+      divide_rounding_up(shared_.header->used_channel_count.load(), 64));
+  process.kind = service.process_kind;
+  process.has_work = true;
+  process.delays_requests =
+      service.has_accepted_requests(shared_) ||
+      std::ranges::any_of(ready_words, [](const auto& word) { return word.load() != 0; });
 }
 
 int StallMonitor::get_thread_id(std::uint32_t index) const {
@@ -167,7 +175,9 @@ void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
   }
   // The signal ends every handle of the process.
   for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {
-    if (shared_.slots[index].pid.load() == pid) killed_slots_.insert(index);
+    if (shared_.slots[index].pid.load() != pid) continue;
+    killed_slots_.insert(index);
+    unfenced_slots_.insert(index);
   }
   log_warning("killed {} {}: reason_code={}; {}", get_role_name(role), pid, cause, explanation);
 }
@@ -187,31 +197,25 @@ void StallMonitor::release_dumping_owner(SlotIndex slot_index) {
   }
 }
 
-void StallMonitor::fence_killed_processes() {
-  for (const SlotIndex index : killed_slots_) {
-    // A thread that sleeps with SIGKILL pending does not return to user space.
-    if (shared_.slots[index].state.load() == SlotState::kActive &&
-        is_thread_off_cpu(get_thread_id(kFirstSlotIndex + index))) {
-      shared_.slots[index].state.compare_and_swap(SlotState::kActive, SlotState::kFenced);
-    }
-  }
-}
-
-std::vector<SlotIndex> StallMonitor::list_fenced_workers() const {
+std::vector<SlotIndex> StallMonitor::fence_killed_processes() {
   std::vector<SlotIndex> fenced_slots;
-  for (const SlotIndex index : killed_slots_) {
-    const ProcessSlot& slot = shared_.slots[index];
-    // During a submission, the channel must stay unchanged until the frames are reclaimed.
-    if (slot.role.load() == Role::kWorker && slot.state.load() == SlotState::kFenced &&
-        shared_.held_frames[index].submitting_count.load() == 0) {
+  std::erase_if(unfenced_slots_, [&](SlotIndex index) {
+    // A thread that sleeps with SIGKILL pending does not return to user space.
+    if (!is_thread_off_cpu(get_thread_id(kFirstSlotIndex + index))) return false;
+    ProcessSlot& slot = shared_.slots[index];
+    if (slot.role.load() != Role::kAttached) {
+      cancel_reservation(slot);
       fenced_slots.push_back(index);
     }
-  }
+    slot.state.compare_and_swap(SlotState::kActive, SlotState::kFenced);
+    return true;
+  });
   return fenced_slots;
 }
 
 void StallMonitor::release_slot(SlotIndex slot_index) {
   killed_slots_.erase(slot_index);
+  unfenced_slots_.erase(slot_index);
   watchdog_.forget_process(kFirstSlotIndex + slot_index);
 }
 

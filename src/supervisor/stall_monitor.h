@@ -13,13 +13,15 @@ namespace pagepool {
 class StallMonitor {
  public:
   StallMonitor(const RunningInstance& instance, Waker& waker, ServerProcesses& processes,
-               const ConnectionRouter& router, const AttachedHandles& handles);
+               ConnectionRouter& router, const AttachedHandles& handles);
 
-  // Call it every kMaxWatchdogInterval. Returns the slots whose owners have ended.
+  // Call it every kWatchdogInterval. Returns the slots whose owners have ended.
   std::vector<SlotIndex> check_processes();
 
-  // Returns the killed workers that will run no further instruction but have not ended.
-  [[nodiscard]] std::vector<SlotIndex> list_fenced_workers() const;
+  // Returns the killed server processes that will run no further instruction but have not ended,
+  // each of them once.
+  [[nodiscard]] std::vector<SlotIndex> fence_killed_processes();
+  [[nodiscard]] bool has_unfenced_processes() const { return !unfenced_slots_.empty(); }
 
   void release_slot(SlotIndex slot_index);
 
@@ -29,24 +31,24 @@ class StallMonitor {
  private:
   void observe_auxiliaries();
   std::vector<SlotIndex> observe_slots();
-  [[nodiscard]] std::vector<bool> find_workers_with_work(TimePoint now);
+  void observe_service(const ServiceDefinition& service, ProcessObservation& process) const;
   [[nodiscard]] int get_thread_id(std::uint32_t index) const;
   void kill_stalled_process(const Stall& stall);
   void kill_slot_owner(SlotIndex slot_index, std::string_view cause, std::string_view explanation);
   void release_dumping_owner(SlotIndex slot_index);
-  void fence_killed_processes();
 
   const SharedState& shared_;
   ServerState& server_;
   Waker& waker_;
   ServerProcesses& processes_;
-  const ConnectionRouter& router_;
+  ConnectionRouter& router_;
   const AttachedHandles& handles_;
   Watchdog watchdog_;
   CoreDumps core_dumps_{shared_, waker_, processes_};
   std::vector<ProcessObservation> observations_;
   std::unordered_set<SlotIndex> killed_slots_;
-  TimePoint next_input_check_time_;
+  std::set<SlotIndex> unfenced_slots_;  // A subset of them.
+  TimePoint next_timer_check_time_;
 };
 
 }  // namespace pagepool

@@ -67,7 +67,7 @@ Duration Supervisor::serve_clients() {
   }
   if (phase_ == Phase::kStarting) return supervise_processes(kRetryInterval);
   server_.max_worker_count.store(acceptor_->get_max_worker_count());
-  return supervise_processes(kMaxWatchdogInterval);
+  return supervise_processes(kWatchdogInterval);
 }
 
 Status Supervisor::begin_serving() {
@@ -82,15 +82,19 @@ Status Supervisor::begin_serving() {
 
 Duration Supervisor::supervise_processes(Duration max_sleep) {
   if (get_time() >= next_check_time_) {
-    next_check_time_ = get_time() + kMaxWatchdogInterval;
     release_ended_slots(monitor_.check_processes());
-    for (const SlotIndex index : monitor_.list_fenced_workers()) router_.abandon_worker(index);
+    next_check_time_ = get_time() + kWatchdogInterval;
     channels_.collect_drained_channels();
     router_.balance_connections();
     server_.last_check_time.store(get_time());
     server_.has_crash_loop.store(processes_.has_crash_loop());
   }
   release_ended_slots(std::exchange(hangup_slots_, {}));
+  for (const SlotIndex index : monitor_.fence_killed_processes()) {
+    reclaim_slot_frames(shared_, index);  // No system call writes to a frame.
+    processes_.abandon_slot(index);
+  }
+  if (monitor_.has_unfenced_processes()) max_sleep = kRetryInterval;
   // The connections of an ended worker move before its replacement is forked.
   if (!router_.dispatch_connections()) max_sleep = kRetryInterval;
   if (processes_.adjust_processes()) max_sleep = Duration::zero();

@@ -53,8 +53,14 @@ ThreadStatistics read_statistics(int thread_id) {
 
 bool is_stopped_letter(char letter) { return letter == 'T' || letter == 't'; }
 
-ThreadState classify_uninterruptible_sleep(int thread_id) {
-  switch (read_first_number(thread_id, "syscall", /*default_value=*/-1)) {
+bool has_any_prefix(std::string_view text, std::initializer_list<std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes,
+                             [&](std::string_view prefix) { return text.starts_with(prefix); });
+}
+
+ThreadState classify_uninterruptible_sleep(std::int64_t system_call,
+                                           std::string_view kernel_function) {
+  switch (system_call) {
     case -1:
       return ThreadState::kPageFault;
     case SYS_brk:
@@ -75,20 +81,44 @@ ThreadState classify_uninterruptible_sleep(int thread_id) {
     case SYS_io_uring_enter:
     case SYS_openat:
       return ThreadState::kDiskWait;
-    default:
-      return ThreadState::kBlocked;
+    default:  // Any other wait may be for a lock whose holder waits for a CPU.
+      return has_any_prefix(kernel_function, {"folio_wait_bit", "wait_on_page_bit",
+                                              "request_wait_answer", "rpc_wait_bit"})
+                 ? ThreadState::kSleeping
+                 : ThreadState::kBlocked;
   }
 }
 
-// Whether the thread waits on a futex while another one of its process, which may hold that lock,
-// waits for a CPU or for the kernel.
-bool may_wait_for_delayed_thread(int thread_id) {
-  if (read_first_number(thread_id, "syscall", /*default_value=*/-1) != SYS_futex) return false;
+// Whether a thread of the same process waits for a CPU or for the kernel.
+bool has_delayed_sibling(int thread_id) {
   const auto names = list_directory(fmt::format("/proc/{}/task", thread_id));
   return names && std::ranges::any_of(*names, [](const std::string& name) {
            const char letter = read_statistics(std::stoi(name)).state_letter;
            return letter == 'R' || letter == 'D';
          });
+}
+
+ThreadState classify_interruptible_sleep(std::int64_t system_call, int thread_id) {
+  switch (system_call) {
+    case SYS_futex:
+      return has_delayed_sibling(thread_id) ? ThreadState::kLockWait : ThreadState::kSleeping;
+    case SYS_clock_nanosleep:
+    case SYS_epoll_pwait:
+    case SYS_ppoll:
+    case SYS_read:
+      return ThreadState::kSleeping;
+    default:  // As in a call on a data directory that is on FUSE.
+      return ThreadState::kBlocked;
+  }
+}
+
+ThreadState classify_sleep(int thread_id, char state_letter) {
+  const std::string kernel_function = read_thread_file(thread_id, "wchan");
+  if (has_any_prefix(kernel_function, {"__refrigerator", "do_freezer_trap"}))
+    return ThreadState::kStopped;
+  const std::int64_t system_call = read_first_number(thread_id, "syscall", /*default_value=*/-1);
+  return state_letter == 'D' ? classify_uninterruptible_sleep(system_call, kernel_function)
+                             : classify_interruptible_sleep(system_call, thread_id);
 }
 
 }  // namespace
@@ -103,10 +133,8 @@ ThreadSample sample_thread(int thread_id) {
     sample.state = ThreadState::kRunnable;
   } else if (is_stopped_letter(statistics.state_letter)) {
     sample.state = ThreadState::kStopped;
-  } else if (statistics.state_letter == 'D') {
-    sample.state = classify_uninterruptible_sleep(thread_id);
-  } else if (may_wait_for_delayed_thread(thread_id)) {
-    sample.state = ThreadState::kLockWait;
+  } else {
+    sample.state = classify_sleep(thread_id, statistics.state_letter);
   }
   return sample;
 }

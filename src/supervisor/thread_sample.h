@@ -11,12 +11,14 @@ namespace pagepool {
 
 enum class ThreadState : std::uint8_t {
   kRunnable,     // On a CPU, or waiting for one.
-  kStopped,      // By a signal or a debugger.
+  kStopped,      // By a signal, a debugger or the cgroup freezer.
   kLockWait,     // For a kernel memory lock, or for a mutex whose holder may be delayed.
   kDiskWait,     // In a system call that submits I/O or opens a file.
   kPageFault,    // In uninterruptible sleep, and in no known system call.
   kBlocked,      // In any other sleep, or not visible in /proc.
   kDumpingCore,  // It has taken a fatal signal, outside any system call, and has not exited yet.
+  kSleeping,  // For an event, a timer or a file's data: no kernel lock and no other thread delays
+              // it.
 };
 
 struct ThreadSample {
@@ -42,7 +44,8 @@ struct ThreadSample {
                                         "waiting for the disk",
                                         "waiting in a page fault",
                                         "blocked",
-                                        "dumping core"};
+                                        "dumping core",
+                                        "sleeping"};
   return kDescriptions.at(static_cast<std::size_t>(state));
 }
 

@@ -13,10 +13,13 @@ constexpr Duration kSuspicionDelay = std::chrono::milliseconds(100);
 constexpr int kKernelTimeDivisor = 10;
 // An extended timeout applies for this multiple of its own length.
 constexpr int kExtendedTimeoutLifetime = 60;
-
-bool is_on_request_path(ProcessKind kind) {
-  return kind == ProcessKind::kWorker || kind == ProcessKind::kWalWriter;
-}
+// A longer interval between two checks means that the caller was paused or had no CPU.
+constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(100);
+// The timeout of an early kill, to which a stall timeout adds what it has above the second value.
+constexpr Duration kEarlyTimeout = 2 * kWatchdogInterval;
+constexpr Duration kUsualStallTimeout = std::chrono::seconds(1);
+// On an overloaded host every worker delays requests. This many probes take about 1 ms.
+constexpr int kMaxProbesPerCheck = 32;
 
 }  // namespace
 
@@ -31,9 +34,13 @@ WatchdogActions Watchdog::check_processes(TimePoint now,
   };
   is_disk_congested_ = count_processes(ThreadState::kDiskWait) > 1;
   has_page_fault_queue_ = count_processes(ThreadState::kPageFault) > 2;
+  const auto stopped_count = std::ranges::count_if(processes, &ProcessObservation::is_stopped);
+  if (stopped_count > std::exchange(stopped_count_, stopped_count))
+    early_kill_begin_ = std::max(early_kill_begin_, clock_ + kEarlyTimeout);
+  probe_budget_ = kMaxProbesPerCheck;
   WatchdogActions actions;
   for (const ProcessObservation& process : processes) {
-    check_process(process, get_timeout(process), actions);
+    check_process(process, actions);
     if (is_suspect(process.index) && !histories_[process.index].is_waiting_for_resource) {
       ++actions.stalled_count;
     }
@@ -43,8 +50,10 @@ WatchdogActions Watchdog::check_processes(TimePoint now,
 
 void Watchdog::advance_clock(TimePoint now) {
   const Duration elapsed = now - std::exchange(last_check_time_, now);
-  clock_ += std::min(elapsed, 2 * kMaxWatchdogInterval);
-  if (elapsed < std::max(stall_timeout_, 4 * kMaxWatchdogInterval)) return;
+  clock_ += std::min(elapsed, kMaxCheckInterval);
+  if (elapsed > kMaxCheckInterval && !histories_.empty())
+    early_kill_begin_ = clock_ + stall_timeout_;
+  if (elapsed < std::max(stall_timeout_, 2 * kMaxCheckInterval)) return;
   // The caller was paused. The others may be resumed after it, so each gets a whole timeout.
   histories_.clear();
   short_timeout_end_.reset();
@@ -63,13 +72,10 @@ void Watchdog::update_short_timeout() {
 }
 
 Duration Watchdog::get_timeout(const ProcessObservation& process) const {
-  if (is_on_request_path(process.kind)) {
-    if (short_timeout_end_) return stall_timeout_ / 4;
-    // Every connection builds a backlog then, and a busy host needs time to work that off.
-    return process.blocks_all_writers ? stall_timeout_ / 2 : stall_timeout_;
-  }
-  return is_service(process.kind) ? stall_timeout_
-                                  : std::max(stall_timeout_, kAttachedStallTimeout);
+  const StallPolicy policy = get_stall_policy(process.kind);
+  if (policy.is_on_request_path && short_timeout_end_) return stall_timeout_ / 4;
+  return std::max(stall_timeout_ / (process.delays_requests ? policy.waiting_timeout_divisor : 1),
+                  policy.min_timeout);
 }
 
 Duration Watchdog::get_running_timeout(ProcessKind kind) const {
@@ -78,22 +84,25 @@ Duration Watchdog::get_running_timeout(ProcessKind kind) const {
   return is_extended ? entry->second.timeout : stall_timeout_;
 }
 
-void Watchdog::check_process(const ProcessObservation& process, Duration timeout,
-                             WatchdogActions& actions) {
+void Watchdog::check_process(const ProcessObservation& process, WatchdogActions& actions) {
+  const StallPolicy policy = get_stall_policy(process.kind);
   if (process.index >= histories_.size()) histories_.resize(process.index + 1);
   History& history = histories_[process.index];
   if (!history.has_work || history.incarnation != process.incarnation ||
       history.progress_count != process.progress_count ||
-      (process.kind == ProcessKind::kAttached && !process.has_work)) {
+      (!policy.keeps_work_until_progress && !process.has_work)) {
     history = {.incarnation = process.incarnation,
                .progress_count = process.progress_count,
                .has_work = process.has_work,
                .accounted_until = clock_};
+    if (process.delays_requests) history.delay_begin = clock_;
     return;
   }
+  if (probe_process(process, history, actions)) return;
+  Duration timeout = get_timeout(process);
   if (!is_sample_due(history, timeout)) return;
   const bool was_woken = history.last_sample.has_value();
-  account_sample(process.kind, sampler_(process.index), history);
+  account_sample(policy, sampler_(process.index), history);
   const ThreadState state = history.last_sample->state;
   if (state == ThreadState::kDumpingCore) return actions.core_dumps.push_back(process);
   if (!was_woken) {
@@ -101,7 +110,7 @@ void Watchdog::check_process(const ProcessObservation& process, Duration timeout
     actions.wakeups.push_back(process);
     return;
   }
-  if (is_on_request_path(process.kind) && !history.is_waiting_for_resource) {
+  if (policy.is_on_request_path && !history.is_waiting_for_resource) {
     record_stall(history.stall_duration);
   }
   if (history.is_waiting_for_resource) timeout = std::max(timeout, stall_timeout_);
@@ -110,10 +119,44 @@ void Watchdog::check_process(const ProcessObservation& process, Duration timeout
   if (history.stall_duration < timeout) return;
   actions.kills.push_back({process, state, history.stall_duration});
   // The successor repeats the step. If that is only long, and not endless, it must get to its end.
-  if (is_running && is_service(process.kind)) {
+  if (is_running && policy.is_service) {
     running_timeouts_[process.kind] = {2 * timeout,
                                        clock_ + 2 * timeout * kExtendedTimeoutLifetime};
   }
+}
+
+// A healthy process that is woken between two probes is runnable, or has used CPU time.
+bool Watchdog::probe_process(const ProcessObservation& process, History& history,
+                             WatchdogActions& actions) {
+  if (!process.delays_requests) {
+    history.delay_begin = history.probed_cpu_time = std::nullopt;
+    return false;
+  }
+  history.delay_begin = history.delay_begin.value_or(clock_);
+  const Duration delay = clock_ - *history.delay_begin;
+  const Duration timeout =
+      kEarlyTimeout + std::max(stall_timeout_ - kUsualStallTimeout, Duration::zero());
+  if (delay < timeout - kWatchdogInterval ||
+      clock_ < std::max(history.next_probe_time, early_kill_begin_ - kWatchdogInterval))
+    return false;
+  const StallPolicy policy = get_stall_policy(process.kind);
+  if (!policy.is_service && !process.is_stopped && !history.probed_cpu_time && --probe_budget_ < 0)
+    return false;
+
+  const ThreadSample sample = sampler_(process.index);
+  if (!policy.allows_early_kill(sample.state)) {
+    history.probed_cpu_time.reset();
+    history.next_probe_time = clock_ + delay;
+    return false;
+  }
+  if (std::exchange(history.probed_cpu_time, sample.cpu_time) == sample.cpu_time &&
+      clock_ >= early_kill_begin_) {
+    actions.kills.push_back({process, sample.state, delay});
+    return true;
+  }
+  history.next_probe_time = clock_ + kWatchdogInterval;
+  actions.wakeups.push_back(process);
+  return false;
 }
 
 bool Watchdog::is_sample_due(const History& history, Duration timeout) const {
@@ -124,7 +167,8 @@ bool Watchdog::is_sample_due(const History& history, Duration timeout) const {
   return elapsed >= std::min(stall_timeout_ / 8, timeout - history.stall_duration);
 }
 
-void Watchdog::account_sample(ProcessKind kind, ThreadSample sample, History& history) const {
+void Watchdog::account_sample(const StallPolicy& policy, ThreadSample sample,
+                              History& history) const {
   const ThreadSample previous = std::exchange(history.last_sample, sample).value_or(sample);
   const Duration elapsed = clock_ - std::exchange(history.accounted_until, clock_);
   const auto was_in_state = [&](ThreadState state) {
@@ -138,9 +182,9 @@ void Watchdog::account_sample(ProcessKind kind, ThreadSample sample, History& hi
     stalled -= kernel_time - kernel_time / kKernelTimeDivisor;
   } else if (was_in_state(ThreadState::kLockWait) ||
              (was_in_state(ThreadState::kPageFault) && has_page_fault_queue_ &&
-              kind != ProcessKind::kWorker)) {
+              policy.may_queue_for_page_faults)) {
     stalled = elapsed / kKernelTimeDivisor;
-  } else if (was_in_state(ThreadState::kDiskWait) && (is_service(kind) || is_disk_congested_)) {
+  } else if (was_in_state(ThreadState::kDiskWait) && (policy.is_service || is_disk_congested_)) {
     stalled = Duration::zero();  // Its successor would wait for the same disk.
   }
   history.stall_duration += stalled;

@@ -9,25 +9,12 @@
 #include <vector>
 
 #include "platform/clock.h"
-#include "supervisor/thread_sample.h"
+#include "supervisor/stall_policy.h"
 
 namespace pagepool {
 
-// Call Watchdog::check_processes() at least this often.
-inline constexpr Duration kMaxWatchdogInterval = std::chrono::milliseconds(50);
-inline constexpr Duration kAttachedStallTimeout = std::chrono::seconds(2);
-
-enum class ProcessKind : std::uint8_t {
-  kWorker,
-  kWalWriter,
-  kBackgroundService,  // The checkpointer or the coordinator.
-  kAttached,
-  kAuxiliary,
-};
-
-constexpr bool is_service(ProcessKind kind) {
-  return kind == ProcessKind::kWalWriter || kind == ProcessKind::kBackgroundService;
-}
+// Call Watchdog::check_processes() this often.
+inline constexpr Duration kWatchdogInterval = std::chrono::milliseconds(20);
 
 struct ProcessObservation {
   std::uint32_t index = 0;           // Small, and unique among the current processes.
@@ -36,7 +23,8 @@ struct ProcessObservation {
   ProcessKind kind = ProcessKind::kWorker;
   // Once true, it counts until progress_count changes, except for an attached process.
   bool has_work = false;
-  bool blocks_all_writers = false;
+  bool delays_requests = false;
+  bool is_stopped = false;  // The kernel has reported a stop signal.
 };
 
 struct Stall {
@@ -83,6 +71,10 @@ class Watchdog {
     Duration accounted_until{};
     Duration stall_duration{};
     std::optional<ThreadSample> last_sample;
+    // For an early kill.
+    std::optional<Duration> delay_begin;  // Since when it has delayed requests.
+    Duration next_probe_time{};
+    std::optional<Duration> probed_cpu_time;  // Set if the last probe's state allows the kill.
   };
   struct Interval {
     Duration begin;
@@ -95,9 +87,11 @@ class Watchdog {
   };
 
   void advance_clock(TimePoint now);
-  void check_process(const ProcessObservation& process, Duration timeout, WatchdogActions& actions);
+  void check_process(const ProcessObservation& process, WatchdogActions& actions);
+  // Returns true if it has added a kill.
+  bool probe_process(const ProcessObservation& process, History& history, WatchdogActions& actions);
   [[nodiscard]] bool is_sample_due(const History& history, Duration timeout) const;
-  void account_sample(ProcessKind kind, ThreadSample sample, History& history) const;
+  void account_sample(const StallPolicy& policy, ThreadSample sample, History& history) const;
   [[nodiscard]] Duration get_timeout(const ProcessObservation& process) const;
   [[nodiscard]] Duration get_running_timeout(ProcessKind kind) const;
   void update_short_timeout();
@@ -109,6 +103,9 @@ class Watchdog {
   TimePoint last_check_time_;
   Duration clock_{};  // Advances only while the caller runs, so a pause of the machine is excluded.
   std::vector<History> histories_;
+  Duration early_kill_begin_{};  // Until then, the whole instance may be pausing or resuming.
+  std::ptrdiff_t stopped_count_ = 0;
+  int probe_budget_ = 0;
   std::deque<Interval> recent_stalls_;  // Disjoint and sorted.
   std::optional<Duration> short_timeout_end_;
   std::map<ProcessKind, ExtendedTimeout> running_timeouts_;  // After the kill of a running service.

@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "simulation/resp_connection.h"
+#include "simulation/stall_checker.h"
 
 namespace pagepool::simulation {
 namespace {
@@ -57,7 +58,11 @@ class RespClient {
 
   void send_command(const Command& command, std::function<void(const Reply&)> handle_reply) {
     connection_.queue_command(command);
-    reply_handlers_.push_back(std::move(handle_reply));
+    reply_handlers_.emplace_back([this, handle_reply = std::move(handle_reply),
+                                  start_time = get_time()](const Reply& reply) {
+      check_request_delay(workload_, start_time);
+      handle_reply(reply);
+    });
   }
 
   void start_request() {

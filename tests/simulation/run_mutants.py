@@ -308,7 +308,7 @@ MUTANTS = {
     ),
     "supervisor_reclaims_no_frames": (
         "supervisor/supervisor.cc",
-        "reclaim_slot_frames(shared_, index);",
+        "reclaim_slot_frames(shared_, index);\n",
         "",
     ),
     "exit_before_the_join_is_ignored": (
@@ -324,6 +324,21 @@ MUTANTS = {
     "watchdog_kills_an_attached_process_without_a_shrink": (
         "supervisor/stall_monitor.cc",
         "&& slot.blocks_resize.load()",
+        "",
+    ),
+    "watchdog_waits_three_timeouts": (
+        "supervisor/watchdog.cc",
+        "history.stall_duration < timeout",
+        "history.stall_duration < 3 * stall_timeout_",
+    ),
+    "fenced_process_gets_no_successor": (
+        "supervisor/supervisor.cc",
+        "processes_.abandon_slot(index);",
+        "",
+    ),
+    "process_is_fenced_without_a_kill": (
+        "supervisor/stall_monitor.cc",
+        "processes_.kill_child(pid);",
         "",
     ),
     "connection_moves_during_a_system_call": (

@@ -65,7 +65,7 @@ class Scenario {
     }
     plan_start();
     run_load(8s);
-    scheduler_.fault_rates = {};
+    scheduler_.fault_rates = {.limits_pauses = scheduler_.fault_rates.limits_pauses};
     memory_failure_probability_ = 0;
     for (Process* client : clients_) client->stop_probability = 0;
     workload_.is_stopping = true;
@@ -94,6 +94,12 @@ class Scenario {
     attached_process_count_ = scheduler_.draw_integer(3);
     // A stop inside a page copy that outlasts a whole resize would otherwise be too rare.
     attached_stop_probability_ = scheduler_.draw_element({0.0, 0.002});
+    has_delay_bound_ =
+        !workload_.history.allows_io_errors && servers_.empty() && scheduler_.draw_boolean(0.3);
+    if (!has_delay_bound_) return;
+    FaultRates& rates = scheduler_.fault_rates;
+    rates.pause_weight = rates.core_dump_probability = rates.slow_io_probability = 0;
+    attached_stop_probability_ = 0;
   }
 
   void run_load(Duration max_duration) {
@@ -147,6 +153,10 @@ class Scenario {
     stage_ = Stage::kServing;
     link_socket(kServerSocketPath, kClientSocketPath);
     scheduler_.fault_rates.memory_failure_probability = memory_failure_probability_;
+    if (has_delay_bound_ && !workload_.is_stopping) {
+      scheduler_.fault_rates.limits_pauses = true;
+      scheduler_.fault_rates.pause_weight = scheduler_.draw_element({0.003, 0.01});
+    }
     for (const auto run_client : {run_resize_client, run_volume_client}) {
       if (scheduler_.draw_boolean(0.8)) start_client("control client", run_client);
     }
@@ -171,6 +181,7 @@ class Scenario {
   // The page clients outlive everything but a power loss.
   void end_instance() {
     workload_.history.start_outage();
+    scheduler_.fault_rates.limits_pauses = false;
     for (Process* client : clients_) {
       if (client->fault_exposure == FaultExposure::kNone) scheduler_.kill_process(*client);
     }
@@ -259,6 +270,7 @@ class Scenario {
   Stage stage_ = Stage::kStarting;
   double memory_failure_probability_ = 0;  // Applies from Stage::kServing on.
   double attached_stop_probability_ = 0;
+  bool has_delay_bound_ = false;  // This start has only the faults under which P4 holds.
   std::size_t resp_client_count_ = 0;
   std::size_t attached_process_count_ = 0;
 };

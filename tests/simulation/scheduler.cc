@@ -261,8 +261,15 @@ void Scheduler::inject_fault(double scaled_fraction) {
   if (scaled_fraction < fault_rates.kill_weight) {
     if (current_->process->fault_exposure == FaultExposure::kPausesAndKills) inject_kill();
   } else if (scaled_fraction < fault_rates.kill_weight + fault_rates.pause_weight) {
-    ++counters["long pauses"];
     const PauseKind kind = draw_element({kStarved, kBlocked, kUninterruptible, kStopSignal});
+    if (fault_rates.limits_pauses) {
+      if (kind == kStarved || current_->process->parent == nullptr ||
+          current_->id != current_->process->pid || now_ < limited_pause_times_[0] + 3s)
+        return;
+      limited_pause_times_ = {limited_pause_times_[1], now_};
+      ++counters["stalls under the delay bound"];
+    }
+    ++counters["long pauses"];
     // A quarter of the pauses are certain to outlast every timeout of the watchdog.
     pause_current_thread(current_->is_in_system_call ? kUninterruptible : kind,
                          draw_duration(draw_boolean(0.25) ? 2500ms : 20ms, 4s));

@@ -104,6 +104,8 @@ struct FaultRates {
   double io_failure_probability = 0;
   double misplaced_read_probability = 0;
   double memory_failure_probability = 0;
+  // Long pauses are those that P4 covers: stalls of the supervisor's children, two at a time.
+  bool limits_pauses = false;
 };
 
 // Runs the threads of all simulated processes on one real thread, in virtual time. Every choice
@@ -182,6 +184,7 @@ class Scheduler {
   std::uint64_t random_state_;
   TimePoint now_{1h};
   TimePoint next_timer_time_;  // No event is due, and no sleep ends, before this.
+  std::array<TimePoint, 2> limited_pause_times_{};  // The older one is first.
   std::deque<Process> processes_;
   std::deque<Thread> threads_;
   std::vector<Thread*> live_threads_;

@@ -6,6 +6,7 @@
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
 #include "simulation/simulated_children.h"
+#include "simulation/stall_checker.h"
 #include "simulation/state_checks.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/signals.h"
@@ -109,7 +110,9 @@ Status ServerRun::run_supervisor() {
        .close_log = [&log] { log.local_end.reset(); }});
   if (instance_->storage.spare.run_count != 0) ++scheduler_.counters["starts with runs"];
   SpillCounter spill_counter(instance_->shared.header->spare);
+  StallChecker stall_checker(workload_, *instance_);
   while (const std::optional<Duration> timeout = supervisor.run_step()) {
+    stall_checker.check_processes();
     check_committed_size(workload_);
     spill_counter.update_counters();
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);

@@ -76,7 +76,7 @@ ThreadState get_thread_state(const Thread& thread) {
     return ThreadState::kRunnable;
   }
   if (thread.pause_kind == PauseKind::kUninterruptible) return ThreadState::kPageFault;
-  return thread.is_in_system_call ? ThreadState::kDiskWait : ThreadState::kBlocked;
+  return thread.is_in_system_call ? ThreadState::kDiskWait : ThreadState::kSleeping;
 }
 
 int open_process_reference(int pid) {
@@ -191,9 +191,9 @@ ThreadSample sample_thread(int thread_id) {
   const simulation::Thread& thread = get_scheduler().get_thread(thread_id);
   ThreadSample sample{simulation::get_thread_state(thread), thread.cpu_time};
   const auto is_delayed = [](const simulation::Thread* other) {
-    return simulation::get_thread_state(*other) != ThreadState::kBlocked;
+    return simulation::get_thread_state(*other) != ThreadState::kSleeping;
   };
-  if (sample.state == ThreadState::kBlocked && thread.is_waiting_for_mutex &&
+  if (sample.state == ThreadState::kSleeping && thread.is_waiting_for_mutex &&
       std::ranges::any_of(thread.process->threads, is_delayed)) {
     sample.state = ThreadState::kLockWait;
   }

@@ -54,7 +54,8 @@ struct Workload {
   bool is_restoring_volume = false;
   std::map<std::uint64_t, std::uint64_t> extent_counts;  // By generation.
   Duration max_think_time{};
-  bool is_stopping = false;  // Clients finish their requests and start no more.
+  TimePoint delay_exemption_time;  // When an exception to P4 last applied.
+  bool is_stopping = false;        // Clients finish their requests and start no more.
 };
 
 // Each of these sends a random number of page requests: on one RESP connection, or from the threads

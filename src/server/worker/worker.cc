@@ -165,6 +165,7 @@ class Worker {
 
   Status wait_for_events(WaitTicket& ticket) {
     int timeout_ms = get_sleep_limit_ms();
+    participant_.get_slot().has_timer.store_release(timeout_ms > 0);
     if (timeout_ms != 0 && !ticket.arm_descriptor()) timeout_ms = 0;
     std::array<epoll_event, kMaxEventCount> events;
     // Unlike the C library's wrapper, this is not a cancellation point.

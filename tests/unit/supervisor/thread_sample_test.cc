@@ -35,13 +35,13 @@ TEST(ThreadSampleTest, WaitForTheMutexOfARunnableThreadIsALockWait) {
       ThreadState::kLockWait);
 }
 
-TEST(ThreadSampleTest, OtherSleepBesideARunnableThreadIsBlocked) {
+TEST(ThreadSampleTest, OtherSleepBesideARunnableThreadIsNoLockWait) {
   std::array<int, 2> ends{};
   ASSERT_EQ(::pipe(ends.data()), 0);
   char byte = 0;
   EXPECT_EQ(sample_blocked_thread([&] { EXPECT_EQ(::read(ends[0], &byte, 1), 0); },
                                   [&] { ::close(ends[1]); }),
-            ThreadState::kBlocked);
+            ThreadState::kSleeping);
   ::close(ends[0]);
 }
 

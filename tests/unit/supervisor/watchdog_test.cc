@@ -36,7 +36,14 @@ class WatchdogTest : public testing::Test {
                 .start_time = now});
   }
 
-  void run_checks(Duration duration, Duration interval = kMaxWatchdogInterval) {
+  Process& add_awaited_process(ProcessKind kind, ThreadState state) {
+    Process& process = add_process(kind, state);
+    process.observation.delays_requests = true;
+    process.observation.is_stopped = state == ThreadState::kStopped;
+    return process;
+  }
+
+  void run_checks(Duration duration, Duration interval = kWatchdogInterval) {
     for (const TimePoint end_time = now + duration; now < end_time;) {
       now += interval;
       std::vector<ProcessObservation> observations;
@@ -59,7 +66,7 @@ class WatchdogTest : public testing::Test {
 
   Duration run_until_killed(ProcessKind kind, ThreadState state = ThreadState::kStopped) {
     const Process& process = add_process(kind, state);
-    while (!process.lifetime && now - process.start_time < 1min) run_checks(kMaxWatchdogInterval);
+    while (!process.lifetime && now - process.start_time < 1min) run_checks(kWatchdogInterval);
     return now - process.start_time;
   }
 
@@ -81,10 +88,51 @@ TEST_F(WatchdogTest, StalledProcessIsKilledAfterItsTimeout) {
 }
 
 TEST_F(WatchdogTest, WalWriterGetsHalfTheTimeoutWhileWritesWait) {
-  Process& process = add_process(ProcessKind::kWalWriter, ThreadState::kStopped);
-  process.observation.blocks_all_writers = true;
+  Process& process = add_process(ProcessKind::kWalWriter, ThreadState::kBlocked);
+  process.observation.delays_requests = true;
   run_checks(1s);
   EXPECT_THAT(process.lifetime, Optional(AllOf(Ge(500ms), Le(550ms))));
+}
+
+TEST_F(WatchdogTest, OnlyAStoppedOrSleepingProcessIsKilledEarly) {
+  using enum ThreadState;
+  for (const ProcessKind kind : {ProcessKind::kWorker, ProcessKind::kWalWriter}) {
+    for (const ThreadState state :
+         {kStopped, kSleeping, kRunnable, kLockWait, kDiskWait, kPageFault, kBlocked}) {
+      Process& process = add_awaited_process(kind, state);
+      run_checks(400ms);
+      EXPECT_EQ(process.lifetime,
+                state == kStopped || state == kSleeping ? std::optional(60ms) : std::nullopt);
+      process.lifetime = 0s;
+      run_checks(2s);
+    }
+  }
+}
+
+TEST_F(WatchdogTest, SleepingProcessThatRunsBetweenTheProbesIsNotKilledEarly) {
+  add_awaited_process(ProcessKind::kWorker, ThreadState::kSleeping).advances_when_woken = true;
+  add_awaited_process(ProcessKind::kWorker, ThreadState::kSleeping).cpu_share = 0.001;
+  run_checks(900ms);
+  EXPECT_FALSE(processes[0].lifetime || processes[1].lifetime);
+}
+
+TEST_F(WatchdogTest, OverloadBoundsTheProbesAndHidesNoStoppedWorker) {
+  for (int count = 0; count < 1500; ++count)
+    add_awaited_process(ProcessKind::kWorker, ThreadState::kRunnable);
+  const Process& stopped = add_awaited_process(ProcessKind::kWorker, ThreadState::kStopped);
+  run_checks(60ms);
+  EXPECT_TRUE(stopped.lifetime);
+  EXPECT_LT(std::ranges::count_if(processes, &Process::sample_count), 100);
+}
+
+TEST_F(WatchdogTest, PausingAndResumingAllProcessesInTurnKillsNone) {
+  for (int count = 0; count < 20; ++count) {
+    add_awaited_process(ProcessKind::kWorker, ThreadState::kStopped);
+    run_checks(kWatchdogInterval);
+  }
+  now += 300ms;
+  run_checks(300ms);
+  EXPECT_THAT(processes, Each(testing::Field(&Process::lifetime, std::nullopt)));
 }
 
 TEST_F(WatchdogTest, WorkersAreNotKilledWhileSeveralWaitForTheDisk) {
@@ -110,7 +158,7 @@ TEST_F(WatchdogTest, EachSuccessorOfARunningServiceGetsTwiceTheTime) {
   const auto expect_lifetime = [this](Duration timeout) {
     Process& process = add_process(ProcessKind::kWalWriter, ThreadState::kRunnable);
     process.cpu_share = 1;
-    process.observation.blocks_all_writers = true;
+    process.observation.delays_requests = true;
     run_checks(timeout + 1s);
     EXPECT_THAT(process.lifetime, Optional(AllOf(Ge(timeout), Le(timeout + 200ms))));
   };
@@ -147,7 +195,7 @@ TEST_F(WatchdogTest, IdleProcessIsNotEvenSampled) {
 
 TEST_F(WatchdogTest, WorkThatWasSeenOnceCountsUntilTheProcessAdvances) {
   Process& process = add_process(ProcessKind::kWorker, ThreadState::kBlocked);
-  run_checks(kMaxWatchdogInterval);
+  run_checks(kWatchdogInterval);
   process.observation.has_work = false;
   run_checks(200ms);
   EXPECT_TRUE(watchdog.is_suspect(0));
@@ -216,9 +264,9 @@ TEST_F(WatchdogTest, SeriesOfKillsDoesNotKeepTheTimeoutShort) {
 }
 
 TEST_F(WatchdogTest, BackgroundServiceNeitherCausesNorGetsAShortTimeout) {
-  run_until_killed(ProcessKind::kBackgroundService);
+  run_until_killed(ProcessKind::kCoordinator);
   EXPECT_GE(run_until_killed(ProcessKind::kWorker), 1s);
-  EXPECT_THAT(run_until_killed(ProcessKind::kBackgroundService), AllOf(Ge(1s), Le(1050ms)));
+  EXPECT_THAT(run_until_killed(ProcessKind::kCoordinator), AllOf(Ge(1s), Le(1050ms)));
 }
 
 TEST_F(WatchdogTest, SimultaneousStallsEachGetTheWholeTimeout) {
