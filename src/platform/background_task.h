@@ -13,6 +13,11 @@ namespace pagepool {
 // Runs `function` on a new detached thread of this process.
 Status start_thread(std::function<void()> function);
 
+// Starts the threads for start_task_thread(), as many as it can. The process must not fork later.
+void reserve_task_threads();
+// Like start_thread(), for a function that ends. At a thread limit it gets a reserved thread.
+Status start_task_thread(std::function<void()> function);
+
 // Runs a blocking function on its own thread, so that the main thread keeps arriving at barriers
 // and dies at once when killed. The function must not write shared state: the process can be
 // replaced while it still runs. It keeps the process's file locks held until it returns.
@@ -22,7 +27,7 @@ class BackgroundTask {
   // functions refer to must outlive the task.
   void start(std::function<Status()> function, std::function<void()> on_completion) {
     state_ = std::make_shared<State>();
-    Status started = start_thread(
+    Status started = start_task_thread(
         [state = state_, function = std::move(function), notify = std::move(on_completion)] {
           state->finish(function());
           notify();

@@ -2,6 +2,7 @@
 
 #include "base/failpoint.h"
 #include "checkpoint/checkpointer.h"
+#include "platform/background_task.h"
 #include "resize/coordinator.h"
 #include "server/metrics/metrics_server.h"
 #include "server/worker/worker.h"
@@ -73,6 +74,7 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
      }},
     {Role::kCheckpointer, ServiceId::kCheckpointer,
      [](Participant& participant, Waker& waker, const RunningInstance& instance) {
+       reserve_task_threads();
        return create_checkpointer(participant, waker, instance.storage.paths, instance.files);
      },
      ProcessKind::kCheckpointer,
@@ -85,6 +87,7 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
      }},
     {Role::kCoordinator, ServiceId::kCoordinator,
      [](Participant& participant, Waker& waker, const RunningInstance& instance) {
+       reserve_task_threads();
        return create_coordinator(participant, waker, instance.storage.paths);
      },
      ProcessKind::kCoordinator,

@@ -3,7 +3,6 @@
 RLIMIT_NPROC stands for pids.max, kernel.pid_max and kernel.threads-max, which also give EAGAIN.
 """
 
-import concurrent.futures
 import os
 import re
 import resource
@@ -14,7 +13,6 @@ import tempfile
 from pathlib import Path
 
 import pytest
-import redis
 
 from harness.pages import read_write_ids, write_pages
 from harness.server import is_process_alive, send_signal
@@ -60,56 +58,29 @@ def assert_write_id(server, expected_id):
     assert set(read_write_ids(server.connect(), PAGE_NUMBERS)) == {expected_id}
 
 
-def test_writes_fail_while_the_log_is_full_and_then_resume(server, client):
+def test_checkpoints_continue(server, client):
     forbid_threads(server)
-    with pytest.raises(redis.ResponseError, match="checkpoint"):
-        for write_id in range(2, 1000):
-            write_pages(client, PAGE_NUMBERS, write_id)
-    assert_write_id(server, write_id - 1)
-
-    allow_threads(server)
-    wait_until(lambda: server.get_status()["checkpoint_error"] is None)
-    write_pages(client, PAGE_NUMBERS, write_id)
+    for write_id in range(2, 400):  # Three times the log.
+        write_pages(client, PAGE_NUMBERS, write_id)
     server.restart(kill=True)
     assert_write_id(server, write_id)
 
 
-@pytest.mark.parametrize("command", ["VOLUME.CREATE other 1MiB", "VOLUME.RESIZE main 1MiB"])
-def test_command_fails_without_threads_and_succeeds_with_them(server, client, command):
+@pytest.mark.parametrize(
+    "command",
+    [
+        "VOLUME.CREATE other 1MiB",
+        "VOLUME.RESIZE main 1MiB",
+        "POOL.RESIZE 256MiB",
+        "POOL.RESIZE 64MiB",
+    ],
+)
+def test_command_succeeds(server, client, command):
     forbid_threads(server)
-    with pytest.raises(redis.ResponseError, match="cannot start a thread"):
-        client.execute_command(*command.split())
-    write_pages(client, PAGE_NUMBERS, 2)
-
-    allow_threads(server)
     client.execute_command(*command.split())
-    assert_write_id(server, 2)
-
-
-def test_grow_is_refused_once_a_thread_can_release_its_memory(server, client):
-    forbid_threads(server)
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        outcome = executor.submit(server.resize_pool, "256MiB")
-        wait_until(lambda: "cannot start a thread" in server.read_log())
-        write_pages(client, PAGE_NUMBERS, 2)
-
-        allow_threads(server)
-        with pytest.raises(redis.ResponseError, match="REFUSED.*cannot start a thread"):
-            outcome.result()
-    assert server.get_status()["pool_bytes"] == 128 << 20
-    server.resize_pool("256MiB")
-    assert_write_id(server, 2)
-
-
-def test_shrink_waits_for_a_thread_while_writes_continue(server, client):
-    forbid_threads(server)
-    server.resize_pool("64MiB", "NOWAIT")
-    wait_until(lambda: "cannot start a thread" in server.read_log())
     write_pages(client, PAGE_NUMBERS, 2)
-
-    allow_threads(server)
-    wait_until(lambda: server.get_status()["pool_bytes"] == 64 << 20)
     assert_write_id(server, 2)
+    assert "cannot start a thread" not in server.read_log()
 
 
 @pytest.mark.parametrize("role", ["wal_writer", "checkpointer", "coordinator", "worker"])

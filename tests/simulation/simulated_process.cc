@@ -42,6 +42,11 @@ Status start_thread(std::function<void()> function) {
   return {};
 }
 
+void reserve_task_threads() {}
+Status start_task_thread(std::function<void()> function) {
+  return start_thread(std::move(function));
+}
+
 void LivenessLock::acquire() {
   mutex_.__data.__lock = get_scheduler().get_current_thread()->id;
   get_scheduler().get_current_thread()->liveness_words.push_back(&mutex_.__data.__lock);
