@@ -46,15 +46,6 @@ std::uint64_t collect_entries(const Ring& ring, std::uint64_t first_position,
 
 }  // namespace
 
-Status rewrite_history_file(const SharedState& shared, const DataPaths& paths) {
-  const HistoryState& history = shared.header->resize.history;
-  std::vector<HistoryRecord> records;
-  collect_entries(history.resizes, /*first_position=*/0, /*first_record_index=*/0, records);
-  collect_entries(history.kills, /*first_position=*/0, kFirstKillRecordIndex, records);
-  PAGEPOOL_TRY(load_history_file(paths.get_history_path(), kRecordCount));  // Allocates its space.
-  return write_history_records(paths.get_history_path(), records);
-}
-
 struct HistoryKeeper::LoadedFiles {
   std::vector<HistoryRecord> records;
   PoolRecord pool_record;

@@ -10,9 +10,6 @@
 
 namespace pagepool {
 
-// Writes every entry of HistoryState to a history file that has lost some.
-Status rewrite_history_file(const SharedState& shared, const DataPaths& paths);
-
 // Keeps HistoryState and the history file equal, and adds the supervisor's kills to both.
 class HistoryKeeper {
  public:

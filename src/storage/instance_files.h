@@ -16,7 +16,7 @@ namespace pagepool {
           paths.get_log_path(),      paths.get_spare_path(),    paths.get_spare_index_path()};
 }
 
-// The files whose loss loses no page. The file_monitor restores one that is removed.
+// The files whose loss loses no page.
 [[nodiscard]] inline std::vector<std::string> list_optional_files(const DataPaths& paths) {
   return {paths.get_lock_path(), paths.get_history_path(), paths.get_hot_pages_path(),
           get_log_summary_path(paths.data_directory), paths.get_segment_path()};

@@ -3,18 +3,19 @@
 import contextlib
 import http.client
 import os
+import re
 import shutil
 import signal
 import struct
 import time
 
-import psutil
 import pytest
 import redis
 
 from harness.binaries import REPOSITORY_DIRECTORY
 from harness.pages import MIB, make_page, read_write_ids, write_pages
 from harness.processes import pause_processes
+from harness.server import ServerExitedError
 from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
 
@@ -153,15 +154,21 @@ def test_truncation_outlasts_an_extension_and_the_monitor(server, directory, nam
     os.truncate(directory / name, size_bytes)
     os.kill(server.get_pids("file_monitor")[0], signal.SIGKILL)
     wait_for_log(server, r"file_monitor \d+ ended")
-    wait_until(lambda: server.read_log().count("ERROR writes have stopped") == 2)
+    wait_until(
+        lambda: len(set(re.findall(r"(\d+)] ERROR writes have stopped", server.read_log()))) == 2
+    )
     check_writes_stop(server, f"{name}' was truncated")
 
 
-def test_truncated_manifest_is_rebuilt_for_the_next_start(server):
+def test_truncated_manifest_is_saved_for_the_next_start(server):
     server.execute_command("POOL.CHECKPOINT")
     generation = server.resize_pool("128MiB")["generation"]
     os.truncate(server.data_directory / "manifest", 0)
-    wait_for_log(server, "restored '.*manifest'")
+    wait_for_log(server, "saved the overwritten '.*manifest'")
+    wait_for_report(server, "rename")
+    server.stop()
+    assert (server.data_directory / "manifest").stat().st_size == 0
+    (server.data_directory / "manifest.saved").rename(server.data_directory / "manifest")
     restart(server)
     assert server.get_status()["generation"] == generation
     check_instance_works(server)
@@ -198,50 +205,20 @@ def replace_file(path):
     path.with_name("other").rename(path)
 
 
-def wait_until_monitored(server, paths):
-    monitor = psutil.Process(server.get_pids("file_monitor")[0])
-    wait_until(lambda: set(map(str, paths)) <= {file.path for file in monitor.open_files()})
-
-
-def test_truncated_history_and_segment_are_written_again(server):
+@pytest.mark.parametrize("change_file", [os.unlink, replace_file])
+def test_loss_of_the_optional_files_is_harmless(server, create_server, change_file):
     server.resize_pool("128MiB")
-    expected_history = server.get_history()
-    paths = [server.data_directory / name for name in ("history", "segment")]
-    wait_until_monitored(server, paths)
-    expected_contents = [path.read_bytes() for path in paths]
-    for path in paths:
-        path.write_text("x")
-    for path in paths:
-        wait_for_log(server, f"'{path}' was truncated")
-        wait_for_log(server, f"restored '{path}'")
-    assert [path.read_bytes() for path in paths] == expected_contents
-    restart(server)
-    wait_until(lambda: server.get_history() == expected_history)
-
-
-@pytest.mark.parametrize("change_file", [os.unlink, remove_owner_access, replace_file])
-def test_optional_files_are_restored(server, change_file):
-    paths = [
-        server.data_directory / name
-        for name in ("lock", "history", "hot_pages", "wal_summary", "segment")
-    ]
-    server.stop()
-    for path in paths:
-        if not path.exists():
-            path.write_text(path.name)
-    server.log_path.write_text("")
-    wait_until_monitored(server.start(), paths)
-    expected_contents = [path.read_bytes() for path in paths]
-    for path in paths:
-        change_file(path)
-    wait_until(
-        lambda: all(str(path) in server.read_log() for path in paths), "the log", REPORT_TIMEOUT_S
-    )
-    for path in paths:
-        wait_for_log(server, f"restored '{path}'")
-        assert (path.stat().st_uid, path.stat().st_mode & 0o777) == (os.geteuid(), 0o600)
-    assert [path.read_bytes() for path in paths] == expected_contents
+    for name in ("lock", "history", "hot_pages", "wal_summary", "segment"):
+        (server.data_directory / name).touch()
+        change_file(server.data_directory / name)
+    with pytest.raises(ServerExitedError, match="is locked"):
+        create_server(data_dir=server.data_directory).start()
     check_instance_works(server)
+    server.resize_pool("64MiB")
+    last_entry = server.get_history()[-1]
+    restart(server)
+    check_instance_works(server)
+    wait_until(lambda: server.get_history() == [last_entry])
 
 
 def test_idle_instance_restores_its_witness_file(server, directory):
@@ -273,6 +250,27 @@ def test_change_among_many_volumes_is_reported_until_that_volume_is_deleted(serv
         wait_for_report(server, f"volume 'v{index}'")
         server.execute_command("VOLUME.DELETE", f"v{index}")
         check_instance_works(server)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+@pytest.mark.parametrize("has_hard_links", [False, True])
+def test_copy_up_by_overlayfs_is_no_change(directory, start_server, has_hard_links):
+    lower, upper, work, merged = (directory / name for name in ("lower", "upper", "work", "merged"))
+    for path in (upper, work, merged):
+        path.mkdir()
+    options = {"volume": "main=1MiB", "wal_size": "33MiB", "workers": 1}
+    start_server(data_dir=lower / "data", **options).stop()
+    if has_hard_links:
+        shutil.copytree(lower, directory / "links", copy_function=os.link)
+    mount = f"mount -t overlay none -o lowerdir={lower},upperdir={upper},workdir={work},index=off"
+    prefix = ("unshare", "--mount", "sh", "-c", f'{mount} {merged} && exec "$@"', "sh")
+    server = start_server(data_dir=merged / "data", command_prefix=prefix, **options)
+    for write_id in (1, 2):
+        write_pages(server.connect(), PAGE_NUMBERS, write_id)
+        server.execute_command("POOL.CHECKPOINT")
+        time.sleep(0.3)  # Three checks.
+    assert server.get_status()["file_error"] is None
+    server.stop()
 
 
 def test_clean_stop_is_no_change(server):

@@ -140,8 +140,12 @@ def test_running_server_reports_outdated_files_and_no_checkpoint_hides_them(serv
     wait_until(lambda: server.get_status()["file_error"], "file_error", 1.0)
     with pytest.raises(redis.ResponseError, match="checksums' was truncated or overwritten"):
         write_pages(server.connect(), [0], write_id=4)
-    wait_for_log(server, "restored '.*checksums'")
-    server.restart()
+    wait_for_log(server, "saved the overwritten")
+    server.stop()
+    check_start_is_refused(server)
+    [saved_path] = server.data_directory.glob("volumes/*.saved")
+    saved_path.rename(saved_path.with_suffix(""))
+    server.start()
     logged_id, error = read_write_ids(server.connect(), PAGE_NUMBERS)
     assert logged_id == 3 and str(error).startswith("CORRUPT")
 

@@ -5,6 +5,8 @@
 #include <array>
 #include <cerrno>
 
+#include "base/log.h"
+
 namespace pagepool {
 
 FileChange find_file_change(const FileAttributes& expected, const Result<FileAttributes>& actual) {
@@ -33,6 +35,14 @@ std::string describe_file_change(const std::string& path, FileChange change) {
                                       "was replaced",
                                       "was truncated or overwritten"};
   return fmt::format("'{}' {}", path, kPredicates.at(static_cast<std::size_t>(change)));
+}
+
+std::string report_saved_file(const std::string& path, FileChange change) {
+  log_warning("saved the {} '{}' as '{}'",
+              change == FileChange::kReplaced ? "replaced" : "overwritten", path,
+              get_saved_path(path));
+  return fmt::format("{}; stop the server, rename '{}' to it and run 'pagepool verify'",
+                     describe_file_change(path, change), get_saved_path(path));
 }
 
 }  // namespace pagepool

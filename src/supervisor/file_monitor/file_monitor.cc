@@ -3,18 +3,13 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <map>
 
 #include "base/log.h"
-#include "history/history_keeper.h"
 #include "platform/clock.h"
 #include "pool/run_table.h"
-#include "storage/hot_page_file.h"
-#include "storage/instance_files.h"
+#include "storage/durable_file.h"
 #include "supervisor/file_monitor/file_copy.h"
-#include "supervisor/file_monitor/optional_file.h"
-#include "supervisor/previous_memory.h"
 
 namespace pagepool {
 namespace {
@@ -23,25 +18,14 @@ constexpr Duration kFileCheckInterval = std::chrono::milliseconds(100);
 // Repairs wait until nothing more has changed for this long, so that they do not make `rm -r` fail.
 constexpr Duration kRepairDelay = std::chrono::milliseconds(500);
 
-OptionalFile::Hooks make_optional_file_hooks(const std::string& path, const DataPaths& paths,
-                                             const SharedState& shared) {
-  OptionalFile::Hooks hooks;
-  const InstanceConfig& config = shared.get_config();
-  if (path == paths.get_history_path()) {
-    hooks.write_contents = [&] { return rewrite_history_file(shared, paths); };
-  } else if (path == paths.get_segment_path()) {
-    hooks.write_contents = [&] {
-      record_control_segment(paths, config.control_segment.id);
-      return Status();
-    };
-  } else if (path == paths.get_hot_pages_path()) {
-    hooks.accepts_replacement = [&config, path] {
-      const Result<HotPageList> list = load_hot_page_file(path, config.instance_id);
-      return list || list.error().system_errno == EIO;
-    };
-  }
-  return hooks;
-}
+// What can still change after the writes have stopped: a commit that had begun, and the pool size.
+struct ManifestState {
+  bool operator==(const ManifestState&) const = default;
+
+  CheckpointCommit commit{};
+  std::uint64_t generation = 0;
+  std::uint64_t pool_bytes = 0;
+};
 
 class FileMonitor {
  public:
@@ -58,10 +42,6 @@ class FileMonitor {
         volumes_(shared, storage.paths, volume_directory, baseline.volume_records,
                  baseline.unix_time) {
     for (const PinnedPath& pin : pins_) expected_attributes_.push_back(pin.get_attributes());
-    for (const std::string& path : list_optional_files(storage.paths)) {
-      optional_files_.emplace_back(path, pins_.front().get_attributes().user_id,
-                                   make_optional_file_hooks(path, paths_, shared));
-    }
   }
 
   void check_files() {
@@ -79,9 +59,6 @@ class FileMonitor {
           find_file_change(socket.get_attributes(), get_file_attributes(socket.get_path()));
       if (auto finding = make_finding(socket, change, FileFault::kUnhealthy))
         findings.push_back(std::move(*finding));
-    }
-    for (OptionalFile& file : optional_files_) {
-      if (auto finding = file.check_file()) findings.push_back(std::move(*finding));
     }
     bool has_lost_volume_file = false;
     if (auto finding = volumes_.check_volumes()) {
@@ -165,44 +142,44 @@ class FileMonitor {
   }
 
   void repair_files() {
-    for (OptionalFile& file : optional_files_) file.repair_file();
-    if (status_.stops_writes() && rebuild_manifest().value_or(false)) {
-      log_warning("restored '{}'; restart the server to resume writes", paths_.get_manifest_path());
-    }
-    for (const PinnedPath& pin : pins_) {
+    for (std::size_t index = 0; index < pins_.size() && status_.stops_writes(); ++index) {
+      const PinnedPath& pin = pins_[index];
       const auto previous = save_results_.find(pin.get_path());
       const bool is_first_attempt = previous == save_results_.end();
-      if (!is_unlinked(pin) || (!is_first_attempt && previous->second) || !status_.stops_writes()) {
+      const bool is_saved = !is_first_attempt && previous->second;
+      const bool is_truncated_manifest = pin.get_path() == paths_.get_manifest_path() &&
+                                         check_pin(index) == FileChange::kTruncated;
+      if (is_truncated_manifest ? is_saved && saved_state_ == load_manifest_state()
+                                : is_saved || !is_unlinked(pin))
         continue;
-      }
-      const auto& saved = save_results_[pin.get_path()] = save_removed_file(pin);
+      const auto& saved = save_results_[pin.get_path()] =
+          is_truncated_manifest ? save_manifest() : save_removed_file(pin);
       if (!saved && is_first_attempt) {
-        log_error(
-            "cannot save the removed '{}', which is lost if the server stops before a retry "
-            "succeeds: {}",
-            pin.get_path(), saved.error().message);
+        log_error("cannot save '{}', which is lost if the server stops before a retry succeeds: {}",
+                  pin.get_path(), saved.error().message);
       }
     }
   }
 
-  // Memory has all that a truncated manifest had. Returns false if the manifest is readable.
-  Result<bool> rebuild_manifest() const {
-    const Result<Manifest> stored = read_manifest(paths_);
-    if (stored || stored.error().code != ErrorCode::kCorruption) return false;
-    if (!read_pool_record(paths_)) {
-      const CommittedSize size = shared_.header->barrier.committed.load();
-      PAGEPOOL_TRY(
-          persist_pool_record(paths_, {size.generation, size.extent_count * kExtentSizeBytes,
-                                       initial_manifest_.pool.configured_pool_bytes}));
-    }
-    // The checkpointer can still complete a commit that it began before the writes stopped.
-    const RunTable runs(shared_);
-    for (CheckpointCommit commit{}; commit != runs.load_newest_commit();) {
-      commit = runs.load_newest_commit();
-      PAGEPOOL_TRY(persist_log_tail(paths_, commit.tail_lsn, runs.make_spare_record(commit)));
-    }
-    PAGEPOOL_TRY(persist_instance_record(paths_, initial_manifest_.instance));
-    return true;
+  [[nodiscard]] ManifestState load_manifest_state() const {
+    const CommittedSize size = shared_.header->barrier.committed.load();
+    return {RunTable(shared_).load_newest_commit(), size.generation,
+            size.extent_count * kExtentSizeBytes};
+  }
+
+  Result<std::string> save_manifest() {
+    saved_state_ = load_manifest_state();
+    Manifest manifest{initial_manifest_.instance,
+                      saved_state_.commit.tail_lsn,
+                      {saved_state_.generation, saved_state_.pool_bytes,
+                       initial_manifest_.pool.configured_pool_bytes},
+                      RunTable(shared_).make_spare_record(saved_state_.commit)};
+    manifest.instance.set_format_version(kNewestFormatVersion);
+    const std::string path = get_saved_path(paths_.get_manifest_path());
+    PAGEPOOL_TRY(File::open_path(get_staging_path(path), O_RDWR | O_CREAT));
+    PAGEPOOL_TRY(write_manifest(get_staging_path(path), manifest));
+    PAGEPOOL_TRY(commit_staged_file(path));
+    return report_saved_file(paths_.get_manifest_path(), FileChange::kTruncated);
   }
 
   // A required file without a name exists only as long as the instance runs. Returns the message
@@ -219,9 +196,8 @@ class FileMonitor {
       log_warning("restored '{}'; restart the server to resume writes", path);
       return fmt::format("'{}' was removed and has been restored; restart the server", path);
     }
-    PAGEPOOL_TRY(install_file_copy(source, path + ".saved"));
-    log_warning("saved the replaced '{0}' as '{0}.saved'; stop the server and move it back", path);
-    return fmt::format("'{0}' was replaced; stop the server and rename '{0}.saved' to it", path);
+    PAGEPOOL_TRY(install_file_copy(source, get_saved_path(path)));
+    return report_saved_file(path, FileChange::kReplaced);
   }
 
   // What began before the writes were stopped is still acknowledged, so a copy must include it.
@@ -244,7 +220,7 @@ class FileMonitor {
   const SharedState& shared_;
   FileStatus& status_;
   VolumeFileChecker volumes_;
-  std::vector<OptionalFile> optional_files_;
+  ManifestState saved_state_;
   std::vector<FileFinding> findings_;
   std::map<std::string, Result<std::string>> save_results_;  // By path.
   TimePoint repair_time_;

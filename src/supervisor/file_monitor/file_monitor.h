@@ -10,6 +10,7 @@
 
 // The file_monitor process compares the instance's files with what they were at the start, and
 // publishes the result in FileStatus. It has no slot, so a slow disk delays only its checks.
+// It saves the contents of a lost file, but never writes or replaces a file that exists.
 namespace pagepool {
 
 // What the supervisor records, beyond its pins, before it serves. Every file_monitor inherits it.

@@ -1,10 +1,8 @@
 #include "supervisor/file_monitor/volume_file_checker.h"
 
-#include <linux/magic.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -33,11 +31,10 @@ std::array<std::uint64_t, 2> get_min_file_sizes(const SharedState& shared, Volum
           get_checksum_file_size(volume.page_count)};
 }
 
-// overlayfs creates a file again, under the same inode number, when it is first opened for writing.
-bool is_on_overlayfs(const File& file) {
-  struct statfs file_system {};
-  return ::fstatfs(file.get_descriptor(), &file_system) == 0 &&
-         file_system.f_type == OVERLAYFS_SUPER_MAGIC;
+// overlayfs copies a file when it is first opened for writing, which can change its identity.
+Result<FileAttributes> get_writable_file_attributes(const std::string& path) {
+  const Result<File> file = File::open_path(path, O_RDWR);
+  return file ? get_file_attributes(*file) : get_file_attributes(path);
 }
 
 }  // namespace
@@ -58,7 +55,8 @@ Result<VolumeFileChecker::Records> VolumeFileChecker::record_files(const SharedS
     if (volume.id == 0) continue;
     const auto file_paths = get_volume_paths(paths, volume.id);
     for (const int file_index : {0, 1}) {
-      PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file_paths[file_index]));
+      PAGEPOOL_ASSIGN(const FileAttributes attributes,
+                      get_writable_file_attributes(file_paths[file_index]));
       records[index].entries[file_index] = {
           attributes, attributes.size_bytes < get_min_file_sizes(shared, volume)[file_index]};
     }
@@ -74,8 +72,7 @@ VolumeFileChecker::VolumeFileChecker(const SharedState& shared, const DataPaths&
       paths_(paths),
       volume_directory_(volume_directory),
       records_(std::move(records)),
-      start_unix_time_(start_unix_time),
-      has_stable_creation_times_(!is_on_overlayfs(volume_directory)) {}
+      start_unix_time_(start_unix_time) {}
 
 std::optional<FileFinding> VolumeFileChecker::check_volumes() {
   const std::uint32_t volume_count = shared_.header->used_volume_count.load();
@@ -118,12 +115,11 @@ void VolumeFileChecker::rebuild_checksum_files() {
     if (!changes) continue;
     const auto [pages_change, change] = *changes;
     if (pages_change == FileChange::kMissing || !loses_contents(change) ||
-        repaired_changes_.contains({volume.id, change})) {
+        saved_messages_.contains(volume.id)) {
       continue;
     }
     if (const Status status = repair_checksum_file(volume, change)) {
       unrepaired_ids_.erase(volume.id);
-      if (change != FileChange::kMissing) repaired_changes_.emplace(volume.id, change);
     } else if (unrepaired_ids_.insert(volume.id).second) {
       log_error(
           "cannot rebuild '{}', which is lost if the server stops before a retry succeeds: {}",
@@ -132,12 +128,11 @@ void VolumeFileChecker::rebuild_checksum_files() {
   }
 }
 
-// After a truncation, another program may still be writing to the volume's files.
-Status VolumeFileChecker::repair_checksum_file(VolumeStatus volume, FileChange change) const {
+Status VolumeFileChecker::repair_checksum_file(VolumeStatus volume, FileChange change) {
   const std::string path = paths_.get_checksums_path(volume.id);
-  if (change == FileChange::kReplaced) {
-    PAGEPOOL_TRY(rebuild_checksum_file(shared_, paths_, volume, path + ".saved"));
-    log_warning("saved the replaced '{0}' as '{0}.saved'; stop the server and move it back", path);
+  if (change != FileChange::kMissing) {
+    PAGEPOOL_TRY(rebuild_checksum_file(shared_, paths_, volume, get_saved_path(path)));
+    saved_messages_[volume.id] = report_saved_file(path, change);
     return {};
   }
   PAGEPOOL_TRY(rebuild_checksum_file(shared_, paths_, volume, path));
@@ -203,8 +198,8 @@ std::optional<std::array<FileChange, 2>> VolumeFileChecker::find_changes(
     expected.size_bytes =
         entry.was_short_at_start ? 0 : get_min_file_sizes(shared_, volume)[file_index];
     // No descriptor keeps a new file from getting the inode number of a removed one.
-    const bool is_new_file = has_stable_creation_times_ && actual[file_index] &&
-                             actual[file_index]->identity != expected.identity;
+    const bool is_new_file =
+        actual[file_index] && actual[file_index]->identity != expected.identity;
     changes[file_index] = std::max(
         entry.permanent_change,
         is_new_file ? FileChange::kReplaced : find_file_change(expected, actual[file_index]));
@@ -253,6 +248,10 @@ void VolumeFileChecker::check_volume(std::uint32_t index) {
       describe_file_change(get_volume_paths(paths_, volume.id)[file_index], change));
   if (!loses_contents(change)) {
     findings_[1][index] = {FileFault::kUnhealthy, message + "; undo that change"};
+    return;
+  }
+  if (file_index == 1 && saved_messages_.contains(volume.id)) {
+    findings_[0][index] = {FileFault::kLostVolumeFile, saved_messages_.at(volume.id)};
     return;
   }
   if (change == FileChange::kMissing && file_index == 1) {

@@ -48,7 +48,7 @@ class VolumeFileChecker {
   [[nodiscard]] bool start_notifications();
   [[nodiscard]] bool read_notifications();
   void check_volume(std::uint32_t index);
-  Status repair_checksum_file(VolumeStatus volume, FileChange change) const;
+  Status repair_checksum_file(VolumeStatus volume, FileChange change);
   // Returns nothing if a volume operation has changed the volume meanwhile.
   [[nodiscard]] std::optional<std::array<FileChange, 2>> find_changes(VolumeStatus volume) const;
   // Reads the file version if the checksum file has been modified since the last call.
@@ -60,14 +60,13 @@ class VolumeFileChecker {
   Records records_;
   Duration start_unix_time_;
   std::map<std::uint32_t, Duration> verified_change_times_;  // Of checksum files, by volume index.
-  bool has_stable_creation_times_;
   FileDescriptor notifications_;
   bool has_warned_ = false;
   bool has_checked_all_ = false;
   std::uint32_t next_index_ = 0;
   std::set<VolumeId> pending_ids_;
-  std::set<std::pair<VolumeId, FileChange>> repaired_changes_;  // The permanent ones.
-  std::set<VolumeId> unrepaired_ids_;                           // Their errors have been logged.
+  std::map<VolumeId, std::string> saved_messages_;
+  std::set<VolumeId> unrepaired_ids_;  // Their errors have been logged.
   // By volume index: the findings that stop writes, and the others.
   std::array<std::map<std::uint32_t, FileFinding>, 2> findings_;
 };
