@@ -62,3 +62,25 @@ instant; a restart does that. Repairs wait for 0.5 s without a change, because a
 - Volume commands first checked the fault after opening the catalog. With a missing manifest they failed with
   the error of `open`, and opening would have repaired a catalog that somebody was overwriting.
 - The monitor reported the server's own removal of its socket during a clean stop. It now ends first.
+
+## The monitor stops repairing
+
+It had become a second writer of the manifest, the checksum files, the history and the segment file, each with its own
+argument for why the owner could not be writing too. It now writes only to a vacant name. What memory knows of a
+truncated manifest or checksum file goes to `NAME.saved`. That costs the operator a rename, and also covers a manifest
+that `cp` replaced with a readable older one, which the repair skipped. The optional files are no longer watched:
+their owners create them again, and the lock on the directory already excludes a second server.
+
+overlayfs gives a hard-linked lower file a new inode number when a checkpoint first opens it for writing, and the monitor
+took that for a replacement. Ignoring identities on overlayfs would have missed real replacements. The start now opens each
+volume file for writing before it records it, which also keeps a long copy out of the checkpointer's step.
+
+## Cost
+
+Measured once on tmpfs, on an 8-vCPU VM that other jobs kept at a load average of 12 to 20:
+
+| Measure | 1 volume | 100,000 volumes |
+|---|---|---|
+| CPU time of an idle `file_monitor`, from `/proc/PID/schedstat` | 0.2% of a core | 0.4% |
+| From `truncate` or `unlink` of a volume file to `file_error` (9 times) | | 77 to 102 ms |
+| From the end of recovery to `ready`, which includes recording every volume file | 10 ms | 655 ms |

@@ -243,16 +243,6 @@ class Backup {
 
   Result<VolumeSummary> commit_backup() {
     const Manifest& manifest = follower_.get_manifest();
-    if (manifest.instance.get_format_version() == kFormatVersion) {
-      PAGEPOOL_ASSIGN(const Catalog catalog, read_catalog());
-      if (!catalog.has_same_entries(*catalog_)) {
-        return make_error(
-            ErrorCode::kUnavailable,
-            "a volume of '{}' changed during the backup, and its server is of a release "
-            "that does not log volume operations; restart the server, or repeat the backup",
-            source_.data_directory);
-      }
-    }
     const auto age =
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
     BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool, age.count()};

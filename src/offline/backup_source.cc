@@ -7,15 +7,17 @@
 namespace pagepool {
 namespace {
 
+bool is_in_use(const DataPaths& paths) {
+  const Result<File> lock = File::open_path(paths.get_lock_path(), O_RDONLY);
+  return lock && lock->is_locked_by_others().value_or(false);
+}
+
 Status check_server_identity(const BackupSource& source, const ServerIdentity& server) {
   const InstanceRecord& record = source.manifest.instance;
-  bool is_same = format_instance_id(record.instance_id) == server.instance_id &&
-                 record.start_epoch == server.start_epoch;
-  if (is_same && !server.start_token) {
-    PAGEPOOL_ASSIGN(const File lock, File::open_path(source.paths.get_lock_path(), O_RDONLY));
-    PAGEPOOL_ASSIGN(is_same, lock.is_locked_by_others());
+  if (format_instance_id(record.instance_id) == server.instance_id &&
+      record.start_epoch == server.start_epoch && (server.start_token || is_in_use(source.paths))) {
+    return {};
   }
-  if (is_same) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the running server does not use the '{}' that this process sees, which has "
                     "another instance or an older copy; run the backup on the server's host and in "
@@ -40,6 +42,11 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
   if (token) {
     PAGEPOOL_ASSIGN(source.pins, pin_instance_files(data_pin, paths));
     PAGEPOOL_TRY(check_start_token(source.pins, *token));
+  } else if (source.manifest.instance.get_format_version() == kFormatVersion && is_in_use(paths)) {
+    return make_error(
+        ErrorCode::kBusy,
+        "'{}' has format version 1, which does not log volume operations; stop its server first",
+        data_directory);
   } else {
     PAGEPOOL_ASSIGN(const PinnedPath log_pin, PinnedPath::pin_directory(paths.log_directory));
     source.pins = {data_pin, log_pin};

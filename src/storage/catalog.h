@@ -75,11 +75,6 @@ class Catalog {
   // Whether the image of `key` at `lsn` belongs to a page that still exists.
   [[nodiscard]] bool contains_image(PageKey key, Lsn lsn) const;
 
-  // Whether no entry was updated between the loads of this catalog and `other`.
-  [[nodiscard]] bool has_same_entries(const Catalog& other) const {
-    return sequences_ == other.sequences_;
-  }
-
   // Whether a copy on disk is damaged or differs from the loaded entries.
   [[nodiscard]] bool needs_repair() const { return !stale_blocks_.empty(); }
   // Makes both copies durable and equal to the loaded entries.
