@@ -96,7 +96,8 @@ void SpareSpace::start_growth(std::uint64_t max_count) {
        old_count = allocated_count_, used_bytes = shared_.header->spare.used_bytes.load(),
        volume_bytes = count_volume_pages(shared_) * config.page_size_bytes]() -> Status {
         const std::uint64_t segment_bytes = config.spare_segment_bytes;
-        PAGEPOOL_ASSIGN(const std::uint64_t free_bytes, files->images.get_free_space());
+        PAGEPOOL_ASSIGN(const DiskSpace space, files->images.get_disk_space());
+        const std::uint64_t free_bytes = space.free_bytes;
         const std::uint64_t held_bytes = std::max(old_count * segment_bytes, used_bytes);
         const std::uint64_t default_bytes = std::min(volume_bytes, free_bytes + held_bytes) / 2;
         std::uint64_t limit = std::min(config.spare_segment_capacity,
@@ -130,8 +131,8 @@ void SpareSpace::start_release() {
   find_free_segments();
   task_.start(
       [files = files_]() -> Status {
-        PAGEPOOL_TRY(files->images.deallocate_contents());
-        return files->indexes.deallocate_contents();
+        PAGEPOOL_TRY(files->images.deallocate_range(0, kMaxSpareBytes));
+        return files->indexes.deallocate_range(0, kMaxSpareBytes);
       },
       wake_);
 }

@@ -8,6 +8,8 @@
 #include "pool/page_table.h"
 #include "pool/page_versions.h"
 #include "registry/service.h"
+#include "storage/reserve_file.h"
+#include "storage/space_reservation.h"
 #include "storage/volume_store.h"
 
 namespace pagepool {
@@ -19,6 +21,22 @@ constexpr std::uint32_t kMaxClearedEntriesPerStep = 65536;
 // Writing that many checksum blocks later could delay a checkpoint round, so the operation does it.
 bool is_large_range(ChecksumBlockRange blocks) {
   return blocks.end_index - blocks.first_index > CatalogWriter::kMaxUnstoredBlockCount;
+}
+
+// After a snapshot, the record of a deletion needs disk space before the deletion frees any.
+void free_space_for_record(const DataPaths& paths, const LogState& log) {
+  constexpr std::uint64_t kRecordSpaceBytes = kMiB;
+  constexpr Duration kResumeTimeout = std::chrono::milliseconds(500);
+  const auto is_log_stopped = [&] { return is_full_disk_errno(log.write_errno.load()); };
+  while (is_log_stopped() && shrink_reserve(paths, kRecordSpaceBytes)) {
+    const TimePoint deadline = get_time() + kResumeTimeout;
+    while (is_log_stopped() && get_time() < deadline) sleep_for(kPollInterval);
+  }
+  const Result<File> file = File::open_path(paths.get_log_path(), O_PATH);
+  if (file && file->get_disk_space().value_or(DiskSpace{}).free_bytes < kRecordSpaceBytes &&
+      count_unreserved_bytes(paths.get_log_path()) != 0) {
+    shrink_reserve(paths, kRecordSpaceBytes);
+  }
 }
 
 }  // namespace
@@ -213,7 +231,10 @@ Duration VolumeManager::reserve_space() {
     stage_ = Stage::kAllocate;
   } else if (operation_.record.frees_space()) {
     // At a thread limit it fails here, instead of keeping its disk space until the next start.
-    start_task(Stage::kAllocate, [] { return Status(); });
+    start_task(Stage::kAllocate, [this] {
+      free_space_for_record(paths_, shared_.header->log);
+      return Status();
+    });
   } else {
     submit_record();
   }

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "platform/file_extents.h"
 #include "platform/pinned_path.h"
 
 namespace pagepool {
@@ -18,6 +19,12 @@ struct flock describe_lock(File::LockMode mode, std::uint32_t lock_index) {
           .l_whence = SEEK_SET,
           .l_start = lock_index,
           .l_len = 1};
+}
+
+bool run_fallocate(const File& file, int mode, FileRange range) {
+  return range.size_bytes == 0 ||
+         ::fallocate(file.get_descriptor(), mode, static_cast<off_t>(range.offset_bytes),
+                     static_cast<off_t>(range.size_bytes)) == 0;
 }
 
 // Otherwise a command that root runs would leave files that the directory's user cannot open.
@@ -74,6 +81,7 @@ Result<File> File::open_path(const std::string& path, int flags, unsigned permis
       return make_system_error(errno, "cannot set the mode of '{}' to {:04o}", path, permissions);
     }
     PAGEPOOL_TRY(inherit_pinned_owner(resolved, file));
+    if (resolved.ancestor != nullptr) disable_copy_on_write(file);
   }
   return file;
 }
@@ -124,28 +132,35 @@ Status File::sync_data() const {
 }
 
 Status File::allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const {
-  if (size_bytes != 0 && ::fallocate(get_descriptor(), /*mode=*/0, static_cast<off_t>(offset_bytes),
-                                     static_cast<off_t>(size_bytes)) != 0) {
-    return make_system_error(errno, "cannot allocate {} bytes for '{}'", size_bytes, path_);
+  const auto allocate = [this](FileRange range) -> Status {
+    if (run_fallocate(*this, /*mode=*/0, range)) return {};
+    return make_system_error(errno, "cannot allocate {} bytes for '{}'", range.size_bytes, path_);
+  };
+  const FileRange range{offset_bytes, size_bytes};
+  Status status = allocate(range);
+  if (status || !is_full_disk_errno(status.error().system_errno) ||
+      get_size().value_or(0) < range.get_end_bytes()) {
+    return status;
   }
+  // XFS requires free space even for the blocks that the file already has.
+  const Result<UnreservedRanges> ranges = find_unreserved_ranges(*this, range);
+  if (!ranges) return status;
+  for (const FileRange& hole : ranges->holes) PAGEPOOL_TRY(allocate(hole));
   return {};
 }
 
-Status File::deallocate_contents() const {
-  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, get_size());
-  if (size_bytes != 0 && ::fallocate(get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                                     0, static_cast<off_t>(size_bytes)) != 0) {
-    return make_system_error(errno, "cannot free the {} bytes of '{}'", size_bytes, path_);
-  }
-  return {};
+Status File::deallocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const {
+  if (run_fallocate(*this, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, {offset_bytes, size_bytes}))
+    return {};
+  return make_system_error(errno, "cannot free {} bytes of '{}'", size_bytes, path_);
 }
 
-Result<std::uint64_t> File::get_free_space() const {
+Result<DiskSpace> File::get_disk_space() const {
   struct statvfs status {};
   if (::fstatvfs(get_descriptor(), &status) != 0) {
     return make_system_error(errno, "cannot get the free space beside '{}'", path_);
   }
-  return std::uint64_t{status.f_bavail} * status.f_frsize;
+  return DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
 }
 
 Status File::set_size(std::uint64_t size_bytes) const {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <cerrno>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -13,6 +14,23 @@
 #include "platform/file_descriptor.h"
 
 namespace pagepool {
+
+struct FileRange {
+  [[nodiscard]] std::uint64_t get_end_bytes() const { return offset_bytes + size_bytes; }
+
+  std::uint64_t offset_bytes = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+// Of a file system.
+struct DiskSpace {
+  std::uint64_t free_bytes = 0;  // What an unprivileged user can still allocate.
+  std::uint64_t total_bytes = 0;
+};
+
+[[nodiscard]] inline bool is_full_disk_errno(int system_errno) {
+  return system_errno == ENOSPC || system_errno == EDQUOT;
+}
 
 // An open file or directory. Transfers and syncs block, so a server process calls them only in a
 // BackgroundTask. Storage code uses no other file system interface, so that it can be simulated.
@@ -34,10 +52,9 @@ class File {
   Status sync_data() const;
   // Reserves disk space for the range and extends the file to include it.
   Status allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const;
-  // Frees all of the file's disk space and keeps its size.
-  Status deallocate_contents() const;
-  // Returns the bytes that an unprivileged user can still allocate on the file's file system.
-  Result<std::uint64_t> get_free_space() const;
+  // Frees the disk space of the range and keeps the file's size.
+  Status deallocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const;
+  Result<DiskSpace> get_disk_space() const;
   Status set_size(std::uint64_t size_bytes) const;
   Result<std::uint64_t> get_size() const;
 

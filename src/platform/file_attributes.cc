@@ -16,7 +16,7 @@ Result<FileAttributes> read_attributes(int descriptor, const char* name, int fla
   struct statx status {};
   // Without the other timestamps, whose query would make the next write update the inode.
   constexpr unsigned kMask = STATX_TYPE | STATX_MODE | STATX_NLINK | STATX_UID | STATX_GID |
-                             STATX_INO | STATX_SIZE | STATX_BTIME;
+                             STATX_INO | STATX_SIZE | STATX_BLOCKS | STATX_BTIME;
   if (::statx(descriptor, name, flags, kMask, &status) != 0) {
     return make_system_error(errno, "cannot get the attributes of '{}'", path);
   }
@@ -26,6 +26,7 @@ Result<FileAttributes> read_attributes(int descriptor, const char* name, int fla
       .identity = {status.stx_ino, creation_time.tv_sec * 1'000'000'000 + creation_time.tv_nsec},
       .device_number = makedev(status.stx_dev_major, status.stx_dev_minor),
       .size_bytes = status.stx_size,
+      .allocated_bytes = status.stx_blocks * 512,
       .link_count = status.stx_nlink,
       .user_id = status.stx_uid,
       .group_id = status.stx_gid,

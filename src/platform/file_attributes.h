@@ -25,6 +25,7 @@ struct FileAttributes {
   FileIdentity identity;
   std::uint64_t device_number = 0;
   std::uint64_t size_bytes = 0;
+  std::uint64_t allocated_bytes = 0;
   std::uint32_t link_count = 0;
   std::uint32_t user_id = 0;
   std::uint32_t group_id = 0;

@@ -10,7 +10,8 @@ namespace pagepool {
 // Fixes what a path means to the functions of platform/file.h in this process, for as long as the
 // object exists, whatever is later renamed, removed or mounted there:
 //   - A pinned directory, and every path that starts with it, is reached through its descriptor.
-//     What root creates below it gets the directory's owner.
+//     What root creates below it gets the directory's owner, and a new file is overwritten in
+//     place even on btrfs.
 //   - A pinned file is never created again, and another file at its path is never opened or
 //     removed.
 // Create and destroy it only while no other thread uses a path. A child of fork() that uses the

@@ -60,6 +60,15 @@ bool is_recorded_directory(const DirectoryRecord& record, const std::string& dat
 
 bool is_copied_directory(const DataPaths& paths) { return find_original_of_log(paths).has_value(); }
 
+bool has_new_volume_directory(const DataPaths& paths) {
+  const Result<LogIdentity> log = read_log_identity(paths.get_log_path());
+  const Result<FileAttributes> directory = get_file_attributes(paths.data_directory);
+  const Result<FileAttributes> volumes = get_file_attributes(paths.get_volume_directory());
+  return log && directory && volumes && !log->data_directory.path.get_text().empty() &&
+         log->data_directory.identity.creation_time_ns < directory->identity.creation_time_ns &&
+         directory->identity.creation_time_ns <= volumes->identity.creation_time_ns;
+}
+
 Status check_log_is_unshared(const DataPaths& paths) {
   const std::optional<DataPaths> original = find_original_of_log(paths);
   if (!original) return {};

@@ -17,6 +17,9 @@ namespace pagepool {
 // Whether the log was last used by another data directory that still exists.
 [[nodiscard]] bool is_copied_directory(const DataPaths& paths);
 
+// Whether the volume directory was created by a copy after the last start.
+[[nodiscard]] bool has_new_volume_directory(const DataPaths& paths);
+
 // Fails if paths.get_log_path() is the current log of another data directory than
 // paths.data_directory, or if that directory has the same volume directory or spare files.
 Status check_log_is_unshared(const DataPaths& paths);

@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "platform/file_extents.h"
 #include "recovery/directory_copy.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
@@ -43,12 +44,35 @@ Result<Lsn> checkpoint_log(const StoppedInstance& instance) {
   return log.end_lsn;
 }
 
+Status discard_runs(StoppedInstance& instance) {
+  PAGEPOOL_TRY(persist_log_tail(instance.paths, instance.manifest.tail_lsn));
+  instance.manifest.spare = {};
+  return reset_spare_files(instance.paths);
+}
+
 }  // namespace
+
+// The writes of a dead instance keep its files locked, and the next checkpointer waits for them.
+Status reset_spare_files(const DataPaths& paths) {
+  for (const std::string& path : {paths.get_spare_path(), paths.get_spare_index_path()}) {
+    PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_CREAT));
+    PAGEPOOL_TRY(file.set_size(0));
+    disable_copy_on_write(file);
+    // Not 0, so that the file_monitor can tell if the file is emptied right after it has grown.
+    PAGEPOOL_TRY(file.set_size(kBlockSizeBytes));
+  }
+  return sync_directory(paths.data_directory);
+}
+
+Status merge_runs(StoppedInstance& instance) {
+  log_info("emptying '{}' to free its disk space", instance.paths.get_spare_path());
+  PAGEPOOL_ASSIGN(instance.manifest.tail_lsn, checkpoint_log(instance));
+  return discard_runs(instance);
+}
 
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
                            std::uint64_t block_count, ExistingLog existing_log) {
-  PAGEPOOL_TRY(persist_log_tail(instance.paths, instance.manifest.tail_lsn));
-  instance.manifest.spare = {};
+  PAGEPOOL_TRY(discard_runs(instance));
 
   InstanceRecord& record = instance.manifest.instance;
   record.log_block_count = block_count;

@@ -17,4 +17,10 @@ Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_dir
 Status replace_log(StoppedInstance& instance, const std::string& log_directory,
                    std::uint64_t block_count);
 
+// Copies the log and the runs to the volume files, and frees the spare files.
+Status merge_runs(StoppedInstance& instance);
+
+// Creates or empties the spare files of an instance without runs.
+Status reset_spare_files(const DataPaths& paths);
+
 }  // namespace pagepool

@@ -16,6 +16,8 @@
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
+#include "storage/reserve_file.h"
+#include "storage/space_reservation.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
 
@@ -118,20 +120,31 @@ Status create_initial_volumes(VolumeStore& store, std::uint32_t page_size_bytes,
   return {};
 }
 
-// The writes of a dead instance keep its files locked, and the next checkpointer waits for them.
-Status prepare_spare_files(const StoppedInstance& instance) {
+// Whether the free disk space suffices for the initial volumes that do not exist yet.
+Result<bool> has_space_for_volumes(const StoppedInstance& instance,
+                                   const std::vector<InitialVolume>& volumes) {
+  if (volumes.empty()) return true;
   const DataPaths& paths = instance.paths;
-  for (const std::string& path : {paths.get_spare_path(), paths.get_spare_index_path()}) {
-    if (instance.manifest.spare.run_count != 0) {
-      if (!File::open_path(path, O_RDONLY))
-        PAGEPOOL_TRY(StoredRuns::load(paths, instance.manifest));
-      continue;
-    }
-    PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_CREAT));
-    // Not 0, so that the file_monitor can tell if the file is emptied right after it has grown.
-    PAGEPOOL_TRY(file.set_size(kBlockSizeBytes));
+  PAGEPOOL_ASSIGN(const Catalog catalog,
+                  Catalog::open_read_only(paths, instance.manifest.instance.instance_id));
+  std::uint64_t size_bytes = 0;
+  for (const InitialVolume& volume : volumes) {
+    if (catalog.find_volume(volume.name) == nullptr)
+      size_bytes += estimate_volume_space(volume.size_bytes);
   }
-  return sync_directory(paths.data_directory);
+  PAGEPOOL_ASSIGN(const File directory, File::open_path(paths.get_volume_directory(), O_RDONLY));
+  PAGEPOOL_ASSIGN(const DiskSpace space, directory.get_disk_space());
+  return size_bytes <= space.free_bytes;
+}
+
+Status prepare_spare_files(StoppedInstance& instance, const std::vector<InitialVolume>& volumes) {
+  const DataPaths& paths = instance.paths;
+  if (instance.manifest.spare.run_count == 0) return reset_spare_files(paths);
+  for (const std::string& path : {paths.get_spare_path(), paths.get_spare_index_path()}) {
+    if (!File::open_path(path, O_RDONLY)) PAGEPOOL_TRY(StoredRuns::load(paths, instance.manifest));
+  }
+  PAGEPOOL_ASSIGN(const bool has_space, has_space_for_volumes(instance, volumes));
+  return has_space ? Status() : merge_runs(instance);
 }
 
 Status publish_runs(const StoredRuns& runs, const SpareRecord& record, const SharedState& shared) {
@@ -231,7 +244,8 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
   if (block_count != record.log_block_count || log_directory != instance.paths.log_directory) {
     PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
   }
-  PAGEPOOL_TRY(prepare_spare_files(instance));
+  PAGEPOOL_TRY(prepare_spare_files(instance, options.volumes));
+  convert_copy_on_write_files(instance.paths, has_new_volume_directory(instance.paths));
   ++record.start_epoch;
   PAGEPOOL_ASSIGN(auto pins, pin_instance_files(std::move(directory.pin), instance.paths));
   return OpenInstance{std::move(directory.lock),
@@ -256,7 +270,8 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   if (!recovered && recovered.error().code == ErrorCode::kNotFound)
     PAGEPOOL_TRY(check_volume_files_exist(paths, catalog));  // Its message has the remedy.
   PAGEPOOL_ASSIGN(const LogScan log, std::move(recovered));
-  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, catalog));
+  PAGEPOOL_ASSIGN(VolumeStore store,
+                  run_with_reserve(paths, [&] { return VolumeStore::open(paths, catalog); }));
   PAGEPOOL_TRY(
       create_initial_volumes(store, instance.record.page_size_bytes, instance.initial_volumes));
   PAGEPOOL_TRY(publish_volumes(paths, store.get_catalog(), shared));
@@ -271,7 +286,7 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_CHECK(record.start_epoch == manifest.instance.start_epoch + 1,
                  "config.start_epoch={} must be OpenInstance::record.start_epoch={}",
                  record.start_epoch, instance.record.start_epoch);
-  PAGEPOOL_TRY(begin_epoch(paths, record));
+  PAGEPOOL_TRY(run_with_reserve(paths, [&] { return begin_epoch(paths, record); }));
   log_info("recovered {} of log in {}: epoch={} tail_lsn={} durable_lsn={}",
            format_size((log.end_lsn - manifest.tail_lsn) * kBlockSizeBytes),
            format_duration(get_time() - start_time), record.start_epoch, manifest.tail_lsn,

@@ -36,6 +36,7 @@ struct DataPaths {
   [[nodiscard]] std::string get_history_path() const { return data_directory + "/history"; }
   [[nodiscard]] std::string get_hot_pages_path() const { return data_directory + "/hot_pages"; }
   [[nodiscard]] std::string get_lock_path() const { return data_directory + "/lock"; }
+  [[nodiscard]] std::string get_reserve_path() const { return data_directory + "/reserve"; }
   [[nodiscard]] std::string get_segment_path() const { return data_directory + "/segment"; }
   [[nodiscard]] std::string get_socket_path() const { return data_directory + "/pagepool.sock"; }
   // Created with mode 0700. Its files have mode 0644, so the directory alone controls access.

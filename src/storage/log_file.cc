@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "platform/file_extents.h"
 #include "storage/durable_file.h"
 #include "storage/mirrored_record.h"
 
@@ -39,6 +40,7 @@ Status create_log_file(const std::string& path, const InstanceRecord& instance,
   PAGEPOOL_ASSIGN(const FileAttributes directory_attributes, get_file_attributes(data_directory));
   PAGEPOOL_TRY(remove_file(path));
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT));
+  disable_copy_on_write(file);
   Status status = copy_file_owner(directory_attributes, file);
   if (status) status = fill_ring(file, instance.log_block_count * kBlockSizeBytes);
   if (status) status = persist_log_identity(path, instance, data_directory);

@@ -4,6 +4,7 @@
 
 #include "storage/durable_file.h"
 #include "storage/mirrored_record.h"
+#include "storage/reserve_file.h"
 
 namespace pagepool {
 namespace {
@@ -90,7 +91,8 @@ Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn, const SpareRecord&
 }
 
 Status persist_pool_record(const DataPaths& paths, const PoolRecord& record) {
-  return write_section(paths.get_manifest_path(), RecordKind::kPool, record);
+  return run_with_reserve(
+      paths, [&] { return write_section(paths.get_manifest_path(), RecordKind::kPool, record); });
 }
 
 Status persist_instance_record(const DataPaths& paths, const InstanceRecord& record) {

@@ -12,6 +12,12 @@ namespace pagepool {
 
 inline constexpr unsigned kVolumeFilePermissions = 0644;
 
+// Returns the disk space for `size_bytes` of pages, with their checksums and the file system's
+// metadata.
+constexpr std::uint64_t estimate_volume_space(std::uint64_t size_bytes) {
+  return size_bytes + size_bytes / 128 + kMiB;
+}
+
 // Writes and syncs a new checksum file. `versions` has one element per page.
 Status create_checksum_file(const DataPaths& paths, VolumeId volume_id,
                             std::span<const PageVersion> versions);

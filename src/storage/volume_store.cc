@@ -87,7 +87,6 @@ Status VolumeStore::store_replayed_entries(const Catalog& replayed) {
 Status VolumeStore::initialize_files(VolumeId volume_id, std::uint32_t retained_page_count,
                                      std::uint32_t page_count) const {
   PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths_, volume_id, O_CREAT));
-  PAGEPOOL_TRY(files.allocate_pages(retained_page_count, page_count, page_size_bytes_));
   PAGEPOOL_TRY(files.truncate_pages(page_count, page_size_bytes_));
   const std::uint32_t block_index = retained_page_count / kChecksumsPerBlock;
   const std::uint32_t version_count = retained_page_count % kChecksumsPerBlock;
@@ -103,8 +102,12 @@ Status VolumeStore::initialize_files(VolumeId volume_id, std::uint32_t retained_
 
 Status VolumeStore::create_volume(VolumeId volume_id, std::string_view name,
                                   std::uint32_t page_count) {
-  return import_volume(volume_id, name, page_count,
-                       [&] { return initialize_files(volume_id, 0, page_count); });
+  return import_volume(volume_id, name, page_count, [&]() -> Status {
+    PAGEPOOL_ASSIGN(auto files, LockedVolumeFiles::open(paths_, volume_id, O_CREAT));
+    PAGEPOOL_TRY(files.allocate_pages(0, page_count, page_size_bytes_));
+    files = {};
+    return initialize_files(volume_id, 0, page_count);
+  });
 }
 
 Status VolumeStore::import_volume(VolumeId volume_id, std::string_view name,

@@ -43,6 +43,7 @@ class VolumeStore {
 
   Status store_replayed_entries(const Catalog& replayed);
   // Makes the files of a volume durable, with all pages from `retained_page_count` on unwritten.
+  // It allocates no pages, because the disk may have filled since the operation was logged.
   Status initialize_files(VolumeId volume_id, std::uint32_t retained_page_count,
                           std::uint32_t page_count) const;
   Status remove_orphan_files();

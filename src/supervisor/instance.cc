@@ -9,9 +9,11 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "platform/wait.h"
+#include "pool/volume_table.h"
 #include "recovery/instance_directory.h"
 #include "recovery/start_token.h"
 #include "resize/initial_pool.h"
+#include "storage/space_reservation.h"
 #include "storage/volume_store.h"
 #include "supervisor/pool_setup.h"
 #include "supervisor/previous_memory.h"
@@ -75,6 +77,13 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
     PAGEPOOL_TRY(persist_pool_record(instance.storage.paths, record));
   }
   return {};
+}
+
+void reserve_disk_space(const RunningInstance& instance) {
+  std::vector<VolumeRecord> volumes;
+  for (const VolumeInfo& volume : VolumeTable(instance.shared).list_volumes())
+    volumes.push_back({volume.id, VolumeState::kLive, volume.page_count});
+  reserve_instance_space(instance.storage.paths, volumes, instance.storage.record.page_size_bytes);
 }
 
 // Without `group_id`, revokes the access that an earlier start granted.
@@ -151,6 +160,7 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
                   assemble_instance(options, std::move(storage), std::move(memory)));
   PAGEPOOL_TRY(populate_control_header(instance));
   PAGEPOOL_TRY(recover_and_create_pool(instance, pool));
+  reserve_disk_space(instance);
   PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
   PAGEPOOL_ASSIGN(instance.start_token_locks,
                   lock_start_token(instance.storage.pins, config.start_token));

@@ -10,6 +10,7 @@
 
 #include "platform/clock.h"
 #include "platform/socket_owner.h"
+#include "storage/reserve_file.h"
 
 namespace pagepool {
 namespace {
@@ -77,20 +78,24 @@ Status Listeners::open_outside_data_directory(const ServerOptions& options) {
     PAGEPOOL_ASSIGN(tls_proxy_sockets, create_socket_pair(SOCK_SEQPACKET));
   }
   if (options.socket_path.empty() || is_socket_in_data_directory(options)) return {};
-  return open_unix_socket(options.socket_path, options.socket_group_id);
+  return open_unix_socket(options.instance.paths, options.socket_path, options.socket_group_id);
 }
 
 Status Listeners::open_inside_data_directory(const ServerOptions& options) {
   const std::string default_path = options.instance.paths.get_socket_path();
   if (!options.socket_path.empty() && unix_sockets.empty()) {
-    PAGEPOOL_TRY(open_unix_socket(options.socket_path, options.socket_group_id));
+    PAGEPOOL_TRY(
+        open_unix_socket(options.instance.paths, options.socket_path, options.socket_group_id));
     if (resolve_path(options.socket_path) == resolve_path(default_path)) return {};
   }
-  return open_unix_socket(default_path, /*group_id=*/std::nullopt);
+  return open_unix_socket(options.instance.paths, default_path, /*group_id=*/std::nullopt);
 }
 
-Status Listeners::open_unix_socket(const std::string& path, std::optional<std::uint32_t> group_id) {
-  PAGEPOOL_ASSIGN(unix_sockets.emplace_back(), listen_when_free({.path = path}, "--socket-path"));
+Status Listeners::open_unix_socket(const DataPaths& paths, const std::string& path,
+                                   std::optional<std::uint32_t> group_id) {
+  PAGEPOOL_ASSIGN(unix_sockets.emplace_back(), run_with_reserve(paths, [&] {
+                    return listen_when_free({.path = path}, "--socket-path");
+                  }));
   PAGEPOOL_ASSIGN(PinnedPath file, PinnedPath::pin_file(path));
   socket_files.push_back(std::move(file));
   if (group_id && (::chown(path.c_str(), -1, *group_id) != 0 || ::chmod(path.c_str(), 0660) != 0)) {

@@ -32,7 +32,8 @@ class Listeners {
   SocketPair tls_proxy_sockets;  // The proxy passes its connections through the remote end.
 
  private:
-  Status open_unix_socket(const std::string& path, std::optional<std::uint32_t> group_id);
+  Status open_unix_socket(const DataPaths& paths, const std::string& path,
+                          std::optional<std::uint32_t> group_id);
 };
 
 }  // namespace pagepool

@@ -4,6 +4,9 @@ import hashlib
 
 import pytest
 
+from harness.loop_device import mount_image
+from harness.small_disk import DISK_SIZE, MKFS_OPTIONS, SmallDisk
+
 IO_BACKENDS = ("io_uring", "aio")
 
 
@@ -45,3 +48,11 @@ def create_fuse_server(file_system, create_server, modes):
     """Like create_server, with the data directory on the fault file system."""
     defaults = modes | {"data_dir": file_system.mount_directory / "data"}
     return lambda **options: create_server(**defaults | options)
+
+
+@pytest.fixture(params=MKFS_OPTIONS)
+def small_disk(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("disk")
+    options = MKFS_OPTIONS[request.param]
+    with mount_image(directory / "image", DISK_SIZE, directory / "mount", request.param, options):
+        yield SmallDisk(directory / "mount")

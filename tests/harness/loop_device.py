@@ -5,9 +5,10 @@ import subprocess
 
 
 @contextlib.contextmanager
-def mount_image(image_path, size, mount_path):
+def mount_image(image_path, size, mount_path, file_system_type="ext4", options=()):
     mount_path.mkdir()
-    subprocess.run(["mkfs.ext4", "-q", image_path, size], check=True)
+    subprocess.run(["truncate", "--size", size, image_path], check=True)
+    subprocess.run([f"mkfs.{file_system_type}", "-q", *options, image_path], check=True)
     subprocess.run(["mount", "-o", "loop", image_path, mount_path], check=True)
     try:
         yield

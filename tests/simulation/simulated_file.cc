@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "platform/atomic.h"
+#include "platform/file_extents.h"
 #include "platform/pinned_path.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
@@ -102,19 +103,31 @@ Status File::allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes
   return {};
 }
 
-Status File::deallocate_contents() const {
+Status File::deallocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const {
   Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
-  run_blocking_io([&] {
-    const std::uint64_t size_bytes = inode.get_size();
-    inode.set_size(0);
-    inode.set_size(size_bytes);
-    return 0;
+  const std::int64_t result = run_blocking_io([&]() -> std::int64_t {
+    const std::uint64_t end_bytes = std::min(offset_bytes + size_bytes, inode.get_size());
+    if (offset_bytes >= end_bytes) return 0;
+    return inode.write_bytes(offset_bytes, std::vector<std::byte>(end_bytes - offset_bytes));
   });
+  if (result < 0) return make_system_error(EIO, "cannot free a range of '{}'", path_);
   return {};
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it implements platform/file.h.
-Result<std::uint64_t> File::get_free_space() const { return kGiB; }
+Result<DiskSpace> File::get_disk_space() const { return DiskSpace{kGiB, kGiB}; }
+
+Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange /*range*/) {
+  return make_system_error(EOPNOTSUPP, "cannot list the extents of '{}'", file.get_path());
+}
+
+Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t /*unit_bytes*/) {
+  return file.allocate_range(range.offset_bytes, range.size_bytes);
+}
+
+bool is_copy_on_write(const File& /*file*/) { return false; }
+
+void disable_copy_on_write(const File& /*file*/) {}
 
 Status File::set_size(std::uint64_t size_bytes) const {
   Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;

@@ -4,8 +4,8 @@
 
 #include "checkpoint/checksum_snapshot.h"
 #include "storage/durable_file.h"
+#include "storage/file_copy.h"
 #include "storage/volume_files.h"
-#include "supervisor/file_monitor/file_copy.h"
 
 namespace pagepool {
 

@@ -9,7 +9,7 @@
 #include "platform/clock.h"
 #include "pool/run_table.h"
 #include "storage/durable_file.h"
-#include "supervisor/file_monitor/file_copy.h"
+#include "storage/file_copy.h"
 
 namespace pagepool {
 namespace {

@@ -1,8 +1,10 @@
-#include "supervisor/file_monitor/file_copy.h"
+#include "storage/file_copy.h"
 
 #include <algorithm>
 #include <vector>
 
+#include "platform/file_attributes.h"
+#include "platform/file_extents.h"
 #include "storage/durable_file.h"
 
 namespace pagepool {
@@ -13,6 +15,9 @@ Status write_contents(const std::string& path, std::uint64_t size_bytes, unsigne
   PAGEPOOL_TRY(remove_file(path));
   PAGEPOOL_ASSIGN(const File target,
                   File::open_path(path, O_WRONLY | O_CREAT | O_EXCL, permissions));
+  disable_copy_on_write(target);
+  PAGEPOOL_ASSIGN(const FileAttributes directory, get_file_attributes(get_parent_directory(path)));
+  PAGEPOOL_TRY(copy_file_owner(directory, target));
   PAGEPOOL_TRY(target.allocate_range(0, size_bytes));
   std::vector<std::byte> buffer(kMiB);
   for (std::uint64_t offset = 0; offset < size_bytes; offset += kMiB) {
@@ -36,9 +41,9 @@ Status install_file(const std::string& path, std::uint64_t size_bytes, unsigned 
   return status;
 }
 
-Status install_file_copy(const File& source, const std::string& path) {
+Status install_file_copy(const File& source, const std::string& path, unsigned permissions) {
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, source.get_size());
-  return install_file(path, size_bytes, 0600, std::bind_front(&File::read_at, &source));
+  return install_file(path, size_bytes, permissions, std::bind_front(&File::read_at, &source));
 }
 
 }  // namespace pagepool

@@ -15,6 +15,6 @@ Status install_file(const std::string& path, std::uint64_t size_bytes, unsigned 
                     const ContentReader& read_contents);
 
 // The same for a copy of `source`, which may have no name.
-Status install_file_copy(const File& source, const std::string& path);
+Status install_file_copy(const File& source, const std::string& path, unsigned permissions = 0600);
 
 }  // namespace pagepool

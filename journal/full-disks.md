@@ -1,0 +1,26 @@
+# Full disks on ext4, XFS and btrfs
+
+The design assumed that allocated space stays ours, and that a start needs no new space. All tests ran on ext4 or on the
+fault file system, where both hold. A probe on 400 MiB loop devices (Linux 7.3), filled until no block could be allocated:
+
+| Operation on a full disk | ext4 | XFS | btrfs, attribute `C` |
+|---|---|---|---|
+| Create an empty file, bind a socket | Works | `ENOSPC` | Works |
+| `fallocate` a range that is already allocated | Works | `ENOSPC` | Works |
+| Overwrite, punch, truncate, unlink, rename | Works | Works | Works |
+| `statvfs` shows a truncation at once | | Yes | No |
+
+## Decisions
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| Recovery repeated the `fallocate` of a logged creation | Recovery only sets sizes. One pass afterwards fills whatever holes fit, and never fails the start | Retrying only the holes: a power loss can lose the allocation, and the disk can be full by then |
+| XFS needs space for the socket; after a snapshot, so do the manifest and the log | A `reserve` file, freed 256 KiB at a time when such a step gets `ENOSPC` | Freeing all of it at the start: the program that filled the disk takes it during recovery, and the next start has none. A read-only start: it cannot delete a volume |
+| Overwrites on btrfs pin old extents: a file system that began 46% free ran full | `FS_NOCOW_FL` on each new file. That alone failed the test of a copy, because `cp -a` drops the flag, so a start also replaces files that lack it | The flag on directories: `--wal-dir` can be shared with other programs. Converting all volumes: it copies all data, and SQLite's locks on them outlast a restart |
+| Sparse and reflinked copies | `FIEMAP` at the start. Holes are allocated, and shared blocks are read and written back | `FALLOC_FL_UNSHARE_RANGE`: btrfs lacks it. Unsharing whole volumes: a start would copy terabytes and double the cost of a snapshot |
+
+`FIEMAP` only selects ranges for operations that keep the contents, so a wrong answer cannot lose data. Volume files are listed
+only if their block count shows holes, or if the manifest, catalog or log has shared blocks; otherwise each costs one `statx`.
+
+The first reserve was one `fallocate`, and on btrfs a single start used it up: truncating a part of an extent frees nothing. There
+it is now allocated in steps.

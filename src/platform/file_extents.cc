@@ -1,0 +1,88 @@
+#include "platform/file_extents.h"
+
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/ioctl.h>
+#include <sys/statfs.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+namespace pagepool {
+namespace {
+
+constexpr std::uint32_t kExtentsPerQuery = 256;
+
+void append_range(std::vector<FileRange>& ranges, std::uint64_t offset_bytes,
+                  std::uint64_t end_bytes) {
+  if (offset_bytes >= end_bytes) return;
+  if (ranges.empty() || ranges.back().get_end_bytes() != offset_bytes)
+    ranges.push_back({offset_bytes});
+  ranges.back().size_bytes += end_bytes - offset_bytes;
+}
+
+// Returns the flags of chattr(1), or nothing on another file system than btrfs.
+std::optional<int> get_btrfs_flags(const File& file) {
+  struct statfs file_system {};
+  int flags = 0;
+  if (::fstatfs(file.get_descriptor(), &file_system) != 0 ||
+      file_system.f_type != BTRFS_SUPER_MAGIC ||
+      ::ioctl(file.get_descriptor(), FS_IOC_GETFLAGS, &flags) != 0) {
+    return std::nullopt;
+  }
+  return flags;
+}
+
+}  // namespace
+
+Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange range) {
+  UnreservedRanges ranges;
+  const std::uint64_t end_bytes = range.get_end_bytes();
+  std::uint64_t offset_bytes = range.offset_bytes;
+  while (offset_bytes < end_bytes) {
+    alignas(fiemap) std::array<std::byte, sizeof(fiemap) + kExtentsPerQuery * sizeof(fiemap_extent)>
+        buffer{};
+    auto* query = reinterpret_cast<fiemap*>(buffer.data());
+    query->fm_start = offset_bytes;
+    query->fm_length = end_bytes - offset_bytes;
+    query->fm_extent_count = kExtentsPerQuery;
+    if (::ioctl(file.get_descriptor(), FS_IOC_FIEMAP, query) != 0)
+      return make_system_error(errno, "cannot list the extents of '{}'", file.get_path());
+    for (const fiemap_extent& extent : std::span(&query->fm_extents[0], query->fm_mapped_extents)) {
+      const auto first_bytes =
+          std::clamp<std::uint64_t>(extent.fe_logical, offset_bytes, end_bytes);
+      append_range(ranges.holes, offset_bytes, first_bytes);
+      offset_bytes =
+          std::clamp<std::uint64_t>(extent.fe_logical + extent.fe_length, first_bytes, end_bytes);
+      if ((extent.fe_flags & FIEMAP_EXTENT_SHARED) != 0)
+        append_range(ranges.shared_ranges, first_bytes, offset_bytes);
+    }
+    if (query->fm_mapped_extents < kExtentsPerQuery) break;
+  }
+  append_range(ranges.holes, offset_bytes, end_bytes);
+  return ranges;
+}
+
+Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t unit_bytes) {
+  if (!get_btrfs_flags(file)) unit_bytes = range.size_bytes;
+  for (auto offset = range.offset_bytes; offset < range.get_end_bytes(); offset += unit_bytes)
+    PAGEPOOL_TRY(file.allocate_range(offset, unit_bytes));
+  return {};
+}
+
+bool is_copy_on_write(const File& file) {
+  return (get_btrfs_flags(file).value_or(FS_NOCOW_FL) & FS_NOCOW_FL) == 0;
+}
+
+// The start warns of a file for which this has failed.
+void disable_copy_on_write(const File& file) {
+  int flags = get_btrfs_flags(file).value_or(FS_NOCOW_FL);
+  if ((flags & FS_NOCOW_FL) != 0) return;
+  // btrfs refuses FS_NOCOW_FL beside either compression flag.
+  flags = (flags & ~(FS_COMPR_FL | FS_NOCOMP_FL)) | FS_NOCOW_FL;
+  ::ioctl(file.get_descriptor(), FS_IOC_SETFLAGS, &flags);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,32 @@
+#include "storage/reserve_file.h"
+
+#include <algorithm>
+
+#include "platform/file_attributes.h"
+#include "platform/file_extents.h"
+
+namespace pagepool {
+
+Status fill_reserve(const DataPaths& paths, int extra_flags) {
+  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_reserve_path(), O_RDWR | extra_flags));
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
+  const auto ranges = find_unreserved_ranges(file, {0, kReserveSizeBytes});
+  const bool is_shared = ranges && !ranges->shared_ranges.empty();
+  if (!is_shared &&
+      std::min(attributes.size_bytes, attributes.allocated_bytes) >= kReserveSizeBytes)
+    return {};
+  PAGEPOOL_ASSIGN(const DiskSpace space, file.get_disk_space());
+  if (space.free_bytes < 2 * kReserveSizeBytes) return {};
+  if (is_shared) PAGEPOOL_TRY(file.set_size(0));
+  return allocate_divisible_range(file, {0, kReserveSizeBytes}, kReserveStepBytes);
+}
+
+bool shrink_reserve(const DataPaths& paths, std::uint64_t freed_bytes) {
+  const Result<File> file = File::open_path(paths.get_reserve_path(), O_RDWR);
+  const std::uint64_t size_bytes = file ? file->get_size().value_or(0) : 0;
+  // A file system reuses the blocks only once their release is durable.
+  return size_bytes != 0 && file->set_size(size_bytes - std::min(size_bytes, freed_bytes)) &&
+         file->sync_data();
+}
+
+}  // namespace pagepool
