@@ -1,5 +1,7 @@
 #pragma once
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <memory>
 #include <span>
@@ -37,11 +39,14 @@ class BufferPool {
 
   // Frees unused memory until at most `retained_bytes` remain allocated.
   void release_memory(std::size_t retained_bytes) {
-    for (std::size_t index = slabs_.size();
+    const std::size_t old_count = slabs_.size();
+    for (std::size_t index = old_count;
          index-- != 0 && slabs_.size() * kSlabSizeBytes > retained_bytes;) {
       if (is_unused(slabs_[index]))
         slabs_.erase(slabs_.begin() + static_cast<std::ptrdiff_t>(index));
     }
+    // malloc keeps freed slabs once it has raised its threshold for mmap above their size.
+    if (slabs_.size() < old_count) ::malloc_trim(0);
   }
 
  private:

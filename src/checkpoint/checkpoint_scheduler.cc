@@ -104,7 +104,7 @@ bool CheckpointScheduler::is_behind() const {
 
 // From 0 while the log has slack, to 1 once somebody waits for checkpoints.
 double CheckpointScheduler::compute_urgency() const {
-  if (is_forced() || goal_.is_pending()) return 1;
+  if (is_forced() || goal_.is_pending() || spare_.is_reclaiming()) return 1;
   const Lsn progress_lsn = std::max(log_.tail_lsn.load(), progress_.get_lsn());
   const double log_share = static_cast<double>(log_.published_lsn.load() - progress_lsn) /
                            static_cast<double>(shared_.get_config().log_block_count);
@@ -198,7 +198,8 @@ double CheckpointScheduler::count_due_images() const {
   if (runs_.count_runs() == 0 || context_.get_batch_size() == 0) return 0;
   // A requested checkpoint needs a whole cycle after its last round.
   const bool is_requested = goal_.is_pending() && !goal_.includes_lsn(log_.tail_lsn.load());
-  const bool is_unlimited = is_requested || (round_ && round_->is_waiting_for_sweep()) ||
+  const bool is_unlimited = is_requested || spare_.has_excess() ||
+                            (round_ && round_->is_waiting_for_sweep()) ||
                             (includes_slack && !policy_.expects_runs());
   return is_unlimited ? kUnlimitedShare : sweep_.count_due_images(round_.get(), includes_slack);
 }

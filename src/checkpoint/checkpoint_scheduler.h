@@ -26,6 +26,8 @@ class CheckpointScheduler {
   // Leaves the files of `excluded_volume_id` alone. Returns how long the checkpointer can sleep.
   Duration run_step(VolumeId excluded_volume_id);
 
+  [[nodiscard]] SpareSpace& get_spare_space() { return spare_; }
+
  private:
   enum class Job : std::uint8_t { kNone, kRound, kBatch };
   struct FailureState {

@@ -22,7 +22,8 @@ class Checkpointer final : public Service {
         writer_(shared_, paths, queue_, buffers_),
         catalog_writer_(shared_, waker, paths, writer_),
         scheduler_(shared_, waker, paths, copier_, writer_, catalog_writer_, queue_, buffers_),
-        volume_manager_(shared_, waker, paths, writer_, catalog_writer_),
+        volume_manager_(shared_, waker, paths, writer_, catalog_writer_,
+                        scheduler_.get_spare_space()),
         witness_writer_(shared_, paths),
         hot_page_loader_(participant, files, paths.get_hot_pages_path()),
         hot_page_saver_(shared_, paths.get_hot_pages_path()) {}

@@ -86,7 +86,8 @@ bool RunWriter::write_next_segment() {
   const InstanceConfig& config = context_.shared.get_config();
   const bool has_segment = context_.spare.count_free_segments() != 0;
   is_waiting_for_space_ =
-      !has_segment && (context_.spare.is_growing() || RunTable(context_.shared).count_runs() != 0);
+      !has_segment && context_.spare.has_space() &&
+      (context_.spare.is_growing() || RunTable(context_.shared).count_runs() != 0);
   if (is_waiting_for_space_) return false;
 
   const std::size_t first_index = index_.images.size();

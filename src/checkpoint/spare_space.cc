@@ -1,73 +1,138 @@
 #include "checkpoint/spare_space.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/log.h"
-#include "platform/memory_limits.h"
+#include "checkpoint/spare_sizing.h"
+#include "platform/file_extents.h"
 #include "pool/volume_table.h"
+#include "storage/volume_files.h"
 
 namespace pagepool {
 namespace {
 
-// Without progress, the limit is computed again this often.
 constexpr Duration kGrowthRetryDelay = std::chrono::seconds(5);
-// An allocation locks the file against reads.
-constexpr std::uint64_t kMaxGrowthSegmentCount = 1024;
-// Each image has two records of 16 bytes, which outlive it by as long again; and as much for the
-// pages that went in place.
-constexpr std::uint64_t kIndexBytesPerSlot = 128;
+constexpr Duration kDiskSampleInterval = std::chrono::seconds(1);
+// An allocation or release locks the file against reads.
+constexpr std::uint64_t kMaxSegmentsPerTask = 1024;
 
-// Both copies of even the shortest run's index take a block.
-std::uint64_t choose_index_size(const InstanceConfig& config, std::uint64_t segment_count) {
-  return segment_count *
-             round_up(config.get_segment_page_count() * kIndexBytesPerSlot, kBlockSizeBytes) +
-         config.run_capacity / 8 * kBlockSizeBytes;
+// `segments` ascend.
+std::vector<FileRange> merge_segments(std::span<const std::uint32_t> segments,
+                                      std::uint64_t segment_bytes) {
+  std::vector<FileRange> ranges;
+  for (const std::uint64_t segment : segments)
+    append_range(ranges, segment * segment_bytes, (segment + 1) * segment_bytes);
+  return ranges;
 }
 
-// With S segments, 2S/R runs of R segments are live, and a batch of R/2 segments reads from each.
-// As in any two-pass sort, memory grows with the square root: this R gives reads of a quarter
-// segment.
-std::uint32_t choose_run_size(std::uint64_t segment_count, std::uint64_t memory_segment_count) {
-  const auto ideal_count = static_cast<std::uint64_t>(2 * std::sqrt(segment_count));
-  return std::max<std::uint64_t>(std::min({ideal_count, segment_count / 4, memory_segment_count}),
-                                 1);
+Status deallocate_ranges(const File& file, std::span<const FileRange> ranges) {
+  for (const FileRange& range : ranges)
+    PAGEPOOL_TRY(file.deallocate_range(range.offset_bytes, range.size_bytes));
+  return {};
+}
+
+// A failed allocation can leave a part allocated, and the disk full.
+Status allocate_segments(const File& file, std::span<const std::uint32_t> segments,
+                         std::uint64_t segment_bytes) {
+  const std::vector<FileRange> ranges = merge_segments(segments, segment_bytes);
+  Status status;
+  for (const FileRange& range : ranges) {
+    if (status) status = allocate_divisible_range(file, range, segment_bytes);
+  }
+  if (!status) std::ignore = deallocate_ranges(file, ranges);
+  return status;
 }
 
 }  // namespace
 
 Status SpareSpace::run_step(bool is_needed) {
-  if (const std::optional<Status> result = task_.take_result()) {
-    if (!*result) log_warning("{}; checkpoints go on without that space", result->error().message);
-    if (const std::shared_ptr<Growth> growth = std::move(growth_)) {
-      if (growth->segment_count <= allocated_count_ && growth->max_count != 0) {
-        next_growth_time_ = get_time() + kGrowthRetryDelay;
-      }
-      allocated_count_ = std::max(allocated_count_, growth->segment_count);
-      limit_ = std::max(allocated_count_, *result ? growth->limit : 0);
-      if (has_space())
-        index_capacity_bytes_ = std::max(index_capacity_bytes_,
-                                         choose_index_size(shared_.get_config(), allocated_count_));
-      run_size_ = std::max(run_size_, growth->run_size);
-      find_free_segments();
-    }
-  }
   const bool has_runs = runs_.count_runs() != 0;
   if (!files_) {
     Status opened = open_files();
+    if (!opened && reclaim_) reclaim_->is_finished = true;
     if (!files_) return is_needed || has_runs ? opened : Status();
     find_free_segments();
+    has_runs ? start_adoption() : start_release();
   }
-  if (task_.is_pending()) return {};
-  if (!is_needed && !has_runs) {
-    if (may_hold_space_) start_release();
-  } else if (is_needed && free_segments_.size() <= 4 * std::uint64_t{run_size_} &&
-             get_time() >= next_growth_time_) {
-    start_growth(allocated_count_ + kMaxGrowthSegmentCount);
-  } else if (run_size_ == 0) {
-    start_growth(/*max_count=*/0);
+  if (const std::optional<Status> result = task_.take_result()) finish_task(*result);
+  if (budget_.finish_sample()) {
+    update_reclaim();
+    update_limit();
+    // Only right after a sample, because other instances may share the file system.
+    if (needs_growth(is_needed)) start_growth();
+  }
+  if (is_busy()) return {};
+  const bool is_empty = !has_runs && used_count_ == 0 && last_index_end_bytes_ == 0;
+  if (may_hold_space_ && is_empty && (!is_needed || limit_ == 0)) {
+    start_release();
+  } else if (sample_time_ && allocated_count_ > limit_ && !free_segments_.empty()) {
+    start_shrink();
+  } else if (!sample_time_ || get_time() - *sample_time_ >= kDiskSampleInterval ||
+             needs_growth(is_needed)) {
+    start_sample();
   }
   return {};
+}
+
+void SpareSpace::finish_task(const Status& result) {
+  const std::shared_ptr<Allocation> allocation = std::move(allocation_);
+  if (!result) {
+    log_warning("{}; checkpoints go on without that space", result.error().message);
+    if (allocation) next_growth_time_ = get_time() + kGrowthRetryDelay;
+  } else if (allocation) {
+    for (const std::uint32_t segment : allocation->segments) mark_allocated(segment);
+    index_capacity_bytes_ = allocation->index_bytes;
+    find_free_segments();
+  }
+  freed_index_end_bytes_ = 0;
+  sample_time_.reset();
+}
+
+void SpareSpace::start_sample() {
+  sample_time_ = get_time();
+  if (reclaim_) reclaim_->is_sampled = true;
+  budget_.start_sample(count_held_bytes(), wake_);
+}
+
+std::uint64_t SpareSpace::count_held_bytes() const {
+  return allocated_count_ * shared_.get_config().spare_segment_bytes + index_capacity_bytes_;
+}
+
+void SpareSpace::begin_reclaim(std::uint64_t size_bytes, bool takes_all) {
+  reclaim_ = Reclaim{size_bytes, takes_all};
+  sample_time_.reset();
+}
+
+void SpareSpace::update_reclaim() {
+  if (!is_reclaiming() || !reclaim_->is_sampled) return;
+  const std::uint64_t free_bytes = budget_.get_free_bytes();
+  const std::uint64_t size_bytes = reclaim_->size_bytes;
+  reclaim_->is_finished = !may_hold_space_ || size_bytes > free_bytes + count_held_bytes() ||
+                          (!reclaim_->takes_all && estimate_volume_space(size_bytes) <= free_bytes);
+}
+
+void SpareSpace::update_limit() {
+  const InstanceConfig& config = shared_.get_config();
+  DiskSpace space = budget_.get_borrowable_space();
+  if (is_reclaiming() && reclaim_->is_sampled)
+    space.free_bytes -=
+        std::min(space.free_bytes,
+                 reclaim_->takes_all ? UINT64_MAX : estimate_volume_space(reclaim_->size_bytes));
+  limit_ = choose_spare_limit(config, count_volume_pages(shared_) * config.page_size_bytes, space);
+  if (reclaim_ || get_time() < next_growth_time_) limit_ = std::min(limit_, allocated_count_);
+  if (limit_ < kMinSpareSegmentCount) limit_ = 0;
+  shared_.header->spare.limit_bytes.store(limit_ * config.spare_segment_bytes);
+  const std::uint64_t pool_bytes =
+      std::uint64_t{shared_.header->allocator.allocation_limit.load()} * config.page_size_bytes;
+  run_size_ = choose_run_size(config, std::max(limit_, used_count_), pool_bytes,
+                              budget_.get_available_memory_bytes());
+}
+
+bool SpareSpace::needs_growth(bool is_needed) const {
+  return is_needed && limit_ != 0 && get_time() >= next_growth_time_ &&
+         ((is_growing() && free_segments_.size() <= 4 * std::uint64_t{run_size_}) ||
+          index_capacity_bytes_ <
+              choose_index_size(shared_.get_config(), std::min(limit_, allocated_count_)));
 }
 
 Status SpareSpace::open_files() {
@@ -85,66 +150,118 @@ Status SpareSpace::open_files() {
   return {};
 }
 
-void SpareSpace::start_growth(std::uint64_t max_count) {
-  const InstanceConfig& config = shared_.get_config();
-  const std::uint64_t pool_bytes =
-      std::uint64_t{shared_.header->allocator.allocation_limit.load()} * config.page_size_bytes;
-  may_hold_space_ = true;
-  growth_ = std::make_shared<Growth>(Growth{.max_count = max_count, .run_size = 1});
+// Finds the space that a predecessor has allocated. A copy of the files may lack some of it.
+void SpareSpace::start_adoption() {
+  allocation_ = std::make_shared<Allocation>(Allocation{.index_bytes = index_capacity_bytes_});
   task_.start(
-      [=, &config, &shared = shared_, files = files_, growth = growth_,
-       old_count = allocated_count_, used_bytes = shared_.header->spare.used_bytes.load(),
-       volume_bytes = count_volume_pages(shared_) * config.page_size_bytes]() -> Status {
-        const std::uint64_t segment_bytes = config.spare_segment_bytes;
-        PAGEPOOL_ASSIGN(const DiskSpace space, files->images.get_disk_space());
-        const std::uint64_t free_bytes = space.free_bytes;
-        const std::uint64_t held_bytes = std::max(old_count * segment_bytes, used_bytes);
-        const std::uint64_t default_bytes = std::min(volume_bytes, free_bytes + held_bytes) / 2;
-        std::uint64_t limit = std::min(config.spare_segment_capacity,
-                                       config.spare_bytes.value_or(default_bytes) / segment_bytes);
-        if (limit < kMinSpareSegmentCount) limit = 0;
-        growth->limit = limit;
-        PAGEPOOL_ASSIGN(const MemoryLimits memory, read_memory_limits());
-        const std::uint64_t memory_bytes =
-            std::min(pool_bytes / 8, memory.get_available_bytes() / 4);
-        growth->run_size = choose_run_size(std::max(limit, used_bytes / segment_bytes),
-                                           memory_bytes / segment_bytes);
-        const std::uint64_t count = std::min(limit, max_count);
-        if (count <= old_count) return {};
+      [&shared = shared_, files = files_, allocation = allocation_]() -> Status {
+        const std::uint64_t segment_bytes = shared.get_config().spare_segment_bytes;
+        PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, files->images.get_size());
+        const std::uint64_t count =
+            std::min(size_bytes / segment_bytes, shared.get_config().spare_segment_capacity);
         PAGEPOOL_TRY(shared.extend_spare_index(count));
-        PAGEPOOL_TRY(files->indexes.allocate_range(0, choose_index_size(config, count)));
-        PAGEPOOL_TRY(files->images.allocate_range(old_count * segment_bytes,
-                                                  (count - old_count) * segment_bytes));
-        growth->segment_count = count;
+        const auto index_ranges =
+            find_unreserved_ranges(files->indexes, {0, allocation->index_bytes});
+        if (index_ranges && !index_ranges->holes.empty())
+          allocation->index_bytes = index_ranges->holes.front().offset_bytes;
+        auto ranges = find_unreserved_ranges(files->images, {0, count * segment_bytes});
+        if (!ranges) return {};  // The segments are allocated again when they are needed.
+        ranges->holes.push_back({count * segment_bytes});
+        std::uint64_t segment = 0;
+        for (const FileRange& hole : ranges->holes) {
+          for (; segment < hole.offset_bytes / segment_bytes; ++segment)
+            allocation->segments.push_back(segment);
+          segment = divide_rounding_up(hole.get_end_bytes(), segment_bytes);
+        }
         return {};
+      },
+      wake_);
+}
+
+void SpareSpace::start_growth() {
+  const InstanceConfig& config = shared_.get_config();
+  // The free space is only an estimate, and other instances may be taking it too.
+  const std::uint64_t count =
+      std::min({limit_ - std::min(limit_, allocated_count_), kMaxSegmentsPerTask,
+                budget_.get_free_bytes() / 2 / config.spare_segment_bytes + 1});
+  may_hold_space_ = true;
+  allocation_ = std::make_shared<Allocation>();
+  allocation_->index_bytes = std::max(
+      index_capacity_bytes_, choose_index_size(config, std::min(limit_, allocated_count_ + count)));
+  for (std::uint32_t segment = 0; allocation_->segments.size() < count; ++segment) {
+    if (segment >= is_allocated_.size() || !is_allocated_[segment])
+      allocation_->segments.push_back(segment);
+  }
+  task_.start(
+      [&config, &shared = shared_, files = files_, allocation = allocation_,
+       old_index_bytes = index_capacity_bytes_]() -> Status {
+        const auto& [segments, index_bytes] = *allocation;
+        if (!segments.empty()) PAGEPOOL_TRY(shared.extend_spare_index(segments.back() + 1));
+        PAGEPOOL_TRY(files->indexes.allocate_range(old_index_bytes, index_bytes - old_index_bytes));
+        return allocate_segments(files->images, segments, config.spare_segment_bytes);
+      },
+      wake_);
+}
+
+// Frees the highest free segments, and the index space that is above every index.
+void SpareSpace::start_shrink() {
+  const InstanceConfig& config = shared_.get_config();
+  const auto highest_segments =
+      std::span(free_segments_)
+          .first(std::min({allocated_count_ - limit_, free_segments_.size(), kMaxSegmentsPerTask}));
+  const std::vector<std::uint32_t> segments(highest_segments.rbegin(), highest_segments.rend());
+  for (const std::uint32_t segment : segments) is_allocated_[segment] = false;
+  allocated_count_ -= segments.size();
+  find_free_segments();
+
+  const std::uint64_t old_index_bytes = index_capacity_bytes_;
+  const IndexGap last_gap = list_index_gaps(shared_.header->spare.first_run_number.load()).back();
+  index_capacity_bytes_ =
+      std::min(old_index_bytes, std::max({choose_index_size(config, allocated_count_),
+                                          last_gap.offset_bytes, last_index_end_bytes_}));
+  if (index_capacity_bytes_ != old_index_bytes) freed_index_end_bytes_ = old_index_bytes;
+  task_.start(
+      [=, files = files_, ranges = merge_segments(segments, config.spare_segment_bytes),
+       index_bytes = index_capacity_bytes_]() -> Status {
+        PAGEPOOL_TRY(files->indexes.deallocate_range(index_bytes, old_index_bytes - index_bytes));
+        return deallocate_ranges(files->images, ranges);
       },
       wake_);
 }
 
 void SpareSpace::start_release() {
   may_hold_space_ = false;
-  if (has_space()) next_growth_time_ = {};
+  is_allocated_ = {};
   allocated_count_ = 0;
-  run_size_ = 0;
-  limit_ = 0;
   index_capacity_bytes_ = 0;
   find_free_segments();
   task_.start(
       [files = files_]() -> Status {
-        PAGEPOOL_TRY(files->images.deallocate_range(0, kMaxSpareBytes));
-        return files->indexes.deallocate_range(0, kMaxSpareBytes);
+        for (const File* file : {&files->images, &files->indexes}) {
+          PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file->get_size());
+          PAGEPOOL_TRY(file->deallocate_range(0, size_bytes));
+        }
+        return {};
       },
       wake_);
+}
+
+void SpareSpace::mark_allocated(std::uint32_t segment) {
+  if (segment >= is_allocated_.size()) is_allocated_.resize(segment + 1);
+  if (!is_allocated_[segment]) ++allocated_count_;
+  is_allocated_[segment] = true;
 }
 
 std::optional<std::uint32_t> SpareSpace::reserve_segment() {
   if (free_segments_.empty()) return std::nullopt;
   reserved_segments_.push_back(free_segments_.back());
   free_segments_.pop_back();
+  ++used_count_;
   return reserved_segments_.back();
 }
 
 void SpareSpace::end_reservations() {
+  last_index_end_bytes_ = 0;
   if (reserved_segments_.empty()) return;
   reserved_segments_.clear();
   find_free_segments();
@@ -163,15 +280,16 @@ void SpareSpace::find_free_segments() {
                               config.get_segment_page_count());
     }
   }
-  std::vector<bool> is_used(config.spare_segment_capacity);
-  for (const std::uint32_t segment : used_segments) is_used[segment] = true;
+  for (const std::uint32_t segment : used_segments) mark_allocated(segment);
+  std::vector<bool> is_free = is_allocated_;
+  for (const std::uint32_t segment : used_segments) is_free[segment] = false;
   free_segments_.clear();
-  for (std::uint64_t segment = allocated_count_; segment-- != 0;) {
-    if (!is_used[segment]) free_segments_.push_back(segment);
+  for (std::uint64_t segment = is_free.size(); segment-- != 0;) {
+    if (is_free[segment]) free_segments_.push_back(segment);
   }
-  state.used_bytes.store(used_segments.size() * config.spare_segment_bytes);
-  state.allocated_bytes.store(std::max(allocated_count_, used_segments.size()) *
-                              config.spare_segment_bytes);
+  used_count_ = used_segments.size();
+  state.used_bytes.store(used_count_ * config.spare_segment_bytes);
+  state.allocated_bytes.store(allocated_count_ * config.spare_segment_bytes);
 }
 
 std::vector<SpareSpace::IndexGap> SpareSpace::list_index_gaps(
@@ -200,11 +318,16 @@ std::uint64_t SpareSpace::count_index_positions(std::uint64_t size_bytes,
   return position_count;
 }
 
-std::uint64_t SpareSpace::find_index_space(std::uint64_t size_bytes) const {
+std::uint64_t SpareSpace::find_index_space(std::uint64_t size_bytes) {
   const std::vector<IndexGap> gaps = list_index_gaps(shared_.header->spare.first_run_number.load());
-  return std::find_if(gaps.begin(), gaps.end() - 1,
-                      [=](const IndexGap& gap) { return gap.size_bytes >= size_bytes; })
-      ->offset_bytes;
+  const auto gap = std::ranges::find_if(
+      gaps, [=](const IndexGap& other) { return other.size_bytes >= size_bytes; });
+  // The capacity can have fallen since the round was planned.
+  const std::uint64_t offset_bytes =
+      gap != gaps.end() ? gap->offset_bytes
+                        : std::max(gaps.back().offset_bytes, freed_index_end_bytes_);
+  last_index_end_bytes_ = offset_bytes + size_bytes;
+  return offset_bytes;
 }
 
 }  // namespace pagepool

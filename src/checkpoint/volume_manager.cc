@@ -16,6 +16,8 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(500);
+// An operation waits this long for the spare file's space while checkpoints fail.
+constexpr Duration kFailingSweepTimeout = std::chrono::milliseconds(500);
 constexpr std::uint32_t kMaxClearedEntriesPerStep = 65536;
 
 // Writing that many checksum blocks later could delay a checkpoint round, so the operation does it.
@@ -43,13 +45,14 @@ void free_space_for_record(const DataPaths& paths, const LogState& log) {
 
 VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
                              const VolumeFileWriter& checkpoint_writer,
-                             CatalogWriter& catalog_writer)
+                             CatalogWriter& catalog_writer, SpareSpace& spare)
     : shared_(shared),
       operation_(shared.header->volume_operation),
       waker_(waker),
       paths_(paths),
       checkpoint_writer_(checkpoint_writer),
       catalog_writer_(catalog_writer),
+      spare_(spare),
       volume_table_(shared),
       node_reclaimer_(shared),
       ready_channels_(shared, ServiceId::kCheckpointer) {
@@ -81,7 +84,7 @@ Duration VolumeManager::run_step() {
     finish_operation(std::exchange(result_, {}));
   } else if (*result) {
     submit_record();
-  } else {
+  } else if (!is_full_disk_errno(result->error().system_errno) || !try_reclaim_space()) {
     cancel_operation(result->error());
   }
   return Duration::zero();
@@ -94,6 +97,12 @@ Duration VolumeManager::advance_stage() {
       return reserve_space();
     case Stage::kAllocate:
       start_allocation();
+      break;
+    case Stage::kReclaim:
+      if (shared_.header->log.checkpoint_errno.load() == 0)
+        reclaim_deadline_ = get_time() + kFailingSweepTimeout;
+      if (spare_.is_reclaiming() && get_time() < reclaim_deadline_) return kMaxServiceSleep;
+      stage_ = Stage::kAllocate;
       break;
     case Stage::kLog:
       if (operation_.completed_number.load() < operation_.record_number) return kMaxServiceSleep;
@@ -243,19 +252,42 @@ Duration VolumeManager::reserve_space() {
 
 void VolumeManager::start_allocation() {
   const bool is_creation = operation_.kind == VolumeOperation::kCreate;
-  start_task(
-      Stage::kAllocate,
-      [this, is_creation, record = operation_.record, blocks = get_added_blocks()]() -> Status {
-        if (is_creation) PAGEPOOL_TRY(remove_volume_files(paths_, record.id));
-        PAGEPOOL_ASSIGN(const auto files,
-                        LockedVolumeFiles::open(paths_, record.id, is_creation ? O_CREAT : 0));
-        PAGEPOOL_TRY(files.allocate_pages(record.old_page_count, record.page_count,
-                                          shared_.get_config().page_size_bytes));
-        PAGEPOOL_FAILPOINT("volume.after_allocation");
-        if (!is_large_range(blocks)) return {};
-        return write_checksum_blocks(files.checksums, record.id, blocks.first_index + 1,
-                                     record.page_count, {});
-      });
+  can_reclaim_ = spare_.may_hold_space() && reclaim_count_ < 2;
+  // An allocation that fails keeps the disk full until its space is released.
+  const std::uint64_t min_free_bytes =
+      can_reclaim_ && reclaim_count_ == 0 ? estimate_volume_space(count_added_bytes()) : 0;
+  start_task(Stage::kAllocate,
+             [this, is_creation, min_free_bytes, record = operation_.record,
+              blocks = get_added_blocks()]() -> Status {
+               if (is_creation) PAGEPOOL_TRY(remove_volume_files(paths_, record.id));
+               PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(
+                                                     paths_, record.id, is_creation ? O_CREAT : 0));
+               if (min_free_bytes != 0) {
+                 PAGEPOOL_ASSIGN(const DiskSpace space, files.pages.get_disk_space());
+                 if (space.free_bytes < min_free_bytes)
+                   return make_system_error(ENOSPC, "cannot extend '{}'", files.pages.get_path());
+               }
+               PAGEPOOL_TRY(files.allocate_pages(record.old_page_count, record.page_count,
+                                                 shared_.get_config().page_size_bytes));
+               PAGEPOOL_FAILPOINT("volume.after_allocation");
+               if (!is_large_range(blocks)) return {};
+               return write_checksum_blocks(files.checksums, record.id, blocks.first_index + 1,
+                                            record.page_count, {});
+             });
+}
+
+std::uint64_t VolumeManager::count_added_bytes() const {
+  const std::uint64_t page_count = operation_.record.page_count - operation_.record.old_page_count;
+  return page_count * shared_.get_config().page_size_bytes;
+}
+
+// The second attempt takes all of the spare file's space, because the estimate was too low.
+bool VolumeManager::try_reclaim_space() {
+  if (!std::exchange(can_reclaim_, false)) return false;
+  spare_.begin_reclaim(count_added_bytes(), /*takes_all=*/++reclaim_count_ == 2);
+  reclaim_deadline_ = get_time() + kFailingSweepTimeout;
+  stage_ = Stage::kReclaim;
+  return true;
 }
 
 void VolumeManager::submit_record() {
@@ -357,6 +389,9 @@ void VolumeManager::finish_operation(const Status& result) {
   complete_control_request(shared_, waker_, operation_.channel_index, operation_.request_position,
                            reply);
   operation_.is_active.store(false);
+  spare_.end_reclaim();
+  reclaim_count_ = 0;
+  can_reclaim_ = false;
   stage_ = Stage::kIdle;
 }
 

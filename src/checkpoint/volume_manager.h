@@ -9,6 +9,7 @@
 
 #include "access/write_fence.h"
 #include "checkpoint/catalog_writer.h"
+#include "checkpoint/spare_space.h"
 #include "checkpoint/volume_file_writer.h"
 #include "platform/background_task.h"
 #include "platform/clock.h"
@@ -20,13 +21,15 @@
 namespace pagepool {
 
 // Runs volume operations, one at a time, in the checkpointer. A creation or extension first
-// allocates its disk space. The wal_writer then orders, logs and publishes the operation's record.
-// After that a truncation or deletion clears the removed pages' entries, and frees their page table
-// nodes and their disk space. A rename waits for the writes that were addressed to the old name.
+// allocates its disk space, if necessary from the spare file. The wal_writer then orders, logs and
+// publishes the operation's record. After that a truncation or deletion clears the removed pages'
+// entries, and frees their page table nodes and their disk space. A rename waits for the writes
+// that were addressed to the old name.
 class VolumeManager {
  public:
   VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
-                const VolumeFileWriter& checkpoint_writer, CatalogWriter& catalog_writer);
+                const VolumeFileWriter& checkpoint_writer, CatalogWriter& catalog_writer,
+                SpareSpace& spare);
 
   // Returns how long the checkpointer can sleep.
   Duration run_step();
@@ -39,6 +42,7 @@ class VolumeManager {
     kIdle,
     kReserve,
     kAllocate,
+    kReclaim,
     kLog,
     kWorkerSteps,
     kFence,
@@ -51,8 +55,10 @@ class VolumeManager {
   Result<VolumeRecord> make_record(const VolumeRequest& request);
   Result<VolumeRecord> load_current_record(const VolumeRequest& request);
   [[nodiscard]] ChecksumBlockRange get_added_blocks() const;
+  [[nodiscard]] std::uint64_t count_added_bytes() const;
   Duration reserve_space();
   void start_allocation();
+  [[nodiscard]] bool try_reclaim_space();
   void submit_record();
   void handle_log_result();
   void mark_record_applied();
@@ -70,6 +76,7 @@ class VolumeManager {
   const DataPaths& paths_;
   const VolumeFileWriter& checkpoint_writer_;
   CatalogWriter& catalog_writer_;
+  SpareSpace& spare_;
   VolumeTable volume_table_;
   VolumeIds volume_ids_;
   NodeReclaimer node_reclaimer_;
@@ -77,6 +84,9 @@ class VolumeManager {
   std::deque<ChannelIndex> channel_queue_;
   BackgroundTask task_;
   Stage stage_ = Stage::kIdle;
+  std::uint32_t reclaim_count_ = 0;  // Of the current operation.
+  bool can_reclaim_ = false;         // When its last allocation began.
+  TimePoint reclaim_deadline_;
   Status result_;  // The reply that follows Stage::kRelease.
   // The slot and step count of each worker that may have resolved the old name of a renamed volume.
   std::vector<std::pair<const ProcessSlot*, std::uint64_t>> worker_steps_;

@@ -73,8 +73,8 @@ void add_storage_options(CLI::App& command, ServeArguments& arguments) {
                      {"sequential", CheckpointMode::kSequential}},
                     "Whether checkpoints write scattered pages in place or through the spare file");
   add_size_option(command, "--spare-size", arguments.options.config.spare_bytes,
-                  "Disk space for sequential checkpoints (default: half of the volumes' size or of "
-                  "the free space, at most 32 GiB)");
+                  "Most disk space for sequential checkpoints (default: follows the volumes' size "
+                  "and the free space)");
   add_count_option(command, "--checkpoint-start-percent", arguments.checkpoint_start_percent,
                    "Share of the log in use at which checkpoints start");
 }

@@ -23,7 +23,6 @@ inline constexpr std::uint64_t kMaxPoolSizeBytes = 4 * kTiB;
 // The unit in which the spare file is written and reused.
 inline constexpr std::uint64_t kSpareSegmentBytes = kMiB;
 inline constexpr std::uint64_t kMinSpareSegmentCount = 4;
-inline constexpr std::uint64_t kMaxDefaultSpareBytes = 32 * kGiB;
 inline constexpr std::uint64_t kMaxSpareBytes = kTiB;
 // A page size is a power of two from 4 KiB to this.
 inline constexpr std::uint32_t kMaxPageSizeBytes = 32 * kKiB;
@@ -93,13 +92,14 @@ struct InstanceConfig {
   [[nodiscard]] std::uint32_t get_segment_page_count() const {
     return spare_segment_bytes / page_size_bytes;
   }
-  // `stored_count` is the capacity with which the runs on disk were written.
-  void set_spare_segment_capacity(std::uint64_t stored_count) {
+  // `stored_count` is the capacity with which the runs on disk were written. The default size is
+  // less than half of the file system.
+  void set_spare_segment_capacity(std::uint64_t stored_count, std::uint64_t file_system_bytes) {
+    const std::uint64_t default_bytes =
+        std::clamp(file_system_bytes / 2, 32 * kGiB, kMaxSpareBytes);
     spare_segment_capacity =
-        std::max(stored_count, spare_bytes.value_or(kMaxDefaultSpareBytes) / spare_segment_bytes);
+        std::max(stored_count, spare_bytes.value_or(default_bytes) / spare_segment_bytes);
   }
-  // Only deletions and truncations may use the rest of the log, because they can be the remedy for
-  // checkpoints that fail.
   [[nodiscard]] std::uint64_t get_writable_block_count() const {
     return log_block_count - log_block_count / 256;
   }

@@ -50,6 +50,10 @@ struct SpareState {
   // Statistics.
   Atomic<std::uint64_t> allocated_bytes;
   Atomic<std::uint64_t> used_bytes;
+  Atomic<std::uint64_t> limit_bytes;
+  Atomic<std::uint64_t> disk_bytes;  // Of both spare files, as the file system reports them.
+  Atomic<std::uint64_t> disk_free_bytes;
+  Atomic<std::uint64_t> unreserved_bytes;  // See storage/space_reservation.h.
   Atomic<std::uint64_t> spilled_page_count;
   Atomic<std::uint64_t> written_bytes;  // By checkpoints, to the spare and volume files.
 };

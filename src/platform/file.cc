@@ -160,7 +160,8 @@ Result<DiskSpace> File::get_disk_space() const {
   if (::fstatvfs(get_descriptor(), &status) != 0) {
     return make_system_error(errno, "cannot get the free space beside '{}'", path_);
   }
-  return DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
+  return DiskSpace{status.f_bavail * status.f_frsize,
+                   (status.f_blocks - status.f_bfree + status.f_bavail) * status.f_frsize};
 }
 
 Status File::set_size(std::uint64_t size_bytes) const {

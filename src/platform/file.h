@@ -24,8 +24,8 @@ struct FileRange {
 
 // Of a file system.
 struct DiskSpace {
-  std::uint64_t free_bytes = 0;  // What an unprivileged user can still allocate.
-  std::uint64_t total_bytes = 0;
+  std::uint64_t free_bytes = 0;   // What an unprivileged user can still allocate.
+  std::uint64_t total_bytes = 0;  // The free and the used space, without what is reserved for root.
 };
 
 [[nodiscard]] inline bool is_full_disk_errno(int system_errno) {

@@ -1,10 +1,13 @@
 #include "platform/file_extents.h"
 
+#include <linux/btrfs.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -15,20 +18,15 @@ namespace {
 
 constexpr std::uint32_t kExtentsPerQuery = 256;
 
-void append_range(std::vector<FileRange>& ranges, std::uint64_t offset_bytes,
-                  std::uint64_t end_bytes) {
-  if (offset_bytes >= end_bytes) return;
-  if (ranges.empty() || ranges.back().get_end_bytes() != offset_bytes)
-    ranges.push_back({offset_bytes});
-  ranges.back().size_bytes += end_bytes - offset_bytes;
+bool has_file_system_type(const File& file, std::int64_t magic) {
+  struct statfs file_system {};
+  return ::fstatfs(file.get_descriptor(), &file_system) == 0 && file_system.f_type == magic;
 }
 
 // Returns the flags of chattr(1), or nothing on another file system than btrfs.
 std::optional<int> get_btrfs_flags(const File& file) {
-  struct statfs file_system {};
   int flags = 0;
-  if (::fstatfs(file.get_descriptor(), &file_system) != 0 ||
-      file_system.f_type != BTRFS_SUPER_MAGIC ||
+  if (!has_file_system_type(file, BTRFS_SUPER_MAGIC) ||
       ::ioctl(file.get_descriptor(), FS_IOC_GETFLAGS, &flags) != 0) {
     return std::nullopt;
   }
@@ -70,6 +68,22 @@ Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t
   for (auto offset = range.offset_bytes; offset < range.get_end_bytes(); offset += unit_bytes)
     PAGEPOOL_TRY(file.allocate_range(offset, unit_bytes));
   return {};
+}
+
+// It syncs no data file, because a failed sync can discard what another one then reports as
+// durable.
+void commit_freed_space(const std::string& directory_path) {
+  const Result<File> directory = File::open_path(directory_path, O_RDONLY | O_DIRECTORY);
+  if (!directory) return;
+  const int descriptor = directory->get_descriptor();
+  if (has_file_system_type(*directory, BTRFS_SUPER_MAGIC)) {
+    std::uint64_t transaction_id = 0;
+    if (::ioctl(descriptor, BTRFS_IOC_START_SYNC, &transaction_id) == 0)
+      ::ioctl(descriptor, BTRFS_IOC_WAIT_SYNC, &transaction_id);
+  } else if (has_file_system_type(*directory, EXT4_SUPER_MAGIC)) {
+    // The new timestamps make the directory a part of the running transaction.
+    if (::futimens(descriptor, nullptr) == 0) ::fsync(descriptor);
+  }
 }
 
 bool is_copy_on_write(const File& file) {

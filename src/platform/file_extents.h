@@ -19,6 +19,15 @@ struct UnreservedRanges {
   return size_bytes;
 }
 
+// Ignores an empty range, and merges an adjacent one.
+inline void append_range(std::vector<FileRange>& ranges, std::uint64_t offset_bytes,
+                         std::uint64_t end_bytes) {
+  if (offset_bytes >= end_bytes) return;
+  if (ranges.empty() || ranges.back().get_end_bytes() != offset_bytes)
+    ranges.push_back({offset_bytes});
+  ranges.back().size_bytes += end_bytes - offset_bytes;
+}
+
 // Fails on a file system that reports no extents, such as tmpfs or NFS. Without a sync, buffered
 // writes may be missing, so the result says nothing about the file's contents.
 Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange range);
@@ -26,6 +35,10 @@ Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange rang
 // As File::allocate_range(), for space that is later freed in multiples of `unit_bytes`. btrfs
 // frees no block of an allocation until all of them are unused.
 Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t unit_bytes);
+
+// ext4 and btrfs count freed blocks only after their next commit. This waits for one. After a
+// failure the free space is merely too low for a while.
+void commit_freed_space(const std::string& directory_path);
 
 // Whether every overwrite needs free disk space, as on btrfs by default.
 [[nodiscard]] bool is_copy_on_write(const File& file);

@@ -93,6 +93,8 @@ class SpaceReservation {
     }
   }
 
+  [[nodiscard]] std::uint64_t get_unreserved_bytes() const { return unreserved_bytes_; }
+
  private:
   static Status truncate_file(const std::string& path, std::uint64_t size_bytes) {
     PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR));
@@ -103,7 +105,11 @@ class SpaceReservation {
   Status try_reserve_file(const std::string& path, bool is_volume_file) {
     PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT));
     PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
-    if (is_copy_on_write(file)) copy_on_write_path_ = path;
+    if (is_copy_on_write(file)) {
+      copy_on_write_path_ = path;
+      unreserved_bytes_ += size_bytes;
+      return {};
+    }
     auto [holes, shared_ranges] =
         find_unreserved_ranges(file, {0, round_down(size_bytes, kBlockSizeBytes)})
             .value_or(UnreservedRanges{});
@@ -143,8 +149,8 @@ void convert_copy_on_write_files(const DataPaths& paths, bool includes_volumes) 
     log_reservation_error(convert_file(prefix + name, kVolumeFilePermissions, remaining_bytes));
 }
 
-void reserve_instance_space(const DataPaths& paths, std::span<const VolumeRecord> volumes,
-                            std::uint32_t page_size_bytes) {
+std::uint64_t reserve_instance_space(const DataPaths& paths, std::span<const VolumeRecord> volumes,
+                                     std::uint32_t page_size_bytes) {
   std::ignore = fill_reserve(paths, O_CREAT);  // The checkpointer repeats it.
   SpaceReservation reservation;
   for (const std::string& path : list_overwritten_files(paths)) reservation.reserve_file(path);
@@ -155,6 +161,7 @@ void reserve_instance_space(const DataPaths& paths, std::span<const VolumeRecord
                                     std::uint64_t{volume.page_count} * page_size_bytes);
   }
   reservation.log_warnings(paths.data_directory);
+  return reservation.get_unreserved_bytes();
 }
 
 std::uint64_t count_unreserved_bytes(const std::string& path) {

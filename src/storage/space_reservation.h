@@ -17,9 +17,9 @@ void convert_copy_on_write_files(const DataPaths& paths, bool includes_volumes);
 
 // Frees the space past the end of each volume. Then it fills the holes in the instance's files and
 // gives them their own copies of shared blocks, as far as the free space and a bound on the copied
-// bytes allow, and warns of the rest. No other process may write to the files.
-void reserve_instance_space(const DataPaths& paths, std::span<const VolumeRecord> volumes,
-                            std::uint32_t page_size_bytes);
+// bytes allow, and returns the size of the rest. No other process may write to the files.
+std::uint64_t reserve_instance_space(const DataPaths& paths, std::span<const VolumeRecord> volumes,
+                                     std::uint32_t page_size_bytes);
 
 // Returns the free space that overwriting the whole file would need, as far as it is known.
 [[nodiscard]] std::uint64_t count_unreserved_bytes(const std::string& path);

@@ -83,7 +83,8 @@ void reserve_disk_space(const RunningInstance& instance) {
   std::vector<VolumeRecord> volumes;
   for (const VolumeInfo& volume : VolumeTable(instance.shared).list_volumes())
     volumes.push_back({volume.id, VolumeState::kLive, volume.page_count});
-  reserve_instance_space(instance.storage.paths, volumes, instance.storage.record.page_size_bytes);
+  instance.shared.header->spare.unreserved_bytes.store(reserve_instance_space(
+      instance.storage.paths, volumes, instance.storage.record.page_size_bytes));
 }
 
 // Without `group_id`, revokes the access that an earlier start granted.
@@ -115,7 +116,8 @@ InstanceConfig make_instance_config(const ServerOptions& options, const OpenInst
   config.start_epoch = storage.record.start_epoch;
   config.page_size_bytes = storage.record.page_size_bytes;
   config.log_block_count = storage.record.log_block_count;
-  config.set_spare_segment_capacity(storage.spare.segment_capacity);
+  const DiskSpace space = storage.pins.front().get_file().get_disk_space().value_or(DiskSpace{});
+  config.set_spare_segment_capacity(storage.spare.segment_capacity, space.total_bytes);
   config.data_directory = decltype(config.data_directory)(storage.paths.data_directory);
   config.supervisor_pid = ::getpid();
   return config;

@@ -115,7 +115,11 @@ Status File::deallocate_range(std::uint64_t offset_bytes, std::uint64_t size_byt
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it implements platform/file.h.
-Result<DiskSpace> File::get_disk_space() const { return DiskSpace{kGiB, kGiB}; }
+Result<DiskSpace> File::get_disk_space() const {
+  // At times the disk looks almost full, so that the spare file shrinks beside rounds and sweeps.
+  if (!get_scheduler().draw_boolean(0.2)) return DiskSpace{kGiB, kGiB};
+  return DiskSpace{get_scheduler().draw_element<std::uint64_t>({0, 64, 128, 256, 512}) * kKiB};
+}
 
 Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange /*range*/) {
   return make_system_error(EOPNOTSUPP, "cannot list the extents of '{}'", file.get_path());
@@ -124,6 +128,8 @@ Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange /*ra
 Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t /*unit_bytes*/) {
   return file.allocate_range(range.offset_bytes, range.size_bytes);
 }
+
+void commit_freed_space(const std::string& /*directory_path*/) {}
 
 bool is_copy_on_write(const File& /*file*/) { return false; }
 

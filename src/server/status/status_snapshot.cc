@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "pool/log_index.h"
+#include "pool/run_table.h"
 
 namespace pagepool {
 namespace {
@@ -36,6 +37,12 @@ void read_log_state(const SharedState& shared, StatusSnapshot& status) {
   const SpareState& spare = shared.header->spare;
   status.spare_bytes = spare.allocated_bytes.load();
   status.spare_used_bytes = spare.used_bytes.load();
+  status.spare_limit_bytes = spare.limit_bytes.load();
+  status.spare_disk_bytes = spare.disk_bytes.load();
+  const Lsn merged_lsn = std::min(RunTable(shared).get_merged_lsn(), status.checkpoint_lsn);
+  status.sweep_lag_bytes = (status.checkpoint_lsn - merged_lsn) * kBlockSizeBytes;
+  status.disk_free_bytes = spare.disk_free_bytes.load();
+  status.unreserved_bytes = spare.unreserved_bytes.load();
   status.spilled_page_count = spare.spilled_page_count.load();
   status.checkpoint_written_bytes = spare.written_bytes.load();
   if (const std::uint64_t block_rate = log.block_rate.load(); block_rate != 0) {

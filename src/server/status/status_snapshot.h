@@ -43,6 +43,11 @@ struct StatusSnapshot {
   std::uint64_t log_used_bytes = 0;
   std::uint64_t spare_bytes = 0;
   std::uint64_t spare_used_bytes = 0;
+  std::uint64_t spare_limit_bytes = 0;
+  std::uint64_t spare_disk_bytes = 0;
+  std::uint64_t sweep_lag_bytes = 0;
+  std::uint64_t disk_free_bytes = 0;
+  std::uint64_t unreserved_bytes = 0;
   std::uint64_t spilled_page_count = 0;
   std::uint64_t checkpoint_written_bytes = 0;
   std::optional<double> log_headroom_seconds;  // Empty while nothing is written.
