@@ -20,6 +20,7 @@ struct ReleasePart {
 
   std::uint32_t recorded_end_extent = 0;  // Of the progress that shared memory shows.
   std::uint64_t end_offset_bytes = 0;
+  bool is_whole_chunk = false;
   Atomic<std::uint64_t> offset_bytes;
   Atomic<bool> has_failed;
   Atomic<bool> is_claimed;
@@ -28,12 +29,19 @@ struct ReleasePart {
 
 namespace {
 
+// A hypervisor takes freed memory back after the punch has returned, which delays requests too. So
+// a throttled thread is charged at least the time of this rate.
+constexpr double kThrottledBytesPerSecond = 8.0 * kGiB;
+// A punch visits every mapping of its chunk, which takes a fifth of the time for one extent.
+constexpr std::uint32_t kUnthrottledPunchExtentCount = 4;
+
 std::deque<ReleasePart> divide_into_parts(const InstanceConfig& config, ExtentRange extents) {
   std::deque<ReleasePart> parts;
   while (extents.first < extents.end) {
-    const std::uint32_t end_extent =
-        std::min(extents.end, config.get_chunk_extents(config.get_chunk_index(extents.first)).end);
+    const ExtentRange chunk = config.get_chunk_extents(config.get_chunk_index(extents.first));
+    const std::uint32_t end_extent = std::min(extents.end, chunk.end);
     ReleasePart& part = parts.emplace_back();
+    part.is_whole_chunk = chunk.first == extents.first;
     part.offset_bytes.store(extents.first * config.extent_size_bytes);
     part.end_offset_bytes = end_extent * config.extent_size_bytes;
     part.recorded_end_extent = std::exchange(extents.first, end_extent);
@@ -66,8 +74,21 @@ struct ReleaseActivity::Work {
     return part.is_claimed.exchange(true) ? nullptr : &part;
   }
 
-  // A hole punch delays each attach and exit that involves its chunk, so it must be short. It takes
-  // about as long per process for an extent on huge pages as for 2 MiB on small ones.
+  [[nodiscard]] bool is_throttled() const { return budget.get_concurrency() < thread_count; }
+
+  // A hole punch delays each exit of a process that maps its chunk, and each attach if the chunk is
+  // partly in use, so it must be short. It takes about as long per process for an extent on huge
+  // pages as for 2 MiB on small ones.
+  [[nodiscard]] std::uint64_t get_punch_size_bytes(const ReleasePart& part,
+                                                   std::uint32_t extent) const {
+    if (config.pool_backing == PageBacking::kSmallPages ||
+        shared.header->resize.missing_huge_page_counts[extent].load() != 0) {
+      return config.huge_page_size_bytes;
+    }
+    return config.extent_size_bytes *
+           (part.is_whole_chunk && !is_throttled() ? kUnthrottledPunchExtentCount : 1);
+  }
+
   Status punch_hole(ReleasePart& part) const {
     if (part.count_remaining_bytes() == 0) return {};
     const std::uint64_t offset_bytes = part.offset_bytes.load();
@@ -77,18 +98,20 @@ struct ReleaseActivity::Work {
                       ChunkReleaser::attach_chunk(shared, config.get_chunk_index(extent)));
       part.releaser.emplace(std::move(releaser));
     }
-    const bool has_small_pages = config.pool_backing == PageBacking::kSmallPages ||
-                                 shared.header->resize.missing_huge_page_counts[extent].load() != 0;
-    const std::uint64_t end_offset_bytes = round_up(
-        offset_bytes + 1, has_small_pages ? config.huge_page_size_bytes : config.extent_size_bytes);
+    const std::uint64_t end_offset_bytes = std::min(
+        part.end_offset_bytes, round_up(offset_bytes + 1, get_punch_size_bytes(part, extent)));
+    const TimePoint throttled_end_time =
+        get_time() +
+        from_seconds(1.0 * (end_offset_bytes - offset_bytes) / kThrottledBytesPerSecond);
     PAGEPOOL_TRY(part.releaser->release_bytes({offset_bytes, end_offset_bytes}, pinned_pages));
     PAGEPOOL_FAILPOINT("coordinator.after_punch");
     part.offset_bytes.store(end_offset_bytes);
+    if (is_throttled()) sleep_for(std::max(throttled_end_time - get_time(), kSlicePause));
     return {};
   }
 
   Status run_thread(std::uint32_t thread_index) {
-    Status result = thread_index == 0 ? release_descriptors() : Status();
+    Status result;
     const auto should_stop = [&] { return count_unfinished_parts() <= thread_index; };
     for (budget.wait_for_slice(thread_index, Duration::zero(), should_stop); !should_stop();) {
       const TimePoint start_time = get_time();
@@ -132,6 +155,7 @@ ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents)
   record_retained_extents(shared_, extents);
   for (std::uint32_t index = 0; index < tasks_.size(); ++index)
     tasks_[index].start([work = work_, index] { return work->run_thread(index); }, [] {});
+  tasks_.emplace_back().start([work = work_] { return work->release_descriptors(); }, [] {});
 }
 
 bool ReleaseActivity::stop_threads() {
