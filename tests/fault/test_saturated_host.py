@@ -64,7 +64,9 @@ def test_replacement_coordinator_keeps_the_populated_memory(server):
 
     def has_populated_three_extents():
         resize = server.get_status()["resize"]
-        return resize is None or resize["progress_percent"] >= 9
+        return resize is None or (
+            resize["activity"] == "populate" and resize["progress_percent"] >= 9
+        )
 
     (pid,) = server.get_pids("coordinator")
     initial_bytes = get_segment_memory_bytes(server.process.pid)
