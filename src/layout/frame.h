@@ -63,6 +63,7 @@ static_assert(sizeof(FrameDescriptor) == 32, "a descriptor must not cross a cach
 struct AllocatorState {
   // Frames at or above this index are not allocated. Written by the coordinator.
   alignas(64) Atomic<FrameIndex> allocation_limit;
+  Atomic<FrameIndex> probation_ring_size;  // Written with the limit, and normally at most that.
   // Frames from this position of get_interleaved_index() on may be free without being in the free
   // ring: after a start or a grow, or because the ring was full.
   Atomic<FrameIndex> free_scan_index;

@@ -15,8 +15,7 @@ constexpr std::uint32_t kMaxFreeHintCount = 64;
 // The eviction stamp advances this often while as many pages are admitted as the pool has frames.
 constexpr std::uint32_t kStampsPerPool = 16;
 
-// The cursors of the probation ring. The ring has as many elements as the pool has frames, so a
-// resize invalidates them, which protects the pages that were on probation.
+// The cursors of the probation ring. A change of its size empties it, which protects its pages.
 struct ProbationRange {
   std::uint64_t tail;
   std::uint64_t head;
@@ -25,6 +24,11 @@ struct ProbationRange {
 ProbationRange load_probation_range(const AllocatorState& state) {
   const std::uint64_t tail = state.probation_tail.load();  // First, so that tail <= head.
   return {tail, state.probation_cursor.load()};
+}
+
+// Only the elements below the caller's `frame_count` are certain to be accessible.
+FrameIndex load_probation_ring_size(const AllocatorState& state, FrameIndex frame_count) {
+  return std::min(state.probation_ring_size.load(), frame_count);
 }
 
 std::uint32_t get_eviction_stamp(std::uint64_t probation_cursor, FrameIndex frame_count) {
@@ -73,10 +77,11 @@ void FrameAllocator::reset_hints(FrameIndex index, std::uint8_t usage_count) {
 }
 
 void FrameAllocator::put_on_probation(FrameIndex index, FrameIndex frame_count) {
+  const FrameIndex ring_size = load_probation_ring_size(state_, frame_count);
   const std::uint64_t cursor = state_.probation_cursor.fetch_add(1);
-  if (cursor >= frame_count) state_.probation_tail.store_maximum(cursor + 1 - frame_count);
-  shared_.descriptors[index].probation_index.store_release(cursor % frame_count);
-  shared_.probation_ring[cursor % frame_count].store_release(index + 1);
+  if (cursor >= ring_size) state_.probation_tail.store_maximum(cursor + 1 - ring_size);
+  shared_.descriptors[index].probation_index.store_release(cursor % ring_size);
+  shared_.probation_ring[cursor % ring_size].store_release(index + 1);
 }
 
 bool FrameAllocator::was_evicted_recently(PageEntry entry, FrameIndex frame_count) const {
@@ -90,10 +95,11 @@ bool FrameAllocator::was_evicted_recently(PageEntry entry, FrameIndex frame_coun
 }
 
 bool FrameAllocator::is_on_probation(FrameIndex index, FrameIndex frame_count) const {
+  const FrameIndex ring_size = load_probation_ring_size(state_, frame_count);
   const std::uint32_t probation_index = shared_.descriptors[index].probation_index.load();
-  if (probation_index >= frame_count) return false;
+  if (probation_index >= ring_size) return false;
   const auto [tail, head] = load_probation_range(state_);
-  return (head - 1 - probation_index) % frame_count < head - tail &&
+  return (head - 1 - probation_index) % ring_size < head - tail &&
          shared_.probation_ring[probation_index].load() == index + 1;
 }
 
@@ -122,6 +128,7 @@ std::optional<FrameReference> FrameAllocator::claim_free_frame(FrameIndex frame_
 }
 
 std::optional<FrameReference> FrameAllocator::evict_from_probation(FrameIndex frame_count) {
+  const FrameIndex ring_size = load_probation_ring_size(state_, frame_count);
   for (std::uint32_t attempt = 0; attempt < kMaxCandidateCount && pin_scan_budget_ != 0;
        ++attempt) {
     const auto [tail, head] = load_probation_range(state_);
@@ -129,10 +136,10 @@ std::optional<FrameReference> FrameAllocator::evict_from_probation(FrameIndex fr
     // The clock hand does not move meanwhile, so the tail finds the free frames that have no hint.
     if (const auto frame = claim_frame_if_free(tail % frame_count)) return frame;
     if (!state_.probation_tail.compare_and_swap(tail, tail + 1)) continue;
-    const FrameIndex index = shared_.probation_ring[tail % frame_count].load() - 1;
+    const FrameIndex index = shared_.probation_ring[tail % ring_size].load() - 1;
     if (index >= frame_count) continue;
     FrameDescriptor& descriptor = shared_.descriptors[index];
-    if (descriptor.probation_index.load() != tail % frame_count) continue;
+    if (descriptor.probation_index.load() != tail % ring_size) continue;
     const bool was_used = descriptor.get_usage_count() != 0;
     // Hits soon after a miss say little about later ones, so they earn no turn of the clock hand.
     reset_hints(index, /*usage_count=*/0);

@@ -81,9 +81,11 @@ void set_allocation_limit(const SharedState& shared, FrameIndex frame_count) {
   AllocatorState& allocator = shared.header->allocator;
   const FrameIndex old_frame_count = allocator.allocation_limit.load();
   if (frame_count > old_frame_count) rewind_free_scan(allocator, old_frame_count);
-  // A new limit invalidates the probation ring. Requests would otherwise skip each stale element.
-  if (frame_count != old_frame_count) {
+  // The probation ring survives the increments of a grow while it has twice the elements it needs.
+  if (frame_count < old_frame_count || frame_count / 5 >= allocator.probation_ring_size.load()) {
+    // A new size invalidates the ring. Requests would otherwise skip each stale element.
     allocator.probation_tail.store_maximum(allocator.probation_cursor.load());
+    allocator.probation_ring_size.store(frame_count);
   }
   allocator.allocation_limit.store(frame_count);
 }

@@ -68,6 +68,24 @@ TEST_F(FreeFramesTest, LowerAllocationLimitLeavesNoStaleProbationElementsToReque
   EXPECT_EQ(allocator.probation_tail.load(), tail);
 }
 
+TEST_F(FreeFramesTest, PagesStayOnProbationThroughAnIncrementOfAGrow) {
+  create_pool(/*extent_count=*/8);
+  set_allocation_limit(shared_, 7 * kExtentFrameCount);
+  std::uint32_t page_count = 0;
+  for (; page_count < 7 * kExtentFrameCount; ++page_count) {
+    access_page(page_count);
+    if (page_count < 6 * kExtentFrameCount) access_page(page_count);
+  }
+  while (find_frame(6 * kExtentFrameCount)) access_page(page_count++);
+
+  set_allocation_limit(shared_, 8 * kExtentFrameCount);
+  for (std::uint32_t count = 0; count < kExtentFrameCount; ++count) access_page(page_count++);
+  constexpr std::uint32_t kOldestUnusedPage = 6 * kExtentFrameCount + 1;
+  EXPECT_TRUE(find_frame(kOldestUnusedPage));
+  access_page(page_count);
+  EXPECT_FALSE(find_frame(kOldestUnusedPage));
+}
+
 TEST_F(FreeFramesTest, ScanReturnsEachFrameOnceAndInterleavesHugePages) {
   constexpr std::uint32_t kExtentCount = kInterleavedFrameCount / kExtentFrameCount + 3;
   create_pool(kExtentCount);

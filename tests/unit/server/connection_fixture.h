@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "pool/free_frames.h"
 #include "protocol/encoder.h"
 #include "registry/barrier.h"
 #include "registry/pool_chunks.h"
@@ -72,7 +73,7 @@ class ConnectionFixture : public testing::Test {
     EXPECT_TRUE(hold_chunks(shared, pool_memory.range, /*chunk_count=*/1));
     publish_barrier(shared, BarrierKind::kNone, 1);
     shared.header->mapping.publish_bounds(1, 1);
-    shared.header->allocator.allocation_limit.store(kConfig.get_frame_count(1));
+    set_allocation_limit(shared, kConfig.get_frame_count(1));
     shared.header->used_channel_count.store(kConfig.channel_capacity);
     VolumeTable(shared).publish_volume({kVolumeId, kPageCount, "main"});
     std::array<int, 2> sockets{};
