@@ -244,6 +244,7 @@ class ReportBuilder {
       fields["memory_return_ms"] = duration->count() / kNanosecondsPerMillisecond;
     }
     if (!record.killed_phase.empty()) fields["killed_phase"] = record.killed_phase;
+    fields["remapping_ms"] = to_milliseconds(record.remapping_duration);
     if (record.get_window().end <= limit) fields["t1"] = compare_range(record.get_window());
     if (!record.is_shrink()) describe_grow_effect(record, limit, fields);
     fields["hit_ratio_before"] =

@@ -145,6 +145,9 @@ class ResizeSchedule {
       PAGEPOOL_TRY(wait_for_memory(record, initial_memory_bytes));
     }
     records_.push_back(record);
+    if (options_.resize_interval >= kResizeWindowTail && record.outcome == "committed") {
+      PAGEPOOL_TRY(wait_for_remapping(records_.back()));
+    }
     log_info("resize {} of {} to {}: {} after {}", records_.size(), options_.resize_count,
              format_size(target_bytes), record.outcome == "committed" ? "committed" : record.reply,
              format_duration(record.range.get_duration()));
@@ -155,6 +158,15 @@ class ResizeSchedule {
       return make_error(ErrorCode::kIo, "the resize request failed: {}", record.reply);
     }
     return control_.run_with_reconnect([&] { return check_resize(record); });
+  }
+
+  Status wait_for_remapping(ResizeRecord& record) {
+    while (true) {
+      PAGEPOOL_TRY(refresh_status());
+      record.remapping_duration = get_time() - record.range.end;
+      if (!status_.is_remapping) return {};
+      PAGEPOOL_TRY(control_.wait_for(kSampleInterval));
+    }
   }
 
   static Status wait_for_memory(ResizeRecord& record, std::uint64_t initial_memory_bytes) {

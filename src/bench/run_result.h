@@ -13,7 +13,7 @@ namespace pagepool::bench {
 struct ResizeRecord {
   [[nodiscard]] bool is_shrink() const { return target_bytes < before.pool_bytes; }
   [[nodiscard]] TimeRange get_window() const {
-    return {range.start, range.end + kResizeWindowTail};
+    return {range.start, range.end + remapping_duration + kResizeWindowTail};
   }
 
   std::uint64_t target_bytes = 0;
@@ -21,6 +21,8 @@ struct ResizeRecord {
   TimeRange range;      // From the request to the reply.
   std::string outcome;  // "committed", or that of a ControlFailure.
   std::string reply;    // JSON if the resize committed, otherwise the error message.
+  Duration
+      remapping_duration{};  // After the reply, until the processes have detached their chunks.
   std::optional<Duration> memory_return_duration;
   std::string killed_phase;  // Empty unless the instance was killed during the resize.
 };

@@ -29,7 +29,8 @@ Result<PoolStatus> fetch_status(Client& client) try {
                     .page_size_bytes = fields.at("page_size_bytes"),
                     .worker_count = fields.at("requested_worker_count"),
                     .usable_bytes = resize.contains("usable_bytes") ? resize.at("usable_bytes")
-                                                                    : fields.at("pool_bytes")};
+                                                                    : fields.at("pool_bytes"),
+                    .is_remapping = fields.value("is_remapping", false)};
 } catch (const ordered_json::exception& exception) {
   return make_error(ErrorCode::kProtocol, "invalid reply to POOL.STATUS: {}", exception.what());
 }

@@ -14,6 +14,8 @@ namespace {
 
 using nlohmann::ordered_json;
 
+constexpr Duration kRemappingReportDuration = std::chrono::milliseconds(100);
+
 // Values that held at one moment.
 struct Snapshot {
   ResizeOperation operation;
@@ -94,6 +96,8 @@ std::string format_resize_status(const SharedState& shared) {
       {"resize", describe_resize(config, snapshot)},
       {"last_resize", ordered_json::parse(last_resize.empty() ? "null" : last_resize)},
       {"release_pending_bytes", get_release_pending_bytes(shared, snapshot)},
+      {"is_remapping",
+       get_time() < shared.header->mapping.lease_end_time.load() + kRemappingReportDuration},
       {"required_memory_bytes",
        estimate_pool_memory(config, extent_count, count_active_slots(shared))},
       {"small_page_bytes", small_page_bytes},

@@ -116,6 +116,15 @@ TEST_F(CoordinatorTest, StalledProcessThatCannotBeKilledCausesARollback) {
   expect_pool(1, 2);
 }
 
+TEST_F(CoordinatorTest, StatusShowsAMappingChangeAfterTheReply) {
+  start_instance(2);
+  run_request(make_request(1));
+  wait_until([&] { return get_status()["is_remapping"] == false; });
+  const TimePoint start_time = get_time();
+  run_step();
+  EXPECT_TRUE(get_status()["is_remapping"] == true || get_time() - start_time >= 100ms);
+}
+
 TEST_F(CoordinatorTest, ProcessArrivesInItsFirstStepAfterARollback) {
   start_instance(2, Role::kWorker);
   const BarrierState& barrier = shared_.header->barrier;
