@@ -45,3 +45,6 @@ only when the next request is due within 100 µs. Three alternating runs, while 
 
 Two threads were then too few, with a read p99.9 of 130 to 140 ms. That wait is on the receiving side, which
 `send_delay` does not show; the generator's CPU time per request in the summary does.
+
+The same mistake was made at production scale: ten threads instead of 16, to offset the polling, fell behind until the
+server closed connections whose replies had been unread for 10 s.

@@ -29,7 +29,7 @@ def plot_resizes(report: Report, path: Path) -> None:
             values = [row.get(kind, {}).get(field, math.nan) for row in rows]
             latency_axes.semilogy(times, values, style, color=color, label=f"{kind} {label}")
     for field, label, color in [
-        ("pool_bytes", "committed pool size", "black"),
+        ("usable_bytes", "usable size of the pool", "black"),
         ("host_shared_memory_bytes", "shared memory of the host", "tab:green"),
     ]:
         sizes = [(row.get(field) or math.nan) / GIB for row in rows]

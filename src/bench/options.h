@@ -60,7 +60,7 @@ inline constexpr auto kPresets = std::to_array<Scale>({
     {8, 64 * kMiB, 384 * kMiB, 512 * kMiB, 256 * kMiB, 0, 5000, 800, 1},
     {300, 512 * kMiB, 3 * kGiB, 4 * kGiB, kGiB, kGiB, 12'500, 2000, 1},
     {300, kGiB, 6400 * kMiB, 12 * kGiB, 2 * kGiB, 6 * kGiB, 100'000, 16'000, 3},
-    {1500, 6656 * kMiB, 40 * kGiB, 44 * kGiB, 4 * kGiB, 22 * kGiB, 250'000, 40'000, 10},
+    {1500, 6656 * kMiB, 40 * kGiB, 44 * kGiB, 4 * kGiB, 22 * kGiB, 250'000, 40'000, 16},
 });
 
 struct FaultRate {

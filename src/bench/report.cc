@@ -150,6 +150,7 @@ class ReportBuilder {
     if (const StatusSample* sample = timeline_.find_status(range.end)) {
       fields["generation"] = sample->status.generation;
       fields["pool_bytes"] = sample->status.pool_bytes;
+      fields["usable_bytes"] = sample->status.usable_bytes;
       fields["dirty_bytes"] = sample->status.dirty_bytes;
       fields["resize_phase"] = sample->status.resize_phase;
       fields["resize_activity"] = sample->status.resize_activity;
