@@ -30,8 +30,8 @@ endif()
 
 install(TARGETS pagepool pagepool_sqlite LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(FILES pagepool.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
 install(FILES pagepool.conf prometheus/alerts.yml grafana/dashboard.json
         DESTINATION ${CMAKE_INSTALL_DATADIR}/pagepool)
 # systemd searches lib/ on every architecture.
