@@ -1,3 +1,4 @@
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -13,10 +14,14 @@
 namespace pagepool {
 namespace {
 
+constexpr std::uint64_t kMaxWriteRate = 100'000'000;
+
 struct CheckHostArguments {
   ServerOptions options;
   std::optional<std::uint64_t> worker_count;
   std::optional<std::uint64_t> process_count;
+  PlannedLoad load;
+  std::uint64_t page_size_bytes = options.config.page_size_bytes;
   bool is_json = false;
 };
 
@@ -56,7 +61,18 @@ Result<ExitCode> run_check_host_command(const CheckHostArguments& arguments) {
                                           process_count, options.worker_count,
                                           options.config.slot_capacity));
   }
-  PAGEPOOL_ASSIGN(std::vector<HostCheck> checks, check_host_resources(options, process_count));
+  if (!is_valid_page_size(arguments.page_size_bytes)) {
+    return report_usage_error("invalid --page-size: expected 4KiB, 8KiB, 16KiB or 32KiB");
+  }
+  options.config.page_size_bytes = arguments.page_size_bytes;
+  PlannedLoad load = arguments.load;
+  load.process_count = process_count;
+  if (load.written_pages_per_second > kMaxWriteRate) {
+    return report_usage_error(
+        fmt::format("invalid --write-rate {}: expected at most {} pages per second",
+                    load.written_pages_per_second, kMaxWriteRate));
+  }
+  PAGEPOOL_ASSIGN(std::vector<HostCheck> checks, check_host_resources(options, load));
   std::ranges::move(check_host_disk(options.instance.paths), std::back_inserter(checks));
   PAGEPOOL_TRY(print_text(arguments.is_json ? format_checks_as_json(checks)
                                             : format_checks_as_text(checks)));
@@ -83,6 +99,20 @@ CommandAction define_check_host_command(CLI::App& command) {
                   "Existing directory on the disk to measure");
   add_text_option(command, "--witness-file", options.instance.paths.witness_path,
                   "Check that this path is on another file system than --data-dir");
+  CLI::Option* data_size =
+      add_size_option(command, "--data-size", arguments->load.data_bytes,
+                      "Size of all volumes; also checks the memory, log and spare space for that");
+  for (CLI::Option* option :
+       {add_count_option(command, "--write-rate", arguments->load.written_pages_per_second,
+                         "Pages written per second"),
+        add_size_option(command, "--wal-size", options.instance.log_size_bytes,
+                        "Size of the log (default: 60 s of writes)"),
+        add_size_option(command, "--spare-size", options.config.spare_bytes,
+                        "As for pagepool serve"),
+        add_size_option(command, "--page-size", arguments->page_size_bytes,
+                        "As for pagepool serve")}) {
+    option->needs(data_size);
+  }
   add_json_flag(command, arguments->is_json);
   return [arguments] { return run_check_host_command(*arguments); };
 }

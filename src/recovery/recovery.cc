@@ -25,7 +25,6 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kDefaultPageSizeBytes = 8 * kKiB;
-constexpr std::uint64_t kDefaultLogSizeBytes = kGiB;
 
 Status reserve_volume_slot(const SharedState& shared, VolumeId volume_id) {
   if (get_volume_index(volume_id) < shared.volumes.size())

@@ -12,6 +12,8 @@
 
 namespace pagepool {
 
+inline constexpr std::uint64_t kDefaultLogSizeBytes = kGiB;
+
 struct InitialVolume {
   std::string name;
   std::uint64_t size_bytes = 0;  // Rounded up to whole pages.

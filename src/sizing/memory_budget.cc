@@ -13,6 +13,14 @@ namespace {
 constexpr std::uint64_t kMinReserveBytes = 64 * kMiB;
 constexpr std::uint64_t kReserveDivisor = 64;
 
+std::string describe_excluded_nodes(const MemoryLimits& limits) {
+  if (limits.excluded_numa_nodes.empty()) return "";
+  return fmt::format(" (cpuset.mems or the memory policy excludes NUMA node {})",
+                     fmt::join(limits.excluded_numa_nodes, ","));
+}
+
+}  // namespace
+
 std::uint64_t estimate_page_tables(PageBacking backing, std::uint64_t size_bytes,
                                    std::uint32_t process_count) {
   constexpr std::uint64_t kEntryBytes = 8;
@@ -22,13 +30,9 @@ std::uint64_t estimate_page_tables(PageBacking backing, std::uint64_t size_bytes
   return size_bytes / bytes_per_entry * kEntryBytes * copy_count;
 }
 
-std::string describe_excluded_nodes(const MemoryLimits& limits) {
-  if (limits.excluded_numa_nodes.empty()) return "";
-  return fmt::format(" (cpuset.mems or the memory policy excludes NUMA node {})",
-                     fmt::join(limits.excluded_numa_nodes, ","));
+std::uint64_t add_memory_reserve(std::uint64_t size_bytes) {
+  return size_bytes + kMinReserveBytes + size_bytes / kReserveDivisor;
 }
-
-}  // namespace
 
 std::uint64_t estimate_pool_memory(const InstanceConfig& config, std::uint32_t extent_count,
                                    std::uint32_t process_count) {
@@ -62,7 +66,7 @@ Status check_pool_memory(const InstanceConfig& config, const MemoryLimits& limit
     }
     required_bytes -= std::min(frame_bytes, limits.hugetlb_free_bytes);
   }
-  required_bytes += kMinReserveBytes + required_bytes / kReserveDivisor;
+  required_bytes = add_memory_reserve(required_bytes);
   if (required_bytes <= limits.get_available_bytes()) return {};
   const bool is_cgroup_limit = limits.get_available_bytes() < limits.host_available_bytes;
   return make_error(ErrorCode::kResourceExhausted,

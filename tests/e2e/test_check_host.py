@@ -2,14 +2,16 @@
 
 import json
 import os
+import re
 import resource
+import shutil
 import signal
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from harness.binaries import run_cli
+from harness.binaries import REPOSITORY_DIRECTORY, run_cli
 from harness.loop_device import mount_image
 from harness.processes import disable_transparent_huge_pages
 
@@ -109,3 +111,42 @@ def test_witness_file_must_be_on_another_file_system(tmp_path):
 def test_value_outside_its_range_is_a_usage_error(argument):
     result = run_cli("check-host", argument, expected_exit_code=2)
     assert argument.split("=")[0] in result.stderr
+
+
+def test_production_host_is_sized_as_the_manual_says(tmp_path):
+    manual = (REPOSITORY_DIRECTORY / "docs/capacity.md").read_text()
+    arguments = re.search(r"\$ pagepool (check-host .*)", manual)[1].split()
+    output = run_cli(*arguments, cwd=tmp_path, expected_exit_code=None).stdout
+    expected_lines = re.findall(r"^ok +([^;\n]+)", manual, re.M)
+    assert len(expected_lines) == 4
+    assert [line for line in expected_lines if line not in output] == []
+
+
+@pytest.mark.parametrize(
+    ("arguments", "name", "outcome"),
+    [
+        ("--data-size=64MiB --wal-size=64MiB", "disk_space", "ok"),
+        ("--data-size=64MiB --wal-size=64MiB", "total_memory", "ok"),
+        ("--data-size=64MiB --wal-size=64MiB --write-rate=1000", "wal_size", "warning"),
+        ("--data-size=8000TiB", "disk_space", "failed"),
+        ("--data-size=8000TiB", "total_memory", "failed"),
+    ],
+)
+def test_data_size_adds_capacity_checks(tmp_path, arguments, name, outcome):
+    report = check_host(tmp_path, *arguments.split(), expected_exit_code=int(outcome == "failed"))
+    assert report[name]["outcome"] == outcome
+
+
+def test_disk_without_room_for_the_spare_space_warns(tmp_path):
+    data_bytes = shutil.disk_usage(tmp_path).free // 2
+    options = ["--data-size", data_bytes, "--wal-size=64MiB", "--spare-size=1TiB"]
+    expected = "warning" if data_bytes < 1 << 40 else "ok"
+    assert check_host(tmp_path, *options)["disk_space"]["outcome"] == expected
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    ["--write-rate=1", "--data-size=1G --page-size=0", f"--data-size=1G --write-rate={1 << 60}"],
+)
+def test_invalid_capacity_option_is_a_usage_error(arguments):
+    run_cli("check-host", *arguments.split(), expected_exit_code=2)

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/memory_limits.h"
 #include "supervisor/server_options.h"
 
 namespace pagepool {
@@ -28,10 +29,22 @@ constexpr CheckOutcome fail_unless(bool is_met) {
   return is_met ? CheckOutcome::kOk : CheckOutcome::kFailed;
 }
 
-// Checks whether the calling user, in its current cgroup, could run a server with `options` whose
-// pool `process_count` processes map. It raises the soft resource limits, as the server does.
+struct PlannedLoad {
+  std::uint32_t process_count = 0;  // Of the processes that map the pool.
+  std::optional<std::uint64_t> data_bytes;
+  std::uint64_t written_pages_per_second = 0;
+};
+
+// Checks whether the calling user, in its current cgroup, could run a server with `options` for
+// `load`. It raises the soft resource limits, as the server does.
 Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options,
-                                                    std::uint32_t process_count);
+                                                    const PlannedLoad& load);
+
+// The part of those checks that needs load.data_bytes. `config` has its page backings.
+[[nodiscard]] std::vector<HostCheck> check_host_capacity(const ServerOptions& options,
+                                                         const InstanceConfig& config,
+                                                         const MemoryLimits& limits,
+                                                         const PlannedLoad& load);
 
 // Checks the file system of `paths.data_directory` with a temporary file of 2 MiB.
 [[nodiscard]] std::vector<HostCheck> check_host_disk(const DataPaths& paths);

@@ -127,7 +127,8 @@ HostCheck check_aio(std::uint32_t process_count) {
 }  // namespace
 
 Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options,
-                                                    std::uint32_t process_count) {
+                                                    const PlannedLoad& load) {
+  const std::uint32_t process_count = load.process_count;
   InstanceConfig config = options.config;
   PAGEPOOL_ASSIGN(const MemoryLimits limits, read_memory_limits());
   const std::uint64_t pool_bytes = get_configured_pool_bytes(options);
@@ -139,7 +140,7 @@ Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options
   // The chunks of a pool that cannot fit could use up the host's segment ids.
   const Result<InstanceMemory> memory = InstanceMemory::create(
       config, memory_size.outcome == CheckOutcome::kOk ? pool_bytes : kExtentSizeBytes);
-  return std::vector{check_huge_pages(backing_choice, config.pool_backing),
+  std::vector checks{check_huge_pages(backing_choice, config.pool_backing),
                      memory_size,
                      check_shared_memory(memory, config),
                      check_swap(memory),
@@ -147,6 +148,11 @@ Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options
                      check_locked_memory(process_count),
                      check_io_uring(),
                      check_aio(process_count)};
+  if (load.data_bytes) {
+    std::ranges::move(check_host_capacity(options, config, limits, load),
+                      std::back_inserter(checks));
+  }
+  return checks;
 }
 
 }  // namespace pagepool
