@@ -40,7 +40,7 @@ REPLACEMENTS = {
     r"(/srv/pagepool|/var/lib/pagepool|/mnt/backups|/var/tmp)\b": r"root\1",
     r"--init\b|pagepool restore": r"\g<0> --wal-size 64MiB",
     r"--preset small-host --duration 1h": "--data-size 16MiB --duration 1s",
-    r"resize 4GiB": "resize 256MiB",
+    r"resize 2GiB": "resize 256MiB",
     r"--if-generation \d+": "--if-generation 2",
     r"pagepool resize --cancel": r"\g<0> || test $? = 3",  # The resize may have ended.
     r"\bdb1\b": "localhost",
