@@ -13,6 +13,7 @@ import pytest
 
 from harness.binaries import REPOSITORY_DIRECTORY, run_cli
 from harness.loop_device import mount_image
+from harness.pages import write_pages
 from harness.processes import disable_transparent_huge_pages
 
 
@@ -150,3 +151,27 @@ def test_disk_without_room_for_the_spare_space_warns(tmp_path):
 )
 def test_invalid_capacity_option_is_a_usage_error(arguments):
     run_cli("check-host", *arguments.split(), expected_exit_code=2)
+
+
+def test_locked_memory_covers_the_rings_of_a_server_whose_workers_have_missed(
+    start_server, tmp_path
+):
+    def get_ring_bytes(pid):
+        maps = Path(f"/proc/{pid}/maps").read_text()
+        return sum(
+            int(end, 16) - int(start, 16)
+            for start, end in re.findall(r"^(\w+)-(\w+).*io_uring", maps, re.M)
+        )
+
+    def get_estimate_bytes(process_count):
+        report = check_host(tmp_path, "--processes", process_count)
+        return int(re.search(r"lock (\d+) KiB", report["locked_memory"]["message"])[1]) * 1024
+
+    server = start_server(workers=1, pool_size="64MiB", io_backend="io_uring")
+    client = server.connect()
+    for first_page_number in range(0, 10_000, 1000):
+        write_pages(client, range(first_page_number, first_page_number + 1000), 1)
+    client.execute_command("PAGE.SCAN", "main", 0, 3000)
+    worker_bytes = get_ring_bytes(*server.get_pids("worker"))
+    assert 0 < worker_bytes <= get_estimate_bytes(2) - get_estimate_bytes(1)
+    assert sum(map(get_ring_bytes, server.get_pids())) <= get_estimate_bytes(1)

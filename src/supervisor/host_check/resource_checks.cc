@@ -13,8 +13,9 @@
 namespace pagepool {
 namespace {
 
-// One page each for the submission entries and the rings, which some kernels count as locked.
-constexpr std::uint64_t kLockedBytesPerRing = 8 * kKiB;
+// Two pages each for the submission entries and the rings, which some kernels count as locked.
+constexpr std::uint64_t kLockedBytesPerRing = 16 * kKiB;
+constexpr std::uint64_t kServiceRingCount = 8;
 
 Result<std::uint64_t> read_sysctl(const std::string& name) {
   PAGEPOOL_ASSIGN(const std::string text, read_text_file("/proc/sys/" + name));
@@ -89,7 +90,7 @@ HostCheck check_descriptors(std::uint32_t worker_count, std::uint32_t process_co
 
 HostCheck check_locked_memory(std::uint32_t process_count) {
   const std::uint64_t limit_bytes = get_hard_limit(RLIMIT_MEMLOCK);
-  const std::uint64_t required_bytes = process_count * kLockedBytesPerRing;
+  const std::uint64_t required_bytes = (process_count + kServiceRingCount) * kLockedBytesPerRing;
   return {"locked_memory", warn_unless(limit_bytes >= required_bytes),
           fmt::format("io_uring may lock {}; the hard limit is {}", format_size(required_bytes),
                       limit_bytes == RLIM_INFINITY ? "unlimited" : format_size(limit_bytes)),
