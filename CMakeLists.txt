@@ -23,6 +23,9 @@ if(PAGEPOOL_BUILD_SERVER)
                  supervisor bench fleet cli)
     add_subdirectory(src/${module})
   endforeach()
+  # Parsing headers takes most of the time in these modules, which serve no request.
+  set_target_properties(pagepool pagepool_bench pagepool_fleet pagepool_offline pagepool_recovery
+                        pagepool_supervisor PROPERTIES UNITY_BUILD ON)
   add_subdirectory(integrations/sqlite)
   add_subdirectory(benchmarks)
 endif()

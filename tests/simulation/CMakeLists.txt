@@ -34,6 +34,7 @@ target_link_libraries(pagepool_simulated_modules PUBLIC fmt isal)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(pagepool_simulation ${sources})
+set_target_properties(pagepool_simulation PROPERTIES UNITY_BUILD ON)
 target_include_directories(pagepool_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(pagepool_simulation PRIVATE pagepool_simulated_modules)
 # So the simulation need not provide what only unreachable production functions call.
