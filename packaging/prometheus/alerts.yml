@@ -51,6 +51,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Less than 5% of the file system is free.
+      - alert: PagepoolSpaceUnreserved
+        expr: pagepool_unreserved_bytes > pagepool_disk_free_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Overwriting the data would need more space than is free.
       - alert: PagepoolAutoscalerDown
         expr: up{job="pagepool-autoscaler"} == 0
         for: 5m
@@ -95,7 +101,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: More than 75% of the log is in use, so writes are being slowed.
+          summary: More than 75% of the log is in use, so writes are slowed soon.
       - alert: PagepoolFrequentKills
         expr: increase(pagepool_kills_total[10m]) + increase(pagepool_restarts_total[10m]) > 5
         labels: {severity: warning}

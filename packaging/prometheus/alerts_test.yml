@@ -64,6 +64,14 @@ tests:
         values: 1+0x30
       - series: 'pagepool_autoscaler_events_total{instance="faulty",event="regression"}'
         values: 0+1x30
+      - series: 'pagepool_unreserved_bytes{instance="healthy"}'
+        values: 5+0x30
+      - series: 'pagepool_unreserved_bytes{instance="faulty"}'
+        values: 50+0x30
+      - series: 'pagepool_disk_free_bytes{instance="healthy"}'
+        values: 10+0x30
+      - series: 'pagepool_disk_free_bytes{instance="faulty"}'
+        values: 10+0x30
       - series: 'pagepool_read_errors_total{instance="healthy"}'
         values: 3+0x30
       - series: 'pagepool_read_errors_total{instance="faulty"}'
@@ -156,6 +164,7 @@ tests:
           - {labels: '{alertname="PagepoolFileError",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolClientsRefused",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolDiskAlmostFull",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolSpaceUnreserved",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolAutoscalerDown",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolAutoscalerHostUnreachable",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolAutoscalerHostsFileInvalid",instance="faulty"}', value: 1}
