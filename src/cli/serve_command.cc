@@ -95,6 +95,8 @@ void add_pool_options(CLI::App& command, ServerOptions& options) {
   add_choice_option(command, "--pin-timeout-action", options.config.pin_timeout_action,
                     {{"kill", PinTimeoutAction::kKill}, {"refuse", PinTimeoutAction::kRefuse}},
                     "What a shrink does at its timeout if pins keep over a quarter of its memory");
+  add_count_option(command, "--resize-cpu-percent", options.config.resize_cpu_percent,
+                   "Percent of one CPU that a resize uses (default: what delays no request)");
   options.worker_count = count_usable_cpus();
   add_count_option(command, "--workers", options.worker_count, "Number of worker processes");
   add_duration_option(command, "--stall-timeout", options.config.stall_timeout,

@@ -131,6 +131,9 @@ struct InstanceConfig {
   bool requires_huge_pages = false;  // For frames: getting small pages instead is an error.
   std::int32_t supervisor_pid = 0;
 
+  // Replaces the DelayController's CPU limit. It makes a resize's duration predictable, but ignores
+  // the requests, so it is off by default. journal/delay-budget.md has the latency at each value.
+  std::optional<std::uint64_t> resize_cpu_percent;
   Duration slowlog_threshold = std::chrono::milliseconds(10);
   IoBackend io_backend = IoBackend::kAuto;
   BarrierMode barrier_mode = BarrierMode::kConcurrent;

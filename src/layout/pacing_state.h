@@ -13,6 +13,24 @@ namespace pagepool {
 enum class PacedResource : std::uint8_t { kCpu, kDisk };
 inline constexpr std::size_t kPacedResourceCount = 2;
 
+enum class WorkKind : std::uint8_t {
+  kPopulation,
+  kMappingChange,
+  kDrain,
+  kRelease,
+  kCheckpoint,
+  kSweep,
+  kWarmUp,
+  kBackup,
+};
+inline constexpr std::array kWorkKindNames = {"population", "mapping_change", "drain",   "release",
+                                              "checkpoint", "sweep",          "warm_up", "backup"};
+inline constexpr std::size_t kWorkKindCount = kWorkKindNames.size();
+
+constexpr PacedResource get_paced_resource(WorkKind kind) {
+  return kind < WorkKind::kCheckpoint ? PacedResource::kCpu : PacedResource::kDisk;
+}
+
 // Hints: a stale value changes the speed of background work, but never stops it.
 struct ResourceBudget {
   // How many threads may run, or disk requests be in flight, on average for one job. 0 means no
@@ -28,6 +46,8 @@ struct PacingState {
   }
 
   std::array<ResourceBudget, kPacedResourceCount> budgets;
+  Atomic<bool> has_memory_pressure;  // Written by the DelayController.
+  alignas(64) std::array<Atomic<std::int64_t>, kWorkKindCount> busy_nanoseconds;
 };
 
 }  // namespace pagepool

@@ -21,8 +21,8 @@ Duration scale_duration(Duration duration, double factor) {
 }  // namespace
 
 DelayBudget::DelayBudget(PacingState& state, WorkKind kind, double max_concurrency)
-    : resource_(state.get_budget(kind >= WorkKind::kCheckpoint ? PacedResource::kDisk
-                                                               : PacedResource::kCpu)),
+    : state_(state),
+      kind_(kind),
       max_concurrency_(max_concurrency),
       start_time_(get_time()),
       debt_time_(start_time_) {}
@@ -44,9 +44,11 @@ void DelayBudget::report_progress(double completed_share, TimePoint deadline) {
 }
 
 double DelayBudget::get_concurrency() const {
-  resource_.last_demand_time.store_release(get_time());
-  const double limit = resource_.concurrency_limit.load();
-  if (limit == 0) return max_concurrency_;
+  ResourceBudget& resource = state_.get_budget(get_paced_resource(kind_));
+  resource.last_demand_time.store_release(get_time());
+  const double limit = resource.concurrency_limit.load();
+  const bool frees_memory = kind_ == WorkKind::kDrain || kind_ == WorkKind::kRelease;
+  if (limit == 0 || (frees_memory && state_.has_memory_pressure.load())) return max_concurrency_;
   return std::min(
       std::max({kMinConcurrency, limit, urgent_concurrency_.load(), deadline_concurrency_.load()}),
       max_concurrency_);
@@ -65,14 +67,19 @@ Duration DelayBudget::acquire_slice() {
   return std::clamp(scale_duration(debt_, 1 / concurrency), kSlicePause, kMaxBudgetSleep);
 }
 
-void DelayBudget::charge_time(Duration busy_time) {
+void DelayBudget::count_busy_time(Duration busy_time) {
   charged_nanoseconds_.fetch_add(busy_time.count());
+  state_.busy_nanoseconds[static_cast<std::size_t>(kind_)].fetch_add(busy_time.count());
+}
+
+void DelayBudget::charge_time(Duration busy_time) {
+  count_busy_time(busy_time);
   debt_ += std::min(busy_time, kMaxChargedTime);
 }
 
 void DelayBudget::wait_for_slice(std::uint32_t thread_index, Duration busy_time,
                                  const std::function<bool()>& should_stop) {
-  charged_nanoseconds_.fetch_add(busy_time.count());
+  count_busy_time(busy_time);
   busy_time = std::min(busy_time, kMaxChargedTime);
   const TimePoint slice_start_time = get_time() - busy_time;
   if (busy_time > Duration::zero()) sleep_for(kSlicePause);

@@ -13,24 +13,13 @@ namespace pagepool {
 inline constexpr Duration kWorkSlice = std::chrono::microseconds(400);
 inline constexpr Duration kSlicePause = std::chrono::microseconds(20);
 
-enum class WorkKind : std::uint8_t {
-  kPopulation,
-  kMappingChange,
-  kDrain,
-  kRelease,
-  // These use the disk, and the others a CPU.
-  kCheckpoint,
-  kSweep,
-  kWarmUp,
-  kBackup,
-};
-
 // Every job gets this concurrency however busy the host is, so that it ends.
 inline constexpr double kMinConcurrency = 1.0 / 16;
 
 // One background job's share of the delay that requests may suffer. The share is a *concurrency*:
 // the average number of the job's threads that run, or of its disk requests in flight. Below 1 it
-// is a duty cycle. It is the DelayController's limit, raised by the job's urgency.
+// is a duty cycle. It is the DelayController's limit, raised by the job's urgency. Under memory
+// pressure, the jobs of a shrink have no limit.
 //
 // A `run_step` calls acquire_slice() before its work and charge_time() after it. A thread that may
 // sleep calls wait_for_slice() between pieces of work. acquire_slice() and charge_time() belong to
@@ -41,7 +30,7 @@ class DelayBudget {
   DelayBudget(PacingState& state, WorkKind kind, double max_concurrency);
 
   // Guarantees the share `urgency` (0 to 1) of `max_concurrency`, whatever requests suffer. A job
-  // raises it as its slack runs out: free log space, for example, or free memory.
+  // raises it as its slack, such as free log space, runs out.
   void set_urgency(double urgency);
   // Guarantees the concurrency with which the job ends halfway between its start and `deadline`,
   // given the time charged for `completed_share` (0 to 1). Call it as the job advances.
@@ -64,7 +53,10 @@ class DelayBudget {
                       const std::function<bool()>& should_stop);
 
  private:
-  ResourceBudget& resource_;
+  void count_busy_time(Duration busy_time);
+
+  PacingState& state_;
+  WorkKind kind_;
   double max_concurrency_;
   TimePoint start_time_;
   Atomic<double> urgent_concurrency_;

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "layout/shared_state.h"
+#include "pacing/delay_policy.h"
 #include "platform/cpu_load.h"
 
 namespace pagepool {
 
-// Sets the concurrency limits of all DelayBudgets. It runs in the coordinator.
+// Measures the load, and publishes the DelayPolicy's limits to all DelayBudgets. It runs in the
+// coordinator, whose successor starts without a baseline.
 class DelayController {
  public:
   explicit DelayController(const SharedState& shared);
@@ -14,11 +16,19 @@ class DelayController {
   Duration run_step();
 
  private:
+  [[nodiscard]] bool has_demand(PacedResource resource, TimePoint now) const;
+  // Returns the cumulative fields of a sample, since the start of the instance.
+  [[nodiscard]] LoadSample read_totals() const;
+  [[nodiscard]] LoadSample take_sample(TimePoint now);
+  [[nodiscard]] bool has_memory_pressure() const;
+  void publish_limits(ConcurrencyLimits limits);
+
   const SharedState& shared_;
+  PacingState& state_;
   TimePoint sample_time_;
   IdleCpuMeter idle_meter_;
-  double idle_cpu_count_ = 0;
-  double client_disk_depth_ = 0;
+  LoadSample totals_;
+  DelayPolicy policy_;
 };
 
 }  // namespace pagepool

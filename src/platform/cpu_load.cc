@@ -80,4 +80,11 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
   return idle_time;
 }
 
+Duration read_cpu_stall_time(const std::string& root_directory) {
+  const std::string text = read_optional_file(root_directory + "/proc/pressure/cpu");
+  constexpr std::string_view kKey = "total=";
+  const std::size_t offset = std::min(text.find(kKey), text.size());
+  return std::chrono::microseconds(find_number(text.substr(offset), kKey).value_or(0));
+}
+
 }  // namespace pagepool

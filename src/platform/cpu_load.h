@@ -33,4 +33,8 @@ class IdleCpuMeter {
   Duration total_idle_time_{};
 };
 
+// Returns how long runnable threads have waited for a CPU since the host started, as a mean over
+// the busy CPUs. It is zero if the kernel has no pressure stall information.
+[[nodiscard]] Duration read_cpu_stall_time(const std::string& root_directory = "");
+
 }  // namespace pagepool

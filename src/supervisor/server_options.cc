@@ -28,6 +28,9 @@ Status validate_ranges(const ServerOptions& options) {
   PAGEPOOL_TRY(check_range("--workers", options.worker_count, 1, kMaxWorkerCount, format_count));
   PAGEPOOL_TRY(check_range("--stall-timeout", options.config.stall_timeout, kMinStallTimeout,
                            kMaxStallTimeout, format_duration));
+  if (const auto percent = options.config.resize_cpu_percent) {
+    PAGEPOOL_TRY(check_range("--resize-cpu-percent", *percent, 7, 100'000, format_count));
+  }
   PAGEPOOL_TRY(check_range("--slowlog-threshold", options.config.slowlog_threshold,
                            Duration::zero(), Duration(std::chrono::hours(24)), format_duration));
   if (const std::uint64_t spare_bytes = options.config.spare_bytes.value_or(0); spare_bytes != 0) {

@@ -37,6 +37,8 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
   return now - std::exchange(sample_time_, now);
 }
 
+Duration read_cpu_stall_time(const std::string& /*root_directory*/) { return {}; }
+
 std::uint32_t count_possible_workers(std::uint64_t /*client_descriptor_count*/) { return 1000; }
 
 // It works in huge pages, which are larger than the whole simulated pool.

@@ -45,6 +45,12 @@ void write_latency_metrics(MetricsWriter& writer, const SharedState& shared) {
     writer.add_sample(fmt::format(R"({{waited_for="{}"}})", kWaitCauseNames[index]),
                       state.slow_request_counts[index].load());
   }
+  writer.begin_metric("background_work_seconds_total",
+                      "Time that background threads ran, or their disk requests were in flight.");
+  for (std::size_t index = 0; index < kWorkKindCount; ++index) {
+    writer.add_sample(fmt::format(R"({{kind="{}"}})", kWorkKindNames[index]),
+                      to_seconds(Duration(shared.header->pacing.busy_nanoseconds[index].load())));
+  }
 }
 
 }  // namespace pagepool

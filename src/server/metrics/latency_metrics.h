@@ -5,7 +5,7 @@
 
 namespace pagepool {
 
-// Writes the latency histograms and the counters of the slow log.
+// Writes the latency histograms, and the counters of the slow log and of background work.
 void write_latency_metrics(MetricsWriter& writer, const SharedState& shared);
 
 }  // namespace pagepool

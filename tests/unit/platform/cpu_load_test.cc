@@ -28,6 +28,12 @@ TEST_F(IdleCpuMeterTest, CountsIdleAndIoWaitTimeOfTheUsableCpusOnce) {
   EXPECT_EQ(meter.take_idle_time(TimePoint(milliseconds(100))), milliseconds(0));
 }
 
+TEST_F(IdleCpuMeterTest, StallTimeIsThatOfSomeThreadsOrZeroWithoutKernelSupport) {
+  EXPECT_EQ(read_cpu_stall_time(root_.get_path()), milliseconds(0));
+  write_file("proc/pressure/cpu", "some avg10=1.50 total=7000\nfull avg10=0.00 total=2000\n");
+  EXPECT_EQ(read_cpu_stall_time(root_.get_path()), milliseconds(7));
+}
+
 TEST_F(IdleCpuMeterTest, ThrottledPartOfAnAncestorsPeriodIsNotIdle) {
   write_file("proc/self/cgroup", "0::/parent/child\n");
   write_file("proc/self/mountinfo", "30 1 0:2 / /cgroup rw - cgroup2 cgroup2 rw\n");
