@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "bench/interrupt.h"
+#include "cli/backup_pacer.h"
 #include "cli/command_table.h"
 #include "cli/options.h"
 #include "cli/output.h"
@@ -121,6 +122,11 @@ CommandAction define_backup_command(CLI::App& command) {
   add_client_options(command, *client);
   return [=]() -> Result<ExitCode> {
     if (options->data_directory.empty()) PAGEPOOL_TRY(select_server(*client, *options));
+    if (!options->server)
+      client->address = {.path = DataPaths{options->data_directory}.get_socket_path()};
+    options->request_pause = [pacer = std::make_shared<BackupPacer>(*client)](Duration busy_time) {
+      return pacer->request_pause(busy_time);
+    };
     bench::install_interrupt_handler();
     options->check_interrupt = bench::check_interrupt;
     return run_volume_operation(create_backup, *options, "backed up");

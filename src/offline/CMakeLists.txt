@@ -1,1 +1,1 @@
-pagepool_add_module(offline pagepool_recovery pagepool_pacing)
+pagepool_add_module(offline pagepool_recovery)

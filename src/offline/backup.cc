@@ -94,12 +94,14 @@ class Backup {
     return {};
   }
 
-  // Follows the log until the rate limit allows the next read.
+  // Follows the log until the rate limit and the server allow the next read.
   Status wait_for_next_read(std::uint64_t read_bytes) {
+    const Duration pause = options_.request_pause(get_time() - next_read_time_);
     if (options_.max_bytes_per_second != 0) {
       next_read_time_ += from_seconds(static_cast<double>(read_bytes) /
                                       static_cast<double>(options_.max_bytes_per_second));
     }
+    next_read_time_ = std::max(next_read_time_, get_time() + pause);
     while (true) {
       if (get_time() >= next_poll_time_) PAGEPOOL_TRY(follow_log());
       const TimePoint now = get_time();

@@ -22,6 +22,8 @@ struct BackupOptions {
   std::optional<ServerIdentity> server;  // If set, `data_directory` must be that server's.
   // Called every few milliseconds. An error ends the backup.
   std::function<Status()> check_interrupt = [] { return Status(); };
+  // Returns how long to pause after volume reads that took `busy_time`.
+  std::function<Duration(Duration busy_time)> request_pause = [](Duration) { return Duration(); };
 };
 
 // Copies a running or stopped instance as it is at one LSN, near the end of the call. It only reads

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kMaxBudgetSleep = std::chrono::milliseconds(10);
 // A step that comes up to this late loses nothing of its share.
 constexpr Duration kMaxCreditTime = std::chrono::milliseconds(2);
-// A longer slice was stalled or stopped, and must not suspend the job for a multiple of that time.
-constexpr Duration kMaxChargedTime = std::chrono::milliseconds(100);
 
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -92,6 +90,13 @@ void DelayBudget::wait_for_slice(std::uint32_t thread_index, Duration busy_time,
     sleep_for(std::max(from_seconds(std::min(remaining_seconds, to_seconds(kMaxBudgetSleep))),
                        kSlicePause));
   }
+}
+
+Duration DelayBudget::schedule_remote_slice(Duration busy_time) {
+  count_busy_time(busy_time);
+  const Duration pause = scale_duration(busy_time, 1 / get_concurrency() - 1);
+  state_.get_budget(get_paced_resource(kind_)).last_demand_time.store(get_time() + pause);
+  return pause;
 }
 
 }  // namespace pagepool

@@ -15,6 +15,8 @@ inline constexpr Duration kSlicePause = std::chrono::microseconds(20);
 
 // Every job gets this concurrency however busy the host is, so that it ends.
 inline constexpr double kMinConcurrency = 1.0 / 16;
+// A longer slice was stalled or stopped, and must not suspend the job for a multiple of that time.
+inline constexpr Duration kMaxChargedTime = std::chrono::milliseconds(100);
 
 // One background job's share of the delay that requests may suffer. The share is a *concurrency*:
 // the average number of the job's threads that run, or of its disk requests in flight. Below 1 it
@@ -51,6 +53,10 @@ class DelayBudget {
   // work, and `should_stop` must also report that the others have taken the last of it.
   void wait_for_slice(std::uint32_t thread_index, Duration busy_time,
                       const std::function<bool()>& should_stop);
+
+  // For a job in a process that cannot read the limit. Charges `busy_time`, and returns the pause
+  // before the job's next slice.
+  [[nodiscard]] Duration schedule_remote_slice(Duration busy_time);
 
  private:
   void count_busy_time(Duration busy_time);

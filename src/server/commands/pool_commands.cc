@@ -2,6 +2,7 @@
 
 #include "access/write_fence.h"
 #include "history/history_entry.h"
+#include "pacing/delay_budget.h"
 #include "protocol/request_parser.h"
 #include "resize/resize_request.h"
 #include "resize/resize_status.h"
@@ -90,6 +91,16 @@ Status request_worker_count(CommandEnvironment& environment, std::string_view co
 CommandResult run_pool_status(Request& request) {
   return request.write_bulk_string(
       format_status_json(request.environment.shared, request.environment.connections));
+}
+
+CommandResult run_pool_pace(Request& request) {
+  using std::chrono::microseconds;
+  PAGEPOOL_ASSIGN(const std::uint64_t busy_us,
+                  parse_number_argument("busy_microseconds", request.arguments[1]));
+  const microseconds busy_time(std::min<std::uint64_t>(busy_us, kMaxChargedTime / microseconds(1)));
+  DelayBudget budget(request.environment.shared.header->pacing, WorkKind::kBackup,
+                     /*max_concurrency=*/1);
+  return request.write_integer(budget.schedule_remote_slice(busy_time) / microseconds(1));
 }
 
 CommandResult run_info(Request& request) {
