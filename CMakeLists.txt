@@ -15,11 +15,11 @@ include(cmake/compiler_options.cmake)
 include(cmake/modules.cmake)
 
 # Lowest layer first. A module may link only modules that precede it.
-foreach(module base platform storage layout registry pool access pacing library)
+foreach(module base platform storage layout latency registry pool access library)
   add_subdirectory(src/${module})
 endforeach()
 if(PAGEPOOL_BUILD_SERVER)
-  foreach(module protocol wal checkpoint recovery sizing history resize client offline server
+  foreach(module protocol wal pacing checkpoint recovery sizing history resize client offline server
                  supervisor bench fleet cli)
     add_subdirectory(src/${module})
   endforeach()

@@ -11,6 +11,7 @@ LAYERS = [
     ["base"],
     ["platform"],
     ["layout", "storage", "protocol"],
+    ["latency"],
     ["registry"],
     ["pool"],
     ["access", "sizing", "history"],

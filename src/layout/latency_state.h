@@ -42,19 +42,24 @@ enum class WaitCause : std::uint8_t {
   kWriteAdmission,
   kClient,
   kAttach,
+  kLogSpace,
+  kMappingChange,
+  kBarrier,
 };
 inline constexpr std::array kWaitCauseNames = {
-    "cpu", "disk_read", "log_write", "write_admission", "client", "attach"};
+    "cpu",    "disk_read", "log_write",      "write_admission", "client",
+    "attach", "log_space", "mapping_change", "barrier"};
 inline constexpr std::size_t kWaitCauseCount = kWaitCauseNames.size();
 
 constexpr const char* get_wait_cause_name(WaitCause cause) {
   return kWaitCauseNames.at(static_cast<std::size_t>(cause));
 }
 
-enum class RequestKind : std::uint8_t { kRead, kPin, kScan, kWrite };
+// kResizeStep is the work that a process does for a resize, before its next request.
+enum class RequestKind : std::uint8_t { kRead, kPin, kScan, kWrite, kResizeStep };
 
 constexpr const char* get_request_kind_name(RequestKind kind) {
-  constexpr std::array kNames = {"read", "pin", "scan", "write"};
+  constexpr std::array kNames = {"read", "pin", "scan", "write", "resize_step"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -97,6 +102,8 @@ struct LatencyState {
   // Enough shards to avoid contention, and few enough for the DelayController to add them up.
   std::array<std::array<LatencyCounters, kLatencyKindCount>, 32> shards;
 
+  Atomic<TimePoint>
+      log_space_wait_time;  // When the wal_writer last held writes back for log space.
   Atomic<std::uint64_t> last_slow_request_id;
   Atomic<std::uint64_t> last_hidden_id;  // Set by SLOWLOG RESET.
   std::array<Atomic<std::uint64_t>, kWaitCauseCount> slow_request_counts;

@@ -7,8 +7,8 @@
 
 #include "access/page_reader.h"
 #include "access/page_writer.h"
+#include "latency/latency_recorder.h"
 #include "library/mapped_instance.h"
-#include "pacing/latency_recorder.h"
 #include "pool/volume_table.h"
 #include "registry/participant.h"
 

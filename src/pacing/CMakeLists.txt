@@ -1,1 +1,1 @@
-pagepool_add_module(pacing pagepool_layout)
+pagepool_add_module(pacing pagepool_access)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "pacing/latency_totals.h"
+#include "latency/latency_totals.h"
 
 namespace pagepool {
 namespace {

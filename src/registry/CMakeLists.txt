@@ -1,1 +1,1 @@
-pagepool_add_module(registry pagepool_layout)
+pagepool_add_module(registry pagepool_latency)

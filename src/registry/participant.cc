@@ -28,6 +28,7 @@ Participant::Participant(const SharedState& shared, PoolMapping& mapping, SlotIn
   // An access to a frame that this could not map tries again, and reports the failure.
   std::ignore = mapping_.check_access();
   follow_mapping_bounds();
+  has_joined_ = true;
   end_step();
 }
 
@@ -38,16 +39,28 @@ bool Participant::leave() {
 
 void Participant::follow_resize() {
   arrive_at_current_barrier();
-  if (shared_.get_config().barrier_mode == BarrierMode::kBlocking &&
-      (role_ == Role::kWorker || role_ == Role::kAttached)) {
+  if (shared_.get_config().barrier_mode == BarrierMode::kBlocking && serves_requests()) {
+    const RequestTimer timer;
     pause_during_barriers();
+    record_resize_step(timer, WaitCause::kBarrier);
   }
 }
 
 void Participant::follow_mapping_bounds() {
+  const RequestTimer timer;
   mapping_.follow_bounds();
+  if (serves_requests() && has_joined_) record_resize_step(timer, WaitCause::kMappingChange);
   mapping_sequence_ = mapping_.get_applied_sequence();
   slot_.mapping_sequence.store_release(mapping_sequence_);
+}
+
+// A hit that is not sampled would not show this time.
+void Participant::record_resize_step(RequestTimer timer, WaitCause cause) const {
+  timer.add_wait(cause);
+  const LatencyRecorder recorder(shared_, slot_index_);
+  if (recorder.is_slow(timer)) {
+    recorder.log_slow_request({.kind = RequestKind::kResizeStep, .page_count = 0}, timer);
+  }
 }
 
 void Participant::arrive_at_current_barrier() {

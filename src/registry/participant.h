@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "latency/latency_recorder.h"
 #include "layout/shared_state.h"
 #include "platform/clock.h"
 #include "registry/pool_mapping.h"
@@ -48,6 +49,10 @@ class Participant {
   [[nodiscard]] SlotIndex get_slot_index() const { return slot_index_; }
 
  private:
+  [[nodiscard]] bool serves_requests() const {
+    return role_ == Role::kWorker || role_ == Role::kAttached;
+  }
+  void record_resize_step(RequestTimer timer, WaitCause cause) const;
   void follow_resize();
   void follow_mapping_bounds();
   void arrive_at_current_barrier();
@@ -58,6 +63,7 @@ class Participant {
   ProcessSlot& slot_;
   SlotIndex slot_index_;
   Role role_;
+  bool has_joined_ = false;
   std::uint64_t step_count_;
   Barrier applied_barrier_{};
   std::uint32_t mapping_sequence_ = 0;

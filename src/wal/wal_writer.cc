@@ -192,12 +192,14 @@ class WalWriter final : public Service {
         rejection.code = ErrorCode::kIo;
       } else if (free_count < std::min(required_count, contiguous_count)) {
         request_log_space(now);
+        shared_.header->latency.log_space_wait_time.store_release(now);
         rejection = {.code = ErrorCode::kIo, .checkpoint_errno = log_.checkpoint_errno.load()};
         if (rejection.checkpoint_errno == 0 || now - full_log_time_ < kFullLogTimeout) break;
       } else if (required_count > contiguous_count) {
         record_empty_batch(contiguous_count);  // A batch never wraps.
         continue;
       } else if (const TimePoint time = throttle_.get_resume_time(free_count); now < time) {
+        shared_.header->latency.log_space_wait_time.store_release(time);
         return std::min(timeout, time - now);
       }
       if (rejection.code == ErrorCode::kOk) full_log_time_ = TimePoint::max();

@@ -9,8 +9,10 @@ import time
 import pytest
 import redis
 
+from harness.failpoints import Action
 from harness.pages import make_page
 from harness.processes import pause_processes
+from harness.wait import wait_until
 from library.binding import Handle
 
 DELAY_S = 0.3
@@ -21,10 +23,11 @@ def server(start_server):
     return start_server(stall_timeout="1h")
 
 
-def run_while_paused(server, role, function):
+def run_while_paused(server, role, function, is_waiting=lambda: True):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         with pause_processes(server.get_pids(role)):
             future = executor.submit(function)
+            wait_until(is_waiting)
             time.sleep(4 * DELAY_S)
         future.result()
 
@@ -105,6 +108,36 @@ def test_request_that_spans_a_restart_waits_for_the_attach(server):
         start.result()
         [entry] = list_entries(server.connect(), "read")
         assert select_fields(entry) == ("attached", "main:1", 1, "attach")
+
+
+def test_write_to_a_full_log_waits_for_log_space(start_server):
+    def write_pages():
+        with Handle(server.socket_path) as handle:
+            handle.write_pages(range(6144), sequence=1)
+
+    def has_full_log():
+        status = server.get_status()
+        return status["log_used_bytes"] > 0.7 * status["log_bytes"]
+
+    server = start_server(stall_timeout="1h", wal_size="33MiB")
+    run_while_paused(server, "checkpointer", write_pages, has_full_log)
+    entries = list_entries(server.connect(), "write")
+    assert max(entries, key=lambda entry: entry["duration_ms"])["waited_for"] == "log_space"
+
+
+def test_slow_mapping_change_has_its_own_entry_with_the_resize_activity(start_server):
+    server = start_server(failpoints=True, stall_timeout="1h")
+    server.failpoints.arm(
+        "coordinator.after_raise_usable_size", Action.SLEEP, sleep_duration_ms=5000
+    )
+    server.failpoints.arm(
+        "participant.before_mapping_change", Action.SLEEP, role="worker", sleep_duration_ms=100
+    )
+    client = server.connect()
+    client.execute_command("POOL.RESIZE", "256MiB", "NOWAIT")
+    wait_until(lambda: list_entries(client, "resize_step"))
+    entry = list_entries(client, "resize_step")[-1]
+    assert (entry["waited_for"], entry["resize_activity"]) == ("mapping_change", "populate")
 
 
 @pytest.mark.parametrize(("threshold", "expected_count"), [("0", 2), ("1h", 0)])

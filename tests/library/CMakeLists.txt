@@ -13,5 +13,5 @@ target_link_libraries(sqlite_vfs_driver PRIVATE sqlite3 GTest::gtest)
 add_library(pagepool_other_layout MODULE $<TARGET_OBJECTS:pagepool_library>
             ${PROJECT_SOURCE_DIR}/src/layout/fingerprint.cc)
 target_compile_definitions(pagepool_other_layout PRIVATE PAGEPOOL_LAYOUT_SOURCE_HASH=0)
-target_link_libraries(pagepool_other_layout PRIVATE pagepool_access pagepool_pacing)
+target_link_libraries(pagepool_other_layout PRIVATE pagepool_access)
 pagepool_restrict_exports(pagepool_other_layout ${PROJECT_SOURCE_DIR}/src/library/exports.map)

@@ -3,7 +3,7 @@
 set(production_patterns)
 foreach(directory base protocol storage layout registry pool access wal checkpoint recovery resize
         sizing history library server server/commands server/status server/worker supervisor
-        pacing)
+        latency pacing)
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
 endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})

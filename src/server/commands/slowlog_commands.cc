@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "pacing/slow_log.h"
+#include "latency/slow_log.h"
 #include "protocol/request_parser.h"
 #include "server/commands/arguments.h"
 #include "server/commands/commands.h"

@@ -1,6 +1,6 @@
 #include "server/metrics/latency_metrics.h"
 
-#include "pacing/latency_totals.h"
+#include "latency/latency_totals.h"
 
 namespace pagepool {
 namespace {

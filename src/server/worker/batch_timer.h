@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "pacing/latency_recorder.h"
+#include "latency/latency_recorder.h"
 #include "server/commands/commands.h"
 
 namespace pagepool {

@@ -1,11 +1,11 @@
-#include "pacing/slow_log.h"
+#include "latency/slow_log.h"
 
 #include <gtest/gtest.h>
 
 #include <memory>
 
-#include "pacing/latency_recorder.h"
-#include "pacing/latency_totals.h"
+#include "latency/latency_recorder.h"
+#include "latency/latency_totals.h"
 
 namespace pagepool {
 namespace {

@@ -1,8 +1,8 @@
-#include "pacing/latency_recorder.h"
+#include "latency/latency_recorder.h"
 
 #include <algorithm>
 
-#include "pacing/slow_log.h"
+#include "latency/slow_log.h"
 
 namespace pagepool {
 namespace {
@@ -24,7 +24,11 @@ std::pair<WaitCause, Duration> RequestTimer::find_longest_wait() const {
 void LatencyRecorder::log_slow_request(const RequestSummary& request,
                                        const RequestTimer& timer) const {
   const ProcessSlot& slot = shared_.slots[slot_index_];
-  const auto [cause, wait_time] = timer.find_longest_wait();
+  auto [cause, wait_time] = timer.find_longest_wait();
+  if (cause == WaitCause::kLogWrite &&
+      shared_.header->latency.log_space_wait_time.load() > get_time() - wait_time / 2) {
+    cause = WaitCause::kLogSpace;
+  }
   append_slow_request(shared_.header->latency, threshold_,
                       {.unix_time = get_unix_time(),
                        .duration = timer.get_duration(),

@@ -1,4 +1,4 @@
-#include "pacing/slow_log.h"
+#include "latency/slow_log.h"
 
 #include <algorithm>
 #include <cstddef>

@@ -1,0 +1,1 @@
+pagepool_add_module(latency pagepool_layout)
