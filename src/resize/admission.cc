@@ -19,6 +19,10 @@ constexpr std::uint64_t kAssumedCheckpointPagesPerSecond = 50'000;
 
 constexpr Duration kMinDefaultTimeout = std::chrono::seconds(60);
 constexpr int kDefaultTimeoutFactor = 20;
+// A VM can need 7 s of CPU time per GiB of new memory. Without this extension, the default timeout
+// would hurry such a grow beyond the delay budget (journal/delay-budget.md).
+constexpr double kPacedSecondsPerGib = 30;
+constexpr double kMaxPacedSeconds = 480;
 constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365);  // Keeps deadlines representable.
 
 Status check_grow_memory(const SharedState& shared, std::uint32_t added_extent_count) {
@@ -48,9 +52,10 @@ std::optional<ResizeFailure> estimate_duration(const SharedState& shared,
   const Duration time_to_commit = from_seconds(seconds);
   operation.estimated_duration =
       time_to_commit + from_seconds(operation.is_grow() ? 0 : size_gib * kReleaseSecondsPerGib);
-  operation.timeout =
-      std::min(kMaxTimeout, operation.request.timeout.value_or(
-                                kMinDefaultTimeout + kDefaultTimeoutFactor * time_to_commit));
+  const Duration default_timeout =
+      kMinDefaultTimeout + kDefaultTimeoutFactor * time_to_commit +
+      from_seconds(std::min(size_gib * kPacedSecondsPerGib, kMaxPacedSeconds));
+  operation.timeout = std::min(kMaxTimeout, operation.request.timeout.value_or(default_timeout));
   if (time_to_commit <= operation.timeout) return std::nullopt;
   return ResizeFailure{
       ReasonCode::kTimeoutTooShort,
