@@ -78,7 +78,9 @@ struct DiskRead {
   std::uint32_t unreleased_count = 0;
   std::uint64_t sequence = 0;  // In the order of arrival.
   ImageLocation location;
-  TimePoint state_time;          // When it was started, or finished.
+  bool needs_ticket = false;
+  std::optional<ReadTicket> ticket;
+  TimePoint state_time;          // When it took its ticket, was started, or finished.
   std::uint64_t poll_count = 0;  // The poll in which it finished.
   ReadClient* client = nullptr;
   std::list<DiskRead>::iterator position;  // In the list of `client`.

@@ -4,6 +4,7 @@
 
 #include "access/process_errors.h"
 #include "base/checksum.h"
+#include "platform/access_time.h"
 #include "pool/volume_table.h"
 #include "storage/data_paths.h"
 
@@ -16,12 +17,14 @@ constexpr std::uint32_t kMaxPrefetchCount = kMaxFetchCount * 3 / 4;
 constexpr std::uint32_t kMinPrefetchPageCount = 4;
 // The pages that a merged read skips can each need a read beyond the share.
 constexpr std::uint32_t kMaxClientReadCount = kMaxFetchCount + kMaxMergedPageCount;
+// Overdue reads keep their buffers, so this bounds the memory while the whole device is stalled.
+constexpr std::uint32_t kMaxStartedCount = 4 * kMaxFetchCount;
 // Enough for the reads in flight and those of the previous poll.
 constexpr std::uint32_t kMaxUnusedCount = 2 * kMaxFetchCount;
 // With the checkpointer's and the log's writes, this many reads fit a device queue of 128.
-constexpr std::int32_t kMaxDirectReadCount = 52;
+constexpr std::uint32_t kMaxDirectReadCount = 52;
 // Beyond this many the device stays busy while their processes sleep between two polls.
-constexpr std::int32_t kMaxSignaledReadCount = 128;
+constexpr std::uint32_t kMaxSignaledReadCount = 128;
 // Each further read can block a kernel thread, and 1,500 processes would exhaust kernel.pid_max.
 // A worker limits those threads. In an attached process that would affect the application's own
 // I/O, so it limits its prefetches.
@@ -29,6 +32,8 @@ constexpr std::uint32_t kMaxBusyPrefetchCount = 8;
 constexpr std::size_t kMaxOpenVolumeCount = 16;
 // After this time a failed fetch is repeated, and a page that its client has passed is released.
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);
+// A read starts after this time even if no wal_writer expires the tickets before its own.
+constexpr Duration kAdmissionTimeout = std::chrono::milliseconds(500);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kEngineRetryInterval = std::chrono::seconds(1);
 
@@ -37,14 +42,16 @@ constexpr Duration kEngineRetryInterval = std::chrono::seconds(1);
 PageFetcher::PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files)
     : shared_(shared),
       slot_(slot),
+      slot_index_(&slot - shared.slots.data()),
+      disk_queue_(shared),
       files_(files),
       engine_owner_(slot.role.load() == Role::kAttached ? EngineOwner::kApplication
                                                         : EngineOwner::kServer),
       page_table_(shared) {
   for (std::vector<AlignedBuffer>& buffers : unused_buffers_) buffers.reserve(kMaxUnusedCount);
-  started_reads_.reserve(kMaxFetchCount);
-  finished_fetches_.reserve(std::size_t{kMaxFetchCount} * kMaxMergedPageCount);
-  completions_.reserve(kMaxFetchCount);
+  started_reads_.reserve(kMaxStartedCount);
+  finished_fetches_.reserve(std::size_t{kMaxStartedCount} * kMaxMergedPageCount);
+  completions_.reserve(kMaxStartedCount);
 }
 
 PageFetcher::~PageFetcher() {
@@ -100,7 +107,7 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
     if (read->state != DiskRead::State::kFinished) return nullptr;
     if (read->unreleased_count != 0) return read->fetches.data();
   }
-  if (started_reads_.size() < kMaxFetchCount) has_scheduled_retry_ = true;
+  if (count_startable_reads() != 0) has_scheduled_retry_ = true;
   return nullptr;
 }
 
@@ -168,8 +175,7 @@ bool PageFetcher::is_read_in_flight(std::uint64_t sequence) const {
 
 bool PageFetcher::can_prefetch() const {
   if (started_reads_.size() >= kMaxBusyPrefetchCount &&
-      engine_owner_ == EngineOwner::kApplication &&
-      shared_.header->disk_read_count.load() > kMaxDirectReadCount) {
+      engine_owner_ == EngineOwner::kApplication && is_device_busy()) {
     return false;
   }
   if (client_->reads_.size() * reading_client_count_ < kMaxPrefetchCount) return true;
@@ -264,6 +270,7 @@ DiskRead* PageFetcher::create_read(const Fetch& fetch, std::uint32_t max_page_co
 
 // A repetition goes first, because its page has already waited in the queue.
 void PageFetcher::queue_read(DiskRead& read, bool is_repeated) {
+  read.needs_ticket = !is_repeated;
   if (first_queued_ == nullptr) last_queued_ = &read;
   if (first_queued_ == nullptr || is_repeated) {
     read.next_queued = std::exchange(first_queued_, &read);
@@ -273,8 +280,34 @@ void PageFetcher::queue_read(DiskRead& read, bool is_repeated) {
   start_queued_reads();
 }
 
+std::size_t PageFetcher::count_startable_reads() const {
+  return std::min<std::size_t>(kMaxFetchCount + overdue_count_, kMaxStartedCount) -
+         started_reads_.size();
+}
+
+void PageFetcher::take_ticket(DiskRead& read) {
+  if (!std::exchange(read.needs_ticket, false)) return;
+  read.ticket = disk_queue_.take_ticket();
+  read.state_time = get_time();
+}
+
+// Returns whether the queued `read` may start.
+bool PageFetcher::poll_admission(DiskRead& read) {
+  take_ticket(read);
+  if (!read.ticket || disk_queue_.poll_ticket(*read.ticket, slot_index_)) return true;
+  if (get_time() - read.state_time < kAdmissionTimeout) return false;
+  disk_queue_.abandon_ticket(*read.ticket);
+  read.ticket.reset();
+  return true;
+}
+
+void PageFetcher::release_ticket(DiskRead& read) {
+  if (const auto ticket = std::exchange(read.ticket, std::nullopt))
+    disk_queue_.release_ticket(*ticket);
+}
+
 void PageFetcher::start_queued_reads() {
-  while (first_queued_ != nullptr && started_reads_.size() < kMaxFetchCount) {
+  while (awaits_admission() && poll_admission(*first_queued_)) {
     DiskRead& read = *first_queued_;
     first_queued_ = std::exchange(read.next_queued, nullptr);
     const std::span<Fetch> fetches = read.get_fetches();
@@ -284,9 +317,16 @@ void PageFetcher::start_queued_reads() {
         })) {
       start_read(read);
     } else {
+      release_ticket(read);
       set_read_state(read, DiskRead::State::kFinished);
       release_read(read);
     }
+    has_scheduled_retry_ |= read.state == DiskRead::State::kFinished;
+  }
+  // Each read has its own position, so a worker's share follows the number of its waiting clients.
+  DiskRead* read = first_queued_;
+  for (std::size_t count = count_startable_reads(); read != nullptr && count != 0; --count) {
+    take_ticket(*std::exchange(read, read->next_queued));
   }
 }
 
@@ -310,9 +350,10 @@ Status PageFetcher::prepare_read(DiskRead& read) try {
   if (read.state_time >= engine_retry_time_ && started_reads_.size() == 1) {
     const IoBackend backend = shared_.get_config().io_backend;
     if (engine_owner_ == EngineOwner::kApplication) {
-      engine_ = create_application_io_engine(backend, kMaxFetchCount);
+      engine_ = create_application_io_engine(backend, {kMaxFetchCount, kMaxStartedCount});
     } else {
-      PAGEPOOL_ASSIGN(engine_, create_io_engine(backend, kMaxFetchCount));
+      for (const File* file : {&files_.log, &files_.spare}) disable_access_time_updates(*file);
+      PAGEPOOL_ASSIGN(engine_, create_io_engine(backend, {kMaxFetchCount, kMaxStartedCount}));
     }
     engine_retry_time_ =
         engine_->get_descriptor() < 0 ? read.state_time + kEngineRetryInterval : TimePoint::max();
@@ -334,22 +375,23 @@ Result<std::shared_ptr<const File>> PageFetcher::open_volume_file(VolumeId volum
     return open_volume_file(volume_id);
   }
   if (engine_owner_ == EngineOwner::kApplication) PAGEPOOL_TRY(file->enable_guard());
+  if (engine_owner_ == EngineOwner::kServer) disable_access_time_updates(*file);
   auto shared_file = std::make_shared<const File>(std::move(*file));
   volume_files_.insert_or_assign(volume_id, shared_file);
   return shared_file;
 }
 
-// Returns the new total of all processes.
-std::int32_t PageFetcher::count_disk_reads(std::int32_t increment) {
-  slot_.disk_read_count.add_as_owner(increment);
-  return shared_.header->disk_read_count.fetch_add(increment) + increment;
+// Whether a submission could block, on a full device queue or on file system metadata, and so delay
+// other requests. A synchronous call of an application waits for the device anyway.
+bool PageFetcher::is_device_busy() const {
+  if (engine_owner_ == EngineOwner::kApplication && default_client_.awaited_key_) return false;
+  return disk_queue_.count_admitted_reads() > kMaxDirectReadCount || disk_queue_.may_be_stalled();
 }
 
 void PageFetcher::submit_read(DiskRead& read, int descriptor) {
   read.state = DiskRead::State::kInFlight;
-  const std::int32_t total_read_count = count_disk_reads(1);
-  const bool is_device_busy = total_read_count > kMaxDirectReadCount;
-  if (is_device_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
+  const bool is_busy = is_device_busy();
+  if (is_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   const bool is_merged = read.page_count > 1;
   std::vector<AlignedBuffer>& buffers = unused_buffers_[is_merged ? 1 : 0];
@@ -365,8 +407,8 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
          .offset_bytes = read.location.offset_bytes,
          .buffer = read.buffer.get_bytes().first(read.page_count * page_size_bytes),
          .tag = read.sequence,
-         .is_device_busy = is_device_busy,
-         .allows_polling = total_read_count > kMaxSignaledReadCount});
+         .is_device_busy = is_busy,
+         .allows_polling = disk_queue_.count_admitted_reads() > kMaxSignaledReadCount});
   } catch (const std::bad_alloc&) {
     engine_->add_local_completion({.tag = read.sequence, .result = -ENOMEM});
   }
@@ -401,7 +443,9 @@ void PageFetcher::set_read_state(DiskRead& read, DiskRead::State state) {
 }
 
 void PageFetcher::finish_read(DiskRead& read, int system_errno) {
+  release_ticket(read);
   std::erase(started_reads_, &read);
+  if (read.state == DiskRead::State::kOverdue) slot_.overdue_read_count.store(--overdue_count_);
   read.volume_file.reset();
   set_read_state(read, DiskRead::State::kFinished);
   read.state_time = get_time();
@@ -446,23 +490,25 @@ bool PageFetcher::poll_fetches() {
   release_cached_fetches(default_client_);
   release_finished_fetches(orphan_client_, [](const Fetch&) { return true; });
   finished_fetches_.clear();
-  bool has_progress = std::exchange(has_scheduled_retry_, false);
-  if (!engine_) return has_progress;
-
-  engine_->reap_completions(completions_);
-  if (!completions_.empty()) count_disk_reads(-static_cast<std::int32_t>(completions_.size()));
+  if (engine_) engine_->reap_completions(completions_);
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   for (const IoCompletion& completion : completions_) {
     DiskRead& read = **std::find_if(
         started_reads_.begin(), started_reads_.end(),
         [&](const DiskRead* started) { return started->sequence == completion.tag; });
+    // An application sees the end of a prefetch or an asynchronous read arbitrarily late.
+    if (engine_owner_ == EngineOwner::kServer ||
+        (default_client_.awaited_key_ && read.covers_page(*default_client_.awaited_key_))) {
+      shared_.header->latency.record_sample(LatencyKind::kDiskRead, slot_index_,
+                                            get_time() - read.state_time);
+    }
     finish_read(read, completion.get_errno(read.page_count * page_size_bytes));
     for (Fetch& fetch : read.get_fetches()) {
       if (fetch.state == Fetch::State::kFinished) finished_fetches_.push_back(&fetch);
     }
-    has_progress = true;
   }
   start_queued_reads();
+  bool has_progress = std::exchange(has_scheduled_retry_, false) || !completions_.empty();
   if (started_reads_.empty()) return has_progress;
 
   const TimePoint now = get_time();
@@ -470,12 +516,21 @@ bool PageFetcher::poll_fetches() {
     if (now - read->state_time < kIoReissueDelay) break;
     if (read->state != DiskRead::State::kInFlight) continue;
     set_read_state(*read, DiskRead::State::kOverdue);
+    slot_.overdue_read_count.store(++overdue_count_);
     has_progress = true;
   }
   return has_progress;
 }
 
 Duration PageFetcher::get_sleep_limit() const {
+  if (!awaits_admission()) return get_completion_timeout();
+  const DiskRead& read = *first_queued_;
+  if (!read.ticket || disk_queue_.poll_ticket(*read.ticket, slot_index_)) return Duration::zero();
+  return std::clamp(read.state_time + kAdmissionTimeout - get_time(), Duration::zero(),
+                    get_completion_timeout());
+}
+
+Duration PageFetcher::get_completion_timeout() const {
   if (has_scheduled_retry_) return kRetryInterval;
   if (started_reads_.empty()) return Duration::max();
   if (engine_->has_local_completions()) return Duration::zero();

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "access/disk_queue.h"
 #include "access/disk_read.h"
 #include "access/page_files.h"
 #include "layout/shared_state.h"
@@ -17,8 +18,8 @@
 
 namespace pagepool {
 
-// Disk reads in flight per participant. With Linux AIO, each one that has missed takes this much of
-// fs.aio-max-nr.
+// Disk reads in flight per participant, without overdue ones. With Linux AIO, each one that has
+// missed takes this much of fs.aio-max-nr.
 inline constexpr std::uint32_t kMaxFetchCount = 32;
 // An I/O request that takes this long is issued once more.
 inline constexpr Duration kIoReissueDelay = std::chrono::milliseconds(500);
@@ -54,7 +55,7 @@ class ReadClient {
 
 // Reads page versions from the log, the spare file or their volume file, and verifies them.
 //
-// Reads start in the order of their arrival, and each client may prefetch an equal share of those
+// Reads start in the order of the DiskQueue, and each client may prefetch an equal share of those
 // in flight. A finished read keeps its buffer for its client and no longer counts as in flight, so
 // a client that stalls delays no other. Only the constructor throws: a later allocation failure
 // fails the fetch.
@@ -84,6 +85,11 @@ class PageFetcher {
   void submit_reads();
   [[nodiscard]] int get_io_descriptor() const { return engine_ ? engine_->get_descriptor() : -1; }
   [[nodiscard]] Duration get_sleep_limit() const;
+  // Whether a read waits in the DiskQueue, which wakes the slot and not the I/O descriptor.
+  [[nodiscard]] bool awaits_admission() const {
+    return first_queued_ != nullptr && count_startable_reads() != 0;
+  }
+  [[nodiscard]] bool has_reads_in_flight() const { return !started_reads_.empty(); }
 
  private:
   friend class ReadClient;
@@ -94,6 +100,7 @@ class PageFetcher {
   [[nodiscard]] const DiskRead* find_caching_read(PageKey key, PageVersion version) const;
   [[nodiscard]] bool is_read_in_flight(std::uint64_t sequence) const;
   [[nodiscard]] bool can_prefetch() const;
+  [[nodiscard]] Duration get_completion_timeout() const;
 
   template <typename Predicate>
   void release_finished_fetches(ReadClient& client, const Predicate& should_release);
@@ -106,11 +113,15 @@ class PageFetcher {
 
   [[nodiscard]] DiskRead* create_read(const Fetch& fetch, std::uint32_t max_page_count);
   void queue_read(DiskRead& read, bool is_repeated);
+  [[nodiscard]] std::size_t count_startable_reads() const;
+  void take_ticket(DiskRead& read);
+  [[nodiscard]] bool poll_admission(DiskRead& read);
+  void release_ticket(DiskRead& read);
   void start_queued_reads();
   void start_read(DiskRead& read);
   Status prepare_read(DiskRead& read);
   Result<std::shared_ptr<const File>> open_volume_file(VolumeId volume_id);
-  std::int32_t count_disk_reads(std::int32_t increment);
+  [[nodiscard]] bool is_device_busy() const;
   void submit_read(DiskRead& read, int descriptor);
   void free_unused_memory();
   static void set_read_state(DiskRead& read, DiskRead::State state);
@@ -119,6 +130,8 @@ class PageFetcher {
 
   const SharedState& shared_;
   ProcessSlot& slot_;
+  SlotIndex slot_index_;
+  DiskQueue disk_queue_;
   const PageFiles& files_;
   EngineOwner engine_owner_;
   PageTable page_table_;
@@ -131,6 +144,7 @@ class PageFetcher {
   DiskRead* first_queued_ = nullptr;
   DiskRead* last_queued_ = nullptr;
   std::vector<DiskRead*> started_reads_;  // In the order of their start, until they finish.
+  std::int32_t overdue_count_ = 0;        // Among those.
   std::vector<Fetch*> finished_fetches_;
   Fetch allocation_failure_{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM};
   std::map<VolumeId, std::shared_ptr<const File>> volume_files_;

@@ -155,6 +155,8 @@ struct InstanceConfig {
   // A round starts when the oldest write has this age, and ends when its newest one has.
   Duration checkpoint_start_age = std::chrono::seconds(20);
   std::uint32_t run_capacity = 2048;
+  std::uint32_t min_read_limit = 32;  // Of the DiskQueue.
+  std::uint32_t max_read_limit = 65536;
   std::uint32_t slot_capacity = 16384;
   std::uint32_t channel_capacity = 65536;
   std::uint32_t volume_capacity = 1U << kVolumeIndexBitCount;

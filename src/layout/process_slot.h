@@ -59,8 +59,8 @@ struct alignas(64) ProcessSlot {
   Atomic<std::uint64_t> miss_count;
   Atomic<std::uint64_t> log_read_count;
   Atomic<std::uint64_t> read_error_count;
-  // The owner's part of ControlHeader::disk_read_count.
-  Atomic<std::int32_t> disk_read_count;
+  // The owner's disk reads that are still in flight after kIoReissueDelay.
+  Atomic<std::int32_t> overdue_read_count;
 
   alignas(64) Waiter waiter;
   Atomic<bool> has_timer;  // Written by a worker: its current sleep has a timeout.

@@ -8,6 +8,7 @@
 #include "layout/barrier_state.h"
 #include "layout/channel.h"
 #include "layout/chunk_table.h"
+#include "layout/disk_queue_state.h"
 #include "layout/frame_table.h"
 #include "layout/instance_config.h"
 #include "layout/latency_state.h"
@@ -49,9 +50,7 @@ struct ControlHeader {
   Atomic<std::uint32_t> used_pin_group_count;
   NodeSupply node_supply;
 
-  // Hint: the disk reads in flight in all processes. Reclaiming a slot counts them again.
-  alignas(64) Atomic<std::int32_t> disk_read_count;
-
+  DiskQueueState disk_queue;
   BarrierState barrier;
   MappingState mapping;
   AllocatorState allocator;

@@ -143,9 +143,12 @@ Duration Attachment::get_sleep_limit() const {
 void Attachment::sleep_once(WaitTicket& ticket, WakeSource source, Duration timeout) {
   session_->get_reader().submit_reads();
   timeout = std::min(timeout, get_sleep_limit());
-  if (source != WakeSource::kDiskRead && !requests_.has_reads()) {
+  const PageFetcher& fetcher = session_->get_reader().get_fetcher();
+  if ((source != WakeSource::kDiskRead && !requests_.has_reads()) ||
+      (fetcher.awaits_admission() && !fetcher.has_reads_in_flight())) {
     return ticket.wait_for_wake(timeout);
   }
+  if (fetcher.awaits_admission()) timeout = std::min(timeout, kPollingInterval);
   if (source == WakeSource::kSlot || requests_.has_submitted_writes() ||
       requests_.has_unsubmitted_write()) {
     if (!session_->request_wake_pipe()) timeout = std::min(timeout, kPollingInterval);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "access/disk_queue.h"
 #include "latency/latency_totals.h"
 
 namespace pagepool {
@@ -72,7 +73,7 @@ LoadSample DelayController::take_sample(TimePoint now) {
       .idle_cpu_seconds = to_seconds(idle_meter_.take_idle_time(now)),
       .disk_operation_count = totals_.disk_operation_count - previous.disk_operation_count,
       .disk_seconds = subtract(totals_.disk_seconds, previous.disk_seconds),
-      .is_disk_congested = shared_.header->disk_read_count.load() > 128,
+      .is_disk_congested = DiskQueue(shared_).is_congested(),
       .cpu_use = {has_demand(PacedResource::kCpu, now),
                   subtract(totals_.cpu_use.busy_seconds, previous.cpu_use.busy_seconds)},
       .disk_use = {has_demand(PacedResource::kDisk, now),

@@ -60,7 +60,9 @@ class AioEngine final : public IoEngine {
       if (result > 0) {
         in_flight_count_ += result;
         queued_requests_.erase(queued_requests_.begin(), queued_requests_.begin() + result);
-      } else {  // If the first request itself is at fault, this reports the same error.
+      } else if (result == -EAGAIN && in_flight_count_ != 0) {
+        return;  // A completion makes room.
+      } else {   // If the first request itself is at fault, this reports the same error.
         add_local_completion(perform_request(queued_requests_.front()));
         queued_requests_.pop_front();
         signal_wake_descriptor(event);
@@ -95,16 +97,17 @@ class AioEngine final : public IoEngine {
 
 }  // namespace
 
-Result<std::unique_ptr<IoEngine>> create_aio_engine(std::uint32_t queue_depth, EngineOwner owner) {
+Result<std::unique_ptr<IoEngine>> create_aio_engine(QueueDepth queue_depth, EngineOwner owner) {
   PAGEPOOL_ASSIGN(FileDescriptor event, create_wake_event());
   if (owner == EngineOwner::kApplication) PAGEPOOL_TRY(event.enable_guard());
   io_context_t context = nullptr;
-  if (const int result = ::io_setup(static_cast<int>(queue_depth), &context); result < 0) {
+  if (const int result = ::io_setup(static_cast<int>(queue_depth.reserved_count), &context);
+      result < 0) {
     return make_system_error(
         -result, "cannot create a Linux AIO context with queue_depth={} (limit: fs.aio-max-nr)",
-        queue_depth);
+        queue_depth.reserved_count);
   }
-  return std::make_unique<AioEngine>(context, std::move(event), queue_depth);
+  return std::make_unique<AioEngine>(context, std::move(event), queue_depth.max_count);
 }
 
 }  // namespace pagepool

@@ -48,9 +48,9 @@ void IoEngine::perform_queued_requests() {
   }
 }
 
-Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend backend, std::uint32_t queue_depth) {
+Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend backend, QueueDepth queue_depth) {
   if (backend != IoBackend::kAio) {
-    auto engine = create_io_uring_engine(queue_depth);
+    auto engine = create_io_uring_engine(queue_depth.max_count);
     if (engine ||
         (backend == IoBackend::kIoUring && engine.error().code != ErrorCode::kResourceExhausted)) {
       return engine;
@@ -62,15 +62,14 @@ Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend backend, std::uint3
   return create_thread_pool_engine();
 }
 
-std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend,
-                                                       std::uint32_t queue_depth) {
+std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend, QueueDepth queue_depth) {
   if (backend != IoBackend::kAio) {
-    auto engine = create_io_uring_engine(queue_depth, EngineOwner::kApplication);
+    auto engine = create_io_uring_engine(queue_depth.max_count, EngineOwner::kApplication);
     if (engine) return std::move(*engine);
   }
   auto engine = create_aio_engine(queue_depth, EngineOwner::kApplication);
   if (engine) return std::move(*engine);
-  return std::make_unique<SynchronousEngine>(queue_depth);
+  return std::make_unique<SynchronousEngine>(queue_depth.max_count);
 }
 
 }  // namespace pagepool

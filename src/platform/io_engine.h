@@ -19,6 +19,16 @@ enum class IoBackend : std::uint8_t { kAuto, kIoUring, kAio };
 // request's descriptor only during submit_requests().
 enum class EngineOwner : std::uint8_t { kServer, kApplication };
 
+struct QueueDepth {
+  QueueDepth(std::uint32_t count)
+      : QueueDepth(count, count) {}  // NOLINT(google-explicit-constructor)
+  QueueDepth(std::uint32_t reserved, std::uint32_t max)
+      : reserved_count(reserved), max_count(max) {}
+
+  std::uint32_t reserved_count;  // Linux AIO takes this much of fs.aio-max-nr.
+  std::uint32_t max_count;       // Requests in flight, as far as the kernel accepts them.
+};
+
 enum class IoOperation : std::uint8_t { kRead, kWrite, kDurableWrite, kSyncData };
 
 // The descriptor and the buffer must stay valid until the request completes.
@@ -98,14 +108,14 @@ class IoEngine {
 
 // Returns the first engine that the process can create, starting at `backend`: io_uring, Linux AIO
 // or a thread pool. Fails instead if `backend` is kIoUring and io_uring is disabled.
-Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend backend, std::uint32_t queue_depth);
+Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend backend, QueueDepth queue_depth);
 // The same for an attached process, whose last choice is synchronous calls.
 [[nodiscard]] std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend,
-                                                                     std::uint32_t queue_depth);
+                                                                     QueueDepth queue_depth);
 
 Result<std::unique_ptr<IoEngine>> create_io_uring_engine(std::uint32_t queue_depth,
                                                          EngineOwner owner = EngineOwner::kServer);
-Result<std::unique_ptr<IoEngine>> create_aio_engine(std::uint32_t queue_depth,
+Result<std::unique_ptr<IoEngine>> create_aio_engine(QueueDepth queue_depth,
                                                     EngineOwner owner = EngineOwner::kServer);
 Result<std::unique_ptr<IoEngine>> create_thread_pool_engine();
 

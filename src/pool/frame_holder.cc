@@ -190,12 +190,7 @@ void reclaim_held_frames(const SharedState& shared, HeldFrames& held, std::uint1
 void reclaim_slot_frames(const SharedState& shared, SlotIndex slot_index) {
   reclaim_held_frames(shared, shared.held_frames[slot_index], slot_index);
   clear_pins(shared, slot_index);
-
-  shared.slots[slot_index].disk_read_count.store(0);
-  std::int32_t disk_read_count = 0;
-  for (const ProcessSlot& slot : shared.get_used_slots())
-    disk_read_count += slot.disk_read_count.load();
-  shared.header->disk_read_count.store(disk_read_count);
+  shared.slots[slot_index].overdue_read_count.store(0);
 }
 
 }  // namespace pagepool

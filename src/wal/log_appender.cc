@@ -53,9 +53,11 @@ bool LogAppender::has_overdue_attempt(Lsn batch_lsn, TimePoint now) const {
 
 void LogAppender::submit_writes(TimePoint now) {
   std::uint32_t depth = 0;
+  TimePoint wait_start_time;
   for (auto& [lsn, image] : images_) {
     if (image.is_durable) continue;
-    ++depth;
+    image.start_time = image.start_time.value_or(now);
+    if (++depth == 1) wait_start_time = *image.start_time;
     const bool can_sync = depth == 1 && !has_sync_since(now - kIoReissueDelay);
     const bool is_overdue =
         depth <= kNormalLogDepth && image.in_flight_count == 1 && has_overdue_attempt(lsn, now);
@@ -68,6 +70,7 @@ void LogAppender::submit_writes(TimePoint now) {
     image.has_predecessor_io |= has_predecessor_io_;
     enqueue_request(can_sync ? IoOperation::kDurableWrite : IoOperation::kWrite, lsn, now);
   }
+  shared_.header->disk_queue.log_wait_start_time.store_release(wait_start_time);
   engine_->submit_requests();
 }
 
@@ -110,7 +113,7 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
   if (attempt.failure_count != failure_count_) return;
   switch (attempt.operation) {
     case IoOperation::kRead:
-      image.is_durable = true;
+      mark_durable(image, now);
       break;
     case IoOperation::kWrite:
       image.first_sync_tag = image.first_sync_tag.value_or(next_tag_);
@@ -125,11 +128,17 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
   }
 }
 
+void LogAppender::mark_durable(BatchImage& image, TimePoint now) {
+  if (std::exchange(image.is_durable, true)) return;
+  const Duration latency = now - image.start_time.value_or(now);
+  shared_.header->latency.record_sample(LatencyKind::kLogWrite, /*slot_index=*/0, latency);
+}
+
 // Nobody learns the result of a predecessor's sync.
 void LogAppender::handle_sync(Lsn batch_lsn, TimePoint now) {
   BatchImage& image = images_.at(batch_lsn);
   image.first_sync_tag.reset();
-  image.is_durable |= !image.has_predecessor_io && !has_sync_since(TimePoint::min());
+  if (!image.has_predecessor_io && !has_sync_since(TimePoint::min())) mark_durable(image, now);
   if (!image.is_durable) enqueue_request(IoOperation::kRead, batch_lsn, now);
 }
 

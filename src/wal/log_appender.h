@@ -54,6 +54,7 @@ class LogAppender {
  private:
   struct BatchImage {
     std::shared_ptr<const EncodedBatch> batch;
+    std::optional<TimePoint> start_time;  // Of the first write.
     std::uint32_t in_flight_count = 0;
     // Set once a write has ended: a sync with at least this tag covers it.
     std::optional<std::uint64_t> first_sync_tag;
@@ -71,6 +72,7 @@ class LogAppender {
   [[nodiscard]] bool has_sync_since(TimePoint time) const;
   [[nodiscard]] bool has_overdue_attempt(Lsn batch_lsn, TimePoint now) const;
   void enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now);
+  void mark_durable(BatchImage& image, TimePoint now);
   void handle_sync(Lsn batch_lsn, TimePoint now);
   void handle_completion(const IoCompletion& completion, TimePoint now);
   void handle_failure(int system_errno, const Attempt& attempt, TimePoint now);

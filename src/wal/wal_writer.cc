@@ -8,6 +8,7 @@
 #include "wal/batch_builder.h"
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
+#include "wal/disk_queue_controller.h"
 #include "wal/log_appender.h"
 #include "wal/write_throttle.h"
 
@@ -34,6 +35,8 @@ class WalWriter final : public Service {
 
   Duration run_step() override {
     const TimePoint now = get_time();
+    if (!has_queue_controller_)
+      has_queue_controller_ = start_disk_queue_controller(shared_, waker_).has_value();
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
     appender_.process_completions(now);
     if (const int system_errno = appender_.get_stop_errno(); system_errno != 0)
@@ -288,6 +291,7 @@ class WalWriter final : public Service {
   BatchPublisher publisher_;
   BatchEncoder encoder_;
   LogAppender appender_;
+  bool has_queue_controller_ = false;
   bool has_resumed_ = false;
   Lsn head_lsn_ = 0;  // Where the next batch starts.
   std::uint32_t head_checksum_ = 0;

@@ -14,6 +14,7 @@ from urllib.parse import quote
 
 import pytest
 
+from fault.disk_faults import restart_with_empty_pool
 from harness.binaries import REPOSITORY_DIRECTORY
 from harness.pages import MIB, make_page
 from harness.processes import pause_processes, start_cli
@@ -160,6 +161,16 @@ def test_stalled_disk_shows_as_pending_requests_without_progress(
     time.sleep(1)  # The request is issued again meanwhile.
     samples = fetch_samples(server)
     assert samples[pending_name] > 0 == samples[progress_name]
+
+
+def test_unpolled_reads_of_an_idle_handle_are_not_pending(start_server):
+    server = start_server()
+    server.execute_command("SET", "main:1", make_page(1))
+    server.options["metrics_listen"] = "127.0.0.1:0"
+    restart_with_empty_pool(server)
+    with Handle(server.socket_path) as handle:
+        handle.call_function("prefetch_pages", handle.volume_id, 1, 1)
+        wait_until(lambda: fetch_samples(server)["pending_disk_reads"] == 0, timeout_s=2)
 
 
 def test_refused_clients_are_counted(start_server):

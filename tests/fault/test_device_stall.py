@@ -8,6 +8,7 @@ import time
 import pytest
 import redis
 
+from fault.disk_faults import restart_with_empty_pool
 from harness.loop_device import mount_image
 
 PAGE_COUNT = 32768
@@ -72,4 +73,28 @@ def test_device_stall_delays_no_hit_and_kills_nobody(tmp_path, stall_device, sta
 
     assert writer.read_response() == b"OK"
     assert all(reader.read_response() == PAGE for reader in readers for _ in range(24))
+    assert server.get_pids() == pids
+
+
+def test_stalled_journal_commit_delays_no_hit(tmp_path, stall_device, start_server):
+    server = start_server(data_dir=tmp_path / "inner/data", workers=1, io_backend="io_uring")
+    server.connect().set("main:0", PAGE)
+    server.execute_command("POOL.CHECKPOINT")
+    restart_with_empty_pool(server)
+    hit_client = server.connect(socket_timeout=2)
+    hit_client.set("main:1", PAGE)
+    pids = server.get_pids()
+    (pages_path,) = server.data_directory.glob("volumes/*.pages")
+    # The inode is now in the running transaction, and its access time is due for an update.
+    os.utime(pages_path, ns=(0, pages_path.stat().st_mtime_ns))
+
+    with stall_device():
+        commit = subprocess.Popen(["sync", pages_path])
+        time.sleep(0.2)
+        reader = send_commands(server, [("GET", "main:0")])
+        time.sleep(1.5)
+        assert hit_client.get("main:1") == PAGE
+
+    assert commit.wait() == 0
+    assert reader.read_response() == PAGE
     assert server.get_pids() == pids

@@ -61,6 +61,7 @@ SIMULATED_FUNCTION(int, close)(int descriptor) {
 }
 
 SIMULATED_FUNCTION(int, fcntl)(int descriptor, int command, ...) {
+  if (command == F_SETFL) return 0;
   SIMULATION_REQUIRE(command == F_DUPFD_CLOEXEC, "fcntl command {} is not simulated", command);
   return add_descriptor(get_kernel_object<KernelObject>(descriptor)).release();
 }

@@ -1,5 +1,6 @@
 #include "simulation/scenario.h"
 
+#include "access/disk_queue.h"
 #include "simulation/disk.h"
 #include "simulation/overload_scenario.h"
 #include "simulation/resp_connection.h"
@@ -90,6 +91,8 @@ class Scenario {
     config_.checkpoint_mode = scheduler_.draw_element({kAuto, kInPlace, kSequential, kSequential});
     config_.spare_bytes =
         scheduler_.draw_element<std::uint64_t>({0, 4, 8, 8, 24, 24}) * config_.spare_segment_bytes;
+    config_.min_read_limit = 1;
+    config_.max_read_limit = scheduler_.draw_element({1U, 2U, 4U, 1024U});
     resp_client_count_ = 1 + scheduler_.draw_integer(3);
     attached_process_count_ = scheduler_.draw_integer(3);
     // A stop inside a page copy that outlasts a whole resize would otherwise be too rare.
@@ -259,6 +262,13 @@ class Scenario {
     }
     sleep_for(20ms);
     check_for_leaks(workload_.shared);
+    check_disk_queue();
+  }
+
+  // The tickets that clients have left behind expire, and then delay no read.
+  void check_disk_queue() {
+    wait_until("the expiry of read tickets",
+               [this] { return DiskQueue(workload_.shared).count_reads() == 0; });
     verify_all_pages(workload_);
   }
 

@@ -15,8 +15,7 @@ bool DescriptorGuard::verify_descriptor(int /*descriptor*/) const { return !is_l
 
 void DescriptorGuard::verify_all_descriptors() {}
 
-std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend,
-                                                       std::uint32_t queue_depth) {
+std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend, QueueDepth queue_depth) {
   return std::move(*create_io_engine(backend, queue_depth));
 }
 

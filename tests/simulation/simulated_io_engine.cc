@@ -154,7 +154,7 @@ class SimulatedIoEngine final : public IoEngine {
 }  // namespace simulation
 
 Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend /*backend*/,
-                                                   std::uint32_t /*queue_depth*/) {
+                                                   QueueDepth /*queue_depth*/) {
   return std::make_unique<simulation::SimulatedIoEngine>();
 }
 

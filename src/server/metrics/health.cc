@@ -6,6 +6,7 @@
 #include <cstring>
 #include <map>
 
+#include "access/disk_queue.h"
 #include "server/metrics/metrics_writer.h"
 
 namespace pagepool {
@@ -76,7 +77,12 @@ std::string format_health_metrics(const SharedState& shared, const ServerState& 
   writer.begin_metric("pending_writes", "Submitted writes without a result.");
   writer.add_sample("", count_pending_writes(shared));
   writer.begin_metric("pending_disk_reads", "Page reads that wait for the disk.");
-  writer.add_sample("", shared.header->disk_read_count.load());
+  std::uint64_t read_count = DiskQueue(shared).count_reads();
+  for (const ProcessSlot& slot : shared.get_used_slots())
+    read_count += slot.overdue_read_count.load();
+  writer.add_sample("", read_count);
+  writer.begin_metric("disk_read_limit", "Reads that all processes may have at the disk.");
+  writer.add_sample("", DiskQueue(shared).get_limit());
   write_disk_metrics(writer, paths);
   return writer.take_text();
 }

@@ -1,0 +1,46 @@
+#include "access/disk_queue.h"
+
+#include "platform/wait.h"
+
+namespace pagepool {
+namespace {
+
+// Returns false if the sleeper needs a signal on its wake descriptor.
+bool try_wake(Waiter& waiter) {
+  waiter.wake_count.fetch_add(1);
+  const WaitMode mode = waiter.mode.load();
+  if (mode == WaitMode::kFutex) wake_futex(waiter.wake_count);
+  return mode != WaitMode::kDescriptor;
+}
+
+}  // namespace
+
+// This stores the slot and then loads the counts; an admission changes those and then loads the
+// slot.
+bool DiskQueue::poll_ticket(ReadTicket ticket, SlotIndex slot_index) const {
+  Atomic<std::uint16_t>& waiting_slot = get_waiting_slot(ticket);
+  if (!is_admitted(ticket)) {
+    waiting_slot.store(slot_index + 1);
+    if (!is_admitted(ticket)) return false;
+  }
+  if (waiting_slot.load() != 0) waiting_slot.store_release(0);
+  return true;
+}
+
+void DiskQueue::release_ticket(ReadTicket ticket) const {
+  const TicketWindow window = state_.window.load();
+  if (get_ticket_distance(window.first_valid, ticket) < 0) return;
+  const bool is_recent = get_ticket_distance(window.first_recent, ticket) >= 0;
+  const std::uint64_t counts =
+      state_.release_counts.fetch_add((std::uint64_t{1} << 32) + (is_recent ? 1 : 0));
+
+  // If this process stops here, the controller wakes the waiter.
+  const std::uint16_t slot_number = get_waiting_slot((counts >> 32) + get_limit()).load();
+  if (slot_number == 0) return;
+  ProcessSlot& slot = shared_.slots[slot_number - 1];
+  const Role role = slot.role.load();
+  if ((role == Role::kWorker || role == Role::kAttached) && try_wake(slot.waiter)) return;
+  try_wake(state_.controller);
+}
+
+}  // namespace pagepool

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "layout/shared_state.h"
+
+namespace pagepool {
+
+// Returns how far `ticket` is after `origin`.
+[[nodiscard]] constexpr std::int32_t get_ticket_distance(ReadTicket origin, ReadTicket ticket) {
+  return static_cast<std::int32_t>(ticket - origin);
+}
+
+// The one queue of all processes in front of the disk. A read takes a ticket, starts once fewer
+// than `limit` earlier tickets are unreleased, and releases it at its end, which wakes the next
+// waiter. A ticket that its holder does not release expires; see DiskQueueController.
+class DiskQueue {
+ public:
+  explicit DiskQueue(const SharedState& shared)
+      : shared_(shared), state_(shared.header->disk_queue) {}
+
+  [[nodiscard]] ReadTicket take_ticket() const { return state_.next_ticket.fetch_add(1); }
+  // Returns whether `ticket` is admitted. If not, its admission will wake `slot_index`.
+  [[nodiscard]] bool poll_ticket(ReadTicket ticket, SlotIndex slot_index) const;
+  // Gives up a ticket that has waited too long. It expires together with all earlier ones.
+  void abandon_ticket(ReadTicket ticket) const { state_.timed_out_end.store(ticket + 1); }
+  // Only for a ticket that was admitted.
+  void release_ticket(ReadTicket ticket) const;
+
+  // Returns the reads that are at the disk or wait for it, without those whose ticket has expired.
+  [[nodiscard]] std::uint32_t count_reads() const {
+    const ReadTicket next_ticket = state_.next_ticket.load();
+    return std::max(get_ticket_distance(count_released_tickets(), next_ticket), 0);
+  }
+  [[nodiscard]] std::uint32_t count_admitted_reads() const {
+    return std::min(count_reads(), get_limit());
+  }
+  // Whether reads wait for admission or the log is slower than usual.
+  [[nodiscard]] bool is_congested() const {
+    return count_reads() > get_limit() || state_.is_log_slow.load();
+  }
+  [[nodiscard]] bool may_be_stalled() const { return state_.may_be_stalled.load(); }
+
+  [[nodiscard]] std::uint32_t get_limit() const {
+    const std::uint32_t limit = state_.limit.load();
+    return limit != 0 ? limit : shared_.get_config().max_read_limit;
+  }
+  // Returns the first ticket that is not admitted or not taken.
+  [[nodiscard]] ReadTicket get_admitted_end() const {
+    const ReadTicket end = count_released_tickets() + get_limit();
+    return end + std::min(get_ticket_distance(end, state_.next_ticket.load()), 0);
+  }
+  [[nodiscard]] Atomic<std::uint16_t>& get_waiting_slot(ReadTicket ticket) const {
+    return state_.waiting_slots[ticket % kWaitingSlotCount];
+  }
+
+ private:
+  [[nodiscard]] std::uint32_t count_released_tickets() const {
+    return state_.release_counts.load() >> 32;
+  }
+  [[nodiscard]] bool is_admitted(ReadTicket ticket) const {
+    return get_ticket_distance(count_released_tickets() + get_limit(), ticket) < 0;
+  }
+
+  const SharedState& shared_;
+  DiskQueueState& state_;
+};
+
+}  // namespace pagepool

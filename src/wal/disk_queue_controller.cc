@@ -1,0 +1,125 @@
+#include "wal/disk_queue_controller.h"
+
+#include "platform/background_task.h"
+#include "registry/service.h"
+
+namespace pagepool {
+namespace {
+
+constexpr Duration kUpdateInterval = std::chrono::milliseconds(10);
+// An admitted ticket expires after one to two of these.
+constexpr Duration kExpiryInterval = std::chrono::milliseconds(30);
+
+}  // namespace
+
+std::optional<Duration> LatencyMeter::take_mean() {
+  std::int64_t total_nanoseconds = 0;
+  std::int64_t sample_count = 0;
+  for (const auto& shard : state_.shards) {
+    const LatencyCounters& counters = shard[static_cast<std::size_t>(kind_)];
+    const auto nanoseconds = static_cast<std::int64_t>(counters.total_nanoseconds.load());
+    if (nanoseconds == 0) continue;
+    total_nanoseconds += nanoseconds;
+    for (const auto& count : counters.bucket_counts)
+      sample_count += static_cast<std::int64_t>(count.load());
+  }
+  if (sample_count == sample_count_) return std::nullopt;
+  return Duration(total_nanoseconds - std::exchange(total_nanoseconds_, total_nanoseconds)) /
+         (sample_count - std::exchange(sample_count_, sample_count));
+}
+
+DiskQueueController::DiskQueueController(const SharedState& shared, Waker& waker)
+    : state_(shared.header->disk_queue),
+      queue_(shared),
+      waker_(waker),
+      limit_(shared.get_config().min_read_limit, shared.get_config().max_read_limit),
+      admitted_end_(state_.window.load().first_recent),
+      woken_end_(state_.window.load().first_valid),
+      log_latency_(shared.header->latency, LatencyKind::kLogWrite),
+      read_latency_(shared.header->latency, LatencyKind::kDiskRead) {}
+
+Duration DiskQueueController::run_step(TimePoint now) {
+  if (now >= update_time_) {
+    update_time_ = now + kUpdateInterval;
+    if (now >= expiry_time_) {
+      expiry_time_ = now + kExpiryInterval;
+      expire_tickets();
+    }
+    advance_admitted_end();
+    skip_timed_out_tickets();
+    update_limit(now);
+  }
+  wake_admitted_slots();
+  const bool is_idle = state_.log_wait_start_time.load() == TimePoint() &&
+                       state_.window.load().first_valid == state_.next_ticket.load();
+  return is_idle ? kMaxServiceSleep : update_time_ - now;
+}
+
+void DiskQueueController::update_limit(TimePoint now) {
+  std::optional<Duration> log_latency = log_latency_.take_mean();
+  const TimePoint start_time = state_.log_wait_start_time.load();
+  const Duration wait_time = start_time == TimePoint() ? Duration::zero() : now - start_time;
+  if (wait_time > log_latency.value_or(kUpdateInterval)) log_latency = wait_time;
+  limit_.update_limit(queue_.count_reads(), log_latency, read_latency_.take_mean());
+  state_.limit.store(limit_.get_limit());
+  state_.is_log_slow.store_release(limit_.is_log_slow());
+  state_.may_be_stalled.store_release(has_stuck_reads_ || wait_time >= kExpiryInterval);
+}
+
+void DiskQueueController::wake_admitted_slots() {
+  const ReadTicket end = queue_.get_admitted_end();
+  const std::int32_t new_count = get_ticket_distance(std::exchange(woken_end_, end), end);
+  for (auto count = std::min<std::int32_t>(new_count, kWaitingSlotCount); count > 0; --count) {
+    const SlotIndex slot_number = queue_.get_waiting_slot(end - count).load();
+    if (slot_number != 0) waker_.wake_slot(slot_number - 1);
+  }
+}
+
+void DiskQueueController::advance_admitted_end() {
+  admitted_end_ += std::max(get_ticket_distance(admitted_end_, queue_.get_admitted_end()), 0);
+}
+
+// The new total does not depend on the old one, so a lost or repeated release has no lasting
+// effect.
+void DiskQueueController::expire_tickets() {
+  const ReadTicket first_valid = state_.window.load().first_recent;
+  std::uint64_t counts = 0;
+  std::uint32_t released_count = 0;
+  do {
+    counts = state_.release_counts.load();
+    released_count = first_valid + static_cast<std::uint32_t>(counts);
+    advance_admitted_end();
+  } while (!state_.release_counts.compare_and_swap(counts, std::uint64_t{released_count} << 32));
+  state_.window.store({.first_valid = first_valid, .first_recent = admitted_end_});
+  // Only the end of a later read shows that the expired ones do not block the device.
+  const bool has_expired = get_ticket_distance(counts >> 32, released_count) > 0;
+  has_stuck_reads_ = has_expired || (has_stuck_reads_ && released_count == first_valid);
+}
+
+// If each took its turn and then expired, the queue would advance so slowly that all others time
+// out.
+void DiskQueueController::skip_timed_out_tickets() {
+  const ReadTicket end = state_.timed_out_end.exchange(0);
+  if (end == 0 || end - admitted_end_ > state_.next_ticket.load() - admitted_end_) return;
+  state_.window.store({.first_valid = end, .first_recent = end});
+  state_.release_counts.store(std::uint64_t{end} << 32);
+  advance_admitted_end();
+  has_stuck_reads_ = true;
+}
+
+Status start_disk_queue_controller(const SharedState& shared, Waker& waker) {
+  DiskQueueState& state = shared.header->disk_queue;
+  Status status = start_thread([&shared, &waker, &state] {
+    for (DiskQueueController controller(shared, waker);;) {
+      WaitTicket ticket(state.controller);
+      ticket.wait_for_wake(controller.run_step(get_time()));
+    }
+  });
+  if (!status) {
+    state.limit.store(0);
+    state.is_log_slow.store(false);
+  }
+  return status;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "access/disk_queue.h"
+#include "platform/clock.h"
+#include "registry/waker.h"
+#include "wal/read_limit.h"
+
+namespace pagepool {
+
+class LatencyMeter {
+ public:
+  LatencyMeter(const LatencyState& state, LatencyKind kind) : state_(state), kind_(kind) {
+    take_mean();
+  }
+
+  // Returns the mean of the samples since the last call, if there are any.
+  std::optional<Duration> take_mean();
+
+ private:
+  const LatencyState& state_;
+  LatencyKind kind_;
+  std::int64_t total_nanoseconds_ = 0;
+  std::int64_t sample_count_ = 0;
+};
+
+// Adapts the limit of the DiskQueue to the log's latency, expires the tickets of stuck reads and of
+// processes that are dead, stopped or do not poll, and wakes the waiters that nobody else has
+// woken. A successor needs none of its private state.
+class DiskQueueController {
+ public:
+  DiskQueueController(const SharedState& shared, Waker& waker);
+
+  // Returns how long it can sleep unless DiskQueueState::controller is woken.
+  Duration run_step(TimePoint now);
+
+ private:
+  void advance_admitted_end();
+  void expire_tickets();
+  void skip_timed_out_tickets();
+  void update_limit(TimePoint now);
+  void wake_admitted_slots();
+
+  DiskQueueState& state_;
+  DiskQueue queue_;
+  Waker& waker_;
+  ReadLimit limit_;
+  ReadTicket admitted_end_;  // The highest DiskQueue::get_admitted_end() so far.
+  ReadTicket woken_end_;
+  LatencyMeter log_latency_;
+  LatencyMeter read_latency_;
+  TimePoint update_time_;
+  TimePoint expiry_time_;
+  bool has_stuck_reads_ = false;
+};
+
+// Runs a controller on a new thread, because a log write blocks the wal_writer's own while the
+// device's queue is full. The arguments must stay valid until the process exits.
+Status start_disk_queue_controller(const SharedState& shared, Waker& waker);
+
+}  // namespace pagepool
