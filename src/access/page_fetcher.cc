@@ -23,8 +23,6 @@ constexpr std::uint32_t kMaxStartedCount = 4 * kMaxFetchCount;
 constexpr std::uint32_t kMaxUnusedCount = 2 * kMaxFetchCount;
 // With the checkpointer's and the log's writes, this many reads fit a device queue of 128.
 constexpr std::uint32_t kMaxDirectReadCount = 52;
-// Beyond this many the device stays busy while their processes sleep between two polls.
-constexpr std::uint32_t kMaxSignaledReadCount = 128;
 // Each further read can block a kernel thread, and 1,500 processes would exhaust kernel.pid_max.
 // A worker limits those threads. In an attached process that would affect the application's own
 // I/O, so it limits its prefetches.
@@ -407,8 +405,7 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
          .offset_bytes = read.location.offset_bytes,
          .buffer = read.buffer.get_bytes().first(read.page_count * page_size_bytes),
          .tag = read.sequence,
-         .is_device_busy = is_busy,
-         .allows_polling = disk_queue_.count_admitted_reads() > kMaxSignaledReadCount});
+         .is_device_busy = is_busy});
   } catch (const std::bad_alloc&) {
     engine_->add_local_completion({.tag = read.sequence, .result = -ENOMEM});
   }
@@ -536,10 +533,9 @@ Duration PageFetcher::get_completion_timeout() const {
   if (engine_->has_local_completions()) return Duration::zero();
   for (const DiskRead* read : started_reads_) {
     if (read->state == DiskRead::State::kOverdue) continue;
-    return std::clamp(read->state_time + kIoReissueDelay - get_time(), Duration::zero(),
-                      engine_->get_poll_delay());
+    return std::max(read->state_time + kIoReissueDelay - get_time(), Duration::zero());
   }
-  return engine_->get_poll_delay();
+  return Duration::max();
 }
 
 }  // namespace pagepool

@@ -41,8 +41,6 @@ struct IoRequest {
   // Submission blocks while the device's queue is full. With this, io_uring leaves it to a kernel
   // thread, at the cost of a context switch. Linux AIO has no such option.
   bool is_device_busy = false;
-  // For a read behind a long queue: its end need not signal the descriptor. See get_poll_delay().
-  bool allows_polling = false;
 };
 
 struct IoCompletion {
@@ -77,9 +75,6 @@ class IoEngine {
   // Returns a descriptor that is readable while completions are waiting to be reaped. In an
   // application it ignores local completions, and is -1 if all completions are local.
   [[nodiscard]] virtual int get_descriptor() const = 0;
-
-  // Returns how long the caller may sleep while requests with `allows_polling` are in flight.
-  [[nodiscard]] virtual Duration get_poll_delay() const { return Duration::max(); }
 
   // A local completion is that of a request that the kernel did not queue. Up to the queue depth,
   // adding one does not allocate.

@@ -1,12 +1,9 @@
 #include <liburing.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
-#include <cstring>
 #include <numeric>
 
-#include "platform/aligned_buffer.h"
 #include "platform/clock.h"
 #include "platform/file_descriptor.h"
 #include "platform/io_engine.h"
@@ -15,11 +12,6 @@ namespace pagepool {
 namespace {
 
 constexpr unsigned kMaxKernelThreadCount = 4;
-// A disk that is faster than this has no queue that would hide the delay of a poll.
-constexpr Duration kMinPolledDuration = std::chrono::milliseconds(1);
-constexpr Duration kMaxExpectedDuration = std::chrono::milliseconds(50);
-constexpr Duration kMinPollDelay = std::chrono::microseconds(400);
-constexpr Duration kMaxPollDelay = std::chrono::milliseconds(50);
 
 void prepare_entry(io_uring_sqe* entry, const IoRequest& request) {
   const auto size_bytes = static_cast<unsigned>(request.buffer.size());
@@ -46,7 +38,12 @@ class Ring {
   Ring() = default;
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
-  ~Ring() { close_ring(); }
+  // Does not wait for the requests in flight.
+  ~Ring() {
+    if (!is_open()) return;
+    ring_.ring_fd = descriptor_.release();
+    ::io_uring_queue_exit(&ring_);
+  }
 
   Status open_ring(unsigned queue_depth, unsigned flags, bool is_in_application) {
     if (const int result = ::io_uring_queue_init(queue_depth, &ring_, flags); result < 0) {
@@ -58,13 +55,6 @@ class Ring {
     // If this fails, bind_file() does too.
     ::io_uring_register_files(&ring_, std::vector<int>(queue_depth, -1).data(), queue_depth);
     return descriptor_.enable_guard();
-  }
-
-  // Does not wait for the requests in flight.
-  void close_ring() {
-    if (!is_open()) return;
-    ring_.ring_fd = descriptor_.release();
-    ::io_uring_queue_exit(&ring_);
   }
 
   [[nodiscard]] bool is_open() const { return descriptor_.is_valid(); }
@@ -101,9 +91,6 @@ class Ring {
   FileDescriptor descriptor_;
 };
 
-// A completion in the main ring wakes this thread from the CPU that handles the disk's interrupt.
-// Those wake-ups can saturate that CPU, so a read that will wait in a long queue uses the polled
-// ring, which wakes nobody. See journal/disk-delays.md.
 class IoUringEngine final : public IoEngine {
  public:
   IoUringEngine(std::uint32_t queue_depth, EngineOwner owner)
@@ -117,130 +104,63 @@ class IoUringEngine final : public IoEngine {
   IoUringEngine& operator=(const IoUringEngine&) = delete;
 
   ~IoUringEngine() override {
-    if (!main_ring_.is_open() || ::getpid() != creator_pid_) return;
+    if (!ring_.is_open() || ::getpid() != creator_pid_) return;
     // A read in flight would overwrite freed memory.
-    while (polled_count_ != 0 && ::io_uring_cq_ready(polled_ring_.get_mapping()) < polled_count_) {
-      check_poll_result(::io_uring_submit_and_wait(polled_ring_.get_verified(), polled_count_));
-    }
-    // This mapping shows completions even if the descriptor is lost or the system call is refused.
-    const std::uint32_t main_count = in_flight_count_ - polled_count_;
-    while (::io_uring_cq_ready(main_ring_.get_mapping()) < main_count) {
-      if (::io_uring_submit_and_wait(main_ring_.get_verified(), main_count) < 0) {
+    // The mapping shows completions even if the descriptor is lost or the system call is refused.
+    while (::io_uring_cq_ready(ring_.get_mapping()) < in_flight_count_) {
+      if (::io_uring_submit_and_wait(ring_.get_verified(), in_flight_count_) < 0) {
         sleep_for(std::chrono::milliseconds(1));
       }
     }
   }
 
-  Status create_ring() {
-    return main_ring_.open_ring(slots_.size(), /*flags=*/0, is_in_application_);
-  }
+  Status create_ring() { return ring_.open_ring(slots_.size(), /*flags=*/0, is_in_application_); }
 
   void submit_requests() override {
-    if (!queued_requests_.empty()) {
-      if (std::exchange(should_bypass_ring_, false)) return perform_queued_requests();
-      last_submit_time_ = get_time();
-    }
+    if (!queued_requests_.empty() && std::exchange(should_bypass_ring_, false))
+      return perform_queued_requests();
     for (; !queued_requests_.empty() && in_flight_count_ < slots_.size(); ++in_flight_count_) {
       const std::uint32_t index = slot_indexes_[in_flight_count_];
-      IoRequest request = queued_requests_.front();
+      const IoRequest& request = slots_[index] = queued_requests_.front();
       queued_requests_.pop_front();
-      Slot& slot = slots_[index] = {request, last_submit_time_, prepare_polled_read(request)};
-      if (slot.is_polled()) {
-        request.buffer = slot.polled_buffer->get_bytes();
-        ++polled_count_;
-      }
-      Ring& ring = slot.is_polled() ? polled_ring_ : main_ring_;
-      io_uring_sqe* entry = ::io_uring_get_sqe(ring.get_mapping());
+      io_uring_sqe* entry = ::io_uring_get_sqe(ring_.get_mapping());
       prepare_entry(entry, request);
       entry->user_data = index;
-      if (is_in_application_ && request.is_device_busy) ring.bind_file(*entry);
+      if (is_in_application_ && request.is_device_busy) ring_.bind_file(*entry);
     }
-    submit_entries(main_ring_);
-    if (polled_count_ != 0) submit_entries(polled_ring_);
+    submit_entries();
   }
 
   void reap_completions(std::vector<IoCompletion>& completions) override {
-    if (polled_count_ != 0) check_poll_result(::io_uring_get_events(polled_ring_.get_verified()));
     take_local_completions(completions);
     // An idle ring is not touched, which saves a TLB miss in each step.
-    if (in_flight_count_ != polled_count_) reap_ring(main_ring_, completions);
-    if (polled_count_ != 0) reap_ring(polled_ring_, completions);
+    if (in_flight_count_ != 0) reap_ring(completions);
   }
 
-  [[nodiscard]] int get_descriptor() const override { return main_ring_.get_descriptor(); }
-
-  // Below half of a read's duration, so that polling cannot by itself keep that duration long.
-  [[nodiscard]] Duration get_poll_delay() const override {
-    if (polled_count_ == 0) return Duration::max();
-    const Duration expected_duration =
-        std::max(std::min(last_duration_, kMaxExpectedDuration), get_time() - last_submit_time_);
-    return std::clamp(expected_duration * 2 / 5, kMinPollDelay, kMaxPollDelay);
-  }
+  [[nodiscard]] int get_descriptor() const override { return ring_.get_descriptor(); }
 
   void limit_kernel_threads() override {
     if (std::exchange(has_thread_limit_, true)) return;
     // The kernel's version decides which of the two applies to a request with IOSQE_ASYNC.
     std::array<unsigned, 2> limits = {kMaxKernelThreadCount, kMaxKernelThreadCount};
-    ::io_uring_register_iowq_max_workers(main_ring_.get_verified(), limits.data());
+    ::io_uring_register_iowq_max_workers(ring_.get_verified(), limits.data());
   }
 
  private:
-  struct Slot {
-    [[nodiscard]] bool is_polled() const { return polled_buffer != nullptr; }
-
-    IoRequest request{};
-    TimePoint submit_time;
-    // The kernel reads into this, so that the request can be abandoned.
-    std::unique_ptr<AlignedBuffer> polled_buffer;
-  };
-
-  // Returns null if `request` must use the main ring.
-  std::unique_ptr<AlignedBuffer> prepare_polled_read(const IoRequest& request) try {
-    if (!request.allows_polling || last_duration_ < kMinPolledDuration || !can_poll_) return {};
-    if (!polled_ring_.is_open()) {
-      constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
-      can_poll_ = false;  // Also after an exception. The flags need Linux 6.1.
-      if (!polled_ring_.open_ring(slots_.size(), kFlags, is_in_application_)) return {};
-      can_poll_ = true;
-    }
-    return std::make_unique<AlignedBuffer>(request.buffer.size());
-  } catch (const std::bad_alloc&) {
-    return {};
-  }
-
-  // Only a system call by the ring's creator shows its completions. If an application has made
-  // that impossible, the reads count as cancelled, and their buffers are never freed.
-  void check_poll_result(int result) {
-    if (result >= 0 || result == -EINTR || !is_in_application_) return;
-    for (std::size_t index = 0; index < slots_.size(); ++index) {
-      if (slots_[index].polled_buffer.release() == nullptr) continue;
-      add_local_completion({.tag = slots_[index].request.tag, .result = -ECANCELED});
-      free_slot(index);
-    }
-    polled_count_ = 0;
-    can_poll_ = false;
-    polled_ring_.close_ring();
-  }
-
-  void submit_entries(Ring& ring) {
-    if (::io_uring_sq_ready(ring.get_mapping()) == 0) return;
-    const int result = ::io_uring_submit(ring.get_verified());
+  void submit_entries() {
+    if (::io_uring_sq_ready(ring_.get_mapping()) == 0) return;
+    ::io_uring_submit(ring_.get_verified());
     // In a server, entries that the kernel cannot take now stay in the ring for the next call.
-    while (is_in_application_ && ::io_uring_sq_ready(ring.get_mapping()) != 0) {
-      const std::uint64_t index = ring.withdraw_entry();
-      add_local_completion(perform_request(slots_[index].request));
+    while (is_in_application_ && ::io_uring_sq_ready(ring_.get_mapping()) != 0) {
+      const std::uint64_t index = ring_.withdraw_entry();
+      add_local_completion(perform_request(slots_[index]));
       free_slot(index);
     }
-    if (&ring == &polled_ring_ && polled_count_ == 0) check_poll_result(result);
   }
 
-  void reap_ring(Ring& ring, std::vector<IoCompletion>& completions) {
-    for (io_uring_cqe* entry = nullptr; ::io_uring_peek_cqe(ring.get_mapping(), &entry) == 0;) {
-      auto& [request, submit_time, polled_buffer] = slots_[entry->user_data];
-      last_duration_ = get_time() - submit_time;
-      if (polled_buffer && entry->res > 0) {
-        std::memcpy(request.buffer.data(), polled_buffer->get_bytes().data(), entry->res);
-      }
+  void reap_ring(std::vector<IoCompletion>& completions) {
+    for (io_uring_cqe* entry = nullptr; ::io_uring_peek_cqe(ring_.get_mapping(), &entry) == 0;) {
+      IoRequest& request = slots_[entry->user_data];
       // The kernel could not create a thread. Only the caller can repeat a write or sync safely, or
       // verify a descriptor of an application again.
       const bool is_cancelled = entry->res == -ECANCELED;
@@ -252,25 +172,17 @@ class IoUringEngine final : public IoEngine {
         completions.push_back({.tag = request.tag, .result = entry->res});
       }
       free_slot(entry->user_data);
-      ::io_uring_cqe_seen(ring.get_mapping(), entry);
+      ::io_uring_cqe_seen(ring_.get_mapping(), entry);
     }
   }
 
-  void free_slot(std::uint32_t index) {
-    if (std::exchange(slots_[index].polled_buffer, nullptr)) --polled_count_;
-    slot_indexes_[--in_flight_count_] = index;
-  }
+  void free_slot(std::uint32_t index) { slot_indexes_[--in_flight_count_] = index; }
 
-  std::vector<Slot> slots_;
+  std::vector<IoRequest> slots_;
   std::vector<std::uint32_t> slot_indexes_;  // Those from in_flight_count_ on are unused.
-  Ring main_ring_;
-  Ring polled_ring_;                   // Opened on demand.
-  std::uint32_t in_flight_count_ = 0;  // In both rings.
-  std::uint32_t polled_count_ = 0;
-  TimePoint last_submit_time_;
-  Duration last_duration_{};  // Of the request that was reaped last.
+  Ring ring_;
+  std::uint32_t in_flight_count_ = 0;
   bool is_in_application_;
-  bool can_poll_ = true;
   bool should_bypass_ring_ = false;  // For one submission, which repeats cancelled requests.
   bool has_thread_limit_ = false;
   pid_t creator_pid_ = ::getpid();
