@@ -64,6 +64,7 @@ ProcessDefinition define_file_monitor(const RunningInstance& instance, const Lis
 constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
     {Role::kWalWriter, ServiceId::kWalWriter,
      [](Participant& participant, Waker& waker, const RunningInstance& instance) {
+       raise_wal_writer_priority();
        request_short_time_slice();
        return create_wal_writer(participant, waker, instance.storage.paths);
      },

@@ -10,12 +10,17 @@ namespace pagepool {
 namespace {
 
 constexpr int kWorkerNiceIncrement = 5;
+constexpr int kWalWriterNiceIncrement = -15;
 constexpr int kShortTimeSliceNanoseconds = 300'000;
 
 }  // namespace
 
 void lower_worker_priority() {
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kWorkerNiceIncrement);
+}
+
+void raise_wal_writer_priority() {
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kWalWriterNiceIncrement);
 }
 
 void request_short_time_slice() {

@@ -11,6 +11,8 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kMaxConsecutiveFailureCount = 5;
+// Only the oldest batches are issued again, so that a slow disk does not get every write twice.
+constexpr std::uint32_t kMaxReissuedBatchCount = 4;
 constexpr Duration kAppendRetryDelay = std::chrono::milliseconds(40);
 constexpr Duration kEraseRetryDelay = std::chrono::milliseconds(200);
 
@@ -59,8 +61,8 @@ void LogAppender::submit_writes(TimePoint now) {
     image.start_time = image.start_time.value_or(now);
     if (++depth == 1) wait_start_time = *image.start_time;
     const bool can_sync = depth == 1 && !has_sync_since(now - kIoReissueDelay);
-    const bool is_overdue =
-        depth <= kNormalLogDepth && image.in_flight_count == 1 && has_overdue_attempt(lsn, now);
+    const bool is_overdue = depth <= kMaxReissuedBatchCount && image.in_flight_count == 1 &&
+                            has_overdue_attempt(lsn, now);
     if ((image.in_flight_count != 0 && !is_overdue) || now < retry_time_) continue;
     if (image.first_sync_tag) {
       if (can_sync) enqueue_request(IoOperation::kSyncData, lsn, now);
@@ -199,9 +201,10 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
   return false;
 }
 
-std::uint32_t LogAppender::count_undurable_batches() const {
-  return std::count_if(images_.begin(), images_.end(),
-                       [](const auto& image) { return !image.second.is_durable; });
+std::uint32_t LogAppender::count_unwritten_batches() const {
+  return std::count_if(images_.begin(), images_.end(), [](const auto& image) {
+    return !image.second.is_durable && !image.second.first_sync_tag;
+  });
 }
 
 }  // namespace pagepool

@@ -16,9 +16,6 @@
 
 namespace pagepool {
 
-// Beyond this many batches in flight, only full ones are started, and none is issued again.
-inline constexpr std::uint32_t kNormalLogDepth = 4;
-
 // Makes batches durable in the local log.
 //
 // A failed sync can discard the data of any write, after which another sync succeeds without it. So
@@ -40,7 +37,8 @@ class LogAppender {
 
   // Returns the LSN below which all batches are durable.
   [[nodiscard]] Lsn get_durable_lsn() const;
-  [[nodiscard]] std::uint32_t count_undurable_batches() const;
+  // Returns the batches that are neither durable nor only wait for a sync.
+  [[nodiscard]] std::uint32_t count_unwritten_batches() const;
 
   // Returns the last errno value once repeating the writes has failed too often, and otherwise 0.
   [[nodiscard]] int get_stop_errno() const { return stop_errno_; }

@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint32_t kMaxThreadCount = 4;
 // Passing work to a thread costs one wake-up, which this many queued wake-ups repay.
 constexpr std::size_t kWakesPerThread = 3;
+// This many wake-ups end before a thread would have been scheduled.
+constexpr std::size_t kMaxDirectWakeCount = 8;
 
 using Signal = Atomic<std::uint32_t>;
 
@@ -77,8 +79,9 @@ WakeDispatcher::WakeDispatcher(const SharedState& shared, Waker& waker)
 void WakeDispatcher::wake_slots(std::span<const SlotIndex> slot_indexes) {
   std::unique_lock lock(queue_->mutex);
   for (const SlotIndex slot_index : slot_indexes) {
-    if (shared_.slots[slot_index].waiter.mode.load() == WaitMode::kAwake) {
-      queue_->waker.wake_slot(slot_index);  // Probably needs no system call.
+    if (slot_indexes.size() <= kMaxDirectWakeCount ||
+        shared_.slots[slot_index].waiter.mode.load() == WaitMode::kAwake) {
+      queue_->waker.wake_slot(slot_index);
     } else {
       queue_->slot_indexes.push_back(slot_index);
     }

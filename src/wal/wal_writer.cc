@@ -15,6 +15,8 @@
 namespace pagepool {
 namespace {
 
+// Beyond this many log writes in flight, only full batches start; see journal/log-round-trips.md.
+constexpr std::uint32_t kMaxPartialBatchCount = 2;
 // After this long without writes, an empty batch records that the last one was durable.
 constexpr Duration kIdleMarkerDelay = std::chrono::milliseconds(20);
 // Writes wait this long for log space before a failing checkpoint fails them too.
@@ -43,6 +45,7 @@ class WalWriter final : public Service {
       stop_writes(system_errno);
     if (log_.write_errno.load() != 0) abandon_batches(now);
     if (log_.write_errno.load() == 0) {
+      appender_.submit_writes(now);  // The next sync runs while this one's batches are published.
       skip_abandoned_lsns();
       complete_batches();
     }
@@ -183,7 +186,7 @@ class WalWriter final : public Service {
         if (count_unpublished_batches() == 0) handle_idle_log(now);
         break;
       }
-      if (!is_stopped && appender_.count_undurable_batches() >= kNormalLogDepth &&
+      if (!is_stopped && appender_.count_unwritten_batches() >= kMaxPartialBatchCount &&
           !builder_.has_full_batch()) {
         break;
       }

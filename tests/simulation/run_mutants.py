@@ -101,6 +101,16 @@ MUTANTS = {
         "log_file_.is_locked_by_others().value_or(true)",
         "false",
     ),
+    "read_tickets_never_expire": (
+        "wal/disk_queue_controller.cc",
+        "if (now >= expiry_time_)",
+        "if (false)",
+    ),
+    "abandoned_batches_are_not_erased": (
+        "wal/log_appender.cc",
+        "end_lsn = log_.ordered_lsn.load()",
+        "end_lsn = log_.published_lsn.load()",
+    ),
     "conflict_check_ignores_pending_writes": (
         "wal/batch_builder.cc",
         "unpublished_versions_.find(key)",

@@ -46,6 +46,7 @@ void release_instance_memory(const SharedState& /*shared*/) {}
 
 void lower_worker_priority() {}
 
+void raise_wal_writer_priority() {}
 void request_short_time_slice() {}
 
 Result<std::string> read_text_file(const std::string& path, std::size_t /*max_size_bytes*/) {
