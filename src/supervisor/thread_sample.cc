@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <csignal>
 #include <sstream>
 
 #include "platform/file.h"
@@ -36,6 +37,7 @@ struct ThreadStatistics {
   int parent_pid = 0;
   std::int64_t flags = 0;
   Duration kernel_time{};
+  bool has_pending_kill = false;
 };
 
 ThreadStatistics read_statistics(int thread_id) {
@@ -44,11 +46,13 @@ ThreadStatistics read_statistics(int thread_id) {
   if (name_end == std::string::npos) return {};
   std::istringstream fields(text.substr(name_end + 2));
   char letter = '?';
-  std::array<std::int64_t, 12> numbers{};  // From ppid to stime; see proc(5).
+  std::array<std::uint64_t, 28> numbers{};  // From ppid to signal; see proc(5).
   fields >> letter;
-  for (std::int64_t& number : numbers) fields >> number;
-  return {letter, static_cast<int>(numbers[0]), numbers[5],
-          numbers[11] * Duration(std::nano::den / ::sysconf(_SC_CLK_TCK))};
+  for (std::uint64_t& number : numbers) fields >> number;
+  return {
+      letter, static_cast<int>(numbers[0]), static_cast<std::int64_t>(numbers[5]),
+      static_cast<std::int64_t>(numbers[11]) * Duration(std::nano::den / ::sysconf(_SC_CLK_TCK)),
+      (numbers[27] >> (SIGKILL - 1) & 1) != 0};
 }
 
 bool is_stopped_letter(char letter) { return letter == 'T' || letter == 't'; }
@@ -126,7 +130,8 @@ ThreadState classify_sleep(int thread_id, char state_letter) {
 ThreadSample sample_thread(int thread_id) {
   const ThreadStatistics statistics = read_statistics(thread_id);
   ThreadSample sample{.cpu_time = Duration(read_first_number(thread_id, "schedstat", 0)),
-                      .kernel_time = statistics.kernel_time};
+                      .kernel_time = statistics.kernel_time,
+                      .has_pending_kill = statistics.has_pending_kill};
   if ((statistics.flags & (kSignaledFlag | kExitingFlag)) == kSignaledFlag) {
     sample.state = ThreadState::kDumpingCore;
   } else if (statistics.state_letter == 'R') {

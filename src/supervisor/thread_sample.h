@@ -26,6 +26,7 @@ struct ThreadSample {
   Duration cpu_time{};
   Duration
       kernel_time{};  // The part of `cpu_time` in system calls and page faults, in clock ticks.
+  bool has_pending_kill = false;
 };
 
 // Reads the scheduler's view of a thread from /proc.

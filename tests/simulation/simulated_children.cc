@@ -190,6 +190,7 @@ ThreadSample sample_thread(int thread_id) {
   REACH_CALLER_PREEMPTION_POINT();
   const simulation::Thread& thread = get_scheduler().get_thread(thread_id);
   ThreadSample sample{simulation::get_thread_state(thread), thread.cpu_time};
+  sample.has_pending_kill = thread.process->is_killed && !thread.is_finished;
   const auto is_delayed = [](const simulation::Thread* other) {
     return simulation::get_thread_state(*other) != ThreadState::kSleeping;
   };
