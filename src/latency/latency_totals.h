@@ -13,8 +13,9 @@ struct LatencyTotals {
     LatencyTotals totals;
     for (const auto& shard : state.shards) {
       const LatencyCounters& counters = shard[static_cast<std::size_t>(kind)];
-      totals.total_seconds +=
-          static_cast<double>(counters.total_nanoseconds.load()) / std::nano::den;
+      const std::uint64_t nanoseconds = counters.total_nanoseconds.load();
+      if (nanoseconds == 0) continue;
+      totals.total_seconds += static_cast<double>(nanoseconds) / std::nano::den;
       for (std::size_t index = 0; index < kLatencyBucketCount; ++index) {
         totals.bucket_counts[index] += counters.bucket_counts[index].load();
       }

@@ -1,5 +1,8 @@
 #include "wal/disk_queue_controller.h"
 
+#include <numeric>
+
+#include "latency/latency_totals.h"
 #include "platform/background_task.h"
 #include "registry/service.h"
 
@@ -13,19 +16,13 @@ constexpr Duration kExpiryInterval = std::chrono::milliseconds(30);
 }  // namespace
 
 std::optional<Duration> LatencyMeter::take_mean() {
-  std::int64_t total_nanoseconds = 0;
-  std::int64_t sample_count = 0;
-  for (const auto& shard : state_.shards) {
-    const LatencyCounters& counters = shard[static_cast<std::size_t>(kind_)];
-    const auto nanoseconds = static_cast<std::int64_t>(counters.total_nanoseconds.load());
-    if (nanoseconds == 0) continue;
-    total_nanoseconds += nanoseconds;
-    for (const auto& count : counters.bucket_counts)
-      sample_count += static_cast<std::int64_t>(count.load());
-  }
+  const LatencyTotals totals = LatencyTotals::load(state_, kind_);
+  const std::uint64_t sample_count =
+      std::reduce(totals.bucket_counts.begin(), totals.bucket_counts.end());
   if (sample_count == sample_count_) return std::nullopt;
-  return Duration(total_nanoseconds - std::exchange(total_nanoseconds_, total_nanoseconds)) /
-         (sample_count - std::exchange(sample_count_, sample_count));
+  return from_seconds(
+      (totals.total_seconds - std::exchange(total_seconds_, totals.total_seconds)) /
+      static_cast<double>(sample_count - std::exchange(sample_count_, sample_count)));
 }
 
 DiskQueueController::DiskQueueController(const SharedState& shared, Waker& waker)

@@ -19,12 +19,12 @@ class LatencyMeter {
  private:
   const LatencyState& state_;
   LatencyKind kind_;
-  std::int64_t total_nanoseconds_ = 0;
-  std::int64_t sample_count_ = 0;
+  double total_seconds_ = 0;
+  std::uint64_t sample_count_ = 0;
 };
 
-// Adapts the limit of the DiskQueue to the log's latency, expires the tickets of stuck reads and of
-// processes that are dead, stopped or do not poll, and wakes the waiters that nobody else has
+// Adapts the limit of the DiskQueue to the disk's latency, expires the tickets of stuck reads and
+// of processes that are dead, stopped or do not poll, and wakes the waiters that nobody else has
 // woken. A successor needs none of its private state.
 class DiskQueueController {
  public:
