@@ -5,6 +5,7 @@ import os
 import socket
 import subprocess
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -82,4 +83,6 @@ def enter_disk_cgroup(path: Path) -> Iterator[Callable[..., None]]:
         yield set_limits
     finally:
         (cgroup.parent / "cgroup.procs").write_text(str(os.getpid()))
+        while (cgroup / "tasks").read_text():  # The last processes are still exiting.
+            time.sleep(0.1)
         cgroup.rmdir()

@@ -69,9 +69,12 @@ void CheckpointScheduler::sample_load(TimePoint now) {
   const Lsn previous_lsn = std::exchange(observed_lsn_, published_lsn);
   log_age_.record_sample(published_lsn, now);
   if (previous_lsn != published_lsn) last_write_time_ = now;
-  costs_.record_writes(context_.queue.take_write_activity(), now);
-  policy_.record_load(previous_lsn == 0 ? 0 : published_lsn - previous_lsn,
-                      now - std::exchange(sample_time_, now), is_behind());
+  const std::uint64_t block_count = previous_lsn == 0 ? 0 : published_lsn - previous_lsn;
+  const IoActivity writes = context_.queue.take_write_activity();
+  const bool is_writing = writes.operation_count != 0 || context_.queue.has_pending_writes();
+  costs_.record_writes(writes, is_writing ? block_count * kBlockSizeBytes : 0, delays_writers(),
+                       now);
+  policy_.record_load(block_count, now - std::exchange(sample_time_, now), is_behind());
   // One run, one batch and the transfers in flight.
   context_.buffers.release_memory((spare_.get_run_size() + context_.get_batch_size()) *
                                       shared_.get_config().spare_segment_bytes +
@@ -140,9 +143,8 @@ bool CheckpointScheduler::begin_round(TimePoint now) {
   RoundPlan plan = plan_round(context_, mode_.max_page_count, is_quiet);
   policy_.record_plan(plan);
   if (policy_.may_spill() && !prepare_spare_space(/*is_round_due=*/true, now)) return false;
-  const RoundMode previous_mode = std::exchange(
-      mode_, policy_.choose_mode(
-                 plan, /*delays_writers=*/!goal_.is_pending() && compute_urgency() == 1, now));
+  const RoundMode previous_mode =
+      std::exchange(mode_, policy_.choose_mode(plan, delays_writers(), now));
   if (mode_.max_page_count != previous_mode.max_page_count) {
     plan = plan_round(context_, mode_.max_page_count, is_quiet);
   }

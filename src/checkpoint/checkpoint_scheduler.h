@@ -40,6 +40,9 @@ class CheckpointScheduler {
   [[nodiscard]] Lsn get_progress_lsn() const;
   [[nodiscard]] bool is_behind() const;
   [[nodiscard]] double compute_urgency() const;
+  [[nodiscard]] bool delays_writers() const {
+    return !goal_.is_pending() && compute_urgency() == 1;
+  }
   [[nodiscard]] Duration acquire_budget();
   [[nodiscard]] double count_due_images() const;
   [[nodiscard]] double count_completed_work() const;

@@ -10,13 +10,13 @@
 namespace pagepool {
 namespace {
 
-// Writes are classified by their mean size in windows with this much busy time. In one with fewer
-// writes, the wait behind the clients' requests would count as their own time.
-constexpr std::uint64_t kMinWindowWriteCount = 16;
-constexpr Duration kCostWindow = std::chrono::milliseconds(10);
+// Writes are classified by their mean size in windows with at least this much work. In a smaller
+// one, a single wait behind the clients' requests would decide the result.
+constexpr double kMinWindowPageCount = 256;
+constexpr double kMinWindowSeconds = 0.01;
 constexpr double kMaxSmallWritePageCount = 2;
 constexpr double kMaxMediumWritePageCount = 16;
-// Both in busy time. A longer window than the second is a stall, and is shortened.
+// Both in busy time. A longer wait than the second for one completion is a stall, and is shortened.
 constexpr double kMinMeasurementSeconds = 0.02;
 constexpr double kCostAveragingSeconds = 0.5;
 // A device's speed varies, so only measurements that are this close give a ratio.
@@ -39,41 +39,35 @@ double estimate_density(std::vector<SweepKey> keys, std::uint64_t total_page_cou
   return std::max(mean_density, std::numbers::ln2 / static_cast<double>(*median));
 }
 
-bool DiskCostModel::Measurement::add_window(double window_seconds, double window_operation_count,
-                                            double window_page_count, TimePoint now) {
+bool DiskCostModel::Measurement::add_window(const Totals& window, TimePoint now) {
   const bool is_recent = now - std::exchange(window_time, now) < kMaxComparisonDistance;
-  const double decay = is_recent ? std::exp(-window_seconds / kCostAveragingSeconds) : 0;
-  busy_seconds = busy_seconds * decay + window_seconds;
-  operation_count = operation_count * decay + window_operation_count;
-  page_count = page_count * decay + window_page_count;
+  const double decay = is_recent ? std::exp(-window.busy_seconds / kCostAveragingSeconds) : 0;
+  busy_seconds = busy_seconds * decay + window.busy_seconds;
+  operation_count = operation_count * decay + window.operation_count;
+  page_count = page_count * decay + window.page_count;
+  log_page_count = log_page_count * decay + window.log_page_count;
   if (busy_seconds < kMinMeasurementSeconds) return false;
   comparable_until_time = now + kMaxComparisonDistance;
   return true;
 }
 
-void DiskCostModel::record_writes(const IoActivity& writes, TimePoint now) {
-  window_ = {window_.operation_count + writes.operation_count,
-             window_.size_bytes + writes.size_bytes, window_.busy_time + writes.busy_time};
-  if (window_.busy_time < kCostWindow || window_.operation_count < kMinWindowWriteCount) return;
-  const auto operation_count = static_cast<double>(window_.operation_count);
-  const double page_count = static_cast<double>(window_.size_bytes) / page_size_bytes_;
-  const double seconds = std::min(to_seconds(window_.busy_time), kCostAveragingSeconds);
-  window_ = {};
+void DiskCostModel::record_writes(const IoActivity& writes, std::uint64_t log_bytes,
+                                  bool delays_writers, TimePoint now) {
+  window_.busy_seconds += std::min(to_seconds(writes.busy_time), kCostAveragingSeconds);
+  window_.operation_count += static_cast<double>(writes.operation_count);
+  window_.page_count += static_cast<double>(writes.size_bytes) / page_size_bytes_;
+  window_.log_page_count += static_cast<double>(log_bytes) / page_size_bytes_;
+  if (window_.busy_seconds < kMinWindowSeconds || window_.page_count < kMinWindowPageCount) return;
+  const Totals window = std::exchange(window_, {});
 
   if (now >= ratio_expiry_time_) ratio_expiry_time_ = TimePoint::max();
   const double ratio =
       has_measured_ratio() ? operation_seconds_ / page_seconds_ : kDefaultPagesPerOperation;
-  if (page_count <= kMaxSmallWritePageCount * operation_count &&
-      small_writes_.add_window(seconds, operation_count, page_count, now)) {
-    // If their bytes explain their time, a write of one page would take less.
-    const double seconds_per_page = small_writes_.busy_seconds / small_writes_.page_count;
-    const bool is_byte_limited =
-        now < large_writes_.comparable_until_time && seconds_per_page < 1.5 * page_seconds_;
-    operation_seconds_ = is_byte_limited
-                             ? seconds_per_page
-                             : small_writes_.busy_seconds / small_writes_.operation_count;
-  } else if (page_count > kMaxMediumWritePageCount * operation_count &&
-             large_writes_.add_window(seconds, operation_count, page_count, now)) {
+  const double mean_page_count = window.page_count / window.operation_count;
+  if (mean_page_count <= kMaxSmallWritePageCount && small_writes_.add_window(window, now)) {
+    operation_seconds_ = small_writes_.busy_seconds / small_writes_.operation_count;
+    have_small_writes_delayed_writers_ = delays_writers;
+  } else if (mean_page_count > kMaxMediumWritePageCount && large_writes_.add_window(window, now)) {
     page_seconds_ = large_writes_.busy_seconds / large_writes_.page_count;
   } else {
     return;
@@ -84,6 +78,11 @@ void DiskCostModel::record_writes(const IoActivity& writes, TimePoint now) {
     page_seconds_ = operation_seconds_ / ratio;
   } else {
     ratio_expiry_time_ = now + kRatioLifetime;
+    // If small writes reach the bandwidth of large ones, an operation costs only its bytes.
+    if (have_small_writes_delayed_writers_ &&
+        small_writes_.get_page_rate() > 0.8 * large_writes_.get_page_rate()) {
+      operation_seconds_ = page_seconds_;
+    }
   }
 }
 

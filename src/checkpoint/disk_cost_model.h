@@ -20,7 +20,9 @@ class DiskCostModel {
   DiskCostModel(std::uint32_t page_size_bytes, std::uint32_t max_extent_page_count)
       : page_size_bytes_(page_size_bytes), max_extent_page_count_(max_extent_page_count) {}
 
-  void record_writes(const IoActivity& writes, TimePoint now);
+  // `log_bytes` were written beside `writes`. With `delays_writers`, checkpoints limit the former.
+  void record_writes(const IoActivity& writes, std::uint64_t log_bytes, bool delays_writers,
+                     TimePoint now);
   void record_commit(Duration duration);
 
   // Whether it has recently seen both sizes of write, and so knows the ratio of their times.
@@ -41,15 +43,21 @@ class DiskCostModel {
   // Typical of SSDs and of cloud disks.
   static constexpr double kDefaultPagesPerOperation = 10;
 
-  // The recent writes of one size class.
-  struct Measurement {
-    // Returns whether there are enough of them.
-    bool add_window(double window_seconds, double window_operation_count, double window_page_count,
-                    TimePoint now);
+  struct Totals {
+    [[nodiscard]] double get_page_rate() const {
+      return (page_count + log_page_count) / busy_seconds;
+    }
 
     double busy_seconds = 0;
     double operation_count = 0;
     double page_count = 0;
+    double log_page_count = 0;
+  };
+  // The recent writes of one size class.
+  struct Measurement : Totals {
+    // Returns whether there are enough of them.
+    bool add_window(const Totals& window, TimePoint now);
+
     TimePoint window_time;
     TimePoint comparable_until_time;
   };
@@ -60,9 +68,10 @@ class DiskCostModel {
 
   double page_size_bytes_;
   std::uint32_t max_extent_page_count_;
-  IoActivity window_;
+  Totals window_;
   Measurement small_writes_;
   Measurement large_writes_;
+  bool have_small_writes_delayed_writers_ = false;
   double operation_seconds_ = 100e-6;
   double page_seconds_ = operation_seconds_ / kDefaultPagesPerOperation;
   double commit_seconds_ = 1e-3;

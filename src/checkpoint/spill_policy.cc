@@ -12,8 +12,11 @@ constexpr double kQuietUtilization = 1.0 / 16;
 // A device that takes a burst faster than this still delays reads when the writes go on.
 constexpr double kMinOperationSeconds = 100e-6;
 constexpr double kLoadAveragingSeconds = 1;
-// Spilling rounds show nothing of the time of small writes. While they limit the writers, a short
-// round in place measures it.
+// Spilling wears the disk more, so while rounds keep up it must save a good part of the time.
+constexpr double kMaxUnhurriedCostRatio = 2.0 / 3;
+// Spilling rounds show nothing of the time of small writes. While they limit the writers, short
+// rounds in place measure it, for longer than a rate limiter allows a burst.
+constexpr Duration kProbeDuration = std::chrono::milliseconds(500);
 constexpr std::uint64_t kProbePageCount = 2048;
 constexpr Duration kMinProbeInterval = std::chrono::seconds(30);
 
@@ -62,17 +65,20 @@ bool SpillPolicy::may_spill() const {
 RoundMode SpillPolicy::choose_mode(const RoundPlan& plan, bool delays_writers, TimePoint now) {
   if (!may_spill() || !context_.spare.has_space()) return {};
   if (config_.checkpoint_mode == CheckpointMode::kAuto) {
-    if (!plan.scattered_pages.empty()) compare_costs(plan);
-    if (!is_spilling_cheaper_) return {};
-    if (delays_writers && !context_.costs.has_measured_ratio() && now >= next_probe_time_) {
-      next_probe_time_ = now + kMinProbeInterval;
-      return {.max_page_count = kProbePageCount};
+    if (!plan.scattered_pages.empty()) {
+      is_spilling_cheaper_ = estimate_cost_ratio(plan) < (is_behind_ ? 1 : kMaxUnhurriedCostRatio);
     }
+    if (!is_spilling_cheaper_) return {};
+    if (delays_writers && !context_.costs.has_measured_ratio() &&
+        now >= probe_end_time_ + kMinProbeInterval) {
+      probe_end_time_ = now + kProbeDuration;
+    }
+    if (now < probe_end_time_) return {.max_page_count = kProbePageCount};
   }
   return {true, std::uint64_t{context_.spare.get_run_size()} * config_.get_segment_page_count()};
 }
 
-void SpillPolicy::compare_costs(const RoundPlan& plan) {
+double SpillPolicy::estimate_cost_ratio(const RoundPlan& plan) const {
   std::vector<SweepKey> keys;
   keys.reserve(plan.scattered_pages.size());
   for (const DirtyPage& page : plan.scattered_pages) keys.push_back(get_sweep_key(page.key));
@@ -97,7 +103,7 @@ void SpillPolicy::compare_costs(const RoundPlan& plan) {
   const double in_place_seconds =
       costs.estimate_in_place_seconds(density_per_image * round_image_count) +
       costs.get_job_end_seconds() / round_image_count;
-  is_spilling_cheaper_ = spill_seconds < in_place_seconds;
+  return spill_seconds / in_place_seconds;
 }
 
 }  // namespace pagepool

@@ -31,13 +31,14 @@ class SpillPolicy {
 
  private:
   void update_utilization();
-  void compare_costs(const RoundPlan& plan);
+  // Returns the time per page of spilling, over that of writing in place.
+  [[nodiscard]] double estimate_cost_ratio(const RoundPlan& plan) const;
 
   const CheckpointContext context_;
   const InstanceConfig& config_;
   double blocks_per_second_;
   double scattered_pages_per_block_;
-  TimePoint next_probe_time_;
+  TimePoint probe_end_time_ = TimePoint::min();
   bool is_behind_ = false;
   bool is_busy_ = false;
   bool is_spilling_cheaper_ = true;

@@ -42,6 +42,7 @@ class IoQueue {
 
   // Counts the transfers whose handler has not been called.
   [[nodiscard]] std::size_t count_pending() const { return all_meter_.pending_count; }
+  [[nodiscard]] bool has_pending_writes() const { return write_meter_.pending_count != 0; }
   [[nodiscard]] int get_descriptor() const { return engine_->get_descriptor(); }
 
   // Each returns the activity since its previous call.

@@ -14,10 +14,12 @@ constexpr std::uint64_t kPageBytes = 8192;
 
 class DiskCostModelTest : public testing::Test {
  protected:
-  void write_for_one_second(std::uint64_t operation_count, std::uint64_t page_count) {
+  void write_for_one_second(std::uint64_t operation_count, std::uint64_t page_count,
+                            std::uint64_t log_page_count = 0) {
     for (int index = 0; index < 10; ++index) {
       now_ += 100ms;
-      model_.record_writes({operation_count / 10, page_count / 10 * kPageBytes, 100ms}, now_);
+      model_.record_writes({operation_count / 10, page_count / 10 * kPageBytes, 100ms},
+                           log_page_count / 10 * kPageBytes, /*delays_writers=*/true, now_);
     }
   }
   void measure_disk(std::uint64_t operations_per_second, std::uint64_t mib_per_second) {
@@ -39,7 +41,8 @@ TEST_F(DiskCostModelTest, FastDiskSpillsOnlyWithMuchSpareSpace) {
 }
 
 TEST_F(DiskCostModelTest, DiskThatLimitsOnlyBytesNeverSpillsOrRewritesCleanPages) {
-  measure_disk(16'000, 125);
+  write_for_one_second(100, 12'800, /*log_page_count=*/3200);
+  write_for_one_second(3000, 3000, /*log_page_count=*/13'000);
   EXPECT_FALSE(prefers_spill(1.0 / 2));
   EXPECT_EQ(model_.choose_max_gap(0.25), 0);
 }
