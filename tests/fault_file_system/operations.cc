@@ -141,9 +141,12 @@ int handle_release(const char* /*path*/, fuse_file_info* info) {
 }
 
 int handle_get_attributes(const char* path, struct stat* attributes, fuse_file_info* info) {
-  const int result = info != nullptr ? ::fstat(get_file(info).descriptor.get(), attributes)
-                                     : ::lstat(get_backing_path(path).c_str(), attributes);
-  return result == 0 ? 0 : -errno;
+  const auto read_attributes = [&] {
+    return info != nullptr ? ::fstat(get_file(info).descriptor.get(), attributes)
+                           : ::lstat(get_backing_path(path).c_str(), attributes);
+  };
+  // A process that outlives the power must not see which entries were lost.
+  return read_attributes() == 0 ? 0 : change_metadata(read_attributes);
 }
 
 int handle_read_directory(const char* /*path*/, void* buffer, fuse_fill_dir_t add_entry,

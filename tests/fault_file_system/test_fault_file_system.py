@@ -94,6 +94,8 @@ def test_power_loss_keeps_only_what_was_synced(file_system, descriptor):
     file_system.cut_power(seed=0)
     assert read_stored_data(file_system) == NEW_DATA[:1024] + OLD_DATA[1024:]
     assert os.listdir(file_system.backing_directory) == ["file"]
+    with pytest.raises(OSError, match="Input/output"):
+        (file_system.mount_directory / "unsynced_entry").read_bytes()
 
 
 def test_power_loss_is_complete_once_its_rule_has_fired(file_system):
