@@ -23,7 +23,7 @@ Result<IoPipeline> IoPipeline::create(IoBackend backend) {
   return pipeline;
 }
 
-std::span<std::byte> IoPipeline::add_transfer(IoOperation operation, SharedFile file,
+std::span<std::byte> IoPipeline::add_transfer(IoOperation operation, const SharedFile& file,
                                               std::uint64_t offset_bytes, std::size_t size_bytes,
                                               ReadHandler handler, ReadErrorHandler error_handler) {
   const auto buffer = std::make_shared<AlignedBuffer>();
@@ -52,17 +52,17 @@ std::span<std::byte> IoPipeline::add_transfer(IoOperation operation, SharedFile 
   return bytes;
 }
 
-void IoPipeline::enqueue_read(SharedFile file, std::uint64_t offset_bytes, std::size_t size_bytes,
-                              ReadHandler handler, ReadErrorHandler error_handler) {
-  add_transfer(IoOperation::kRead, std::move(file), offset_bytes, size_bytes, std::move(handler),
+void IoPipeline::enqueue_read(const SharedFile& file, std::uint64_t offset_bytes,
+                              std::size_t size_bytes, ReadHandler handler,
+                              ReadErrorHandler error_handler) {
+  add_transfer(IoOperation::kRead, file, offset_bytes, size_bytes, std::move(handler),
                std::move(error_handler));
 }
 
-void IoPipeline::enqueue_write(SharedFile file, std::uint64_t offset_bytes,
+void IoPipeline::enqueue_write(const SharedFile& file, std::uint64_t offset_bytes,
                                std::span<const std::byte> bytes) {
   std::ranges::copy(
-      bytes, add_transfer(IoOperation::kWrite, std::move(file), offset_bytes, bytes.size(), {}, {})
-                 .begin());
+      bytes, add_transfer(IoOperation::kWrite, file, offset_bytes, bytes.size(), {}, {}).begin());
 }
 
 Status IoPipeline::wait_until_below(std::size_t request_count) {

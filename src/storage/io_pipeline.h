@@ -28,10 +28,11 @@ class IoPipeline {
 
   static Result<IoPipeline> create(IoBackend backend = IoBackend::kAuto);
 
-  void enqueue_read(SharedFile file, std::uint64_t offset_bytes, std::size_t size_bytes,
+  void enqueue_read(const SharedFile& file, std::uint64_t offset_bytes, std::size_t size_bytes,
                     ReadHandler handler, ReadErrorHandler error_handler = {});
   // Copies `bytes`.
-  void enqueue_write(SharedFile file, std::uint64_t offset_bytes, std::span<const std::byte> bytes);
+  void enqueue_write(const SharedFile& file, std::uint64_t offset_bytes,
+                     std::span<const std::byte> bytes);
 
   [[nodiscard]] bool has_capacity() const { return queue_.count_pending() < kQueueDepth; }
   // Both run handlers, and return the first error of a transfer or a handler.
@@ -48,7 +49,7 @@ class IoPipeline {
   };
 
   // Returns the transfer's buffer.
-  std::span<std::byte> add_transfer(IoOperation operation, SharedFile file,
+  std::span<std::byte> add_transfer(IoOperation operation, const SharedFile& file,
                                     std::uint64_t offset_bytes, std::size_t size_bytes,
                                     ReadHandler handler, ReadErrorHandler error_handler);
   Status wait_until_below(std::size_t request_count);
