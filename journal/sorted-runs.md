@@ -83,11 +83,17 @@ sizes, one library run of each build exceeded 2 s: 8.9 s for 327642e and 4.6 s f
 the sweep, publishes no estimate, and the log fills. Writes then stop for 8 to 10 s per round; in place the slowest takes 0.3 s.
 To reproduce it, give the workload of `test_write_pacing.py` 400 writes and such a spare size. We tried adding the time that the
 sweep needs for a run and a batch, at its recent rate. The slowest write took 1.4, 1.7, 2.3 and 7.8 s, so that is not merged.
+[Admission by completed work](checkpoint-slack.md) has solved it.
 
-**Two failures in the last full test run, at 6ec24d8.** Neither test was changed or run again.
+## Two failures of the full test run at 6ec24d8
 
-- `test_thirty_second_wait_delays_no_client[io_uring-volume_write]` saw no volume write within 30 s, so its fault never fired.
-  The load had no violation, and its slowest request took 0.21 s. We suspect that `auto` spilled every page and no sweep was
-  due. That is not confirmed.
-- `test_report_has_t1_for_grows_and_shrinks[library-pin]` had requests of 2.9 s while builds with a higher priority ran on the
-  same cores. It passed in two earlier runs.
+Both were reproduced later with 2302c69 on an 8-vCPU VM. Neither test was changed.
+
+`test_thirty_second_wait_delays_no_client[io_uring-volume_write]` saw no volume write within 30 s, so its fault never fired. Its load
+reaches 30% of the log after 22.5 s. With 3, 8 or 20 ms added to each log write and miss, as on a busy host, its eight clients had two
+requests at the disk on average. `auto` then spilled every page, and no volume write came in 45 s. So `auto` took a slow disk for a
+busy one. It now asks what the writes in place would cost.
+
+`test_report_has_t1_for_grows_and_shrinks[library-pin]` had requests of 2.9 s while builds with a higher priority ran on the same
+cores. Its load's slowest request takes 11 ms on an idle host and 23 ms beside 16 busy loops. Beside those it takes 0.46 s at nice 10, and
+20 s at nice 19, with 1.7 s even before the first resize. The processes were starved of CPU time.

@@ -9,9 +9,9 @@
 namespace pagepool {
 namespace {
 
-// Checkpoints give way to requests while this share of the log, or less, awaits them. With another
-// eighth they take the whole disk, and then the WriteThrottle begins.
-constexpr double kMaxYieldingLogShare = 5.0 / 8;
+// The margin is the log space for this long, or for a round if that is less. Checkpoints give way
+// to requests until writers have two margins left, and take the whole disk for the last.
+constexpr double kLogMarginSeconds = 2;
 constexpr std::uint64_t kMaxDistancePercent = 80;
 // The target moves this often, so that the writes of an interval share wake-ups and system calls.
 constexpr Duration kPacingInterval = std::chrono::milliseconds(8);
@@ -109,9 +109,14 @@ bool CheckpointScheduler::is_behind() const {
 double CheckpointScheduler::compute_urgency() const {
   if (is_forced() || goal_.is_pending() || spare_.is_reclaiming()) return 1;
   const Lsn progress_lsn = std::max(log_.tail_lsn.load(), progress_.get_lsn());
-  const double log_share = static_cast<double>(log_.published_lsn.load() - progress_lsn) /
-                           static_cast<double>(shared_.get_config().log_block_count);
-  return std::clamp(8 * (log_share - kMaxYieldingLogShare), 0.0, 1.0);
+  const InstanceConfig& config = shared_.get_config();
+  const auto round_count = static_cast<double>(config.get_round_block_count());
+  const double admitted_count = static_cast<double>(config.get_writable_block_count()) -
+                                round_count -
+                                static_cast<double>(log_.published_lsn.load() - progress_lsn);
+  const double margin_count =
+      std::min(round_count, 1 + kLogMarginSeconds * static_cast<double>(log_.block_rate.load()));
+  return std::clamp(2 - admitted_count / margin_count, 0.0, 1.0);
 }
 
 // Sets `depth_`, and returns for how long all work must pause.
