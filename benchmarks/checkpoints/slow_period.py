@@ -1,9 +1,9 @@
 """Runs the workstation load, and limits the disk for 20 s to 1.25 times what misses and log need.
 
-Usage: PYTHONPATH=benchmarks python3 -m checkpoints.slow_period [OTHER_BUILD]...
+Usage: PYTHONPATH=benchmarks python3 -m checkpoints.slow_period [OPTION]...
 """
 
-import sys
+import argparse
 import tempfile
 import time
 from collections.abc import Callable
@@ -12,15 +12,14 @@ from pathlib import Path
 from checkpoints.support import EXECUTABLE_PATH, enter_disk_cgroup, read_status, run_bench
 from targets.environment import MIB
 
-PARENT_DIRECTORY = Path("/var/tmp")
 LIMIT_SECONDS = 20
 SAMPLE_SECONDS = 5
-BENCH_FLAGS = """--preset=workstation --wal-size=6GiB --spare-size=2GiB --resizes=0 --ramp-up
+BENCH_FLAGS = """--preset=workstation --resizes=0 --ramp-up
     --warmup=60 --duration=40 --no-read-back --request-timeout=120"""
 
 
 def measure_slow_period(
-    executable_path: Path, instance_directory: Path, set_limits: Callable[..., None]
+    executable_path: Path, instance_directory: Path, flags: str, set_limits: Callable[..., None]
 ) -> None:
     limits = {}
 
@@ -39,7 +38,9 @@ def measure_slow_period(
         time.sleep(LIMIT_SECONDS)
         set_limits()
 
-    report = run_bench(instance_directory, BENCH_FLAGS, "", executable_path, limit_disk)
+    report = run_bench(
+        instance_directory, f"{BENCH_FLAGS} {flags}", "", executable_path, limit_disk
+    )
     measurement = report["measurement"]
     print(executable_path, *(f"{name}={limit // MIB}MiB" for name, limit in limits.items()))
     for kind in ("read", "write"):
@@ -56,10 +57,18 @@ def measure_slow_period(
 
 
 def main() -> None:
-    with enter_disk_cgroup(PARENT_DIRECTORY) as set_limits:
-        for executable_path in [EXECUTABLE_PATH, *map(Path, sys.argv[1:])]:
-            with tempfile.TemporaryDirectory(dir=PARENT_DIRECTORY) as directory:
-                measure_slow_period(executable_path, Path(directory) / "instance", set_limits)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"))
+    parser.add_argument("--builds", type=Path, nargs="+", default=[EXECUTABLE_PATH])
+    parser.add_argument("--log-gib", type=int, default=6, help="of 8 GiB for log and spare file")
+    arguments = parser.parse_args()
+    flags = f"--wal-size={arguments.log_gib}GiB --spare-size={8 - arguments.log_gib}GiB"
+    with enter_disk_cgroup(arguments.directory) as set_limits:
+        for executable_path in arguments.builds:
+            with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
+                measure_slow_period(
+                    executable_path, Path(directory) / "instance", flags, set_limits
+                )
 
 
 if __name__ == "__main__":
