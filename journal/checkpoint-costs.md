@@ -19,6 +19,7 @@ comes from the median distance between the round's pages, so the untouched part 
 | Syncs and commits are negligible | With a 32 MiB spare file there are three per 1,000 pages. Without them `auto` reached 24,400 writes/s against 33,300 in place; with them, 39,200 against 38,000. The model then gave 26 and 35 µs per page, as measured |
 | Any 10 ms with a write in flight is a sample | One small write behind a full queue made an operation cost 92 ms. With at least 16 writes, the checksum blocks of a step still gave 2 ms for 60 µs. A window now needs 256 pages |
 | The time of small writes is their own | On a disk that limits only bytes, the log took most of the bandwidth beside them, and an operation seemed to cost three pages. `auto` reached 0.67 to 0.82 of `in-place`. The model now compares both sizes' bandwidth with the log included |
+| Any queue depth will do | Under the delay budget, the first rounds measured latency instead of throughput, and `auto` fell to 0.7 in two cells. Once checkpoints limit the writers, the measurement now starts afresh |
 
 A spilling round makes only large writes, and one in place only small ones. If each time were tracked alone, a disk that slows
 fourfold would make the mode in use look bad, and `auto` would begin scattered writes at the worst moment. So the ratio changes

@@ -40,7 +40,9 @@ double estimate_density(std::vector<SweepKey> keys, std::uint64_t total_page_cou
 }
 
 bool DiskCostModel::Measurement::add_window(const Totals& window, TimePoint now) {
-  const bool is_recent = now - std::exchange(window_time, now) < kMaxComparisonDistance;
+  const bool was_saturated = std::exchange(is_saturated, window.is_saturated);
+  const bool is_recent = now - std::exchange(window_time, now) < kMaxComparisonDistance &&
+                         (was_saturated || !is_saturated);
   const double decay = is_recent ? std::exp(-window.busy_seconds / kCostAveragingSeconds) : 0;
   busy_seconds = busy_seconds * decay + window.busy_seconds;
   operation_count = operation_count * decay + window.operation_count;
@@ -57,6 +59,7 @@ void DiskCostModel::record_writes(const IoActivity& writes, std::uint64_t log_by
   window_.operation_count += static_cast<double>(writes.operation_count);
   window_.page_count += static_cast<double>(writes.size_bytes) / page_size_bytes_;
   window_.log_page_count += static_cast<double>(log_bytes) / page_size_bytes_;
+  window_.is_saturated = delays_writers;
   if (window_.busy_seconds < kMinWindowSeconds || window_.page_count < kMinWindowPageCount) return;
   const Totals window = std::exchange(window_, {});
 
@@ -66,9 +69,10 @@ void DiskCostModel::record_writes(const IoActivity& writes, std::uint64_t log_by
   const double mean_page_count = window.page_count / window.operation_count;
   if (mean_page_count <= kMaxSmallWritePageCount && small_writes_.add_window(window, now)) {
     operation_seconds_ = small_writes_.busy_seconds / small_writes_.operation_count;
-    have_small_writes_delayed_writers_ = delays_writers;
   } else if (mean_page_count > kMaxMediumWritePageCount && large_writes_.add_window(window, now)) {
-    page_seconds_ = large_writes_.busy_seconds / large_writes_.page_count;
+    page_seconds_ = large_writes_.is_saturated
+                        ? 1 / large_writes_.get_page_rate()
+                        : large_writes_.busy_seconds / large_writes_.page_count;
   } else {
     return;
   }
@@ -79,7 +83,7 @@ void DiskCostModel::record_writes(const IoActivity& writes, std::uint64_t log_by
   } else {
     ratio_expiry_time_ = now + kRatioLifetime;
     // If small writes reach the bandwidth of large ones, an operation costs only its bytes.
-    if (have_small_writes_delayed_writers_ &&
+    if (small_writes_.is_saturated &&
         small_writes_.get_page_rate() > 0.8 * large_writes_.get_page_rate()) {
       operation_seconds_ = page_seconds_;
     }
@@ -133,10 +137,11 @@ std::uint32_t DiskCostModel::choose_max_gap(double density) const {
     if (estimate_merge_seconds(density, gap) <= estimate_merge_seconds(density, best_gap))
       best_gap = gap;
   }
-  // Each operation can delay a client's read, so the fewest are worth a little more time.
-  return estimate_merge_seconds(density, max_gap) < 1.1 * estimate_merge_seconds(density, best_gap)
-             ? max_gap
-             : best_gap;
+  // Each operation can delay a client's read, and among dense images the fewest add few bytes.
+  const bool is_max_gap_cheap =
+      density > 0.25 &&
+      estimate_merge_seconds(density, max_gap) < 1.1 * estimate_merge_seconds(density, best_gap);
+  return is_max_gap_cheap ? max_gap : best_gap;
 }
 
 double DiskCostModel::estimate_spill_seconds(double density) const {

@@ -27,6 +27,9 @@ class DiskCostModel {
 
   // Whether it has recently seen both sizes of write, and so knows the ratio of their times.
   [[nodiscard]] bool has_measured_ratio() const { return ratio_expiry_time_ != TimePoint::max(); }
+  [[nodiscard]] bool has_measured_limits() const {
+    return has_measured_ratio() && small_writes_.is_saturated;
+  }
   [[nodiscard]] double get_operation_seconds() const { return operation_seconds_; }
   // A round or a batch ends with syncs, which take about as long as its commit.
   [[nodiscard]] double get_job_end_seconds() const { return 2 * commit_seconds_; }
@@ -52,6 +55,8 @@ class DiskCostModel {
     double operation_count = 0;
     double page_count = 0;
     double log_page_count = 0;
+    // They had the full depth and limited the writers. Other times include the device's latency.
+    bool is_saturated = false;
   };
   // The recent writes of one size class.
   struct Measurement : Totals {
@@ -71,7 +76,6 @@ class DiskCostModel {
   Totals window_;
   Measurement small_writes_;
   Measurement large_writes_;
-  bool have_small_writes_delayed_writers_ = false;
   double operation_seconds_ = 100e-6;
   double page_seconds_ = operation_seconds_ / kDefaultPagesPerOperation;
   double commit_seconds_ = 1e-3;

@@ -69,7 +69,7 @@ RoundMode SpillPolicy::choose_mode(const RoundPlan& plan, bool delays_writers, T
       is_spilling_cheaper_ = estimate_cost_ratio(plan) < (is_behind_ ? 1 : kMaxUnhurriedCostRatio);
     }
     if (!is_spilling_cheaper_) return {};
-    if (delays_writers && !context_.costs.has_measured_ratio() &&
+    if (delays_writers && !context_.costs.has_measured_limits() &&
         now >= probe_end_time_ + kMinProbeInterval) {
       probe_end_time_ = now + kProbeDuration;
     }
