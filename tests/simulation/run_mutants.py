@@ -213,8 +213,8 @@ MUTANTS = {
     ),
     "run_index_overwrites_a_live_one": (
         "checkpoint/spare_space.cc",
-        "offset_bytes + size_bytes <= location.offset_bytes",
-        "offset_bytes + size_bytes <= 2 * location.offset_bytes",
+        "other.size_bytes >= size_bytes",
+        "other.offset_bytes + other.size_bytes >= size_bytes",
     ),
     "successor_ignores_a_pending_commit": (
         "checkpoint/checkpoint_scheduler.cc",
@@ -367,9 +367,9 @@ MUTANTS = {
         "advance_output(0)",
     ),
     "library_reads_from_a_dead_instance": (
-        "library/page_api.cc",
-        "session->read_page(",
-        "(ScopedStep(session->get_participant()), session->get_reader()).read_page(",
+        "library/session.h",
+        ": read_page(key, destination)",
+        ": (ScopedStep(participant_), reader_).read_page(key, destination)",
     ),
     "write_fence_does_not_wait": (
         "access/write_fence.cc",
