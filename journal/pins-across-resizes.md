@@ -38,3 +38,14 @@ After the start barrier no step can complete another pin of the range, so one sc
 
 `spec/pins.pml` verifies one frame and two slots through any number of resizes and kills, and five planted bugs each give a
 counterexample. In the simulation, clients hold up to four pins across their other calls, and `run_mutants.py` plants six more.
+
+With 300 processes, 25 exits and 25 kills per second and 50 holders of a 30 s pin, all 3,000 resizes between 64 and 576 MiB
+committed, and the server killed nobody. The median shrink took 64 ms and the slowest 1.3 s, on an 8-vCPU VM that also ran compilers.
+
+## A release that ends
+
+Before Linux 6.1.149, `MADV_REMOVE` rejects an inaccessible mapping, and the release retried for ever. It now punches through an
+attachment of its own, tries each range once, and leaves a failure in the bitmap for the idle coordinator.
+
+Some kernels from 6.7 on report 512 times the true size of a hugetlb segment, so the monitor always saw an excess. It now never
+repeats a punch that left the reported size unchanged. Linux 6.12.124 and 7.3 report the true size, so the test substitutes the file.

@@ -72,7 +72,7 @@ def test_overstated_segment_usage_causes_one_release(start_server, preload_comma
     replace_table = f'mount --bind "{table_path}" /proc/sysvipc/shm && exec "$@"'
     prefix = "unshare", "--mount", "sh", "-c", replace_table, "sh", *preload_command
     server = start_server(pool_size="64MiB", command_prefix=prefix)
-    # From Linux 6.7 on, the rss column is 512 times too large for hugetlb.
+    # On some kernels, the rss column is 512 times too large for hugetlb.
     _, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
     table_path.write_text("".join(f"{' '.join(row[:14])} {int(row[14]) * 512} 0\n" for row in rows))
     server.resize_pool("128MiB")  # The table is read when the total of all segments changes.
