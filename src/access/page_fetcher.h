@@ -89,6 +89,7 @@ class PageFetcher {
   [[nodiscard]] bool awaits_admission() const {
     return first_queued_ != nullptr && count_startable_reads() != 0;
   }
+  [[nodiscard]] std::uint64_t count_requested_reads() const { return last_sequence_; }
   [[nodiscard]] bool has_reads_in_flight() const { return !started_reads_.empty(); }
 
  private:

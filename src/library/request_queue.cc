@@ -88,11 +88,14 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
   const std::span<pagepool_page> pages = request->pages;
   for (; request->read_page_count < pages.size(); ++request->read_page_count) {
     pagepool_page& page = pages[request->read_page_count];
+    const std::uint64_t disk_read_count = reader.get_fetcher().count_requested_reads();
     const ReadResult result =
         reader.read_page(get_key(page), static_cast<std::byte*>(page.buffer), mode);
     if (!session.is_server_alive()) return;
     if (result.is_pending()) {
       std::size_t& index = request->prefetched_page_count;
+      // A page that needs a new read was evicted since its prefetch, and the next ones may be too.
+      if (reader.get_fetcher().count_requested_reads() != disk_read_count) index = 0;
       index = std::max(index, request->read_page_count + 1);
       while (index < pages.size() && reader.prefetch_page(get_key(pages[index]), mode)) ++index;
       return;

@@ -6,7 +6,8 @@ import pytest
 
 from fault.disk_faults import restart_with_empty_pool
 from fault.target_volume import TargetVolume
-from harness.pages import read_write_ids
+from harness.pages import read_write_ids, write_pages
+from library.binding import Code, Handle, Operation
 
 PAGE_COUNT = 512
 
@@ -40,6 +41,22 @@ def test_read_spans_pages_that_are_cached_or_in_the_log(file_system, create_fuse
     rule = file_system.add_rule("read", "*.pages", "delay", 0, count=None)
     assert volume.find_damaged_pages() == []
     assert rule.get_fire_count() == PAGE_COUNT // 16
+
+
+def test_pages_that_are_evicted_during_a_request_share_reads(file_system, create_fuse_server):
+    server = create_fuse_server(pool_size="64MiB").start()
+    write_pages(server.connect(), range(129))
+    server.execute_command("POOL.CHECKPOINT")
+    restart_with_empty_pool(server)
+    read_write_ids(server.connect(), range(1, 129))
+    with Handle(server.socket_path) as handle:
+        batch = handle.submit_request(Operation.READ, range(129))
+        write_pages(server.connect(), range(1024, 1024 + 16384))  # Twice the pool's size.
+        server.execute_command("POOL.CHECKPOINT")
+        rule = file_system.add_rule("read", "*.pages", "delay", 0, count=None)
+        assert handle.poll_completions(timeout_us=-1) == {0: Code.OK}
+        assert all(batch.get_versions())
+    assert rule.get_fire_count() == 128 // 16
 
 
 @pytest.mark.parametrize(("action", "argument"), [("fail", errno.EIO), ("delay", 3_600_000)])
