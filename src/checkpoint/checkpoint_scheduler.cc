@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "access/disk_queue.h"
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "registry/service.h"
@@ -12,6 +13,10 @@ namespace {
 // The margin is the log space for this long, or for a round if that is less. Checkpoints give way
 // to requests until writers have two margins left, and take the whole disk for the last.
 constexpr double kLogMarginSeconds = 2;
+// The log's slack is for backlogs. Without one, rounds that are behind get a segment in flight.
+constexpr double kCatchUpUrgency = 1.0 / 6;
+// A rate limiter empties the disk's queue about this often, even during a backlog.
+constexpr Duration kBacklogHoldTime = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMaxDistancePercent = 80;
 // The target moves this often, so that the writes of an interval share wake-ups and system calls.
 constexpr Duration kPacingInterval = std::chrono::milliseconds(8);
@@ -50,7 +55,7 @@ Duration CheckpointScheduler::run_step(VolumeId excluded_volume_id) {
     waker_.wake_service(ServiceId::kCoordinator);
   if (now - sample_time_ >= kPacingInterval) sample_load(now);
 
-  const Duration pause = acquire_budget();
+  const Duration pause = acquire_budget(now);
   const CheckpointPace pace{pause == Duration::zero() ? kUnlimitedShare : 0, depth_,
                             excluded_volume_id};
   bool has_work = advance_round(pace, now);
@@ -120,10 +125,13 @@ double CheckpointScheduler::compute_urgency() const {
 }
 
 // Sets `depth_`, and returns for how long all work must pause.
-Duration CheckpointScheduler::acquire_budget() {
+Duration CheckpointScheduler::acquire_budget(TimePoint now) {
   budget_.charge_time(depth_ * context_.queue.take_activity().busy_time);
   if (!round_ && sweep_.get_batch() == nullptr) return Duration::zero();
-  budget_.set_urgency(compute_urgency());
+  const double urgency = compute_urgency();
+  if (DiskQueue(shared_).is_congested()) backlog_end_time_ = now + kBacklogHoldTime;
+  if (now < backlog_end_time_ && urgency == 0 && !log_age_.is_quiet()) return kPacingInterval;
+  budget_.set_urgency(std::max(urgency, is_behind() ? kCatchUpUrgency : 0));
   depth_ = budget_.get_depth();
   const Duration pause = budget_.acquire_slice();
   return depth_ == kMaxVolumeWriteDepth ? Duration::zero() : pause;

@@ -43,7 +43,7 @@ class CheckpointScheduler {
   [[nodiscard]] bool delays_writers() const {
     return !goal_.is_pending() && compute_urgency() == 1;
   }
-  [[nodiscard]] Duration acquire_budget();
+  [[nodiscard]] Duration acquire_budget(TimePoint now);
   [[nodiscard]] double count_due_images() const;
   [[nodiscard]] double count_completed_work() const;
   void sample_load(TimePoint now);
@@ -83,6 +83,7 @@ class CheckpointScheduler {
   FailureState commit_failure_;
   std::optional<TimePoint> forced_start_time_;
   TimePoint commit_start_time_;
+  TimePoint backlog_end_time_;
   TimePoint sample_time_;
   TimePoint last_write_time_;
   Lsn observed_lsn_ = 0;

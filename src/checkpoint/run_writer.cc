@@ -15,8 +15,7 @@ RunWriter::RunWriter(const CheckpointContext& context, const std::vector<DirtyPa
   const std::uint64_t evicted_count = std::ranges::count_if(pages, [&](const DirtyPage& page) {
     return page_table.load_entry(page.key).is_stored_at(page.lsn);
   });
-  // Runs are written because operations are scarce, so each counts twice.
-  const bool is_dense = context.is_dense_in_log(2 * evicted_count, index.end_lsn - index.first_lsn);
+  const bool is_dense = context.is_dense_in_log(evicted_count, index.end_lsn - index.first_lsn);
   for (const DirtyPage& page : pages)
     images_.push_back({{page.key, page.lsn, is_dense, page.needs_successor}});
   const InstanceConfig& config = context.shared.get_config();
