@@ -46,5 +46,12 @@ only when the next request is due within 100 µs. Three alternating runs, while 
 Two threads were then too few, with a read p99.9 of 130 to 140 ms. That wait is on the receiving side, which
 `send_delay` does not show; the generator's CPU time per request in the summary does.
 
-The same mistake was made at production scale: ten threads instead of 16, to offset the polling, fell behind until the
-server closed connections whose replies had been unread for 10 s.
+## At production scale
+
+Sending between two replies, which the last table still includes, was a mistake. On 32 vCPUs the threads are saturated, so
+it starved the receiving side. With ten threads the server closed connections whose replies had been unread for 10 s. With
+16, the latency stayed at 5.5 s while `send_delay` showed 15 ms. It is removed.
+
+Without it, and with 8 GiB of data, 12, 16 and 24 threads all send with a median delay of 4 to 6 ms, and the generator's share is
+63 to 71%. A request costs it 36 to 45 µs; a send on loopback also runs the server's side of TCP and wakes a worker. So
+T1 through RESP at production scale stays inconclusive until the generator has a machine of its own.

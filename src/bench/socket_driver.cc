@@ -148,7 +148,6 @@ class SocketLoop {
       Connection& connection = *static_cast<Connection*>(event.data.ptr);
       if (event.events != EPOLLOUT) close_on_error(connection, receive_input(connection));
       refill_connection(connection, connection.progress_time);
-      issue_due_requests();  // A request must not wait for all the replies that have arrived.
     }
   }
 
