@@ -75,6 +75,7 @@ On a shared, loaded 8-vCPU VM with Linux 7.3; thread CPU time, three runs.
 
 Each process pays that once, in the step in which it is admitted to the switch. Attaching each chunk at its first use would
 spread it, but all processes would then meet a new chunk at the same moment, without the admission's pacing. Not built.
+With 1,500 processes this cost proved to be [the largest delay of a resize](mapping-changes.md).
 
 One process on 16 hot pages, the fastest of 1,500 slices, in four runs that alternated with 327642e. The new build
 has the other changes of this release too.

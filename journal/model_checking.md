@@ -40,6 +40,8 @@ The model found no bug in the protocol. Each of the three safety mutants fails w
 
 ## Paced admission
 
+The barriers [no longer map anything](mapping-changes.md), so this has left the model.
+
 The coordinator lets slots act on the switch barrier, and on the barrier after a shrink's commit, one by
 one. The model has `admitted_slot_count`, its store before the barrier's, and a separate load of it.
 
