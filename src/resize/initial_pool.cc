@@ -14,9 +14,7 @@ Status create_initial_pool(const SharedState& shared, std::span<std::byte> pool_
   const InstanceConfig& config = shared.get_config();
   const std::uint32_t extent_count = size.extent_count;
   PAGEPOOL_TRY(hold_chunks(shared, pool_range, config.get_chunk_count(extent_count)));
-  Population population(shared, {0, extent_count},
-
-                        count_usable_cpus(), /*is_paced=*/false);
+  Population population(shared, {0, extent_count}, count_usable_cpus(), /*is_paced=*/false);
   std::optional<Status> status;
   while (!(status = population.poll_result())) sleep_for(kPollInterval);
   PAGEPOOL_TRY(*status);

@@ -69,8 +69,6 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
       std::async([&] { return create_initial_pool(instance.shared, range, size); });
   PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
   PAGEPOOL_TRY(population.get());
-  // The supervisor uses no frame, and its entries would slow every release and its own exit.
-  PAGEPOOL_TRY(drop_page_table_entries(range.first(record.pool_bytes)));
   if (record.generation != previous.generation ||
       record.configured_pool_bytes != previous.configured_pool_bytes) {
     PAGEPOOL_FAILPOINT("supervisor.before_size_commit");
