@@ -46,3 +46,13 @@ One process with an unpopulated pool of 400 GiB, on an 8-vCPU VM; medians of 101
 | This design | 52 | 0.74 to 0.90 | 0.56 to 0.66 | 0.09 to 0.13 |
 
 `mapping_cost_test.cc` counts the calls: from 64 to 400 GiB, 23 `shmat` calls in 23 steps, and as many unmaps back.
+
+## Remaining peaks
+
+Slower grows on 32 vCPUs had single samples of 3 to 10 ms. We suspected that a chunk became usable before the busy
+processes had it. Counting on 8 vCPUs did not confirm that: in three grows with 1,500 processes, one of them with misses and
+writes, all 9,042 changes of each grow happened under the lease and none on demand. A change took 30 to 47 µs at the
+median, and about 1% took over 1 ms. The cause of those samples is open.
+
+`strace` did show one unpaced call after the commit. The memory monitor took the grow's descriptors for an allocation by
+`mlockall`, and punched the whole unused descriptor range, which took 30 ms. It now subtracts them.

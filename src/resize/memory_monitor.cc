@@ -88,15 +88,21 @@ void MemoryMonitor::inspect_segments(std::uint32_t extent_count) {
         format_size(swapped_bytes));
   }
 
-  // The other arrays of the control segment grow too, but only up to their small sizes.
-  const std::uint64_t control_bytes =
-      find_usage(segments, config_.control_segment).get_allocated_bytes();
-  min_control_bytes_ = std::min(min_control_bytes_, control_bytes);
-  if (control_bytes >= min_control_bytes_ + kHugePageSizeBytes) {
+  // The other arrays of the control segment grow too, but only up to their small sizes. The punch
+  // visits every process, so the descriptors that a grow adds must not cause one.
+  const std::uint64_t descriptor_bytes =
+      get_descriptor_memory(shared_, {0, shared_.header->mapping.usable_extent_count.load()})
+          .size();
+  const auto count_other_bytes = [&](const std::vector<SegmentUsage>& usages) {
+    const std::uint64_t size_bytes =
+        find_usage(usages, config_.control_segment).get_allocated_bytes();
+    return size_bytes - std::min(size_bytes, descriptor_bytes);
+  };
+  min_control_bytes_ = std::min(min_control_bytes_, count_other_bytes(segments));
+  if (count_other_bytes(segments) >= min_control_bytes_ + kHugePageSizeBytes) {
     log_release_failure(
         release_memory(get_descriptor_memory(shared_, {extent_count, config_.max_extent_count})));
-    min_control_bytes_ =
-        find_usage(list_segment_usage(), config_.control_segment).get_allocated_bytes();
+    min_control_bytes_ = count_other_bytes(list_segment_usage());
   }
 }
 
