@@ -1,5 +1,6 @@
 """Reads the committed fixtures with a reader that follows docs/formats.md and shares no code."""
 
+import functools
 import io
 import shutil
 import struct
@@ -8,13 +9,18 @@ import zlib
 import pytest
 
 from harness.binaries import REPOSITORY_DIRECTORY
-from harness.checksum import compute_crc32c
+from harness.checksum import compute_crc32c, compute_page_checksum
 from harness.pages import make_key
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures/format_1"
 BLOCK_SIZE_BYTES = 4096
 INSTANCE_LAYOUT = "<16sI4xQQQ"
 EXPECTED_PAGES = [value * 4096 for value in (b"a", b"c", b"d", b"\0")]
+
+
+@functools.cache
+def list_page_checksums(page):
+    return compute_crc32c(page), compute_page_checksum(page)
 
 
 def read_mirrored_payload(path, block_index, expected_kind, expected_version=1):
@@ -46,7 +52,7 @@ def read_first_volume(directory, instance_id, page_size_bytes, tail_lsn, run_ver
         if 0 < version < tail_lsn:
             offset_bytes = page_number * page_size_bytes
             pages[page_number] = image or contents[offset_bytes : offset_bytes + page_size_bytes]
-            assert compute_crc32c(pages[page_number]) == page_checksum
+            assert page_checksum in list_page_checksums(pages[page_number])
     return volume_id, pages
 
 
@@ -73,7 +79,7 @@ def apply_log(directory, instance, lsn, volume_id, pages):
         assert (epoch == start_epoch) == (lsn >= epoch_start_lsn)
         for index, record in enumerate(struct.iter_unpack("<III", header[72:][: 12 * page_count])):
             image = batch[BLOCK_SIZE_BYTES + index * page_size_bytes :][:page_size_bytes]
-            assert (record[0], record[2]) == (volume_id, compute_crc32c(image))
+            assert (record[0], record[2]) == (volume_id, list_page_checksums(image)[version >= 3])
             pages[record[1]] = image
         if volume_record_count:
             record_id, state, new_count, _, _, old_count = struct.unpack("<4I128sI", header[72:])
@@ -161,16 +167,23 @@ def test_specification_describes_a_backup():
     assert read_first_volume(directory, instance_id, page_size_bytes, lsn)[1] == EXPECTED_PAGES
 
 
+@pytest.fixture(params=[2, 3])
+def format_version(request):
+    return request.param
+
+
 @pytest.fixture
-def format_2_directory(tmp_path_factory):
+def directory(tmp_path_factory, format_version):
     directory = tmp_path_factory.mktemp("format")
-    shutil.unpack_archive(FIXTURE_DIRECTORY.parent / "format_2/data.tar.xz", directory)
+    shutil.unpack_archive(
+        FIXTURE_DIRECTORY.parent / f"format_{format_version}/data.tar.xz", directory
+    )
     yield directory
     shutil.rmtree(directory)
 
 
-def list_format_2_pages():
-    """Follows tests/fixtures/format_2/create_instance.py, without what it truncates."""
+def list_archived_pages():
+    """Follows tests/fixtures/create_instance.py, without what it truncates."""
     batches = [
         *(range(0, 950, stride) for stride in (4, 5, 6, 7)),
         range(800, 900),
@@ -184,9 +197,8 @@ def list_format_2_pages():
     return pages
 
 
-def test_specification_describes_sorted_runs_and_volume_records(format_2_directory):
-    directory = format_2_directory
-    instance = read_mirrored_payload(directory / "manifest", 0, 1, expected_version=2)
+def test_specification_describes_sorted_runs_and_volume_records(directory, format_version):
+    instance = read_mirrored_payload(directory / "manifest", 0, 1, format_version)
     instance_id, page_size_bytes = struct.unpack_from("<16sI", instance)
     tail = read_mirrored_payload(directory / "manifest", 2, 2, expected_version=2)
     (tail_lsn,) = struct.unpack_from("<Q", tail)
@@ -197,9 +209,19 @@ def test_specification_describes_sorted_runs_and_volume_records(format_2_directo
         directory, instance_id, page_size_bytes, tail_lsn, versions
     )
     apply_log(directory, instance, tail_lsn, volume_id, pages)
-    assert pages == list_format_2_pages()
+    assert pages == list_archived_pages()
 
 
-def test_server_opens_format_2(format_2_directory, start_server):
-    server = start_server(data_dir=format_2_directory, wal_size=None, workers=1)
-    assert server.connect().mget(map(make_key, range(1024))) == list_format_2_pages()
+@pytest.mark.parametrize("format_version", [3])
+def test_specification_describes_the_file_version(directory):
+    (expected_version,) = struct.unpack_from(
+        "<Q", read_mirrored_payload(directory / "manifest", 6, 7, 3)
+    )
+    digits = [value >> 4 for value in (directory / "volumes/131072.checksums").read_bytes()[7::16]]
+    assert expected_version > 0
+    assert digits == 16 * [expected_version >> 4 * index & 15 for index in range(16)] + [0] * 768
+
+
+def test_server_opens_the_fixture(directory, start_server):
+    server = start_server(data_dir=directory, wal_size=None, workers=1)
+    assert server.connect().mget(map(make_key, range(1024))) == list_archived_pages()
