@@ -9,9 +9,11 @@ namespace pagepool {
 #ifdef PAGEPOOL_SIMULATION
 // Defined by the simulation, which may switch to another process or kill this one in each call.
 void reach_preemption_point();
+void reach_atomic_store(const void* address);  // Also checks that this role owns `address`.
 void copy_shared_bytes(void* destination, const void* source, std::size_t size_bytes);
 #else
 inline void reach_preemption_point() {}
+inline void reach_atomic_store(const void* /*address*/) {}
 
 // Copies from or to shared memory that another process may access at the same time.
 inline void copy_shared_bytes(void* destination, const void* source, std::size_t size_bytes) {
@@ -37,28 +39,28 @@ class Atomic {
     return load();
   }
   void store(T value) {
-    reach_preemption_point();
+    reach_atomic_store(this);
     value_.store(value);
   }
   // Cheaper than store(), but a later load of another variable may precede it.
   void store_release(T value) {
-    reach_preemption_point();
+    reach_atomic_store(this);
     value_.store(value, std::memory_order_release);
   }
   T exchange(T value) {
-    reach_preemption_point();
+    reach_atomic_store(this);
     return value_.exchange(value);
   }
   bool compare_and_swap(T expected, T desired) {
-    reach_preemption_point();
+    reach_atomic_store(this);
     return value_.compare_exchange_strong(expected, desired);
   }
   T fetch_add(T increment) {
-    reach_preemption_point();
+    reach_atomic_store(this);
     return value_.fetch_add(increment);
   }
   T fetch_or(T mask) {
-    reach_preemption_point();
+    reach_atomic_store(this);
     return value_.fetch_or(mask);
   }
   // Adds without a locked instruction. Only for a variable that has a single writer.

@@ -351,6 +351,11 @@ MUTANTS = {
         "processes_.kill_child(pid);",
         "",
     ),
+    "every_service_stores_the_log_tail": (
+        "registry/service.cc",
+        "participant.end_step();",
+        "shared.header->log.tail_lsn.fetch_add(0); participant.end_step();",
+    ),
     "connection_moves_during_a_system_call": (
         "supervisor/connection_router.cc",
         "table_.records[index].is_in_system_call.load()",

@@ -5,6 +5,7 @@
 #include "resize/initial_pool.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
+#include "simulation/memory_owners.h"
 #include "simulation/simulated_children.h"
 #include "simulation/stall_checker.h"
 #include "simulation/state_checks.h"
@@ -86,6 +87,7 @@ Status ServerRun::start_instance() {
   PAGEPOOL_TRY(create_initial_pool(instance.shared, instance.memory.pool.get_range(),
                                    {pool.generation, pool.pool_bytes / config.extent_size_bytes}));
   workload_.shared = instance_.emplace(std::move(instance)).shared;
+  enforce_memory_owners(workload_.shared);
   workload_.refresh_volumes();
   get_disk().entries.at(instance_->storage.paths.get_log_path())->observe_submitted_write =
       std::bind_front(&ServerRun::observe_write, this);
