@@ -22,7 +22,8 @@ enum class ProcessKind : std::uint8_t {
 // The watchdog's rules for one kind of process. docs/processes.md has their reasons.
 struct StallPolicy {
   [[nodiscard]] constexpr bool allows_early_kill(ThreadState state) const {
-    return (state == ThreadState::kStopped && is_killed_early_if_stopped) ||
+    return state == ThreadState::kKilled ||
+           (state == ThreadState::kStopped && is_killed_early_if_stopped) ||
            (state == ThreadState::kSleeping && is_killed_early_if_sleeping);
   }
 

@@ -28,16 +28,16 @@ std::int64_t read_first_number(int thread_id, std::string_view name, std::int64_
 }
 
 // The kernel's PF_ flags.
-constexpr std::int64_t kExitingFlag = 0x4;
-constexpr std::int64_t kForkWithoutExecFlag = 0x40;
-constexpr std::int64_t kSignaledFlag = 0x400;
+constexpr std::uint64_t kExitingFlag = 0x4;
+constexpr std::uint64_t kForkWithoutExecFlag = 0x40;
+constexpr std::uint64_t kSignaledFlag = 0x400;
 
 struct ThreadStatistics {
   char state_letter = '?';
   int parent_pid = 0;
-  std::int64_t flags = 0;
+  std::uint64_t flags = 0;
   Duration kernel_time{};
-  bool has_pending_kill = false;
+  bool is_kill_pending = false;
 };
 
 ThreadStatistics read_statistics(int thread_id) {
@@ -50,7 +50,7 @@ ThreadStatistics read_statistics(int thread_id) {
   fields >> letter;
   for (std::uint64_t& number : numbers) fields >> number;
   return {
-      letter, static_cast<int>(numbers[0]), static_cast<std::int64_t>(numbers[5]),
+      letter, static_cast<int>(numbers[0]), numbers[5],
       static_cast<std::int64_t>(numbers[11]) * Duration(std::nano::den / ::sysconf(_SC_CLK_TCK)),
       (numbers[27] >> (SIGKILL - 1) & 1) != 0};
 }
@@ -130,12 +130,13 @@ ThreadState classify_sleep(int thread_id, char state_letter) {
 ThreadSample sample_thread(int thread_id) {
   const ThreadStatistics statistics = read_statistics(thread_id);
   ThreadSample sample{.cpu_time = Duration(read_first_number(thread_id, "schedstat", 0)),
-                      .kernel_time = statistics.kernel_time,
-                      .has_pending_kill = statistics.has_pending_kill};
+                      .kernel_time = statistics.kernel_time};
   if ((statistics.flags & (kSignaledFlag | kExitingFlag)) == kSignaledFlag) {
     sample.state = ThreadState::kDumpingCore;
   } else if (statistics.state_letter == 'R') {
     sample.state = ThreadState::kRunnable;
+  } else if (statistics.is_kill_pending && (statistics.flags & kExitingFlag) == 0) {
+    sample.state = ThreadState::kKilled;
   } else if (is_stopped_letter(statistics.state_letter)) {
     sample.state = ThreadState::kStopped;
   } else {

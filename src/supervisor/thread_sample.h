@@ -19,6 +19,7 @@ enum class ThreadState : std::uint8_t {
   kDumpingCore,  // It has taken a fatal signal, outside any system call, and has not exited yet.
   kSleeping,  // For an event, a timer or a file's data: no kernel lock and no other thread delays
               // it.
+  kKilled,    // Asleep with SIGKILL pending.
 };
 
 struct ThreadSample {
@@ -26,7 +27,6 @@ struct ThreadSample {
   Duration cpu_time{};
   Duration
       kernel_time{};  // The part of `cpu_time` in system calls and page faults, in clock ticks.
-  bool has_pending_kill = false;
 };
 
 // Reads the scheduler's view of a thread from /proc.
@@ -46,7 +46,8 @@ struct ThreadSample {
                                         "waiting in a page fault",
                                         "blocked",
                                         "dumping core",
-                                        "sleeping"};
+                                        "sleeping",
+                                        "killed but asleep"};
   return kDescriptions.at(static_cast<std::size_t>(state));
 }
 

@@ -105,11 +105,8 @@ void Watchdog::check_process(const ProcessObservation& process, WatchdogActions&
   account_sample(policy, sampler_(process.index), history);
   const ThreadState state = history.last_sample->state;
   if (state == ThreadState::kDumpingCore) return actions.core_dumps.push_back(process);
-  // Another program has killed it, so it will do no further work when its sleep ends.
-  if (policy.is_service && history.last_sample->has_pending_kill &&
-      state != ThreadState::kRunnable) {
+  if (state == ThreadState::kKilled)
     return actions.kills.push_back({process, state, history.stall_duration});
-  }
   if (!was_woken) {
     // Whoever had to wake the process may be the one that has stalled.
     actions.wakeups.push_back(process);

@@ -100,6 +100,20 @@ def test_write_passes_a_process_in_uninterruptible_sleep(file_system, start_serv
     assert read_write_ids(server.connect(), range(256)) == write_ids
 
 
+def test_service_that_outlives_an_external_kill_is_replaced(file_system, start_server):
+    (file_system.backing_directory / "blocker").write_text("x")
+    delay = file_system.add_rule("read", "/blocker", "delay", 120_000)
+    server = start_server(failpoints=True, stall_timeout="1h")
+    file_path = file_system.mount_directory / "blocker"
+    rule = server.failpoints.arm("wal_writer.after_record", Action.READ_FILE, file_path=file_path)
+    client = server.connect(socket_timeout=10)
+    client.connection.send_command("SET", "main:0", bytes(8192))
+    delay.wait_until_fired()
+    os.kill(rule.wait_until_fired(), signal.SIGKILL)
+    assert client.connection.read_response() == b"OK"
+    delay.remove()
+
+
 def test_worker_that_is_stopped_while_it_awaits_a_read_is_replaced(file_system, create_fuse_server):
     server = create_fuse_server(workers=1).start()
     write_pages(server.connect(), [0])

@@ -75,6 +75,7 @@ ThreadState get_thread_state(const Thread& thread) {
       thread.pause_kind == PauseKind::kStarved) {
     return ThreadState::kRunnable;
   }
+  if (thread.process->is_killed) return ThreadState::kKilled;
   if (thread.pause_kind == PauseKind::kUninterruptible) return ThreadState::kPageFault;
   return thread.is_in_system_call ? ThreadState::kDiskWait : ThreadState::kSleeping;
 }
@@ -190,7 +191,6 @@ ThreadSample sample_thread(int thread_id) {
   REACH_CALLER_PREEMPTION_POINT();
   const simulation::Thread& thread = get_scheduler().get_thread(thread_id);
   ThreadSample sample{simulation::get_thread_state(thread), thread.cpu_time};
-  sample.has_pending_kill = thread.process->is_killed && !thread.is_finished;
   const auto is_delayed = [](const simulation::Thread* other) {
     return simulation::get_thread_state(*other) != ThreadState::kSleeping;
   };
