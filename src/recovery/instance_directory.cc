@@ -8,6 +8,7 @@
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/log_scanner.h"
+#include "storage/reserve_file.h"
 
 namespace pagepool {
 namespace {
@@ -251,7 +252,8 @@ Status upgrade_format(StoppedInstance& instance) {
   InstanceRecord& record = instance.manifest.instance;
   if (record.get_format_version() == kNewestFormatVersion) return {};
   record.set_format_version(kNewestFormatVersion);
-  return persist_instance_record(instance.paths, record);
+  return run_with_reserve(instance.paths,
+                          [&] { return persist_instance_record(instance.paths, record); });
 }
 
 Status validate_log_size(std::uint64_t size_bytes, std::uint32_t page_size_bytes,

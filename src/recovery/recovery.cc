@@ -301,7 +301,9 @@ Status complete_format_upgrade(const DataPaths& paths, const SharedState& shared
   log_info("upgrading '{}' from format version {} to {}", paths.data_directory,
            record.get_format_version(), kNewestFormatVersion);
   PAGEPOOL_TRY(upgrade_format(instance));
-  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory));
+  PAGEPOOL_TRY(run_with_reserve(paths, [&] {
+    return persist_log_identity(paths.get_log_path(), record, paths.data_directory);
+  }));
   shared.header->is_format_upgrade_pending.store(false);
   return {};
 }
