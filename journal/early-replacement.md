@@ -1,0 +1,49 @@
+# Replacing a stalled process early
+
+## The problem
+
+A stopped worker's clients waited 1 s, and all writers 0.5 s for a stopped wal_writer, although a replacement
+takes 5 ms. A service in uninterruptible sleep kept its role for the whole sleep.
+
+## Options
+
+The rejected options were rejected by a counterexample, and were not built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which processes may die after 40 ms | All that are not runnable. A sleep in `sendmmsg` or `epoll_ctl` can be for a kernel mutex whose holder waits for a CPU, and a page fault can wait for a hole punch | A list of states that no load causes: stopped, traced, frozen, asleep in a timer or poll, or waiting for a file's data outside the instance's own I/O. Two samples must agree, with a wake-up between them and no CPU time |
+| How to see a frozen worker's input | `poll` of all sockets at each check: 1.5 ms for 3,000 descriptors | A level-triggered epoll set on which nobody sleeps. A check costs only the sockets that had input |
+| The cost of samples under overload | Sampling every worker that is 20 ms late: 1,500 per check | 32 per check, with a doubling interval. Services and processes that `waitid` reports as stopped are exempt |
+| A pause of all processes in turn | No early kill while two are stopped: one idle stopped worker would disable it for a second | Each new stop postpones all early kills by 40 ms, and a gap in the supervisor's own checks by a timeout |
+| A larger `--stall-timeout` | A twentieth of it. Whoever sets 60 s for a debugger does not expect 3 s | The excess over 1 s is added |
+| A successor started in advance | | Not built. The fork is 5 of the 60 ms. It would still help at a process limit |
+
+A fenced process's frames are now reclaimed at once, since no system call writes to a frame, and a fenced service gets its
+successor. That is the situation after a core dump, which was already safe. The file locks remain: the successor of a
+wal_writer can write one length of the log, and that of a checkpointer or coordinator waits.
+
+## Measurements
+
+On an 8-vCPU VM, three alternating runs each, against release 0.2.0. The new build also has other changes.
+`pagepool bench --preset small-host --data-size 448MiB --small-pool 512MiB --large-pool 1GiB --control 0`, and:
+
+| Options | Measure | Before | After |
+|---|---|---|---|
+| `--stop worker=0.5` | Slowest request | 1,007 to 1,040 ms | 57 to 63 ms |
+| `--stop wal_writer=0.5` | Slowest request | 570 to 604 ms | 82 to 103 ms |
+| `--processes 1500 --closed-loop --threads 3 --resizes 4` | Reads/s; kills | 50,000 to 57,000; 0 | 50,000 to 65,000; 0 |
+| `--closed-loop --resizes 4`, beside 16 busy loops | Reads/s; kills | 8,000 to 10,900; 0 | 8,100 to 10,300; 0 |
+
+I expected the second epoll set to cost 1 to 2% of a cached read. With 64 connections in a closed loop, the same build
+served 182,000 to 199,000 reads/s without it and 192,000 to 221,000 with it, so the cost is below the noise.
+The idle supervisor of 1,500 workers went from 0.6% to 1.6% of a core (one run each), because it checks every 20 ms.
+
+## What the simulation found
+
+Its new check that each service has a process within 200 ms failed in 1 of 6,000 seeds. Another program's SIGKILL had
+reached a wal_writer in uninterruptible sleep, of which the parent hears nothing. A pending SIGKILL in `/proc` now fences at once.
+
+## Ownership of shared memory
+
+Typed views for each role would change nearly every file, and `mprotect` works on pages, while owners differ by field.
+The simulation instead checks each atomic store against a table of owners. It does not cover plain stores or the growing tables.
