@@ -3,6 +3,7 @@
 RLIMIT_NPROC stands for pids.max, kernel.pid_max and kernel.threads-max, which also give EAGAIN.
 """
 
+import contextlib
 import os
 import re
 import resource
@@ -13,7 +14,9 @@ import tempfile
 from pathlib import Path
 
 import pytest
+import redis
 
+from harness.cgroups import create_cgroup
 from harness.pages import read_write_ids, write_pages
 from harness.server import is_process_alive, send_signal
 from harness.wait import wait_until
@@ -95,6 +98,53 @@ def test_killed_processes_are_replaced_once_fork_succeeds(server, client, role):
     client.execute_command("POOL.CHECKPOINT")
     server.resize_pool("192MiB")
     assert_write_id(server, 2)
+
+
+@contextlib.contextmanager
+def replace_without_threads(start_server, role):
+    """Yields a server whose `role` has no reserved thread, and a function that lifts the limit."""
+    with create_cgroup("pids") as cgroup:
+        server = start_server(command_prefix=cgroup.command_prefix, io_backend="aio")
+        try:
+            [pid] = server.get_pids(role)
+            server.resize_pool("192MiB")  # It waits for the threads of the start.
+            server.execute_command("POOL.CHECKPOINT")
+            others = [process for process in server.list_process_tree() if process.pid != pid]
+            limit_path = cgroup.directory / "pids.max"
+            limit_path.write_text(str(1 + sum(process.num_threads() for process in others)))
+            send_signal(pid, signal.SIGKILL)
+            wait_until(lambda: set(server.get_pids(role)) - {pid})
+            yield server, lambda: limit_path.write_text("max")
+        finally:
+            server.kill()
+
+
+def test_checkpointer_without_reserved_threads_fails_until_one_can_start(start_server):
+    with replace_without_threads(start_server, "checkpointer") as (server, lift_limit):
+        client = server.connect()
+        with pytest.raises(redis.ResponseError, match="cannot start a thread"):
+            client.execute_command("VOLUME.CREATE", "other", "1MiB")
+        with pytest.raises(redis.ResponseError, match="checkpoint"):
+            for write_id in range(1, 1000):
+                write_pages(client, PAGE_NUMBERS, write_id)
+        assert_write_id(server, write_id - 1)
+        lift_limit()
+        wait_until(lambda: server.get_status()["checkpoint_error"] is None)
+        client.execute_command("VOLUME.CREATE", "other", "1MiB")
+        write_pages(client, PAGE_NUMBERS, write_id)
+        server.restart(kill=True)
+        assert_write_id(server, write_id)
+
+
+def test_coordinator_without_reserved_threads_resizes_once_one_can_start(start_server):
+    with replace_without_threads(start_server, "coordinator") as (server, lift_limit):
+        client = server.connect()
+        client.connection.send_command("POOL.RESIZE", "64MiB")
+        wait_until(lambda: "cannot start a thread" in server.read_log())
+        write_pages(server.connect(), PAGE_NUMBERS)
+        lift_limit()
+        assert b"committed" in client.connection.read_response()
+        assert_write_id(server, 1)
 
 
 def test_shutdown_without_threads_loses_nothing(server):
