@@ -60,8 +60,8 @@ void run_overload_scenario(InstanceConfig config) {
   config.log_block_count = kOverloadLogBlockCount;
   config.checkpoint_mode = scheduler.draw_element({kAuto, kInPlace, kSequential, kSequential});
   config.spare_bytes =
-      scheduler.draw_element<std::uint64_t>({4, 24, 200}) * config.spare_segment_bytes;
-  config.run_capacity = scheduler.draw_element({2U, 8U, 32U});
+      scheduler.draw_element<std::uint64_t>({4, 24, 400, 400}) * config.spare_segment_bytes;
+  config.run_capacity = scheduler.draw_element({2U, 8U, 128U, 128U});
   // The pool's size limits that of a run.
   config.extent_size_bytes *= scheduler.draw_element({1, 16});
   config.max_chunk_size_bytes = config.extent_size_bytes;
