@@ -25,3 +25,38 @@ A spilling round makes only large writes, and one in place only small ones. If e
 fourfold would make the mode in use look bad, and `auto` would begin scattered writes at the worst moment. So the ratio changes
 only when both were measured within 5 s, and otherwise both times move together. While checkpoints limit the writers, rounds
 go in place for half a second a minute to measure it. A single round of 2,048 pages was 30% off under a rate limit.
+
+## Measured
+
+`python3 -m checkpoints.modes`: 300 closed-loop writers, uniform over 2 GiB, a 128 MiB log, an 8-vCPU VM. Each cell has 1,000 writes/s of
+`sequential`; `auto`. They are single runs of 6 to 8 s, except for three of `auto` at 1/64. The slowest write took 0.34 s.
+
+| Limit in each direction | `in-place` | Spare space of 1/64 | 2302c69's `auto` at 1/64 | 1/8 | 1/2 |
+|---|---|---|---|---|---|
+| None | 30 to 38 | 29; 36 to 38 | 14 | 37; 35 | 50; 47 |
+| 6,000 operations, 500 MiB/s | 6.2 | 8.6; **6.4 to 8.1** | 7.3 | 14.8; 15.4 | 21.9; 22.6 |
+| 3,000 operations, 125 MiB/s | 3.2 | 2.2; 3.2 to 3.7 | 1.9 | 3.7; 4.7 | 5.5; 6.2 |
+| 250 MiB/s | 14.8 | 4.4; 14.6 to 14.7 | 3.7 | Not run; **10.1** | 10.9; 14.8 |
+
+The bold cells miss 0.9 of the better mode. In the first the two estimates are within their noise, and `auto` alternates. A bias
+of an eighth towards spilling gave 6.7 to 7.9, so it was not kept. The second was run only with that bias.
+
+With 4 GiB of data, a 512 MiB log and 1.5 GiB of spare space under the second limit, three alternating runs gave 18.7 to 20.9 against
+19.3 to 19.4 for 2302c69 with uniform writes, and 33.6 to 35.4 against 31.8 to 32.1 with Zipf writes.
+
+On a sparse 2,000 GiB volume on XFS, where each page in place also costs a checksum block, `in-place` reached 3.4, `sequential` 49, `auto`
+53 and 2302c69 62. Those single runs of 20 s ended before the sweep began.
+
+## Giving way
+
+`python3 -m checkpoints.slow_period` limits the disk for 20 s to 1.25 times what the workstation load's misses and log need.
+
+| Build | Log, GiB | Slowest request |
+|---|---|---|
+| 2302c69 | 6 | 8.9 s |
+| Under the delay budget alone | 6 | 3.8 s, twice |
+| A pause during a backlog, a minimum depth otherwise, and fewer reads of the log | 6; 2 | 285 ms; 86 ms |
+
+We had expected the budget to suffice. It also slowed the rounds on a healthy disk, so the log was two thirds full when the limit began.
+And a spilling round read its whole range of the log if an eighth of it was needed, which took all of the spare bandwidth; that
+share is now a quarter. The two changes were not measured apart. The run with 285 ms also had 277 ms after the limit had ended.
