@@ -50,4 +50,6 @@ write, it holds up checkpoints until it ends.
 ## Checks
 
 One simulation seed in 40 writes 4,000 pages to a disk that takes 20 ms per volume write, with as few as 2 run slots and 4 cells,
-and fails if a write takes 1 s. A property test found that the count of images ran past the end of a run's last cell.
+and fails if a write takes 1 s. It finds a missing reserve at seed 14, and an admission that ignores the sweep at seed 928. In 2,000 seeds it
+finds neither a missing quota nor the reuse of an overdue read's buffer.
+A property test found that the count of images ran past the end of a run's last cell.

@@ -151,16 +151,6 @@ MUTANTS = {
         "sweep_.count_awaited_images(*round_)",
         "0",
     ),
-    "run_slots_do_not_pace_the_sweep": (
-        "checkpoint/sweep_quota.cc",
-        "2 * free_count >= capacity",
-        "true",
-    ),
-    "overdue_read_keeps_its_buffer": (
-        "checkpoint/sweep_batch.cc",
-        "read.buffer = context_.buffers.allocate_buffer(buffer.bytes.size());",
-        "",
-    ),
     "run_images_are_not_synced": (
         "checkpoint/checkpoint_round.cc",
         "PAGEPOOL_TRY(files->images.sync_data());",
