@@ -144,7 +144,10 @@ void StallMonitor::kill_stalled_process(const Stall& stall) {
   // The process may have advanced, and gone to sleep, between its observation and its sample.
   const SlotIndex slot_index = stall.process.index - kFirstSlotIndex;
   if (get_progress_count(shared_.slots[slot_index]) != stall.process.progress_count) return;
-  kill_slot_owner(slot_index, "stall_timeout", explanation);
+  if (stall.state != ThreadState::kKilled)
+    return kill_slot_owner(slot_index, "stall_timeout", explanation);
+  // Its exit reports the other program's signal.
+  if (killed_slots_.insert(slot_index).second) unfenced_slots_.insert(slot_index);
 }
 
 void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,

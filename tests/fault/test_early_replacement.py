@@ -112,6 +112,8 @@ def test_service_that_outlives_an_external_kill_is_replaced(file_system, start_s
     os.kill(rule.wait_until_fired(), signal.SIGKILL)
     assert client.connection.read_response() == b"OK"
     delay.remove()
+    wait_for_log(server, "wal_writer .* reason_code=signal_9")
+    assert server.get_status()["kill_count"] == 0
 
 
 def test_worker_that_is_stopped_while_it_awaits_a_read_is_replaced(file_system, create_fuse_server):
