@@ -53,3 +53,18 @@ One simulation seed in 40 writes 4,000 pages to a disk that takes 20 ms per volu
 and fails if a write takes 1 s. It finds a missing reserve at seed 14, and an admission that ignores the sweep at seed 928. In 2,000 seeds it
 finds neither a missing quota nor the reuse of an overdue read's buffer.
 A property test found that the count of images ran past the end of a run's last cell.
+
+## Measured
+
+With a full 32 MiB spare file and 100 ms per volume write, the slowest write takes 0.3 s. With periodic bursts of misses and a full log, it takes 0.1 s.
+
+`python3 -m checkpoints.endurance` ran the workstation load on an 8-vCPU VM, on a 21 GiB XFS loop device, with the default 1 GiB log and
+the default spare size, about 4 GiB there. No reply was wrong.
+
+| Build | Rounds | Seconds with a write over 1 s | Slowest write |
+|---|---|---|---|
+| This design, before the delay controller, the disk queue and the pause during a backlog | 4,144 in 65 minutes, with 256 resizes and 383 kills of services | 1 | 1.007 s for 128 pages, with the log at most two thirds full; 0.87 s for one page |
+| a5bb4ed, on another VM with about a tenth of its CPU time stolen; only hot writes | 506 | 18 | 1.9 s |
+
+The disk's counters explain none of those seconds, so **both runs miss the goal.** In the second, the log and the spare file were full at times, and a
+repetition showed writes waiting for log space. We suspect that checkpoints give way too long for a log of this size.
