@@ -1,0 +1,85 @@
+# One queue in front of the disk
+
+## Problem
+
+Beside 1,000 closed-loop readers, 8,000 offered writes per second fell to 400 to 1,350, with a backlog of 12 s. Each process bounded
+only its own reads, so the log's write and flush queued behind all of them. We assumed that this queue was at the device. On the
+8-vCPU VMs that we measured, whose hosts were busy, the device took 0.3 to 1.0 ms and no CPU was idle: the queue was the run queue.
+A bound on the reads in progress shortens both.
+
+## The semaphore
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Order | A bitmap of waiting slots, served in turn: a worker with 100 connections gets the share of one handle | A ticket per read from one counter. It is admitted below `released + limit`. One atomic addition takes it, and one releases it |
+| Dead and stopped holders | A count per slot: a scan of 1,500 slots is not atomic. A state per ticket: a kill between two stores leaks for ever | Every 30 ms, `released` is computed anew from the releases of the last interval, so every older ticket expires and no error lasts |
+| A handle that leaves the library | Returning its tickets: asynchronous clients would have no bound at all | It keeps them until they expire. Unused tickets make the disk faster, which raises the limit |
+| Waking a worker | Opening its pipe: 1,500 workers would hold 2 million descriptors, and attached processes cannot | A releaser wakes a futex itself, and asks the controller for the rest |
+| Where the controller runs | The wal_writer's step: a kernel stack showed that it blocks in `blk_mq_get_tag` whenever the device stalls | A thread of the wal_writer |
+
+A read starts without admission after 500 ms. At first its ticket was left to expire. The simulation found that this state
+sustains itself: each abandoned ticket takes its turn for 30 to 60 ms, so all later reads time out too. A timeout now expires all
+earlier tickets at once.
+
+## The limit
+
+It falls by a quarter every 10 ms while a latency exceeds twice its base plus an allowance, and otherwise rises by a sixteenth. The
+base is the latency with at most 32 reads. A first version let the base only follow lower samples. After a slow period the
+queue grew before any low sample came, and stayed deep. The base now decays, so it is measured again about every 2 s. Beside a
+separate log disk that takes 30 ms, those probes keep the limit below 900 for a quarter of the time (calculated).
+
+One run each, with 1,000 library readers. The VM's speed varied by a third, so only large differences count:
+
+| Variant | 1,000 reads/s | Writes/s | Write p50, ms | p99.9 of the median second |
+|---|---|---|---|---|
+| No queue | 61 to 99 | 435 to 1,351 | 12,000 | 13,000 |
+| Only the log's latency lowers the limit | 53 | 7,929 | 14 | 419 |
+| The reads' own latency too, with an allowance of 2 ms | 38 | 7,937 | 7.6 | 130 |
+| A synchronous call submits without a kernel thread; [earlier syncs](log-round-trips.md) | 45 | 7,962 | 4.0 | 54 |
+| The wal_writer at nice -15 | 44 | 8,012 | 3.4 | 44 |
+| The same with an allowance of 5 ms | 46 | 8,013 | 5.5 | 92 |
+
+The log alone was the wrong signal. It took 2 ms at a limit of 1,000, while woken writers waited behind 1,000 runnable readers.
+A read's latency includes that wait, and also bounds the queue when nobody writes.
+
+## Results
+
+Three alternating runs. The first three rows have 100 writers beside 1,000 readers of 4 GiB with a 512 MiB pool:
+
+| | With the queue | Release 0.2.0 |
+|---|---|---|
+| Write p99.9 of the median second, ms | 30, 54, 52 | 12,885, 12,348, 12,348 |
+| Slowest write, ms | 115, 143, 113 | 16,106, 15,301, 16,106 |
+| 1,000 reads per second | 59, 58, 64 | 80, 89, 89 |
+| 300 clients that scan 16 pages: slowest over median | 2.2, 2.1, 2.5 | 9.4, 9.2, 8.3 |
+| Their throughput at twice the peak rate, over the peak | 0.94, 0.78, 1.07 | 1.11, 1.01, 0.89 |
+| 300 that read 128 pages: slowest over median | 8.7, 15, 16 | 101, 96, 98 |
+| Their throughput at twice the peak rate | 0.93, 1.57, 1.32 | 1.16, 0.98, 1.34 |
+| One reader's median miss, µs | 70, 66, 92 | 68, 88, 72 |
+
+The readers miss their goal of 0.85 times. That load is bound by CPU time: each read now sleeps twice, ten times as many writes
+complete, and 15% of the CPU time is idle during hand-offs. Context switches and wake-ups lead the profile, with 22%.
+
+The queue alone left the 128-page reads at 114 times their median. Pages that were cached when a request began, and evicted while
+it waited, were then read one at a time. The request now prefetches them again.
+
+At the workstation load, we switched the limit off in every third second of one run. The read p99.9 of the median 100 ms was
+13.9 ms with it and 11.8 ms without.
+
+## The polled ring
+
+It was used only with over 128 reads in flight that took over 1 ms, which is about where the limit now stops. We deleted it, in
+the commit "Delete the polled io_uring". Its [gain](disk-delays.md#without-a-host-setting) showed only on 32 vCPUs, where the
+deletion has not been measured by itself.
+
+## A hit that waited for a stalled device
+
+`test_device_stall_delays_no_hit_and_kills_nobody` failed only in full test runs. We suspected evicted metadata, but dropping the
+kernel's caches blocked no worker. Starting a journal commit just after the stall did, in
+`io_uring_enter` → `touch_atime` → `do_get_write_access`: the first read after a checkpoint updates the access time in the submitting thread,
+and waits for the inode's buffer. The wal_writer also waits for the disk then, so the watchdog sees congestion and kills neither. We
+have no stack from the failed runs themselves.
+
+Workers now read with `O_NOATIME`. Their reads also go to kernel threads once a log write has taken 30 ms or a ticket has expired,
+which covers other metadata from then on. A worker that opens a file, or needs an uncached extent in the first 60 ms of a stall,
+can still block.

@@ -1,0 +1,83 @@
+# What one durable write waits for
+
+## Problem
+
+With one sync in flight, the median write took up to twice as long as with concurrent ones. We expected extra device round trips.
+
+## The count
+
+A write needs two: the data and a flush. It could also wait for the rest of an earlier write and flush before it was even started,
+because batches that only awaited a sync counted towards the limit of four, and then for the sync in flight. The first wait is removed.
+The second is inherent, since the block layer has one flush in flight too.
+
+But round trips were the small part. At the workstation rates through the library, on an 8-vCPU VM of a busy host:
+
+| | Device write | Device flush | A batch, as the wal_writer sees it | A client's write | Idle CPU |
+|---|---|---|---|---|---|
+| pagepool, mean | 0.36 ms | 0.21 ms | 2.2 to 2.9 ms | 5.5 to 7.0 ms | 23% |
+| A bare program with the same I/O | 0.19 ms | 0.13 ms | | 1.5 ms (median) | 49% |
+
+The wal_writer ran for 25% of the time and waited in a run queue for 56%, because the clients that it wakes preempt it. Each
+wake thread waited 0.5 ms whenever it was woken.
+
+## Variants
+
+Runs on this VM differed fourfold, so one server switched its variant every 500 ms. Identical variants then differed by up to 15%.
+Only the figures within one column compare. *Early* means that the next sync is submitted before publishing, and that only
+unwritten batches count towards the limit. *Direct* means that the wal_writer wakes up to 8 writers itself.
+
+| Variant | Workstation p50, ms | Only 16,000 writes/s: p50, ms | 300 writers, 1,000/s | 4 writers, 1,000/s |
+|---|---|---|---|---|
+| Release 0.2.0's rules | 8.9; 7.5 | 1.01 | 79 | 7.2 |
+| Concurrent syncs, which are unsafe | 5.0; 6.8 | 0.84 | 78 | 7.8 |
+| One durable write at a time | 6.2 | | 88 | |
+| Early, 4 writes in flight | 5.9 | | 104 | |
+| The same, polling instead of sleeping | 6.0 | | 118 | |
+| Early, 2 | 4.7; 5.5 | 0.99 | 119 | 7.4 |
+| Early, 1 | 3.4; 6.8 | 0.89 | 114 | 6.6 |
+| Early, 1, direct | 5.7 | 0.79 | | 6.8 |
+| Early, 2, direct (kept) | 6.7 | 0.90 | | 7.8 |
+
+One write in flight is as good here, but would add half a write's time on a network disk. No ordering removed the run queue:
+
+| Variant | Workstation p50, ms | Read p99, ms | 300 writers, 1,000/s |
+|---|---|---|---|
+| Release 0.2.0's rules | 7.6 | 22 | 73 |
+| At nice -15 | 3.1 | 16 | 86 |
+| Nice -15, early, 2 | 3.4 | 23 | 99 |
+| The same, up to 32 direct wake-ups | 2.7 | 15 | 83 |
+| Nice -15, concurrent syncs, up to 32 direct wake-ups | 2.5 | 16 | 83 |
+
+So the priority is the largest gain, and the single sync then costs about a tenth. We had
+[dismissed it](write-path.md#without-effect) for leaving the p99.9 unchanged. A time slice of 100 µs instead of 300 gained nothing. We kept
+8 direct wake-ups, because 32 cost peak throughput.
+
+We first chose nice -15, having looked only at the p99. Whole runs then had a read p99.9 of 43 to 115 ms, against 9 to 32 ms in
+release 0.2.0, presumably because clients on the wal_writer's CPU starve. Switching the priority each second:
+
+| Nice value | Write p50, ms | Read p99.9 that a tenth of the 100 ms samples exceed |
+|---|---|---|
+| 0 | 2.56 | 36 |
+| -5 (kept) | 2.16 | 35 |
+| -15 | 1.64 | 69 |
+
+## Results
+
+Three alternating runs at the workstation load:
+
+| | This design | Release 0.2.0 | The bare program |
+|---|---|---|---|
+| Write p50, ms | 1.84, 1.38, 0.98 | 1.97, 2.16, 1.64 | 0.90, 0.86, 0.66 |
+| Read p99.9, ms | 51, 6.7, 8.1 | 8.4, 8.4, 6.8 | |
+
+That is 1.5 to 2.0 times the bare program, against a goal of 1.25. In closed loops, still at nice -15, in 1,000 requests per second:
+
+| | This design | Release 0.2.0 |
+|---|---|---|
+| 300 library writers | 133, 140, 186 | 90, 130, 118 |
+| RESP with 14% writes, 64 connections | 167, 213, 266 | 178, 216, 271 |
+| The same, 16 pipelined | 493, 534, 609 | 428, 472, 511 |
+| 1,500 connections | 141, 163, 184 | 167, 193, 217 |
+| 1,500 connections, at nice -5 | 162, 158, 173 | 176, 168, 182 |
+
+The last loss comes from the early syncs or the direct wake-ups: without both, the same build reached 171, 178 and 178.
