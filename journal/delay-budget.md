@@ -1,0 +1,70 @@
+# One delay budget
+
+## Problem
+
+Population, wake-ups, admissions, unmapping, hole punches, the warm-up and checkpoints each had their own rate control, and
+none of them measured a request. A grow took two thirds of the idle CPU time whatever that did to the latency. All figures are
+from 8-vCPU VMs with 300 attached processes unless stated. The VMs need 4 to 7 s of CPU time per GiB of new memory, and share
+hosts with others, so a control's p99.9 changed by up to ten times between runs.
+
+## One unit
+
+A job's share is a concurrency: running threads or disk requests in flight, and a duty cycle below 1. A deadline then needs no
+constant, because the job's time so far and its completed share give the concurrency that meets it. The coordinator publishes one
+limit per resource. A stale limit only changes a speed, so its death or pause needs no handling.
+
+## Signals
+
+| Signal | Why | Limit |
+|---|---|---|
+| The share of requests above the baseline's p99.5 | A 25 ms interval has 15 of them, but 3 above the p99.9 | A hit does not include the wait for a CPU before the call. On the cached workload, sampled hits took microseconds while the clients' p99.9 was 3 ms |
+| `/proc/pressure/cpu` | It counts exactly that wait, for one read per interval | Its share was 0.65 at the workstation load and 0.77 during a grow that raised the p99.9 4.7 times. We use share / (1 - share) |
+| Idle CPU time | It includes cpusets and quotas | 2.5 CPUs are idle at a load at which one more thread causes a backlog |
+
+We did not build a probe thread that measures its own wake-ups. Delays of 5 ms in a thousandth of the time would reach it once in five seconds.
+
+## Feedback alone was not enough
+
+The first controller could choose anything from a sixteenth of a CPU to two thirds of the idle time. Each row has one to three
+resizes by 2 GiB from one run; the ratio is the read p99.9 of the worst second over the controls'.
+
+| Workload | Limit | Grow: threads, duration, ratio | Shrink: duration, ratio |
+|---|---|---|---|
+| Workstation | Feedback | 0.22 to 0.29, 53 to 78 s, 0.93 to 1.75 | 15 to 16 s, 0.97 to 0.98 |
+| | 0.5 | 38 s, 1.06 | 1.6 s, 0.93 |
+| | 2 | 8.3 s, 4.7 | 0.5 s, 1.36 |
+| Cached, 60,000 hits/s | Feedback | 1.1 to 1.35, 7 to 9 s, 3.0 to 4.3 | 0.2 s, 0.9 to 1.7 |
+| | 0.5; 1; 2 | 3.2; 1.7; 2.6 | 0.8; 1.1; 1.6 |
+
+- **A shrink always looks harmful**, because the smaller pool misses more than the baseline did. It fell to the minimum and took
+  ten times as long for nothing. So a job now keeps an eighth of the idle time, up to half a CPU.
+- **On a mostly idle host the signals are too weak.** The controller settled just above one thread, which was worse than two: the
+  median 100 ms had a p99.9 of 3.2 to 3.5 ms, against 0.9 ms. We suspect that the scheduler avoids a CPU that is always busy, and
+  wakes processes on one that a thread uses rarely. So work beside requests gets at most one thread.
+
+## The rate of a grow
+
+Whole resizes differ too much to compare. So three grows from 1 to 4 GiB at the workstation load changed their limit every second, in
+a rotating order. A value is the geometric mean, over 16 to 20 seconds, of the mean read p99.9 of a second's 100 ms samples.
+
+| Threads | 1/16 | 1/4 | 1/2 | 1 |
+|---|---|---|---|---|
+| Free to migrate | | 11.0 ms | 13.6 ms | 17.2 ms |
+| Bound to its CPU | 11.6 ms | 13.3 ms | 12.5 ms | 17.9 ms |
+
+The latency passes 1.25 times its lowest value between a half and one thread, with 2.5 CPUs idle. So the upper bound is a quarter of the
+idle time. At that rate 5 GiB take over a minute, and the default timeout of 68 s would have forced 1.25 threads; it now grows with the size.
+
+**Binding the thread** to a CPU was a wrong guess. A bare program with 300 sleeping processes had favoured it in all eight comparisons
+(median p99.9 of nine periods of 0.6 s each), but the table above shows no gain in pagepool, and we removed it.
+
+| Work per wake-up | No population | 1/16 | 1/4 | 1 | 2 threads |
+|---|---|---|---|---|---|
+| 5 µs: free, bound | 1.8 ms | 1.8, 1.7 | 1.7, 1.5 | 2.3, 1.5 | 2.7, 2.1 |
+| 40 µs | 1.7 ms | 2.2, 1.9 | 2.7, 2.0 | 3.8, 2.4 | 4.8, 3.7 |
+| GiB/s | | 0.013 | 0.05 | 0.22 | 0.43 |
+
+## Backup
+
+A backup maps no shared memory, and must work without a server. It reports its read time through `POOL.PACE` every 10 ms, and gets its
+pause as the reply. Without a reply in 50 ms it continues, because it must keep following the log.
