@@ -35,6 +35,8 @@ We had assumed that a copy takes at least 400 ns, and so could be sampled four t
 
 - **Attribution.** A request's timer adds each interval to the cause that it waited for, and the entry keeps the largest.
   The wait for a CPU after a wake-up counts for the event that was awaited; separating it would take a system call.
+- **Pipelines.** Requests behind a waiting one were first timed from the connection's latest receive. In a run whose clients
+  measured up to 441 ms, the slow log had at most 76 ms. A connection now keeps the time of each receive.
 - **No lock.** A sequence lock fails if a writer is stopped for a minute and then overwrites a newer entry. Each entry
   has a checksum instead, and the reader skips one that does not match.
 - **Three rings.** One stall of 20 ms at the production rates produces thousands of entries. With one ring they would displace

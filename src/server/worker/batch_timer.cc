@@ -29,6 +29,18 @@ RequestSummary make_summary(RequestKind kind, std::uint64_t page_count) {
 
 }  // namespace
 
+void BatchTimer::start_batch(std::uint64_t old_bytes, std::uint64_t new_bytes) {
+  const TimePoint now = get_time();
+  arrival_times_.retain_input(old_bytes);
+  if (new_bytes != 0 || arrival_times_.is_empty()) arrival_times_.add_input(new_bytes, now);
+  timer_.add_wait(next_wait_cause_, now);
+  if (now - timer_.get_duration() == arrival_times_.get_oldest_time()) return;
+  // Until now, the request has waited for whatever delayed its predecessor.
+  const WaitCause cause = timer_.find_longest_wait().first;
+  timer_ = RequestTimer(arrival_times_.get_oldest_time());
+  timer_.add_wait(cause, now);
+}
+
 std::optional<RequestSummary> BatchTimer::classify_request(const ServerCommand* command,
                                                            const Request& request) const {
   const Arguments arguments = request.arguments;

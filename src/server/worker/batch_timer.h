@@ -6,6 +6,7 @@
 
 #include "latency/latency_recorder.h"
 #include "server/commands/commands.h"
+#include "server/worker/arrival_times.h"
 
 namespace pagepool {
 
@@ -16,10 +17,8 @@ class BatchTimer {
   BatchTimer(CommandEnvironment& environment, SlotIndex slot_index)
       : environment_(environment), recorder_(environment.shared, slot_index) {}
 
-  void restart_timer(TimePoint arrival_time) { timer_ = RequestTimer(arrival_time); }
-
-  // Attributes the time since the previous batch, which left requests unanswered.
-  void resume_timer() { timer_.add_wait(next_wait_cause_); }
+  // The input has `old_bytes` that earlier batches left unanswered, followed by `new_bytes`.
+  void start_batch(std::uint64_t old_bytes, std::uint64_t new_bytes);
 
   // Call it before `command` runs. Returns nothing unless it is a page request. A transaction
   // counts as one write or one read, at its EXEC.
@@ -34,7 +33,8 @@ class BatchTimer {
  private:
   CommandEnvironment& environment_;
   LatencyRecorder recorder_;
-  RequestTimer timer_;
+  ArrivalTimes arrival_times_;
+  RequestTimer timer_;  // Of the oldest unanswered request.
   WaitCause next_wait_cause_ = WaitCause::kCpu;
   std::uint32_t read_count_ = 0;
   std::uint32_t write_count_ = 0;

@@ -124,16 +124,12 @@ std::uint32_t ClientConnection::get_receive_limit() const {
 }
 
 void ClientConnection::receive_requests() {
+  // An incomplete request arrives with its last byte.
+  const std::size_t timed_bytes = needs_input_ ? 0 : stream_.get_input().size();
   if (const std::uint32_t limit_bytes = get_receive_limit(); limit_bytes > 0) {
     stream_.receive_input(limit_bytes);
-    last_receive_time_ = get_time();
   }
-  if (timed_bytes_ == 0) {
-    timed_bytes_ = stream_.get_input().size();
-    batch_timer_.restart_timer(last_receive_time_);
-  } else {
-    batch_timer_.resume_timer();
-  }
+  batch_timer_.start_batch(timed_bytes, stream_.get_input().size() - timed_bytes);
 }
 
 Request ClientConnection::make_request(const ParsedRequest& parsed) {
@@ -151,7 +147,6 @@ bool ClientConnection::run_first_request() {
       request.write_error_line(fmt::format("ERR Protocol error: {}", parsed.error));
     }
     needs_input_ = parsed.status == ParseStatus::kIncomplete && !stream_.has_input_ended();
-    timed_bytes_ = 0;
     if (!needs_input_) start_closing();
     return false;
   }
@@ -162,7 +157,6 @@ bool ClientConnection::run_first_request() {
     ++state_.request_sequence;
     state_.request = {};
     lookahead_.remove_request(parsed.size_bytes);
-    timed_bytes_ -= std::min(timed_bytes_, parsed.size_bytes);
   }
   // A read that a successor ran again could otherwise observe a later write of this connection.
   stream_.commit_state();

@@ -88,9 +88,6 @@ class ClientConnection {
   Duration memory_hold_time_{};
 
   BatchTimer batch_timer_;
-  // The first `timed_bytes_` of the input had arrived when `batch_timer_` was restarted.
-  std::size_t timed_bytes_ = 0;
-  TimePoint last_receive_time_ = get_time();
 };
 
 }  // namespace pagepool
