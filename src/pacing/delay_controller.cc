@@ -70,6 +70,7 @@ LoadSample DelayController::take_sample(TimePoint now) {
   const auto subtract = [](double total, double base) { return std::max(total - base, 0.0); };
   LoadSample sample{
       .seconds = to_seconds(now - std::exchange(sample_time_, now)),
+      .cpu_count = idle_meter_.get_cpu_count(),
       .idle_cpu_seconds = to_seconds(idle_meter_.take_idle_time(now)),
       .disk_operation_count = totals_.disk_operation_count - previous.disk_operation_count,
       .disk_seconds = subtract(totals_.disk_seconds, previous.disk_seconds),

@@ -24,10 +24,9 @@ constexpr double kTailShare = 0.005;
 constexpr std::size_t kFirstTailBucket = 9;
 // Added to the CPU queue's length, so that a ratio of two negligible lengths limits nothing.
 constexpr double kNegligibleQueueLength = 0.02;
-// Beside requests, a job gets between these shares of the CPU time that is otherwise idle. A shrink
-// raises the miss ratio, so its delay stays above the baseline however slowly it runs.
-constexpr double kMinIdleCpuShare = 1.0 / 8;
-constexpr double kMaxIdleCpuShare = 1.0 / 4;
+// Beside requests, a job gets at most this share of the idle CPU time, times the share of the CPUs
+// that is idle, because queues grow faster the busier the host is.
+constexpr double kMaxIdleCpuShare = 0.4;
 // One thread populates memory faster than a disk can fill it. More of them delay requests by
 // interrupts and kernel locks, which no signal here shows.
 constexpr double kMaxCpusBesideRequests = 1;
@@ -96,10 +95,11 @@ double DelayPolicy::update_cpu_limit(const LoadSample& sample) {
   const double stall_ratio = estimate_queue_length(sample.cpu_stall_seconds / sample.seconds) /
                              estimate_queue_length(baseline_cpu_stall_.get_rate());
   const double available_cpus = std::max(available_cpus_.get_rate(), kMinConcurrency);
-  const double minimum =
-      std::clamp(available_cpus * kMinIdleCpuShare, kMinConcurrency, kMaxCpusBesideRequests / 2);
-  const double maximum =
-      std::clamp(available_cpus * kMaxIdleCpuShare, kMinConcurrency, kMaxCpusBesideRequests);
+  const double idle_share = std::min(available_cpus / sample.cpu_count, 1.0);
+  const double maximum = std::clamp(available_cpus * idle_share * kMaxIdleCpuShare, kMinConcurrency,
+                                    kMaxCpusBesideRequests);
+  // A shrink raises the miss ratio, so its delay stays above the baseline however slowly it runs.
+  const double minimum = std::max(maximum / 2, kMinConcurrency);
   const double limit = cpu_loop_.update_limit(sample.seconds, sample.cpu_use,
                                               std::max(compute_tail_ratio(sample), stall_ratio),
                                               {minimum, /*initial=*/minimum, maximum});

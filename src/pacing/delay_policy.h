@@ -16,6 +16,7 @@ struct ResourceUse {
 struct LoadSample {
   double seconds = 0;
   std::array<double, kLatencyBucketCount> request_counts{};  // By latency bucket.
+  double cpu_count = 1;
   double idle_cpu_seconds = 0;
   double cpu_stall_seconds = 0;  // The time in which runnable threads waited for a CPU.
   // The disk reads and log writes of requests, and the sum of their latencies.

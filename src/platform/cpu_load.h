@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
 #include "platform/clock.h"
+#include "platform/memory_limits.h"
 
 namespace pagepool {
 
@@ -16,6 +18,13 @@ class IdleCpuMeter {
   // Returns the idle time of the CPUs in the affinity mask since the last call, or the unused part
   // of a cgroup's CPU quota if that is less. The kernel reports each CPU in units of 10 ms.
   Duration take_idle_time(TimePoint now);
+
+  // Returns the number of usable CPUs, or the smallest quota if that is less.
+  [[nodiscard]] double get_cpu_count() const {
+    double count = count_usable_cpus();
+    for (const Quota& quota : quotas_) count = std::min(count, 1.0 * quota.limit / quota.period);
+    return count;
+  }
 
  private:
   struct Quota {

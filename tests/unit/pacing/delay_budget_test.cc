@@ -39,6 +39,14 @@ TEST_F(DelayBudgetTest, UrgencyOverridesTheLimitUntilItEnds) {
   EXPECT_EQ(budget_.get_concurrency(), 1);
 }
 
+TEST_F(DelayBudgetTest, MemoryPressureHurriesAShrinkButNotAGrow) {
+  set_limit(PacedResource::kCpu, 1);
+  state_.has_memory_pressure.store(true);
+  EXPECT_EQ(budget_.get_concurrency(), 8);
+  EXPECT_EQ(DelayBudget(state_, WorkKind::kRelease, 8).get_concurrency(), 8);
+  EXPECT_EQ(DelayBudget(state_, WorkKind::kPopulation, 8).get_concurrency(), 1);
+}
+
 TEST_F(DelayBudgetTest, DeadlineRaisesTheConcurrencyOnlyAsFarAsNeeded) {
   set_limit(PacedResource::kCpu, 1);
   budget_.charge_time(1000s);

@@ -18,6 +18,7 @@ class DelayPolicyTest : public testing::Test {
       const double depth = has_jobs ? limits_.disk : 0;
       LoadSample sample{
           .seconds = kIntervalSeconds,
+          .cpu_count = 8,
           .idle_cpu_seconds = std::max(idle_cpu_count_ - cpus, 0.0) * kIntervalSeconds,
           .cpu_stall_seconds = (0.18 + stall_share_per_cpu_ * cpus) * kIntervalSeconds,
           .disk_operation_count = request_count_,
@@ -40,7 +41,7 @@ class DelayPolicyTest : public testing::Test {
   DelayPolicy policy_;
   ConcurrencyLimits limits_{};
   double request_count_ = 1000;
-  double idle_cpu_count_ = 2.4;
+  double idle_cpu_count_ = 3.6;
   double slow_share_ = 0.01;
   double slow_share_per_cpu_ = 0;
   std::size_t slow_bucket_index_ = 12;
@@ -71,22 +72,21 @@ TEST_F(DelayPolicyTest, WaitsForACpuLimitTheWorkAlthoughNoRequestShowsThem) {
   EXPECT_NEAR(limits_.cpu, 0.4, 0.05);
 }
 
-TEST_F(DelayPolicyTest,
-       WorkThatDelaysRequestsByMicrosecondsGetsAQuarterOfTheIdleTimeButAtMostOneCpu) {
+TEST_F(DelayPolicyTest, WorkThatDelaysRequestsByMicrosecondsIsLimitedByTheIdleTimeAndToOneCpu) {
   slow_share_per_cpu_ = 0.1;
   slow_bucket_index_ = 5;
   run_jobs_after_baseline();
-  EXPECT_NEAR(limits_.cpu, 0.6, 0.01);
+  EXPECT_NEAR(limits_.cpu, 0.65, 0.01);
   idle_cpu_count_ = 7;
   run_host(2, /*has_jobs=*/true);
   EXPECT_EQ(limits_.cpu, 1);
 }
 
-TEST_F(DelayPolicyTest, DelayThatTheWorkDoesNotCauseLeavesItAnEighthOfTheIdleTime) {
+TEST_F(DelayPolicyTest, DelayThatTheWorkDoesNotCauseLeavesItHalfOfItsMaximum) {
   run_host(60, /*has_jobs=*/false);
   slow_share_ *= 3;
   run_host(4, /*has_jobs=*/true);
-  EXPECT_NEAR(limits_.cpu, 0.3, 0.01);
+  EXPECT_NEAR(limits_.cpu, 0.32, 0.01);
 }
 
 TEST_F(DelayPolicyTest, SaturatedResourcesLeaveTheMinimumUntilTheyRecover) {
@@ -96,7 +96,7 @@ TEST_F(DelayPolicyTest, SaturatedResourcesLeaveTheMinimumUntilTheyRecover) {
   EXPECT_EQ(limits_.cpu, kMinConcurrency);
   EXPECT_EQ(limits_.disk, kMinConcurrency);
 
-  idle_cpu_count_ = 2.4;
+  idle_cpu_count_ = 3.6;
   is_disk_congested_ = false;
   run_host(4, /*has_jobs=*/true);
   EXPECT_GT(limits_.cpu, 0.55);

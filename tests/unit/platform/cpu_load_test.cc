@@ -40,6 +40,7 @@ TEST_F(IdleCpuMeterTest, ThrottledPartOfAnAncestorsPeriodIsNotIdle) {
   write_file("cgroup/parent/child/cpu.max", "max 100000\n");
   write_file("cgroup/parent/cpu.max", "200000 100000\n");
   IdleCpuMeter meter(TimePoint(), root_.get_path());
+  EXPECT_LE(meter.get_cpu_count(), 2);
   write_file("cgroup/parent/cpu.stat", "usage_usec 200000\n");
   for (const auto& [time_ms, expected_ms] : {std::pair(25, 0), {100, 0}, {110, 20}}) {
     write_idle_ticks(time_ms);
