@@ -37,7 +37,7 @@ resizes by 2 GiB from one run; the ratio is the read p99.9 of the worst second o
 | | 0.5; 1; 2 | 3.2; 1.7; 2.6 | 0.8; 1.1; 1.6 |
 
 - **A shrink always looks harmful**, because the smaller pool misses more than the baseline did. It fell to the minimum and took
-  ten times as long for nothing. So a job now keeps an eighth of the idle time, up to half a CPU.
+  ten times as long for nothing. So a job now keeps half of its upper bound.
 - **On a mostly idle host the signals are too weak.** The controller settled just above one thread, which was worse than two: the
   median 100 ms had a p99.9 of 3.2 to 3.5 ms, against 0.9 ms. We suspect that the scheduler avoids a CPU that is always busy, and
   wakes processes on one that a thread uses rarely. So work beside requests gets at most one thread.
@@ -52,8 +52,12 @@ a rotating order. A value is the geometric mean, over 16 to 20 seconds, of the m
 | Free to migrate | | 11.0 ms | 13.6 ms | 17.2 ms |
 | Bound to its CPU | 11.6 ms | 13.3 ms | 12.5 ms | 17.9 ms |
 
-The latency passes 1.25 times its lowest value between a half and one thread, with 2.5 CPUs idle. So the upper bound is a quarter of the
-idle time. At that rate 5 GiB take over a minute, and the default timeout of 68 s would have forced 1.25 threads; it now grows with the size.
+The typical second passes 1.25 times the lowest value between a half and one thread, so we first allowed 0.3 to 0.6 threads at this
+load. The worst second is stricter: three such grows had ratios of 1.14 to 1.85, and [nine grows at each fixed rate](serving-grow.md) met
+1.25 only up to a quarter of a thread. On the mostly idle cached workload, one thread was no worse than half of one (0.8 to 1.4 against
+0.95 to 1.2, with controls of 7 ms). So the bound is 0.4 times the idle CPUs times their share of all CPUs, which is 0.3 here.
+This gives up T6's 6 s until a tenth of the misses are gone, which needs a whole thread. At that rate 5 GiB take over two minutes, and the
+default timeout of 68 s would have forced 1.25 threads; it now grows with the size.
 
 **Binding the thread** to a CPU was a wrong guess. A bare program with 300 sleeping processes had favoured it in all eight comparisons
 (median p99.9 of nine periods of 0.6 s each), but the table above shows no gain in pagepool, and we removed it.
@@ -63,6 +67,20 @@ idle time. At that rate 5 GiB take over a minute, and the default timeout of 68 
 | 5 µs: free, bound | 1.8 ms | 1.8, 1.7 | 1.7, 1.5 | 2.3, 1.5 | 2.7, 2.1 |
 | 40 µs | 1.7 ms | 2.2, 1.9 | 2.7, 2.0 | 3.8, 2.4 | 4.8, 3.7 |
 | GiB/s | | 0.013 | 0.05 | 0.22 | 0.43 |
+
+## Other traffic
+
+One run each between 1 and 2 GiB, with the earlier bound of a quarter of the idle time. The controls differed from each other by more than
+T1 permits in every run, so none decides anything.
+
+| Traffic | Grows | Shrinks | Between controls |
+|---|---|---|---|
+| RESP, half of the rates | 1.38, 0.88, 1.00 | 1.24, 0.35, 1.81 | 0.63 to 0.79 |
+| Library, 70% of the rates, write bursts | 1.14, 0.88 | 1.20, 0.95 | 1.7 to 1.9 |
+| With a scan of 10,000 pages/s | 0.95, 0.98 | 1.03, 1.39 | 1.4 to 1.6 |
+| With a hot set that moves every 3 s | 1.80, 2.87 | 1.84, 1.45 | 1.4 to 2.3 |
+
+The RESP control's p99.9 was 193 and 419 ms in two further runs on that VM, and 277 and 336 ms with 2302c69.
 
 ## Backup
 

@@ -30,6 +30,7 @@ differ by up to 2x there, so `page_access_speed` cannot show a difference of 1%.
 | Pin and unpin, 256 MiB | 267 to 390 ns | 251 | -0.4, 0.4, -0.3% |
 
 We had assumed that a copy takes at least 400 ns, and so could be sampled four times as often as a pin. Both now use 251.
+Three more runs then gave 0.4, 0.3 and 0.7% for the first row, 0.4, 0.1 and -0.4% for the second, and 0.2 to 1.0% for pins.
 
 ## The slow log
 
@@ -43,3 +44,9 @@ We had assumed that a copy takes at least 400 ns, and so could be sampled four t
   the 2 s request that the operator is looking for.
 - **The reply** has exactly the six fields of Redis, so the causes are among the arguments. The process is `pid:4242`, which a
   client can split like a host and a port.
+
+## What it showed
+
+In seven runs of four to six resizes at up to the workstation rates, at least 98% of the collected entries had waited for a log write or a
+disk read, with and without a resize. These VMs had a queue for their CPUs 60 to 80% of the time at the full rates, so part of that is the
+wait after the wake-up. Two mapping changes took over 10 ms: 11 and 12 ms.
