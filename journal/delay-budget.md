@@ -21,6 +21,9 @@ limit per resource. A stale limit only changes a speed, so its death or pause ne
 | `/proc/pressure/cpu` | It counts exactly that wait, for one read per interval | Its share was 0.65 at the workstation load and 0.77 during a grow that raised the p99.9 4.7 times. We use share / (1 - share) |
 | Idle CPU time | It includes cpusets and quotas | 2.5 CPUs are idle at a load at which one more thread causes a backlog |
 
+A job's own CPU time first counted as idle without a bound. A job that was running when other programs saturated the host then kept its
+whole thread, which `test_grow_waits_for_an_idle_cpu` found. It now counts up to four times the remaining idle time.
+
 We did not build a probe thread that measures its own wake-ups. Delays of 5 ms in a thousandth of the time would reach it once in five seconds.
 
 ## Feedback alone was not enough

@@ -15,6 +15,7 @@ constexpr double kResponseSeconds = 0.15;
 // A baseline follows a lasting change of the load even while a job runs, but far more slowly.
 constexpr double kBaselineSeconds = 4;
 constexpr double kBusyBaselineSeconds = 60;
+constexpr double kUseAveragingSeconds = 0.1;
 // A resource that no request has used for this long has no limit.
 constexpr double kUnusedSeconds = 0.5;
 
@@ -24,6 +25,8 @@ constexpr double kTailShare = 0.005;
 constexpr std::size_t kFirstTailBucket = 9;
 // Added to the CPU queue's length, so that a ratio of two negligible lengths limits nothing.
 constexpr double kNegligibleQueueLength = 0.02;
+// Beyond this multiple of the remaining idle time, a job may be taking its CPU time from others.
+constexpr double kMaxUsePerIdleTime = 4;
 // Beside requests, a job gets at most this share of the idle CPU time, times the share of the CPUs
 // that is idle, because queues grow faster the busier the host is.
 constexpr double kMaxIdleCpuShare = 0.4;
@@ -88,13 +91,15 @@ double DelayPolicy::update_cpu_limit(const LoadSample& sample) {
     if (request_count != 0) seconds_since_request_ = 0;
   }
   baseline_cpu_stall_.add_amount(sample.cpu_stall_seconds, sample.seconds, baseline_seconds);
-  available_cpus_.add_amount(sample.idle_cpu_seconds + sample.cpu_use.busy_seconds, sample.seconds,
-                             kResponseSeconds);
+  idle_cpus_.add_amount(sample.idle_cpu_seconds, sample.seconds, kUseAveragingSeconds);
+  used_cpus_.add_amount(sample.cpu_use.busy_seconds, sample.seconds, kUseAveragingSeconds);
 
   // No latency sample includes a process's wait for a CPU before it begins the request.
   const double stall_ratio = estimate_queue_length(sample.cpu_stall_seconds / sample.seconds) /
                              estimate_queue_length(baseline_cpu_stall_.get_rate());
-  const double available_cpus = std::max(available_cpus_.get_rate(), kMinConcurrency);
+  const double available_cpus =
+      idle_cpus_.get_rate() +
+      std::min(used_cpus_.get_rate(), kMaxUsePerIdleTime * idle_cpus_.get_rate());
   const double idle_share = std::min(available_cpus / sample.cpu_count, 1.0);
   const double maximum = std::clamp(available_cpus * idle_share * kMaxIdleCpuShare, kMinConcurrency,
                                     kMaxCpusBesideRequests);
@@ -103,7 +108,8 @@ double DelayPolicy::update_cpu_limit(const LoadSample& sample) {
   const double limit = cpu_loop_.update_limit(sample.seconds, sample.cpu_use,
                                               std::max(compute_tail_ratio(sample), stall_ratio),
                                               {minimum, /*initial=*/minimum, maximum});
-  return seconds_since_request_ >= kUnusedSeconds ? available_cpus : limit;
+  return seconds_since_request_ >= kUnusedSeconds ? std::max(available_cpus, kMinConcurrency)
+                                                  : limit;
 }
 
 double DelayPolicy::update_disk_limit(const LoadSample& sample) {
@@ -120,7 +126,7 @@ double DelayPolicy::update_disk_limit(const LoadSample& sample) {
   }
   seconds_since_disk_operation_ =
       delay_ratio > 0 ? 0 : seconds_since_disk_operation_ + sample.seconds;
-  used_disk_depth_.add_amount(sample.disk_use.busy_seconds, sample.seconds, kResponseSeconds);
+  used_disk_depth_.add_amount(sample.disk_use.busy_seconds, sample.seconds, kUseAveragingSeconds);
   // A limit far above the use would take long to become effective.
   const double maximum = kInitialDiskDepth + 2 * used_disk_depth_.get_rate();
   const double limit = disk_loop_.update_limit(sample.seconds, sample.disk_use, delay_ratio,

@@ -74,7 +74,8 @@ class DelayPolicy {
 
   FeedbackLoop cpu_loop_;
   FeedbackLoop disk_loop_;
-  RateAverage available_cpus_;  // Idle, or used by background jobs.
+  RateAverage idle_cpus_;
+  RateAverage used_cpus_;
   RateAverage used_disk_depth_;
   double seconds_since_request_ = 1e9;
   double seconds_since_disk_operation_ = 1e9;

@@ -55,8 +55,16 @@ TEST_F(DelayPolicyTest, IdleHostRunsAtFullSpeedFromTheStart) {
   run_host(kIntervalSeconds, /*has_jobs=*/false);
   EXPECT_NEAR(limits_.cpu, 8, 0.01);
   run_host(1, /*has_jobs=*/true);
-  EXPECT_NEAR(limits_.cpu, 8, 0.01);
+  EXPECT_GT(limits_.cpu, 8 / 1.25);
   EXPECT_EQ(limits_.disk, 0);
+}
+
+TEST_F(DelayPolicyTest, RunningJobYieldsOnceOtherProgramsSaturateTheHost) {
+  request_count_ = 0;
+  run_jobs_after_baseline();
+  idle_cpu_count_ = 0;
+  run_host(0.6, /*has_jobs=*/true);
+  EXPECT_EQ(limits_.cpu, kMinConcurrency);
 }
 
 TEST_F(DelayPolicyTest, LimitsSettleWhereTheDelayIsAQuarterAboveItsBaseline) {
