@@ -106,7 +106,8 @@ ActivityState PopulateActivity::run_step() {
   const ExtentRange extents = operation_.get_changed_extents();
   const double completed_share = 1.0 * operation_.populated_extent_count / extents.get_count();
   // The pool gains nothing from the grow before its first extent.
-  population_->get_budget().set_urgency(operation_.populated_extent_count == 0 ? 0.5 : 0);
+  const bool is_urgent = operation_.populated_extent_count == 0 && !config_.resize_cpu_percent;
+  population_->get_budget().set_urgency(is_urgent ? 0.5 : 0);
   population_->get_budget().report_progress(completed_share,
                                             operation_.start_time + operation_.timeout);
   // Each wake-up costs CPU time too, so a long population is polled less often.
