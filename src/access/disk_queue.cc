@@ -18,12 +18,13 @@ bool try_wake(Waiter& waiter) {
 // This stores the slot and then loads the counts; an admission changes those and then loads the
 // slot.
 bool DiskQueue::poll_ticket(ReadTicket ticket, SlotIndex slot_index) const {
-  Atomic<std::uint16_t>& waiting_slot = get_waiting_slot(ticket);
+  Atomic<WaitingSlot>& waiting_slot = get_waiting_slot(ticket);
   if (!is_admitted(ticket)) {
-    waiting_slot.store(slot_index + 1);
+    waiting_slot.store({static_cast<std::uint16_t>(slot_index + 1),
+                        static_cast<std::uint16_t>(shared_.slots[slot_index].incarnation.load())});
     if (!is_admitted(ticket)) return false;
   }
-  if (waiting_slot.load() != 0) waiting_slot.store_release(0);
+  if (waiting_slot.load().number != 0) waiting_slot.store_release({});
   return true;
 }
 
@@ -35,7 +36,7 @@ void DiskQueue::release_ticket(ReadTicket ticket) const {
       state_.release_counts.fetch_add((std::uint64_t{1} << 32) + (is_recent ? 1 : 0));
 
   // If this process stops here, the controller wakes the waiter.
-  const std::uint16_t slot_number = get_waiting_slot((counts >> 32) + get_limit()).load();
+  const std::uint16_t slot_number = get_waiting_slot((counts >> 32) + get_limit()).load().number;
   if (slot_number == 0) return;
   ProcessSlot& slot = shared_.slots[slot_number - 1];
   const Role role = slot.role.load();

@@ -27,6 +27,11 @@ class DiskQueue {
   void abandon_ticket(ReadTicket ticket) const { state_.timed_out_end.store(ticket + 1); }
   // Only for a ticket that was admitted.
   void release_ticket(ReadTicket ticket) const;
+  // Whether the process that waits has not ended.
+  [[nodiscard]] bool is_current(WaitingSlot slot) const {
+    return static_cast<std::uint16_t>(shared_.slots[slot.number - 1].incarnation.load()) ==
+           slot.incarnation;
+  }
 
   // Returns the reads that are at the disk or wait for it, without those whose ticket has expired.
   [[nodiscard]] std::uint32_t count_reads() const {
@@ -51,7 +56,7 @@ class DiskQueue {
     const ReadTicket end = count_released_tickets() + get_limit();
     return end + std::min(get_ticket_distance(end, state_.next_ticket.load()), 0);
   }
-  [[nodiscard]] Atomic<std::uint16_t>& get_waiting_slot(ReadTicket ticket) const {
+  [[nodiscard]] Atomic<WaitingSlot>& get_waiting_slot(ReadTicket ticket) const {
     return state_.waiting_slots[ticket % kWaitingSlotCount];
   }
 

@@ -1,6 +1,7 @@
 #include "access/page_fetcher.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "access/process_errors.h"
 #include "base/checksum.h"
@@ -324,7 +325,11 @@ void PageFetcher::start_queued_reads() {
   // Each read has its own position, so a worker's share follows the number of its waiting clients.
   DiskRead* read = first_queued_;
   for (std::size_t count = count_startable_reads(); read != nullptr && count != 0; --count) {
-    take_ticket(*std::exchange(read, read->next_queued));
+    if (read->needs_ticket) {
+      take_ticket(*read);
+      std::ignore = disk_queue_.poll_ticket(*read->ticket, slot_index_);  // Records its owner.
+    }
+    read = read->next_queued;
   }
 }
 

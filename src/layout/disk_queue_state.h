@@ -18,6 +18,11 @@ struct alignas(8) TicketWindow {
   ReadTicket first_recent;  // Earlier tickets were admitted before the last expiry.
 };
 
+struct alignas(4) WaitingSlot {
+  std::uint16_t number;       // 1 plus the slot's index, or 0 for nobody.
+  std::uint16_t incarnation;  // The low bits of ProcessSlot::incarnation.
+};
+
 // A semaphore for disk reads; see DiskQueue. Everything here is a hint, which the controller
 // corrects within two expiries.
 struct DiskQueueState {
@@ -37,8 +42,8 @@ struct DiskQueueState {
   alignas(64) Waiter controller;
   // 1 plus the last ticket whose read started without admission, or 0. The controller clears it.
   Atomic<ReadTicket> timed_out_end;
-  // By ticket: 1 plus the index of the slot to wake at its admission, or 0.
-  alignas(64) std::array<Atomic<std::uint16_t>, kWaitingSlotCount> waiting_slots;
+  // By ticket: the slot to wake at its admission.
+  alignas(64) std::array<Atomic<WaitingSlot>, kWaitingSlotCount> waiting_slots;
 };
 
 }  // namespace pagepool

@@ -63,12 +63,23 @@ void DiskQueueController::update_limit(TimePoint now) {
   state_.may_be_stalled.store_release(has_stuck_reads_ || wait_time >= kExpiryInterval);
 }
 
+// A killed worker leaves up to 32 waiting tickets. If each expired in its turn, they would delay
+// all later reads. A release admits another ticket, hence the outer loop.
 void DiskQueueController::wake_admitted_slots() {
-  const ReadTicket end = queue_.get_admitted_end();
-  const std::int32_t new_count = get_ticket_distance(std::exchange(woken_end_, end), end);
-  for (auto count = std::min<std::int32_t>(new_count, kWaitingSlotCount); count > 0; --count) {
-    const SlotIndex slot_number = queue_.get_waiting_slot(end - count).load();
-    if (slot_number != 0) waker_.wake_slot(slot_number - 1);
+  for (bool has_released = true; std::exchange(has_released, false);) {
+    const ReadTicket end = queue_.get_admitted_end();
+    const std::int32_t new_count = get_ticket_distance(std::exchange(woken_end_, end), end);
+    for (auto count = std::min<std::int32_t>(new_count, kWaitingSlotCount); count > 0; --count) {
+      Atomic<WaitingSlot>& entry = queue_.get_waiting_slot(end - count);
+      const WaitingSlot slot = entry.load();
+      if (slot.number == 0) continue;
+      if (queue_.is_current(slot)) {
+        waker_.wake_slot(slot.number - 1);
+      } else if (entry.compare_and_swap(slot, {})) {
+        queue_.release_ticket(end - count);
+        has_released = true;
+      }
+    }
   }
 }
 

@@ -64,6 +64,17 @@ TEST_F(DiskQueueTest, ReleaseAdmitsAndWakesOnlyTheOldestWaiter) {
   EXPECT_FALSE(poll_ticket(tickets[kLimit + 1]));
 }
 
+TEST_F(DiskQueueTest, WaitingTicketsOfAnEndedProcessNeedNotExpire) {
+  const std::deque<ReadTicket> old_tickets = take_tickets(kLimit + 32);
+  ASSERT_EQ(count_admitted(old_tickets), kLimit);
+  participant_->get_slot().incarnation.fetch_add(1);
+  const std::deque<ReadTicket> new_tickets = take_tickets(2);
+  ASSERT_EQ(count_admitted(new_tickets), 0);
+  queue_->release_ticket(old_tickets[0]);
+  run_controller(1ms);
+  EXPECT_EQ(count_admitted(new_tickets), 1);
+}
+
 TEST_F(DiskQueueTest, UnreleasedTicketsExpireAndTheirLateReleaseAdmitsNobody) {
   const std::deque<ReadTicket> held_tickets = take_tickets(kLimit);
   const std::deque<ReadTicket> waiting_tickets = take_tickets(3 * kLimit);
