@@ -71,6 +71,20 @@ default timeout of 68 s would have forced 1.25 threads; it now grows with the si
 | 40 µs | 1.7 ms | 2.2, 1.9 | 2.7, 2.0 | 3.8, 2.4 | 4.8, 3.7 |
 | GiB/s | | 0.013 | 0.05 | 0.22 | 0.43 |
 
+## Result
+
+Three alternating runs of `pagepool bench --preset workstation --transport library --data-size 8GiB --wal-size 4GiB --spare-size 4GiB
+--large-pool 1792MiB --warmup 12 --ramp-up --control 6 --resize-interval 5 --resizes 6 --no-read-back`; medians of nine resizes:
+
+| | Grow: ratio; duration; first use | Shrink: ratio; duration | The grows' control, by run |
+|---|---|---|---|
+| 2302c69 | 1.67 (0.91 to 3.08); 2 to 4 s; the same | 1.20 (0.38 to 4.21); 0.5 s | 109, 55, 23 ms |
+| The delay budget | 1.20 (0.79 to 1.85); 20 to 52 s; 0.3 to 1.1 s | 0.90 (0.24 to 1.68); 1 to 15 s | 88, 113, 96 ms |
+
+This VM was close to saturation, so the ratios are weak evidence. Five of the budget's six series were conclusive, and one of 2302c69's.
+The timeout, not the controller, set the speed of most grows. A longer control has a worse worst second, but that does not explain the
+last pair: its shrinks' controls had 73 against 20 ms. We did not find out whether the VM or the newer build caused that.
+
 ## Other traffic
 
 One run each between 1 and 2 GiB, with the earlier bound of a quarter of the idle time. The controls differed from each other by more than

@@ -83,3 +83,9 @@ have no stack from the failed runs themselves.
 Workers now read with `O_NOATIME`. Their reads also go to kernel threads once a log write has taken 30 ms or a ticket has expired,
 which covers other metadata from then on. A worker that opens a file, or needs an uncached extent in the first 60 ms of a stall,
 can still block.
+
+## Waiting tickets of killed processes
+
+One simulated run in 8,000 had a pipeline of 2.2 s, whose misses each waited 350 to 500 ms on a fast disk. Killed workers had left waiting
+tickets, each of which took its turn and then had to expire. A waiting ticket now records its owner's incarnation, and the controller
+releases it at its admission if that has changed. The tickets of a stopped attached process still expire one turn at a time.
