@@ -65,6 +65,9 @@ the default spare size, about 4 GiB there. No reply was wrong.
 |---|---|---|---|
 | This design, before the delay controller, the disk queue and the pause during a backlog | 4,144 in 65 minutes, with 256 resizes and 383 kills of services | 1 | 1.007 s for 128 pages, with the log at most two thirds full; 0.87 s for one page |
 | a5bb4ed, on another VM with about a tenth of its CPU time stolen; only hot writes | 506 | 18 | 1.9 s |
+| a5bb4ed, on a third VM | 421 | 0 | 0.42 s |
+| a5bb4ed with a log margin of up to two rounds, on the second VM; scattered writes that began with a full spare file | 110 | 84 | 7.7 s |
 
-The disk's counters explain none of those seconds, so **both runs miss the goal.** In the second, the log and the spare file were full at times, and a
-repetition showed writes waiting for log space. We suspect that checkpoints give way too long for a log of this size.
+The disk's counters explain none of those seconds, so **the goal is missed.** On the second VM the log and the spare file were full, and the slow
+log showed writes waiting for log space. They kept completing, but more slowly than they were due, and latency counts from that time. A larger margin
+did not prevent it and was not kept. We have no profile that says whether the disk or the checkpointer's one thread was the limit.
