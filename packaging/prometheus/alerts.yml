@@ -52,7 +52,7 @@ groups:
         annotations:
           summary: Less than 5% of the file system is free.
       - alert: PagepoolSpaceUnreserved
-        expr: pagepool_unreserved_bytes > pagepool_disk_free_bytes
+        expr: pagepool_unreserved_bytes > ignoring (directory) pagepool_disk_available_bytes{directory="data"}
         for: 5m
         labels: {severity: warning}
         annotations:

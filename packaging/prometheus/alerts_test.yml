@@ -68,10 +68,6 @@ tests:
         values: 5+0x30
       - series: 'pagepool_unreserved_bytes{instance="faulty"}'
         values: 50+0x30
-      - series: 'pagepool_disk_free_bytes{instance="healthy"}'
-        values: 10+0x30
-      - series: 'pagepool_disk_free_bytes{instance="faulty"}'
-        values: 10+0x30
       - series: 'pagepool_read_errors_total{instance="healthy"}'
         values: 3+0x30
       - series: 'pagepool_read_errors_total{instance="faulty"}'

@@ -58,7 +58,6 @@ constexpr StatusMetric kStatusMetrics[] = {
      "Disk space that the spare file and its index occupy."},
     {"sweep_lag_bytes", "sweep_lag_bytes",
      "Checkpointed log whose pages may not be in volume files."},
-    {"disk_free_bytes", "disk_free_bytes", "Free space of the data directory's file system."},
     {"unreserved_bytes", "unreserved_bytes", "Size of the data whose next write needs free space."},
     {"spilled_page_count", "spilled_pages_total", "Pages copied to sorted runs."},
     {"checkpoint_written_bytes", "checkpoint_written_bytes_total", "Bytes that checkpoints wrote."},
