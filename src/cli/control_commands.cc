@@ -1,5 +1,7 @@
 // The subcommands that send one control command to one server.
 
+#include <algorithm>
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -29,6 +31,24 @@ CommandAction define_query(CLI::App& command, const std::string& command_name,
     }));
     return ExitCode::kSuccess;
   };
+}
+
+// The log exceeds a terminal's height, so the newest entries and the summary come last.
+std::string format_slow_log(const ordered_json& entries) {
+  if (entries.empty()) return "no slow requests\n";
+  std::map<std::string, std::vector<double>> durations_ms_by_cause;
+  for (const ordered_json& entry : entries) {
+    durations_ms_by_cause[entry.at("waited_for").get<std::string>()].push_back(
+        entry.at("duration_ms").get<double>());
+  }
+  ordered_json summary = ordered_json::array();
+  for (const auto& [cause, durations_ms] : durations_ms_by_cause) {
+    summary.push_back({{"waited_for", cause},
+                       {"entry_count", durations_ms.size()},
+                       {"max_duration_ms", std::ranges::max(durations_ms)}});
+  }
+  return format_table(ordered_json::array_t(entries.rbegin(), entries.rend())) + '\n' +
+         format_table(summary);
 }
 
 struct Update {
@@ -94,7 +114,7 @@ CommandAction define_history_command(CLI::App& command) {
 }
 
 CommandAction define_slowlog_command(CLI::App& command) {
-  return define_query(command, "POOL.SLOWLOG", format_table);
+  return define_query(command, "POOL.SLOWLOG", format_slow_log);
 }
 
 CommandAction define_workers_command(CLI::App& command) {

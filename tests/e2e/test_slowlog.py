@@ -1,8 +1,10 @@
 """The slow log names what a request waited for, through RESP and through the library."""
 
+import collections
 import concurrent.futures
 import json
 import os
+import re
 import subprocess
 import time
 
@@ -63,13 +65,29 @@ def test_stock_clients_and_the_command_line_parse_the_entries(server, client):
     command = ["redis-cli", "-3", "--json", "-p", str(server.port), "SLOWLOG", "GET", "-1"]
     [[*_, address, role]] = json.loads(subprocess.check_output(command))
     assert int(address.removeprefix("pid:")) in server.get_pids(role)
-    header, row = server.run_cli("slowlog").stdout.splitlines()
+    header, row = server.run_cli("slowlog").stdout.split("\n\n")[0].splitlines()
     assert "waited_for" in header.lower() and "main:5" in row and "log_write" in row
 
     assert client.slowlog_get(0) == []
     assert client.slowlog_len() == 1
     client.slowlog_reset()
     assert client.slowlog_get() == []
+
+
+def test_command_line_ends_with_the_newest_entry_and_a_summary(start_server):
+    server = start_server(slowlog_threshold="0")
+    assert server.run_cli("slowlog").stdout == "no slow requests\n"
+    client = server.connect()
+    for page_number in range(3):
+        client.set(f"main:{page_number}", make_page(page_number))
+    entries = json.loads(client.execute_command("POOL.SLOWLOG"))
+
+    table, summary = server.run_cli("slowlog").stdout.split("\n\n")
+
+    assert re.findall(r"main:\d", table) == ["main:0", "main:1", "main:2"]
+    rows = [line.split() for line in summary.splitlines()[1:]]
+    expected_counts = collections.Counter(entry["waited_for"] for entry in entries)
+    assert {row[0]: int(row[1]) for row in rows} == expected_counts
 
 
 def test_misses_wait_for_the_disk(file_system, start_server):
