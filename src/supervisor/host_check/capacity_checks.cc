@@ -1,5 +1,8 @@
 // The sizes of docs/capacity.md, from the functions with which the server chooses them.
 
+#include <limits>
+#include <numeric>
+
 #include "checkpoint/spare_sizing.h"
 #include "layout/page_table_node.h"
 #include "layout/spare_state.h"
@@ -75,6 +78,28 @@ HostCheck check_log_size(const DiskPlan& plan) {
                       divide_rounding_up(plan.advised_log_bytes, kGiB))};
 }
 
+bool fits_spare_space(const DiskPlan& plan, std::uint64_t allowed_cell_count) {
+  return allowed_cell_count + kMinSpareSegmentCount > plan.spare_cell_count;
+}
+
+// The smallest otherwise empty file system that holds `required_bytes` and allows the planned
+// spare space.
+std::uint64_t find_min_file_system_bytes(const InstanceConfig& config, const DiskPlan& plan,
+                                         std::uint64_t required_bytes) {
+  std::uint64_t low_bytes = required_bytes;
+  std::uint64_t high_bytes = std::numeric_limits<std::uint64_t>::max();
+  while (low_bytes < high_bytes) {
+    const std::uint64_t total_bytes = std::midpoint(low_bytes, high_bytes);
+    const DiskSpace space{.free_bytes = total_bytes - required_bytes, .total_bytes = total_bytes};
+    if (fits_spare_space(plan, choose_spare_limit(config, plan.data_bytes, space))) {
+      high_bytes = total_bytes;
+    } else {
+      low_bytes = total_bytes + 1;
+    }
+  }
+  return low_bytes;
+}
+
 HostCheck check_disk_space(InstanceConfig config, DiskSpace space, const DiskPlan& plan) {
   const std::uint64_t free_bytes = space.free_bytes;
   constexpr std::uint32_t kPagesPerVolume = 1 << 17;  // Only the files' headers depend on it.
@@ -88,15 +113,16 @@ HostCheck check_disk_space(InstanceConfig config, DiskSpace space, const DiskPla
   space.free_bytes -= std::min(free_bytes, required_bytes);
   config.spare_segment_capacity = plan.spare_cell_count;
   const std::uint64_t cell_count = choose_spare_limit(config, plan.data_bytes, space);
-  const bool has_spare_space = cell_count + kMinSpareSegmentCount > plan.spare_cell_count;
-  return {
-      "disk_space",
-      required_bytes > free_bytes ? CheckOutcome::kFailed : warn_unless(has_spare_space),
-      fmt::format("{}: volumes {}, the log {}, spare space {}; {} free",
-                  format_size(required_bytes + spare_bytes), format_size(volume_bytes),
-                  format_size(plan.log_bytes), format_size(spare_bytes), format_size(free_bytes)),
-      fmt::format("use a larger disk; this one allows {} of spare space",
-                  format_size(cell_count * kSpareSegmentBytes))};
+  return {"disk_space",
+          required_bytes > free_bytes ? CheckOutcome::kFailed
+                                      : warn_unless(fits_spare_space(plan, cell_count)),
+          fmt::format(
+              "{}: volumes {}, the log {}, spare space {}, and what that leaves free; {} available",
+              format_size(find_min_file_system_bytes(config, plan, required_bytes)),
+              format_size(volume_bytes), format_size(plan.log_bytes), format_size(spare_bytes),
+              format_size(free_bytes)),
+          fmt::format("use a larger disk; this one allows {} of spare space",
+                      format_size(cell_count * kSpareSegmentBytes))};
 }
 
 // Each page is written to the log and to a run. A cycle of the sweep rewrites all data, and merges
@@ -109,7 +135,7 @@ HostCheck describe_disk_traffic(const DiskPlan& plan) {
   return {"disk_traffic", CheckOutcome::kOk,
           fmt::format(
               "with sorted runs, at most {:.0f} MB/s written ({:.1f} TB a day), and {:.0f} MB/s "
-              "read besides the misses",
+              "read besides the misses; the disk's bandwidth is not measured",
               rate * (2 + sweep_ratio) / 1e6, rate * (2 + sweep_ratio) * kSecondsPerDay / 1e12,
               rate * (1 + sweep_ratio) / 1e6)};
 }

@@ -94,7 +94,8 @@ HostCheck check_locked_memory(std::uint32_t process_count) {
   return {"locked_memory", warn_unless(limit_bytes >= required_bytes),
           fmt::format("io_uring may lock {}; the hard limit is {}", format_size(required_bytes),
                       limit_bytes == RLIM_INFINITY ? "unlimited" : format_size(limit_bytes)),
-          "raise ulimit -Hl (LimitMEMLOCK in systemd); a process without a ring uses Linux AIO"};
+          "raise ulimit -Hl (LimitMEMLOCK in systemd) for processes outside pagepool.service; a "
+          "process without a ring uses Linux AIO"};
 }
 
 HostCheck check_io_uring() {
