@@ -79,7 +79,9 @@ void normalize_directories(DataPaths& paths) {
 
 // Makes the server that `client` addresses the source of the backup.
 Status select_server(const ClientOptions& client, BackupOptions& options) {
-  PAGEPOOL_ASSIGN(const auto status, run_control_command(client, {"POOL.STATUS"}));
+  auto reply = run_control_command(client, {"POOL.STATUS"});
+  if (!reply) reply.error().message += "; to back up a stopped server, pass --data-dir";
+  PAGEPOOL_ASSIGN(const auto status, std::move(reply));
   // A file that has stopped the writes can be an older copy.
   if (const auto error = status.find("file_error");
       error != status.end() && !error->is_null() && *error == status.at("write_error")) {

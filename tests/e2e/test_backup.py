@@ -247,3 +247,9 @@ def test_restored_copy_does_not_replace_the_log_of_its_original(
     with pytest.raises(ServerExitedError, match="does not belong to"):
         restored.restart()
     assert read_write_ids(server.start().connect(), [0]) == [7]
+
+
+def test_backup_through_a_stopped_server_names_the_data_dir_option(server, tmp_path):
+    server.stop()
+    arguments = ["backup", tmp_path / "backup", "--server", server.socket_path]
+    assert "pass --data-dir" in run_cli(*arguments, expected_exit_code=1).stderr

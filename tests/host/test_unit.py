@@ -1,12 +1,14 @@
 """The package and its unit under systemd."""
 
 import os
+import re
 import signal
 import subprocess
 from pathlib import Path
 
 import psutil
 
+from harness.binaries import REPOSITORY_DIRECTORY
 from harness.pages import MIB, read_write_ids, write_pages
 from harness.processes import start_process
 from harness.wait import wait_until
@@ -102,3 +104,21 @@ def test_upgrade_keeps_the_previous_release_running_and_then_opens_its_data(serv
     assert (status["generation"], status["pool_bytes"]) == (generation, 192 * MIB)
     assert Path(f"/proc/{service.get_property('MainPID')}/exe").samefile("/usr/bin/pagepool")
     assert_pages_are_intact(service)
+
+
+def test_documented_downgrade_keeps_the_writes(service):
+    manual = Path("/usr/share/doc/pagepool/docs/installation.md").read_text()
+    script = re.search(r"## Going back.*?```sh\n(.*?)```", manual, re.S)[1]
+    service.start_new_instance(volume="main=16MiB")
+    write_pages(service.connect(), PAGE_NUMBERS)
+    current_version = service.get_status()["version"]
+    run_command("install", "--directory", "--owner=pagepool", "/mnt/backups")
+    try:
+        subprocess.run(["sh", "-ec", script], cwd=REPOSITORY_DIRECTORY, check=True)
+        service.wait_until_ready()
+
+        assert service.get_status()["version"] != current_version
+        assert_pages_are_intact(service)
+    finally:
+        install_package("current")
+        run_command("rm", "-rf", "/mnt/backups", "/srv/pagepool/data.upgraded")
