@@ -73,7 +73,7 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   status["spare_limit_bytes"] = snapshot.spare_limit_bytes;
   status["spare_disk_bytes"] = snapshot.spare_disk_bytes;
   status["sweep_lag_bytes"] = snapshot.sweep_lag_bytes;
-  status["disk_free_bytes"] = snapshot.disk_free_bytes;
+  status["disk_available_bytes"] = snapshot.disk_free_bytes;
   status["unreserved_bytes"] = snapshot.unreserved_bytes;
   status["spilled_page_count"] = snapshot.spilled_page_count;
   status["checkpoint_written_bytes"] = snapshot.checkpoint_written_bytes;
