@@ -134,7 +134,8 @@ def test_documented_options_exist():
             known_options |= find_options(path.read_text())
     text = "".join(path.read_text() for path in PAGES.values())
     assert (
-        find_options(re.sub(r"(cmake|systemctl|pkg-config) .*", "", text)) - known_options == set()
+        find_options(re.sub(r"(cmake|dpkg|systemctl|pkg-config) .*", "", text)) - known_options
+        == set()
     )
 
 
