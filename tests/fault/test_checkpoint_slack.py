@@ -13,6 +13,7 @@ def test_sweep_reissues_a_stuck_read(file_system, create_fuse_server, pattern):
     server = create_fuse_server(**SPILLING_OPTIONS).start()
     volume = TargetVolume(server, page_count=512)
     volume.write_pages(1)
+    server.execute_command("POOL.CHECKPOINT")  # Only a range with clean pages is read.
     volume.write_pages(2, range(0, 512, 2))
     wait_for_runs(server)
     restart_with_empty_pool(server)
