@@ -32,7 +32,9 @@ def read_mirrored_payload(path, block_index, expected_kind, expected_version=1):
     return block[32:]
 
 
-def read_first_volume(directory, instance_id, page_size_bytes, tail_lsn, run_versions=()):
+def read_first_volume(
+    directory, instance_id, page_size_bytes, tail_lsn, run_versions=(), format_version=1
+):
     """Returns the volume's id and the pages that its files and the runs hold."""
     entry = (directory / "catalog.0").read_bytes()[:256]
     checksum, _, _, volume_id, state, page_count, _, name = struct.unpack_from("<IIQ4I128s", entry)
@@ -52,7 +54,7 @@ def read_first_volume(directory, instance_id, page_size_bytes, tail_lsn, run_ver
         if 0 < version < tail_lsn:
             offset_bytes = page_number * page_size_bytes
             pages[page_number] = image or contents[offset_bytes : offset_bytes + page_size_bytes]
-            assert page_checksum in list_page_checksums(pages[page_number])
+            assert page_checksum == list_page_checksums(pages[page_number])[format_version >= 3]
     return volume_id, pages
 
 
@@ -206,7 +208,7 @@ def test_specification_describes_sorted_runs_and_volume_records(directory, forma
     assert merged_count > 0
     assert {image is None for _, _, image in versions.values()} == {False, True}
     volume_id, pages = read_first_volume(
-        directory, instance_id, page_size_bytes, tail_lsn, versions
+        directory, instance_id, page_size_bytes, tail_lsn, versions, format_version
     )
     apply_log(directory, instance, tail_lsn, volume_id, pages)
     assert pages == list_archived_pages()
