@@ -19,7 +19,7 @@ def plot_resizes(report: Report, path: Path) -> None:
     resizes = resizes[:2]
     origin = resizes[0]["start_seconds"] - MARGIN_SECONDS
     end = resizes[-1]["start_seconds"] + resizes[-1]["duration_ms"] / 1000 + MARGIN_SECONDS
-    rows = [row for row in report["series_100ms"] if origin <= row["start_seconds"] <= end]
+    rows = [row for row in report["series_1s"] if origin <= row["start_seconds"] <= end]
     times = [row["start_seconds"] + row["duration_ms"] / 1000 - origin for row in rows]
 
     figure = Figure(figsize=(9, 5), layout="constrained")
@@ -44,8 +44,9 @@ def plot_resizes(report: Report, path: Path) -> None:
         "{read_rate:,} reads/s and {write_rate:,} durable writes/s from {client_count:,} "
         "clients ({transport})".format(**report["configuration"])
     )
-    latency_axes.set_ylabel("latency in each 100 ms (ms)")
-    latency_axes.legend(ncols=4, fontsize="small")
+    latency_axes.set_ylabel("latency in each second (ms)")
+    latency_axes.margins(y=0.2)
+    latency_axes.legend(ncols=4, fontsize="small", loc="upper center")
     memory_axes.set(xlabel="time (s)", ylabel="memory (GiB)", ylim=(0, None))
     memory_axes.legend(fontsize="small")
     figure.savefig(path, dpi=120)
