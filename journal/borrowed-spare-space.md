@@ -29,6 +29,8 @@ What failed on the way:
 - btrfs refused one allocation of 99% of what `statvfs` reported. A step now takes at most half of the free space.
 - The first tenth was of `f_blocks`. On a file system with 80% reserved for root, that left no spare space. It is now of the
   used and available space, as in `df`.
+- With "half of the free space, but leave a tenth", some of four instances never got any. Each now takes half of what exceeds
+  the tenth, which converges to equal shares.
 - Freeing the sort buffers did not lower the resident size until `malloc_trim` was added.
 
 ## The default size
@@ -43,3 +45,7 @@ Calculated for 2 TB of data and a 200 GB pool, whose other metadata takes 3.8% o
 | 1/2 | 931 GiB | 2.9 GiB | 0.91 GiB | 5.9% | 1 |
 
 The last column is an upper bound, for a full spare file and whole ranges. Smaller instances keep a half, up to 32 GiB.
+
+Measured once on an 8-vCPU VM, with a 2 TB volume on a sparse 4 TiB XFS image, an 8 GiB log, a 10 GiB pool and 307,200 uniform writes:
+the limit was 232.8 GiB, and the checkpointer's private memory peaked at 1,000 MiB. A round and the sweep did not overlap at full size,
+and the spare file held under 3 GiB, so the table remains a calculation. The ring of cells adds up to 96 MiB (0.05%) to it.

@@ -6,9 +6,11 @@ namespace pagepool {
 
 std::uint64_t choose_spare_limit(const InstanceConfig& config, std::uint64_t volume_bytes,
                                  DiskSpace space) {
+  // By default it takes half of what exceeds a tenth, so instances on one file system converge to
+  // equal shares.
   const std::uint64_t unused_bytes = config.spare_bytes
                                          ? space.total_bytes / 100
-                                         : std::max(space.total_bytes / 10, space.free_bytes / 2);
+                                         : (space.free_bytes + space.total_bytes / 10) / 2;
   const std::uint64_t fixed_bytes = unused_bytes + choose_index_size(config, 0);
   const std::uint64_t bytes_per_segment =
       config.spare_segment_bytes + choose_index_size(config, 1) - choose_index_size(config, 0);

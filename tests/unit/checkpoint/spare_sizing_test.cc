@@ -21,10 +21,23 @@ TEST(SpareSizingTest, DefaultFollowsTheVolumes) {
   EXPECT_EQ(compute_limit_bytes(2 * kTiB, space), 256 * kGiB);
 }
 
-TEST(SpareSizingTest, DefaultLeavesHalfOfTheFreeSpaceAndATenthOfTheFileSystem) {
+TEST(SpareSizingTest, DefaultTakesHalfOfTheFreeSpaceAboveATenthOfTheFileSystem) {
   EXPECT_EQ(compute_limit_bytes(800 * kGiB, {100 * kGiB, 1000 * kGiB}), 0U);
-  EXPECT_EQ(compute_limit_bytes(800 * kGiB, {110 * kGiB, 1000 * kGiB}) / kGiB, 9U);
-  EXPECT_EQ(compute_limit_bytes(60 * kGiB, {40 * kGiB, 100 * kGiB}) / kGiB, 19U);
+  EXPECT_EQ(compute_limit_bytes(800 * kGiB, {110 * kGiB, 1000 * kGiB}) / kGiB, 4U);
+  EXPECT_EQ(compute_limit_bytes(60 * kGiB, {40 * kGiB, 100 * kGiB}) / kGiB, 14U);
+}
+
+TEST(SpareSizingTest, InstancesOnOneFileSystemConvergeToEqualShares) {
+  std::array<std::uint64_t, 4> held_sizes{};
+  std::uint64_t free_bytes = 150 * kGiB;
+  for (int round_index = 0; round_index < 10; ++round_index) {
+    for (std::uint64_t& held_bytes : held_sizes) {
+      free_bytes += held_bytes;
+      held_bytes = compute_limit_bytes(200 * kGiB, {free_bytes, 1000 * kGiB});
+      free_bytes -= held_bytes;
+    }
+  }
+  for (const std::uint64_t held_bytes : held_sizes) EXPECT_GE(held_bytes, 9 * kGiB);
 }
 
 TEST(SpareSizingTest, ExplicitSizeLeavesAHundredthOfTheFileSystem) {
