@@ -80,10 +80,11 @@ void CheckpointScheduler::sample_load(TimePoint now) {
   costs_.record_writes(writes, is_writing ? block_count * kBlockSizeBytes : 0, delays_writers(),
                        now);
   policy_.record_load(block_count, now - std::exchange(sample_time_, now), is_behind());
-  // One run, one batch and the transfers in flight.
-  context_.buffers.release_memory((spare_.get_run_size() + context_.get_batch_size()) *
-                                      shared_.get_config().spare_segment_bytes +
-                                  6 * BufferPool::kSlabSizeBytes);
+  // One run, one batch and their transfers in flight, or those of a round in place.
+  const std::uint64_t sort_bytes = (spare_.get_run_size() + context_.get_batch_size()) *
+                                   shared_.get_config().spare_segment_bytes;
+  context_.buffers.release_memory(
+      std::max(sort_bytes + 3 * BufferPool::kSlabSizeBytes, 6 * BufferPool::kSlabSizeBytes));
 }
 
 bool CheckpointScheduler::is_forced() const {
