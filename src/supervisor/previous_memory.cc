@@ -10,6 +10,7 @@
 #include "platform/file.h"
 #include "platform/memory_limits.h"
 #include "resize/retained_memory.h"
+#include "storage/reserve_file.h"
 
 namespace pagepool {
 namespace {
@@ -18,7 +19,7 @@ constexpr std::size_t kSegmentIdDigitCount = 10;
 
 Status write_record(const DataPaths& paths, int segment_id) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_segment_path(), O_WRONLY | O_CREAT));
-  // The fixed width overwrites the previous record without allocating disk space.
+  // The fixed width overwrites the previous record without new disk space, except on btrfs.
   const std::string text = fmt::format("{:0{}}\n", segment_id, kSegmentIdDigitCount);
   return file.write_at(0, std::as_bytes(std::span(text)));
 }
@@ -74,7 +75,8 @@ Status release_metadata(const SharedState& shared) {
 }  // namespace
 
 void record_control_segment(const DataPaths& paths, int segment_id) {
-  if (const Status status = write_record(paths, segment_id); !status) {
+  const Status status = run_with_reserve(paths, [&] { return write_record(paths, segment_id); });
+  if (!status) {
     log_warning("{}; the next start cannot free this pool while a process is still attached to it",
                 status.error().message);
   }

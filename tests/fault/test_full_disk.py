@@ -72,6 +72,7 @@ def test_full_disk_prevents_only_new_pages(small_disk, server):
         server.kill() if is_killed else server.stop()
         small_disk.fill_space()
         assert set(read_all_write_ids(server.start())) == {write_id}
+    assert "/segment'" not in server.read_log()
     small_disk.fill_space()
     for size in ("128MiB", "64MiB"):
         server.resize_pool(size)
