@@ -174,7 +174,10 @@ def test_instance_runs_without_spare_space(file_system, server, operation, has_r
             crash_and_restart(load)
             merge_runs(server)
             server.options["checkpoint_mode"] = "sequential"
+        if operation == "allocate":  # Runs that use every cell need no allocation at the old size.
+            server.options["spare_size"] += MIB
         crash_and_restart(load)
+        server.options["spare_size"] = SPILLING_OPTIONS["spare_size"]
         rule.wait_until_fired()
         writer.wait_for_steps(16)
         wait_for_empty_log(server)
