@@ -5,7 +5,7 @@ import hashlib
 import pytest
 
 from harness.loop_device import mount_image
-from harness.small_disk import DISK_SIZE, MKFS_OPTIONS, SmallDisk
+from harness.small_disk import MKFS_OPTIONS, SmallDisk
 
 IO_BACKENDS = ("io_uring", "aio")
 
@@ -50,9 +50,14 @@ def create_fuse_server(file_system, create_server, modes):
     return lambda **options: create_server(**defaults | options)
 
 
+@pytest.fixture
+def disk_size():
+    return "512M"
+
+
 @pytest.fixture(params=MKFS_OPTIONS)
-def small_disk(request, tmp_path_factory):
+def small_disk(request, tmp_path_factory, disk_size):
     directory = tmp_path_factory.mktemp("disk")
     options = MKFS_OPTIONS[request.param]
-    with mount_image(directory / "image", DISK_SIZE, directory / "mount", request.param, options):
+    with mount_image(directory / "image", disk_size, directory / "mount", request.param, options):
         yield SmallDisk(directory / "mount")

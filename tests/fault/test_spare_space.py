@@ -132,6 +132,7 @@ def test_spare_file_leaves_the_space_that_holes_need(idle_server, small_disk):
     assert (status["spilled_page_count"], status["unreserved_bytes"]) == (0, VOLUME_BYTES)
 
 
+@pytest.mark.parametrize("disk_size", ["1G"])  # On a smaller one, the free space sets the limit.
 def test_default_size_follows_the_volumes(idle_server):
     server = idle_server
     server.execute_command("VOLUME.CREATE", "large", VOLUME_BYTES // 2)

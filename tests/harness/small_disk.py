@@ -8,7 +8,6 @@ import subprocess
 from harness.pages import MIB
 
 MKFS_OPTIONS = {"ext4": ["-m0", "-b4096"], "xfs": [], "btrfs": []}
-DISK_SIZE = "512M"
 
 
 def get_allocated_bytes(path):
