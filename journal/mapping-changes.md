@@ -50,9 +50,9 @@ One process with an unpopulated pool of 400 GiB, on an 8-vCPU VM; medians of 101
 ## Remaining peaks
 
 Slower grows on 32 vCPUs had single samples of 3 to 10 ms. We suspected that a chunk became usable before the busy
-processes had it. Counting on 8 vCPUs did not confirm that: in three grows with 1,500 processes, one of them with misses and
-writes, all 9,042 changes of each grow happened under the lease and none on demand. A change took 30 to 47 µs at the
-median, and about 1% took over 1 ms. The cause of those samples is open.
+processes had it. Counting on 8 vCPUs did not confirm that: in four grows with 1,500 processes, two of them with misses and
+writes, all 9,042 changes of each grow happened under the lease and none on demand. A change took 30 to 49 µs at the
+median, and 0.5 to 3% took over 1 ms. The cause of those samples is open.
 
 `strace` did show one unpaced call after the commit. The memory monitor took the grow's descriptors for an allocation by
-`mlockall`, and punched the whole unused descriptor range, which took 30 ms. It now subtracts them.
+`mlockall`, and punched the whole unused descriptor range, which took 30 to 86 ms. It now subtracts them.

@@ -35,3 +35,18 @@ the CPU or for the address space lock was not determined.
 
 A start decodes one checksum record per page, and a creation encodes one. ISA-L's CRC made each cost 22 to 28 ns. Two `crc32`
 instructions take 2.6 to 3.6 ns (three alternating runs), which by extrapolation saves 5 s per 2 TB in both operations.
+
+## Answering before the pool is populated
+
+A start waited for all of its memory. A pool above 8 GiB now starts with a [usable size](serving-grow.md) of 1 GiB, and
+the coordinator raises it between resizes. Refusing resizes until then would have been simpler, but if memory ran out
+meanwhile, the shrink that relieves it would be refused for ever. So a resize starts from the usable size instead.
+
+A pool of 24 GiB with an empty log on an 8-vCPU VM, in three alternating runs:
+
+| | First answer after SIGKILL, s | Fully populated, s |
+|---|---|---|
+| 2302c69 | 1.0 to 1.8; 14.7 once, in a first start on cold memory | The same |
+| Now | 0.37 to 0.38 | 4.7 to 4.9 |
+
+The population is slower because it uses a grow's threads, here two instead of eight, beside the requests.

@@ -27,6 +27,7 @@ class PhaseRunner {
   Status run_all(const Trace& trace) {
     const std::uint32_t page_count = context_.checker.get_data_set().page_count;
     if (options_.verified_record_path.empty()) {
+      if (options_.has_own_instance()) PAGEPOOL_TRY(wait_for_population());
       if (!options_.skips_preload) PAGEPOOL_TRY(preload_pages(page_count));
       const Status status = trace.page_count > 0 ? replay_trace(trace) : run_load();
       stop_load();
@@ -38,6 +39,16 @@ class PhaseRunner {
   }
 
  private:
+  // The population of a large pool would distort the control.
+  Status wait_for_population() {
+    while (true) {
+      PAGEPOOL_ASSIGN(const PoolStatus status, fetch_status(context_.server));
+      if (status.unpopulated_bytes == 0) return {};
+      PAGEPOOL_TRY(check_interrupt());
+      sleep_for(kSampleInterval);
+    }
+  }
+
   Status preload_pages(std::uint32_t page_count) {
     if (instance_.is_reused()) return {};  // Its checkpoints stay in their steady state.
     const TimePoint start_time = get_time();

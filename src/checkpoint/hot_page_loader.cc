@@ -78,7 +78,10 @@ bool HotPageLoader::try_load_page(HotPage page) {
   const std::optional<FrameReference> frame =
       FrameAllocator(shared_, holder_).allocate_free_frame(page.usage_count);
   if (!frame) {
-    has_free_frames_ = false;
+    // The start of a large pool is still adding frames.
+    has_free_frames_ =
+        shared_.header->allocator.allocation_limit.load() <
+        shared_.get_config().get_frame_count(shared_.header->barrier.committed.load().extent_count);
     return true;
   }
   copy_shared_bytes(mapping_.get_frame_data(frame->index), buffer_.data(), buffer_.size());

@@ -149,6 +149,8 @@ struct InstanceConfig {
 
   // Only tests change the rest. A capacity costs addresses, and memory only once it is used.
   std::uint64_t extent_size_bytes = kExtentSizeBytes;
+  // A start with a larger pool populates an eighth of this, and leaves the rest to the coordinator.
+  std::uint32_t max_eager_extent_count = 8 * kGiB / kExtentSizeBytes;
   std::uint64_t min_chunk_size_bytes = kMinChunkSizeBytes;
   std::uint64_t huge_page_size_bytes = kHugePageSizeBytes;  // What one pin keeps allocated.
   std::uint64_t spare_segment_bytes = kSpareSegmentBytes;

@@ -31,7 +31,8 @@ struct MappingState {
 
   alignas(64) Atomic<MappingBounds> bounds;
   // The extents that are populated and initialized, and that entries and steps may refer to. A grow
-  // raises it before its commit. It falls only after a drain and a barrier.
+  // raises it before its commit, and the start of a large pool after it. It falls only after a
+  // drain and a barrier.
   Atomic<std::uint32_t> usable_extent_count;
 
   // Hint: mapping changes take kernel locks that all processes share, so one process at a time

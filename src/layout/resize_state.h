@@ -83,11 +83,13 @@ struct ResizeOperation {
     reason_code = code;
     reason = decltype(reason)(text);
   }
-  // Returns the extents that a resize to a valid size adds or removes.
+  // Returns the extents that a resize to a valid size adds or removes. They include those that
+  // the start has not populated yet.
   [[nodiscard]] ExtentRange get_changed_extents() const {
     const std::uint32_t old_count = old_size.extent_count;
     const std::uint32_t new_count = target_extent_count;
-    return {std::min(old_count, new_count), std::max(old_count, new_count)};
+    return {std::min({old_count, new_count, old_usable_extent_count}),
+            std::max(old_count, new_count)};
   }
   [[nodiscard]] ExtentRange get_unpopulated_extents() const {
     return {get_changed_extents().first + populated_extent_count, get_changed_extents().end};
@@ -98,6 +100,7 @@ struct ResizeOperation {
   std::uint32_t channel_index = 0;
   std::uint64_t request_position = 0;  // In the channel's mailbox.
   CommittedSize old_size{};
+  std::uint32_t old_usable_extent_count = 0;
   std::uint64_t target_extent_count = 0;
   // A replacement coordinator keeps this many extents of a grow. They include the usable ones.
   std::uint32_t populated_extent_count = 0;

@@ -57,7 +57,7 @@ class Coordinator final : public Service {
     sizing_monitor_.run_step();
     if (operation_.phase == ResizePhase::kIdle) {
       usage_aging_.run_step();
-      if (lock_.is_held()) memory_monitor_.run_step();
+      if (lock_.is_held() && !machine_.is_populating_after_start()) memory_monitor_.run_step();
     }
 
     if (operation_.phase != phase) return Duration::zero();
@@ -137,18 +137,21 @@ class Coordinator final : public Service {
   std::optional<ControlReply> start_resize(const ResizeRequest& request, ChannelIndex channel_index,
                                            std::uint64_t position) {
     const InstanceConfig& config = shared_.get_config();
-    ResizeOperation operation{.request = request,
-                              .channel_index = channel_index,
-                              .request_position = position,
-                              .old_size = shared_.header->barrier.committed.load(),
-                              .target_extent_count = request.size_bytes / config.extent_size_bytes};
+    ResizeOperation operation{
+        .request = request,
+        .channel_index = channel_index,
+        .request_position = position,
+        .old_size = shared_.header->barrier.committed.load(),
+        .old_usable_extent_count = shared_.header->mapping.usable_extent_count.load(),
+        .target_extent_count = request.size_bytes / config.extent_size_bytes};
     const std::optional<ResizeFailure> failure = admit_resize(shared_, operation);
     if (failure) operation.set_failure(failure->reason_code, failure->reason);
     if (request.is_dry_run) {
       return failure ? make_error_reply(failure->reason_code, describe_outcome(config, operation))
                      : make_estimate_reply(shared_, operation, "dry_run");
     }
-    const bool has_work = !failure && operation.get_changed_extents().get_count() != 0;
+    const bool has_work =
+        !failure && operation.target_extent_count != operation.old_size.extent_count;
     operation.phase = operation.is_grow() ? ResizePhase::kStartBarrier : ResizePhase::kPrepare;
     if (!has_work) operation.phase = ResizePhase::kRecord;
     // A controller that repeats the current size would otherwise flush the history.

@@ -62,6 +62,7 @@ ResizeMachine::ResizeMachine(Participant& participant, Waker& waker, const DataP
       history_(history),
       holder_(participant),
       mapping_pacer_(shared_, waker),
+      startup_population_(participant, mapping_pacer_),
       operation_(state_.operation.load()) {
   if (operation_.phase == kIdle) return;
   log_info("continuing a resize in phase {}", get_phase_name(operation_.phase));
@@ -106,7 +107,9 @@ Duration ResizeMachine::run_step() {
 }
 
 Duration ResizeMachine::advance_operation() {
+  if (operation_.phase == kIdle && lock_.is_held()) return startup_population_.run_step();
   if (operation_.phase == kIdle || operation_.phase == kReply) return Duration::max();
+  if (operation_.phase != kRecord && !startup_population_.stop_threads()) return kPollInterval;
   if (has_predecessor_drain_threads_) {
     if (!lock_.is_held()) return kPollInterval;
     reclaim_drain_frames(shared_);
@@ -187,8 +190,8 @@ FrameIndex ResizeMachine::get_first_frame() const {
   return shared_.get_config().get_frame_count(operation_.get_changed_extents().first);
 }
 
-FrameIndex ResizeMachine::get_end_frame() const {
-  return shared_.get_config().get_frame_count(operation_.get_changed_extents().end);
+FrameIndex ResizeMachine::get_old_frame_count() const {
+  return shared_.get_config().get_frame_count(operation_.old_usable_extent_count);
 }
 
 void ResizeMachine::plan_phase() {
@@ -236,8 +239,10 @@ void ResizeMachine::plan_drain() {
   if (shared_.get_config().drain_mode == DrainMode::kCheckpoint) {
     add_activity<CheckpointWait>("checkpoint", std::ref(shared_), std::ref(waker_));
   }
-  add_activity<Drain>("drain", std::ref(participant_), std::cref(lock_), get_first_frame(),
-                      get_end_frame(), PinPolicy::kLimit);
+  if (get_first_frame() < get_old_frame_count()) {
+    add_activity<Drain>("drain", std::ref(participant_), std::cref(lock_), get_first_frame(),
+                        get_old_frame_count(), PinPolicy::kLimit);
+  }
   add_action([] { PAGEPOOL_FAILPOINT("coordinator.after_drain"); });
 }
 
@@ -348,11 +353,11 @@ void ResizeMachine::plan_rollback() {
   if (operation_.is_grow()) {
     plan_grow_rollback();
   } else {
-    add_activity<FrameSweep>("restore_frames", get_first_frame(), get_end_frame(),
+    add_activity<FrameSweep>("restore_frames", get_first_frame(), get_old_frame_count(),
                              [this](FrameIndex index) { holder_.restore_frame(index); });
     add_action([this] {
       PAGEPOOL_FAILPOINT("coordinator.after_restore");
-      set_allocation_limit(shared_, get_end_frame());
+      set_allocation_limit(shared_, get_old_frame_count());
     });
   }
 }

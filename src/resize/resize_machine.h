@@ -13,6 +13,7 @@
 #include "resize/drain_threads.h"
 #include "resize/mapping_pacer.h"
 #include "resize/predecessor_lock.h"
+#include "resize/startup_population.h"
 
 namespace pagepool {
 
@@ -25,6 +26,7 @@ class ResizeMachine {
                 const PredecessorLock& lock, const HistoryKeeper& history);
 
   [[nodiscard]] const ResizeOperation& get_operation() const { return operation_; }
+  [[nodiscard]] bool is_populating_after_start() const { return startup_population_.is_running(); }
 
   // Publishes `operation`, which is in its first phase, when the machine is idle.
   void start_operation(const ResizeOperation& operation);
@@ -70,7 +72,7 @@ class ResizeMachine {
       std::span<const SlotIndex> waiting_slots);
   [[nodiscard]] ResizeFailure describe_timeout() const;
   [[nodiscard]] FrameIndex get_first_frame() const;
-  [[nodiscard]] FrameIndex get_end_frame() const;
+  [[nodiscard]] FrameIndex get_old_frame_count() const;
 
   Participant& participant_;
   const SharedState& shared_;
@@ -81,6 +83,7 @@ class ResizeMachine {
   const HistoryKeeper& history_;
   FrameHolder holder_;
   MappingPacer mapping_pacer_;
+  StartupPopulation startup_population_;
 
   ResizeOperation operation_;           // Equal to the published one between steps.
   std::deque<PlannedActivity> plan_;    // The rest of the phase.

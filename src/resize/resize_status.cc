@@ -77,6 +77,11 @@ std::string format_resize_status(const SharedState& shared) {
   const ResizeState& state = shared.header->resize;
   const Snapshot snapshot = take_snapshot(shared);
   const std::uint32_t extent_count = snapshot.committed.extent_count;
+  // A shrink lowers the usable size just before the committed one.
+  const std::uint32_t populated_count =
+      std::max(snapshot.usable_extent_count, snapshot.operation.phase == ResizePhase::kCommit
+                                                 ? snapshot.operation.old_usable_extent_count
+                                                 : 0);
   std::uint64_t small_page_bytes = 0;
   for (std::uint32_t index = 0; index < extent_count; ++index) {
     small_page_bytes += config.pool_backing == PageBacking::kSmallPages
@@ -96,6 +101,8 @@ std::string format_resize_status(const SharedState& shared) {
       {"resize", describe_resize(config, snapshot)},
       {"last_resize", ordered_json::parse(last_resize.empty() ? "null" : last_resize)},
       {"release_pending_bytes", get_release_pending_bytes(shared, snapshot)},
+      {"unpopulated_bytes",
+       (extent_count - std::min(extent_count, populated_count)) * config.extent_size_bytes},
       {"is_remapping",
        get_time() < shared.header->mapping.lease_end_time.load() + kRemappingReportDuration},
       {"required_memory_bytes",

@@ -10,8 +10,9 @@ namespace pagepool {
 // Counters for metrics are in ResizeState::statistics.
 
 // Returns a JSON object with these members of the status: `generation`, `pool_bytes`, `resize`,
-// `last_resize`, `release_pending_bytes`, `is_remapping`, `required_memory_bytes`,
-// `small_page_bytes`, `available_memory_bytes`, `memory_pressure_percent` and `miss_ratio_curve`.
+// `last_resize`, `release_pending_bytes`, `unpopulated_bytes`, `is_remapping`,
+// `required_memory_bytes`, `small_page_bytes`, `available_memory_bytes`, `memory_pressure_percent`
+// and `miss_ratio_curve`.
 [[nodiscard]] std::string format_resize_status(const SharedState& shared);
 
 }  // namespace pagepool

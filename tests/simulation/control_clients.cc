@@ -99,6 +99,12 @@ class VolumeClient {
   pagepool_handle* handle_ = nullptr;
 };
 
+bool is_pool_populated(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  return shared.header->allocator.allocation_limit.load() >=
+         shared.get_config().get_frame_count(shared.header->barrier.committed.load().extent_count);
+}
+
 bool is_grow_serving(const SharedState& shared) {
   const ScopedAtomicSection section;
   return shared.header->mapping.usable_extent_count.load() >
@@ -118,6 +124,12 @@ Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t
       "POOL.RESIZE", std::to_string(extent_count * shared.get_config().extent_size_bytes)};
   if (timeout) command.insert(command.end(), {"TIMEOUT", std::to_string(*timeout / 1ms)});
   const Reply reply = connection.execute_command(command);
+  // The population that the start left continues after the resize.
+  if (shared.get_config().max_eager_extent_count < old_size.extent_count &&
+      !is_pool_populated(shared)) {
+    ++get_scheduler().counters["resizes of partly populated pools"];
+    while (!is_pool_populated(shared)) sleep_for(20ms);
+  }
 
   const ScopedAtomicSection section;
   Status status = reply.get_status();

@@ -291,6 +291,11 @@ MUTANTS = {
         "/*waits_for_attached=*/true",
         "false",
     ),
+    "resize_overlaps_the_startup_population": (
+        "resize/resize_machine.cc",
+        "!startup_population_.stop_threads()",
+        "false",
+    ),
     "mapping_ignores_a_missing_chunk": (
         "registry/pool_mapping.cc",
         "missing != nullptr ?",

@@ -25,6 +25,7 @@ InstanceConfig draw_config(Scheduler& scheduler) {
           scheduler.draw_element({PinTimeoutAction::kKill, PinTimeoutAction::kRefuse}),
       .checkpoint_start_percent = scheduler.draw_element({0U, 30U, 90U}),
       .extent_size_bytes = std::uint64_t{12} * kPageSizeBytes,
+      .max_eager_extent_count = scheduler.draw_element({1U, 5U}),
       .huge_page_size_bytes = scheduler.draw_element<std::uint64_t>({1, 3}) * kPageSizeBytes,
       .spare_segment_bytes = scheduler.draw_element<std::uint64_t>({2, 4, 16}) * kPageSizeBytes,
       .checkpoint_start_age =

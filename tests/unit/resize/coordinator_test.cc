@@ -125,6 +125,15 @@ TEST_F(CoordinatorTest, StatusShowsAMappingChangeAfterTheReply) {
   EXPECT_TRUE(get_status()["is_remapping"] == true || get_time() - start_time >= 100ms);
 }
 
+TEST_F(CoordinatorTest, PopulatesWhatTheStartLeftOutWithoutANewGeneration) {
+  config_.max_eager_extent_count = 1;
+  start_instance(8);
+  wait_until([&] { return shared_.header->allocator.allocation_limit.load() == page_count_; });
+  expect_pool(1, 8);
+  EXPECT_EQ(count_cached_pages(), kExtentFrameCount);
+  EXPECT_EQ(get_history().size(), 0);
+}
+
 TEST_F(CoordinatorTest, ProcessArrivesInItsFirstStepAfterARollback) {
   start_instance(2, Role::kWorker);
   const BarrierState& barrier = shared_.header->barrier;

@@ -149,7 +149,7 @@ TEST_F(FullSizeMappingTest, AttachAndExitHandleOneMappingPerChunkAndForkCopiesNo
 // With a real coordinator, and all sizes divided by 4,096.
 TEST_F(CoordinatorTest, BusyProcessChangesOneChunkPerStepAndEachChunkOnce) {
   constexpr std::uint64_t kScale = 4096;
-  config_.max_extent_count = kLargeExtentCount;
+  config_.max_extent_count = config_.max_eager_extent_count = kLargeExtentCount;
   config_.extent_size_bytes = config_.huge_page_size_bytes = kExtentSizeBytes / kScale;
   config_.min_chunk_size_bytes /= kScale;
   config_.max_chunk_size_bytes /= kScale;
