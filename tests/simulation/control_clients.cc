@@ -130,6 +130,8 @@ Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t
     ++get_scheduler().counters["resizes of partly populated pools"];
     while (!is_pool_populated(shared)) sleep_for(20ms);
   }
+  // The check below is then exact. The other resizes can meet memory that was just unpinned.
+  while (old_size.generation % 4 == 0 && has_unpinned_retained_memory(shared)) sleep_for(20ms);
 
   const ScopedAtomicSection section;
   Status status = reply.get_status();

@@ -75,7 +75,32 @@ bool is_frame_retained(const SharedState& shared, FrameIndex index) {
   return (mask >> get_huge_page_index(config, index % frames_per_extent) & 1) != 0;
 }
 
+HugePageSet scan_pinned_huge_pages(const SharedState& shared) {
+  HugePageSet pages;
+  for (SlotIndex slot_index = 0; slot_index < shared.get_used_slots().size(); ++slot_index) {
+    if (!shared.slots[slot_index].liveness.is_held()) continue;
+    visit_slot_pins(shared, slot_index, 0, shared.descriptors.size(), [&](FrameIndex index) {
+      pages.insert(get_huge_page_index(shared.get_config(), index));
+    });
+  }
+  return pages;
+}
+
 }  // namespace
+
+bool has_unpinned_retained_memory(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  const InstanceConfig& config = shared.get_config();
+  const HugePageSet pinned_pages = scan_pinned_huge_pages(shared);
+  for (FrameIndex index =
+           config.get_frame_count(shared.header->barrier.committed.load().extent_count);
+       index < shared.descriptors.size(); ++index) {
+    if (is_frame_retained(shared, index) &&
+        !pinned_pages.contains(get_huge_page_index(config, index)))
+      return true;
+  }
+  return false;
+}
 
 bool has_retained_memory(const SharedState& shared) {
   const ScopedAtomicSection section;
@@ -107,8 +132,14 @@ void check_settled_pool(const SharedState& shared, bool is_committed) {
                          bounds.min_extent_count == committed.extent_count &&
                          bounds.max_extent_count == committed.extent_count,
                      "P5: the usable size or a mapping bound is not the committed size");
+  const HugePageSet pinned_pages = scan_pinned_huge_pages(shared);
   for (FrameIndex index = 0; index < shared.descriptors.size(); ++index) {
     const bool is_retained = index >= frame_count && is_frame_retained(shared, index);
+    SIMULATION_REQUIRE(
+        index < frame_count ||
+            !pinned_pages.contains(get_huge_page_index(shared.get_config(), index)) ||
+            (is_retained && is_frame_populated(shared, index)),
+        "P3: frame {} is in a pinned huge page that is not retained", index);
     if (is_retained) ++get_scheduler().counters["frames retained for pins"];
     SIMULATION_REQUIRE(is_retained ? get_scheduler().counters["pin calls"] != 0
                                    : is_frame_populated(shared, index) == (index < frame_count),

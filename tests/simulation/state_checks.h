@@ -15,6 +15,8 @@ void check_settled_pool(const SharedState& shared, bool is_committed);
 
 // Whether release_pending_bytes is above 0 between resizes.
 [[nodiscard]] bool has_retained_memory(const SharedState& shared);
+// The same, for memory that no pin needs.
+[[nodiscard]] bool has_unpinned_retained_memory(const SharedState& shared);
 
 // An instance without clients or faults has leaked no frame, pin, slot or page table node.
 void check_for_leaks(const SharedState& shared);
