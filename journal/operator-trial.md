@@ -32,10 +32,18 @@ clients with 5,000 and 800. Neither found a torn, stale or lost page, or a faile
 | `slowlog` printed nothing, or 384 lines whose newest scrolled away, and the causes had to be counted by hand | It prints the newest last, then a count and a maximum per cause, or `no slow requests` |
 | For `log_write` the manual blamed only the disk, although a stalled wal_writer has that cause too. It did not explain writes that wait for `disk_read` | Both are in the table of causes |
 | The runbook began with commands that time out while the supervisor is stopped | It names `/healthz` |
-| One comment in the packaged config file had changed, so `dpkg` reported a conflict with the edited file. By default that is a prompt on every host | The file is that of 0.2.0 again |
+| One comment in the packaged config file had changed, so `dpkg` reported a conflict with the edited file. By default that is a prompt on every host, and an unattended upgrade failed there | The file is that of 0.2.0 again |
 | The upgrade steps installed the new library while attached processes could still start against the old server (seen by reading) | They stop those processes first |
 | Going back was three sentences. The `backup` that they describe failed with "Connection refused", and they omitted the package's downgrade | The error names `--data-dir`. The manual has the commands, and `./test host` runs them from the installed copy |
 | At 2 TB, going back would take 2.6 hours at the default `--max-rate`, and the advised disk cannot hold the data twice (computed) | The commands lift the rate, and the manual says when to delete |
+
+## A CPU quota that is set after the start
+
+`./test host` passed once, and later failed in `test_grow_leaves_an_exhausted_cpu_quota_to_other_processes`. The first
+guess, that the hurried first extent takes the quota, was wrong. The delay controller keeps one `IdleCpuMeter` for the
+coordinator's lifetime, and that read the quotas only in its constructor, so it never saw `systemctl set-property`. It
+now reads them with each sample, which costs one small file per ancestor cgroup. In alternating runs, population used
+0.56 to 0.64 times the CPU time of a busy loop in the same cgroup before, and 0.12 to 0.13 after; the test allows 0.5.
 
 ## Left as it is
 

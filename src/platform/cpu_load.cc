@@ -47,18 +47,26 @@ IdleCpuMeter::IdleCpuMeter(TimePoint now, std::string root_directory)
       total_idle_time_(read_total_idle_time(root_directory_)) {
   const CgroupChain chain = find_cgroup_chain(root_directory_, "cpu");
   is_cgroup_version_1_ = chain.is_version_1;
-  for (const std::string& directory : chain.directories) {
-    std::istringstream fields(chain.is_version_1
-                                  ? read_optional_file(directory + "/cpu.cfs_quota_us") +
-                                        read_optional_file(directory + "/cpu.cfs_period_us")
-                                  : read_optional_file(directory + "/cpu.max"));
+  for (const std::string& directory : chain.directories) quotas_.push_back({directory});
+  read_quotas();
+}
+
+void IdleCpuMeter::read_quotas() {
+  for (Quota& quota : quotas_) {
+    std::istringstream fields(is_cgroup_version_1_
+                                  ? read_optional_file(quota.directory + "/cpu.cfs_quota_us") +
+                                        read_optional_file(quota.directory + "/cpu.cfs_period_us")
+                                  : read_optional_file(quota.directory + "/cpu.max"));
     std::int64_t limit_us = 0;  // "max" or -1 without a quota.
     std::int64_t period_us = 0;
     fields >> limit_us >> period_us;
-    if (limit_us <= 0 || period_us <= 0) continue;
-    quotas_.push_back({directory, std::chrono::microseconds(limit_us),
-                       std::chrono::microseconds(period_us),
-                       read_cgroup_cpu_time(directory, chain.is_version_1)});
+    const bool was_set = quota.is_set();
+    quota.limit = std::chrono::microseconds(limit_us);
+    quota.period = std::chrono::microseconds(period_us);
+    if (quota.is_set() && !was_set) {
+      quota.usage = read_cgroup_cpu_time(quota.directory, is_cgroup_version_1_);
+      quota.excess_usage = Duration::zero();
+    }
   }
 }
 
@@ -69,6 +77,7 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
   // The total decreases if a CPU leaves the mask.
   Duration idle_time = std::max(total_idle_time_ - previous_total, Duration::zero());
   for (Quota& quota : quotas_) {
+    if (!quota.is_set()) continue;
     const Duration previous_usage =
         std::exchange(quota.usage, read_cgroup_cpu_time(quota.directory, is_cgroup_version_1_));
     const Duration allowed_time =
@@ -77,6 +86,7 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
     quota.excess_usage = std::clamp(-unused_time, Duration::zero(), quota.limit);
     idle_time = std::clamp(unused_time, Duration::zero(), idle_time);
   }
+  read_quotas();
   return idle_time;
 }
 

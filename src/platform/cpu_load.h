@@ -22,18 +22,25 @@ class IdleCpuMeter {
   // Returns the number of usable CPUs, or the smallest quota if that is less.
   [[nodiscard]] double get_cpu_count() const {
     double count = count_usable_cpus();
-    for (const Quota& quota : quotas_) count = std::min(count, 1.0 * quota.limit / quota.period);
+    for (const Quota& quota : quotas_) {
+      if (quota.is_set()) count = std::min(count, 1.0 * quota.limit / quota.period);
+    }
     return count;
   }
 
  private:
   struct Quota {
+    [[nodiscard]] bool is_set() const { return limit.count() > 0 && period.count() > 0; }
+
     std::string directory;
-    Duration limit;  // CPU time per period.
-    Duration period;
-    Duration usage;
+    Duration limit{};  // CPU time per period.
+    Duration period{};
+    Duration usage{};
     Duration excess_usage{};  // A cgroup may use all of `limit` early in a period.
   };
+
+  // A quota can be set, changed or removed at any time.
+  void read_quotas();
 
   std::string root_directory_;
   bool is_cgroup_version_1_ = false;

@@ -48,6 +48,23 @@ TEST_F(IdleCpuMeterTest, ThrottledPartOfAnAncestorsPeriodIsNotIdle) {
   }
 }
 
+TEST_F(IdleCpuMeterTest, ChangedQuotaAppliesFromTheNextSample) {
+  write_file("proc/self/cgroup", "0::/child\n");
+  write_file("proc/self/mountinfo", "30 1 0:2 / /cgroup rw - cgroup2 cgroup2 rw\n");
+  IdleCpuMeter meter(TimePoint(), root_.get_path());
+  write_file("cgroup/child/cpu.stat", "usage_usec 9000000\n");
+  int time_ms = 0;
+  for (const auto& [quota, expected_ms] : {std::pair("50000 100000\n", 2000),
+                                           {"20000 100000\n", 50},
+                                           {"max 100000\n", 20},
+                                           {"max 100000\n", 2000}}) {
+    write_file("cgroup/child/cpu.max", quota);
+    time_ms += 100;
+    write_idle_ticks(time_ms);
+    EXPECT_EQ(meter.take_idle_time(TimePoint(milliseconds(time_ms))), milliseconds(expected_ms));
+  }
+}
+
 TEST_F(IdleCpuMeterTest, Version1QuotaLimitsTheIdleTime) {
   write_file("proc/self/cgroup", "4:cpu,cpuacct:/child\n");
   write_file("proc/self/mountinfo", "31 1 0:3 / /cpu rw - cgroup cgroup rw,cpu,cpuacct\n");
