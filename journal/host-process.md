@@ -50,3 +50,7 @@ calls `pread`. It tries each second to create a real engine, because the shortag
 - A test assumed that a read without `IOSQE_ASYNC` starts no kernel thread. On the overloaded machine a
   single plain read did, so `RLIMIT_NPROC` can cancel any read, and submitting it to the ring again is not
   enough. The library repeats a cancelled read with `pread`.
+- A test with `RLIMIT_NPROC` at 0 hung in one full run, and we suspected load and the disk queue. Over 10,000 repetitions
+  passed, all on Linux 7.3; on 6.18 every one hung, in `pagepool_detach`. Linux 6 gives a read with `IOSQE_ASYNC` to an unbounded
+  worker, whose limit is a copy of `RLIMIT_NPROC`. At 0 it tries to start no thread, so it cancels nothing either.
+  An engine now queries that limit when it creates its ring, and omits the flag if it is 0.

@@ -69,6 +69,14 @@ class Ring {
     return &ring_;
   }
 
+  // Linux 6 gives a request with IOSQE_ASYNC to an unbounded worker. Their limit is RLIMIT_NPROC as
+  // of the thread's first ring. If that is 0, the request neither runs nor is cancelled.
+  [[nodiscard]] bool has_zero_thread_limit() {
+    std::array<unsigned, 2> limits{};  // Bounded and unbounded. A value of 0 only queries.
+    return ::io_uring_register_iowq_max_workers(get_verified(), limits.data()) == 0 &&
+           limits[1] == 0;
+  }
+
   // A kernel thread would look the descriptor up later, when its number may have been reused.
   void bind_file(io_uring_sqe& entry) {
     const auto index = static_cast<int>(entry.user_data);
@@ -114,15 +122,20 @@ class IoUringEngine final : public IoEngine {
     }
   }
 
-  Status create_ring() { return ring_.open_ring(slots_.size(), /*flags=*/0, is_in_application_); }
+  Status create_ring() {
+    PAGEPOOL_TRY(ring_.open_ring(slots_.size(), /*flags=*/0, is_in_application_));
+    can_use_kernel_threads_ = !ring_.has_zero_thread_limit();
+    return {};
+  }
 
   void submit_requests() override {
     if (!queued_requests_.empty() && std::exchange(should_bypass_ring_, false))
       return perform_queued_requests();
     for (; !queued_requests_.empty() && in_flight_count_ < slots_.size(); ++in_flight_count_) {
       const std::uint32_t index = slot_indexes_[in_flight_count_];
-      const IoRequest& request = slots_[index] = queued_requests_.front();
+      IoRequest& request = slots_[index] = queued_requests_.front();
       queued_requests_.pop_front();
+      request.is_device_busy &= can_use_kernel_threads_;
       io_uring_sqe* entry = ::io_uring_get_sqe(ring_.get_mapping());
       prepare_entry(entry, request);
       entry->user_data = index;
@@ -185,6 +198,7 @@ class IoUringEngine final : public IoEngine {
   bool is_in_application_;
   bool should_bypass_ring_ = false;  // For one submission, which repeats cancelled requests.
   bool has_thread_limit_ = false;
+  bool can_use_kernel_threads_ = true;
   pid_t creator_pid_ = ::getpid();
 };
 

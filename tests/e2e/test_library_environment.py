@@ -238,6 +238,23 @@ def test_misses_on_a_busy_device_need_no_kernel_thread(server, can_start_threads
     run_in_child(read_beside_other_handles)
 
 
+@with_one_backend
+def test_scans_on_a_busy_device_complete_with_a_thread_limit_of_zero(server):
+    def poll_scans():
+        # Root can still start threads, but io_uring copies this value as its own limit.
+        resource.setrlimit(resource.RLIMIT_NPROC, (0, 0))
+        with contextlib.ExitStack() as stack:
+            handles = [stack.enter_context(Handle(server.socket_path)) for _ in range(4)]
+            scans = [
+                handle.submit_request(Operation.SCAN, LOG_PAGE_NUMBERS[::2]) for handle in handles
+            ]
+            for handle in reversed(handles):
+                assert handle.poll_completions(timeout_us=30_000_000) == {0: Code.OK}
+            assert all(scan.has_sequence(1) for scan in scans)
+
+    run_in_child(poll_scans)
+
+
 def check_attach_is_denied(handle, expected_text):
     """A child of fork attaches again in its first call."""
     if (pid := os.fork()) == 0:
