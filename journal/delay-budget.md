@@ -103,3 +103,9 @@ The RESP control's p99.9 was 193 and 419 ms in two further runs on that VM, and 
 
 A backup maps no shared memory, and must work without a server. It reports its read time through `POOL.PACE` every 10 ms, and gets its
 pause as the reply. Without a reply in 50 ms it continues, because it must keep following the log.
+
+## The warm-up throttled itself
+
+In a full test run, loading 9,500 pages without any client took over 30 s. The warm-up's own reads were recorded as requests,
+so on a disk that other tests kept busy it lowered its own limit. When the budget made it wait, it also slept until the
+checkpointer's next periodic step. Only clients' reads are now recorded, and it sleeps for the time that the budget returns.

@@ -494,13 +494,15 @@ bool PageFetcher::poll_fetches() {
   finished_fetches_.clear();
   if (engine_) engine_->reap_completions(completions_);
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
+  // A service's reads are background work, which their own latency must not throttle.
+  const Role role = shared_.slots[slot_index_].role.load();
   for (const IoCompletion& completion : completions_) {
     DiskRead& read = **std::find_if(
         started_reads_.begin(), started_reads_.end(),
         [&](const DiskRead* started) { return started->sequence == completion.tag; });
     // An application sees the end of a prefetch or an asynchronous read arbitrarily late.
-    if (engine_owner_ == EngineOwner::kServer ||
-        (default_client_.awaited_key_ && read.covers_page(*default_client_.awaited_key_))) {
+    if (role == Role::kWorker || (role == Role::kAttached && default_client_.awaited_key_ &&
+                                  read.covers_page(*default_client_.awaited_key_))) {
       shared_.header->latency.record_sample(LatencyKind::kDiskRead, slot_index_,
                                             get_time() - read.state_time);
     }

@@ -1,5 +1,7 @@
 #include "checkpoint/hot_page_loader.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 
 namespace pagepool {
@@ -34,9 +36,9 @@ Duration HotPageLoader::run_step() {
     list_.reset();
   }
   reader_.process_completions();  // A repeated read can end after the warm-up.
-  const bool has_work = !is_finished() && !task_.is_pending() && advance_reads();
+  const Duration delay = is_finished() || task_.is_pending() ? Duration::max() : advance_reads();
   reader_.submit_reads();
-  return has_work ? Duration::zero() : reader_.get_sleep_limit();
+  return std::min(delay, reader_.get_sleep_limit());
 }
 
 std::optional<HotPageLoader::HotPage> HotPageLoader::take_next_page() {
@@ -48,25 +50,25 @@ std::optional<HotPageLoader::HotPage> HotPageLoader::take_next_page() {
   return HotPage{(*list_)[next_usage_count_][next_key_index_++], next_usage_count_};
 }
 
-bool HotPageLoader::advance_reads() {
+Duration HotPageLoader::advance_reads() {
   const TimePoint now = get_time();
   if (!pending_pages_.empty()) budget_.charge_time(now - step_time_);
   step_time_ = now;
   std::erase_if(pending_pages_, [this](HotPage page) { return try_load_page(page); });
-  const std::size_t read_depth =
-      budget_.acquire_slice() == Duration::zero() ? budget_.get_depth() : 0;
+  if (const Duration delay = budget_.acquire_slice(); delay > Duration::zero()) return delay;
+  const std::size_t read_depth = budget_.get_depth();
   for (std::uint32_t page_index = 0; page_index < kMaxHotPagesPerStep; ++page_index) {
-    if (pending_pages_.size() >= read_depth) return false;
+    if (pending_pages_.size() >= read_depth) return Duration::max();
     const std::optional<HotPage> page = has_free_frames_ ? take_next_page() : std::nullopt;
     if (!page && pending_pages_.empty()) {
       log_info("warm-up loaded {} of {} listed pages in {}", loaded_count_, count_hot_pages(*list_),
                format_duration(get_time() - start_time_));
       list_.reset();
     }
-    if (!page) return false;
+    if (!page) return Duration::max();
     if (!try_load_page(*page)) pending_pages_.push_back(*page);
   }
-  return true;
+  return Duration::zero();
 }
 
 bool HotPageLoader::try_load_page(HotPage page) {

@@ -32,8 +32,8 @@ class HotPageLoader {
   };
 
   [[nodiscard]] std::optional<HotPage> take_next_page();
-  // Returns true if more reads could start at once.
-  [[nodiscard]] bool advance_reads();
+  // Returns the time after which more reads can start, unless a completion comes first.
+  [[nodiscard]] Duration advance_reads();
   // Returns false while the read is pending.
   [[nodiscard]] bool try_load_page(HotPage page);
 

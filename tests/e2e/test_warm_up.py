@@ -4,12 +4,13 @@ import os
 import shutil
 import signal
 import struct
+import urllib.request
 
 import pytest
 
 from harness.pages import read_write_ids, write_pages
 from harness.server import Server
-from harness.server_log import wait_for_log
+from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
 
 SMALL_POOL_FRAME_COUNT = 8192
@@ -71,6 +72,21 @@ def test_start_loads_the_newest_version_of_the_hottest_pages(server, pool_size, 
     wait_for_log(server, f"warm-up loaded {loaded_count} of {LISTED_PAGE_COUNT} listed pages")
     assert server.get_status()["miss_count"] == 0
     assert count_read_misses(server, HOT_PAGES) == 0
+
+
+def test_warm_up_is_no_request_for_the_delay_budget(server, monkeypatch):
+    monkeypatch.setitem(server.options, "metrics_listen", "127.0.0.1:0")
+    server.start()
+    wait_for_log(server, r"warm-up loaded [1-9]")
+
+    def count_disk_read_samples():
+        url = f"http://127.0.0.1:{get_logged_port(server, 'metrics')}/metrics"
+        with urllib.request.urlopen(url) as response:
+            words = response.read().decode().split()
+        return int(words[words.index('pagepool_disk_duration_seconds_count{operation="read"}') + 1])
+
+    assert count_disk_read_samples() == 0
+    assert count_read_misses(server, UNLISTED_PAGES[:1]) == count_disk_read_samples() == 1
 
 
 def test_warm_up_evicts_nothing_from_a_full_pool(server, saved_instance):
