@@ -36,8 +36,7 @@ request's path.
   zeros are expected. So the catalog's writer, the replay at a start, a change of the log, `adopt` and
   `salvage` raise the version too.
 - A checkpoint into an overwritten file would give it the newest version. It therefore reads the first
-  block directly before it writes it, and fails if that is outdated. An overwrite between that read and that
-  write is not detected; closing this needs a second block that is written in turn.
+  block directly before it writes it, and fails if that is outdated.
 - Writing back the block that was read lets one bad read damage 256 pages. The block comes from the page table.
 - The start cannot adopt the file's version in place of the manifest's. After a kill that write may be
   unsynced, and a later power loss would leave the manifest ahead of the file.
@@ -47,3 +46,29 @@ The invariant is: manifest <= shared memory <= every valid first block that a cr
 loads the expected version first can therefore never raise a false alarm, whatever is paused.
 
 A start refuses an outdated volume and does not mark it as damaged, so that the right files can be put back.
+
+## An overwrite between the read and the write of block 0
+
+| Option | Result |
+|---|---|
+| Read a block of the update again afterwards | The older copy can have the same block, and an update may write only block 0 |
+| The version in blocks 0 and 1, written in turn; the lower one counts | Complete, also across a crash. Not built: all five writers must maintain block 1, and one that a truncation left behind must raise no false alarm after an extension |
+| **A guard version in block 1, written before the read and checked after the write** | Chosen. Only its writer interprets it, so no crash can make it a false alarm. On a mismatch, block 0 gets version 0 |
+
+It costs one write and two reads of 4 KiB per update of a volume of over 256 pages, and no sync. Still missed: an overwrite in
+that interval followed by a crash or an I/O error before version 0 is durable, and the same interval in `raise_file_version()`,
+which runs after an extension and an upgrade. The second option would close both.
+
+## Upgrades and restores
+
+Both left version 0 in the manifest, which accepts any file, until the volume's first checkpoint.
+
+A restore now writes its `tail_lsn` as the version of each file and into the staged manifest. That manifest is truncated first,
+because versions are never lowered, and an interrupted attempt could have left higher ones.
+
+An upgrade cannot write versions before its commit, since older releases read such records as damaged. Doing it directly afterwards
+would add a sync per volume to the start, and could fail on a full disk. So the checkpointer does it in the background, 16 volumes at
+a time, and retries failures. It selects volumes by version 0, so it resumes after a crash without any state of its own.
+
+With 100,000 one-page volumes on an 8-vCPU VM (one run), that took 52 s, during which the slowest write of one client took 113 ms.
+The upgrading start took 7.9 s, and the next one, which checks every version, 7.4 s. Release 2302c69 started in 5.9 s.

@@ -14,6 +14,15 @@ namespace {
 // The disk works on these writes while the caller prepares the next ones.
 constexpr std::uint64_t kWritesPerSubmission = 8;
 
+// An older copy that overwrites the file between the read and the write of block 0 would get the
+// newest version. So this block gets a version before that read, and is checked after that write.
+constexpr std::uint32_t kGuardBlockIndex = 1;
+
+// A smaller volume needs none: the write of block 0 replaces all of its records.
+bool has_guard_block(VolumeStatus status, VolumeId volume_id) {
+  return status.id == volume_id && status.page_count > kGuardBlockIndex * kChecksumsPerBlock;
+}
+
 }  // namespace
 
 template <typename Handler>
@@ -51,21 +60,26 @@ void VolumeFileWriter::close_volume() {
 }
 
 void VolumeFileWriter::advance_closing(VolumeIterator volume) {
-  if (volume->in_flight_count != 0) return;
+  if (volume->in_flight_count != 0 || volume->state == OpenVolume::State::kCurrent) return;
+  VolumeSlot& slot = shared_.volumes[get_volume_index(volume->id)];
   if (volume->state == OpenVolume::State::kSyncing) {
     if (volume->file_version != 0 && !volume->has_failed)
-      shared_.volumes[get_volume_index(volume->id)].publish_file_version(volume->id,
-                                                                         volume->file_version);
+      slot.publish_file_version(volume->id, volume->file_version);
     volumes_.erase(volume);
-  } else if (volume->state == OpenVolume::State::kClosing &&
-             std::exchange(volume->needs_first_block, false)) {
-    start_request({volume, &volume->checksums, IoOperation::kRead, /*offset_bytes=*/0,
-                   buffers_.allocate_buffer(kBlockSizeBytes)},
+  } else if (volume->needs_first_block && volume->guard_version == 0 &&
+             has_guard_block(slot.status.load(), volume->id)) {
+    volume->guard_version = slot.file_version.load() + 1;
+    write_versioned_block(volume, kGuardBlockIndex, volume->guard_version);
+  } else if (std::exchange(volume->needs_first_block, false) && !volume->has_failed) {
+    start_request(make_block_request(volume, IoOperation::kRead, /*block_index=*/0),
                   [this](const Request& request, int system_errno) {
                     const Status started = write_first_block(request, system_errno == 0);
                     if (!started && !error_) error_ = started.error();
                   });
-  } else if (volume->state == OpenVolume::State::kClosing) {
+  } else if (std::exchange(volume->needs_guard_check, false)) {
+    start_request(make_block_request(volume, IoOperation::kRead, kGuardBlockIndex),
+                  std::bind_front(&VolumeFileWriter::check_guard_block, this));
+  } else {
     PAGEPOOL_FAILPOINT("checkpointer.before_sync");
     volume->state = OpenVolume::State::kSyncing;
     for (const File* file : {&volume->pages, &volume->checksums}) {
@@ -75,8 +89,25 @@ void VolumeFileWriter::advance_closing(VolumeIterator volume) {
   }
 }
 
-// Reuses `request`, which has tried to read that block. An outdated file keeps its version.
-Status VolumeFileWriter::write_first_block(Request request, bool is_read) {
+VolumeFileWriter::Request VolumeFileWriter::make_block_request(VolumeIterator volume,
+                                                               IoOperation operation,
+                                                               std::uint32_t block_index) {
+  return {volume, &volume->checksums, operation, block_index * kBlockSizeBytes,
+          buffers_.allocate_buffer(kBlockSizeBytes)};
+}
+
+void VolumeFileWriter::write_versioned_block(VolumeIterator volume, std::uint32_t block_index,
+                                             std::uint64_t version) {
+  const Request request = make_block_request(volume, IoOperation::kWrite, block_index);
+  encode_checksum_block(volume->id, block_index,
+                        load_checksum_block(PageTable(shared_), volume->id, block_index),
+                        request.buffer.bytes);
+  encode_file_version(volume->id, version, request.buffer.bytes, block_index);
+  start_write(request);
+}
+
+// `request` has tried to read that block. An outdated file keeps its version.
+Status VolumeFileWriter::write_first_block(const Request& request, bool is_read) {
   OpenVolume& volume = *request.volume;
   const std::span<std::byte> block = request.buffer.bytes;
   std::uint64_t version = shared_.volumes[get_volume_index(volume.id)].file_version.load();
@@ -85,11 +116,27 @@ Status VolumeFileWriter::write_first_block(Request request, bool is_read) {
   }
   // A restore raises the tail above the versions of all files from before it.
   volume.file_version = std::max(version + 1, shared_.header->log.tail_lsn.load());
-  encode_checksum_block(volume.id, 0, load_checksum_block(PageTable(shared_), volume.id, 0), block);
-  encode_file_version(volume.id, volume.file_version, block);
-  request.operation = IoOperation::kWrite;
-  start_write(request);
+  volume.needs_guard_check = volume.guard_version != 0;
+  PAGEPOOL_FAILPOINT("checkpointer.before_first_checksum_block");
+  write_versioned_block(request.volume, /*block_index=*/0, volume.file_version);
   return {};
+}
+
+// An overwritten file gets version 0, which the file monitor and the next start refuse.
+void VolumeFileWriter::check_guard_block(const Request& request, int system_errno) {
+  if (system_errno != 0) return record_result(request, system_errno);
+  OpenVolume& volume = *request.volume;
+  const auto version = decode_file_version(volume.id, request.buffer.bytes, kGuardBlockIndex);
+  if (!version) return record_result(request, EIO);
+  if (*version == volume.guard_version) return;
+  volume.has_failed = true;
+  if (!error_) {
+    error_ = make_error(ErrorCode::kCorruption,
+                        "'{}' was overwritten: it has guard_version={}, but had guard_version={}",
+                        volume.checksums.get_path(), *version, volume.guard_version)
+                 .value();
+  }
+  write_versioned_block(request.volume, /*block_index=*/0, /*version=*/0);
 }
 
 std::span<std::byte> VolumeFileWriter::get_buffer() {

@@ -67,8 +67,10 @@ class VolumeFileWriter {
     State state = State::kCurrent;
     std::uint32_t in_flight_count = 0;
     bool needs_first_block = false;
+    bool needs_guard_check = false;
     bool has_failed = false;
-    std::uint64_t file_version = 0;  // Set once the first block is being written.
+    std::uint64_t guard_version = 0;  // Set once the guard block is being written.
+    std::uint64_t file_version = 0;   // Set once the first block is being written.
   };
   using VolumeIterator = std::list<OpenVolume>::iterator;
   struct Request {
@@ -86,7 +88,12 @@ class VolumeFileWriter {
   void start_write(const Request& request);
   void record_result(const Request& request, int system_errno);
   void advance_closing(VolumeIterator volume);
-  Status write_first_block(Request request, bool is_read);
+  Request make_block_request(VolumeIterator volume, IoOperation operation,
+                             std::uint32_t block_index);
+  void write_versioned_block(VolumeIterator volume, std::uint32_t block_index,
+                             std::uint64_t version);
+  Status write_first_block(const Request& request, bool is_read);
+  void check_guard_block(const Request& request, int system_errno);
 
   const SharedState& shared_;
   const DataPaths& paths_;

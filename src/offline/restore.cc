@@ -1,12 +1,14 @@
 #include "offline/restore.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "offline/counter_bound.h"
 #include "offline/offline_reader.h"
 #include "offline/roll_forward.h"
 #include "recovery/instance_id.h"
 #include "storage/backup_record.h"
+#include "storage/durable_file.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
 
@@ -65,7 +67,7 @@ Status roll_forward(const RestoreOptions& options, const SurvivingLog& log, Offl
 }
 
 Status restore_volume(const RestoreOptions& options, OfflineReader& reader,
-                      const CatalogEntry& volume) {
+                      const CatalogEntry& volume, std::uint64_t file_version) {
   PAGEPOOL_ASSIGN(const File pages,
                   File::open_path(options.paths.get_pages_path(volume.id),
                                   O_WRONLY | O_CREAT | O_DIRECT, kVolumeFilePermissions));
@@ -81,7 +83,7 @@ Status restore_volume(const RestoreOptions& options, OfflineReader& reader,
     return pages.write_at(chunk.first_page_number * reader.get_page_size(), chunk.bytes);
   }));
   PAGEPOOL_TRY(pages.sync_data());
-  return create_checksum_file(options.paths, volume.id, reader.get_versions(volume));
+  return create_checksum_file(options.paths, volume.id, reader.get_versions(volume), file_version);
 }
 
 }  // namespace
@@ -106,8 +108,15 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& options,
   const std::vector<CatalogEntry> volumes = reader.get_catalog().list_volumes();
   reader.begin_pass(volumes, observer);
   const auto restore_volumes = [&]() -> Status {
-    for (const CatalogEntry& volume : volumes)
-      PAGEPOOL_TRY(restore_volume(options, reader, volume));
+    // tail_lsn exceeds the versions of all files from before the restore.
+    FileVersions file_versions;
+    for (const CatalogEntry& volume : volumes) {
+      PAGEPOOL_TRY(restore_volume(options, reader, volume, manifest.tail_lsn));
+      file_versions[get_volume_index(volume.id)] = manifest.tail_lsn;
+    }
+    const std::string path = get_staging_path(options.paths.get_manifest_path());
+    PAGEPOOL_ASSIGN(const bool is_stored, write_file_versions(path, file_versions));
+    if (!is_stored) return make_system_error(ENOSPC, "cannot write '{}'", path);
     if (!log) return {};
     return retain_log_file(options.paths.get_log_path(), log->ring.instance.start_epoch, observer);
   };

@@ -206,7 +206,8 @@ Status create_instance(DataPaths paths, Manifest manifest,
   }
   // The staged manifest comes first: it tells the next attempt that it may replace the other files.
   const std::string staged_manifest_path = get_staging_path(paths.get_manifest_path());
-  PAGEPOOL_TRY(File::open_path(staged_manifest_path, O_RDWR | O_CREAT));
+  // O_TRUNC discards the file versions of an interrupted restore.
+  PAGEPOOL_TRY(File::open_path(staged_manifest_path, O_RDWR | O_CREAT | O_TRUNC));
   PAGEPOOL_TRY(sync_directory(paths.data_directory));
 
   PAGEPOOL_TRY(create_directory(paths.get_volume_directory()));

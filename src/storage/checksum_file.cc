@@ -105,23 +105,26 @@ std::optional<std::uint32_t> identify_checksum_block(VolumeId volume_id,
   return *first_page / kChecksumsPerBlock;
 }
 
-void encode_file_version(VolumeId volume_id, std::uint64_t version, std::span<std::byte> block) {
-  const ChecksumBlock versions = decode_checksum_block(volume_id, 0, block);
+void encode_file_version(VolumeId volume_id, std::uint64_t version, std::span<std::byte> block,
+                         std::uint32_t block_index) {
+  const ChecksumBlock versions = decode_checksum_block(volume_id, block_index, block);
   for (std::uint32_t index = 0; index < kChecksumsPerBlock; ++index) {
-    store_version_record(volume_id, index, versions[index],
+    store_version_record(volume_id, block_index * kChecksumsPerBlock + index, versions[index],
                          version >> (index % kDigitCount * 4) & 0xf, block);
   }
 }
 
 std::optional<std::uint64_t> decode_file_version(VolumeId volume_id,
-                                                 std::span<const std::byte> block) {
+                                                 std::span<const std::byte> block,
+                                                 std::uint32_t block_index) {
   std::optional<std::uint64_t> max_version;
   for (std::uint32_t first = 0; first < kChecksumsPerBlock; first += kDigitCount) {
     std::uint64_t version = 0;
     bool is_valid = true;
     for (std::uint32_t index = 0; index < kDigitCount; ++index) {
       const EncodedVersion record = load_version_record(block, first + index);
-      is_valid &= decode_page_number(volume_id, record) == first + index;
+      is_valid &=
+          decode_page_number(volume_id, record) == block_index * kChecksumsPerBlock + first + index;
       version |= record.tagged_lsn >> kDigitShift << (index * 4);
     }
     if (is_valid) max_version = std::max(max_version.value_or(0), version);
@@ -130,7 +133,8 @@ std::optional<std::uint64_t> decode_file_version(VolumeId volume_id,
 }
 
 Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t first_block_index,
-                             std::uint32_t page_count, std::span<const PageVersion> versions) {
+                             std::uint32_t page_count, std::span<const PageVersion> versions,
+                             std::uint64_t file_version) {
   const std::uint64_t end_bytes = get_checksum_file_size(page_count);
   const AlignedBuffer buffer(std::min(kWriteSizeBytes, end_bytes));
   for (std::uint32_t block_index = first_block_index; block_index * kBlockSizeBytes < end_bytes;) {
@@ -144,6 +148,7 @@ Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t
       versions = versions.subspan(version_count);
       encode_checksum_block(volume_id, block_index++, block_versions, block);
     }
+    if (offset_bytes == 0 && file_version != 0) encode_file_version(volume_id, file_version, bytes);
     PAGEPOOL_TRY(file.write_at(offset_bytes, bytes));
   }
   return file.sync_data();

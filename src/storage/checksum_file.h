@@ -35,15 +35,18 @@ void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
 [[nodiscard]] std::optional<std::uint32_t> identify_checksum_block(
     VolumeId volume_id, std::span<const std::byte> block);
 
-// Adds the version of storage/file_version.h to an encoded first block, which has version 0.
-void encode_file_version(VolumeId volume_id, std::uint64_t version, std::span<std::byte> block);
+// Adds the version of storage/file_version.h to an encoded block, which has version 0.
+void encode_file_version(VolumeId volume_id, std::uint64_t version, std::span<std::byte> block,
+                         std::uint32_t block_index = 0);
 // Returns nothing if each of the block's 16 copies of the version is damaged.
 [[nodiscard]] std::optional<std::uint64_t> decode_file_version(VolumeId volume_id,
-                                                               std::span<const std::byte> block);
+                                                               std::span<const std::byte> block,
+                                                               std::uint32_t block_index = 0);
 
 // Writes and syncs the blocks from `first_block_index` to the end of a volume of `page_count`
 // pages. `versions` starts at the first page of that block; the pages after its end are unwritten.
 Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t first_block_index,
-                             std::uint32_t page_count, std::span<const PageVersion> versions);
+                             std::uint32_t page_count, std::span<const PageVersion> versions,
+                             std::uint64_t file_version = 0);
 
 }  // namespace pagepool

@@ -101,9 +101,12 @@ Status persist_instance_record(const DataPaths& paths, const InstanceRecord& rec
 }
 
 Result<bool> persist_file_versions(const DataPaths& paths, const FileVersions& versions) {
+  return write_file_versions(paths.get_manifest_path(), versions);
+}
+
+Result<bool> write_file_versions(const std::string& path, const FileVersions& versions) {
   if (versions.empty()) return true;
-  PAGEPOOL_ASSIGN(const Section section,
-                  Section::open(paths.get_manifest_path(), RecordKind::kFileVersions));
+  PAGEPOOL_ASSIGN(const Section section, Section::open(path, RecordKind::kFileVersions));
   for (auto next = versions.begin(); next != versions.end();) {
     const MirroredRecord record = get_file_version_record(section.get_file(), next->first);
     PAGEPOOL_ASSIGN(FileVersionArray stored_versions, read_file_version_array(record));

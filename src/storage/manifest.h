@@ -76,6 +76,8 @@ Status persist_instance_record(const DataPaths& paths, const InstanceRecord& rec
 using FileVersions = std::map<std::uint32_t, std::uint64_t>;
 // Never lowers a version. Returns false if the disk has no space for a new record.
 Result<bool> persist_file_versions(const DataPaths& paths, const FileVersions& versions);
+// The same for the manifest at `path`, which may be a staged one.
+Result<bool> write_file_versions(const std::string& path, const FileVersions& versions);
 // Returns the versions from `first_index` up to `end_index`. Takes no lock.
 Result<std::vector<std::uint64_t>> read_file_versions(const DataPaths& paths,
                                                       std::uint32_t first_index,

@@ -14,11 +14,11 @@ Result<File> open_volume_file(const std::string& path, int extra_flags = 0) {
 }  // namespace
 
 Status create_checksum_file(const DataPaths& paths, VolumeId volume_id,
-                            std::span<const PageVersion> versions) {
+                            std::span<const PageVersion> versions, std::uint64_t file_version) {
   PAGEPOOL_ASSIGN(const File file,
                   File::open_path(paths.get_checksums_path(volume_id),
                                   O_WRONLY | O_CREAT | O_DIRECT, kVolumeFilePermissions));
-  return write_checksum_blocks(file, volume_id, 0, versions.size(), versions);
+  return write_checksum_blocks(file, volume_id, 0, versions.size(), versions, file_version);
 }
 
 Result<LockedVolumeFiles> LockedVolumeFiles::open(const DataPaths& paths, VolumeId volume_id,

@@ -20,7 +20,7 @@ constexpr std::uint64_t estimate_volume_space(std::uint64_t size_bytes) {
 
 // Writes and syncs a new checksum file. `versions` has one element per page.
 Status create_checksum_file(const DataPaths& paths, VolumeId volume_id,
-                            std::span<const PageVersion> versions);
+                            std::span<const PageVersion> versions, std::uint64_t file_version = 0);
 
 // The two files of a volume, open for direct writes and exclusively locked. The checksum file is
 // opened under the lock of the pages file, whose holder may replace it with a rebuilt one.

@@ -2,12 +2,13 @@
 
 import os
 import shutil
+import signal
 import time
 
 import pytest
 import redis
 
-from harness.binaries import run_cli
+from harness.binaries import REPOSITORY_DIRECTORY, run_cli
 from harness.failpoints import Action
 from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
 from harness.processes import pause_processes
@@ -148,6 +149,58 @@ def test_running_server_reports_outdated_files_and_no_checkpoint_hides_them(serv
     server.start()
     logged_id, error = read_write_ids(server.connect(), PAGE_NUMBERS)
     assert logged_id == 3 and str(error).startswith("CORRUPT")
+
+
+@pytest.mark.parametrize("mode", ["wb", "r+b"], ids=["cp", "without_truncation"])
+def test_overwrite_between_the_read_and_write_of_the_first_block_is_detected(start_server, mode):
+    server = start_server(volume="main=8MiB", failpoints=True, workers=1)
+    client = server.connect()
+    write_pages(client, PAGE_NUMBERS)
+    server.execute_command("POOL.CHECKPOINT")
+    old_files = read_volume_files(server)
+    update_in_place(server)
+    write_pages(client, [0], write_id=3)
+    rule = server.failpoints.arm("checkpointer.before_first_checksum_block", Action.STOP)
+    # The supervisor would replace the stopped checkpointer.
+    with pause_processes([server.process.pid, *server.get_pids("file_monitor")]):
+        client.connection.send_command("POOL.CHECKPOINT")
+        checkpointer_pid = rule.wait_until_fired()
+        write_files(old_files, mode)
+        os.kill(checkpointer_pid, signal.SIGCONT)
+        with pytest.raises(redis.ResponseError, match="the checkpoint failed"):
+            client.connection.read_response()
+    wait_for_log(server, "was overwritten: it has guard_version")
+    wait_until(lambda: server.get_status()["file_error"], "file_error")
+    server.kill()
+    check_start_is_refused(server)
+
+
+def test_upgrade_protects_a_volume_without_a_checkpoint(start_server, tmp_path):
+    directory = tmp_path / "data"
+    shutil.unpack_archive(REPOSITORY_DIRECTORY / "tests/fixtures/format_2/data.tar.xz", directory)
+    old_files = {path: path.read_bytes() for path in directory.glob("volumes/131072.*")}
+    server = start_server(data_dir=directory, wal_size=None, pool_size="64MiB", workers=1)
+    wait_for_log(server, "stored the first file version")
+    server.kill()
+    current_files = read_volume_files(server)
+    write_files(old_files)
+    check_start_is_refused(server)
+    write_files(current_files)
+    server.start()
+
+
+def test_restore_protects_a_volume_before_the_first_start(server, tmp_path):
+    old_files = read_volume_files(server)
+    update_in_place(server)
+    server.stop()
+    run_offline(server, "backup", tmp_path / "backup")
+    shutil.rmtree(server.data_directory)
+    run_offline(server, "restore", tmp_path / "backup")
+    current_files = read_volume_files(server)
+    write_files(old_files)
+    check_start_is_refused(server)
+    write_files(current_files)
+    assert read_write_ids(server.start().connect(), PAGE_NUMBERS) == [1, 2]
 
 
 def test_new_volumes_at_a_used_index_are_not_outdated(server, tmp_path):
