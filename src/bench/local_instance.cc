@@ -47,10 +47,8 @@ Status LocalInstance::prepare_directory(const BenchOptions& options) {
 Status LocalInstance::create_server(const BenchOptions& options) {
   PAGEPOOL_TRY(prepare_directory(options));
   SocketAddress tcp_address{.host = "127.0.0.1"};
-  {
-    PAGEPOOL_ASSIGN(const FileDescriptor socket, listen_on_address(tcp_address));
-    PAGEPOOL_ASSIGN(tcp_address.port, get_local_port(socket.get()));
-  }
+  PAGEPOOL_ASSIGN(const FileDescriptor port_reservation, bind_to_address(tcp_address));
+  PAGEPOOL_ASSIGN(tcp_address.port, get_local_port(port_reservation.get()));
   address_ = options.transport == Transport::kResp ? tcp_address : get_unix_address();
   const Scale& scale = options.scale;
   const std::uint64_t worker_count = options.worker_count.value_or(

@@ -25,25 +25,20 @@ constexpr std::string_view kHostsFileHeader = "# Written by pagepool fleet up.\n
 
 struct Instance {
   SocketAddress address;
+  // Otherwise another server could get the port during the start, and answer in its place.
+  FileDescriptor port_reservation;
   std::string log_path;
   ChildProcess process;
   std::chrono::steady_clock::time_point start_deadline;
   bool is_ready = false;
 };
 
-Result<SocketAddress> choose_address(const LocalFleetOptions& options, std::size_t index) {
+Status start_instance(const LocalFleetOptions& options, std::list<Instance>& instances) {
   SocketAddress address{.host = "127.0.0.1"};
   if (options.first_port != 0)
-    address.port = static_cast<std::uint16_t>(options.first_port + index);
-  // Also shows that no other server would answer in place of the new instance.
-  return find_free_address(address);
-}
-
-Status start_instance(const LocalFleetOptions& options, std::list<Instance>& instances) {
-  SocketAddress address;
-  do {  // The kernel may choose the port of an instance that does not listen yet.
-    PAGEPOOL_ASSIGN(address, choose_address(options, instances.size()));
-  } while (std::ranges::count(instances, address, &Instance::address) > 0);
+    address.port = static_cast<std::uint16_t>(options.first_port + instances.size());
+  PAGEPOOL_ASSIGN(FileDescriptor port_reservation, bind_to_address(address));
+  PAGEPOOL_ASSIGN(address.port, get_local_port(port_reservation.get()));
   const std::string data_directory = fmt::format("{}/host-{}", options.directory, instances.size());
   const std::string log_path = data_directory + ".log";
   std::vector<std::string> arguments{"serve",
@@ -57,8 +52,8 @@ Status start_instance(const LocalFleetOptions& options, std::list<Instance>& ins
   arguments.insert(arguments.end(), options.serve_arguments.begin(), options.serve_arguments.end());
   PAGEPOOL_ASSIGN(ChildProcess process,
                   ChildProcess::spawn({.arguments = arguments, .log_path = log_path}));
-  instances.push_back(
-      {address, log_path, std::move(process), std::chrono::steady_clock::now() + kStartTimeout});
+  instances.push_back({address, std::move(port_reservation), log_path, std::move(process),
+                       std::chrono::steady_clock::now() + kStartTimeout});
   return {};
 }
 

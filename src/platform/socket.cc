@@ -197,7 +197,7 @@ Result<bool> is_loopback_address(const SocketAddress& address) {
   return std::all_of(endpoints.begin(), endpoints.end(), is_loopback_endpoint);
 }
 
-Result<FileDescriptor> listen_on_address(const SocketAddress& address) {
+Result<FileDescriptor> bind_to_address(const SocketAddress& address) {
   PAGEPOOL_ASSIGN(const std::vector<Endpoint> endpoints, resolve_address(address));
   const Endpoint& endpoint = endpoints.front();
   const std::string address_text = format_socket_address(address);
@@ -211,11 +211,17 @@ Result<FileDescriptor> listen_on_address(const SocketAddress& address) {
   } else {
     PAGEPOOL_TRY(enable_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR));
   }
-  if (::bind(socket.get(), &endpoint.generic, endpoint.size_bytes) != 0 ||
-      ::listen(socket.get(), INT_MAX) != 0) {
+  if (::bind(socket.get(), &endpoint.generic, endpoint.size_bytes) != 0) {
     return make_system_error(errno, "cannot listen on {}", address_text);
   }
   return socket;
+}
+
+Result<FileDescriptor> listen_on_address(const SocketAddress& address) {
+  PAGEPOOL_ASSIGN(FileDescriptor socket, bind_to_address(address));
+  if (::listen(socket.get(), INT_MAX) == 0) return socket;
+  const int system_errno = errno;
+  return make_system_error(system_errno, "cannot listen on {}", format_socket_address(address));
 }
 
 Result<std::uint16_t> get_local_port(int socket) {
@@ -239,12 +245,6 @@ std::string describe_peer(int socket) {
   ::getnameinfo(&endpoint.generic, endpoint.size_bytes, host, sizeof(host), nullptr, 0,
                 NI_NUMERICHOST);
   return format_socket_address({host, endpoint.get_port()});
-}
-
-Result<SocketAddress> find_free_address(SocketAddress address) {
-  PAGEPOOL_ASSIGN(const FileDescriptor socket, listen_on_address(address));
-  PAGEPOOL_ASSIGN(address.port, get_local_port(socket.get()));
-  return address;
 }
 
 Result<FileDescriptor> connect_to_address(const SocketAddress& address, Duration timeout) {

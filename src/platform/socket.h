@@ -44,8 +44,9 @@ Result<std::uint16_t> get_local_port(int socket);
 // Returns HOST:PORT of the other end of a TCP socket, pid:PID for a Unix socket, or "?:0".
 [[nodiscard]] std::string describe_peer(int socket);
 
-// Checks that a process could listen on the TCP `address` now, and replaces port 0 with a free one.
-Result<SocketAddress> find_free_address(SocketAddress address);
+// The kernel does not choose the TCP port of such a socket for another one, but a process that
+// names the port can listen on it.
+Result<FileDescriptor> bind_to_address(const SocketAddress& address);
 
 // Returns a connected, non-blocking, close-on-exec stream socket, with TCP_NODELAY for TCP.
 // Fails with kTimeout, kUnavailable or kPermissionDenied. `timeout` does not interrupt name

@@ -16,6 +16,19 @@ using ::testing::HasSubstr;
 
 constexpr Duration kTimeout = std::chrono::seconds(10);
 
+TEST(PortReservationTest, KeepsThePortForTheServerThatNamesIt) {
+  SocketAddress address{.host = "127.0.0.1"};
+  const FileDescriptor reservation = bind_to_address(address).value();
+  const std::uint16_t port = get_local_port(reservation.get()).value();
+  for (int attempt = 0; attempt < 50'000; ++attempt) {
+    ASSERT_NE(get_local_port(bind_to_address(address).value().get()).value(), port);
+  }
+  address.port = port;
+  const Result<FileDescriptor> listener = listen_on_address(address);
+  EXPECT_TRUE(listener);
+  EXPECT_FALSE(bind_to_address(address));
+}
+
 TEST(SocketAddressTest, FormattingInvertsParsing) {
   for (const char* text : {"db-1.local:7480", "10.0.0.1:0", "[::1]:65535", "a.sock", "./a:1"}) {
     EXPECT_EQ(format_socket_address(parse_socket_address(text).value()), text);
