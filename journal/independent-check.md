@@ -260,3 +260,97 @@ builds passed 634,398 writes and 41 power losses. Asynchronous library calls, SQ
 fills, so no write is throttled. With the same 100 ms per volume write and a spare file that fills, writes stall
 repeatedly instead of slowing down. The longest took 0.31 s in place, and with `auto` 8.0 s for an 8 MiB spare file
 and 9.6 s for 32 MiB.
+
+## The check of 0.3.0, up to d56652b
+
+### Method
+
+A new recorder and checker, written from the manual and not part of the repository, ran up to four instances at a time on an
+8-vCPU VM. Each had 384 MiB of pages, a log of 64 to 128 MiB, and 9 to 13 RESP and library clients, which recorded each request
+before sending it. Resizes between 64 MiB and 2.1 GiB ran continuously, with cancellations and timeouts from 30 ms. A client
+read every page after each restart. The instances covered all checkpoint, barrier and drain modes, both I/O backends, all
+three page backings, and spare files from 8 MiB. One kind had 300 more attached processes, and one a pool above 8 GiB.
+
+| Promise | Check |
+|---|---|
+| P1, P3 | Every byte of each page identifies one write, and each page's history is linearizable. A quarter of the pages end in their own CRC32C |
+| A multi-page write is atomic; no write survives an earlier lost one of its connection or handle | An interrupted write counts for all of its pages once one of them, or a later write, is seen |
+| A version never repeats; conditional writes and transactions skip none | One write per version, in real-time order. Each `CONFLICT` has a competing write |
+| A failed write has no effect; `wait_for_writes` covers a killed process | The former is never read, and the latter's write does not appear after the fence |
+| A pin outlives writes, resizes and the server; a child of `fork` can use the handle | Pinned bytes are compared until the unpin, for up to 30 s. Children are recorded like any client |
+| P2 | Generations in statuses, replies and `get_info` never decrease and have one size each. After a reply, every process has the committed one |
+| P4 | No request fails or exceeds 2 s. The bound is not checked in outages, pauses, bursts of kills, or on a capped, frozen or snapshotted disk |
+| P5, also for a grow that already serves | A refusal or rollback keeps the generation and size. Without clients, the resident memory equals the pool's size plus the control segment |
+| A request id has one outcome | Each is repeated, also across restarts |
+| An attached process is killed only for a stall or for pins | Each exit is matched with an injected stop or a logged `pin_timeout` |
+| A full disk fails only new volume space; after a snapshot, writes resume by themselves | No other page request or start fails. Write errors end within 3 s of the freed space |
+| Truncated and deleted pages never return | A model of one volume |
+| The same command line starts after any kill, also on a directory of 0.2.0; a downgrade keeps every page | One record spans both releases. `verify` passes at the end |
+
+**The check can fail.** It reported each of 15 falsified records, an outdated data directory, and four bugs that were planted in
+the product: a release that ignores pins, a grow that forgets them, the installation of an old version, and a read without
+validation. The second and third passed a first run of 20 s. So later runs have clients that leave disk reads unpolled, hold pins
+longer, or are paused by a timer at arbitrary instructions. With those, 90 s and pools up to 192 MiB found both, and the fourth.
+
+### Counts
+
+The first pass ran on five commits from ed3d5c5 on; 10 of its instances had the added clients. The second ran on d56652b for ten
+minutes. Both include the seconds in which 0.2.0 served before an upgrade.
+
+| Item | First pass | Second pass |
+|---|---|---|
+| Instances | 29 | 16 |
+| Acknowledged writes; conditional ones | 5,290,761; 1,083,326 | 1,791,485; 364,065 |
+| Checked page reads; asynchronous requests | 111,763,750; 4,550,066 | 41,336,876; 1,633,078 |
+| Pins; forks | 2,175,359; 49,217 | 1,156,858; 16,850 |
+| Resizes committed, refused and rolled back | 2,475; 240; 1,516 | 797; 86; 489 |
+| Rollbacks of serving grows; shrinks that left pinned memory | 845; 619 | 230; 212 |
+| Kills and stops of server processes | 3,260; 2,789 | 1,127; 938 |
+| Kills and stops of clients | 728; 473 | 231; 165 |
+| Restarts of the instance; kills during a start; pauses | 548; 236; 66 | 186; 87; 21 |
+| Power losses, each of three instances | 6 | 5 |
+| Full disks on ext4, XFS and btrfs; frozen file systems | 110; 103 | 38; 34 |
+| Time with the disk capped at 40 MiB/s | 128 s | 52 s |
+| Wraps of the log; spilled pages | 1,503; 7,225,063 | 514; 2,400,272 |
+| Upgrades of a killed directory; further ones with a downgrade | 6; 1 | 5; 1 |
+| Slowest read or write under the bound | 1.06 s | Under 2 s |
+
+### Findings
+
+No page was lost, stale or torn, no pinned page changed, and no resize was partly applied.
+
+| Finding | State in d56652b |
+|---|---|
+| On a full btrfs, a start could not write `segment`, so the next start would not free a pool that is still attached | Fixed; it did not recur |
+| Another program's SIGKILL of a service in a disk wait was logged as `stall_timeout` | Fixed; it did not recur |
+| A process that gets SIGKILL on a frozen file system can be logged as "dumping core" | Open. It is replaced correctly |
+| On a full btrfs, `wait_for_writes` took 3.3 s behind a volume operation. In two further runs with 11 longer full periods, such operations took up to 5.5 s, and succeeded before space was freed | Open. The manual states both waits, but P4's table has neither |
+| In one of those two runs, 21 requests took 2.0 to 2.9 s after a restart on the full disk. The sweep freed none of 107 MiB of runs for 5.5 s, and writes were throttled at 60 of the log's 64 MiB | Open. P4 excludes a full log and an overloaded disk, and three instances shared this one. The cause of the slow sweep was not determined |
+
+Four kinds of report were the checker's own errors. It did not attribute a late disconnect or `UNAVAILABLE` to the preceding outage,
+or the reads of a failed transaction to its write. It compared the memory of a large pool before the start had populated it.
+These three were corrected. The fourth was three kills of pin holders by 0.2.0, under that release's rule of 2 s.
+
+**Not covered:** 1,500 processes, pools above 9 GiB, memory limits, threads in an attached process, TCP and TLS, `WATCH`, SQLite,
+online backups, damaged or replaced files, format 1, and I/O errors other than a full disk. Neither the quarter above which pins
+delay a shrink nor the 60 ms of an early replacement was asserted. This VM's power loss keeps completed `O_DIRECT` writes and
+tears no block, so it cannot show a missing sync of the log or of a volume; `test_power_loss.py` and the simulation do that.
+
+### Edited tests
+
+Every edit of a test or model between 2302c69 and d56652b was reviewed. No fault test's seed or latency bound was relaxed.
+Edits of tests that were added in between were reviewed only from ed3d5c5 on.
+
+| Edit | Verdict |
+|---|---|
+| The simulation skipped the backing check of every frame that the product marked as retained | Was weaker. It now compares that memory with the pins |
+| `test_thread_limits.py` expects success with reserved threads | Stricter, but a service without them had lost its test. One was added |
+| `test_formats.py` accepted either page checksum in every fixture | Was weaker; corrected |
+| A blocked thread of the simulation is `kSleeping` instead of `kBlocked` | Narrower: the simulation no longer reaches the latter's full timeout |
+| Two new mutants were deleted because they survive | The simulation covers neither the sweep's pacing by run slots nor the buffer of an overdue read |
+| An idle host's job needs over 6.4 of 8 CPUs in `delay_policy_test.cc`, instead of all | Slightly weaker, with a changed policy |
+| A parallel run takes one test of each file in turn | The same assertions, but heavy tests of one kind coincide less often |
+| Pin tests pass `TIMEOUT 2000`; a rollback may kill a stalled attached process; a grow keeps its default timeout; optional files are not restored | As strict for the behavior that the changelog states |
+| The fault file system fails a lookup of a lost entry while its power is off | Correct: no process outlives a real power loss |
+| One more MiB of spare space at a restart; a checkpoint before the stuck read; a larger disk for the default spare size | As strict. Each makes the tested case reachable, and keeps every assertion |
+| `check_conflict` also compares the volume; `resize.pml` has no deferred step; `test_write_pacing.py` fills the spare file | Stricter |
