@@ -43,3 +43,18 @@ at a commit led to a needless hole punch in the descriptors, now removed. An att
 
 With steal time, and before the delay controller, a pool of 100 GiB that held all 44 GiB and that 1,500 busy processes had touched shrank to
 16 GiB in 2.7 s. One of 40 GiB with 36% dirty took 4.5 s, in a run whose slowest request took 3.5 s.
+
+## Single runs of 1f49914
+
+All have `--preset production --no-read-back --ramp-up`.
+
+| Load | Result |
+|---|---|
+| Library, Zipf 0.99, 8 resizes in 135 s | All requests served; slowest 137 ms |
+| RESP, the same, 4 resizes in 100 s | Slowest 359 ms; the median read took 9 ms |
+| Library, Zipf 1.1, 4 resizes, `--exit-rate 25 --pin-holders 50 --kill attached=25`, and 30 kills and 48 stops of server processes | All committed; slowest 301 ms, with 45 s stolen |
+| Library, `--fill-before-shrink`, one shrink | 12.1 ms over 3.7 ms; inconclusive, with 0.08 between the controls |
+| Library, `--touch-pool --pattern uniform-writes --dirty-ratio 30% --resize-timeout 2s --wal-size 20GiB --spare-size 2GiB` | Memory back after 1.73 s; **slowest request 2.9 s**, which fails the run |
+
+In the last run the p99.9 was 0.5 s during the release, and the slowest requests came at the small size, with 98% of the load served. We suspect
+that the disk cannot deliver 40,000 scattered writes per second beside the misses with so little spare space, but recorded no disk figures.
