@@ -58,3 +58,17 @@ All have `--preset production --no-read-back --ramp-up`.
 
 In the last run the p99.9 was 0.5 s during the release, and the slowest requests came at the small size, with 98% of the load served. We suspect
 that the disk cannot deliver 40,000 scattered writes per second beside the misses with so little spare space, but recorded no disk figures.
+
+## Only hits, at e21d7aa
+
+Three alternating runs of the `cached` variant, with nine resizes each way. The third pair had 365 and 507 s of steal time; it is included, and has the new build's maxima.
+
+| | Worst second's p99.9, ms | Over the controls | Between controls | Duration, s |
+|---|---|---|---|---|
+| Grow, 0.2.0 | 168 (147 to 386) | 340 (10 to 819) | 0.82 | 4.7 |
+| Grow, new | 1.02 (0.51 to 16) | 2.5 (0.12 to 20) | 0.62 | 17.2 |
+| Shrink, 0.2.0 | 17 (0.56 to 66) | 7.1 (1.2 to 85) | 0.98 | 1.5 |
+| Shrink, new | 0.56 (0.30 to 11) | 1.6 (0.07 to 13) | 0.62 | 11.8 |
+
+Both miss 0.5 ms. The grow is worse than the 0.50 to 0.66 ms that another VM showed before the delay controller, although it takes almost four times
+as long. A longer window meets more of the untraced peaks, so pacing may not pay here. Time the two on one VM before tuning further.
