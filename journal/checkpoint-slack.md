@@ -67,7 +67,44 @@ the default spare size, about 4 GiB there. No reply was wrong.
 | a5bb4ed, on another VM with about a tenth of its CPU time stolen; only hot writes | 506 | 18 | 1.9 s |
 | a5bb4ed, on a third VM | 421 | 0 | 0.42 s |
 | a5bb4ed with a log margin of up to two rounds, on the second VM; scattered writes that began with a full spare file | 110 | 84 | 7.7 s |
+| e21d7aa, on a fourth VM without steal; `--rounds=1000 --resizes=4`, each kind of write twice | 1,122 in 16 minutes, with 24 resizes and 90 kills of services | 0 | 0.42 s |
+| d56652b, on the fourth VM; only hot writes | 209 | 0 | 0.33 s |
 
 The disk's counters explain none of those seconds, so **the goal is missed.** On the second VM the log and the spare file were full, and the slow
 log showed writes waiting for log space. They kept completing, but more slowly than they were due, and latency counts from that time. A larger margin
-did not prevent it and was not kept. We have no profile that says whether the disk or the checkpointer's one thread was the limit.
+did not prevent it and was not kept.
+
+## Why writes took over 1 s
+
+Either admission has a gap, during a sweep step, a sync or a paused budget, or the load exceeds the capacity and requests queue.
+**In every case that we reproduced, requests queued.** We did not profile the second VM itself, so for it this is an inference.
+
+A temporary trace in 7d21817 recorded the log's head, the admitted space, the stage and the CPU time of the checkpointer every 20 ms.
+The load was the scattered phase on the fourth VM, with a full spare file and with kills: 16,000 writes a second, which is 127 to 138 MiB/s
+of log, depending on the batch size. A real-time process on each CPU emulated steal, in bursts of up to 10 ms. The disk limit applied to reads
+and writes separately. Each row is one interval of 30 to 70 s. The first six are from one run with resizes; the last three have a fixed pool.
+
+| Disk limit, MiB/s | CPU taken | Log, MiB/s | Disk reads, writes, MiB/s | Checkpointer's CPU | Longest time with no write published | Slowest write |
+|---|---|---|---|---|---|---|
+| None | 0 | 135 | 448, 500 | 21% | 0.15 s | 0.3 s at most |
+| 520 | 0 | 135 | 449, 433 | 17% | 0.15 s | 0.39 s |
+| 520 | 15% | 133 | 448, 429 | 17% | 0.08 s | 0.3 s at most |
+| 430 | 0 | 138 | 339, 383 | 19% | 0.12 s | 0.3 s at most |
+| 330 | 30% | 99 | 279, 285 | 15% | 0.44 s | Rises steadily to 19 s |
+| 330 | 0 | 97 | 277, 281 | 12% | 0.11 s | Rises further, to 27 s |
+| 330, `in-place` | 0 | 111 | 328, 253 | 23% | 0.14 s | Rises to 8 s once old runs need the sweep |
+| None | 30% | 127 | 572, 415 | 18% | 0.29 s | 2.1 s after a start with a full log, later 0.54 s |
+| None | 60% | 81 | 354, 261 | 9% | 0.14 s | Rises steadily to 21 s |
+
+- **Latency is the accumulated deficit.** At 99 of 135 MiB/s it grows by 0.27 s a second, or 18 s in that row's 69 s, while writes keep completing.
+- **At 330 MiB/s the disk is the limit.** In most half seconds, either reads or writes were at it. The checkpointer's thread was mostly idle.
+- **With 60% of the CPU taken, log space is not the limit.** Latency had passed 3 s while 400 MiB were still admitted. Each client
+  has one call at a time, so its slower calls delay its later ones.
+- **The row with 30% resembles the second VM.** The start found a full log, and the checkpointer was killed 8 s later. Its successor repeats the
+  uncommitted round and sweep step, and admits only the unused part of the reserve for that work. Throughput fell by a quarter for 2 s,
+  and with so little headroom writes stayed over 1 s for 25 s.
+- The two longest pauses both followed a kill of the checkpointer. In the 0.44 s one its successor used the CPU and hardly the disk, at the start of
+  its first spilling round. The first access to its buffers is the likely cause; we did not confirm it.
+
+We changed no code, because no admission rule adds capacity. One possible gain remains: at 330 MiB/s, `auto` mostly spilled, at about
+100 MiB/s of log, although its 4 s in place reached 150. A kill then erased its measurements. The `in-place` row, which reads limited, does not confirm that gain.
