@@ -70,5 +70,13 @@ Three alternating runs of the `cached` variant, with nine resizes each way. The 
 | Shrink, 0.2.0 | 17 (0.56 to 66) | 7.1 (1.2 to 85) | 0.98 | 1.5 |
 | Shrink, new | 0.56 (0.30 to 11) | 1.6 (0.07 to 13) | 0.62 | 11.8 |
 
-Both miss 0.5 ms. The grow is worse than the 0.50 to 0.66 ms that another VM showed before the delay controller, although it takes almost four times
-as long. A longer window meets more of the untraced peaks, so pacing may not pay here. Time the two on one VM before tuning further.
+Both miss 0.5 ms. The grow is worse than the 0.50 to 0.66 ms that another VM showed before the delay controller, so we suspected that pacing
+does not pay here. A quiet VM then alternated both speeds at d56652b, in three runs with six resizes each way:
+
+| | Grow, ms | Shrink, ms | Control, ms | Durations, s |
+|---|---|---|---|---|
+| `--resize-cpu-percent 400` | 0.59 (0.52 to 0.66) | 0.66 (0.43 to 0.93) | 0.37 | 4.4; 3.1 |
+| Default pacing | 0.49 (0.42 to 0.66) | 0.45 (0.35 to 6.6) | 0.25 | 14.5; 11.5 |
+
+So pacing does no harm, and there its medians are just below 0.5 ms. It gains at most 0.1 to 0.2 ms for over three times the duration: the controls
+differed by 0.12 ms as well. The peak of about 6 ms in a paced shrink has now appeared twice, and is the next thing to trace.
