@@ -103,7 +103,13 @@ std::string describe_write_error(const SharedState& shared, const WriteResult& r
       return describe_key_error(result.code);
     case ErrorCode::kResourceExhausted:
       return "the page table cannot grow; nothing was written";
+    case ErrorCode::kReadOnly:
+      return "this member is not its group's serving primary; nothing was written";
     default:
+      if (result.code == ErrorCode::kOutcomeUnknown && result.log_errno == 0) {
+        return "this member stopped being its group's primary; the outcome of this write is "
+               "unknown";
+      }
       if (result.checkpoint_errno != 0) {
         return fmt::format("the log is full because checkpoints fail ({}); nothing was written",
                            std::generic_category().message(result.checkpoint_errno));

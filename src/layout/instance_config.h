@@ -130,6 +130,7 @@ struct InstanceConfig {
   PageBacking metadata_backing = PageBacking::kTransparentHugePages;
   bool requires_huge_pages = false;  // For frames: getting small pages instead is an error.
   std::int32_t supervisor_pid = 0;
+  bool is_group_member = false;
 
   // Replaces the DelayController's CPU limit. It makes a resize's duration predictable, but ignores
   // the requests, so it is off by default. journal/delay-budget.md has the latency at each value.

@@ -10,6 +10,7 @@
 #include "layout/chunk_table.h"
 #include "layout/disk_queue_state.h"
 #include "layout/frame_table.h"
+#include "layout/group_state.h"
 #include "layout/instance_config.h"
 #include "layout/latency_state.h"
 #include "layout/log_state.h"
@@ -63,6 +64,7 @@ struct ControlHeader {
   LogState log;
   SpareState spare;
   LatencyState latency;
+  GroupState group;
 };
 
 // The arrays whose capacities are far beyond their usual use. Each is a memory file that ends after

@@ -51,6 +51,7 @@ constinit thread_local FixedString<511> last_error;
 }  // namespace
 
 int report_error(ErrorCode code, std::string_view message) noexcept {
+  if (code == ErrorCode::kReadOnly) code = ErrorCode::kUnavailable;
   // A message is empty if there was no memory for it.
   last_error = decltype(last_error)(
       message.empty() ? kDescriptions[static_cast<std::size_t>(code)].text : message);

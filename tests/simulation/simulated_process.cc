@@ -33,6 +33,8 @@ Futex& get_futex(const void* address) {
 
 TimePoint get_time() { return get_scheduler().get_time(); }
 
+BootTime get_boot_time() { return BootTime(get_time().time_since_epoch()); }
+
 Duration get_unix_time() { return get_time().time_since_epoch(); }
 
 void sleep_for(Duration duration) { get_scheduler().sleep_for(duration); }

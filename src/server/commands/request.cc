@@ -19,6 +19,8 @@ std::string_view get_error_prefix(ErrorCode code) {
       return "IOERR";
     case ErrorCode::kOutcomeUnknown:
       return "UNKNOWN";
+    case ErrorCode::kReadOnly:
+      return "READONLY";
     default:
       return "ERR";
   }

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/fixed_string.h"
+#include "layout/single_writer.h"
+#include "platform/clock.h"
+
+namespace pagepool {
+
+inline constexpr std::size_t kMaxMemberCount = 3;
+inline constexpr std::size_t kMaxMemberAddressLength = 262;
+inline constexpr std::size_t kMaxGroupNameLength = 127;
+
+using MemberAddressText = FixedString<kMaxMemberAddressLength>;
+using GroupMessageText = FixedString<1023>;
+
+struct GroupMember {
+  bool operator==(const GroupMember&) const = default;
+
+  MemberAddressText address;
+  bool is_in_sync = false;
+};
+
+// The value of a group's etcd key. It is also part of a disk record.
+struct GroupConfiguration {
+  bool operator==(const GroupConfiguration&) const = default;
+  [[nodiscard]] std::span<const GroupMember> get_members() const {
+    return std::span(members).first(member_count);
+  }
+  [[nodiscard]] std::string_view get_primary() const {
+    return members[primary_index].address.get_text();
+  }
+
+  std::uint64_t group_id = 0;
+  std::uint64_t number = 0;  // Each change increases it. 0 without a configuration.
+  std::uint64_t term = 0;
+  std::uint64_t term_start_number = 0;  // The number with which the term was claimed.
+  std::uint64_t claim_id = 0;           // Random. 0 before the first claim.
+  std::uint64_t log_size_bytes = 0;     // These two are the same in all members.
+  std::uint32_t page_size_bytes = 0;
+  std::uint16_t member_count = 0;
+  std::uint8_t primary_index = 0;
+  // Set by `promote --force`, until --min-copies members are in sync again.
+  bool is_forced = false;
+  std::array<GroupMember, kMaxMemberCount> members;
+};
+
+// What a replacement of the replicator must know. It is stored before anything that depends on it
+// is sent, and ends with the instance.
+struct MembershipRecord {
+  bool operator==(const MembershipRecord&) const = default;
+
+  GroupConfiguration configuration;  // The newest that the member knows.
+  GroupConfiguration proposal;       // A compare-and-swap that may still apply.
+  std::uint64_t claim_id = 0;        // The member is the primary while the configuration has it.
+  std::uint64_t resigned_term = 0;
+  bool has_read_store = false;
+  bool is_trusted = false;  // It has had every committed batch since the instance started.
+};
+
+enum class GroupRole : std::uint8_t { kCatchingUp, kStandby, kPrimary };
+
+struct MemberStatus {
+  GroupMember member;
+  bool is_reachable = false;
+  std::uint64_t durable_lsn = 0;  // Only a primary knows these two.
+  std::uint64_t copied_page_count = 0;
+};
+
+// For the status and for Sentinel clients. No answer to a page request depends on it.
+struct GroupStatus {
+  [[nodiscard]] std::span<const MemberStatus> get_members() const {
+    return std::span(members).first(member_count);
+  }
+
+  bool is_standby = false;
+  std::uint64_t term = 0;
+  MemberAddressText primary_address;
+  BootTime primary_deadline;  // Until then, that member is taken to serve.
+  std::uint32_t member_count = 0;
+  std::array<MemberStatus, kMaxMemberCount + 1> members;  // Also one that is joining.
+  GroupMessageText waiting_for;  // Empty while the member serves or follows a serving primary.
+};
+
+// The outcome of `promote`, unless that is an ordinary success.
+struct PromotionNotice {
+  bool is_refusal = false;
+  GroupMessageText text;
+};
+
+// Unused without InstanceConfig::is_group_member. Only the replicator writes it, unless noted.
+struct GroupState {
+  // Returns whether the member has been the only serving primary since `serving_term` was loaded as
+  // `term`. Call it after reading what an answer depends on.
+  [[nodiscard]] bool holds_lease(std::uint64_t term) const {
+    if (term == 0) return false;
+    const BootTime now = get_boot_time();
+    return now < lease_deadline.load_after_copy() && serving_term.load() == term;
+  }
+
+  // 0 unless the member is a primary that has every committed batch. It is set after the term's
+  // first deadline, and cleared before an uncommitted page can appear.
+  alignas(64) Atomic<std::uint64_t> serving_term;
+  // No other member serves before this time. Without a term, it is when the last lease ended.
+  Atomic<BootTime> lease_deadline;
+
+  // Written by the supervisor before any other process starts.
+  alignas(64) FixedString<kMaxGroupNameLength> name;
+  MemberAddressText own_address;
+  std::uint32_t min_copy_count;
+
+  // A worker requests a promotion by raising one of these; the replicator clears both.
+  Atomic<BootTime> promotion_deadline;
+  Atomic<BootTime> forced_promotion_deadline;
+  PublishedValue<PromotionNotice> promotion_notice;
+
+  PublishedValue<MembershipRecord> record;
+  PublishedValue<GroupStatus> status;
+};
+
+}  // namespace pagepool
