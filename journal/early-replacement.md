@@ -42,8 +42,3 @@ The idle supervisor of 1,500 workers went from 0.6% to 1.6% of a core (one run e
 
 Its new check that each service has a process within 200 ms failed in 1 of 6,000 seeds. Another program's SIGKILL had
 reached a wal_writer in uninterruptible sleep, of which the parent hears nothing. A pending SIGKILL in `/proc` now fences at once.
-
-## Ownership of shared memory
-
-Typed views for each role would change nearly every file, and `mprotect` works on pages, while owners differ by field.
-The simulation instead checks each atomic store against a table of owners. It does not cover plain stores or the growing tables.

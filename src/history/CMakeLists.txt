@@ -1,1 +1,2 @@
 pagepool_add_module(history pagepool_layout pagepool_storage)
+pagepool_grant_views(history COORDINATOR)

@@ -30,8 +30,8 @@ static_assert(sizeof(Barrier) == 8 && sizeof(CommittedSize) == 8);
 
 // Written by the supervisor at the start, and then by the coordinator.
 struct alignas(64) BarrierState {
-  Atomic<Barrier> current;
-  Atomic<CommittedSize> committed;
+  Atomic<Barrier, Owner::kCoordinator> current;
+  Atomic<CommittedSize, Owner::kCoordinator> committed;
   // Incremented after each change of `current`. Paused processes wait on it as a futex.
   Atomic<std::uint32_t> change_count;
 };

@@ -23,13 +23,14 @@ struct alignas(8) ChunkRequest {
 //   2. A later chunk exists for as long as an idle process maps it. Its element of `segments`
 //      changes only after that, so no process maps another segment than the one named here.
 struct ChunkTable {
-  Atomic<ChunkRequest> request;  // Written by the coordinator.
+  Atomic<ChunkRequest, Owner::kCoordinator> request;  // Written by the coordinator.
 
   // Written by the supervisor, which stores `answered_sequence` last.
-  Atomic<std::uint32_t> answered_sequence;
-  Atomic<std::uint32_t> held_count;
+  Atomic<std::uint32_t, Owner::kSupervisor> answered_sequence;
+  Atomic<std::uint32_t, Owner::kSupervisor> held_count;
   FixedString<255> error_text;  // Why `held_count` is not the requested count.
-  std::array<Atomic<SegmentIdentity>, kMaxPoolSizeBytes / kMinChunkSizeBytes> segments;
+  std::array<Atomic<SegmentIdentity, Owner::kSupervisor>, kMaxPoolSizeBytes / kMinChunkSizeBytes>
+      segments;
 };
 
 }  // namespace pagepool

@@ -33,13 +33,13 @@ struct FileStatus {
   // Returns an empty string if every file, the witness file included, is in order.
   [[nodiscard]] std::string describe_current_error() const {
     return std::string(
-        (fault.load() != FileFault::kNone ? message : witness_message).load().get_text());
+        (fault.load() != FileFault::kNone ? message.load() : witness_message.load()).get_text());
   }
 
   // The file_monitor stores `message` and then `fault`.
-  Atomic<FileFault> fault;
-  PublishedValue<Message> message;
-  PublishedValue<Message> witness_message;  // Written by the checkpointer.
+  Atomic<FileFault, Owner::kFileMonitor> fault;
+  PublishedValue<Message, Owner::kFileMonitor> message;
+  PublishedValue<Message, Owner::kCheckpointer> witness_message;  // Written by the checkpointer.
 };
 
 }  // namespace pagepool

@@ -43,59 +43,61 @@ struct BatchRecord {
 // How far batches have advanced, from the first stage to the last. Only the wal_writer writes
 // these, and none decreases.
 struct alignas(64) LogPositions {
-  Atomic<Lsn> ordered_lsn;    // Versions are assigned, also to batches that were abandoned.
-  Atomic<Lsn> durable_lsn;    // In the local log.
-  Atomic<Lsn> visible_lsn;    // In the page table.
-  Atomic<Lsn> published_lsn;  // Committed: clients and checkpoints may rely on it.
+  Atomic<Lsn, Owner::kWalWriter>
+      ordered_lsn;  // Versions are assigned, also to batches that were abandoned.
+  Atomic<Lsn, Owner::kWalWriter> durable_lsn;  // In the local log.
+  Atomic<Lsn, Owner::kWalWriter> visible_lsn;  // In the page table.
+  Atomic<Lsn, Owner::kWalWriter>
+      published_lsn;  // Committed: clients and checkpoints may rely on it.
 };
 
 // Recovery initializes this. Invariant: tail_lsn <= published_lsn, both at batch boundaries.
 struct LogState : LogPositions {
   // Written by the checkpointer. Every page version below it is in its volume file or in a
   // sorted run, and the manifest says so.
-  alignas(64) Atomic<Lsn> tail_lsn;
+  alignas(64) Atomic<Lsn, Owner::kCheckpointer> tail_lsn;
   // The wal_writer raises this when it needs log space.
-  Atomic<Lsn> requested_tail_lsn;
+  Atomic<Lsn, Owner::kWalWriter> requested_tail_lsn;
   // Any process raises the first. The checkpointer raises the second once each page that was
   // written below it has that version, or a later one, in its volume file.
   Atomic<Lsn> requested_checkpoint_lsn;
-  Atomic<Lsn> checkpointed_lsn;
+  Atomic<Lsn, Owner::kCheckpointer> checkpointed_lsn;
   // The errno value of the last checkpoint round; 0 if it succeeded.
-  Atomic<std::int32_t> checkpoint_errno;
+  Atomic<std::int32_t, Owner::kCheckpointer> checkpoint_errno;
   // Not 0 while the wal_writer rejects all writes because it cannot write the log.
-  Atomic<std::int32_t> write_errno;
+  Atomic<std::int32_t, Owner::kWalWriter> write_errno;
   FileStatus files;
 
-  alignas(64) Atomic<std::uint64_t> checkpointed_page_count;
-  Atomic<std::uint64_t> failed_checkpoint_count;
+  alignas(64) Atomic<std::uint64_t, Owner::kCheckpointer> checkpointed_page_count;
+  Atomic<std::uint64_t, Owner::kCheckpointer> failed_checkpoint_count;
   // Pages per second in the last forced checkpoint round; 0 before the first.
-  Atomic<std::uint64_t> forced_checkpoint_rate;
+  Atomic<std::uint64_t, Owner::kCheckpointer> forced_checkpoint_rate;
   // Hint: moves from `tail_lsn` by up to a round's length, with the work that the round needs.
-  Atomic<Lsn> checkpoint_progress_lsn;
+  Atomic<Lsn, Owner::kCheckpointer> checkpoint_progress_lsn;
 
   // Hints: pages submitted and not completed, and those of WriteClass::kBulk among them. The
   // wal_writer corrects them when it is idle, and while writes wait.
   alignas(64) Atomic<std::int64_t> unpublished_page_count;
   Atomic<std::int64_t> unpublished_bulk_page_count;
   // By WriteClass. Set by the wal_writer while the remaining budget belongs to earlier writes.
-  std::array<Atomic<bool>, kWriteClassCount> requires_grant;
+  std::array<Atomic<bool, Owner::kWalWriter>, kWriteClassCount> requires_grant;
 
   // The wal_writer writes the rest.
   // No write to the log below this LSN is in flight, in this wal_writer or a predecessor.
-  alignas(64) Atomic<Lsn> oldest_in_flight_lsn;
-  Atomic<std::uint64_t> written_page_count;
-  Atomic<std::uint64_t> reissued_batch_count;
+  alignas(64) Atomic<Lsn, Owner::kWalWriter> oldest_in_flight_lsn;
+  Atomic<std::uint64_t, Owner::kWalWriter> written_page_count;
+  Atomic<std::uint64_t, Owner::kWalWriter> reissued_batch_count;
   // Log blocks written per second, averaged over about one second.
-  Atomic<std::uint64_t> block_rate;
+  Atomic<std::uint64_t, Owner::kWalWriter> block_rate;
   // Of the last batch that published_batch_count includes and that was not abandoned.
-  std::uint32_t published_header_checksum;
+  OwnedValue<std::uint32_t, Owner::kWalWriter> published_header_checksum;
   Lsn recovered_lsn;  // Of this start's first batch.
   // Batch n is in batches[n % size], and is complete before recorded_batch_count exceeds n. It is
   // published only once durable_batch_count exceeds n, or abandoned while write_errno is set.
-  Atomic<std::uint64_t> recorded_batch_count;
-  Atomic<std::uint64_t> durable_batch_count;
-  Atomic<std::uint64_t> published_batch_count;
-  std::array<BatchRecord, kMaxUnpublishedBatchCount> batches;
+  Atomic<std::uint64_t, Owner::kWalWriter> recorded_batch_count;
+  Atomic<std::uint64_t, Owner::kWalWriter> durable_batch_count;
+  Atomic<std::uint64_t, Owner::kWalWriter> published_batch_count;
+  OwnedValue<std::array<BatchRecord, kMaxUnpublishedBatchCount>, Owner::kWalWriter> batches;
 };
 
 }  // namespace pagepool

@@ -25,20 +25,21 @@ inline constexpr Duration kMappingLeaseDuration = std::chrono::milliseconds(5);
 //
 // Invariant: allocation limit <= usable size <= minimum bound <= maximum bound.
 struct MappingState {
-  void publish_bounds(std::uint32_t min_extent_count, std::uint32_t max_extent_count) {
-    bounds.store({bounds.load().sequence + 1U, min_extent_count, max_extent_count});
+  void publish_bounds(std::uint32_t min_extent_count, std::uint32_t max_extent_count,
+                      CoordinatorView view = {}) {
+    bounds.store({bounds.load().sequence + 1U, min_extent_count, max_extent_count}, view);
   }
 
-  alignas(64) Atomic<MappingBounds> bounds;
+  alignas(64) Atomic<MappingBounds, Owner::kCoordinator> bounds;
   // The extents that are populated and initialized, and that entries and steps may refer to. A grow
   // raises it before its commit, and the start of a large pool after it. It falls only after a
   // drain and a barrier.
-  Atomic<std::uint32_t> usable_extent_count;
+  Atomic<std::uint32_t, Owner::kCoordinator> usable_extent_count;
 
   // Hint: mapping changes take kernel locks that all processes share, so one process at a time
   // holds a lease for them. It ends `lease_pause` after the change.
   alignas(64) Atomic<TimePoint> lease_end_time;
-  Atomic<Duration> lease_pause;
+  Atomic<Duration, Owner::kCoordinator> lease_pause;
 };
 
 // A later end time than a lease can have was stored by a process with another clock.

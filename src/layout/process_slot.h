@@ -43,10 +43,12 @@ struct alignas(64) ProcessSlot {
   // A joining process stores kActive and then loads the barrier; the coordinator stores the
   // barrier and then loads this. At least one observes the other.
   Atomic<SlotState> state;
-  Atomic<Role> role;
-  Atomic<std::int32_t> pid;
-  Atomic<std::uint32_t> incarnation;  // Increases when the slot is reserved and when it is freed.
-  Atomic<std::int32_t> wake_pipe_descriptor;  // In the supervisor's descriptor table, or -1.
+  Atomic<Role, Owner::kSupervisor> role;
+  Atomic<std::int32_t, Owner::kSupervisor> pid;
+  Atomic<std::uint32_t, Owner::kSupervisor>
+      incarnation;  // Increases when the slot is reserved and when it is freed.
+  Atomic<std::int32_t, Owner::kSupervisor>
+      wake_pipe_descriptor;  // In the supervisor's descriptor table, or -1.
   LivenessLock liveness;
 
   // Odd during a step, in which the owner may use frames; even at a safe point. The owner makes it

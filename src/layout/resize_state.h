@@ -149,16 +149,16 @@ struct HistoryEntry {
 };
 
 template <std::size_t kCapacity>
-struct HistoryRing : RecordRing<HistoryEntry, kCapacity> {
-  Atomic<std::uint64_t> persisted_count;
+struct HistoryRing : RecordRing<HistoryEntry, kCapacity, Owner::kCoordinator> {
+  Atomic<std::uint64_t, Owner::kCoordinator> persisted_count;
 };
 
 // The contents of the history file. Kills have their own ring, so they displace no request id.
 struct HistoryState {
   // Until this is set, a coordinator fills the rest from the file.
-  Atomic<bool> is_loaded;
+  Atomic<bool, Owner::kCoordinator> is_loaded;
   // Element n of ResizeState::kills becomes element loaded_kill_count + n of `kills`.
-  Atomic<std::uint64_t> loaded_kill_count;
+  Atomic<std::uint64_t, Owner::kCoordinator> loaded_kill_count;
   HistoryRing<500> resizes;
   HistoryRing<250> kills;
 };
@@ -188,8 +188,9 @@ struct SizingSignals {
 // Which memory beyond the pool may still be allocated: it awaits its release, or is pinned. A
 // shrink sets all bits of its range before the commit. The bits of extents in use mean nothing.
 struct RetainedMemory {
-  Atomic<std::uint32_t> end_extent;  // No later extent ever had a bit set.
-  std::array<Atomic<std::uint32_t>, kMaxPoolSizeBytes / kExtentSizeBytes> huge_page_masks;
+  Atomic<std::uint32_t, Owner::kCoordinator> end_extent;  // No later extent ever had a bit set.
+  std::array<Atomic<std::uint32_t, Owner::kCoordinator>, kMaxPoolSizeBytes / kExtentSizeBytes>
+      huge_page_masks;
 };
 
 static_assert(kExtentSizeBytes / kHugePageSizeBytes <= 32);
@@ -199,16 +200,16 @@ inline constexpr std::uint32_t kMaxDrainThreadCount = 15;
 
 // Written by the coordinator unless a comment says otherwise. Its successor needs nothing else.
 struct alignas(64) ResizeState {
-  PublishedValue<ResizeOperation> operation;
-  PublishedValue<ResizeProgress> progress;
-  PublishedValue<ResizeStatistics> statistics;
-  PublishedValue<SizingSignals> sizing_signals;
+  PublishedValue<ResizeOperation, Owner::kCoordinator> operation;
+  PublishedValue<ResizeProgress, Owner::kCoordinator> progress;
+  PublishedValue<ResizeStatistics, Owner::kCoordinator> statistics;
+  PublishedValue<SizingSignals, Owner::kCoordinator> sizing_signals;
 
   // See resize/kill_requests.h. The supervisor clears `kill_requests` and writes the two rings.
-  Atomic<bool> is_barrier_due;
+  Atomic<bool, Owner::kCoordinator> is_barrier_due;
   std::array<Atomic<SlotOwner>, 64> kill_requests;
-  RecordRing<SlotOwner, 64> denied_kills;
-  RecordRing<KillRecord, 250> kills;
+  RecordRing<SlotOwner, 64, Owner::kSupervisor> denied_kills;
+  RecordRing<KillRecord, 250, Owner::kSupervisor> kills;
 
   HistoryState history;
   RetainedMemory retained_memory;
@@ -216,7 +217,8 @@ struct alignas(64) ResizeState {
   Atomic<std::uint32_t> drain_thread_count;
   std::array<HeldFrames, kMaxDrainThreadCount> drain_held_frames;
   // Per extent: how many of its 2 MiB ranges did not get the transparent huge page they asked for.
-  std::array<Atomic<std::uint8_t>, kMaxPoolSizeBytes / kExtentSizeBytes> missing_huge_page_counts;
+  std::array<Atomic<std::uint8_t, Owner::kCoordinator>, kMaxPoolSizeBytes / kExtentSizeBytes>
+      missing_huge_page_counts;
 };
 
 }  // namespace pagepool

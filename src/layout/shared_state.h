@@ -31,7 +31,7 @@ struct alignas(64) ServiceWaiter : Waiter {};
 // Hints from which the miss ratio curve is estimated.
 struct AccessSampling {
   // An access is sampled if its PageKeyHash is below this. Written by the coordinator.
-  alignas(64) Atomic<std::uint64_t> hash_threshold;
+  alignas(64) Atomic<std::uint64_t, Owner::kCoordinator> hash_threshold;
   alignas(64) Atomic<std::uint64_t> sample_count;
 };
 
@@ -43,10 +43,10 @@ struct ControlHeader {
 
   alignas(64) LivenessLock supervisor_liveness;
   // Set by recovery and cleared by the supervisor. Until then the services run no step.
-  Atomic<bool> is_format_upgrade_pending;
+  Atomic<bool, Owner::kSupervisor> is_format_upgrade_pending;
   // Upper bounds of the indexes that were ever used. They never decrease.
-  alignas(64) Atomic<std::uint32_t> used_slot_count;
-  Atomic<std::uint32_t> used_channel_count;
+  alignas(64) Atomic<std::uint32_t, Owner::kSupervisor> used_slot_count;
+  Atomic<std::uint32_t, Owner::kSupervisor> used_channel_count;
   Atomic<std::uint32_t> used_volume_count;
   Atomic<std::uint32_t> used_pin_group_count;
   NodeSupply node_supply;
@@ -137,7 +137,8 @@ struct SharedState {
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
   std::span<Run> runs;
   std::span<RunSegment> run_segments;
-  std::span<Atomic<SweepKey>> spare_keys;           // Of the image in each page of the spare file.
+  std::span<Atomic<SweepKey, Owner::kCheckpointer>>
+      spare_keys;                                   // Of the image in each page of the spare file.
   std::span<Atomic<std::uint64_t>> access_samples;  // PageKeyHash; bit 0 is set for a write.
   std::span<Atomic<FrameIndex>> free_ring;
   std::span<FrameGroup> frame_groups;

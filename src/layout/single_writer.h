@@ -13,8 +13,25 @@ namespace pagepool {
 // Containers in shared memory with one writer, which may be killed or stopped at any instruction,
 // and readers that never wait for it. All-zero bytes are their initial state.
 
+// A plain value. Others read it only after an atomic store has published it.
+template <typename T, Owner kOwner>
+class OwnedValue {
+ public:
+  OwnedValue& operator=(const OwnedValue&) = delete;
+  OwnedValue& operator=(const T& value) {
+    get_writable() = value;
+    return *this;
+  }
+  operator const T&() const { return value_; }  // NOLINT(google-explicit-constructor)
+  const T* operator->() const { return &value_; }
+  [[nodiscard]] T& get_writable(RoleView<kOwner> /*view*/ = {}) { return value_; }
+
+ private:
+  T value_;
+};
+
 // A value of any size that changes atomically. The writer fills the copy that is not current.
-template <typename T>
+template <typename T, Owner kOwner = Owner::kAnyRole>
 class PublishedValue {
  public:
   [[nodiscard]] T load() const {
@@ -27,22 +44,22 @@ class PublishedValue {
     }
   }
 
-  void store(const T& value) {
+  void store(const T& value, RoleView<kOwner> view = {}) {
     const std::uint64_t version = version_.load() + 1;
     copy_shared_bytes(&copies_[version % 2], &value, sizeof(T));
-    version_.store(version);
+    version_.store(version, view);
   }
 
   // Increases with each store().
   [[nodiscard]] std::uint64_t get_version() const { return version_.load(); }
 
  private:
-  Atomic<std::uint64_t> version_;
+  Atomic<std::uint64_t, kOwner> version_;
   std::array<T, 2> copies_;
 };
 
 // The last kCapacity elements of a sequence. One spare element is the one being written.
-template <typename T, std::size_t kCapacity>
+template <typename T, std::size_t kCapacity, Owner kOwner = Owner::kAnyRole>
 class RecordRing {
  public:
   static constexpr std::size_t kElementCount = kCapacity + 1;
@@ -62,16 +79,18 @@ class RecordRing {
     return value;
   }
 
-  void append_element(const T& value) { store_element(get_count(), value); }
+  void append_element(const T& value, RoleView<kOwner> view = {}) {
+    store_element(get_count(), value, view);
+  }
 
   // Makes `value` the last element. Elements that this skips keep their bytes.
-  void store_element(std::uint64_t position, const T& value) {
+  void store_element(std::uint64_t position, const T& value, RoleView<kOwner> view = {}) {
     copy_shared_bytes(&elements_[position % kElementCount], &value, sizeof(T));
-    count_.store(position + 1);
+    count_.store(position + 1, view);
   }
 
  private:
-  Atomic<std::uint64_t> count_;
+  Atomic<std::uint64_t, kOwner> count_;
   std::array<T, kElementCount> elements_;
 };
 

@@ -30,32 +30,32 @@ struct alignas(8) ChecksumBlockRange {
 // removes from `roots`, and writes the last three fields.
 struct alignas(64) VolumeSlot {
   // The caller still holds the lock of the checksum file, which it has synced with that version.
-  void publish_file_version(VolumeId volume_id, std::uint64_t version) {
-    if (status.load().id == volume_id) file_version.store(version);
+  void publish_file_version(VolumeId volume_id, std::uint64_t version, CheckpointerView view = {}) {
+    if (status.load().id == volume_id) file_version.store(version, view);
   }
 
-  Atomic<VolumeStatus> status;
+  Atomic<VolumeStatus, Owner::kWalWriter> status;
   std::array<Atomic<NodeIndex>, kRootsPerVolume> roots;
   // names[name_version % 2] is current. The writer fills the other one and then increments this.
-  Atomic<std::uint32_t> name_version;
+  Atomic<std::uint32_t, Owner::kWalWriter> name_version;
   std::array<VolumeName, 2> names;
   // Of the last VolumeRecord with this index.
-  Atomic<VolumeId> last_id;
-  Atomic<std::uint32_t> sequence;
+  Atomic<VolumeId, Owner::kWalWriter> last_id;
+  Atomic<std::uint32_t, Owner::kWalWriter> sequence;
   // Truncation n left truncated_sizes[n % size] pages. It is counted after its store to `status`.
-  Atomic<std::uint64_t> truncation_count;
-  std::array<Atomic<std::uint32_t>, 8> truncated_sizes;
+  Atomic<std::uint64_t, Owner::kWalWriter> truncation_count;
+  std::array<Atomic<std::uint32_t, Owner::kWalWriter>, 8> truncated_sizes;
   // The catalog has the applied records of this index below this LSN, or all of them if it is 0.
-  Atomic<Lsn> unstored_lsn;
+  Atomic<Lsn, Owner::kCheckpointer> unstored_lsn;
   // The blocks that the other records have added to the checksum file, or in which they added
   // pages.
-  Atomic<ChecksumBlockRange> unstored_blocks;
+  Atomic<ChecksumBlockRange, Owner::kCheckpointer> unstored_blocks;
   // See storage/file_version.h. It is at least the manifest's, and rises after the file is synced.
-  Atomic<std::uint64_t> file_version;
+  Atomic<std::uint64_t, Owner::kCheckpointer> file_version;
 };
 
 // Hashes of VolumeSlot::names, kept in their own array so that a search by name is one dense scan.
-using VolumeNameHashes = std::array<Atomic<std::uint32_t>, 2>;
+using VolumeNameHashes = std::array<Atomic<std::uint32_t, Owner::kWalWriter>, 2>;
 
 // Hints: 1 plus the index of each volume whose name hashes to this bucket, as far as they fit.
 using VolumeNameBucket = std::array<Atomic<std::uint32_t>, 8>;
@@ -74,16 +74,16 @@ struct VolumeRequest {
 // The volume operation in progress. A replacement checkpointer continues it.
 struct VolumeOperationState {
   // Stored after the next five fields, and cleared after the reply.
-  Atomic<bool> is_active;
-  std::uint32_t channel_index;
-  std::uint64_t request_position;
-  VolumeOperation kind;
+  Atomic<bool, Owner::kCheckpointer> is_active;
+  OwnedValue<std::uint32_t, Owner::kCheckpointer> channel_index;
+  OwnedValue<std::uint64_t, Owner::kCheckpointer> request_position;
+  OwnedValue<VolumeOperation, Owner::kCheckpointer> kind;
   VolumeRecord record;
-  std::uint64_t record_number;  // From 1.
+  OwnedValue<std::uint64_t, Owner::kCheckpointer> record_number;  // From 1.
   // The checkpointer stores record_number here to have `record` logged.
-  Atomic<std::uint64_t> submitted_number;
+  Atomic<std::uint64_t, Owner::kCheckpointer> submitted_number;
   // The wal_writer stores it here after `log_result`, which is kOk, kIo or kOutcomeUnknown.
-  Atomic<std::uint64_t> completed_number;
+  Atomic<std::uint64_t, Owner::kWalWriter> completed_number;
   ErrorCode log_result;
   std::int32_t log_errno;  // LogState::write_errno at that time.
   // The wal_writer stores the LSN of the durable record before it changes the volume table. The
@@ -91,7 +91,7 @@ struct VolumeOperationState {
   Atomic<Lsn> unapplied_lsn;
   // Increases after each rename is published, and before its reply. A name that was resolved before
   // an increase may since belong to another volume.
-  Atomic<std::uint32_t> rename_count;
+  Atomic<std::uint32_t, Owner::kCheckpointer> rename_count;
 };
 
 }  // namespace pagepool

@@ -124,24 +124,24 @@ SpareRecord RunTable::make_spare_record(const CheckpointCommit& commit) const {
           segment_page_count_, shared_.get_config().spare_segment_capacity};
 }
 
-void RunTable::stage_run(const RunIndex& index, RunIndexLocation location) {
+void RunTable::stage_run(const RunIndex& index, RunIndexLocation location, CheckpointerView view) {
   Run& run = get_run(spare_.end_run_number.load());
-  run.first_segment_number.store_release(get_end_segment_number());
-  run.first_lsn.store_release(index.first_lsn);
-  run.end_lsn.store_release(index.end_lsn);
-  run.start_position.store_release(index.start_position);
-  run.image_count.store_release(index.images.size());
+  run.first_segment_number.store_release(get_end_segment_number(), view);
+  run.first_lsn.store_release(index.first_lsn, view);
+  run.end_lsn.store_release(index.end_lsn, view);
+  run.start_position.store_release(index.start_position, view);
+  run.image_count.store_release(index.images.size(), view);
   run.index = location;
   std::span<const RunPage> images = index.images;
   for (std::uint32_t segment_index = 0; !images.empty(); ++segment_index) {
     const auto pages = images.first(std::min<std::size_t>(images.size(), segment_page_count_));
     std::uint64_t slot = std::uint64_t{index.segments[segment_index]} * segment_page_count_;
     RunSegment& segment = get_segment(run, segment_index);
-    segment.first_key.store_release(get_sweep_key(pages.front().key));
-    segment.last_key.store_release(get_sweep_key(pages.back().key));
-    segment.first_slot.store_release(slot);
+    segment.first_key.store_release(get_sweep_key(pages.front().key), view);
+    segment.last_key.store_release(get_sweep_key(pages.back().key), view);
+    segment.first_slot.store_release(slot, view);
     for (const RunPage& page : pages) {
-      shared_.spare_keys[slot++].store_release(get_sweep_key(page.key));
+      shared_.spare_keys[slot++].store_release(get_sweep_key(page.key), view);
     }
     images = images.subspan(pages.size());
   }

@@ -65,7 +65,7 @@ class RunTable {
   [[nodiscard]] SpareRecord make_spare_record(const CheckpointCommit& commit) const;
 
   // Fills the run at SpareState::end_run_number, which the caller raises once the run is durable.
-  void stage_run(const RunIndex& index, RunIndexLocation location);
+  void stage_run(const RunIndex& index, RunIndexLocation location, CheckpointerView view = {});
 
   [[nodiscard]] Run& get_run(std::uint64_t run_number) const {
     return shared_.runs[run_number % shared_.runs.size()];

@@ -127,22 +127,22 @@ VolumeRecord VolumeTable::load_record(std::uint32_t index) const {
           VolumeName(volume.name), volume.page_count};
 }
 
-void VolumeTable::publish_record(const VolumeRecord& record) {
+void VolumeTable::publish_record(const VolumeRecord& record, WalWriterView view) {
   const std::uint32_t index = get_volume_index(record.id);
   require_volume_slot(shared_, index);
   VolumeSlot& slot = shared_.volumes[index];
-  slot.last_id.store(record.id);
-  slot.sequence.store(record.sequence);
-  if (!record.is_live()) return remove_volume(record.id);
-  publish_volume({record.id, record.page_count, std::string(record.name.get_text())});
+  slot.last_id.store(record.id, view);
+  slot.sequence.store(record.sequence, view);
+  if (!record.is_live()) return remove_volume(record.id, view);
+  publish_volume({record.id, record.page_count, std::string(record.name.get_text())}, view);
   if (!record.frees_space()) return;
   // A successor may count the truncation again, which affects only the pages that it removed.
   const std::uint64_t count = slot.truncation_count.load();
-  slot.truncated_sizes[count % slot.truncated_sizes.size()].store(record.page_count);
-  slot.truncation_count.store(count + 1);
+  slot.truncated_sizes[count % slot.truncated_sizes.size()].store(record.page_count, view);
+  slot.truncation_count.store(count + 1, view);
 }
 
-void VolumeTable::publish_volume(const VolumeInfo& volume) {
+void VolumeTable::publish_volume(const VolumeInfo& volume, WalWriterView view) {
   const std::uint32_t index = get_volume_index(volume.id);
   require_volume_slot(shared_, index);
   VolumeSlot& slot = shared_.volumes[index];
@@ -150,15 +150,15 @@ void VolumeTable::publish_volume(const VolumeInfo& volume) {
   if (slot.names[name_version % 2].get_text() != volume.name) {
     const VolumeName name(volume.name);
     copy_shared_bytes(&slot.names[(name_version + 1) % 2], &name, sizeof(name));
-    shared_.volume_name_hashes[index][(name_version + 1) % 2].store(hash_name(volume.name));
-    slot.name_version.store(name_version + 1);
+    shared_.volume_name_hashes[index][(name_version + 1) % 2].store(hash_name(volume.name), view);
+    slot.name_version.store(name_version + 1, view);
   }
   add_name_hint(index, hash_name(volume.name));
-  slot.status.store({volume.id, volume.page_count});
+  slot.status.store({volume.id, volume.page_count}, view);
 }
 
-void VolumeTable::remove_volume(VolumeId volume_id) {
-  shared_.volumes[get_volume_index(volume_id)].status.store({});
+void VolumeTable::remove_volume(VolumeId volume_id, WalWriterView view) {
+  shared_.volumes[get_volume_index(volume_id)].status.store({}, view);
 }
 
 }  // namespace pagepool

@@ -65,9 +65,9 @@ class VolumeTable {
   [[nodiscard]] VolumeRecord load_record(std::uint32_t index) const;
 
   // For recovery and the wal_writer. All can be repeated after a kill.
-  void publish_record(const VolumeRecord& record);
-  void publish_volume(const VolumeInfo& volume);
-  void remove_volume(VolumeId volume_id);
+  void publish_record(const VolumeRecord& record, WalWriterView view = {});
+  void publish_volume(const VolumeInfo& volume, WalWriterView view = {});
+  void remove_volume(VolumeId volume_id, WalWriterView view = {});
 
  private:
   struct Snapshot {

@@ -4,11 +4,12 @@
 
 namespace pagepool {
 
-Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count) {
+Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count,
+                        CoordinatorView view) {
   BarrierState& state = shared.header->barrier;
   const Barrier barrier{
       .epoch = state.current.load().epoch + 1U, .kind = kind, .extent_count = extent_count};
-  state.current.store(barrier);
+  state.current.store(barrier, view);
   state.change_count.fetch_add(1);
   wake_futex(state.change_count);
   return barrier;

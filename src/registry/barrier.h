@@ -10,7 +10,8 @@ namespace pagepool {
 // Publishes a barrier under a new epoch and resumes paused processes; it wakes no sleeping one.
 // One resize publishes kStart (old size), kSwitch (new size) and kNone (new size). A rollback
 // publishes kNone with the old size.
-Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count);
+Barrier publish_barrier(const SharedState& shared, BarrierKind kind, std::uint32_t extent_count,
+                        CoordinatorView view = {});
 
 // Returns the active slots that have not arrived at `barrier`, which must be the published one.
 // Arrives on behalf of each attached process that is at a safe point or, without

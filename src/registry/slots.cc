@@ -5,7 +5,7 @@
 namespace pagepool {
 
 std::optional<SlotIndex> reserve_slot(const SharedState& shared, Role role, int pid,
-                                      int wake_pipe_descriptor) {
+                                      int wake_pipe_descriptor, SupervisorView view) {
   for (SlotIndex index = 0; index < shared.slots.size(); ++index) {
     ProcessSlot& slot = shared.slots[index];
     if (slot.state.load() != SlotState::kFree) continue;
@@ -15,11 +15,11 @@ std::optional<SlotIndex> reserve_slot(const SharedState& shared, Role role, int 
       log_error("cannot add a process slot: {}", status.error().message);
       break;
     }
-    shared.header->used_slot_count.store_maximum(index + 1);
-    slot.role.store(role);
-    slot.pid.store(pid);
-    slot.wake_pipe_descriptor.store(wake_pipe_descriptor);
-    slot.incarnation.fetch_add(1);
+    shared.header->used_slot_count.store_maximum(index + 1, view);
+    slot.role.store(role, view);
+    slot.pid.store(pid, view);
+    slot.wake_pipe_descriptor.store(wake_pipe_descriptor, view);
+    slot.incarnation.fetch_add(1, view);
     slot.state.store(SlotState::kReserved);
     return index;
   }
@@ -31,15 +31,15 @@ bool has_owner_ended(const ProcessSlot& slot) {
   return state != SlotState::kFree && state != SlotState::kReserved && !slot.liveness.is_held();
 }
 
-void free_slot(ProcessSlot& slot) {
+void free_slot(ProcessSlot& slot, SupervisorView view) {
   slot.waiter.mode.store(WaitMode::kAwake);
-  slot.wake_pipe_descriptor.store(-1);
-  slot.incarnation.fetch_add(1);
+  slot.wake_pipe_descriptor.store(-1, view);
+  slot.incarnation.fetch_add(1, view);
   slot.step_count.store(round_up(slot.step_count.load(), 2));
   slot.arrived_generation.store(0);
   slot.mapped_generation.store(0);
   slot.state.store(SlotState::kFree);
-  slot.pid.store(0);
+  slot.pid.store(0, view);
 }
 
 }  // namespace pagepool

@@ -10,7 +10,8 @@ namespace pagepool {
 
 // Reserves the lowest free slot, if there is one. `pid` may be 0 and stored after fork().
 [[nodiscard]] std::optional<SlotIndex> reserve_slot(const SharedState& shared, Role role, int pid,
-                                                    int wake_pipe_descriptor);
+                                                    int wake_pipe_descriptor,
+                                                    SupervisorView view = {});
 
 // Whether the owner joined and has since left, exited or been killed. False for a reserved slot,
 // whose owner's death the supervisor learns from waitpid or from its socket.
@@ -28,6 +29,6 @@ inline void record_owner_exit(ProcessSlot& slot) {
 }
 
 // Frees a slot whose frames have been reclaimed. Close its wake pipe only afterwards.
-void free_slot(ProcessSlot& slot);
+void free_slot(ProcessSlot& slot, SupervisorView view = {});
 
 }  // namespace pagepool

@@ -1,1 +1,2 @@
 pagepool_add_module(resize pagepool_access pagepool_history pagepool_sizing pagepool_pacing)
+pagepool_grant_views(resize COORDINATOR)

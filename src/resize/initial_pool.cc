@@ -10,10 +10,10 @@
 namespace pagepool {
 
 Status create_initial_pool(const SharedState& shared, std::span<std::byte> pool_range,
-                           CommittedSize size) {
+                           CommittedSize size, SupervisorView view) {
   const InstanceConfig& config = shared.get_config();
   const std::uint32_t extent_count = size.extent_count;
-  PAGEPOOL_TRY(hold_chunks(shared, pool_range, config.get_chunk_count(extent_count)));
+  PAGEPOOL_TRY(hold_chunks(shared, pool_range, config.get_chunk_count(extent_count), view));
   // Only the population shows whether huge pages exist, and a start that needs them must fail.
   const bool is_eager = extent_count <= config.max_eager_extent_count ||
                         config.requires_huge_pages || config.pool_backing == PageBacking::kHugetlb;

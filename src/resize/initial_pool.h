@@ -13,6 +13,6 @@ namespace pagepool {
 // descriptors, or the first ones of a large pool. Then sets the allocation limit, the committed
 // size and the first barrier. It blocks, and its threads have finished when it returns.
 Status create_initial_pool(const SharedState& shared, std::span<std::byte> pool_range,
-                           CommittedSize size);
+                           CommittedSize size, SupervisorView view = {});
 
 }  // namespace pagepool

@@ -17,15 +17,16 @@ std::vector<SlotIndex> take_kill_requests(const SharedState& shared) {
   return slot_indexes;
 }
 
-void report_kill_denied(const SharedState& shared, SlotIndex slot_index) {
+void report_kill_denied(const SharedState& shared, SlotIndex slot_index, SupervisorView view) {
   if (is_kill_denied(shared, slot_index)) return;
   shared.header->resize.denied_kills.append_element(
-      {slot_index, shared.slots[slot_index].incarnation.load()});
+      {slot_index, shared.slots[slot_index].incarnation.load()}, view);
 }
 
-void record_kill(const SharedState& shared, int pid, Role role, std::string_view cause) {
+void record_kill(const SharedState& shared, int pid, Role role, std::string_view cause,
+                 SupervisorView view) {
   shared.header->resize.kills.append_element(
-      {get_unix_time(), pid, role, decltype(KillRecord::cause)(cause)});
+      {get_unix_time(), pid, role, decltype(KillRecord::cause)(cause)}, view);
 }
 
 void request_kills(const SharedState& shared, std::span<const SlotOwner> owners) {

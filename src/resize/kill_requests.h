@@ -23,11 +23,12 @@ namespace pagepool {
 
 // For the supervisor. Reports that it may not kill the slot's owner. A resize that waits for that
 // owner, now or later, rolls back.
-void report_kill_denied(const SharedState& shared, SlotIndex slot_index);
+void report_kill_denied(const SharedState& shared, SlotIndex slot_index, SupervisorView view = {});
 
 // For the supervisor. Adds a kill or a crash to the history. `cause` is a stable code such as
 // "stall_timeout", of at most 63 characters.
-void record_kill(const SharedState& shared, int pid, Role role, std::string_view cause);
+void record_kill(const SharedState& shared, int pid, Role role, std::string_view cause,
+                 SupervisorView view = {});
 
 // For the coordinator. Replaces the pending kill requests; an empty list withdraws them.
 void request_kills(const SharedState& shared, std::span<const SlotOwner> owners);

@@ -1,1 +1,2 @@
 pagepool_add_module(sizing pagepool_pool)
+pagepool_grant_views(sizing COORDINATOR)

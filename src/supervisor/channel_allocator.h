@@ -17,7 +17,7 @@ class ChannelAllocator {
   // Returns a channel without pending requests, if there is one.
   [[nodiscard]] std::optional<ChannelIndex> allocate_channel() {
     if (free_indexes_.empty()) {
-      Atomic<std::uint32_t>& used_count = shared_.header->used_channel_count;
+      auto& used_count = shared_.header->used_channel_count;
       if (used_count.load() == shared_.channels.size()) return std::nullopt;
       if (const Status status = shared_.extend_table(GrowingTable::kChannels,
                                                      (used_count.load() + 1) * sizeof(Channel));

@@ -58,7 +58,7 @@ void AdmissionQueue::grant_class_admissions(WriteClass write_class, TimePoint no
     granted_channels_.push_back(waiter.channel_index);
     budget -= granted.page_count;
   }
-  Atomic<bool>& requires_grant = shared_.header->log.requires_grant[class_index];
+  auto& requires_grant = shared_.header->log.requires_grant[class_index];
   if (requires_grant.load() != (budget < 0)) requires_grant.store(budget < 0);
 }
 

@@ -12,7 +12,7 @@
 namespace pagepool {
 
 void BatchPublisher::install_batch(const BatchRecord& batch) {
-  Atomic<Lsn>& visible_lsn = shared_.header->log.visible_lsn;
+  auto& visible_lsn = shared_.header->log.visible_lsn;
   if (visible_lsn.load() >= batch.next_lsn) return;
   log_index_.add_batch(batch.lsn, batch.next_lsn);
   visit_logged_pages(shared_, batch,

@@ -4,7 +4,7 @@
 
 namespace pagepool::simulation {
 
-// From now on, only its owner may store to an atomic of `shared` that has a single writing role.
+// From now on, the supervisor no longer initializes the fields of `shared` that other roles own.
 void enforce_memory_owners(const SharedState& shared);
 
 }  // namespace pagepool::simulation
