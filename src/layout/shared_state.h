@@ -19,6 +19,7 @@
 #include "layout/page_table_node.h"
 #include "layout/process_slot.h"
 #include "layout/resize_state.h"
+#include "layout/restart_state.h"
 #include "layout/spare_state.h"
 #include "layout/volume.h"
 
@@ -44,6 +45,7 @@ struct ControlHeader {
   alignas(64) LivenessLock supervisor_liveness;
   // Set by recovery and cleared by the supervisor. Until then the services run no step.
   Atomic<bool, Owner::kSupervisor> is_format_upgrade_pending;
+  RestartState restart;
   // Upper bounds of the indexes that were ever used. They never decrease.
   alignas(64) Atomic<std::uint32_t, Owner::kSupervisor> used_slot_count;
   Atomic<std::uint32_t, Owner::kSupervisor> used_channel_count;
