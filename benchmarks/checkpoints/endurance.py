@@ -15,8 +15,10 @@ import threading
 import time
 from pathlib import Path
 
-from checkpoints.support import get_disk_directory, read_status, run_bench
+from checkpoints.support import run_bench
+from targets.disk import get_disk_directory
 from targets.environment import MIB, Report
+from targets.servers import read_status
 
 PHASES = {
     "hot": "--pattern=zipf",

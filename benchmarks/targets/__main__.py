@@ -9,13 +9,23 @@ import signal
 import sys
 from pathlib import Path
 
-from targets import memory_overhead, operations, overload, resize_targets, serving_targets, traces
+from targets import (
+    disk_floor,
+    memory_overhead,
+    operations,
+    overload,
+    read_backlog,
+    resize_targets,
+    serving_targets,
+    slow_disk,
+    traces,
+)
 from targets.environment import BUILD_DIRECTORY, SCALES, Environment
-from targets.scenario import run_scenario
+from targets.scenario import BASELINE_PREFIX, Build, run_scenario
 
 TARGETS = {
     "T1": resize_targets.define_resize_impact,
-    "T2": resize_targets.define_control_latency,
+    "T2": disk_floor.define_control_latency,
     "T3": resize_targets.define_faults,
     "T4": resize_targets.define_isolation,
     "T5": resize_targets.define_dirty_shrink,
@@ -30,6 +40,9 @@ TARGETS = {
     "T14": memory_overhead.define_memory_overhead,
     "T15": serving_targets.define_restart,
     "T18": overload.define_overload,
+    "T24": read_backlog.define_read_backlog,
+    "T25": slow_disk.define_slow_disk,
+    "T26": disk_floor.define_write_latency,
     "operations": operations.define_operations,
 }
 
@@ -51,7 +64,7 @@ def create_parser() -> argparse.ArgumentParser:
         nargs="+",
         type=normalize_target_name,
         choices=[*TARGETS, "all"],
-        metavar="T1..T15|T18|operations|all",
+        metavar="TARGET|all",
     )
     add("--scale", choices=SCALES, default="workstation")
     add("--rounds", type=int, default=3)
@@ -61,6 +74,7 @@ def create_parser() -> argparse.ArgumentParser:
         default="",
         help="run only variants that match this regex",
     )
+    add("--baseline", type=Path, help="the build directory of a version to alternate with")
     add("--traces", type=Path, help="directory of the block traces, for T13")
     add("--temp-dir", type=Path, default="/var/tmp", help="a directory on the disk to measure")
     add("--output-dir", type=Path, default=BUILD_DIRECTORY / "results", help="reports and plots")
@@ -82,6 +96,8 @@ def main() -> int:
         arguments.server_flags,
     )
     targets = list(TARGETS) if "all" in arguments.targets else arguments.targets
+    if arguments.baseline and "operations" in targets:
+        parser.error("--baseline excludes operations, which loads this build's library")
     scenarios = {target: TARGETS[target](environment) for target in targets}
     for target, scenario in scenarios.items():
         variants = scenario.variants
@@ -97,7 +113,11 @@ def main() -> int:
     environment.output_directory.mkdir(parents=True, exist_ok=True)
     results = {}
     for target, scenario in scenarios.items():
-        results[target] = run_scenario(target, scenario, environment, arguments.rounds)
+        builds = [Build("", environment, scenario)]
+        if arguments.baseline:
+            baseline = dataclasses.replace(environment, build_directory=arguments.baseline)
+            builds.append(Build(BASELINE_PREFIX, baseline, TARGETS[target](baseline)))
+        results[target] = run_scenario(target, builds, arguments.rounds)
         result_path = environment.output_directory / f"{target}.json"
         result_path.write_text(json.dumps(dataclasses.asdict(results[target]), indent=1))
     for target, result in results.items():

@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from targets.disk import record_counters
+
 MIB = 1 << 20
 GIB = 1 << 30
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
@@ -62,6 +64,7 @@ class Environment:
     trace_directory: Path | None
     bench_flags: list[str]
     server_flags: list[str]
+    build_directory: Path = BUILD_DIRECTORY
     run_name: str = ""  # Names the output files of the current run.
     page_backings: set[str] = field(default_factory=set)
 
@@ -86,22 +89,26 @@ class Environment:
         report_path.unlink(missing_ok=True)
         own_flags = [f"--preset={self.scale.preset}", *shlex.split(flags)]
         own_flags += [f"--temp-dir={self.temporary_directory}", f"--report={report_path}"]
-        command = [str(BUILD_DIRECTORY / "pagepool"), "bench"]
+        command = [str(self.build_directory / "pagepool"), "bench"]
         command += merge_flags(own_flags, self.bench_flags)
         if "--server=" not in flags:
             command += ["--", *merge_flags(server_flags.split(), self.server_flags)]
         print("+", shlex.join(command), file=sys.stderr)
         line = ""
-        with subprocess.Popen(
-            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-        ) as process:
+        with (
+            record_counters(self.temporary_directory) as host_counters,
+            subprocess.Popen(
+                command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            ) as process,
+        ):
             for line in process.stdout or ():
                 sys.stderr.write(line)
                 if observe_measurement and line.endswith("measurement phase\n"):
                     observe_measurement(process.pid)
         if not report_path.exists() or report_path.stat().st_size == 0:
             raise MeasurementError(line.strip())
-        report = json.loads(report_path.read_text())
+        report = json.loads(report_path.read_text()) | {"host_counters": host_counters}
+        report_path.write_text(json.dumps(report))
         is_wrong = report["failed_request_count"] or any(report["violations"].values())
         if is_wrong or report["error"] or not (report["passed"] or allows_slow_requests):
             raise MeasurementError([*report["messages"], report["error"] or line.strip()][0])

@@ -5,7 +5,6 @@ import statistics
 from collections.abc import Callable
 from functools import partial
 
-from targets.disk import measure_disk_p999
 from targets.environment import (
     BUILD_DIRECTORY,
     GIB,
@@ -15,11 +14,10 @@ from targets.environment import (
     run_program,
 )
 from targets.mariadb import DIRTY_PERCENT, measure_mariadb_shrink
-from targets.scenario import Goal, Metrics, Round, Scenario, get_metric
+from targets.scenario import Goal, Metrics, Round, Scenario
 
 KINDS = ("read", "write")
 MAX_RESIZE_IMPACT = 1.25
-MAX_DISK_RATIOS = {"library": 1.5, "resp": 3}
 MAX_LATENCY_MS = 250
 CACHED_FLAGS = """
     --preset=production --transport=library --data-size=2GiB --wal-size=2GiB --spare-size=0
@@ -57,10 +55,6 @@ def run_resizes(environment: Environment, transport: str, flags: str = "") -> Re
     return require_commits(environment.run_bench(f"{phase_flags} {resize_flag} {flags}"))
 
 
-def get_control_p999(report: Report) -> Metrics:
-    return {f"control {kind} ms": report["control"][kind]["p999_ms"] for kind in KINDS}
-
-
 def measure_resize_impact(
     environment: Environment, scenario: Scenario, variant: str, run_bench: Callable[[], Report]
 ) -> Metrics:
@@ -93,27 +87,6 @@ def define_resize_impact(environment: Environment) -> Scenario:
         )
     for metric in ("grow read", "grow write", "shrink read", "shrink write"):
         scenario.limit_metric(f"{metric} ratio", "<=", MAX_RESIZE_IMPACT)
-    return scenario
-
-
-def compare_with_disk(environment: Environment, control: Report) -> Metrics:
-    miss_rate = control["read"]["per_second"] * (1 - control["hit_ratio"])
-    disk_ms = measure_disk_p999(environment, miss_rate, control["write"]["per_second"])
-    return {f"{kind}/disk": control[kind]["p999_ms"] / disk_ms[kind] for kind in KINDS}
-
-
-def measure_control(environment: Environment, transport: str) -> Metrics:
-    report = environment.run_bench(f"{make_phase_flags(environment, transport)} --duration=0")
-    return get_control_p999(report) | compare_with_disk(environment, report["control"])
-
-
-def define_control_latency(environment: Environment) -> Scenario:
-    """p99.9 of the control, over the bare disk's at the same rate"""
-    scenario = compare_transports(environment, measure_control)
-    for transport, limit in MAX_DISK_RATIOS.items():
-        for metric in ("read/disk", "write/disk"):
-            get_value = partial(get_metric, transport, metric)
-            scenario.goals.append(Goal(f"{transport} {metric}", get_value, "<=", limit))
     return scenario
 
 

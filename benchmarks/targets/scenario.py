@@ -14,6 +14,8 @@ Round = dict[str, Metrics]  # By variant.
 Variants = dict[str, Callable[[], Metrics]]
 Aggregate = Callable[[list[float]], float]
 
+BASELINE_PREFIX = "baseline-"
+
 
 def get_metric(variant: str, metric: str, runs: Round) -> float:
     return runs[variant][metric]
@@ -38,6 +40,12 @@ class Scenario:
     goals: list[Goal] = field(default_factory=list)
     # Rows to which each run adds several values, such as one per resize.
     samples: dict[str, list[float]] = field(default_factory=dict)
+    # The variants that a baseline shares instead of repeating them, such as other programs.
+    references: set[str] = field(default_factory=set)
+
+    def add_reference(self, name: str, run_variant: Callable[[], Metrics]) -> None:
+        self.variants[name] = run_variant
+        self.references.add(name)
 
     def limit_metric(
         self, metric: str, comparison: str, limit: float, aggregate: Aggregate = statistics.median
@@ -79,27 +87,52 @@ def format_number(value: float) -> str:
     return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
 
 
-def run_scenario(
-    target: str, scenario: Scenario, environment: Environment, round_count: int
-) -> ScenarioResult:
+@dataclass
+class Build:
+    """A scenario with the environment for which it was defined."""
+
+    prefix: str  # Of its rows and files: empty, or BASELINE_PREFIX.
+    environment: Environment
+    scenario: Scenario
+
+
+def run_round(
+    target: str, builds: list[Build], round_number: int, result: ScenarioResult
+) -> Metrics:
+    runs: Round = {}
+    for variant in builds[0].scenario.variants:
+        for build in builds[:1] if variant in builds[0].scenario.references else builds:
+            run_name = f"{target}-{build.prefix}{variant}-{round_number}"
+            build.environment.run_name = run_name
+            print(f"=== {run_name}", file=sys.stderr)
+            try:
+                runs[build.prefix + variant] = build.scenario.variants[variant]()
+                print(f"=== {run_name}: {runs[build.prefix + variant]}", file=sys.stderr)
+            except (MeasurementError, OSError) as error:
+                result.failures.append(f"{run_name}: {error}")
+    rows = {f"{name} {metric}": runs[name][metric] for name in runs for metric in runs[name]}
+    baseline_runs = {
+        name.removeprefix(BASELINE_PREFIX): metrics
+        for name, metrics in runs.items()
+        if name.startswith(BASELINE_PREFIX) or name in builds[0].scenario.references
+    }
+    for build, build_runs in zip(builds, (runs, baseline_runs), strict=False):
+        for goal in build.scenario.goals:
+            with contextlib.suppress(KeyError):  # The variant failed or was not selected.
+                rows[build.prefix + goal.name] = goal.compute_value(build_runs)
+    return rows
+
+
+def run_scenario(target: str, builds: list[Build], round_count: int) -> ScenarioResult:
+    """Only the first of `builds` gets verdicts. A second one is the baseline."""
     result = ScenarioResult()
     for round_number in range(1, round_count + 1):
-        runs: Round = {}
-        for variant, run_variant in scenario.variants.items():
-            environment.run_name = f"{target}-{variant}-{round_number}"
-            print(f"=== {environment.run_name}", file=sys.stderr)
-            try:
-                runs[variant] = run_variant()
-            except (MeasurementError, OSError) as error:
-                result.failures.append(f"{environment.run_name}: {error}")
-        rows = {f"{name} {metric}": runs[name][metric] for name in runs for metric in runs[name]}
-        for goal in scenario.goals:
-            with contextlib.suppress(KeyError):  # The variant failed or was not selected.
-                rows[goal.name] = goal.compute_value(runs)
-        for name, value in rows.items():
+        for name, value in run_round(target, builds, round_number, result).items():
             result.values.setdefault(name, []).append(value)
-    result.values.update(scenario.samples)
-    for goal in scenario.goals:
+    for build in builds:
+        for name, values in build.scenario.samples.items():
+            result.values[build.prefix + name] = values
+    for goal in builds[0].scenario.goals:
         if goal.name in result.values:
             outcome = "met" if goal.is_met(result.values[goal.name]) else "MISSED"
             result.verdicts[goal.name] = f"{goal.comparison}{goal.limit:g} {outcome}"

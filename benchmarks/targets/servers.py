@@ -1,6 +1,7 @@
 """Starts pagepool and its peers on loopback."""
 
 import getpass
+import json
 import socket
 import subprocess
 import time
@@ -8,7 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from targets.environment import BUILD_DIRECTORY, Environment, MeasurementError, merge_flags
+from targets.environment import Environment, MeasurementError, Report, merge_flags
 
 START_TIMEOUT_SECONDS = 600
 
@@ -27,7 +28,7 @@ def make_pagepool_command(
 ) -> list[str]:
     own_flags = ["--init", f"--data-dir={directory}", f"--listen=127.0.0.1:{port}", *flags.split()]
     all_flags = merge_flags(own_flags, environment.server_flags)
-    return [str(BUILD_DIRECTORY / "pagepool"), "serve", *all_flags]
+    return [str(environment.build_directory / "pagepool"), "serve", *all_flags]
 
 
 def make_valkey_command(directory: Path, port: int, flags: str) -> list[str]:
@@ -53,6 +54,15 @@ def send_command(port: int, *arguments: str) -> bytes:
 
     with redis.Redis("127.0.0.1", port, socket_timeout=START_TIMEOUT_SECONDS) as client:
         return client.execute_command(*arguments)
+
+
+def read_status(instance_directory: Path) -> Report:
+    """Returns the status of the instance that pagepool bench runs with this --instance-dir."""
+    with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as replies:
+        connection.connect(str(instance_directory / "data/pagepool.sock"))
+        connection.sendall(b"*1\r\n$11\r\nPOOL.STATUS\r\n")
+        status: Report = json.loads(replies.read(int(replies.readline()[1:])))
+    return status
 
 
 @contextmanager

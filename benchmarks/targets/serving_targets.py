@@ -7,8 +7,9 @@ import time
 from functools import partial
 
 from targets import servers
-from targets.environment import BUILD_DIRECTORY, Environment, run_program
-from targets.scenario import Goal, Metrics, Round, Scenario
+from targets.environment import Environment, run_program
+from targets.scenario import BASELINE_PREFIX, Goal, Metrics, Round, Scenario
+from targets.slow_disk import measure_limited_writes
 
 CPU_COUNT = len(os.sched_getaffinity(0))
 THREAD_COUNT = max(4, CPU_COUNT // 2)  # Of the generator, and of pagepool or memcached.
@@ -67,6 +68,7 @@ def define_network_throughput(environment: Environment) -> Scenario:
             for name in ["pagepool", *peers]:
                 measure = partial(measure_network_server, environment, name, flags)
                 scenario.variants[f"{load}-{name}"] = measure
+            scenario.references |= {f"{load}-{name}" for name in peers}
             compute_ratio = partial(compare_with_best_peer, load, peers)
             scenario.goals.append(Goal(f"{load} over best peer", compute_ratio, ">=", minimum))
     return scenario
@@ -76,7 +78,7 @@ def measure_page_access(
     environment: Environment, method: str, process_count: int, seconds: int, exponent: float = 0
 ) -> Metrics:
     data_bytes = 4 * environment.scale.peer_data_bytes
-    program = partial(run_program, BUILD_DIRECTORY / "page_access_speed", method)
+    program = partial(run_program, environment.build_directory / "page_access_speed", method)
     arguments = (process_count, data_bytes, seconds, exponent)
     with environment.create_directory() as directory:
         if not method.startswith("library"):
@@ -95,6 +97,7 @@ def define_library_reads(environment: Environment) -> Scenario:
     scenario = Scenario()
     for method in ("library", "memcpy", "pread", "lmdb-copy", "library-pin", "lmdb"):
         scenario.variants[method] = partial(measure_page_access, environment, method, CPU_COUNT, 2)
+    scenario.references = {name for name in scenario.variants if "library" not in name}
     scenario.require_ratio("k/s", "library", "memcpy", 0.9)
     scenario.require_ratio("k/s", "library-pin", "lmdb", 2)
     return scenario
@@ -118,7 +121,18 @@ def define_durable_writes(environment: Environment) -> Scenario:
         scenario.variants[f"{name}-dsync"] = partial(
             measure_page_access, environment, "dsync", process_count, scale.phase_seconds, exponent
         )
+        scenario.references.add(f"{name}-dsync")
         scenario.require_ratio("k/s", f"{name}-library", f"{name}-dsync", 2)
+        scenario.variants[f"{name}-limited"] = partial(
+            measure_limited_writes,
+            environment,
+            "iops",
+            data_bytes=4 * scale.peer_data_bytes,
+            log_bytes=scale.peer_data_bytes // 2,
+            spare_bytes=scale.peer_data_bytes * 3 // 2,
+            pattern=name,
+        )
+        scenario.require_ratio("k/s", f"{name}-limited", f"{BASELINE_PREFIX}{name}-limited", 0.95)
     return scenario
 
 
