@@ -18,6 +18,7 @@ LAYERS = [
     ["wal", "pacing"],
     ["resize", "checkpoint", "recovery"],
     ["library", "client"],
+    ["replication"],
     ["server", "offline"],
     ["supervisor"],
     ["bench", "fleet"],

@@ -53,6 +53,7 @@ Duration CheckpointScheduler::run_step(VolumeId excluded_volume_id) {
   if (committer_.is_pending() && committing_job_ == Job::kNone) return kMaxServiceSleep;
   while (goal_.update_progress(runs_.get_merged_lsn()))
     waker_.wake_service(ServiceId::kCoordinator);
+  if (restart_log()) return std::chrono::milliseconds(1);
   if (now - sample_time_ >= kPacingInterval) sample_load(now);
 
   const Duration pause = acquire_budget(now);
@@ -67,6 +68,20 @@ Duration CheckpointScheduler::run_step(VolumeId excluded_volume_id) {
   const bool is_active =
       is_forced() || goal_.is_pending() || now - last_write_time_ < kMaxServiceSleep;
   return is_active ? sample_time_ + kPacingInterval - now : kMaxServiceSleep;
+}
+
+// Returns true while the tail moves to StreamState::restart_lsn, or the head has not followed it.
+bool CheckpointScheduler::restart_log() {
+  const Lsn restart_lsn = shared_.header->stream.restart_lsn.load();
+  const Lsn published_lsn = log_.published_lsn.load();
+  if (restart_lsn <= published_lsn || log_.tail_lsn.load() < published_lsn ||
+      runs_.count_runs() != 0 || round_ || sweep_.get_batch() != nullptr) {
+    return false;
+  }
+  if (log_.tail_lsn.load() < restart_lsn)
+    committer_.begin_round_commit(restart_lsn, /*has_run=*/false);
+  observed_lsn_ = 0;
+  return true;
 }
 
 void CheckpointScheduler::sample_load(TimePoint now) {

@@ -46,6 +46,7 @@ class CheckpointScheduler {
   [[nodiscard]] Duration acquire_budget(TimePoint now);
   [[nodiscard]] double count_due_images() const;
   [[nodiscard]] double count_completed_work() const;
+  bool restart_log();
   void sample_load(TimePoint now);
   bool prepare_spare_space(bool is_round_due, TimePoint now);
   bool begin_round(TimePoint now);

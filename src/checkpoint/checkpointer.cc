@@ -35,8 +35,10 @@ class Checkpointer final : public Service {
     if (hot_page_loader_.is_finished()) hot_page_saver_.run_step();
     queue_.process_completions();
     copier_.process_completions();
-    const VolumeId excluded_volume_id =
+    VolumeId excluded_volume_id =
         catalog_writer_.find_awaited_volume().value_or(volume_manager_.get_excluded_volume());
+    if (excluded_volume_id == 0)
+      excluded_volume_id = shared_.header->stream.excluded_volume_id.load();
     const Duration timeout =
         std::min({scheduler_.run_step(excluded_volume_id), copier_.submit_reads(),
                   volume_manager_.run_step(), catalog_writer_.run_step(),

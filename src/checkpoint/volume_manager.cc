@@ -19,6 +19,8 @@ constexpr Duration kPollInterval = std::chrono::microseconds(500);
 // An operation waits this long for the spare file's space while checkpoints fail.
 constexpr Duration kFailingSweepTimeout = std::chrono::milliseconds(500);
 constexpr std::uint32_t kMaxClearedEntriesPerStep = 65536;
+constexpr const char* kNotPrimaryMessage =
+    "this member is not the primary of its group, so the volume operation has no effect";
 
 // Writing that many checksum blocks later could delay a checkpoint round, so the operation does it.
 bool is_large_range(ChecksumBlockRange blocks) {
@@ -155,6 +157,7 @@ Duration VolumeManager::start_next_request() {
     return Duration::zero();
   }
   operation_.kind = request.operation;
+  operation_.was_live = shared_.volumes[get_volume_index(record->id)].status.load().id != 0;
   operation_.record = *record;
   operation_.record_number = operation_.submitted_number.load() + 1;
   if (request.operation == VolumeOperation::kResize &&
@@ -187,12 +190,32 @@ Result<VolumeRecord> VolumeManager::load_current_record(const VolumeRequest& req
   return volume_table_.load_record(get_volume_index(id));
 }
 
+Result<VolumeRecord> VolumeManager::make_replicated_record(const VolumeRequest& request) {
+  const std::uint32_t index = get_volume_index(request.volume_id);
+  if (index >= shared_.volumes.size())
+    return make_error(ErrorCode::kResourceExhausted, "the volume table is full");
+  PAGEPOOL_TRY(shared_.extend_volumes(index));
+  return VolumeRecord{
+      request.volume_id, request.state, static_cast<std::uint32_t>(request.page_count),
+      request.sequence,  request.name,  shared_.volumes[index].status.load().page_count};
+}
+
+bool VolumeManager::is_creation() const {
+  const VolumeRecord& record = operation_.record;
+  return record.is_live() && !operation_.was_live;
+}
+
 // No other record can be ordered before this one, so the checks still hold when it is.
 Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
   using enum VolumeOperation;
   const VolumeOperation kind = request.operation;
   const FileStatus& files = shared_.header->log.files;
   if (files.stops_volume_operation(kind == kDelete)) return Failure(files.get_error());
+  if (kind == kReplicate) return make_replicated_record(request);
+  if (shared_.get_config().is_group_member &&
+      shared_.header->stream.mode.load().source != LogSource::kClients) {
+    return Failure(Error{ErrorCode::kReadOnly, kNotPrimaryMessage});
+  }
   PAGEPOOL_ASSIGN(const VolumeRecord current, load_current_record(request));
   std::uint64_t page_count = kind == kRename ? current.page_count : request.page_count;
   if (kind == kDelete) page_count = 0;
@@ -218,8 +241,7 @@ Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
 // Returns the checksum blocks that get new pages. For a creation the range is never empty.
 ChecksumBlockRange VolumeManager::get_added_blocks() const {
   const VolumeRecord& record = operation_.record;
-  if (operation_.kind != VolumeOperation::kCreate && record.page_count <= record.old_page_count)
-    return {};
+  if (!is_creation() && record.page_count <= record.old_page_count) return {};
   return {record.old_page_count / kChecksumsPerBlock,
           (std::max(record.page_count, 1U) - 1) / kChecksumsPerBlock + 1};
 }
@@ -251,13 +273,12 @@ Duration VolumeManager::reserve_space() {
 }
 
 void VolumeManager::start_allocation() {
-  const bool is_creation = operation_.kind == VolumeOperation::kCreate;
   can_reclaim_ = spare_.may_hold_space() && reclaim_count_ < 2;
   // An allocation that fails keeps the disk full until its space is released.
   const std::uint64_t min_free_bytes =
       can_reclaim_ && reclaim_count_ == 0 ? estimate_volume_space(count_added_bytes()) : 0;
   start_task(Stage::kAllocate,
-             [this, is_creation, min_free_bytes, record = operation_.record,
+             [this, is_creation = is_creation(), min_free_bytes, record = operation_.record,
               blocks = get_added_blocks()]() -> Status {
                if (is_creation) PAGEPOOL_TRY(remove_volume_files(paths_, record.id));
                PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(
@@ -324,12 +345,18 @@ void VolumeManager::mark_record_applied() {
 
 Error VolumeManager::describe_log_failure() const {
   const LogState& log = shared_.header->log;
+  if (operation_.log_result == ErrorCode::kReadOnly)
+    return {ErrorCode::kReadOnly, kNotPrimaryMessage};
   if (const int system_errno = operation_.log_errno; system_errno != 0) {
     return {operation_.log_result,
             fmt::format("the log cannot be written ({}), so the volume operation {}",
                         std::generic_category().message(system_errno),
                         operation_.log_result == ErrorCode::kIo ? "has no effect"
                                                                 : "may or may not be durable")};
+  }
+  if (operation_.log_result == ErrorCode::kOutcomeUnknown) {
+    return {ErrorCode::kOutcomeUnknown,
+            "this member has stepped down, so the volume operation may or may not take effect"};
   }
   if (log.files.stops_writes()) return log.files.get_error();
   return {ErrorCode::kIo,
@@ -376,9 +403,8 @@ void VolumeManager::start_release(const VolumeRecord& volume) {
 // If the record is durable after all, recovery allocates the space again.
 void VolumeManager::cancel_operation(const Error& error) {
   if (get_added_blocks().end_index == 0) return finish_operation(Failure(error));
-  const bool is_creation = operation_.kind == VolumeOperation::kCreate;
   result_ = Failure(error);
-  start_release({operation_.record.id, is_creation ? VolumeState::kFree : VolumeState::kLive,
+  start_release({operation_.record.id, is_creation() ? VolumeState::kFree : VolumeState::kLive,
                  operation_.record.old_page_count});
 }
 

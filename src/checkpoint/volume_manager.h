@@ -54,6 +54,8 @@ class VolumeManager {
   Duration start_next_request();
   Result<VolumeRecord> make_record(const VolumeRequest& request);
   Result<VolumeRecord> load_current_record(const VolumeRequest& request);
+  Result<VolumeRecord> make_replicated_record(const VolumeRequest& request);
+  [[nodiscard]] bool is_creation() const;
   [[nodiscard]] ChecksumBlockRange get_added_blocks() const;
   [[nodiscard]] std::uint64_t count_added_bytes() const;
   Duration reserve_space();

@@ -59,6 +59,7 @@ class Client {
 
   // Transfers the authenticated, non-blocking socket to the caller's event loop. Not with TLS.
   [[nodiscard]] FileDescriptor release_socket() && { return std::move(stream_).release_socket(); }
+  [[nodiscard]] Stream release_stream() && { return std::move(stream_); }
 
  private:
   Client(Stream stream, const ClientOptions& options);

@@ -56,6 +56,7 @@ Result<std::size_t> Stream::complete_operation(short events, TimePoint deadline,
     } else if (errno != EAGAIN) {
       return make_system_error(errno, "the connection failed");
     }
+    if (deadline == kNoWait) return 0;
     PAGEPOOL_TRY(wait_for_descriptor(socket_.get(), events, deadline));
   }
 }
@@ -71,14 +72,25 @@ Status Stream::start_tls(const TlsContext& context, const std::string& host, Tim
   return {};
 }
 
-Status Stream::send_bytes(std::string_view bytes, TimePoint deadline) {
-  const auto send_once = [&]() -> ssize_t {
+Result<std::size_t> Stream::send_prefix(std::string_view bytes, TimePoint deadline) {
+  return complete_operation(POLLOUT, deadline, [&]() -> ssize_t {
     const std::string_view chunk = bytes.substr(0, kMiB);
     return session_ ? SSL_write(session_.get(), chunk.data(), static_cast<int>(chunk.size()))
                     : ::send(socket_.get(), chunk.data(), chunk.size(), MSG_NOSIGNAL);
-  };
+  });
+}
+
+Result<std::size_t> Stream::try_send(std::span<const std::byte> bytes) {
+  return send_prefix({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, kNoWait);
+}
+
+Result<std::size_t> Stream::try_receive(std::span<std::byte> buffer) {
+  return receive_bytes({reinterpret_cast<char*>(buffer.data()), buffer.size()}, kNoWait);
+}
+
+Status Stream::send_bytes(std::string_view bytes, TimePoint deadline) {
   while (!bytes.empty()) {
-    PAGEPOOL_ASSIGN(const std::size_t sent_bytes, complete_operation(POLLOUT, deadline, send_once));
+    PAGEPOOL_ASSIGN(const std::size_t sent_bytes, send_prefix(bytes, deadline));
     bytes.remove_prefix(sent_bytes);
   }
   return {};

@@ -38,12 +38,21 @@ class Stream {
   // Returns the count of received bytes, at least 1. After kTimeout the stream is still usable.
   Result<std::size_t> receive_bytes(std::span<char> buffer, TimePoint deadline);
 
+  // Both return 0 instead of waiting. After that, try_send() must get the same bytes again.
+  Result<std::size_t> try_send(std::span<const std::byte> bytes);
+  Result<std::size_t> try_receive(std::span<std::byte> buffer);
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+
   // Not for a TLS stream.
   [[nodiscard]] FileDescriptor release_socket() &&;
 
  private:
+  static constexpr TimePoint kNoWait = TimePoint::min();
+
+  Result<std::size_t> send_prefix(std::string_view bytes, TimePoint deadline);
   // Repeats `operation`, an OpenSSL call if session_ is set and otherwise a system call that needs
-  // the poll(2) `events`, until it returns a positive count.
+  // the poll(2) `events`, until it returns a positive count. With kNoWait it may return 0.
   template <typename Operation>
   Result<std::size_t> complete_operation(short events, TimePoint deadline, Operation operation);
   Result<short> get_required_tls_events(int return_code) const;

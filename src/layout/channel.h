@@ -17,8 +17,13 @@ namespace pagepool {
 using ChannelIndex = std::uint32_t;
 
 // The roles that exactly one process has, and that take requests from channels.
-enum class ServiceId : std::uint8_t { kWalWriter, kCheckpointer, kCoordinator };
-inline constexpr std::size_t kServiceCount = 3;
+enum class ServiceId : std::uint8_t { kWalWriter, kCheckpointer, kCoordinator, kReplicator };
+inline constexpr std::size_t kServiceCount = 4;
+
+// Returns how many of them run. The replicator does only in a group.
+[[nodiscard]] inline std::size_t count_running_services(const InstanceConfig& config) {
+  return config.is_group_member ? kServiceCount : kServiceCount - 1;
+}
 
 inline constexpr std::uint32_t kChannelWriteCapacity = 128;
 // The expected version of an unconditional write.

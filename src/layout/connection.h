@@ -114,6 +114,8 @@ struct alignas(64) ConnectionRecord {
   Atomic<std::uint32_t> commit_count;
   // Set before the worker reports kConnectionClosed. A successor repeats the report.
   Atomic<bool> is_closed;
+  // Set by POOL.PEER. The socket then goes to the replicator instead of being closed.
+  Atomic<bool> is_peer;
   // Set around each system call that changes the stream or the buffers. A fenced worker still
   // completes such a call, so only a connection without this flag can leave it.
   Atomic<bool> is_in_system_call;

@@ -31,6 +31,7 @@ ConnectionTable ConnectionTable::open(std::span<std::byte> memory, const Instanc
 void ConnectionTable::initialize_connection(ChannelIndex index, const Channel& channel,
                                             const ConnectionOrigin& origin) const {
   ConnectionRecord& record = records[index];
+  record.is_peer.store(false);
   record.commits[0] = {.state = {.consumed_write_count = channel.submitted_count.load(),
                                  .consumed_control_count = channel.mailbox.submitted_count.load(),
                                  .access_level = origin.access_level}};

@@ -13,10 +13,18 @@ namespace pagepool {
 
 using SlotIndex = std::uint32_t;
 
-enum class Role : std::uint8_t { kWorker, kWalWriter, kCheckpointer, kCoordinator, kAttached };
+enum class Role : std::uint8_t {
+  kWorker,
+  kWalWriter,
+  kCheckpointer,
+  kCoordinator,
+  kAttached,
+  kReplicator
+};
 
 constexpr std::string_view get_role_name(Role role) {
-  constexpr std::array kNames = {"worker", "wal_writer", "checkpointer", "coordinator", "attached"};
+  constexpr std::array kNames = {"worker",      "wal_writer", "checkpointer",
+                                 "coordinator", "attached",   "replicator"};
   return kNames.at(static_cast<std::size_t>(role));
 }
 

@@ -21,6 +21,7 @@
 #include "layout/resize_state.h"
 #include "layout/restart_state.h"
 #include "layout/spare_state.h"
+#include "layout/stream_state.h"
 #include "layout/volume.h"
 
 namespace pagepool {
@@ -65,6 +66,7 @@ struct ControlHeader {
   ResizeState resize;
   LogState log;
   SpareState spare;
+  StreamState stream;
   LatencyState latency;
   GroupState group;
 };

@@ -60,7 +60,7 @@ using VolumeNameHashes = std::array<Atomic<std::uint32_t, Owner::kWalWriter>, 2>
 // Hints: 1 plus the index of each volume whose name hashes to this bucket, as far as they fit.
 using VolumeNameBucket = std::array<Atomic<std::uint32_t>, 8>;
 
-enum class VolumeOperation : std::uint8_t { kCreate, kResize, kRename, kDelete };
+enum class VolumeOperation : std::uint8_t { kCreate, kResize, kRename, kDelete, kReplicate };
 
 // A control request for ServiceId::kCheckpointer. The reply's value is the volume's id.
 struct VolumeRequest {
@@ -69,15 +69,19 @@ struct VolumeRequest {
   std::uint64_t page_count;  // For kCreate and kResize.
   VolumeName name;           // For kCreate and kRename.
   VolumeName current_name;   // Selects the volume that has this name when the operation starts.
+  // For kReplicate, which logs exactly the record that the request describes.
+  VolumeState state;
+  std::uint32_t sequence;
 };
 
 // The volume operation in progress. A replacement checkpointer continues it.
 struct VolumeOperationState {
-  // Stored after the next five fields, and cleared after the reply.
+  // Stored after the next six fields, and cleared after the reply.
   Atomic<bool, Owner::kCheckpointer> is_active;
   OwnedValue<std::uint32_t, Owner::kCheckpointer> channel_index;
   OwnedValue<std::uint64_t, Owner::kCheckpointer> request_position;
   OwnedValue<VolumeOperation, Owner::kCheckpointer> kind;
+  OwnedValue<bool, Owner::kCheckpointer> was_live;  // Whether a volume had the index of `record`.
   VolumeRecord record;
   OwnedValue<std::uint64_t, Owner::kCheckpointer> record_number;  // From 1.
   // The checkpointer stores record_number here to have `record` logged.

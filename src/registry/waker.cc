@@ -22,6 +22,8 @@ void Waker::wake_slot(SlotIndex slot_index) {
       return wake_service(ServiceId::kCheckpointer);
     case Role::kCoordinator:
       return wake_service(ServiceId::kCoordinator);
+    case Role::kReplicator:
+      return wake_service(ServiceId::kReplicator);
     case Role::kWorker:
     case Role::kAttached:
       break;

@@ -297,8 +297,10 @@ Status Catalog::store_records(std::span<const VolumeRecord> records) {
   std::set<std::uint32_t> block_indexes;
   for (const VolumeRecord& record : records) {
     const std::uint32_t index = get_volume_index(record.id);
-    if (entries_.at(index).includes_record(record)) continue;
+    // A copy from a group's primary can also return an entry to an earlier state.
+    const VolumeRecord old_record = entries_.at(index).make_record();
     entries_[index].assign_record(record);
+    if (entries_[index].make_record() == old_record) continue;
     ++sequences_[index];
     block_indexes.insert(index / kEntriesPerBlock);
   }

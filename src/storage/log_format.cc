@@ -72,8 +72,8 @@ bool is_valid_prefix(const EncodedPrefix& prefix) {
 }
 
 bool is_valid_volume_record(const VolumeRecord& record) {
-  return record.id != get_volume_index(record.id) &&
-         (record.is_live() || (record.state == VolumeState::kFree && record.page_count == 0));
+  if (record.is_live()) return record.id != get_volume_index(record.id);
+  return record.state == VolumeState::kFree && record.page_count == 0;
 }
 
 std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,

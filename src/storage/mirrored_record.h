@@ -18,6 +18,7 @@ enum class RecordKind : std::uint32_t {
   kWitness,
   kBackup,
   kFileVersions,
+  kTermHistory = 16,
 };
 
 // A small record stored in two consecutive blocks of a file. An update makes one copy durable

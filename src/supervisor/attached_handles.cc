@@ -88,7 +88,8 @@ Status AttachedHandles::register_handle(FileDescriptor& socket) {
                       shared.channels.size());
   }
   const std::size_t server_slot_count =
-      instance_.connections.server->requested_worker_count.load() + kServiceCount + kSpareSlotCount;
+      instance_.connections.server->requested_worker_count.load() +
+      count_running_services(shared.get_config()) + kSpareSlotCount;
   const std::optional<SlotIndex> slot_index =
       handles_.size() + server_slot_count < shared.slots.size()
           ? reserve_slot(shared, Role::kAttached, pid, /*wake_pipe_descriptor=*/-1)

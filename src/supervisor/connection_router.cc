@@ -106,8 +106,12 @@ void ConnectionRouter::refuse_client(const FileDescriptor& socket, std::string_v
 }
 
 void ConnectionRouter::close_connection(ChannelIndex channel_index) {
-  // A child that was stopped directly after fork() still has a duplicate.
-  ::shutdown(sockets_.at(channel_index).get(), SHUT_WR);
+  const std::array socket{sockets_.at(channel_index).get()};
+  if (!table_.records[channel_index].is_peer.load() ||
+      !send_descriptors(peer_socket_, std::as_bytes(std::span(socket)), socket)) {
+    // A child that was stopped directly after fork() still has a duplicate.
+    ::shutdown(socket[0], SHUT_WR);
+  }
   input_watcher_.remove_descriptor(sockets_.at(channel_index).get());
   sockets_.erase(channel_index);
   table_.server->connection_count.store(sockets_.size());

@@ -14,6 +14,7 @@
 #include "recovery/start_token.h"
 #include "resize/initial_pool.h"
 #include "storage/space_reservation.h"
+#include "storage/term_history.h"
 #include "storage/volume_store.h"
 #include "supervisor/pool_setup.h"
 #include "supervisor/previous_memory.h"
@@ -140,6 +141,13 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
                   File::open_path(paths.get_spare_path(), O_RDONLY | O_DIRECT));
   for (FileDescriptor& event : instance.service_events) {
     PAGEPOOL_ASSIGN(event, create_wake_event());
+  }
+  if (instance.shared.get_config().is_group_member) {
+    PAGEPOOL_ASSIGN(instance.peer_sockets, create_socket_pair(SOCK_SEQPACKET));
+    PAGEPOOL_TRY(instance.shared.extend_table(GrowingTable::kChannels,
+                                              kReplicatorChannelCount * sizeof(Channel)));
+    instance.shared.header->used_channel_count.store(kReplicatorChannelCount);
+    PAGEPOOL_TRY(prepare_term_history(paths, instance.storage.record));
   }
   return instance;
 }

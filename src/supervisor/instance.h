@@ -1,9 +1,12 @@
 #pragma once
 
 #include <array>
+#include <functional>
 
 #include "access/page_files.h"
+#include "registry/service.h"
 #include "registry/waker.h"
+#include "server/socket_pair.h"
 #include "supervisor/instance_memory.h"
 #include "supervisor/server_options.h"
 
@@ -13,7 +16,8 @@ namespace pagepool {
 // can use the ids, paths and descriptors, but not the memory.
 struct RunningInstance {
   [[nodiscard]] ServiceDescriptors get_service_descriptors() const {
-    return {service_events[0].get(), service_events[1].get(), service_events[2].get()};
+    return {service_events[0].get(), service_events[1].get(), service_events[2].get(),
+            service_events[3].get()};
   }
   // Returns the descriptors that every process with a slot needs, in the order of an AttachReply.
   [[nodiscard]] std::vector<int> list_common_descriptors() const;
@@ -24,6 +28,11 @@ struct RunningInstance {
   ConnectionTable connections;
   PageFiles files;
   std::array<FileDescriptor, kServiceCount> service_events;
+  // In a group, the connections of other members pass from the local end to the replicator.
+  SocketPair peer_sockets;
+  // Set in a group. It selects the network and the configuration store.
+  std::function<Result<std::unique_ptr<Service>>(Participant&, Waker&, const RunningInstance&)>
+      create_replicator;
   std::vector<File> start_token_locks;
 };
 

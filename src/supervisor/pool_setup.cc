@@ -109,7 +109,7 @@ Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& pre
   PAGEPOOL_TRY(configure_memory(options, limits, may_reduce ? 0 : record.pool_bytes, config));
   const auto check_size = [&]() -> Status {
     PAGEPOOL_TRY(check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
-                                   options.worker_count + kServiceCount));
+                                   options.worker_count + count_running_services(config)));
     return check_commit_headroom(InstanceMemory::compute_commit_bytes(config, record.pool_bytes));
   };
   // The kernel may still be freeing the pool of an instance that was just killed.

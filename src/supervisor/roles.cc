@@ -95,6 +95,16 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
      [](const SharedState& shared) {
        return shared.header->resize.operation.load().phase != ResizePhase::kIdle;
      }},
+    {Role::kReplicator, ServiceId::kReplicator,
+     [](Participant& participant, Waker& waker, const RunningInstance& instance) {
+       raise_wal_writer_priority();
+       request_short_time_slice();
+       reserve_task_threads();
+       return instance.create_replicator(participant, waker, instance);
+     },
+     ProcessKind::kWalWriter,
+     // Other members always wait for its leases.
+     [](const SharedState& /*shared*/) { return true; }},
 }};
 
 const ServiceDefinition& get_service_definition(Role role) {
@@ -107,6 +117,8 @@ ProcessDefinition define_service(const RunningInstance& instance, const ServiceD
                                instance.list_common_descriptors()};
   std::ranges::copy(instance.storage.list_writer_descriptors(),
                     std::back_inserter(definition.descriptors));
+  if (service.id == ServiceId::kReplicator)
+    definition.descriptors.push_back(instance.peer_sockets.remote_end.get());
   definition.run = [&instance, &service, slot_index] {
     return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) -> Status {
       PAGEPOOL_ASSIGN(const auto created, service.create_service(participant, waker, instance));

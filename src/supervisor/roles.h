@@ -25,6 +25,11 @@ struct ServiceDefinition {
 
 extern const std::array<ServiceDefinition, kServiceCount> kServiceDefinitions;
 
+[[nodiscard]] inline std::span<const ServiceDefinition> list_running_services(
+    const SharedState& shared) {
+  return std::span(kServiceDefinitions).first(count_running_services(shared.get_config()));
+}
+
 [[nodiscard]] const ServiceDefinition& get_service_definition(Role role);
 
 // A service or worker attaches the segments and joins in the reserved slot `slot_index`.

@@ -35,7 +35,7 @@ bool ServerProcesses::adjust_processes() {
     auxiliary.is_running = try_start(auxiliary_definitions_[index].name, auxiliary.backoff,
                                      [&] { return start_auxiliary(index); });
   }
-  for (const ServiceDefinition& definition : kServiceDefinitions) {
+  for (const ServiceDefinition& definition : list_running_services(instance_.shared)) {
     Singleton& service = get_service(definition.role);
     if (service.is_running) continue;
     service.is_running = try_start(get_role_name(definition.role), service.backoff,
@@ -264,7 +264,8 @@ bool ServerProcesses::are_all_running() const {
       std::ranges::count_if(instance_.shared.get_used_slots(), [](const ProcessSlot& slot) {
         return slot.state.load() == SlotState::kActive && slot.role.load() != Role::kAttached;
       });
-  return active_count >= server_.requested_worker_count.load() + kServiceCount;
+  return active_count >= server_.requested_worker_count.load() +
+                             count_running_services(instance_.shared.get_config());
 }
 
 bool ServerProcesses::has_crash_loop() const {

@@ -200,7 +200,8 @@ bool ServerRun::is_quiescent() const {
   const auto has_writes = [](const Channel& channel) {
     return channel.completed_count.load() != channel.submitted_count.load();
   };
-  return slot_count == server.requested_worker_count.load() + kServiceCount &&
+  return slot_count ==
+             server.requested_worker_count.load() + count_running_services(shared.get_config()) &&
          server.connection_count.load() == 1 &&
          std::ranges::none_of(shared.channels.first(shared.header->used_channel_count.load()),
                               has_writes) &&

@@ -33,7 +33,7 @@ void StallChecker::check_processes() {
       workload_.delay_exemption_time = now;  // Requests can wait for its file locks or its call.
     }
   }
-  for (const ServiceDefinition& service : kServiceDefinitions) {
+  for (const ServiceDefinition& service : list_running_services(instance_.shared)) {
     const std::string_view name = get_role_name(service.role);
     SIMULATION_REQUIRE(running_counts[name] <= 1, "two {} processes can run", name);
     TimePoint& last_time = last_running_times_[std::string(name)];

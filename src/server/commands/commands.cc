@@ -38,6 +38,7 @@ constexpr auto kCommands = std::to_array<ServerCommand>({
     {"POOL.WORKERS", "count", 2, 2, kFull, run_pool_workers},
     {"POOL.CHECKPOINT", "", 1, 1, kFull, run_pool_checkpoint},
     {"POOL.PACE", "busy_microseconds", 2, 2, kControl, run_pool_pace},
+    {"POOL.PEER", "", 1, 1, kFull, run_pool_peer},
     {"POOL.SLOWLOG", "", 1, 1, kFull, run_pool_slowlog, kQuery},
     {"SLOWLOG", "GET [count]|LEN|RESET", 2, 3, kFull, run_slowlog},
     {"VOLUME.LIST", "", 1, 1, kFull, run_volume_list},

@@ -119,6 +119,7 @@ CommandResult run_volume_delete(Request& request);
 CommandResult run_ping(Request& request);
 CommandResult run_auth(Request& request);
 CommandResult run_hello(Request& request);
+CommandResult run_pool_peer(Request& request);
 CommandResult run_quit(Request& request);
 CommandResult run_reset(Request& request);
 CommandResult run_select(Request& request);

@@ -104,6 +104,15 @@ CommandResult run_quit(Request& request) {
   return request.write_ok();
 }
 
+CommandResult run_pool_peer(Request& request) {
+  if (!request.environment.shared.get_config().is_group_member) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "POOL.PEER needs a member of a group, but this instance has no --group");
+  }
+  request.get_record().is_peer.store(true);
+  return run_quit(request);
+}
+
 CommandResult run_reset(Request& request) {
   request.get_record().name.store({});
   request.state.transaction = {};

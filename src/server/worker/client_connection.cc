@@ -217,6 +217,7 @@ void ClientConnection::advance_closing() {
   stream_.commit_state();
   release_buffer_permit();
   if (stream_.has_unsent_output()) return;
+  if (record_.is_peer.load()) return mark_closed();
   if (!std::exchange(is_output_shut_down_, true)) shut_down_output(context_.socket);
   if (stream_.has_input_ended()) mark_closed();
 }

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/page_key.h"
+#include "layout/channel.h"
+#include "platform/atomic.h"
+
+namespace pagepool {
+
+// In a group, the first channels belong to the replicator. Each write of the first is a whole batch
+// of another member's log, and has that batch's LSN as its tag. The second is like a client's.
+inline constexpr ChannelIndex kStreamChannelIndex = 0;
+inline constexpr ChannelIndex kRepairChannelIndex = 1;
+inline constexpr std::uint32_t kReplicatorChannelCount = 2;
+
+enum class LogSource : std::uint32_t {
+  kStream,  // The batches come from kStreamChannelIndex, and are published once they are durable.
+  kPausedClients,  // As kClients, but new writes fail.
+  kClients,        // A batch is published only once the replicator has released it.
+};
+
+struct alignas(8) LogMode {
+  bool operator==(const LogMode&) const = default;
+
+  std::uint32_t sequence;  // Increases with each change to or from LogSource::kStream.
+  LogSource source;
+};
+
+// How the replicator of a group's member directs the wal_writer and the checkpointer. The
+// replicator writes a field unless its comment names another process.
+struct alignas(64) StreamState {
+  [[nodiscard]] bool has_abandoned_batches(LogMode current) const {
+    return current.source != LogSource::kStream && abandoned_sequence.load() == current.sequence;
+  }
+
+  // It leaves LogSource::kStream only while the wal_writer has applied that and has no batch.
+  Atomic<LogMode> mode;
+  // The wal_writer stores each mode here before it follows it.
+  Atomic<LogMode> applied_mode;
+  // The wal_writer stores the mode's sequence before it abandons batches, which other members may
+  // have. For the rest of that sequence it behaves as in LogSource::kStream.
+  Atomic<std::uint32_t> abandoned_sequence;
+  // The batches below this number are committed, and the replicator no longer reads their frames.
+  // The wal_writer initializes it when it leaves LogSource::kStream.
+  Atomic<std::uint64_t> released_batch_count;
+  // Unless the source is LogSource::kStream, the wal_writer logs empty batches up to this LSN.
+  Atomic<Lsn> skip_lsn;
+  // By position in kStreamChannelIndex: where the next batch starts.
+  std::array<Lsn, kChannelWriteCapacity> next_lsns;
+
+  // For a successor. The term in which `mode` last left LogSource::kStream, and the last one in
+  // which DataPath::is_synchronized() was true.
+  Atomic<std::uint64_t> primary_term;
+  Atomic<std::uint64_t> synchronized_term;
+
+  // Once everything is checkpointed, the checkpointer moves the log's tail here, beyond its head.
+  // The wal_writer then moves all LogPositions there too.
+  alignas(64) Atomic<Lsn> restart_lsn;
+  // Checkpoints must close the files of this volume, unless it is 0.
+  Atomic<VolumeId> excluded_volume_id;
+  // The wal_writer adds the page table nodes of that many keys, and then stores 0.
+  Atomic<std::uint32_t> leaf_key_count;
+  std::array<Atomic<PageKey>, 64> leaf_keys;
+
+  // Hints: pages that failed their checksum, by PageKeyHash. Any reader stores one.
+  std::array<Atomic<PageKey>, 16> damaged_keys;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,1 @@
+pagepool_add_module(replication pagepool_checkpoint pagepool_client pagepool_pacing pagepool_wal)

@@ -1,0 +1,72 @@
+#include "storage/term_history.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "storage/durable_file.h"
+#include "storage/mirrored_record.h"
+
+namespace pagepool {
+namespace {
+
+Result<File> lock_terms_file(const std::string& path, int extra_flags = 0) {
+  PAGEPOOL_ASSIGN(File file, File::open_path(path, O_RDWR | O_DIRECT | extra_flags));
+  PAGEPOOL_TRY(wait_for_lock(file));
+  return file;
+}
+
+Status create_terms_file(const std::string& path, const TermHistory& history) {
+  PAGEPOOL_ASSIGN(const File file, lock_terms_file(get_staging_path(path), O_CREAT));
+  PAGEPOOL_TRY(file.set_size(MirroredRecord::kSizeBytes));
+  PAGEPOOL_TRY(MirroredRecord(file, RecordKind::kTermHistory).write_value(history));
+  return commit_staged_file(path);
+}
+
+}  // namespace
+
+TermStart TermList::find_term(Lsn end_lsn) const {
+  const auto start = std::find_if(terms.rbegin(), terms.rend(),
+                                  [=](const TermStart& other) { return other.lsn < end_lsn; });
+  return start == terms.rend() ? TermStart() : *start;
+}
+
+void TermList::append_term(const TermStart& start) {
+  while (terms.back().term != 0 && terms.back().lsn >= start.lsn) {
+    std::shift_right(terms.begin(), terms.end(), 1);
+    terms.front() = {};
+  }
+  std::shift_left(terms.begin(), terms.end(), 1);
+  terms.back() = start;
+}
+
+Status prepare_term_history(const DataPaths& paths, const InstanceRecord& instance) {
+  Result<TermHistory> stored = load_term_history(paths);
+  if (!stored && stored.error().code == ErrorCode::kNotFound)
+    return create_terms_file(paths.get_terms_path(), {instance.instance_id, instance.start_epoch});
+  PAGEPOOL_ASSIGN(TermHistory history, std::move(stored));
+  // The epochs are equal after an interrupted start.
+  if (history.instance_id != instance.instance_id ||
+      instance.start_epoch - history.start_epoch > 1) {
+    log_warning("'{}' was changed outside its group, so its pages are compared with the primary's",
+                paths.data_directory);
+    history = {.instance_id = instance.instance_id, .is_copying = history.is_copying};
+  }
+  history.start_epoch = instance.start_epoch;
+  return persist_term_history(paths, history);
+}
+
+Result<TermHistory> load_term_history(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(const File file, lock_terms_file(paths.get_terms_path()));
+  const MirroredRecord record(file, RecordKind::kTermHistory);
+  bool needs_repair = false;
+  PAGEPOOL_ASSIGN(const auto history, record.read_value<TermHistory>(&needs_repair));
+  if (needs_repair) PAGEPOOL_TRY(record.write_value(history));
+  return history;
+}
+
+Status persist_term_history(const DataPaths& paths, const TermHistory& history) {
+  PAGEPOOL_ASSIGN(const File file, lock_terms_file(paths.get_terms_path()));
+  return MirroredRecord(file, RecordKind::kTermHistory).write_value(history);
+}
+
+}  // namespace pagepool

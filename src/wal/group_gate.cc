@@ -1,0 +1,104 @@
+#include "wal/group_gate.h"
+
+#include <algorithm>
+
+#include "pool/page_table.h"
+#include "pool/volume_table.h"
+#include "storage/log_format.h"
+#include "wal/batch_record.h"
+
+namespace pagepool {
+
+void GroupGate::begin_step() {
+  if (!is_group_member_) return;
+  const LogMode mode = stream_.mode.load();
+  if (const LogMode applied_mode = stream_.applied_mode.load(); mode != applied_mode) {
+    if (mode.source != LogSource::kStream && mode.sequence != applied_mode.sequence)
+      stream_.released_batch_count.store(log_.recorded_batch_count.load());
+    stream_.applied_mode.store(mode);
+    notified_count_ = UINT64_MAX;
+  }
+  source_ = stream_.has_abandoned_batches(mode) ? LogSource::kStream : mode.source;
+
+  if (const std::uint32_t key_count = stream_.leaf_key_count.load(); key_count != 0) {
+    for (const Atomic<PageKey>& key : std::span(stream_.leaf_keys).first(key_count))
+      std::ignore = PageTable(shared_).create_record(key.load());
+    stream_.leaf_key_count.store(0);
+    notified_count_ = UINT64_MAX;
+  }
+}
+
+// A primary's replicator has no work when a batch is published.
+void GroupGate::notify_replicator() {
+  if (!is_group_member_) return;
+  const std::uint64_t count = accepts_writes() && log_.published_lsn.load() > get_skip_lsn()
+                                  ? log_.recorded_batch_count.load()
+                                  : log_.published_batch_count.load() + log_.published_lsn.load() +
+                                        (orders_batches() ? log_.recorded_batch_count.load() : 0);
+  if (std::exchange(notified_count_, count) != count) waker_.wake_service(ServiceId::kReplicator);
+}
+
+void GroupGate::record_abandonment() {
+  if (!is_group_member_ || !orders_batches()) return;
+  stream_.abandoned_sequence.store(stream_.applied_mode.load().sequence);
+  source_ = LogSource::kStream;
+}
+
+bool GroupGate::accepts_volume_operation() const {
+  return shared_.header->volume_operation.kind == VolumeOperation::kReplicate ? !orders_batches()
+                                                                              : accepts_writes();
+}
+
+std::uint64_t GroupGate::count_publishable_batches(std::uint64_t durable_count) const {
+  if (!is_group_member_ || !orders_batches()) return durable_count;
+  return std::min(durable_count, stream_.released_batch_count.load());
+}
+
+bool GroupGate::is_committed(std::uint64_t batch_number) const {
+  if (orders_batches() || batch_number < stream_.released_batch_count.load()) return true;
+  const BatchRecord& batch = get_batch_record(log_, batch_number);
+  if (batch.volume_record_number != 0) return accepts_volume_operation();
+  return std::ranges::all_of(get_writes(batch), [](const BatchedWrite& write) {
+    return write.channel_index == kStreamChannelIndex || write.result.code == ErrorCode::kReadOnly;
+  });
+}
+
+std::optional<std::uint64_t> GroupGate::poll_streamed_batch(Lsn head_lsn) {
+  if (orders_batches()) return std::nullopt;
+  Channel& channel = shared_.channels[kStreamChannelIndex];
+  stream_position_ = channel.completed_count.load();
+  const std::uint64_t recorded_count = log_.recorded_batch_count.load();
+  for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;
+       ++number) {
+    const BatchRecord& batch = get_batch_record(log_, number);
+    if (batch.write_count != 0 && batch.writes[0].channel_index == kStreamChannelIndex)
+      stream_position_ = batch.writes[0].position + 1;
+  }
+  if (stream_position_ == channel.submitted_count.load()) return std::nullopt;
+  if (channel.get_write(stream_position_).tag != head_lsn) return 0;
+  return stream_.next_lsns[stream_position_ % kChannelWriteCapacity] - head_lsn;
+}
+
+ErrorCode GroupGate::check_streamed_pages(const WriteRequest& request) const {
+  for (std::uint32_t page_index = 0; page_index < request.page_count; ++page_index) {
+    const PageKey key = shared_.channels[kStreamChannelIndex].get_page(request, page_index).key;
+    if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) return code;
+    if (PageTable(shared_).create_record(key).entry == nullptr)
+      return ErrorCode::kResourceExhausted;
+  }
+  return ErrorCode::kOk;
+}
+
+void GroupGate::fill_streamed_batch(BatchRecord& batch, const WriteResult& rejection) {
+  const WriteRequest& request = shared_.channels[kStreamChannelIndex].get_write(stream_position_);
+  WriteResult result = rejection;
+  if (result.code == ErrorCode::kOk)
+    result.code = request.tag == batch.lsn ? check_streamed_pages(request) : ErrorCode::kConflict;
+  if (result.code == ErrorCode::kOk) {
+    result.lsn = batch.lsn + get_header_block_count(request.page_count);
+    batch.next_lsn = stream_.next_lsns[stream_position_ % kChannelWriteCapacity];
+  }
+  batch.writes[batch.write_count++] = {kStreamChannelIndex, stream_position_, result};
+}
+
+}  // namespace pagepool

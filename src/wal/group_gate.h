@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "layout/shared_state.h"
+#include "registry/waker.h"
+
+namespace pagepool {
+
+// The wal_writer's side of StreamState. Without a group it permits everything.
+class GroupGate {
+ public:
+  GroupGate(const SharedState& shared, const Waker& waker)
+      : shared_(shared),
+        log_(shared.header->log),
+        stream_(shared.header->stream),
+        waker_(waker),
+        is_group_member_(shared.get_config().is_group_member) {}
+
+  [[nodiscard]] bool has_new_mode() const {
+    return is_group_member_ && stream_.mode.load() != stream_.applied_mode.load();
+  }
+  // Adopts the replicator's mode, and adds the page table nodes that it has requested.
+  void begin_step();
+  // Wakes the replicator if the log has changed in a way that concerns it.
+  void notify_replicator();
+  // Call it before any batch is abandoned.
+  void record_abandonment();
+
+  // Whether this member forms its own batches, empty ones included.
+  [[nodiscard]] bool orders_batches() const { return source_ != LogSource::kStream; }
+  [[nodiscard]] bool accepts_writes() const { return source_ == LogSource::kClients; }
+  [[nodiscard]] bool accepts_volume_operation() const;
+  [[nodiscard]] Lsn get_skip_lsn() const { return is_group_member_ ? stream_.skip_lsn.load() : 0; }
+
+  // Returns how many of the first `durable_count` batches can be published.
+  [[nodiscard]] std::uint64_t count_publishable_batches(std::uint64_t durable_count) const;
+  // Whether a publishable batch is known to be committed. Otherwise this member ordered it as a
+  // primary, and has since stepped down.
+  [[nodiscard]] bool is_committed(std::uint64_t batch_number) const;
+
+  // Returns the size in blocks of the next batch from another member, if one is submitted. It is 0
+  // if that batch does not start at `head_lsn`.
+  [[nodiscard]] std::optional<std::uint64_t> poll_streamed_batch(Lsn head_lsn);
+  // Makes the empty `batch` that one. Unless the code of `rejection` is kOk, it gets that result.
+  void fill_streamed_batch(BatchRecord& batch, const WriteResult& rejection);
+
+ private:
+  [[nodiscard]] ErrorCode check_streamed_pages(const WriteRequest& request) const;
+
+  const SharedState& shared_;
+  LogState& log_;
+  StreamState& stream_;
+  const Waker& waker_;
+  bool is_group_member_;
+  LogSource source_ = LogSource::kClients;
+  std::uint64_t notified_count_ = UINT64_MAX;
+  std::uint64_t stream_position_ = 0;  // Of the last poll.
+};
+
+}  // namespace pagepool
