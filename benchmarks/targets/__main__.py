@@ -19,6 +19,7 @@ from targets import (
     serving_targets,
     slow_disk,
     traces,
+    transactions,
 )
 from targets.environment import BUILD_DIRECTORY, SCALES, Environment
 from targets.scenario import BASELINE_PREFIX, Build, run_scenario
@@ -40,6 +41,7 @@ TARGETS = {
     "T14": memory_overhead.define_memory_overhead,
     "T15": serving_targets.define_restart,
     "T18": overload.define_overload,
+    "T20": transactions.define_transactions,
     "T24": read_backlog.define_read_backlog,
     "T25": slow_disk.define_slow_disk,
     "T26": disk_floor.define_write_latency,

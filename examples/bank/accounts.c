@@ -46,6 +46,7 @@ static void acquire_lock(uint32_t index) {
 int open_accounts(const char* pool_socket_path) {
   pagepool_info info;
   int result = pagepool_attach(pool_socket_path, &handle);
+  if (result == 0) result = pagepool_set_commit_mode(handle, PAGEPOOL_COMMIT_DEFERRED);
   if (result == 0) result = pagepool_get_info(handle, &info);
   if (result != 0) return result;
   source_page = malloc(info.page_size_bytes);
@@ -67,11 +68,13 @@ static int update_accounts(uint32_t source, uint32_t target, int64_t amount, boo
   source_page->balance_change -= amount;
   source_page->debit_count += 1;
   target_page->balance_change += amount;
-  /* The locks exclude other writers, so repeating the write after a server restart is harmless. */
-  do {
-    result = pagepool_write_pages(handle, pages, 2);
-  } while (result == PAGEPOOL_OUTCOME_UNKNOWN);
-  return result;
+  return pagepool_write_pages(handle, pages, 2);
+}
+
+/* Call it without locks, before any reply that depends on a page. */
+static int commit_transaction(int result) {
+  const int flush_result = pagepool_flush_writes(handle);
+  return flush_result != 0 ? flush_result : result;
 }
 
 int transfer_amount(uint32_t source, uint32_t target, int64_t amount, bool* has_funds) {
@@ -84,7 +87,7 @@ int transfer_amount(uint32_t source, uint32_t target, int64_t amount, bool* has_
   const int result = update_accounts(source, target, amount, has_funds);
   if (high_index != low_index) pthread_mutex_unlock(&locks[high_index]);
   pthread_mutex_unlock(&locks[low_index]);
-  return result;
+  return commit_transaction(result);
 }
 
 static int sum_accounts(int64_t* total_balance, uint64_t* transfer_count) {
@@ -102,9 +105,17 @@ static int sum_accounts(int64_t* total_balance, uint64_t* transfer_count) {
   return 0;
 }
 
-int compute_totals(int64_t* total_balance, uint64_t* transfer_count) {
+static int try_compute_totals(int64_t* total_balance, uint64_t* transfer_count) {
   for (uint32_t index = 0; index < LOCK_COUNT; ++index) acquire_lock(index);
   const int result = sum_accounts(total_balance, transfer_count);
   for (uint32_t index = 0; index < LOCK_COUNT; ++index) pthread_mutex_unlock(&locks[index]);
+  return commit_transaction(result);
+}
+
+int compute_totals(int64_t* total_balance, uint64_t* transfer_count) {
+  int result;
+  do {
+    result = try_compute_totals(total_balance, transfer_count);
+  } while (result == PAGEPOOL_OUTCOME_UNKNOWN);
   return result;
 }

@@ -29,6 +29,8 @@ static void answer_request(const char* request, int connection) {
              source != target && amount > 0) {
     bool has_funds;
     result = transfer_amount(source, target, amount, &has_funds);
+    /* A closed connection tells the client that the outcome is unknown. */
+    if (result == PAGEPOOL_OUTCOME_UNKNOWN) errx(1, "%s", pagepool_get_last_error());
     if (result == 0) dprintf(connection, "%s\n", has_funds ? "OK" : "INSUFFICIENT_FUNDS");
   } else {
     dprintf(connection,

@@ -34,8 +34,11 @@ enum pagepool_error {
   PAGEPOOL_PERMISSION_DENIED = -12,
   PAGEPOOL_UNAVAILABLE = -13, /* The server is not running. The call had no effect. */
   PAGEPOOL_UNSUPPORTED_VERSION = -14,
-  PAGEPOOL_PROTOCOL_ERROR = -15
+  PAGEPOOL_PROTOCOL_ERROR = -15,
+  PAGEPOOL_INTERRUPTED = -16
 };
+
+enum pagepool_commit_mode { PAGEPOOL_COMMIT_DURABLE = 0, PAGEPOOL_COMMIT_DEFERRED = 1 };
 
 /* One thread at a time uses a handle. After fork(), the child's first call on an inherited handle
  * registers the child; it inherits neither pins nor pending requests. */
@@ -87,6 +90,15 @@ void pagepool_detach(pagepool_handle* handle);
 /* Sets how long a call waits for a stopped server to start again. */
 int pagepool_set_restart_timeout(pagepool_handle* handle, uint32_t timeout_ms);
 
+/* Limits how long each later call waits; 0, the default, sets no limit. The call then fails with
+ * PAGEPOOL_TIMEOUT and has no effect, or with PAGEPOOL_OUTCOME_UNKNOWN if it has submitted a write
+ * or a volume operation. Asynchronous requests continue. */
+int pagepool_set_call_timeout(pagepool_handle* handle, uint32_t timeout_ms);
+
+/* Ends the wait of the handle's current call in the same way, with PAGEPOOL_INTERRUPTED. It does
+ * not affect later calls. It is async-signal-safe, and any thread may call it. */
+int pagepool_interrupt_call(pagepool_handle* handle);
+
 int pagepool_get_info(pagepool_handle* handle, pagepool_info* info);
 
 /* Errors */
@@ -102,7 +114,7 @@ const char* pagepool_get_last_error(void);
 int pagepool_read_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
                        void* buffer);
 
-/* Returns once the page is durable. */
+/* Returns once the page is durable, unless the commit mode is PAGEPOOL_COMMIT_DEFERRED. */
 int pagepool_write_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
                         const void* buffer);
 
@@ -110,6 +122,8 @@ int pagepool_write_page(pagepool_handle* handle, uint32_t volume_id, uint64_t pa
  * That holds through resizes: a shrink leaves the 2 MiB around a pinned page allocated. */
 int pagepool_pin_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
                       const void** page);
+int pagepool_pin_page_with_version(pagepool_handle* handle, uint32_t volume_id,
+                                   uint64_t page_number, const void** page, uint64_t* version);
 int pagepool_unpin_page(pagepool_handle* handle, const void* page);
 
 /* Reads the misses in parallel. Each page is linearizable; the batch is not a snapshot. */
@@ -129,6 +143,17 @@ int pagepool_scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t fi
 /* Starts reading the pages that are not cached, as far as the handle has free read buffers. */
 int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
                             size_t page_count);
+
+/* Deferred commit */
+
+/* With PAGEPOOL_COMMIT_DEFERRED, a write returns once it is ordered and visible, and a read can
+ * return a page that is not yet durable. A crash keeps a prefix of the order. A change of the mode
+ * first calls pagepool_flush_writes(). */
+int pagepool_set_commit_mode(pagepool_handle* handle, int mode);
+
+/* Returns 0 once everything that the handle has written or read is durable. If some of that may be
+ * lost, it returns PAGEPOOL_OUTCOME_UNKNOWN, once. Until then writes fail and have no effect. */
+int pagepool_flush_writes(pagepool_handle* handle);
 
 /* Write fences */
 
@@ -174,6 +199,8 @@ int pagepool_create_volume(pagepool_handle* handle, const char* name, uint64_t p
                            uint32_t* volume_id);
 int pagepool_get_volume_size(pagepool_handle* handle, uint32_t volume_id, uint64_t* page_count);
 int pagepool_resize_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count);
+/* As pagepool_resize_volume(), but a volume that has more pages keeps them. */
+int pagepool_extend_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count);
 int pagepool_rename_volume(pagepool_handle* handle, uint32_t volume_id, const char* new_name);
 int pagepool_delete_volume(pagepool_handle* handle, uint32_t volume_id);
 /* Deletes the volume that has `name` after all earlier volume operations, which may rename it. */

@@ -81,6 +81,12 @@ class Handle {
     throw_on_error(pagepool_write_page(get(), volume_id, page_number, buffer));
   }
 
+  void set_commit_mode(pagepool_commit_mode mode) const {
+    throw_on_error(pagepool_set_commit_mode(get(), mode));
+  }
+
+  void flush_writes() const { throw_on_error(pagepool_flush_writes(get())); }
+
   [[nodiscard]] PinnedPage pin_page(std::uint32_t volume_id, std::uint64_t page_number) const {
     const void* page = nullptr;
     throw_on_error(pagepool_pin_page(get(), volume_id, page_number, &page));

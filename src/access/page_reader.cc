@@ -83,6 +83,37 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
   }
 }
 
+bool PageReader::awaits_deferred_write(PageKey key, Lsn& deferred_end_lsn) {
+  if (deferred_pages_.is_empty()) return false;
+  if (deferred_end_lsn == 0) deferred_end_lsn = deferred_pages_.get_end_lsn();
+  const std::optional<DeferredPage> page = deferred_pages_.find_page(key, deferred_end_lsn);
+  if (!page || !deferred_pages_.request_wake(page->lsn, slot_index_)) return false;
+  awaits_commit_ = true;
+  return true;
+}
+
+ReadResult PageReader::read_deferred_page(PageKey key, std::byte* destination, ReadMode mode,
+                                          Lsn& deferred_end_lsn) {
+  if (dependencies_ == nullptr) {
+    return awaits_deferred_write(key, deferred_end_lsn) ? ReadResult{ErrorCode::kBusy}
+                                                        : read_page(key, destination, mode);
+  }
+  // A page with a pending version exists, because its removal would be committed later.
+  while (const auto page = deferred_pages_.find_page(key, deferred_pages_.get_end_lsn())) {
+    if (!mapping_.try_access_frame(page->frame_index)) [[unlikely]] {
+      if (const std::optional<ReadResult> error = find_mapping_error()) return *error;
+      continue;
+    }
+    copy_shared_page(destination, mapping_.get_accessible_frame_data(page->frame_index),
+                     page_size_bytes_);
+    if (!deferred_pages_.is_pending(page->lsn)) continue;
+    record_resident_read(key, shared_.descriptors[page->frame_index], mode);
+    dependencies_->add_version(page->lsn);
+    return {.version = page->lsn};
+  }
+  return read_page(key, destination, mode);
+}
+
 // Returns nothing if another attempt to map everything succeeds.
 std::optional<ReadResult> PageReader::find_mapping_error() {
   const Status status = mapping_.check_access();
@@ -169,7 +200,8 @@ bool PageReader::prefetch_page(PageKey key, ReadMode mode) {
 }
 
 bool PageReader::process_completions() {
-  if (!fetcher_.poll_fetches()) return false;
+  const bool awaited_commit = std::exchange(awaits_commit_, false);
+  if (!fetcher_.poll_fetches()) return awaited_commit;
   for (Fetch* fetch : fetcher_.get_finished_fetches()) {
     if (fetch->code != ErrorCode::kOk || !fetch->should_cache) continue;
     if (fetch->location.source == ImageSource::kLog) slot_.log_read_count.add_as_owner(1);
@@ -189,11 +221,17 @@ std::optional<std::uint32_t> PageReader::find_unused_pin() {
   return pin_index;
 }
 
-ReadResult PageReader::pin_page(PageKey key, const std::byte*& page) {
+ReadResult PageReader::pin_page(PageKey key, const std::byte*& page, Lsn& deferred_end_lsn) {
   const std::optional<std::uint32_t> pin_index = find_unused_pin();
   if (!pin_index) return {ErrorCode::kResourceExhausted};
   Atomic<std::uint32_t>& pin = get_pin(shared_, slot_index_, *pin_index);
-  for (std::optional<ReadResult> result;;) {
+  std::optional<ReadResult> result;
+  if (!deferred_pages_.is_empty() && deferred_pages_.find_page(key, kAnyVersion)) [[unlikely]] {
+    std::byte* const copy = get_private_copy(*pin_index);
+    page = copy;
+    result = read_deferred_page(key, copy, ReadMode::kCached, deferred_end_lsn);
+  }
+  while (true) {
     if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) {
       pin.store_release(0);
       return {code};
@@ -253,11 +291,16 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, std::uint32_t
 
 ReadResult PageReader::pin_private_copy(PageKey key, std::uint32_t pin_index,
                                         const std::byte*& page) {
+  std::byte* const copy = get_private_copy(pin_index);
+  page = copy;
+  return read_page(key, copy);
+}
+
+std::byte* PageReader::get_private_copy(std::uint32_t pin_index) {
   private_copies_.resize(pinned_pages_.size());
   AlignedBuffer& copy = private_copies_[pin_index];
   if (copy.get_bytes().empty()) copy = AlignedBuffer(page_size_bytes_);
-  page = copy.get_bytes().data();
-  return read_page(key, copy.get_bytes().data());
+  return copy.get_bytes().data();
 }
 
 bool PageReader::unpin_page(const std::byte* page) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "access/commit_dependencies.h"
 #include "access/page_fetcher.h"
 #include "pool/frame_allocator.h"
 #include "pool/frame_holder.h"
@@ -45,13 +46,30 @@ class PageReader {
   PageReader(Participant& participant, const PageFiles& files);
 
   // Copies the page to `destination`, whose contents are unspecified unless the result is kOk.
+  // A client's read first waits for earlier deferred writes; see awaits_deferred_write().
+  [[nodiscard]] ReadResult read_page(PageKey key, std::byte* destination, ReadMode mode,
+                                     Lsn& deferred_end_lsn) {
+    return deferred_pages_.is_empty()
+               ? read_page(key, destination, mode)
+               : read_deferred_page(key, destination, mode, deferred_end_lsn);
+  }
+  // Copies the newest committed version.
   [[nodiscard]] ReadResult read_page(PageKey key, std::byte* destination,
                                      ReadMode mode = ReadMode::kCached);
+
+  // Whether a request must wait for the commit of a deferred write to `key`, which wakes the slot.
+  // `deferred_end_lsn` is 0 at the start of the request, and then excludes later writes.
+  [[nodiscard]] bool awaits_deferred_write(PageKey key, Lsn& deferred_end_lsn);
+  // Whether that has returned true since process_completions().
+  [[nodiscard]] bool awaits_commit() const { return awaits_commit_; }
+
+  // Unless null, clients' reads return deferred writes at once, and record them in `dependencies`.
+  void set_dependencies(CommitDependencies* dependencies) { dependencies_ = dependencies; }
 
   // Sets `page` to the page's bytes, which stay unchanged until unpin_page(), across steps. They
   // are a private copy if the frame is reserved for writes. A participant has at most kMaxPinCount
   // pins.
-  [[nodiscard]] ReadResult pin_page(PageKey key, const std::byte*& page);
+  [[nodiscard]] ReadResult pin_page(PageKey key, const std::byte*& page, Lsn& deferred_end_lsn);
 
   // Returns false if `page` is not pinned. It needs no step.
   bool unpin_page(const std::byte* page);
@@ -76,6 +94,8 @@ class PageReader {
 
  private:
   [[nodiscard]] std::optional<PageVersion> load_stored_version(PageKey key) const;
+  [[nodiscard]] ReadResult read_deferred_page(PageKey key, std::byte* destination, ReadMode mode,
+                                              Lsn& deferred_end_lsn);
   // These return nothing if the entry has changed, so that the caller starts again.
   [[nodiscard]] std::optional<ReadResult> read_stored_page(PageKey key, std::byte* destination,
                                                            ReadMode mode);
@@ -84,6 +104,7 @@ class PageReader {
   [[nodiscard]] std::optional<ReadResult> find_mapping_error();
   [[nodiscard]] ReadResult pin_private_copy(PageKey key, std::uint32_t pin_index,
                                             const std::byte*& page);
+  [[nodiscard]] std::byte* get_private_copy(std::uint32_t pin_index);
   [[nodiscard]] ReadResult consume_fetch(Fetch& fetch, ReadMode mode);
   bool cache_fetch(Fetch& fetch, std::uint8_t usage_count);
   void record_resident_read(PageKey key, FrameDescriptor& descriptor, ReadMode mode);
@@ -96,6 +117,9 @@ class PageReader {
   std::uint32_t page_size_bytes_;
   FrameIndex frames_per_extent_;
   PageTable page_table_;
+  DeferredPages deferred_pages_{shared_};
+  CommitDependencies* dependencies_ = nullptr;
+  bool awaits_commit_ = false;
   FrameHolder holder_;
   FrameAllocator allocator_;
   PageFetcher fetcher_;

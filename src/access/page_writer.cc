@@ -3,6 +3,7 @@
 #include <system_error>
 
 #include "access/access_sampling.h"
+#include "access/commit_dependencies.h"
 #include "access/write_admission.h"
 #include "base/check.h"
 #include "base/checksum.h"
@@ -20,18 +21,20 @@ PageWriter::PageWriter(Participant& participant, const Waker& waker)
 
 SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t consumed_count,
                                       std::span<const PageWrite> pages, std::uint64_t tag,
-                                      std::uint32_t condition_count) {
+                                      std::uint32_t condition_count, WriteDeferral deferral) {
   PAGEPOOL_CHECK(!pages.empty() && pages.size() <= kMaxWritePageCount, "page_count={}",
                  pages.size());
   Channel& channel = shared_.channels[channel_index];
   const std::uint64_t position = channel.submitted_count.load();
-  if (position - consumed_count >= kChannelWriteCapacity) return SubmitStatus::kChannelFull;
+  const std::uint64_t completed_count = channel.completed_count.load();
+  if (position - std::min(consumed_count, completed_count) >= kChannelWriteCapacity)
+    return SubmitStatus::kChannelFull;
   // An idle channel starts at page position 0 again, so most channels touch little memory.
   WriteRequest write{.tag = tag,
                      .page_count = static_cast<std::uint32_t>(pages.size()),
-                     .condition_count = condition_count};
-  if (const std::uint64_t completed_count = channel.completed_count.load();
-      completed_count < position) {
+                     .condition_count = condition_count,
+                     .deferral = deferral};
+  if (completed_count < position) {
     const WriteRequest& previous_write = channel.get_write(position - 1);
     write.first_page_position = previous_write.first_page_position + previous_write.page_count;
     const std::uint32_t staged_page_count =
@@ -62,6 +65,7 @@ SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t 
     participant_.report_progress();
   }
   channel.get_write(position) = write;
+  if (deferral.is_deferred) channel.get_early_version(position).store_release(0);
   holder_.submit_held_frames(channel_index, position + 1);
   count_unpublished_pages(log, write.page_count, /*sign=*/1);
   if (admission.state != AdmissionState::kNone) channel.admission.store({admission.sequence});
@@ -105,6 +109,8 @@ std::string describe_write_error(const SharedState& shared, const WriteResult& r
       return "the page table cannot grow; nothing was written";
     case ErrorCode::kReadOnly:
       return "this member is not its group's serving primary; nothing was written";
+    case ErrorCode::kUnavailable:
+      return kLostDependencyText;
     default:
       if (result.code == ErrorCode::kOutcomeUnknown && result.log_errno == 0) {
         return "this member stopped being its group's primary; the outcome of this write is "

@@ -37,7 +37,8 @@ class PageWriter {
   // The write also depends on the first `condition_count` elements of Channel::conditions.
   [[nodiscard]] SubmitStatus submit_write(ChannelIndex channel_index, std::uint64_t consumed_count,
                                           std::span<const PageWrite> pages, std::uint64_t tag,
-                                          std::uint32_t condition_count = 0);
+                                          std::uint32_t condition_count = 0,
+                                          WriteDeferral deferral = {});
 
  private:
   SubmitStatus request_admission(ChannelIndex channel_index, WriteAdmission previous,

@@ -27,6 +27,7 @@ enum class ErrorCode : std::uint8_t {
   kUnavailable,  // The server is not running, or the connection was lost.
   kUnsupportedVersion,
   kProtocol,
+  kInterrupted,
   // The instance is not its group's serving primary, and the request had no effect. The C API
   // reports kUnavailable instead.
   kReadOnly = 64,

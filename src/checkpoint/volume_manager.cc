@@ -219,6 +219,7 @@ Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
   PAGEPOOL_ASSIGN(const VolumeRecord current, load_current_record(request));
   std::uint64_t page_count = kind == kRename ? current.page_count : request.page_count;
   if (kind == kDelete) page_count = 0;
+  if (request.is_minimum) page_count = std::max<std::uint64_t>(page_count, current.page_count);
   VolumeRecord record = current.make_successor(static_cast<std::uint32_t>(page_count));
   if (kind == kCreate) record.sequence = 0;
   if (kind == kCreate || kind == kRename) record.name = VolumeName(request.name.get_text());

@@ -46,7 +46,8 @@ struct PageCondition {
 };
 
 struct WriteResult {
-  // kOk, kConflict, kNotFound (volume), kOutOfRange, kResourceExhausted, kIo or kOutcomeUnknown.
+  // kOk, kConflict, kNotFound (volume), kOutOfRange, kResourceExhausted, kIo, kOutcomeUnknown, or
+  // kUnavailable (WriteDeferral::dependency_lsn).
   ErrorCode code;
   // For kConflict, kNotFound and kOutOfRange. Condition i has the index page_count + i.
   std::uint16_t failed_page_index;
@@ -57,13 +58,21 @@ struct WriteResult {
   std::int32_t log_errno;         // If the log cannot be written.
 };
 
+struct WriteDeferral {
+  bool is_deferred = false;
+  // The write fails if this version, the oldest uncommitted one that it depends on, or a later one
+  // may have been discarded.
+  Lsn dependency_lsn = kAnyVersion;
+};
+
 // One atomic write of one or more pages.
 struct WriteRequest {
   std::uint64_t tag;  // Lets the submitter's successor recognize the request.
   std::uint32_t first_page_position;
   std::uint32_t page_count;
   std::uint32_t condition_count;  // The prefix of Channel::conditions that must hold.
-  WriteResult result;             // Written by the wal_writer.
+  WriteDeferral deferral;
+  WriteResult result;  // Written by the wal_writer.
 };
 
 enum class WriteClass : std::uint8_t { kSmall, kBulk };
@@ -115,6 +124,9 @@ struct alignas(64) Channel {
   [[nodiscard]] WriteRequest& get_write(std::uint64_t position) {
     return writes[position % writes.size()];
   }
+  [[nodiscard]] Atomic<Lsn>& get_early_version(std::uint64_t position) {
+    return early_versions[position % early_versions.size()];
+  }
   [[nodiscard]] StagedPage& get_page(const WriteRequest& write, std::uint32_t page_index) {
     return pages[(write.first_page_position + page_index) % pages.size()];
   }
@@ -127,6 +139,8 @@ struct alignas(64) Channel {
   Atomic<std::uint64_t> completed_count;
   Atomic<WriteAdmission> admission;
   alignas(64) std::array<WriteRequest, kChannelWriteCapacity> writes;
+  // Of each deferred write: 0 at its submission, and WriteResult::lsn once it is visible.
+  std::array<Atomic<Lsn>, kChannelWriteCapacity> early_versions;
   std::array<StagedPage, kMaxWritePageCount> pages;
   Mailbox mailbox;
   // Both are unchanged while a write with conditions is incomplete.

@@ -46,6 +46,7 @@ struct ConnectionOrigin {
 struct RequestState {
   std::uint64_t step_index;  // For a streamed array: the header and the elements written.
   std::uint64_t operand;     // Fixed by the first step, such as a volume id or an LSN.
+  Lsn deferred_end_lsn;      // For PageReader::read_page().
 };
 
 enum class TransactionPhase : std::uint8_t {

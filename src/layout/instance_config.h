@@ -14,6 +14,10 @@
 
 namespace pagepool {
 
+// A deferred write is answered early only if it ends within this many blocks of the committed log.
+// So no client has seen a version beyond that, whatever a crash discards.
+inline constexpr Lsn kMaxDeferredBlockCount = 4096;
+
 // The pool grows and shrinks by whole extents.
 inline constexpr std::uint64_t kExtentSizeBytes = 64 * kMiB;
 // Each chunk of the pool is one segment, with its own locks in the kernel.
@@ -160,6 +164,7 @@ struct InstanceConfig {
   std::uint32_t run_capacity = 2048;
   std::uint32_t min_read_limit = 32;  // Of the DiskQueue.
   std::uint32_t max_read_limit = 65536;
+  Lsn deferred_block_count = kMaxDeferredBlockCount;
   std::uint32_t slot_capacity = 16384;
   std::uint32_t channel_capacity = 65536;
   std::uint32_t volume_capacity = 1U << kVolumeIndexBitCount;

@@ -40,6 +40,13 @@ struct BatchRecord {
   std::array<BatchedWrite, kMaxBatchWriteCount> writes;
 };
 
+// The ordered writes of the batch that is still being filled.
+struct alignas(8) OpenBatch {
+  std::uint16_t number;  // The low bits.
+  std::uint16_t write_count;
+  std::uint32_t block_count;
+};
+
 // How far batches have advanced, from the first stage to the last. Only the wal_writer writes
 // these, and none decreases.
 struct alignas(64) LogPositions {
@@ -92,6 +99,10 @@ struct LogState : LogPositions {
   // Of the last batch that published_batch_count includes and that was not abandoned.
   OwnedValue<std::uint32_t, Owner::kWalWriter> published_header_checksum;
   Lsn recovered_lsn;  // Of this start's first batch.
+  // No write gets a lower version, because a client may have seen that one before a crash.
+  Atomic<Lsn> min_version_lsn;
+  // Valid if it has writes, and its number is that of recorded_batch_count.
+  Atomic<OpenBatch, Owner::kWalWriter> open_batch;
   // Batch n is in batches[n % size], and is complete before recorded_batch_count exceeds n. It is
   // published only once durable_batch_count exceeds n, or abandoned while write_errno is set.
   Atomic<std::uint64_t, Owner::kWalWriter> recorded_batch_count;

@@ -8,6 +8,7 @@
 #include "layout/barrier_state.h"
 #include "layout/channel.h"
 #include "layout/chunk_table.h"
+#include "layout/deferred_state.h"
 #include "layout/disk_queue_state.h"
 #include "layout/frame_table.h"
 #include "layout/group_state.h"
@@ -65,6 +66,7 @@ struct ControlHeader {
   ChunkTable chunks;
   ResizeState resize;
   LogState log;
+  DeferredState deferred;
   SpareState spare;
   StreamState stream;
   LatencyState latency;

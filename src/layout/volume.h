@@ -72,6 +72,7 @@ struct VolumeRequest {
   // For kReplicate, which logs exactly the record that the request describes.
   VolumeState state;
   std::uint32_t sequence;
+  bool is_minimum;  // For kResize: a volume with more pages keeps them.
 };
 
 // The volume operation in progress. A replacement checkpointer continues it.

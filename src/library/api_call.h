@@ -37,6 +37,7 @@ int call_attachment(pagepool_handle* handle, Function function) {
   const auto call_function = [&]() -> Status {
     PAGEPOOL_REQUIRE_POINTER(handle);
     PAGEPOOL_ASSIGN(Attachment* const attachment, handle->claim_attachment());
+    attachment->get_call_limit().begin_call();
     Status status = function(*attachment);
     attachment->update_poll_descriptor();
     return status;

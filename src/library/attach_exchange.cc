@@ -6,10 +6,18 @@
 
 namespace pagepool::library {
 
-Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, TimePoint deadline) {
+Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, TimePoint deadline,
+                                             const CallLimit& limit) {
   const AttachRequest request{.needs_wake_pipe = needs_wake_pipe ? 1U : 0U};
   PAGEPOOL_TRY(send_descriptors(socket, std::as_bytes(std::span(&request, 1)), {}));
-  PAGEPOOL_TRY(wait_for_descriptor(socket, POLLIN, deadline));
+  while (true) {
+    const TimePoint end_time = std::min(deadline, limit.get_deadline());
+    const Status status = wait_for_descriptor(
+        socket, POLLIN, std::min(end_time, get_time() + kLivenessCheckInterval));
+    if (status) break;
+    if (status.error().code != ErrorCode::kTimeout || get_time() >= end_time)
+      return Failure(status.error());
+  }
   AttachReply reply;
   PAGEPOOL_ASSIGN(ReceivedMessage message,
                   receive_descriptors(socket, std::as_writable_bytes(std::span(&reply, 1))));

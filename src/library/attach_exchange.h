@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "layout/attach_protocol.h"
+#include "library/call_limit.h"
 #include "platform/clock.h"
 #include "platform/file_descriptor.h"
 
@@ -16,7 +17,8 @@ struct AttachGrant {
 };
 
 // Sends one AttachRequest on `socket` and receives its reply. Fails with kUnavailable if the
-// server closes the socket, and with kTimeout at `deadline`.
-Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, TimePoint deadline);
+// server closes the socket, and with kTimeout at `deadline` or the end of `limit`.
+Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, TimePoint deadline,
+                                             const CallLimit& limit);
 
 }  // namespace pagepool::library

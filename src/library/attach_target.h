@@ -7,8 +7,10 @@
 #include <string>
 #include <utility>
 
+#include "access/commit_dependencies.h"
 #include "base/result.h"
 #include "layout/shared_state.h"
+#include "library/call_limit.h"
 #include "platform/creation_time.h"
 
 namespace pagepool::library {
@@ -41,6 +43,9 @@ struct AttachTarget {
   std::string socket_path;                                  // Absolute.
   DirectoryId root_directory_id = get_root_directory_id();  // Where `socket_path` starts.
   Duration restart_timeout = kDefaultRestartTimeout;
+  CallLimit call_limit;
+  bool defers_commits = false;
+  CommitDependencies dependencies;  // On the start that `progress` describes.
   // Set by the first session. The caller's volume ids mean nothing to another instance.
   std::optional<decltype(InstanceConfig::instance_id)> instance_id;
   // Set with it. A restored instance keeps its id, but reuses volume ids and has other lock inodes.

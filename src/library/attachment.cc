@@ -17,10 +17,14 @@ constexpr Duration kMaxAttachInterval = std::chrono::milliseconds(100);
 constexpr Duration kPollingInterval = std::chrono::microseconds(500);
 
 // Also returns if the server stops, whose recovery then decides the outcome of every write.
-void wait_for_fence(const Session& session) {
+Status wait_for_fence(const Session& session, const CallLimit& limit) {
   WriteFence fence(session.get_shared_state(), session.get_instance().waker);
   fence.add_volume_operations(session.get_shared_state(), session.get_instance().waker);
-  while (!fence.is_complete() && session.is_server_alive()) sleep_for(kPollingInterval);
+  while (!fence.is_complete() && session.is_server_alive()) {
+    if (limit.has_ended()) return limit.make_failure();
+    sleep_for(kPollingInterval);
+  }
+  return {};
 }
 
 }  // namespace
@@ -29,6 +33,7 @@ Result<Session*> Attachment::get_live_session() {
   if (session_ && session_->is_server_alive()) {
     if (!session_->has_lost_descriptors()) return session_.get();
     wait_in_session(WakeSource::kSlot, [this] { return !has_channel_requests(); });
+    if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
   }
   return replace_session();
 }
@@ -57,22 +62,23 @@ Result<Session*> Attachment::replace_session() try {
     if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout) {
       return Failure(error);
     }
+    if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
     const Duration remaining_time = deadline - get_time();
     if (remaining_time <= Duration::zero()) {
       return make_error(ErrorCode::kUnavailable,
                         "{}; restart_timeout={} expired; the next call tries again", error.message,
                         format_duration(target_.restart_timeout));
     }
-    sleep_for(std::min(interval, remaining_time));
+    sleep_for(std::min({interval, remaining_time, target_.call_limit.get_deadline() - get_time()}));
   }
 } catch (const std::bad_alloc&) {
   return Failure(Error{ErrorCode::kResourceExhausted});
 }
 
 Status Attachment::open_session(Duration timeout) {
-  auto session = Session::open(target_.socket_path, timeout);
+  auto session = Session::open(target_.socket_path, timeout, target_.call_limit);
   if (!session) return Failure(target_.classify_attach_error(std::move(session.error())));
-  if (has_orphaned_writes_) wait_for_fence(**session);
+  if (has_orphaned_writes_) PAGEPOOL_TRY(wait_for_fence(**session, target_.call_limit));
   has_orphaned_writes_ = false;
   return adopt_session(std::move(*session));
 }
@@ -94,7 +100,11 @@ Status Attachment::adopt_session(std::unique_ptr<Session> session) {
                       "handle's volume ids and locks are invalid; detach and attach again",
                       target_.socket_path);
   }
+  if (target_.progress.start_epoch != session->get_shared_state().get_config().start_epoch)
+    target_.dependencies.discard_versions();
   target_.progress = ServerProgress::load(session->get_shared_state());
+  target_.call_limit.set_futex_word(session->get_waiter().wake_count);
+  session->set_dependencies(target_.defers_commits ? &target_.dependencies : nullptr);
   spare_list_node_.resize(1);
   session_ = std::move(session);
   return {};
@@ -105,9 +115,14 @@ void Attachment::move_session_to_list() {
   pinning_sessions_.splice(pinning_sessions_.end(), spare_list_node_);
 }
 
+void Attachment::record_server_progress() {
+  target_.progress = ServerProgress::load(session_->get_shared_state());
+  target_.dependencies.update_versions(session_->get_shared_state());
+}
+
 void Attachment::retire_session() {
   if (!session_) return;
-  target_.progress = ServerProgress::load(session_->get_shared_state());
+  record_server_progress();
   requests_.fail_submitted_writes();
   if (poll_descriptor_) poll_descriptor_->remove_sources();
   if (session_->has_pins()) move_session_to_list();
@@ -125,7 +140,7 @@ SessionList Attachment::take_sessions() {
                                       "the submitting thread exited; the request had no effect");
   if (poll_descriptor_) poll_descriptor_->remove_sources();
   if (session_) {
-    target_.progress = ServerProgress::load(session_->get_shared_state());
+    record_server_progress();
     move_session_to_list();
   }
   return std::exchange(pinning_sessions_, {});
@@ -144,11 +159,13 @@ void Attachment::sleep_once(WaitTicket& ticket, WakeSource source, Duration time
   session_->get_reader().submit_reads();
   timeout = std::min(timeout, get_sleep_limit());
   const PageFetcher& fetcher = session_->get_reader().get_fetcher();
+  const bool awaits_wake = fetcher.awaits_admission() || session_->get_reader().awaits_commit();
+  if (target_.defers_commits && requests_.has_submitted_writes() && ticket.spin_for_wake()) return;
   if ((source != WakeSource::kDiskRead && !requests_.has_reads()) ||
-      (fetcher.awaits_admission() && !fetcher.has_reads_in_flight())) {
+      (awaits_wake && !fetcher.has_reads_in_flight())) {
     return ticket.wait_for_wake(timeout);
   }
-  if (fetcher.awaits_admission()) timeout = std::min(timeout, kPollingInterval);
+  if (awaits_wake) timeout = std::min(timeout, kPollingInterval);
   if (source == WakeSource::kSlot || requests_.has_submitted_writes() ||
       requests_.has_unsubmitted_write()) {
     if (!session_->request_wake_pipe()) timeout = std::min(timeout, kPollingInterval);
@@ -170,7 +187,8 @@ bool Attachment::wait_in_session(WakeSource source, Predicate is_done, TimePoint
     WaitTicket ticket(session_->get_waiter());
     requests_.advance_requests(*session_);
     if (is_done()) return true;
-    const Duration remaining_time = deadline - get_time();
+    const Duration remaining_time =
+        std::min(deadline, target_.call_limit.get_deadline()) - get_time();
     if (remaining_time <= Duration::zero()) return true;
     sleep_once(ticket, source, remaining_time);
   }
@@ -183,6 +201,7 @@ void Attachment::wait_for_requests(Predicate is_done, TimePoint deadline) {
     retire_session();
     if (is_done()) return;
     if (const auto session = get_live_session(); !session) {
+      if (target_.call_limit.has_ended()) return;
       return requests_.fail_unsubmitted_requests(session.error().code, session.error().message);
     }
   }
@@ -194,7 +213,11 @@ Status Attachment::run_request(pagepool_operation operation, std::span<pagepool_
   requests_.start_request(*session_, request);
   const auto has_result = [this] { return requests_.has_synchronous_result(); };
   if (!has_result()) wait_for_requests(has_result, TimePoint::max());
-  return requests_.take_synchronous_result();
+  if (has_result()) return requests_.take_synchronous_result();
+  if (requests_.cancel_newest_request()) return target_.call_limit.make_failure();
+  return copy_failure(ErrorCode::kOutcomeUnknown,
+                      "the call timed out or was interrupted after the write was submitted; it "
+                      "takes effect completely or not at all, before any later write");
 }
 
 Status Attachment::submit_request(Request request) {
@@ -207,7 +230,9 @@ Status Attachment::submit_request(Request request) {
   requests_.start_request(*session_, request);
   const auto is_submitted = [this] { return !requests_.has_unsubmitted_write(); };
   if (!is_submitted()) wait_for_requests(is_submitted, TimePoint::max());
-  return {};
+  if (is_submitted()) return {};
+  requests_.cancel_newest_request();
+  return target_.call_limit.make_failure();
 }
 
 void Attachment::wait_for_completion(TimePoint deadline) {
@@ -217,12 +242,14 @@ void Attachment::wait_for_completion(TimePoint deadline) {
       deadline);
 }
 
-Result<const std::byte*> Attachment::pin_page(VolumeId volume_id, std::uint64_t page_number) {
+Result<const std::byte*> Attachment::pin_page(VolumeId volume_id, std::uint64_t page_number,
+                                              Lsn& version) {
   const PageKey key = make_page_key(volume_id, page_number);
   const std::byte* page = nullptr;
   ReadResult result;
+  Lsn deferred_end_lsn = 0;
   const auto try_pin = [&] {
-    result = session_->pin_page(key, page);
+    result = session_->pin_page(key, page, deferred_end_lsn);
     return !result.is_pending();
   };
   RequestTimer timer;
@@ -232,7 +259,9 @@ Result<const std::byte*> Attachment::pin_page(VolumeId volume_id, std::uint64_t 
     timer.add_wait(WaitCause::kDiskRead);
   }
   session_->get_recorder().record_library_request({RequestKind::kPin, key}, timer);
+  if (result.is_pending()) return target_.call_limit.make_failure();
   if (result.code != ErrorCode::kOk) return make_read_error(volume_id, page_number, result);
+  version = result.version;
   return page;
 }
 
@@ -262,21 +291,69 @@ Status Attachment::prefetch_pages(PageKey first_key, std::size_t page_count) {
 
 Status Attachment::wait_for_writes() {
   PAGEPOOL_TRY(get_live_session());
-  wait_for_fence(*session_);
+  PAGEPOOL_TRY(wait_for_fence(*session_, target_.call_limit));
   PAGEPOOL_TRY(get_live_session());
+  return {};
+}
+
+Status Attachment::wait_for_commits() {
+  CommitDependencies& dependencies = target_.dependencies;
+  const auto is_committed = [&] {
+    if (requests_.has_submitted_writes()) return false;
+    if (dependencies.is_empty()) return true;
+    if (!session_) return false;
+    const SharedState& shared = session_->get_shared_state();
+    if (DeferredPages(shared).request_wake(dependencies.get_newest_lsn(),
+                                           session_->get_participant().get_slot_index())) {
+      return false;
+    }
+    dependencies.update_versions(shared);
+    return true;
+  };
+  while (!is_committed()) {
+    if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
+    PAGEPOOL_TRY(get_live_session());
+    wait_in_session(WakeSource::kSlot, is_committed);
+  }
+  return {};
+}
+
+Status Attachment::flush_writes() {
+  PAGEPOOL_TRY(wait_for_commits());
+  if (!std::exchange(target_.dependencies.is_lost, false) && !requests_.has_lost_write()) return {};
+  return copy_failure(
+      ErrorCode::kOutcomeUnknown,
+      "data that this handle has written or read since its last flush may be lost, "
+      "because the server stopped or could not write its log; read the pages again");
+}
+
+Status Attachment::set_commit_mode(bool defers_commits) {
+  if (target_.defers_commits == defers_commits) return {};
+  PAGEPOOL_TRY(flush_writes());
+  target_.defers_commits = defers_commits;
+  if (session_) session_->set_dependencies(defers_commits ? &target_.dependencies : nullptr);
   return {};
 }
 
 Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
   const auto is_answered = [this] { return !is_control_request_pending(session_->get_mailbox()); };
-  PAGEPOOL_TRY(get_live_session());
+  if (target_.defers_commits) PAGEPOOL_TRY(wait_for_commits());
+  if (target_.dependencies.is_lost)
+    return copy_failure(ErrorCode::kUnavailable, kLostDependencyText);
+  // An earlier call may have ended before its reply.
+  for (bool is_idle = false; !is_idle;) {
+    PAGEPOOL_TRY(get_live_session());
+    is_idle = wait_in_session(WakeSource::kSlot, is_answered) && is_answered();
+    if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
+  }
   session_->submit_volume_request(request);
   wait_in_session(WakeSource::kSlot, is_answered);
+  const bool has_reply = is_answered();
   const ControlReply reply = session_->get_mailbox().reply;
-  if (!session_->is_server_alive()) {
+  if (!has_reply || !session_->is_server_alive()) {
     return copy_failure(ErrorCode::kOutcomeUnknown,
-                        "the server stopped during the volume operation, which took effect "
-                        "completely or not at all; open the volume to find out");
+                        "the call ended or the server stopped during the volume operation, which "
+                        "takes effect completely or not at all; open the volume to find out");
   }
   if (reply.code != ErrorCode::kOk) return copy_failure(reply.code, reply.text.get_text());
   return static_cast<VolumeId>(reply.value);
@@ -302,7 +379,9 @@ void Attachment::update_poll_descriptor() {
   // The wal_writer stores a result and then loads the mode; this stores the mode and then loads.
   session_->get_waiter().mode.store(WaitMode::kDescriptor);
   if (session_->has_write_result()) return poll_descriptor_->set_timer(Duration::zero());
-  poll_descriptor_->set_timer(has_sources ? get_sleep_limit() : kPollingInterval);
+  poll_descriptor_->set_timer(has_sources && !session_->get_reader().awaits_commit()
+                                  ? get_sleep_limit()
+                                  : kPollingInterval);
 }
 
 }  // namespace pagepool::library

@@ -11,9 +11,6 @@
 
 namespace pagepool::library {
 
-// Nobody wakes a sleeper when the supervisor dies.
-inline constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds(100);
-
 using SessionList = std::list<std::unique_ptr<Session>>;
 
 // The blocking operations of one handle in one process. It does all of the waiting, outside steps,
@@ -38,6 +35,9 @@ class Attachment {
   // Whether take_sessions() would lose a pin or a request.
   [[nodiscard]] bool is_in_use() const;
 
+  [[nodiscard]] CallLimit& get_call_limit() const { return target_.call_limit; }
+  [[nodiscard]] bool has_requests() const { return requests_.get_request_count() != 0; }
+
   Status run_request(pagepool_operation operation, std::span<pagepool_page> pages);
   // Waits until a write is in the channel, or has failed.
   Status submit_request(Request request);
@@ -45,12 +45,16 @@ class Attachment {
   void wait_for_completion(TimePoint deadline);
   [[nodiscard]] std::optional<Request> take_completion() { return requests_.take_completion(); }
 
-  Result<const std::byte*> pin_page(VolumeId volume_id, std::uint64_t page_number);
+  Result<const std::byte*> pin_page(VolumeId volume_id, std::uint64_t page_number, Lsn& version);
   Status unpin_page(const std::byte* page);
   Status prefetch_pages(PageKey first_key, std::size_t page_count);
 
   // Waits for the writes that any process has submitted.
   Status wait_for_writes();
+
+  Status set_commit_mode(bool defers_commits);
+  // Waits until everything that the handle has written or read is committed.
+  Status flush_writes();
 
   Result<VolumeId> run_volume_request(const VolumeRequest& request);
 
@@ -68,12 +72,14 @@ class Attachment {
   Result<Session*> replace_session();
   void retire_session();
   void move_session_to_list();
+  void record_server_progress();
+  Status wait_for_commits();
   // Whether the channel has a request whose result is outstanding.
   [[nodiscard]] bool has_channel_requests() const;
   [[nodiscard]] Duration get_sleep_limit() const;
   void sleep_once(WaitTicket& ticket, WakeSource source, Duration timeout);
-  // Advances the requests until `is_done()` or `deadline`. Returns false if the session must be
-  // replaced first.
+  // Advances the requests until `is_done()`, `deadline` or the end of the call's limit. Returns
+  // false if the session must be replaced first.
   template <typename Predicate>
   bool wait_in_session(WakeSource source, Predicate is_done, TimePoint deadline = TimePoint::max());
   // The same across restarts. If the server does not return, the requests fail.

@@ -27,13 +27,15 @@ constexpr auto kDescriptions = std::to_array<ErrorDescription>({
     {ErrorCode::kResourceExhausted, PAGEPOOL_RESOURCE_EXHAUSTED,
      "memory, disk space, descriptors, slots or pins are exhausted"},
     {ErrorCode::kBusy, PAGEPOOL_BUSY, "the handle is busy"},
-    {ErrorCode::kTimeout, PAGEPOOL_TIMEOUT, "the server did not answer in time"},
+    {ErrorCode::kTimeout, PAGEPOOL_TIMEOUT,
+     "the call timed out, or the server did not answer in time"},
     {ErrorCode::kPermissionDenied, PAGEPOOL_PERMISSION_DENIED, "permission denied"},
     {ErrorCode::kUnavailable, PAGEPOOL_UNAVAILABLE, "the server is not running"},
     {ErrorCode::kUnsupportedVersion, PAGEPOOL_UNSUPPORTED_VERSION,
      "the library and the server have different shared-memory layout versions"},
     {ErrorCode::kProtocol, PAGEPOOL_PROTOCOL_ERROR,
      "the socket does not belong to the expected pagepool instance"},
+    {ErrorCode::kInterrupted, PAGEPOOL_INTERRUPTED, "pagepool_interrupt_call ended the call"},
 });
 
 constexpr bool has_consistent_codes() {

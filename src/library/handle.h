@@ -33,6 +33,7 @@ class Handle {
   Result<Attachment*> claim_attachment();
 
   void set_restart_timeout(Duration timeout) { target_.restart_timeout = timeout; }
+  void interrupt_call() { target_.call_limit.interrupt_call(); }
 
   // Releases the slots of the calling thread, which is exiting.
   static void release_thread_sessions();

@@ -59,6 +59,33 @@ int pagepool_set_restart_timeout(pagepool_handle* handle, uint32_t timeout_ms) {
   });
 }
 
+int pagepool_set_call_timeout(pagepool_handle* handle, uint32_t timeout_ms) {
+  return call_attachment(handle, [=](Attachment& attachment) {
+    attachment.get_call_limit().timeout = std::chrono::milliseconds(timeout_ms);
+    return Status();
+  });
+}
+
+int pagepool_interrupt_call(pagepool_handle* handle) {
+  if (handle == nullptr) return PAGEPOOL_INVALID_ARGUMENT;
+  const int saved_errno = errno;
+  handle->interrupt_call();
+  errno = saved_errno;
+  return PAGEPOOL_OK;
+}
+
+int pagepool_set_commit_mode(pagepool_handle* handle, int mode) {
+  return call_attachment(handle, [=](Attachment& attachment) -> Status {
+    if (mode != PAGEPOOL_COMMIT_DURABLE && mode != PAGEPOOL_COMMIT_DEFERRED)
+      return make_error(ErrorCode::kInvalidArgument, "mode={} is unknown", mode);
+    return attachment.set_commit_mode(mode == PAGEPOOL_COMMIT_DEFERRED);
+  });
+}
+
+int pagepool_flush_writes(pagepool_handle* handle) {
+  return call_attachment(handle, [](Attachment& attachment) { return attachment.flush_writes(); });
+}
+
 int pagepool_get_info(pagepool_handle* handle, pagepool_info* info) {
   return call_session(handle, [&](Session& session) -> Status {
     PAGEPOOL_REQUIRE_POINTER(info);

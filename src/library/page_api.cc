@@ -45,11 +45,13 @@ Status validate_range(const Session& session, VolumeId volume_id, std::uint64_t 
 }
 
 [[gnu::noinline]] int wait_for_pin(pagepool_handle* handle, VolumeId volume_id,
-                                   std::uint64_t page_number, const void** page) {
+                                   std::uint64_t page_number, const void** page,
+                                   std::uint64_t* version) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_REQUIRE_POINTER(page);
     *page = nullptr;
-    PAGEPOOL_ASSIGN(*page, attachment.pin_page(volume_id, page_number));
+    PAGEPOOL_REQUIRE_POINTER(version);
+    PAGEPOOL_ASSIGN(*page, attachment.pin_page(volume_id, page_number, *version));
     return {};
   });
 }
@@ -57,6 +59,24 @@ Status validate_range(const Session& session, VolumeId volume_id, std::uint64_t 
 // The hit path uses this session directly. Anything but success is repeated on the general path.
 Session* get_owned_session(const pagepool_handle* handle) {
   return handle == nullptr ? nullptr : handle->get_owned_session();
+}
+
+[[gnu::always_inline]] inline int run_pin(pagepool_handle* handle, VolumeId volume_id,
+                                          std::uint64_t page_number, const void** page,
+                                          std::uint64_t* version) {
+  return catch_exceptions([=]() -> int {
+    Session* const session = get_owned_session(handle);
+    if (session != nullptr && page != nullptr && version != nullptr) {
+      const std::byte* bytes = nullptr;
+      const ReadResult result = session->try_pin_hit(make_page_key(volume_id, page_number), bytes);
+      if (result.code == ErrorCode::kOk) [[likely]] {
+        *page = bytes;
+        *version = result.version;
+        return PAGEPOOL_OK;
+      }
+    }
+    return wait_for_pin(handle, volume_id, page_number, page, version);
+  });
 }
 
 }  // namespace
@@ -79,18 +99,15 @@ int pagepool_read_page(pagepool_handle* handle, uint32_t volume_id, uint64_t pag
   });
 }
 
+int pagepool_pin_page_with_version(pagepool_handle* handle, uint32_t volume_id,
+                                   uint64_t page_number, const void** page, uint64_t* version) {
+  return run_pin(handle, volume_id, page_number, page, version);
+}
+
 int pagepool_pin_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
                       const void** page) {
-  return catch_exceptions([=]() -> int {
-    Session* const session = get_owned_session(handle);
-    const std::byte* bytes = nullptr;
-    if (session == nullptr || page == nullptr ||
-        !session->try_pin_hit(make_page_key(volume_id, page_number), bytes)) {
-      return wait_for_pin(handle, volume_id, page_number, page);
-    }
-    *page = bytes;
-    return PAGEPOOL_OK;
-  });
+  uint64_t version = 0;
+  return run_pin(handle, volume_id, page_number, page, &version);
 }
 
 int pagepool_unpin_page(pagepool_handle* handle, const void* page) {

@@ -89,8 +89,8 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
   for (; request->read_page_count < pages.size(); ++request->read_page_count) {
     pagepool_page& page = pages[request->read_page_count];
     const std::uint64_t disk_read_count = reader.get_fetcher().count_requested_reads();
-    const ReadResult result =
-        reader.read_page(get_key(page), static_cast<std::byte*>(page.buffer), mode);
+    const ReadResult result = reader.read_page(get_key(page), static_cast<std::byte*>(page.buffer),
+                                               mode, request->deferred_end_lsn);
     if (!session.is_server_alive()) return;
     if (result.is_pending()) {
       std::size_t& index = request->prefetched_page_count;
@@ -98,6 +98,7 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
       if (reader.get_fetcher().count_requested_reads() != disk_read_count) index = 0;
       index = std::max(index, request->read_page_count + 1);
       while (index < pages.size() && reader.prefetch_page(get_key(pages[index]), mode)) ++index;
+      if (request->is_synchronous && pages.size() == 1) session.read_ahead(get_key(page), mode);
       return;
     }
     if (result.code != ErrorCode::kOk) {
@@ -116,9 +117,13 @@ void RequestQueue::collect_write_results(Session& session) {
     const WriteResult result = session.get_write_result();
     if (!session.is_server_alive()) return;
     const auto request = submitted_writes_.begin();
-    record_latency(session, *request, WaitCause::kLogWrite);
-    finish_request(submitted_writes_, request,
-                   apply_write_result(session.get_shared_state(), result, request->pages));
+    if (request->pages.empty()) {
+      submitted_writes_.erase(request);
+    } else {
+      record_latency(session, *request, WaitCause::kLogWrite);
+      finish_request(submitted_writes_, request,
+                     apply_write_result(session.get_shared_state(), result, request->pages));
+    }
     session.consume_write_result();
   }
 }
@@ -131,6 +136,10 @@ void RequestQueue::submit_write(Session& session) {
         copy_failure(request->is_synchronous ? ErrorCode::kBusy : ErrorCode::kUnavailable,
                      "nothing was written, because an earlier write of this handle may be "
                      "lost; get its result from pagepool_poll_completions first"));
+  }
+  if (session.has_lost_dependencies()) {
+    return finish_request(unsubmitted_write_, request,
+                          copy_failure(ErrorCode::kUnavailable, kLostDependencyText));
   }
   const bool is_conditional = request->operation == PAGEPOOL_WRITE_IF_UNCHANGED;
   page_writes_.clear();
@@ -171,7 +180,20 @@ void RequestQueue::fail_requests(RequestList& list, ErrorCode code, std::string_
   }
 }
 
+bool RequestQueue::cancel_newest_request() {
+  if (has_unsubmitted_write()) {
+    unsubmitted_write_.clear();
+  } else if (has_reads() && reads_.back().is_synchronous) {
+    reads_.pop_back();
+  } else {
+    submitted_writes_.back().pages = {};
+    return false;
+  }
+  return true;
+}
+
 void RequestQueue::fail_submitted_writes() {
+  std::erase_if(submitted_writes_, [](const Request& request) { return request.pages.empty(); });
   fail_requests(submitted_writes_, ErrorCode::kOutcomeUnknown,
                 "the server or the submitting thread ended before the write was acknowledged; it "
                 "took effect completely or not at all; read the pages or repeat the write");

@@ -17,11 +17,12 @@ struct Request {
   }
 
   pagepool_operation operation;
-  std::span<pagepool_page> pages;
+  std::span<pagepool_page> pages;  // Empty in a submitted write whose call has ended.
   std::uint64_t tag = 0;
   bool is_synchronous = false;
   std::size_t read_page_count = 0;
   std::size_t prefetched_page_count = 0;
+  Lsn deferred_end_lsn = 0;  // For PageReader::read_page().
   std::optional<Status> result;
   RequestTimer timer = RequestTimer();
 };
@@ -45,6 +46,9 @@ class RequestQueue {
   // Tells the timers of those requests that getting a new session took from `start_time` until now.
   void add_attach_wait(TimePoint start_time);
 
+  // Ends the unfinished request of the current call. Returns false if it may still take effect.
+  bool cancel_newest_request();
+
   // Removes the finished synchronous request and returns its result.
   Status take_synchronous_result();
 
@@ -55,6 +59,7 @@ class RequestQueue {
   [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
   [[nodiscard]] bool has_submitted_writes() const { return !submitted_writes_.empty(); }
   [[nodiscard]] bool has_unsubmitted_write() const { return !unsubmitted_write_.empty(); }
+  [[nodiscard]] bool has_lost_write() const { return first_lost_write_ != nullptr; }
   [[nodiscard]] bool has_synchronous_result() const { return !synchronous_result_.empty(); }
   // Counts the completions that were not taken too.
   [[nodiscard]] std::size_t get_request_count() const {

@@ -31,9 +31,11 @@ Failure make_read_error(VolumeId volume_id, std::uint64_t page_number, const Rea
                     page_number, describe_read_error(result));
 }
 
-Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, Duration timeout) {
-  timeout = std::max(timeout, kReplyTimeout);
-  const TimePoint deadline = get_time() + timeout;
+Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, Duration timeout,
+                                               const CallLimit& limit) {
+  const TimePoint deadline = get_time() + std::max(timeout, kReplyTimeout);
+  timeout = std::max(std::min(deadline, limit.get_deadline()) - get_time(),
+                     Duration(std::chrono::milliseconds(1)));
   // Afterwards, the received duplicate of a closed descriptor could have taken its number.
   DescriptorGuard::verify_all_descriptors();
   PAGEPOOL_ASSIGN(FileDescriptor socket, connect_to_address({.path = socket_path}, timeout));
@@ -44,7 +46,7 @@ Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, D
     return make_error(has_stopped ? ErrorCode::kUnavailable : error.code, "cannot attach to {}: {}",
                       socket_path, error.message);
   };
-  auto grant = exchange_attach_messages(socket.get(), /*needs_wake_pipe=*/false, deadline);
+  auto grant = exchange_attach_messages(socket.get(), /*needs_wake_pipe=*/false, deadline, limit);
   if (!grant) return add_context(grant.error());
   for (FileDescriptor& descriptor : grant->descriptors) PAGEPOOL_TRY(descriptor.enable_guard());
   const AttachReply reply = grant->reply;
@@ -82,12 +84,44 @@ bool Session::time_read_hit(PageKey key, std::byte* destination) {
   return true;
 }
 
-bool Session::time_pin_hit(PageKey key, const std::byte*& page) {
+ReadResult Session::time_pin_hit(PageKey key, const std::byte*& page) {
   RequestTimer timer;
-  if (pin_page(key, page).code != ErrorCode::kOk) return false;
+  Lsn deferred_end_lsn = 0;
+  const ReadResult result = pin_page(key, page, deferred_end_lsn);
+  if (result.code != ErrorCode::kOk) return result;
   timer.add_wait(WaitCause::kCpu);
   recorder_.record_library_request({RequestKind::kPin, key}, timer, kHitSampleInterval);
-  return true;
+  return result;
+}
+
+bool Session::has_lost_dependencies() {
+  if (dependencies_ == nullptr) return false;
+  dependencies_->update_versions(instance_->shared);
+  return dependencies_->is_lost;
+}
+
+SubmitStatus Session::submit_write(std::span<const PageWrite> pages) {
+  WriteDeferral deferral;
+  if (dependencies_ != nullptr) deferral = {true, dependencies_->get_oldest_lsn()};
+  return writer_.submit_write(channel_index_, consumed_write_count_, pages, /*tag=*/0,
+                              /*condition_count=*/0, deferral);
+}
+
+Lsn Session::load_early_version() const {
+  if (dependencies_ == nullptr || consumed_write_count_ == channel_.submitted_count.load())
+    return 0;
+  return channel_.get_early_version(consumed_write_count_).load();
+}
+
+WriteResult Session::get_write_result() const {
+  if (channel_.completed_count.load() > consumed_write_count_)
+    return channel_.get_write(consumed_write_count_).result;
+  return {.code = ErrorCode::kOk, .lsn = load_early_version()};
+}
+
+void Session::consume_write_result() {
+  if (const Lsn version = load_early_version(); version != 0) dependencies_->add_version(version);
+  ++consumed_write_count_;
 }
 
 void Session::revoke_slot() {
@@ -101,8 +135,8 @@ bool Session::request_wake_pipe() try {
   const TimePoint now = get_time();
   if (now < wake_pipe_retry_time_) return false;
   wake_pipe_retry_time_ = now + kWakePipeRetryInterval;
-  auto grant =
-      exchange_attach_messages(socket_.get(), /*needs_wake_pipe=*/true, now + kReplyTimeout);
+  auto grant = exchange_attach_messages(socket_.get(), /*needs_wake_pipe=*/true,
+                                        now + kReplyTimeout, CallLimit());
   if (!grant || !grant->descriptors[kWakePipeDescriptorIndex].enable_guard()) return false;
   wake_pipe_ = std::move(grant->descriptors[kWakePipeDescriptorIndex]);
   return true;

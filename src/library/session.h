@@ -8,7 +8,9 @@
 #include "access/page_reader.h"
 #include "access/page_writer.h"
 #include "latency/latency_recorder.h"
+#include "library/call_limit.h"
 #include "library/mapped_instance.h"
+#include "library/read_ahead.h"
 #include "pool/volume_table.h"
 #include "registry/participant.h"
 
@@ -28,7 +30,8 @@ namespace pagepool::library {
 class Session {
  public:
   // Fails with kUnavailable if the server is not running or stops meanwhile.
-  static Result<std::unique_ptr<Session>> open(const std::string& socket_path, Duration timeout);
+  static Result<std::unique_ptr<Session>> open(const std::string& socket_path, Duration timeout,
+                                               const CallLimit& limit);
 
   Session(std::string socket_path, FileDescriptor socket, std::shared_ptr<MappedInstance> instance,
           const AttachReply& reply);
@@ -51,13 +54,16 @@ class Session {
   [[nodiscard]] ReadResult read_page(PageKey key, std::byte* destination) {
     const ScopedStep step(participant_);
     if (!is_server_alive()) return {ErrorCode::kBusy};
-    const ReadResult result = reader_.read_page(key, destination);
+    Lsn deferred_end_lsn = 0;
+    const ReadResult result =
+        reader_.read_page(key, destination, ReadMode::kCached, deferred_end_lsn);
     return is_server_alive() ? result : ReadResult{ErrorCode::kBusy};
   }
-  [[nodiscard]] ReadResult pin_page(PageKey key, const std::byte*& page) {
+  [[nodiscard]] ReadResult pin_page(PageKey key, const std::byte*& page, Lsn& deferred_end_lsn) {
     const ScopedStep step(participant_);
     if (!is_server_alive()) return {ErrorCode::kBusy};
-    const ReadResult result = reader_.pin_page(key, page);
+    const ReadResult result = reader_.pin_page(key, page, deferred_end_lsn);
+    if (result.is_pending()) read_ahead(key, ReadMode::kCached);
     if (result.code == ErrorCode::kOk) ++pin_count_;
     if (is_server_alive()) [[likely]] {
       return result;
@@ -71,10 +77,14 @@ class Session {
     return hit_sampler_.should_sample() ? time_read_hit(key, destination)
                                         : read_page(key, destination).code == ErrorCode::kOk;
   }
-  [[nodiscard]] bool try_pin_hit(PageKey key, const std::byte*& page) {
+  [[nodiscard]] ReadResult try_pin_hit(PageKey key, const std::byte*& page) {
+    Lsn deferred_end_lsn = 0;
     return hit_sampler_.should_sample() ? time_pin_hit(key, page)
-                                        : pin_page(key, page).code == ErrorCode::kOk;
+                                        : pin_page(key, page, deferred_end_lsn);
   }
+
+  // Inside a step, whenever a request for only `key` is pending.
+  void read_ahead(PageKey key, ReadMode mode) { read_ahead_.handle_miss(reader_, key, mode); }
 
   // Returns false if this session has not pinned `page`.
   bool unpin_page(const std::byte* page) {
@@ -100,17 +110,20 @@ class Session {
   [[nodiscard]] VolumeTable& get_volume_table() { return volume_table_; }
   [[nodiscard]] const LatencyRecorder& get_recorder() const { return recorder_; }
 
+  // Unless null, commits are deferred, and `dependencies` records the uncommitted versions.
+  void set_dependencies(CommitDependencies* dependencies) {
+    dependencies_ = dependencies;
+    reader_.set_dependencies(dependencies);
+  }
+  [[nodiscard]] bool has_lost_dependencies();
+
   // Inside a step. Results are taken in submission order.
-  [[nodiscard]] SubmitStatus submit_write(std::span<const PageWrite> pages) {
-    return writer_.submit_write(channel_index_, consumed_write_count_, pages, /*tag=*/0);
-  }
+  [[nodiscard]] SubmitStatus submit_write(std::span<const PageWrite> pages);
   [[nodiscard]] bool has_write_result() const {
-    return channel_.completed_count.load() > consumed_write_count_;
+    return channel_.completed_count.load() > consumed_write_count_ || load_early_version() != 0;
   }
-  [[nodiscard]] WriteResult get_write_result() const {
-    return channel_.get_write(consumed_write_count_).result;
-  }
-  void consume_write_result() { ++consumed_write_count_; }
+  [[nodiscard]] WriteResult get_write_result() const;
+  void consume_write_result();
 
   void submit_volume_request(const VolumeRequest& request);
   [[nodiscard]] const Mailbox& get_mailbox() const { return channel_.mailbox; }
@@ -127,8 +140,10 @@ class Session {
     ProcessIdentity process;
   };
 
+  // Returns 0 unless the next result is that of a deferred write, which is visible.
+  [[nodiscard]] Lsn load_early_version() const;
   [[nodiscard]] bool time_read_hit(PageKey key, std::byte* destination);
-  [[nodiscard]] bool time_pin_hit(PageKey key, const std::byte*& page);
+  [[nodiscard]] ReadResult time_pin_hit(PageKey key, const std::byte*& page);
 
   std::shared_ptr<MappedInstance> instance_;
   const LivenessLock& server_liveness_;
@@ -137,7 +152,9 @@ class Session {
   HitSampler hit_sampler_;
   LatencyRecorder recorder_{instance_->shared, participant_.get_slot_index()};
   PageReader reader_;
+  ReadAhead read_ahead_;
   PageWriter writer_;
+  CommitDependencies* dependencies_ = nullptr;
   VolumeTable volume_table_;
   ChannelIndex channel_index_;
   Channel& channel_;

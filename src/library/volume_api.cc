@@ -70,6 +70,14 @@ int pagepool_resize_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t
   });
 }
 
+int pagepool_extend_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count) {
+  return call_attachment(handle, [&](Attachment& attachment) {
+    VolumeRequest request{VolumeOperation::kResize, volume_id, page_count};
+    request.is_minimum = true;
+    return change_volume(attachment, request);
+  });
+}
+
 int pagepool_rename_volume(pagepool_handle* handle, uint32_t volume_id, const char* new_name) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     VolumeRequest request{VolumeOperation::kRename, volume_id};

@@ -14,6 +14,8 @@
 #include <csignal>
 #include <tuple>
 
+#include "platform/clock.h"
+
 namespace pagepool {
 namespace {
 
@@ -28,6 +30,15 @@ void wait_on_futex(const Atomic<std::uint32_t>& word, std::uint32_t expected_val
                    Duration timeout) {
   const timespec relative_timeout = convert_to_timespec(timeout);
   ::syscall(SYS_futex, &word, FUTEX_WAIT, expected_value, &relative_timeout);
+}
+
+bool spin_on_futex(const Atomic<std::uint32_t>& word, std::uint32_t expected_value,
+                   Duration timeout) {
+  for (const TimePoint deadline = get_time() + timeout; word.load() == expected_value;) {
+    if (get_time() >= deadline) return false;
+    __builtin_ia32_pause();
+  }
+  return true;
 }
 
 void wake_futex(const Atomic<std::uint32_t>& word) {

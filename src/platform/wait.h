@@ -14,6 +14,10 @@ namespace pagepool {
 void wait_on_futex(const Atomic<std::uint32_t>& word, std::uint32_t expected_value,
                    Duration timeout);
 
+// The same without sleeping, for a wait that is shorter than a wake-up. Returns false on a timeout.
+bool spin_on_futex(const Atomic<std::uint32_t>& word, std::uint32_t expected_value,
+                   Duration timeout);
+
 // Wakes every process that waits on `word`.
 void wake_futex(const Atomic<std::uint32_t>& word);
 

@@ -55,6 +55,10 @@ std::shared_ptr<const FileDescriptor> Waker::get_wake_pipe(SlotIndex slot_index)
   return cached_pipe.descriptor;
 }
 
+bool WaitTicket::spin_for_wake() const {
+  return spin_on_futex(waiter_.wake_count, wake_count_, std::chrono::microseconds(40));
+}
+
 void WaitTicket::wait_for_wake(Duration timeout) {
   waiter_.mode.store(WaitMode::kFutex);
   wait_on_futex(waiter_.wake_count, wake_count_, timeout);

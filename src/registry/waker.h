@@ -58,6 +58,9 @@ class WaitTicket {
   // Sleeps until woken, for at most `timeout`.
   void wait_for_wake(Duration timeout);
 
+  // Polls for about as long as sleeping and being woken would take. Returns true if woken.
+  [[nodiscard]] bool spin_for_wake() const;
+
   // Makes wakers signal the wake descriptor until disarm_descriptor(). Returns false if a wake-up
   // has already arrived, in which case the caller must not sleep.
   [[nodiscard]] bool arm_descriptor() {

@@ -79,21 +79,6 @@ const WriteRequest* BatchBuilder::find_next_write() {
   return nullptr;
 }
 
-bool BatchBuilder::has_full_batch() const {
-  std::uint32_t page_count = 0;
-  for (const ChannelIndex channel_index : channel_queue_) {
-    Channel& channel = shared_.channels[channel_index];
-    const std::uint64_t submitted_count = channel.submitted_count.load();
-    for (std::uint64_t position =
-             std::max(cursors_[channel_index].batched_count, channel.completed_count.load());
-         position < submitted_count; ++position) {
-      page_count += channel.get_write(position).page_count;
-      if (page_count >= kMaxGroupedPageCount) return true;
-    }
-  }
-  return false;
-}
-
 const VolumeRecord* BatchBuilder::poll_volume_record() const {
   const VolumeOperationState& operation = shared_.header->volume_operation;
   const bool is_submitted = operation.submitted_number.load() > operation.completed_number.load();
@@ -122,6 +107,8 @@ Lsn BatchBuilder::get_newest_version(PageKey key) const {
 }
 
 WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& request) {
+  if (request.deferral.dependency_lsn < shared_.header->deferred.discarded_lsn.load())
+    return {ErrorCode::kUnavailable};
   for (std::uint32_t index = 0; index < request.condition_count; ++index) {
     const PageCondition& condition = channel.conditions[index];
     if (condition.key.volume_id == 0) continue;
@@ -148,8 +135,10 @@ WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& r
   return {ErrorCode::kOk};
 }
 
-void BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection) {
-  std::uint32_t page_count = 0;
+bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection) {
+  const Lsn image_block_count =
+      std::max(batch.next_lsn - batch.lsn, count_blocks(0)) - count_blocks(0);
+  std::uint32_t page_count = image_block_count / shared_.get_config().get_blocks_per_page();
   while (const WriteRequest* request = find_next_write()) {
     const ChannelIndex channel_index = channel_queue_.front();
     const std::uint32_t new_page_count = page_count + request->page_count;
@@ -157,7 +146,7 @@ void BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
     if (batch.write_count == kMaxBatchWriteCount ||
         (page_count != 0 && new_page_count > kMaxGroupedPageCount) ||
         (rejection.code == ErrorCode::kOk && new_next_lsn > limit_lsn)) {
-      return;
+      return true;
     }
     BatchedWrite& write = batch.writes[batch.write_count++];
     write = {.channel_index = channel_index,
@@ -177,6 +166,7 @@ void BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
     channel_queue_.push_back(channel_index);
     if (request->condition_count != 0) update_reservation(write);
   }
+  return page_count >= kMaxGroupedPageCount;
 }
 
 void BatchBuilder::update_reservation(const BatchedWrite& write) {

@@ -35,12 +35,9 @@ class BatchBuilder {
   // Returns the log blocks that a batch with only the next write needs, or 0 if there is none.
   [[nodiscard]] std::uint64_t poll_next_write();
 
-  // Whether the writes that the last poll found fill a batch.
-  [[nodiscard]] bool has_full_batch() const;
-
-  // Adds writes to the empty `batch` while they fit below `limit_lsn`, and sets its next_lsn.
-  // Unless the code of `rejection` is kOk, every write gets that result.
-  void fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection);
+  // Adds writes to `batch` while they fit below `limit_lsn`, and advances its next_lsn. Unless the
+  // code of `rejection` is kOk, each gets that result. Returns true if the batch is full.
+  bool fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection);
 
   // Returns the submitted volume record, if no batch has it yet.
   [[nodiscard]] const VolumeRecord* poll_volume_record() const;

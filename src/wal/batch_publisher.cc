@@ -11,6 +11,14 @@
 
 namespace pagepool {
 
+bool BatchPublisher::answer_deferred_writes(std::span<const BatchedWrite> writes) {
+  for (const BatchedWrite& write : writes) deferred_.add_write(write);
+  deferred_.answer_writes(owner_slot_indexes_);
+  if (owner_slot_indexes_.empty()) return false;
+  wake_owners();
+  return true;
+}
+
 void BatchPublisher::install_batch(const BatchRecord& batch) {
   auto& visible_lsn = shared_.header->log.visible_lsn;
   if (visible_lsn.load() >= batch.next_lsn) return;
@@ -32,6 +40,8 @@ void BatchPublisher::acknowledge_batch(const BatchRecord& batch) {
   if (has_incomplete_volume_record(batch)) complete_volume_record(ErrorCode::kOk);
   PAGEPOOL_FAILPOINT("wal_writer.before_acknowledge");
   for (const BatchedWrite& write : get_writes(batch)) complete_write(write, write.result);
+  deferred_.take_waiters(owner_slot_indexes_);
+  deferred_.answer_writes(owner_slot_indexes_);
   PAGEPOOL_FAILPOINT("wal_writer.before_wake");
   wake_owners();
 }
@@ -70,11 +80,14 @@ void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
   } else if (!is_written_frame_unfinished(shared_, record, page.frame)) {
     return;  // A predecessor published the page.
   }
+  deferred_.remove_page(lsn);
   finish_written_frame(shared_, record, page.frame, page.checksum);
   shared_.header->log.written_page_count.add_as_owner(1);
 }
 
 void BatchPublisher::abandon_batch(const BatchRecord& batch) {
+  deferred_.discard_pages();
+  deferred_.take_waiters(owner_slot_indexes_);
   if (has_incomplete_volume_record(batch)) complete_volume_record(ErrorCode::kOutcomeUnknown);
   for (const BatchedWrite& write : get_writes(batch)) {
     const bool may_be_logged = write.result.code == ErrorCode::kOk;
@@ -110,7 +123,7 @@ void BatchPublisher::wake_channel_owners(std::span<const ChannelIndex> channel_i
 
 void BatchPublisher::wake_all_writers() {
   for (const Channel& channel : shared_.channels.first(shared_.header->used_channel_count.load())) {
-    if (channel.completed_count.load() != 0 ||
+    if (channel.completed_count.load() != 0 || deferred_.was_used() ||
         channel.admission.load().state == AdmissionState::kGranted) {
       owner_slot_indexes_.push_back(channel.owner_slot_index.load());
     }

@@ -6,6 +6,7 @@
 #include "layout/shared_state.h"
 #include "pool/log_index.h"
 #include "pool/page_table.h"
+#include "wal/deferred_publisher.h"
 #include "wal/wake_dispatcher.h"
 
 namespace pagepool {
@@ -19,6 +20,10 @@ class BatchPublisher {
         wake_dispatcher_(shared, waker),
         page_table_(shared),
         log_index_(shared) {}
+
+  // Answers the deferred ones among the newly ordered `writes`, and earlier ones that had to wait.
+  // Returns true if there were any.
+  bool answer_deferred_writes(std::span<const BatchedWrite> writes);
 
   // Makes the pages or the volume record of a batch visible.
   void install_batch(const BatchRecord& batch);
@@ -55,6 +60,7 @@ class BatchPublisher {
   WakeDispatcher wake_dispatcher_;
   PageTable page_table_;
   LogIndex log_index_;
+  DeferredPublisher deferred_{shared_};
   // After a kill they stay in the log index, and a checkpoint finds that they are obsolete.
   std::deque<SupersededImage> superseded_images_;
   std::vector<SlotIndex> owner_slot_indexes_;

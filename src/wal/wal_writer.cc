@@ -37,6 +37,7 @@ class WalWriter final : public Service {
 
   Duration run_step() override {
     const TimePoint now = get_time();
+    const WaitTicket ticket(shared_.get_waiter(ServiceId::kWalWriter));
     if (!has_queue_controller_)
       has_queue_controller_ = start_disk_queue_controller(shared_, waker_).has_value();
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
@@ -55,6 +56,9 @@ class WalWriter final : public Service {
     update_block_rate(now);
     AdmissionQueue& admission_queue = builder_.get_admission_queue();
     publisher_.wake_channel_owners(admission_queue.grant_admissions(now));
+    // The next deferred write is likely to follow at once, and its client may hold a latch.
+    if (std::exchange(has_answered_early_, false) && ticket.spin_for_wake())
+      return Duration::zero();
     return std::min(timeout, admission_queue.get_expiry_time() - now);
   }
 
@@ -77,16 +81,33 @@ class WalWriter final : public Service {
     if (recorded_count != 0) idle_marker_time_ = now + kIdleMarkerDelay;
     rate_start_time_ = now;
     rate_start_lsn_ = head_lsn_;
-    if (log_.write_errno.load() != 0) return;
+    if (log_.write_errno.load() != 0) return log_.open_batch.store({});
     for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;
          ++number) {
       const BatchRecord& batch = get_batch_record(log_, number);
       builder_.adopt_batch(batch);
       if (batch.next_lsn != batch.lsn) append_batch(batch);
+      publisher_.answer_deferred_writes(get_writes(batch));
     }
+    resume_open_batch(now);
+  }
+
+  // Clients may have seen its deferred writes, which must therefore keep their versions.
+  void resume_open_batch(TimePoint now) {
+    const OpenBatch open_batch = log_.open_batch.load();
+    if (open_batch.write_count == 0 || open_batch.number != get_open_batch_number())
+      return log_.open_batch.store({});
+    BatchRecord& batch = get_open_batch();
+    batch.write_count = open_batch.write_count;
+    batch.next_lsn = batch.lsn + open_batch.block_count;
+    builder_.adopt_batch(batch);
+    publisher_.answer_deferred_writes(get_writes(batch));
+    has_open_batch_ = true;
+    close_batch(now);
   }
 
   void stop_writes(int system_errno) {
+    close_batch(get_time());
     if (log_.write_errno.exchange(system_errno) != 0) return;
     log_error("the log cannot be written ({}); all writes fail until the disk accepts them",
               std::generic_category().message(system_errno));
@@ -160,7 +181,9 @@ class WalWriter final : public Service {
 
   void record_volume_operation(TimePoint now) {
     const VolumeRecord* record = builder_.poll_volume_record();
-    if (record == nullptr || count_unpublished_batches() == kMaxUnpublishedBatchCount) return;
+    if (record == nullptr) return;
+    close_batch(now);
+    if (count_unpublished_batches() == kMaxUnpublishedBatchCount) return;
     if (log_.write_errno.load() != 0 || log_.files.stops_volume_operation(!record->is_live())) {
       return publisher_.complete_volume_record(ErrorCode::kIo);
     }
@@ -180,27 +203,30 @@ class WalWriter final : public Service {
   Duration record_batches(TimePoint now) {
     Duration timeout = kMaxServiceSleep;
     const bool is_stopped = log_.write_errno.load() != 0 || log_.files.stops_writes();
+    if (is_stopped) close_batch(now);
     while (count_unpublished_batches() < kMaxUnpublishedBatchCount) {
       const std::uint64_t required_count = builder_.poll_next_write();
-      if (required_count == 0) {
+      if (required_count == 0 && !has_open_batch_) {
         if (count_unpublished_batches() == 0) handle_idle_log(now);
-        break;
-      }
-      if (!is_stopped && appender_.count_unwritten_batches() >= kMaxPartialBatchCount &&
-          !builder_.has_full_batch()) {
         break;
       }
       const std::uint64_t free_count =
           throttle_.count_admitted_blocks(head_lsn_, count_free_blocks());
       const std::uint64_t contiguous_count = count_blocks_until_wrap();
+      const std::uint64_t max_block_count = std::min(free_count, contiguous_count);
       WriteResult rejection{ErrorCode::kOk};
       if (is_stopped) {
         rejection.code = ErrorCode::kIo;
+      } else if (has_open_batch_) {
+        // It has passed the following checks.
       } else if (free_count < std::min(required_count, contiguous_count)) {
         request_log_space(now);
         shared_.header->latency.log_space_wait_time.store_release(now);
         rejection = {.code = ErrorCode::kIo, .checkpoint_errno = log_.checkpoint_errno.load()};
         if (rejection.checkpoint_errno == 0 || now - full_log_time_ < kFullLogTimeout) break;
+      } else if (const Lsn min_lsn = log_.min_version_lsn.load(); head_lsn_ < min_lsn) {
+        record_empty_batch(std::min(min_lsn - head_lsn_, max_block_count));
+        continue;
       } else if (required_count > contiguous_count) {
         record_empty_batch(contiguous_count);  // A batch never wraps.
         continue;
@@ -209,9 +235,13 @@ class WalWriter final : public Service {
         return std::min(timeout, time - now);
       }
       if (rejection.code == ErrorCode::kOk) full_log_time_ = TimePoint::max();
-      if (!record_writes(std::min(free_count, contiguous_count), rejection, now)) {
+      const bool is_full = order_writes(max_block_count, rejection);
+      if (get_open_batch().next_lsn == head_lsn_) {
         timeout = Duration::zero();  // No I/O completion will follow.
+      } else if (!is_full && appender_.count_unwritten_batches() >= kMaxPartialBatchCount) {
+        break;
       }
+      close_batch(now);
     }
     return timeout;
   }
@@ -232,15 +262,36 @@ class WalWriter final : public Service {
     }
   }
 
-  // Returns false if the batch has nothing to log.
-  bool record_writes(std::uint64_t max_block_count, const WriteResult& rejection, TimePoint now) {
-    BatchRecord& batch = begin_batch();
-    builder_.fill_batch(batch, head_lsn_ + max_block_count, rejection);
+  // Adds the submitted writes to the open batch. Returns true if it is full.
+  bool order_writes(std::uint64_t max_block_count, const WriteResult& rejection) {
+    BatchRecord& batch = std::exchange(has_open_batch_, true) ? get_open_batch() : begin_batch();
+    const std::uint32_t old_write_count = batch.write_count;
+    const bool is_full = builder_.fill_batch(batch, head_lsn_ + max_block_count, rejection);
+    log_.open_batch.store_release({get_open_batch_number(),
+                                   static_cast<std::uint16_t>(batch.write_count),
+                                   static_cast<std::uint32_t>(batch.next_lsn - batch.lsn)});
+    has_answered_early_ |=
+        publisher_.answer_deferred_writes(get_writes(batch).subspan(old_write_count));
+    return is_full;
+  }
+
+  void close_batch(TimePoint now) {
+    if (!std::exchange(has_open_batch_, false)) return;
+    BatchRecord& batch = get_open_batch();
+    batch.durable_lsn = log_.durable_lsn.load();
     commit_batch(batch);
-    if (batch.next_lsn == batch.lsn) return false;
+    log_.open_batch.store_release({});
+    if (batch.next_lsn == batch.lsn) return;
     throttle_.record_batch(batch.next_lsn - batch.lsn, now);
     idle_marker_time_ = now + kIdleMarkerDelay;
-    return true;
+  }
+
+  [[nodiscard]] BatchRecord& get_open_batch() {
+    return get_batch_record(log_, log_.recorded_batch_count.load());
+  }
+
+  [[nodiscard]] std::uint16_t get_open_batch_number() const {
+    return static_cast<std::uint16_t>(log_.recorded_batch_count.load());
   }
 
   void record_empty_batch(std::uint64_t block_count) {
@@ -250,7 +301,7 @@ class WalWriter final : public Service {
   }
 
   BatchRecord& begin_batch() {
-    BatchRecord& batch = get_batch_record(log_, log_.recorded_batch_count.load());
+    BatchRecord& batch = get_open_batch();
     batch.lsn = head_lsn_;
     batch.next_lsn = head_lsn_;
     batch.durable_lsn = log_.durable_lsn.load();
@@ -296,7 +347,9 @@ class WalWriter final : public Service {
   LogAppender appender_;
   bool has_queue_controller_ = false;
   bool has_resumed_ = false;
-  Lsn head_lsn_ = 0;  // Where the next batch starts.
+  bool has_open_batch_ = false;
+  bool has_answered_early_ = false;
+  Lsn head_lsn_ = 0;  // Where the open batch, or else the next one, starts.
   std::uint32_t head_checksum_ = 0;
   WriteThrottle throttle_{shared_};
   TimePoint idle_marker_time_ = TimePoint::max();

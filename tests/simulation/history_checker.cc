@@ -63,8 +63,8 @@ void HistoryChecker::record_log_block(Lsn lsn, std::span<const std::byte> block)
 
 PageOperation HistoryChecker::start_operation(PageIndex page_index) const {
   const PageHistory& page = pages_[page_index];
-  return {page_index,         page.newest_version, page.removed_version,
-          page.removal_count, page.rename_count,   outage_count_};
+  return {page_index,        page.newest_version, page.removed_version, page.removal_count,
+          page.rename_count, outage_count_,       page.ordered_version};
 }
 
 bool HistoryChecker::overlaps_removal(const PageOperation& operation) const {
@@ -117,6 +117,7 @@ Lsn HistoryChecker::confirm_write(WriteId write_id) {
   SIMULATION_REQUIRE(write.first_version, "P1: write {} took effect without being logged",
                      write_id);
   write.is_confirmed = true;
+  for (const WriteId dependency : std::exchange(write.dependencies, {})) confirm_write(dependency);
   for (Lsn version = *write.first_version; const PageOperation& page : write.pages) {
     SIMULATION_REQUIRE(
         pages_[page.page_index].versions.try_emplace(version, write_id).first->second == write_id,
@@ -126,20 +127,61 @@ Lsn HistoryChecker::confirm_write(WriteId write_id) {
   return *write.first_version;
 }
 
-Lsn HistoryChecker::finish_read(const PageOperation& read, std::span<const std::byte> page,
-                                std::optional<Lsn> reported_version) {
+std::optional<std::pair<WriteId, std::size_t>> HistoryChecker::identify_page(
+    const PageOperation& read, std::span<const std::byte> page) const {
   ++get_scheduler().counters["reads"];
   const std::optional<PageWord> word = parse_page(page);
   SIMULATION_REQUIRE(word, "P3: page {} is torn", read.page_index);
-  Lsn version = kUnwrittenLsn;
-  if (std::bit_cast<std::uint64_t>(*word) != 0) {
-    const auto [write_id, position, marker] = *word;
-    SIMULATION_REQUIRE(marker == PageWord().marker && write_id < writes_.size() &&
-                           position < writes_[write_id].pages.size() &&
-                           writes_[write_id].pages[position].page_index == read.page_index,
-                       "P3: page {} has contents that were not written to it", read.page_index);
-    version = confirm_write(write_id) + position;
+  if (std::bit_cast<std::uint64_t>(*word) == 0) return std::nullopt;
+  const auto [write_id, position, marker] = *word;
+  SIMULATION_REQUIRE(marker == PageWord().marker && write_id < writes_.size() &&
+                         position < writes_[write_id].pages.size() &&
+                         writes_[write_id].pages[position].page_index == read.page_index,
+                     "P3: page {} has contents that were not written to it", read.page_index);
+  return {{write_id, position}};
+}
+
+bool HistoryChecker::may_have_lost_writes(std::uint64_t outage_count) const {
+  return allows_io_errors || overlaps_event(outage_count, outage_count_);
+}
+
+void HistoryChecker::check_read_order(const PageOperation& read, Lsn version) const {
+  SIMULATION_REQUIRE(version >= read.ordered_version || may_have_lost_writes(read.outage_count),
+                     "P3: page {} has version {} after version {} was ordered", read.page_index,
+                     version, read.ordered_version);
+}
+
+std::optional<WriteId> HistoryChecker::finish_deferred_read(const PageOperation& read,
+                                                            std::span<const std::byte> page,
+                                                            Lsn version) {
+  check_read_order(read, version);
+  const auto source = identify_page(read, page);
+  SIMULATION_REQUIRE(version >= read.minimum_version && source.has_value() == (version != 0),
+                     "P1, P3: a deferred read of page {} has version {} after version {}",
+                     read.page_index, version, read.minimum_version);
+  if (!source) return std::nullopt;
+  order_write(source->first, version - source->second, read.page_index);
+  return source->first;
+}
+
+void HistoryChecker::order_write(WriteId write_id, Lsn first_version,
+                                 std::optional<PageIndex> read_index) {
+  for (Lsn version = first_version; const PageOperation& operation : writes_[write_id].pages) {
+    SIMULATION_REQUIRE(ordered_versions_.try_emplace(version, write_id).first->second == write_id,
+                       "version {} was shown for two writes", version);
+    Lsn& ordered_version = pages_[operation.page_index].ordered_version;
+    if (read_index.value_or(operation.page_index) == operation.page_index &&
+        !may_have_lost_writes(operation.outage_count))
+      ordered_version = std::max(ordered_version, version);
+    ++version;
   }
+}
+
+Lsn HistoryChecker::finish_read(const PageOperation& read, std::span<const std::byte> page,
+                                std::optional<Lsn> reported_version) {
+  const auto source = identify_page(read, page);
+  const Lsn version = source ? confirm_write(source->first) + source->second : kUnwrittenLsn;
+  check_read_order(read, version);
   SIMULATION_REQUIRE(reported_version.value_or(version) == version,
                      "version {} of page {} was reported as version {}", version, read.page_index,
                      *reported_version);
@@ -147,8 +189,9 @@ Lsn HistoryChecker::finish_read(const PageOperation& read, std::span<const std::
   return version;
 }
 
-WriteId HistoryChecker::start_write(std::vector<PageOperation> pages) {
-  writes_.push_back({.pages = std::move(pages)});
+WriteId HistoryChecker::start_write(std::vector<PageOperation> pages,
+                                    std::vector<WriteId> dependencies) {
+  writes_.push_back({.pages = std::move(pages), .dependencies = std::move(dependencies)});
   return writes_.size() - 1;
 }
 
@@ -261,6 +304,7 @@ void HistoryChecker::finish_read_back() {
                          "a conditional write of page {} missed a conflict", operation.page_index);
     }
   }
+  for (PageHistory& page : pages_) page.ordered_version = kUnwrittenLsn;
   outage_count_ += outage_count_ % 2;
 }
 

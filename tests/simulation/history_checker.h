@@ -29,6 +29,7 @@ struct PageOperation {
   std::uint64_t removal_count;
   std::uint64_t rename_count;
   std::uint64_t outage_count;
+  Lsn ordered_version;
   Lsn expected_version = kAnyVersion;
 };
 
@@ -39,9 +40,10 @@ class HistoryChecker {
  public:
   struct Write {
     std::vector<PageOperation> pages;
-    std::optional<Lsn> first_version;  // Once it is being written to the log.
-    bool is_confirmed = false;         // Acknowledged or read.
-    bool is_void = false;              // Rejected, or absent after a recovery.
+    std::vector<WriteId> dependencies;  // It may only take effect together with these.
+    std::optional<Lsn> first_version;   // Once it is being written to the log.
+    bool is_confirmed = false;          // Acknowledged or read.
+    bool is_void = false;               // Rejected, or absent after a recovery.
   };
 
   explicit HistoryChecker(std::uint32_t page_count) : pages_(page_count) {}
@@ -58,7 +60,16 @@ class HistoryChecker {
   // Requires that a request for `pages` had a reason to fail in this way.
   void check_error(std::span<const PageOperation> pages, const Error& error) const;
 
-  WriteId start_write(std::vector<PageOperation> pages);
+  // Returns the write that the page is from, which may still be lost.
+  std::optional<WriteId> finish_deferred_read(const PageOperation& read,
+                                              std::span<const std::byte> page, Lsn version);
+  // Whether ordered writes can have been discarded since get_outage_count() was `outage_count`.
+  [[nodiscard]] bool may_have_lost_writes(std::uint64_t outage_count) const;
+
+  WriteId start_write(std::vector<PageOperation> pages, std::vector<WriteId> dependencies = {});
+  // A client has seen that the write is ordered. Later reads must return it, unless it is lost.
+  // A read shows that only for its own page, since a durable write appears page by page.
+  void order_write(WriteId write_id, Lsn first_version, std::optional<PageIndex> read_index = {});
   [[nodiscard]] const Write& get_write(WriteId write_id) const { return writes_[write_id]; }
   // `reported_versions` is empty, or has one element per page.
   void acknowledge_write(WriteId write_id, std::span<const Lsn> reported_versions = {});
@@ -95,6 +106,7 @@ class HistoryChecker {
  private:
   struct PageHistory {
     Lsn newest_version = kUnwrittenLsn;
+    Lsn ordered_version = kUnwrittenLsn;  // Since the last outage.
     Lsn removed_version = kUnwrittenLsn;  // No version up to this one may be read again.
     std::uint64_t removal_count = 0;
     std::uint64_t rename_count = 0;
@@ -103,12 +115,17 @@ class HistoryChecker {
     std::set<Lsn> confirmed_versions;  // Since the last removal.
   };
 
+  // Returns the write and the position in it, or nothing for an unwritten page.
+  [[nodiscard]] std::optional<std::pair<WriteId, std::size_t>> identify_page(
+      const PageOperation& read, std::span<const std::byte> page) const;
+  void check_read_order(const PageOperation& read, Lsn version) const;
   void observe_version(const PageOperation& operation, Lsn version);
   Lsn confirm_write(WriteId write_id);
   void check_conflict(WriteId write_id, const std::string& message);
 
   std::vector<PageHistory> pages_;
   std::deque<Write> writes_;
+  std::map<Lsn, WriteId> ordered_versions_;
   std::uint64_t outage_count_ = 1;
 };
 

@@ -214,7 +214,10 @@ void run_attached_process(Workload& workload) {
     return timeout == library::kLivenessCheckInterval && !history.is_in_outage() &&
            history.get_outage_count() == outage_count;
   };
-  const auto run_thread = [&workload] { LibraryClient(workload).run_requests(); };
+  const auto run_thread = [&workload] {
+    if (get_scheduler().draw_boolean(0.3)) return run_deferred_client(workload);
+    LibraryClient(workload).run_requests();
+  };
   if (scheduler.draw_boolean(0.5)) scheduler.start_thread(process, run_thread);
   run_thread();
 }

@@ -21,6 +21,36 @@ MUTANTS = {
         "record.entry->load_after_copy() == observed",
         "true",
     ),
+    "deferred_read_without_validation": (
+        "access/page_reader.cc",
+        "if (!deferred_pages_.is_pending(page->lsn)) continue;",
+        "",
+    ),
+    "read_ignores_deferred_writes": (
+        "access/page_reader.cc",
+        "if (deferred_pages_.is_empty()) return false;",
+        "return false;",
+    ),
+    "successor_drops_the_open_batch": (
+        "wal/wal_writer.cc",
+        "open_batch.write_count == 0 ||",
+        "true ||",
+    ),
+    "restart_keeps_dependencies": (
+        "access/commit_dependencies.h",
+        "is_lost |= !is_empty();",
+        "",
+    ),
+    "discarded_version_is_reused": (
+        "wal/wal_writer.cc",
+        "head_lsn_ < min_lsn",
+        "min_lsn == kAnyVersion",
+    ),
+    "discard_is_not_reported": (
+        "wal/deferred_publisher.cc",
+        "state_.discarded_lsn.store(get_end_lsn());",
+        "",
+    ),
     "install_of_an_old_version": (
         "pool/frame_holder.cc",
         "!observed.is_stored_at(lsn)",

@@ -75,6 +75,11 @@ void wait_on_futex(const Atomic<std::uint32_t>& word, std::uint32_t expected_val
   }
 }
 
+bool spin_on_futex(const Atomic<std::uint32_t>& word, std::uint32_t expected_value,
+                   Duration /*timeout*/) {
+  return word.load() != expected_value;
+}
+
 void wake_futex(const Atomic<std::uint32_t>& word) {
   reach_preemption_point();
   Futex& futex = get_futex(&word);

@@ -62,6 +62,7 @@ struct Workload {
 // of an attached process.
 void run_resp_client(Workload& workload);
 void run_attached_process(Workload& workload);
+void run_deferred_client(Workload& workload);  // One such thread, with deferred commits.
 
 // Reads every page through the library. No write may be in flight.
 void verify_all_pages(Workload& workload);

@@ -56,6 +56,8 @@ class TransactionRun {
     }
     if (status == SnapshotStatus::kWaitingForRead) return CommandStatus::kWaitingForRead;
     for (const PageCondition& condition : conditions_.first(transaction_.watched_page_count)) {
+      if (environment_.reader.awaits_deferred_write(condition.key, progress_.deferred_end_lsn))
+        return CommandStatus::kWaitingForRead;
       if (!is_current(condition)) return write_watch_failure();
     }
     if (status == SnapshotStatus::kChanged) return schedule_retry();
@@ -136,7 +138,8 @@ class TransactionRun {
       std::atomic_signal_fence(std::memory_order_seq_cst);
       read.truncation_count = load_truncation_count(shared_, read.key);
       const ReadResult result = environment_.reader.read_page(
-          read.key, reinterpret_cast<std::byte*>(get_snapshot_page(index)));
+          read.key, reinterpret_cast<std::byte*>(get_snapshot_page(index)), ReadMode::kCached,
+          progress_.deferred_end_lsn);
       if (result.is_pending()) {
         for (const PageCondition& later : reads.subspan(index + 1)) {
           if (later.version == kAnyVersion && !environment_.reader.prefetch_page(later.key)) break;

@@ -22,8 +22,8 @@ CommandResult write_page(Request& request, PageKey key, ReadMode mode, bool incl
   char* output = request.get_output_end();
   if (includes_version) output = encode_array_header(output, 2);
   output = encode_bulk_header(output, page_size_bytes);
-  const ReadResult result =
-      environment.reader.read_page(key, reinterpret_cast<std::byte*>(output), mode);
+  const ReadResult result = environment.reader.read_page(
+      key, reinterpret_cast<std::byte*>(output), mode, request.state.request.deferred_end_lsn);
   if (result.is_pending()) return CommandStatus::kWaitingForRead;
   if (result.code != ErrorCode::kOk) {
     return make_error(result.code, "cannot read {}: {}", describe_page(environment.volumes, key),

@@ -112,6 +112,9 @@ CommandResult run_watch(Request& request) {
     PAGEPOOL_ASSIGN(const PageKey key, resolve_key(request.environment.volumes, key_text));
     if (std::ranges::count(conditions.first(count), key, &PageCondition::key) != 0) continue;
     PAGEPOOL_TRY(check_condition_count(count + 1));
+    if (request.environment.reader.awaits_deferred_write(key,
+                                                         request.state.request.deferred_end_lsn))
+      return CommandStatus::kWaitingForRead;
     const std::uint64_t truncation_count = load_truncation_count(shared, key);
     const Lsn version = PageTable(shared).load_lsn(key);
     // No page has kAnyVersion, so a removal since resolve_key() fails the transaction.

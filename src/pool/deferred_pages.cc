@@ -1,0 +1,25 @@
+#include "pool/deferred_pages.h"
+
+namespace pagepool {
+
+std::optional<DeferredPage> DeferredPages::find_page(PageKey key, Lsn end_lsn) const {
+  for (Lsn lsn = get_newest_lsn(key).load(); lsn != kUnwrittenLsn;) {
+    const DeferredPageRecord& record = get_record(lsn);
+    const bool is_match = record.key.load() == key && lsn < end_lsn;
+    const DeferredPage page{lsn, record.frame_index.load()};
+    lsn = record.previous_lsn.load();
+    if (!is_pending(page.lsn)) break;  // The record may have been reused, and the rest is older.
+    if (is_match) return page;
+  }
+  return std::nullopt;
+}
+
+// This stores the request and then loads `first_lsn`; the wal_writer does the reverse.
+bool DeferredPages::request_wake(Lsn lsn, SlotIndex slot_index) {
+  Atomic<Lsn>& awaited_lsn = state_.awaited_lsns[slot_index];
+  if (const Lsn previous_lsn = awaited_lsn.load(); previous_lsn == 0 || previous_lsn > lsn)
+    awaited_lsn.store(lsn);
+  return is_pending(lsn);
+}
+
+}  // namespace pagepool

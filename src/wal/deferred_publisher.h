@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "pool/deferred_pages.h"
+
+namespace pagepool {
+
+// The wal_writer's side of DeferredPages. A successor can repeat each call after a kill.
+class DeferredPublisher : DeferredPages {
+ public:
+  explicit DeferredPublisher(const SharedState& shared) : DeferredPages(shared), shared_(shared) {}
+
+  // Queues `write` if it is deferred and accepted. A successor must be able to find it in a batch.
+  void add_write(const BatchedWrite& write);
+
+  // Makes the queued writes visible and answers them, as far as kMaxDeferredBlockCount permits.
+  // Appends the slots to wake.
+  void answer_writes(std::vector<SlotIndex>& slot_indexes);
+
+  // Call it for each version that has entered the page table, before its frame becomes evictable.
+  void remove_page(Lsn lsn) {
+    if (lsn < get_end_lsn()) state_.first_lsn.store(lsn + 1);
+  }
+
+  // Call it before the frames of abandoned writes are freed.
+  void discard_pages();
+
+  // Appends the slots that wait for a version that is no longer pending.
+  void take_waiters(std::vector<SlotIndex>& slot_indexes);
+
+  // Whether any client may ever have waited.
+  [[nodiscard]] bool was_used() const { return get_end_lsn() != 0; }
+
+ private:
+  void add_page(const StagedPage& page, Lsn lsn);
+
+  const SharedState& shared_;
+  std::deque<BatchedWrite> writes_;
+  Lsn notified_lsn_ = 0;  // `first_lsn` in the last take_waiters().
+};
+
+}  // namespace pagepool
