@@ -107,6 +107,10 @@ struct InstanceConfig {
   [[nodiscard]] std::uint64_t get_writable_block_count() const {
     return log_block_count - log_block_count / 256;
   }
+  // Each start skips this many blocks, which must leave a small log its history.
+  [[nodiscard]] Lsn get_deferred_block_count() const {
+    return std::min(max_deferred_block_count, std::max<Lsn>(log_block_count / 32, 64));
+  }
   // A longer checkpoint round merges more writes, but frees its log space only at its end. The
   // maximum keeps its sort under 50 ms.
   [[nodiscard]] std::uint64_t get_round_block_count() const {
@@ -164,7 +168,7 @@ struct InstanceConfig {
   std::uint32_t run_capacity = 2048;
   std::uint32_t min_read_limit = 32;  // Of the DiskQueue.
   std::uint32_t max_read_limit = 65536;
-  Lsn deferred_block_count = kMaxDeferredBlockCount;
+  Lsn max_deferred_block_count = kMaxDeferredBlockCount;
   std::uint32_t slot_capacity = 16384;
   std::uint32_t channel_capacity = 65536;
   std::uint32_t volume_capacity = 1U << kVolumeIndexBitCount;

@@ -5,7 +5,6 @@
 namespace pagepool::library {
 
 void ReadAhead::handle_miss(PageReader& reader, PageKey key, ReadMode mode) {
-  constexpr std::uint32_t kMinWindowPageCount = 3;
   constexpr std::uint32_t kMaxWindowPageCount = 255;
   auto* sequence = std::ranges::find_if(sequences_, [key](const Sequence& candidate) {
     return candidate.last_miss.volume_id == key.volume_id &&
@@ -17,8 +16,8 @@ void ReadAhead::handle_miss(PageReader& reader, PageKey key, ReadMode mode) {
   // The window moves, and grows, once half of it has been read.
   if (key.page_number - last_miss.page_number <= window_page_count / 2) return;
   last_miss = key;
-  window_page_count =
-      std::clamp(2 * window_page_count + 1, kMinWindowPageCount, kMaxWindowPageCount);
+  window_page_count = std::min(2 * window_page_count + 1, kMaxWindowPageCount);
+  if (window_page_count == 1) return;  // Two adjacent misses are common without a scan.
   for (std::uint32_t count = window_page_count; count != 0; --count) {
     ++key.page_number;
     if (!reader.prefetch_page(key, mode)) return;

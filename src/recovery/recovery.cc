@@ -195,7 +195,7 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
   }
   state.recovered_lsn = log.end_lsn;
   if (shared.get_config().start_epoch > 1)
-    state.min_version_lsn.store(log.end_lsn + shared.get_config().deferred_block_count);
+    state.min_version_lsn.store(log.end_lsn + shared.get_config().get_deferred_block_count());
   for (auto* position : {&state.ordered_lsn, &state.durable_lsn, &state.visible_lsn,
                          &state.published_lsn, &state.oldest_in_flight_lsn}) {
     position->store(log.end_lsn);

@@ -20,7 +20,7 @@ void DeferredPublisher::answer_writes(std::vector<SlotIndex>& slot_indexes) {
     const Lsn end_lsn =
         write.result.lsn + channel.get_write(write.position).page_count * blocks_per_page;
     const Lsn published_lsn = shared_.header->log.published_lsn.load();
-    if (end_lsn > published_lsn + shared_.get_config().deferred_block_count) return;
+    if (end_lsn > published_lsn + shared_.get_config().get_deferred_block_count()) return;
     // A killed predecessor may have added pages without raising `end_lsn`.
     state_.first_lsn.store_maximum(published_lsn);
     visit_pages(shared_, write, [this](const StagedPage& page, Lsn lsn) { add_page(page, lsn); });

@@ -48,7 +48,9 @@ class DeferredClient {
     pagepool_page page{key.volume_id, key.page_number, buffer.data()};
     const void* address = nullptr;
     const TimePoint start_time = get_time();
-    const int result = scheduler_.draw_boolean(0.7)
+    const bool copies_page = scheduler_.draw_boolean(0.7);
+    if (!copies_page) ++scheduler_.counters["pin calls"];
+    const int result = copies_page
                            ? pagepool_read_pages(handle_, &page, 1)
                            : pagepool_pin_page_with_version(handle_, key.volume_id, key.page_number,
                                                             &address, &page.version);

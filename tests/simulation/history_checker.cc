@@ -160,18 +160,17 @@ std::optional<WriteId> HistoryChecker::finish_deferred_read(const PageOperation&
                      "P1, P3: a deferred read of page {} has version {} after version {}",
                      read.page_index, version, read.minimum_version);
   if (!source) return std::nullopt;
-  order_write(source->first, version - source->second, read.page_index);
+  order_write(source->first, version - source->second, version);
   return source->first;
 }
 
 void HistoryChecker::order_write(WriteId write_id, Lsn first_version,
-                                 std::optional<PageIndex> read_index) {
+                                 std::optional<Lsn> read_version) {
   for (Lsn version = first_version; const PageOperation& operation : writes_[write_id].pages) {
     SIMULATION_REQUIRE(ordered_versions_.try_emplace(version, write_id).first->second == write_id,
                        "version {} was shown for two writes", version);
     Lsn& ordered_version = pages_[operation.page_index].ordered_version;
-    if (read_index.value_or(operation.page_index) == operation.page_index &&
-        !may_have_lost_writes(operation.outage_count))
+    if (read_version.value_or(version) == version && !may_have_lost_writes(operation.outage_count))
       ordered_version = std::max(ordered_version, version);
     ++version;
   }

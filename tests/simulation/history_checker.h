@@ -69,7 +69,7 @@ class HistoryChecker {
   WriteId start_write(std::vector<PageOperation> pages, std::vector<WriteId> dependencies = {});
   // A client has seen that the write is ordered. Later reads must return it, unless it is lost.
   // A read shows that only for its own page, since a durable write appears page by page.
-  void order_write(WriteId write_id, Lsn first_version, std::optional<PageIndex> read_index = {});
+  void order_write(WriteId write_id, Lsn first_version, std::optional<Lsn> read_version = {});
   [[nodiscard]] const Write& get_write(WriteId write_id) const { return writes_[write_id]; }
   // `reported_versions` is empty, or has one element per page.
   void acknowledge_write(WriteId write_id, std::span<const Lsn> reported_versions = {});

@@ -31,7 +31,7 @@ InstanceConfig draw_config(Scheduler& scheduler) {
       .checkpoint_start_age =
           scheduler.draw_element<Duration>({50ms, InstanceConfig().checkpoint_start_age}),
       .run_capacity = scheduler.draw_element({3U, 16U}),
-      .deferred_block_count = scheduler.draw_element<Lsn>({6, 40}),
+      .max_deferred_block_count = scheduler.draw_element<Lsn>({6, 40}),
       .slot_capacity = 64,
       .channel_capacity = 128,
       .volume_capacity = 4,

@@ -40,7 +40,7 @@ class ReadReservationTest : public PoolFixture {
 
   // Forms a batch, and returns the channels of its accepted writes.
   std::vector<ChannelIndex> accept_writes() {
-    BatchRecord batch{.lsn = 2 * kFirstLsn};
+    BatchRecord batch{.lsn = 2 * kFirstLsn, .next_lsn = 2 * kFirstLsn};
     if (builder_->poll_next_write() != 0) builder_->fill_batch(batch, kAnyVersion, {});
     std::vector<ChannelIndex> indexes;
     for (const BatchedWrite& write : get_writes(batch)) {
