@@ -73,11 +73,23 @@ Status LocalInstance::create_server(const BenchOptions& options) {
                      .arguments = std::move(arguments),
                      .log_path = directory_ + "/server.log",
                      .exit_signal = SIGKILL};
+  if (!options.restart_executable.empty())
+    PAGEPOOL_TRY(install_executable(options.server_executable));
   if (!is_reused_) return start_server();
   PAGEPOOL_TRY(restart_with_empty_pool());
   // The server starts with the size at which the earlier run ended.
   PAGEPOOL_TRY(run_long_command({.address = get_unix_address()}, make_resize_command({pool_bytes}),
                                 std::chrono::seconds(1)));
+  return {};
+}
+
+Status LocalInstance::install_executable(const std::string& path) {
+  server_options_.executable_path = directory_ + "/pagepool";
+  PAGEPOOL_TRY(remove_file(server_options_.executable_path));
+  std::error_code error;
+  const std::filesystem::path target_path = std::filesystem::canonical(path, error);
+  if (!error) std::filesystem::create_symlink(target_path, server_options_.executable_path, error);
+  if (error) return make_system_error(error.value(), "cannot link to the executable {}", path);
   return {};
 }
 

@@ -21,6 +21,8 @@ class LocalInstance {
   // Sends SIGKILL to the supervisor, whose children receive the same. Any thread may call it.
   void kill_server() const;
   Status restart_server();
+  // Selects the build of the next restart. Requires --restart-executable.
+  Status install_executable(const std::string& path);
   // Also removes the list of hot pages that a start would load.
   Status restart_with_empty_pool();
 

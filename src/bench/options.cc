@@ -94,6 +94,11 @@ Status validate_options(const BenchOptions& options) {
       {!options.instance_directory.empty() &&
            (!options.has_own_instance() || options.skips_preload || !options.volume_name.empty()),
        "--instance-dir excludes --server, --no-preload and --volume"},
+      {options.restart_count > 0 && (options.resize_count > 0 || !options.trace_path.empty()),
+       "--restarts excludes --resizes and --trace"},
+      {(options.restarts_by_kill || !options.restart_executable.empty()) &&
+           (options.restart_count == 0 || !options.has_own_instance()),
+       "--restart-executable and --restart-by-kill require --restarts, and exclude --server"},
       {options.allows_overwrite && options.skips_preload,
        "--overwrite excludes --no-preload, because existing pages cannot be checked"},
   };

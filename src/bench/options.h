@@ -123,6 +123,10 @@ struct BenchOptions {
   bool shrinks_first = false;
   bool fills_before_shrink = false;
   double dirty_ratio = 0;
+  std::uint64_t restart_count = 0;
+  Duration restart_interval = std::chrono::seconds(10);
+  std::string restart_executable;
+  bool restarts_by_kill = false;
 
   // Faults.
   std::vector<FaultRate> kill_rates;

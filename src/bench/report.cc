@@ -109,6 +109,9 @@ class ReportBuilder {
     report["grow"] = summarize_direction(resizes, "grow");
     report["shrink"] = summarize_direction(resizes, "shrink");
     report["resizes"] = std::move(resizes);
+    report["restarts"] = ordered_json::array();
+    for (const RestartRecord& record : result_.restarts)
+      report["restarts"].push_back(describe_restart(record));
     report["outages"] = ordered_json::array();
     for (const OutageRecord& outage : result_.outages) {
       ordered_json fields = describe_times(outage.range);
@@ -256,6 +259,17 @@ class ReportBuilder {
     }
     fields["reply"] = record.outcome == "committed" ? ordered_json::parse(record.reply)
                                                     : ordered_json(record.reply);
+    return fields;
+  }
+
+  ordered_json describe_restart(const RestartRecord& record) const {
+    const auto [start, end] = record.range;
+    const TimePoint limit =
+        &record == &result_.restarts.back() ? result_.measurement.end : (&record + 1)->range.start;
+    ordered_json fields = describe_times(record.range);
+    fields["before"] = describe_range({start - (limit - end), start});
+    fields["after"] = describe_range({start, limit});
+    fields["reply"] = ordered_json::parse(record.reply);
     return fields;
   }
 

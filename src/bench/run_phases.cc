@@ -9,6 +9,7 @@
 #include "bench/library_driver.h"
 #include "bench/monitor.h"
 #include "bench/resize_schedule.h"
+#include "bench/restart_schedule.h"
 #include "bench/socket_driver.h"
 #include "client/control.h"
 
@@ -115,6 +116,8 @@ class PhaseRunner {
     const std::jthread fault_thread(inject_faults, std::cref(context_),
                                     std::ref(result_.fault_counts));
     return run_phase("measurement", result_.measurement, [&] {
+      if (options_.restart_count > 0)
+        return run_restart_schedule(context_, control_, instance_, result_);
       return options_.resize_count > 0 ? run_resize_schedule(context_, control_, instance_, result_)
                                        : control_.wait_for(options_.duration);
     });

@@ -27,6 +27,11 @@ struct ResizeRecord {
   std::string killed_phase;  // Empty unless the instance was killed during the resize.
 };
 
+struct RestartRecord {
+  TimeRange range;  // From the request to the reply.
+  std::string reply;
+};
+
 struct OutageRecord {
   TimeRange range;  // From its detection to the server's first answer.
   std::uint64_t verified_page_count = 0;
@@ -42,6 +47,7 @@ struct RunResult {
   TimeRange measurement;
   Timeline timeline;
   std::vector<ResizeRecord> resizes;
+  std::vector<RestartRecord> restarts;
   std::vector<OutageRecord> outages;
   FaultCounts fault_counts;
   std::string error;  // Why the run ended early.

@@ -114,6 +114,21 @@ std::string format_hit_ratios(const ordered_json& report) {
                      100 * *after_shrink, 100 * *control);
 }
 
+std::string format_restarts(const ordered_json& report) {
+  std::string text;
+  for (const ordered_json& restart : report.at("restarts")) {
+    text += fmt::format(
+        "restart: paused {:.0f} ms, slowest request {:.0f} ms, hits {:.2f}% before and {:.2f}% "
+        "after\n",
+        get_number(restart, "/reply/pause_ms"),
+        std::max(get_number(restart, "/after/read/max_ms"),
+                 get_number(restart, "/after/write/max_ms")),
+        100 * get_number(restart, "/before/hit_ratio"),
+        100 * get_number(restart, "/after/hit_ratio"));
+  }
+  return text;
+}
+
 std::string format_verdict(const ordered_json& report) {
   std::vector<std::string> messages = report.at("messages");
   messages.resize(std::min(messages.size(), kMaxMessageCount));
@@ -147,7 +162,8 @@ std::string format_summary(const ordered_json& report) {
   return format_phase(report, "control") + format_phase(report, "measurement") +
          format_throughput(report) + format_counts("resizes", report.at("resize_outcomes")) +
          format_direction(report, "grow") + format_direction(report, "shrink") +
-         format_hit_ratios(report) + format_counts("events", events) + format_verdict(report);
+         format_hit_ratios(report) + format_restarts(report) + format_counts("events", events) +
+         format_verdict(report);
 }
 
 }  // namespace pagepool::bench

@@ -146,6 +146,14 @@ void add_phase_options(CLI::App& command, BenchOptions& options) {
   add_duration_option(command, "--resize-timeout", options.resize_timeout,
                       "Timeout of each resize");
   add_flag(command, "--shrink-first", options.shrinks_first, "Start the server at --large-pool");
+  add_count_option(command, "--restarts", options.restart_count,
+                   "Number of restarts of the server");
+  add_duration_option(command, "--restart-interval", options.restart_interval,
+                      "Wait after each restart, over which the hit ratio is compared");
+  add_text_option(command, "--restart-executable", options.restart_executable,
+                  "Another build; the restarts alternate between it and --server-executable");
+  add_flag(command, "--restart-by-kill", options.restarts_by_kill,
+           "Restart by SIGKILL and a new start");
   add_flag(command, "--fill-before-shrink", options.fills_before_shrink,
            "Before each shrink, read as many pages as the pool holds");
   add_ratio_option(command, "--dirty-ratio", options.dirty_ratio,

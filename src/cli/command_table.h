@@ -12,6 +12,7 @@ CommandDefinition define_slowlog_command;
 CommandDefinition define_resize_command;
 CommandDefinition define_workers_command;
 CommandDefinition define_checkpoint_command;
+CommandDefinition define_restart_command;
 CommandDefinition define_volume_create_command;
 CommandDefinition define_volume_list_command;
 CommandDefinition define_volume_resize_command;
@@ -28,6 +29,7 @@ CommandDefinition define_check_host_command;
 CommandDefinition define_fleet_up_command;
 CommandDefinition define_fleet_status_command;
 CommandDefinition define_fleet_resize_command;
+CommandDefinition define_fleet_restart_command;
 CommandDefinition define_fleet_autoscale_command;
 CommandDefinition define_fleet_soak_command;
 CommandDefinition define_fleet_verdict_command;
@@ -49,6 +51,8 @@ inline constexpr CommandEntry kCommandTable[] = {
     {"", "resize", define_resize_command, "Grow or shrink the pool"},
     {"", "workers", define_workers_command, "Change the number of worker processes"},
     {"", "checkpoint", define_checkpoint_command, "Copy every dirty page to its volume file"},
+    {"", "restart", define_restart_command,
+     "Switch to the installed binary and config file, keeping the clients"},
     {"", "volume", nullptr, "Manage volumes"},
     {"volume", "create", define_volume_create_command, "Create a volume whose pages are all zeros"},
     {"volume", "list", define_volume_list_command, "List the volumes"},
@@ -69,6 +73,8 @@ inline constexpr CommandEntry kCommandTable[] = {
      "Run several instances on this machine and write their hosts file"},
     {"fleet", "status", define_fleet_status_command, "Show the status of every host"},
     {"fleet", "resize", define_fleet_resize_command, "Resize the pool of every host"},
+    {"fleet", "restart", define_fleet_restart_command,
+     "Restart a few hosts at a time, and stop at the first failure"},
     {"fleet", "autoscale", define_fleet_autoscale_command,
      "Keep each pool at the size that gives a target miss ratio"},
     {"fleet", "soak", define_fleet_soak_command,

@@ -133,6 +133,18 @@ CommandAction define_checkpoint_command(CLI::App& command) {
   });
 }
 
+CommandAction define_restart_command(CLI::App& command) {
+  auto client = std::make_shared<ClientOptions>();
+  auto is_json = std::make_shared<bool>();
+  add_json_flag(command, *is_json);
+  add_client_options(command, *client);
+  return [=]() -> Result<ExitCode> {
+    PAGEPOOL_ASSIGN(const ordered_json outcome, restart_server(*client));
+    PAGEPOOL_TRY(print_text(*is_json ? format_json(outcome) : format_record(outcome)));
+    return ExitCode::kSuccess;
+  };
+}
+
 CommandAction define_volume_list_command(CLI::App& command) {
   return define_query(command, "VOLUME.LIST", format_table);
 }

@@ -77,10 +77,42 @@ std::string format_fleet_resize(const ordered_json& report) {
                      hosts.size() - report.at("failed_count").get<std::size_t>(), hosts.size());
 }
 
+std::string format_fleet_restart(const ordered_json& report) {
+  const ordered_json& hosts = report.at("hosts");
+  const auto is_restarted = [](const ordered_json& host) {
+    return host.at("outcome") == "restarted";
+  };
+  return fmt::format("{}{} of {} hosts restarted\n",
+                     format_columns(hosts, {"address", "outcome", "previous_version", "version",
+                                            "pause_ms", "message"}),
+                     std::count_if(hosts.begin(), hosts.end(), is_restarted), hosts.size());
+}
+
 ExitCode get_exit_code(const ordered_json& report) {
   const ordered_json& failed_count = report.at("failed_count");
   if (failed_count == 0) return ExitCode::kSuccess;
   return failed_count == report.at("refused_count") ? ExitCode::kRefused : ExitCode::kError;
+}
+
+CommandAction define_fleet_update(
+    CLI::App& command, std::uint64_t default_concurrency,
+    const std::function<ordered_json(const Fleet&, std::size_t, const FleetProgress&)>&
+        update_hosts,
+    std::string (*format_report)(const ordered_json&)) {
+  auto concurrency_limit = std::make_shared<std::uint64_t>(default_concurrency);
+  auto is_json = std::make_shared<bool>();
+  add_json_flag(command, *is_json);
+  const auto run = [=](const Fleet& fleet) -> Result<ExitCode> {
+    std::optional<ProgressLine> progress(std::in_place);
+    const ordered_json report =
+        update_hosts(fleet, *concurrency_limit, [&](std::size_t finished_count) {
+          progress->show_text(fmt::format("{} of {} hosts finished", finished_count, fleet.size()));
+        });
+    progress.reset();
+    PAGEPOOL_TRY(print_text(*is_json ? format_json(report) : format_report(report)));
+    return get_exit_code(report);
+  };
+  return define_fleet_action(command, *concurrency_limit, run);
 }
 
 std::string format_event(const AutoscaleEvent& event, bool is_json) {
@@ -225,27 +257,20 @@ CommandAction define_fleet_status_command(CLI::App& command) {
 }
 
 CommandAction define_fleet_resize_command(CLI::App& command) {
-  struct Options {
-    ResizeArguments arguments;
-    std::uint64_t concurrency_limit = 512;
-    bool is_json = false;
-  };
-  auto options = std::make_shared<Options>();
+  auto arguments = std::make_shared<ResizeArguments>();
   require_option(
-      add_size_option(command, "size", options->arguments.target_bytes, "New size of each pool"));
-  add_resize_options(command, "--resize-timeout", options->arguments);
-  add_json_flag(command, options->is_json);
-  const auto run = [options](const Fleet& fleet) -> Result<ExitCode> {
-    std::optional<ProgressLine> progress(std::in_place);
-    const ordered_json report = resize_fleet(
-        fleet, options->concurrency_limit, options->arguments, [&](std::size_t finished_count) {
-          progress->show_text(fmt::format("{} of {} hosts finished", finished_count, fleet.size()));
-        });
-    progress.reset();
-    PAGEPOOL_TRY(print_text(options->is_json ? format_json(report) : format_fleet_resize(report)));
-    return get_exit_code(report);
+      add_size_option(command, "size", arguments->target_bytes, "New size of each pool"));
+  add_resize_options(command, "--resize-timeout", *arguments);
+  const auto resize = [arguments](const Fleet& fleet, std::size_t concurrency_limit,
+                                  const FleetProgress& report_progress) {
+    return resize_fleet(fleet, concurrency_limit, *arguments, report_progress);
   };
-  return define_fleet_action(command, options->concurrency_limit, run);
+  return define_fleet_update(command, /*default_concurrency=*/512, resize, format_fleet_resize);
+}
+
+CommandAction define_fleet_restart_command(CLI::App& command) {
+  return define_fleet_update(command, /*default_concurrency=*/4, restart_fleet,
+                             format_fleet_restart);
 }
 
 CommandAction define_fleet_autoscale_command(CLI::App& command) {

@@ -7,7 +7,10 @@
 #include "cli/config_file.h"
 #include "cli/huge_page_option.h"
 #include "cli/options.h"
+#include "cli/output.h"
 #include "platform/memory_limits.h"
+#include "supervisor/restart/preflight.h"
+#include "supervisor/restart/successor.h"
 #include "supervisor/run_server.h"
 
 namespace pagepool {
@@ -20,6 +23,7 @@ struct ServeArguments {
   std::uint64_t checkpoint_start_percent = InstanceConfig().checkpoint_start_percent;
   std::string socket_group;
   std::string config_path;
+  std::optional<std::uint64_t> handover_descriptor;
 };
 
 template <typename Value>
@@ -172,6 +176,15 @@ Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& a
   return options;
 }
 
+Result<ExitCode> run_preflight_check(const Result<ServerOptions>& options,
+                                     std::uint64_t descriptor) {
+  PAGEPOOL_ASSIGN(const Handover handover, read_handover(static_cast<int>(descriptor)));
+  PAGEPOOL_TRY(options);
+  PAGEPOOL_TRY(check_successor_options(*options, handover));
+  PAGEPOOL_TRY(print_text(std::string(kPreflightSuccessLine)));
+  return ExitCode::kSuccess;
+}
+
 }  // namespace
 
 void add_huge_page_option(CLI::App& command, HugePagePolicy& policy) {
@@ -192,8 +205,13 @@ CommandAction define_serve_command(CLI::App& command) {
                   "File of OPTION = VALUE lines; the command line overrides it")
       ->type_name("FILE")
       ->configurable(false);
+  add_count_option(command, kPreflightOption, arguments->handover_descriptor, "")
+      ->group("")
+      ->configurable(false);
   return [&command, arguments]() -> Result<ExitCode> {
     const Result<ServerOptions> options = resolve_options(command, *arguments);
+    if (arguments->handover_descriptor)
+      return run_preflight_check(options, *arguments->handover_descriptor);
     if (!options) return report_usage_error(escape_control_characters(options.error().message));
     PAGEPOOL_TRY(run_server(*options));
     return ExitCode::kSuccess;

@@ -64,6 +64,18 @@ Result<ordered_json> run_long_command(const ClientOptions& options,
                     arguments.front(), reply.error().message);
 }
 
+Result<ordered_json> restart_server(const ClientOptions& options) {
+  constexpr Duration kMinTimeout = std::chrono::minutes(2);
+  PAGEPOOL_ASSIGN(Client client, Client::connect(options));
+  PAGEPOOL_TRY(client.run_command({"PING"}));
+  // A second connection could not observe the server, whose address may change.
+  const Result<Reply> reply =
+      client.send_command({"POOL.RESTART"}, std::max(options.timeout, kMinTimeout));
+  if (reply) return convert_to_json(*reply);
+  return make_error(ErrorCode::kOutcomeUnknown, "the outcome of POOL.RESTART is unknown: {}",
+                    reply.error().message);
+}
+
 std::vector<std::string> make_resize_command(const ResizeArguments& arguments) {
   std::vector<std::string> command{"POOL.RESIZE", std::to_string(arguments.target_bytes)};
   if (arguments.timeout) {

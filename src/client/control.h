@@ -28,6 +28,9 @@ Result<nlohmann::ordered_json> run_long_command(const ClientOptions& options,
                                                 Duration poll_interval,
                                                 const StatusObserver& observe_status = nullptr);
 
+// Runs POOL.RESTART, and waits for its outcome for 2 minutes, or the options' timeout if longer.
+Result<nlohmann::ordered_json> restart_server(const ClientOptions& options);
+
 struct ResizeArguments {
   std::uint64_t target_bytes = 0;
   std::optional<Duration> timeout;

@@ -41,10 +41,11 @@ Status AutoscaleMetrics::start_server(SocketAddress address) {
   PAGEPOOL_ASSIGN(address.port, get_local_port(listener_.get()));
   log_info("metrics on {}", format_socket_address(address));
   server_thread_ = std::jthread([this] {
-    const Status status = serve_http(listener_.get(), [this](std::string_view path) {
-      return path == "/metrics" ? HttpResponse{"200 OK", format_metrics()}
-                                : HttpResponse{"404 Not Found", "use /metrics\n"};
-    });
+    const Status status =
+        serve_http(listener_.get(), /*retirement_socket=*/-1, [this](std::string_view path) {
+          return path == "/metrics" ? HttpResponse{"200 OK", format_metrics()}
+                                    : HttpResponse{"404 Not Found", "use /metrics\n"};
+        });
     if (!status) log_error("cannot serve metrics: {}", status.error().message);
   });
   return {};

@@ -1,6 +1,7 @@
 #include "fleet/fleet_control.h"
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -57,8 +58,7 @@ ordered_json collect_fleet_status(const Fleet& fleet, std::size_t concurrency_li
 }
 
 ordered_json resize_fleet(const Fleet& fleet, std::size_t concurrency_limit,
-                          const ResizeArguments& arguments,
-                          const std::function<void(std::size_t finished_count)>& report_progress) {
+                          const ResizeArguments& arguments, const FleetProgress& report_progress) {
   std::mutex mutex;
   std::size_t finished_count = 0;
   return run_on_each_host(fleet, concurrency_limit, [&](const ClientOptions& host) {
@@ -68,6 +68,27 @@ ordered_json resize_fleet(const Fleet& fleet, std::size_t concurrency_limit,
     report_progress(++finished_count);
     return reply;
   });
+}
+
+ordered_json restart_fleet(const Fleet& fleet, std::size_t concurrency_limit,
+                           const FleetProgress& report_progress) {
+  std::mutex mutex;
+  std::condition_variable has_finished_host;
+  std::size_t finished_count = 0;
+  bool has_failure = false;
+  return run_on_each_host(
+      fleet, concurrency_limit, [&](const ClientOptions& host) -> Result<ordered_json> {
+        std::unique_lock lock(mutex);
+        has_finished_host.wait(lock, [&] { return finished_count != 0 || &host == fleet.data(); });
+        if (has_failure) return ordered_json{{"outcome", "skipped"}};
+        lock.unlock();
+        Result<ordered_json> reply = restart_server(host);
+        lock.lock();
+        has_failure |= !reply;
+        report_progress(++finished_count);
+        has_finished_host.notify_all();
+        return reply;
+      });
 }
 
 }  // namespace pagepool

@@ -16,10 +16,18 @@ namespace pagepool {
 [[nodiscard]] nlohmann::ordered_json collect_fleet_status(const Fleet& fleet,
                                                           std::size_t concurrency_limit);
 
+using FleetProgress = std::function<void(std::size_t finished_count)>;
+
 // A host's object has the fields of the server's reply, or those of ControlFailure. Calls to
 // `report_progress` are serialized.
-[[nodiscard]] nlohmann::ordered_json resize_fleet(
-    const Fleet& fleet, std::size_t concurrency_limit, const ResizeArguments& arguments,
-    const std::function<void(std::size_t finished_count)>& report_progress);
+[[nodiscard]] nlohmann::ordered_json resize_fleet(const Fleet& fleet, std::size_t concurrency_limit,
+                                                  const ResizeArguments& arguments,
+                                                  const FleetProgress& report_progress);
+
+// The same for POOL.RESTART. The first host restarts alone. After a failure, the hosts that have
+// not begun get the outcome "skipped", which does not count as a failure.
+[[nodiscard]] nlohmann::ordered_json restart_fleet(const Fleet& fleet,
+                                                   std::size_t concurrency_limit,
+                                                   const FleetProgress& report_progress);
 
 }  // namespace pagepool

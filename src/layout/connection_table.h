@@ -19,13 +19,18 @@ struct AuxiliaryProcess {
   FixedString<27> role;
 };
 
-// Server-wide fields. Workers write the first three, and the supervisor all but the first two.
+// Server-wide fields. Workers write the first four, and the supervisor all but the first two.
 struct ServerState {
   // 1 plus the channel index of each connection that holds a BufferPermit, or 0.
   std::array<Atomic<std::uint32_t>, 4> buffer_permit_owners;
   // Hint: until this time, a worker may be freeing a buffer.
   Atomic<TimePoint> trim_lease_end_time;
   Atomic<std::uint32_t> requested_worker_count;
+  // Attempts to restart are numbered from 1, and the numbers continue in the next instance.
+  Atomic<std::uint64_t> requested_restart_number;
+  Atomic<std::uint64_t> started_restart_number;
+  PublishedValue<ControlReply> restart_outcome;  // Its value is the attempt's number.
+  Atomic<std::uint64_t> client_id_epoch;   // The start_epoch of the last start that was no restart.
   Atomic<std::uint32_t> max_worker_count;  // POOL.WORKERS refuses a larger count.
   Atomic<std::uint32_t> connection_count;
   Atomic<std::uint64_t> accepted_connection_count;

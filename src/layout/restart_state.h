@@ -12,12 +12,11 @@ enum class RestartStage : std::uint8_t {
   kNone,
   kRequested,  // The coordinator advances only a resize that the next instance cannot repeat.
   kAnnounced,  // The new binary has passed its check. The instance still serves.
-  kDraining,   // The services take no further write or volume operation from a channel.
+  kDraining,   // No worker runs, and attached processes submit nothing further. Also in a stop.
   kDrained,    // The services have ended. A request that has not completed has had no effect.
 };
 
-// Written by the supervisor. It stores a stage and then waits for the services' current steps, so
-// they may act on a stage that they loaded earlier in the same step.
+// Written by the supervisor.
 struct RestartState {
   [[nodiscard]] bool has_reached(RestartStage min_stage) const { return stage.load() >= min_stage; }
 

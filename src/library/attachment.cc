@@ -122,6 +122,7 @@ void Attachment::record_server_progress() {
 
 void Attachment::retire_session() {
   if (!session_) return;
+  requests_.resolve_writes_after_restart(*session_);
   record_server_progress();
   requests_.fail_submitted_writes();
   if (poll_descriptor_) poll_descriptor_->remove_sources();

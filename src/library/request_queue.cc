@@ -115,7 +115,7 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
 void RequestQueue::collect_write_results(Session& session) {
   while (has_submitted_writes() && session.has_write_result()) {
     const WriteResult result = session.get_write_result();
-    if (!session.is_server_alive()) return;
+    if (!session.is_server_alive() && !session.has_restart_reached(RestartStage::kDrained)) return;
     const auto request = submitted_writes_.begin();
     if (request->pages.empty()) {
       submitted_writes_.erase(request);
@@ -128,7 +128,17 @@ void RequestQueue::collect_write_results(Session& session) {
   }
 }
 
+void RequestQueue::resolve_writes_after_restart(Session& session) {
+  if (!session.has_restart_reached(RestartStage::kDrained)) return;
+  collect_write_results(session);
+  // A fence may have passed an asynchronous write, which therefore must not take effect later.
+  if (submitted_writes_.size() == 1 && !has_unsubmitted_write() &&
+      submitted_writes_.front().is_synchronous && !submitted_writes_.front().pages.empty())
+    unsubmitted_write_.splice(unsubmitted_write_.end(), submitted_writes_);
+}
+
 void RequestQueue::submit_write(Session& session) {
+  if (session.has_restart_reached(RestartStage::kDraining)) return;
   const auto request = unsubmitted_write_.begin();
   if (first_lost_write_ != nullptr) {
     return finish_request(

@@ -42,6 +42,8 @@ class RequestQueue {
 
   // Call it before a session ends. The other requests can continue in the next one.
   void fail_submitted_writes();
+  // Call it first. After a restart, it takes the results, and repeats a write that had no effect.
+  void resolve_writes_after_restart(Session& session);
   void fail_unsubmitted_requests(ErrorCode code, std::string_view message);
   // Tells the timers of those requests that getting a new session took from `start_time` until now.
   void add_attach_wait(TimePoint start_time);

@@ -45,6 +45,10 @@ class Session {
   // unless a step is in progress.
   [[nodiscard]] bool is_server_alive() const { return server_liveness_.is_held(); }
 
+  [[nodiscard]] bool has_restart_reached(RestartStage stage) const {
+    return instance_->shared.header->restart.has_reached(stage);
+  }
+
   // Whether the application is known to have closed a descriptor that only a new attach restores.
   [[nodiscard]] bool has_lost_descriptors() const {
     return socket_.is_lost() || wake_pipe_.is_lost() || instance_->has_lost_descriptors();

@@ -107,7 +107,9 @@ Duration DelayController::run_step() {
   if (now < sample_time_ + interval) return sample_time_ + interval - now;
 
   publish_limits(policy_.update_limits(take_sample(now)));
-  state_.has_memory_pressure.store(has_memory_pressure());
+  // A restart waits for the release of a shrink.
+  state_.has_memory_pressure.store(has_memory_pressure() ||
+                                   shared_.header->restart.has_reached(RestartStage::kRequested));
   return interval;
 }
 

@@ -20,7 +20,8 @@ Result<ChildProcess> ChildProcess::spawn(const ChildOptions& options) {
   // The resolved path gives the child its name. /proc/self/exe has none once the file is replaced.
   std::error_code error;
   std::string executable_path = std::filesystem::canonical(options.executable_path, error);
-  if (error) executable_path = options.executable_path;
+  if (error || options.executable_path != ChildOptions().executable_path)
+    executable_path = options.executable_path;
   std::vector<char*> argument_pointers{executable_path.data()};
   for (const std::string& argument : options.arguments) {
     argument_pointers.push_back(const_cast<char*>(argument.c_str()));

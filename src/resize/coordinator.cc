@@ -10,6 +10,7 @@
 #include "resize/memory_monitor.h"
 #include "resize/outcome.h"
 #include "resize/resize_machine.h"
+#include "resize/restart_hold.h"
 #include "resize/usage_aging.h"
 #include "sizing/sizing_monitor.h"
 
@@ -46,6 +47,7 @@ class Coordinator final : public Service {
 
   Duration run_step() override {
     Duration sleep_duration = delay_controller_.run_step();
+    if (is_resize_held_for_restart(shared_)) return sleep_duration;
     sleep_duration = std::min(sleep_duration, machine_.run_step());
     if (lock_.poll_lock()) history_.run_step();
     const ResizePhase phase = operation_.phase;

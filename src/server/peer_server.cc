@@ -20,9 +20,19 @@ class PeerServer {
         max_connection_count_(max_connection_count),
         create_connection_(create_connection) {}
 
-  Status run_event_loop() {
-    PAGEPOOL_ASSIGN(const auto watch, loop_.watch_descriptor(listener_, [this] { accept_peer(); }));
-    while (is_listening_) {
+  Status run_event_loop(int retirement_socket) {
+    std::vector<EventLoop::Watch> watches;
+    PAGEPOOL_ASSIGN(watches.emplace_back(),
+                    loop_.watch_descriptor(listener_, [this] { accept_peer(); }));
+    const auto close_listener = [&] {
+      watches.clear();
+      ::close(listener_);
+    };
+    if (retirement_socket >= 0) {
+      PAGEPOOL_ASSIGN(watches.emplace_back(),
+                      loop_.watch_descriptor(retirement_socket, close_listener));
+    }
+    while (watches.empty() ? !peers_.empty() : is_listening_ || retirement_socket >= 0) {
       const auto next = find_earliest_deadline();
       if (next != peers_.end() && next->second.deadline <= get_time()) {
         peers_.erase(next);
@@ -86,9 +96,10 @@ class PeerServer {
 
 }  // namespace
 
-Status serve_peers(int listener, std::size_t max_connection_count,
+Status serve_peers(int listener, int retirement_socket, std::size_t max_connection_count,
                    const PeerConnectionFactory& create_connection) {
-  return PeerServer(listener, max_connection_count, create_connection).run_event_loop();
+  return PeerServer(listener, max_connection_count, create_connection)
+      .run_event_loop(retirement_socket);
 }
 
 }  // namespace pagepool

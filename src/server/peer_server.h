@@ -31,8 +31,9 @@ using PeerConnectionFactory = std::function<std::unique_ptr<PeerConnection>(File
 
 // Serves the connections of `listener` until an error, or shutdown(2) of it. At
 // `max_connection_count`, a new connection replaces the one that has waited longest for its peer,
-// or is closed.
-Status serve_peers(int listener, std::size_t max_connection_count,
+// or is closed. Once `retirement_socket`, unless it is -1, becomes readable, it closes `listener`,
+// and returns after the last connection.
+Status serve_peers(int listener, int retirement_socket, std::size_t max_connection_count,
                    const PeerConnectionFactory& create_connection);
 
 }  // namespace pagepool

@@ -34,9 +34,11 @@ Status Acceptor::watch_tcp_listener(const FileDescriptor& listener, const Server
       add_connection(std::move(socket), AccessLevel::kNone);
     });
   }
-  authorizer_.emplace(loop_, options.socket_group_id, [this](FileDescriptor socket) {
-    add_connection(std::move(socket), AccessLevel::kFull);
-  });
+  if (!authorizer_) {
+    authorizer_.emplace(loop_, options.socket_group_id, [this](FileDescriptor socket) {
+      add_connection(std::move(socket), AccessLevel::kFull);
+    });
+  }
   return watch_listener(listener, [this](FileDescriptor socket) {
     if (!has_spare_descriptors()) return router_.refuse_client(socket, kDescriptorLimitText);
     authorizer_->authorize_connection(std::move(socket));
@@ -88,6 +90,13 @@ void Acceptor::wait_for_first_byte(FileDescriptor socket) {
       loop_.watch_descriptor(descriptor, [this, descriptor] { classify_socket(descriptor); });
   if (!watch) return router_.refuse_client(socket, watch.error().message);
   silent_sockets_.emplace(descriptor, SilentSocket{std::move(socket), std::move(*watch)});
+}
+
+std::vector<int> Acceptor::list_silent_sockets() const {
+  std::vector<int> descriptors;
+  descriptors.reserve(silent_sockets_.size());
+  for (const auto& [descriptor, socket] : silent_sockets_) descriptors.push_back(descriptor);
+  return descriptors;
 }
 
 void Acceptor::classify_socket(int descriptor) {

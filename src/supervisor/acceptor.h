@@ -18,6 +18,16 @@ class Acceptor {
 
   // `listeners` must outlive this object.
   Status watch_listeners(const Listeners& listeners, const ServerOptions& options);
+  // New connections then wait in the backlog until watch_listeners() is called again.
+  void cancel_listener_watches() { listener_watches_.clear(); }
+
+  // Takes a Unix connection whose protocol is not known yet.
+  void wait_for_first_byte(FileDescriptor socket);
+  [[nodiscard]] std::vector<int> list_silent_sockets() const;
+  // Whether a connection waits for the lookup of its user's groups.
+  [[nodiscard]] bool has_undecided_connections() const {
+    return authorizer_ && authorizer_->get_descriptor_count() != 0;
+  }
 
   // Returns the largest worker count that the descriptor limit allows beside the current clients.
   [[nodiscard]] std::uint32_t get_max_worker_count() const;
@@ -31,7 +41,6 @@ class Acceptor {
   Status watch_listener(const FileDescriptor& listener,
                         std::function<void(FileDescriptor)> handler);
   void add_connection(FileDescriptor socket, AccessLevel access_level);
-  void wait_for_first_byte(FileDescriptor socket);
   void classify_socket(int descriptor);
   [[nodiscard]] bool has_spare_descriptors() const;
 

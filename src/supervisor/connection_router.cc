@@ -82,12 +82,17 @@ void ConnectionRouter::wake_worker(SlotIndex slot_index) const {
   signal_wake_descriptor(workers_.at(slot_index).wake_pipe.get());
 }
 
-void ConnectionRouter::add_connection(FileDescriptor socket, AccessLevel access_level) {
+std::optional<ChannelIndex> ConnectionRouter::add_connection(FileDescriptor socket,
+                                                             AccessLevel access_level) {
   const std::optional<ChannelIndex> index = channels_.allocate_channel();
-  if (!index) return refuse_client(socket, "all channels are in use");
+  if (!index) {
+    refuse_client(socket, "all channels are in use");
+    return std::nullopt;
+  }
   if (const Status watched = input_watcher_.add_descriptor(socket.get(), *index); !watched) {
     channels_.release_channel(*index);
-    return refuse_client(socket, watched.error().message);
+    refuse_client(socket, watched.error().message);
+    return std::nullopt;
   }
   table_.initialize_connection(
       *index, channels_.get_channel(*index),
@@ -97,6 +102,7 @@ void ConnectionRouter::add_connection(FileDescriptor socket, AccessLevel access_
   unassigned_indexes_.push_back(*index);
   table_.server->accepted_connection_count.add_as_owner(1);
   table_.server->connection_count.store(sockets_.size());
+  return index;
 }
 
 void ConnectionRouter::refuse_client(const FileDescriptor& socket, std::string_view limit) {

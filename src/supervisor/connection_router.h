@@ -50,7 +50,8 @@ class ConnectionRouter {
   // Makes the worker run a step.
   void wake_worker(SlotIndex slot_index) const;
 
-  void add_connection(FileDescriptor socket, AccessLevel access_level);
+  // Returns the channel, unless the connection was refused.
+  std::optional<ChannelIndex> add_connection(FileDescriptor socket, AccessLevel access_level);
   // Sends an error that names `limit`.
   void refuse_client(const FileDescriptor& socket, std::string_view limit);
   void count_refused_client() { table_.server->refused_client_count.add_as_owner(1); }
@@ -74,6 +75,10 @@ class ConnectionRouter {
   // Unlike get_link_count(), excludes the workers that were asked to exit.
   [[nodiscard]] std::size_t get_worker_count() const { return workers_by_load_.size(); }
   [[nodiscard]] std::size_t get_connection_count() const { return sockets_.size(); }
+  [[nodiscard]] bool has_assigned_connections() const { return !owners_.empty(); }
+  [[nodiscard]] const std::unordered_map<ChannelIndex, FileDescriptor>& get_sockets() const {
+    return sockets_;
+  }
 
  private:
   struct WorkerLink {

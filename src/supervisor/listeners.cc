@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "platform/clock.h"
+#include "platform/memory_file.h"
 #include "platform/socket_owner.h"
 #include "storage/reserve_file.h"
 
@@ -63,20 +64,105 @@ bool is_socket_in_data_directory(const ServerOptions& options) {
          resolve_path(options.instance.paths.get_socket_path()).parent_path();
 }
 
+std::string format_listener_address(const SocketAddress& address) {
+  return address.is_unix() ? resolve_path(address.path).string() : format_socket_address(address);
+}
+
+std::vector<SocketAddress> list_addresses(const ServerOptions& options) {
+  std::vector<SocketAddress> addresses = {options.listen_address,
+                                          options.metrics_address,
+                                          options.tls_address,
+                                          {.path = options.socket_path},
+                                          {.path = options.instance.paths.get_socket_path()}};
+  std::erase(addresses, SocketAddress());
+  return addresses;
+}
+
+// A Unix socket whose file was removed is created again.
+bool can_inherit_listener(const SavedListener& listener, const SocketAddress& address) {
+  std::error_code error;
+  return listener.address == format_listener_address(address) &&
+         (!address.is_unix() || std::filesystem::is_socket(address.path, error));
+}
+
 }  // namespace
+
+Status check_new_listeners(const ServerOptions& options,
+                           std::span<const SavedListener> running_listeners) {
+  std::vector<SavedListener> unused_listeners(running_listeners.begin(), running_listeners.end());
+  std::vector<SocketAddress> new_addresses = list_addresses(options);
+  std::erase_if(new_addresses, [&](const SocketAddress& address) {
+    return std::erase_if(unused_listeners, [&](const SavedListener& listener) {
+             return can_inherit_listener(listener, address);
+           }) != 0;
+  });
+  std::vector<FileDescriptor> sockets;
+  for (SocketAddress& address : new_addresses) {
+    // The port of an unused listener will be free, so only the host is checked.
+    const auto has_same_port = [&](const SavedListener& listener) {
+      return listener.address.ends_with(fmt::format(":{}", address.port));
+    };
+    if (std::erase_if(unused_listeners, has_same_port) != 0) address.port = 0;
+    PAGEPOOL_ASSIGN(sockets.emplace_back(), listen_on_address(address));
+    if (address.is_unix()) PAGEPOOL_TRY(remove_file(address.path));
+  }
+  if (!options.listen_address.host.empty() && !options.passwords.is_any_set()) {
+    PAGEPOOL_ASSIGN(const FileDescriptor socket, listen_on_address({options.listen_address.host}));
+    PAGEPOOL_TRY(check_peer_identification(socket));
+  }
+  PAGEPOOL_ASSIGN(const FileDescriptor file, create_memory_file("group-check"));
+  if (!options.socket_group_id || ::fchown(file.get(), -1, *options.socket_group_id) == 0)
+    return {};
+  return make_system_error(errno, "the server's user must be a member of --socket-group {}",
+                           *options.socket_group_id);
+}
+
+void Listeners::inherit_sockets(const Handover& handover, const ServerOptions& options) {
+  for (const SavedListener& listener : handover.listeners) {
+    FileDescriptor socket(listener.descriptor);
+    if (std::ranges::any_of(list_addresses(options),
+                            std::bind_front(can_inherit_listener, listener))) {
+      inherited_sockets_.emplace(listener.address, std::move(socket));
+      continue;
+    }
+    ::shutdown(socket.get(), SHUT_RDWR);  // A retiring process may still have a duplicate.
+    std::error_code error;
+    if (std::filesystem::is_socket(listener.address, error))
+      std::ignore = remove_file(listener.address);
+  }
+  tls_proxy_sockets = {FileDescriptor(handover.tls_supervisor_descriptor),
+                       FileDescriptor(handover.tls_proxy_descriptor)};
+}
+
+Result<FileDescriptor> Listeners::open_socket(const SocketAddress& address,
+                                              std::string_view option) {
+  const std::string text = format_listener_address(address);
+  FileDescriptor socket;
+  if (inherited_sockets_.contains(text)) {
+    socket = std::move(inherited_sockets_.extract(inherited_sockets_.lower_bound(text)).mapped());
+  } else {
+    PAGEPOOL_ASSIGN(socket,
+                    (address.is_unix() ? listen_when_free : listen_on_tcp)(address, option));
+  }
+  open_listeners.push_back({text, socket.get()});
+  return socket;
+}
 
 Status Listeners::open_outside_data_directory(const ServerOptions& options) {
   if (!options.listen_address.host.empty()) {
-    PAGEPOOL_ASSIGN(tcp_socket, listen_on_tcp(options.listen_address, "--listen"));
+    PAGEPOOL_ASSIGN(tcp_socket, open_socket(options.listen_address, "--listen"));
     if (!options.passwords.is_any_set()) PAGEPOOL_TRY(check_peer_identification(tcp_socket));
   }
   if (!options.metrics_address.host.empty()) {
-    PAGEPOOL_ASSIGN(metrics_socket, listen_on_tcp(options.metrics_address, "--metrics-listen"));
+    PAGEPOOL_ASSIGN(metrics_socket, open_socket(options.metrics_address, "--metrics-listen"));
   }
   if (!options.tls_address.host.empty()) {
-    PAGEPOOL_ASSIGN(tls_socket, listen_on_tcp(options.tls_address, "--tls-listen"));
-    PAGEPOOL_ASSIGN(tls_proxy_sockets, create_socket_pair(SOCK_SEQPACKET));
+    PAGEPOOL_ASSIGN(tls_socket, open_socket(options.tls_address, "--tls-listen"));
+    if (!tls_proxy_sockets.local_end.is_valid()) {
+      PAGEPOOL_ASSIGN(tls_proxy_sockets, create_socket_pair(SOCK_SEQPACKET));
+    }
   }
+  PAGEPOOL_ASSIGN(retirement_sockets, create_socket_pair(SOCK_STREAM));
   if (options.socket_path.empty() || is_socket_in_data_directory(options)) return {};
   return open_unix_socket(options.instance.paths, options.socket_path, options.socket_group_id);
 }
@@ -94,7 +180,7 @@ Status Listeners::open_inside_data_directory(const ServerOptions& options) {
 Status Listeners::open_unix_socket(const DataPaths& paths, const std::string& path,
                                    std::optional<std::uint32_t> group_id) {
   PAGEPOOL_ASSIGN(unix_sockets.emplace_back(), run_with_reserve(paths, [&] {
-                    return listen_when_free({.path = path}, "--socket-path");
+                    return open_socket({.path = path}, "--socket-path");
                   }));
   PAGEPOOL_ASSIGN(PinnedPath file, PinnedPath::pin_file(path));
   socket_files.push_back(std::move(file));

@@ -40,13 +40,14 @@ Status run_in_slot(const RunningInstance& instance, SlotIndex slot_index,
   exit_process(run_role(participant, waker));
 }
 
-Status run_metrics_role(const RunningInstance& instance, int listener) {
+Status run_metrics_role(const RunningInstance& instance, int listener, int retirement_socket) {
   PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
   const SharedState& shared = control.get_state();
   PAGEPOOL_ASSIGN(
       const auto connections,
       ConnectionMemory::map(instance.memory.connection_file.get(), shared.get_config()));
-  return run_metrics_server(listener, shared, connections.table, instance.storage.paths);
+  return run_metrics_server(listener, retirement_socket, shared, connections.table,
+                            instance.storage.paths);
 }
 
 ProcessDefinition define_file_monitor(const RunningInstance& instance, const Listeners& listeners) {
@@ -155,16 +156,18 @@ std::vector<ProcessDefinition> define_auxiliaries(const RunningInstance& instanc
                                                   const TlsFiles& tls_files) {
   std::vector<ProcessDefinition> definitions = {log_pipe.define_logger(),
                                                 define_file_monitor(instance, listeners)};
+  const int retirement_socket = listeners.retirement_sockets.remote_end.get();
   if (const int listener = listeners.metrics_socket.get(); listener >= 0) {
     definitions.push_back(
-        {"metrics",
-         add_table_descriptors(instance, {instance.memory.connection_file.get(), listener}),
-         [=, &instance] { return run_metrics_role(instance, listener); }});
+        {kMetricsName,
+         add_table_descriptors(
+             instance, {instance.memory.connection_file.get(), listener, retirement_socket}),
+         [=, &instance] { return run_metrics_role(instance, listener, retirement_socket); }});
   }
   if (const int listener = listeners.tls_socket.get(); listener >= 0) {
     const int socket = listeners.tls_proxy_sockets.remote_end.get();
-    definitions.push_back({"tls_proxy", {listener, socket}, [=] {
-                             return run_tls_proxy(listener, socket, tls_files);
+    definitions.push_back({kTlsProxyName, {listener, retirement_socket, socket}, [=] {
+                             return run_tls_proxy(listener, retirement_socket, socket, tls_files);
                            }});
   }
   return definitions;

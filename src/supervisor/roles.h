@@ -10,6 +10,8 @@
 namespace pagepool {
 
 inline constexpr const char* kFileMonitorName = "file_monitor";
+inline constexpr const char* kMetricsName = "metrics";
+inline constexpr const char* kTlsProxyName = "tls_proxy";
 
 // All that the supervisor knows of a role of which exactly one process runs.
 struct ServiceDefinition {

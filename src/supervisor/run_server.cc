@@ -4,7 +4,9 @@
 #include "platform/wait.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/orphaned_processes.h"
+#include "supervisor/process_control.h"
 #include "supervisor/resource_limits.h"
+#include "supervisor/restart/successor.h"
 #include "supervisor/roles.h"
 #include "supervisor/service_manager.h"
 #include "supervisor/signals.h"
@@ -48,17 +50,28 @@ void log_readiness(const ServerOptions& options, const Listeners& listeners,
 
 }  // namespace
 
-Status run_server(const ServerOptions& options) {
+Status run_server(ServerOptions options) {
   // The start-up is safe against a crash at any point, and has no children yet.
   set_startup_signal_actions();
   open_standard_descriptors();
+  PAGEPOOL_ASSIGN(std::optional<Handover> predecessor, receive_handover());
+  // The previous logger runs until this is closed, so a blocked stderr does not delay a restart.
+  FileDescriptor previous_log(predecessor ? predecessor->log_descriptor : -1);
+  if (predecessor) set_log_descriptor(previous_log.get());
   PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
   PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));
-  kill_orphaned_processes(options.instance.paths);
   Listeners listeners;
+  if (predecessor) {
+    listeners.inherit_sockets(*predecessor, options);
+    options.instance.allow_creation = false;
+  } else {
+    kill_orphaned_processes(options.instance.paths);
+  }
   PAGEPOOL_TRY(listeners.open_outside_data_directory(options));
   PAGEPOOL_ASSIGN(LogPipe log_pipe, LogPipe::create());
   PAGEPOOL_ASSIGN(const RunningInstance instance, start_instance(options));
+  if (predecessor && predecessor->memory_holder_pid != 0)
+    send_kill_signal(predecessor->memory_holder_pid);
   PAGEPOOL_TRY(listeners.open_inside_data_directory(options));
   PAGEPOOL_ASSIGN(FileDescriptor signals, open_signal_descriptor());
 
@@ -77,12 +90,18 @@ Status run_server(const ServerOptions& options) {
        .log_descriptor = log_pipe.write_end.get(),
        .report_readiness = report_readiness,
        .report_stop = [] { notify_service_manager("STOPPING=1"); },
-       .close_log = close_log});
+       .close_log = close_log,
+       .start_preflight = start_preflight,
+       .predecessor = std::move(predecessor)});
   set_log_descriptor(log_pipe.write_end.get());
+  previous_log.reset();
   while (const std::optional<Duration> timeout = supervisor.run_step()) {
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
   }
-  return supervisor.get_result();
+  std::optional<Handover>& handover = supervisor.get_handover();
+  if (!handover) return supervisor.get_result();
+  handover->log_descriptor = log_pipe.write_end.get();
+  return execute_successor(std::move(*handover), instance.shared);
 }
 
 }  // namespace pagepool

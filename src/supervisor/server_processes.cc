@@ -56,6 +56,7 @@ bool ServerProcesses::adjust_processes() {
 
 bool ServerProcesses::try_start(std::string_view name, RestartBackoff& backoff,
                                 const std::function<Status()>& start) {
+  if (is_suspended_ != nullptr && is_suspended_(name)) return false;
   if (!backoff.allows_start(get_time())) return false;
   const Status status = start();
   if (status) return true;

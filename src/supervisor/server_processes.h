@@ -41,6 +41,12 @@ class ServerProcesses {
   // Sends SIGKILL to every child for whose name `is_selected` returns true.
   void kill_children(const std::function<bool(std::string_view)>& is_selected);
 
+  // Kills those children too, and starts none of them until the next call, which may pass nullptr.
+  void suspend_roles(bool (*is_selected)(std::string_view)) {
+    is_suspended_ = is_selected;
+    if (is_selected != nullptr) kill_children(is_selected);
+  }
+
   struct Child {
     std::string name;
     RestartBackoff* backoff;
@@ -104,6 +110,7 @@ class ServerProcesses {
   std::array<Singleton, kServiceCount> services_;
   RestartBackoff worker_backoff_;
   Status first_failure_;
+  bool (*is_suspended_)(std::string_view) = nullptr;
 };
 
 }  // namespace pagepool

@@ -8,6 +8,7 @@
 #include "registry/slots.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/previous_memory.h"
+#include "supervisor/restart/saved_clients.h"
 #include "supervisor/roles.h"
 #include "supervisor/signals.h"
 
@@ -44,6 +45,9 @@ Supervisor::Supervisor(const ServerOptions& options, const RunningInstance& inst
   } else {
     result_ = Failure(watch.error());
   }
+  server_.client_id_epoch.store(shared_.get_config().start_epoch);
+  if (result_ && environment_.predecessor)
+    result_ = restore_clients(*environment_.predecessor, instance, waker_, channels_, router_);
 }
 
 std::optional<Duration> Supervisor::run_step() {
@@ -58,8 +62,11 @@ std::optional<Duration> Supervisor::run_step() {
 Duration Supervisor::serve_clients() {
   loop_.dispatch_events(get_time());
   if (phase_ == Phase::kStarting && result_ && !is_stop_requested_) {
-    result_ = processes_.get_first_failure();
-    if (result_ && processes_.are_all_running()) result_ = begin_serving();
+    // A restart has clients, so it keeps replacing a failing process, as a serving instance does.
+    const Status& status = processes_.get_first_failure();
+    if (!environment_.predecessor || shared_.header->is_format_upgrade_pending.load())
+      result_ = status;
+    if (result_ && (!status || processes_.are_all_running())) result_ = begin_serving();
   }
   if (is_stop_requested_ || !result_) {
     enter_stop_phase(Phase::kFlushingWrites);
@@ -67,7 +74,15 @@ Duration Supervisor::serve_clients() {
   }
   if (phase_ == Phase::kStarting) return supervise_processes(kRetryInterval);
   server_.max_worker_count.store(acceptor_->get_max_worker_count());
-  return supervise_processes(kWatchdogInterval);
+  const Duration timeout = supervise_processes(kWatchdogInterval);
+  handover_ = restart_controller_->run_step();
+  if (handover_) {
+    release_liveness();
+    phase_ = Phase::kStopped;
+    return Duration::zero();
+  }
+  const bool is_restarting = shared_.header->restart.has_reached(RestartStage::kRequested);
+  return is_restarting ? std::min(timeout, kRetryInterval) : timeout;
 }
 
 Status Supervisor::begin_serving() {
@@ -76,7 +91,15 @@ Status Supervisor::begin_serving() {
   PAGEPOOL_TRY(acceptor_->watch_listeners(listeners_, options_));
   PAGEPOOL_TRY(complete_format_upgrade(instance_.storage.paths, shared_));
   for (const ServiceDefinition& service : kServiceDefinitions) waker_.wake_service(service.id);
+  restart_controller_.emplace(options_, instance_, listeners_, waker_, processes_, router_,
+                              *acceptor_, environment_.start_preflight);
   environment_.report_readiness();
+  if (const std::optional<Handover> predecessor = std::exchange(environment_.predecessor, {})) {
+    for (const int descriptor : predecessor->silent_descriptors)
+      acceptor_->wait_for_first_byte(FileDescriptor(descriptor));
+    complete_restart(*predecessor, server_);
+    handle_signals();  // Inherited children may have exited before SIGCHLD was queued.
+  }
   return {};
 }
 
@@ -95,8 +118,9 @@ Duration Supervisor::supervise_processes(Duration max_sleep) {
     processes_.abandon_slot(index);
   }
   if (monitor_.has_unfenced_processes()) max_sleep = kRetryInterval;
-  // The connections of an ended worker move before its replacement is forked.
-  if (!router_.dispatch_connections()) max_sleep = kRetryInterval;
+  // The connections of an ended worker move before its replacement is forked. Inherited ones wait
+  // for all workers, or the first would get them all.
+  if (phase_ == Phase::kServing && !router_.dispatch_connections()) max_sleep = kRetryInterval;
   if (processes_.adjust_processes()) max_sleep = Duration::zero();
   answer_chunk_request(shared_, instance_.memory.pool.get_range());
   if (router_.release_closed_buffers()) max_sleep = Duration::zero();
@@ -125,11 +149,20 @@ void Supervisor::handle_signals() {
   for (const SlotIndex index : processes_.reap_children()) hangup_slots_.push_back(index);
 }
 
+void Supervisor::release_liveness() {
+  shared_.header->supervisor_liveness.release();
+  for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {
+    if (shared_.slots[index].role.load() == Role::kAttached) waker_.wake_slot(index);
+  }
+}
+
 void Supervisor::enter_stop_phase(Phase phase) {
   phase_ = phase;
   Duration timeout = kFlushTimeout;
   switch (phase) {
     case Phase::kFlushingWrites:
+      shared_.header->restart.stage.store(RestartStage::kDraining);
+      restart_controller_.reset();
       acceptor_.reset();
       // It would report the removal of the socket files.
       processes_.kill_children([](std::string_view name) { return name == kFileMonitorName; });
@@ -144,10 +177,7 @@ void Supervisor::enter_stop_phase(Phase phase) {
       break;
     case Phase::kEndingProcesses:
       processes_.kill_children([](std::string_view name) { return name != kLoggerName; });
-      shared_.header->supervisor_liveness.release();
-      for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {
-        if (shared_.slots[index].role.load() == Role::kAttached) waker_.wake_slot(index);
-      }
+      release_liveness();
       timeout = kExitTimeout;
       break;
     case Phase::kFlushingLog:

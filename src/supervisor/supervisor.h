@@ -7,6 +7,7 @@
 #include "access/write_fence.h"
 #include "supervisor/acceptor.h"
 #include "supervisor/listeners.h"
+#include "supervisor/restart/restart_controller.h"
 #include "supervisor/stall_monitor.h"
 
 namespace pagepool {
@@ -19,6 +20,8 @@ struct SupervisorEnvironment {
   std::function<void()> report_readiness;
   std::function<void()> report_stop;
   std::function<void()> close_log;  // Closes `log_descriptor`, which makes the logger exit.
+  PreflightStarter start_preflight;
+  std::optional<Handover> predecessor;  // If this start completes a restart.
 };
 
 // Takes an instance from its first fork to the exit of its last child, in steps that do not block.
@@ -40,12 +43,16 @@ class Supervisor {
   // Returns the error that prevented the start, if there was one.
   [[nodiscard]] const Status& get_result() const { return result_; }
 
+  // Returns the record for the next instance if a restart has ended this one. Its descriptors are
+  // open for as long as this object exists.
+  [[nodiscard]] std::optional<Handover>& get_handover() { return handover_; }
+
  private:
   // In this order; a failed start skips kServing. Every process can be killed at any instruction,
   // so a stop needs no cooperation from them, and each of its phases also ends at a deadline.
   enum class Phase : std::uint8_t {
     kStarting,        // Until every service and worker has joined.
-    kServing,         // Until a stop signal.
+    kServing,         // Until a stop signal. A restart continues with kStopped.
     kFlushingWrites,  // The workers are killed, and the submitted writes complete.
     // An idle wal_writer records that the last batch is durable, so recovery reports damage to it.
     kAwaitingIdleMarker,
@@ -61,6 +68,7 @@ class Supervisor {
   [[nodiscard]] Duration supervise_processes(Duration max_sleep);
   void release_ended_slots(const std::vector<SlotIndex>& candidate_indexes);
   void handle_signals();
+  void release_liveness();
   void enter_stop_phase(Phase phase);
   [[nodiscard]] bool is_stop_phase_complete();
   [[nodiscard]] int get_logger_pid() const {
@@ -81,7 +89,9 @@ class Supervisor {
   AttachedHandles handles_;
   ServerProcesses processes_;
   StallMonitor monitor_;
-  std::optional<Acceptor> acceptor_;  // Only in Phase::kServing.
+  std::optional<Acceptor> acceptor_;  // These two exist only in Phase::kServing.
+  std::optional<RestartController> restart_controller_;
+  std::optional<Handover> handover_;
   std::optional<WriteFence> final_writes_;
   std::vector<SlotIndex> hangup_slots_;  // Slots whose owners have probably ended.
   Phase phase_ = Phase::kStarting;

@@ -47,14 +47,33 @@ def test_oom_killer_prefers_other_processes_and_takes_the_supervisor_last(servic
         assert adjustment == (-999 if process["role"] == "supervisor" else -900), process
 
 
-def test_reload_and_sighup_end_no_process(service):
+def test_sighup_and_a_refused_reload_end_no_process(service):
     service.start_new_instance()
     client = service.connect()
     pids = service.get_pids()
-    subprocess.run(["systemctl", "reload", "pagepool.service"])
+    service.write_configuration(workers="many")
+    assert subprocess.run(["systemctl", "reload", "pagepool.service"]).returncode != 0
     service.run_systemctl("kill", "--signal=HUP")
     write_pages(client, PAGE_NUMBERS)
     assert service.get_pids() == pids
+
+
+def test_reload_keeps_the_pid_and_the_clients(service):
+    service.start_new_instance(stall_timeout="10s")  # The emulated guest is slow.
+    client = service.connect()
+    client_id = client.client_id()
+    main_pid = service.get_property("MainPID")
+    with Handle(service.socket_path) as handle:
+        handle.write_pages([1000], sequence=1)
+        service.write_configuration(stall_timeout="10s", workers=3)
+
+        service.run_systemctl("reload")
+        assert service.get_status()["worker_count"] == 3
+
+        assert handle.read_pages([1000]).has_sequence(1)
+    assert Path(f"/proc/{main_pid}/exe").samefile("/usr/bin/pagepool")
+    assert (service.get_property("MainPID"), client.client_id()) == (main_pid, client_id)
+    assert service.get_property("ActiveState") == "active"
 
 
 def test_systemd_restarts_a_killed_supervisor(service):

@@ -3,7 +3,7 @@
 set(production_patterns)
 foreach(directory base protocol storage layout registry pool access wal checkpoint recovery resize
         sizing history library server server/commands server/status server/worker supervisor
-        latency pacing replication)
+        supervisor/restart latency pacing replication)
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
 endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})
@@ -11,7 +11,8 @@ foreach(file library/process_local supervisor/fork_process supervisor/orphaned_p
         supervisor/pool_setup supervisor/previous_memory supervisor/process_control
         supervisor/resource_limits supervisor/run_server supervisor/scheduling
         supervisor/service_manager supervisor/signals supervisor/thread_sample
-        replication/socket_network)
+        replication/socket_network
+        supervisor/restart/preflight supervisor/restart/successor)
   list(REMOVE_ITEM production_sources ${PROJECT_SOURCE_DIR}/src/${file}.cc)
 endforeach()
 add_library(pagepool_simulated_modules STATIC ${production_sources})

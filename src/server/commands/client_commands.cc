@@ -10,17 +10,17 @@
 namespace pagepool {
 namespace {
 
-// An id from before a restart must select nothing. Ids stay below 2^53 for JavaScript clients.
-std::uint64_t make_client_id(const SharedState& shared, std::uint64_t accept_sequence) {
+// An id from before a stop must select nothing. Ids stay below 2^53 for JavaScript clients.
+std::uint64_t make_client_id(const ServerState& server, std::uint64_t accept_sequence) {
   constexpr int kSequenceBitCount = 36;
-  const std::uint64_t epoch = static_cast<std::uint16_t>(shared.get_config().start_epoch);
+  const std::uint64_t epoch = static_cast<std::uint16_t>(server.client_id_epoch.load());
   return (epoch << kSequenceBitCount) + accept_sequence;
 }
 
 struct ClientFilter {
-  [[nodiscard]] bool selects_connection(const SharedState& shared, std::uint64_t accept_sequence,
+  [[nodiscard]] bool selects_connection(const ServerState& server, std::uint64_t accept_sequence,
                                         const ConnectionRecord& record) const {
-    return (!id || make_client_id(shared, accept_sequence) == *id) &&
+    return (!id || make_client_id(server, accept_sequence) == *id) &&
            (name.empty() || record.name.load().get_text() == name);
   }
 
@@ -60,12 +60,12 @@ std::string escape_client_name(std::string_view name) {
 }
 
 // Returns "" if the record has no open connection, or gets another one meanwhile.
-std::string describe_connection(const SharedState& shared, const ConnectionRecord& record) {
+std::string describe_connection(const ServerState& server, const ConnectionRecord& record) {
   const std::uint64_t sequence = record.accept_sequence.load();
   if (sequence == 0 || record.is_closed.load()) return "";
   const ConnectionOrigin origin = record.origin.load();
   const std::string line = fmt::format(
-      "id={} addr={} name={} age={} flags=N db=0 tot-mem={}\n", make_client_id(shared, sequence),
+      "id={} addr={} name={} age={} flags=N db=0 tot-mem={}\n", make_client_id(server, sequence),
       origin.peer.get_text(), escape_client_name(record.name.load().get_text()),
       (get_time() - origin.accept_time) / std::chrono::seconds(1), record.get_buffer_bytes());
   return record.accept_sequence.load() == sequence && !record.is_closed.load() ? line : "";
@@ -85,11 +85,12 @@ CommandResult run_client_list(Request& request) {
                       "syntax error: expected CLIENT LIST [TYPE normal|ID id...]");
   }
   const SharedState& shared = request.environment.shared;
+  const ServerState& server = *request.environment.connections.server;
   std::string text;
   for (const ConnectionRecord& record :
        request.environment.connections.records.first(shared.header->used_channel_count.load())) {
-    if (ids.empty() || ids.contains(make_client_id(shared, record.accept_sequence.load()))) {
-      text += describe_connection(shared, record);
+    if (ids.empty() || ids.contains(make_client_id(server, record.accept_sequence.load()))) {
+      text += describe_connection(server, record);
     }
   }
   if (text.size() > kOutputCapacityBytes / 2) {
@@ -120,7 +121,7 @@ CommandResult run_client_kill(Request& request) {
     const ConnectionRecord& record = environment.connections.records[index];
     const std::uint64_t sequence = record.accept_sequence.load();
     if (index == request.channel_index || sequence == 0 || sequence > state.operand) continue;
-    if (!filter.selects_connection(environment.shared, sequence, record)) continue;
+    if (!filter.selects_connection(*environment.connections.server, sequence, record)) continue;
     if (!record.is_closed.load()) {
       ++open_count;
       if (state.step_index != 0) environment.request_disconnection(index, sequence);
@@ -138,15 +139,16 @@ CommandResult run_client_kill(Request& request) {
   if (open_count != 0 || has_incomplete_requests) return CommandStatus::kPolling;
   const ConnectionRecord& caller = request.get_record();
   request.state.is_closing =
-      !filter.skips_caller &&
-      filter.selects_connection(environment.shared, caller.accept_sequence.load(), caller);
+      !filter.skips_caller && filter.selects_connection(*environment.connections.server,
+                                                        caller.accept_sequence.load(), caller);
   return request.write_integer(state.step_index - 1 + (request.state.is_closing ? 1 : 0));
 }
 
 }  // namespace
 
 std::uint64_t get_client_id(const Request& request) {
-  return make_client_id(request.environment.shared, request.get_record().accept_sequence.load());
+  return make_client_id(*request.environment.connections.server,
+                        request.get_record().accept_sequence.load());
 }
 
 Result<ClientName> parse_client_name(std::string_view text) {
@@ -166,7 +168,7 @@ CommandResult run_client(Request& request) {
   }
   if (matches_keyword(subcommand, "INFO")) {
     return request.write_bulk_string(
-        describe_connection(request.environment.shared, request.get_record()));
+        describe_connection(*request.environment.connections.server, request.get_record()));
   }
   if (matches_keyword(subcommand, "SETINFO")) return request.write_ok();
   if (matches_keyword(subcommand, "GETNAME")) {

@@ -37,6 +37,7 @@ constexpr auto kCommands = std::to_array<ServerCommand>({
     {"POOL.CANCEL", "[ID id]", 1, 3, kControl, run_pool_cancel},
     {"POOL.WORKERS", "count", 2, 2, kFull, run_pool_workers},
     {"POOL.CHECKPOINT", "", 1, 1, kFull, run_pool_checkpoint},
+    {"POOL.RESTART", "", 1, 1, kFull, run_pool_restart},
     {"POOL.PACE", "busy_microseconds", 2, 2, kControl, run_pool_pace},
     {"POOL.PEER", "", 1, 1, kFull, run_pool_peer},
     {"POOL.SLOWLOG", "", 1, 1, kFull, run_pool_slowlog, kQuery},

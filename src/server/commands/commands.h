@@ -101,6 +101,7 @@ CommandResult run_pool_resize(Request& request);
 CommandResult run_pool_cancel(Request& request);
 CommandResult run_pool_workers(Request& request);
 CommandResult run_pool_checkpoint(Request& request);
+CommandResult run_pool_restart(Request& request);
 CommandResult run_pool_pace(Request& request);
 CommandResult run_info(Request& request);
 

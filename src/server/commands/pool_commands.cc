@@ -151,7 +151,9 @@ CommandResult run_pool_checkpoint(Request& request) {
   const LogState& log = environment.shared.header->log;
   RequestState& state = request.state.request;
   const std::uint64_t failure_count = log.failed_checkpoint_count.load();
-  if (state.step_index == 0) {
+  // A restart has forgotten the request.
+  if (state.step_index == 0 || log.requested_checkpoint_lsn.load() < state.operand ||
+      failure_count + 1 < state.step_index) {
     state = {.step_index = failure_count + 1,
              .operand = request_checkpoint(environment.shared, environment.waker)};
   }
@@ -160,6 +162,24 @@ CommandResult run_pool_checkpoint(Request& request) {
   return make_error(ErrorCode::kIo,
                     "the checkpoint failed: {}; the pages remain durable in the log",
                     std::strerror(log.checkpoint_errno.load()));
+}
+
+// RequestState::operand is the number of the first attempt that starts after this request.
+CommandResult run_pool_restart(Request& request) {
+  ServerState& server = *request.environment.connections.server;
+  RequestState& state = request.state.request;
+  if (state.step_index == 0) {
+    PAGEPOOL_TRY(request.check_connection());
+    state = {.step_index = 1, .operand = server.started_restart_number.load() + 1};
+    return CommandStatus::kYielding;  // Commits the number, so a successor requests no other.
+  }
+  const ControlReply outcome = server.restart_outcome.load();
+  if (outcome.value < state.operand) {
+    server.requested_restart_number.store_maximum(state.operand);
+    return CommandStatus::kPolling;
+  }
+  return outcome.code == ErrorCode::kOk ? request.write_bulk_string(outcome.text.get_text())
+                                        : request.write_error_line(outcome.text.get_text());
 }
 
 }  // namespace pagepool

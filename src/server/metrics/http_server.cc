@@ -75,10 +75,11 @@ class HttpConnection final : public PeerConnection {
 
 }  // namespace
 
-Status serve_http(int listener, const HttpHandler& handler) {
-  return serve_peers(listener, kMaxHttpConnectionCount, [&](FileDescriptor socket) {
-    return std::make_unique<HttpConnection>(std::move(socket), handler);
-  });
+Status serve_http(int listener, int retirement_socket, const HttpHandler& handler) {
+  return serve_peers(listener, retirement_socket, kMaxHttpConnectionCount,
+                     [&](FileDescriptor socket) {
+                       return std::make_unique<HttpConnection>(std::move(socket), handler);
+                     });
 }
 
 }  // namespace pagepool

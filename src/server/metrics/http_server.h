@@ -16,6 +16,6 @@ struct HttpResponse {
 using HttpHandler = std::function<HttpResponse(std::string_view path)>;
 
 // Answers GET and HEAD requests with plain text. Returns as serve_peers() does.
-Status serve_http(int listener, const HttpHandler& handler);
+Status serve_http(int listener, int retirement_socket, const HttpHandler& handler);
 
 }  // namespace pagepool

@@ -6,9 +6,9 @@
 
 namespace pagepool {
 
-Status run_metrics_server(int listener, const SharedState& shared,
+Status run_metrics_server(int listener, int retirement_socket, const SharedState& shared,
                           const ConnectionTable& connections, const DataPaths& paths) {
-  return serve_http(listener, [&](std::string_view path) -> HttpResponse {
+  return serve_http(listener, retirement_socket, [&](std::string_view path) -> HttpResponse {
     if (path == "/metrics") {
       return {"200 OK", format_metrics(shared, connections) +
                             format_health_metrics(shared, *connections.server, paths)};

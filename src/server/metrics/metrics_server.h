@@ -7,7 +7,7 @@
 namespace pagepool {
 
 // Answers GET /metrics and GET /healthz from shared memory. Returns only after an error.
-Status run_metrics_server(int listener, const SharedState& shared,
+Status run_metrics_server(int listener, int retirement_socket, const SharedState& shared,
                           const ConnectionTable& connections, const DataPaths& paths);
 
 }  // namespace pagepool

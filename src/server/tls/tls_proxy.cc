@@ -125,11 +125,13 @@ Result<TlsContext> load_server_tls_context(const TlsFiles& files) {
   return context;
 }
 
-Status run_tls_proxy(int listener, int supervisor_socket, const TlsFiles& files) {
+Status run_tls_proxy(int listener, int retirement_socket, int supervisor_socket,
+                     const TlsFiles& files) {
   PAGEPOOL_ASSIGN(const TlsContext context, load_server_tls_context(files));
-  return serve_peers(listener, kMaxTlsConnectionCount, [&](FileDescriptor socket) {
-    return std::make_unique<TlsConnection>(std::move(socket), context.get(), supervisor_socket);
-  });
+  return serve_peers(
+      listener, retirement_socket, kMaxTlsConnectionCount, [&](FileDescriptor socket) {
+        return std::make_unique<TlsConnection>(std::move(socket), context.get(), supervisor_socket);
+      });
 }
 
 }  // namespace pagepool

@@ -14,8 +14,9 @@ struct TlsFiles {
 Result<TlsContext> load_server_tls_context(const TlsFiles& files);
 
 // Terminates TLS for the connections of `listener`. After each handshake it sends one end of a new
-// socket pair through `supervisor_socket`, and relays the plain text through the other. Returns
-// only after an error.
-Status run_tls_proxy(int listener, int supervisor_socket, const TlsFiles& files);
+// socket pair through `supervisor_socket`, and relays the plain text through the other. See
+// serve_peers() for `retirement_socket`.
+Status run_tls_proxy(int listener, int retirement_socket, int supervisor_socket,
+                     const TlsFiles& files);
 
 }  // namespace pagepool

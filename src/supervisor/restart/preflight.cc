@@ -1,0 +1,113 @@
+#include "supervisor/restart/preflight.h"
+
+#include "layout/fingerprint.h"
+#include "recovery/instance_directory.h"
+#include "recovery/start_token.h"
+#include "sizing/memory_budget.h"
+#include "storage/space_reservation.h"
+#include "storage/volume_store.h"
+#include "storage/witness.h"
+#include "supervisor/listeners.h"
+#include "supervisor/pool_setup.h"
+#include "supervisor/resource_limits.h"
+
+namespace pagepool {
+namespace {
+
+Status require_unchanged(std::string_view option, bool is_unchanged) {
+  if (is_unchanged) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a restart cannot change {}; restore its value, or stop and start the server",
+                    option);
+}
+
+// A start would not find the acknowledged writes in any other files than the server's.
+Status check_instance_files(const DataPaths& paths, StartToken start_token) {
+  PAGEPOOL_ASSIGN(PinnedPath directory, PinnedPath::pin_directory(paths.data_directory));
+  PAGEPOOL_ASSIGN(const auto pins, pin_instance_files(std::move(directory), paths));
+  for (const PinnedPath& pin : pins) {
+    if (check_start_token({&pin, 1}, start_token)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is not what the running server uses; restore it or --data-dir",
+                      pin.get_path());
+  }
+  return {};
+}
+
+Status check_volumes(const DataPaths& paths, const InstanceRecord& record,
+                     const std::vector<InitialVolume>& volumes) {
+  PAGEPOOL_ASSIGN(const Catalog catalog, Catalog::open_read_only(paths, record.instance_id));
+  std::uint64_t added_bytes = 0;
+  for (const auto& [name, size_bytes] : volumes) {
+    PAGEPOOL_TRY(validate_volume_name(name));
+    PAGEPOOL_TRY(count_volume_pages(size_bytes, record.page_size_bytes));
+    if (catalog.find_volume(name) == nullptr) added_bytes += estimate_volume_space(size_bytes);
+  }
+  PAGEPOOL_ASSIGN(const File directory, File::open_path(paths.get_volume_directory(), O_RDONLY));
+  PAGEPOOL_ASSIGN(const DiskSpace space, directory.get_disk_space());
+  if (added_bytes <= space.free_bytes) return {};
+  return make_error(
+      ErrorCode::kResourceExhausted,
+      "the new volumes of --volume need {}, but {} are free; use 'pagepool volume create'",
+      format_size(added_bytes), format_size(space.free_bytes));
+}
+
+Result<Manifest> check_storage(const InstanceOptions& options, const Handover& handover) {
+  DataPaths paths = options.paths;
+  PAGEPOOL_ASSIGN(Manifest manifest, read_manifest(paths));
+  const InstanceRecord& record = manifest.instance;
+  paths.log_directory = get_log_directory(paths.data_directory, record);
+  PAGEPOOL_TRY(check_instance_files(paths, handover.start_token));
+  const std::uint64_t log_size_bytes = record.log_block_count * kBlockSizeBytes;
+  PAGEPOOL_TRY(require_unchanged(
+      "--page-size",
+      options.page_size_bytes.value_or(record.page_size_bytes) == record.page_size_bytes));
+  PAGEPOOL_TRY(require_unchanged(
+      "--wal-size",
+      options.log_size_bytes.value_or(log_size_bytes) / kBlockSizeBytes == record.log_block_count));
+  PAGEPOOL_TRY(require_unchanged(
+      "--wal-dir",
+      options.paths.log_directory.empty() || options.paths.log_directory == paths.log_directory));
+  PAGEPOOL_TRY(require_unchanged("--witness-file", paths.witness_path == handover.witness_path));
+  PAGEPOOL_TRY(read_witness(paths.witness_path));
+  PAGEPOOL_TRY(check_volumes(paths, record, options.volumes));
+  return manifest;
+}
+
+// The running pool's memory passes to the next instance, so only an increase must be available.
+Status check_added_memory(const ServerOptions& options, const Manifest& manifest,
+                          bool uses_hugetlb) {
+  const std::uint64_t configured_bytes = get_configured_pool_bytes(options);
+  // A start reduces any other size that does not fit.
+  const bool is_new_size =
+      options.pool_bytes && configured_bytes != manifest.pool.configured_pool_bytes;
+  const std::uint64_t pool_bytes = is_new_size ? configured_bytes : options.min_pool_bytes;
+  const std::uint64_t added_bytes = pool_bytes - std::min(pool_bytes, manifest.pool.pool_bytes);
+  InstanceConfig config = options.config;
+  config.page_size_bytes = manifest.instance.page_size_bytes;
+  PAGEPOOL_ASSIGN(const MemoryLimits limits, read_memory_limits());
+  PAGEPOOL_TRY(configure_memory(options, limits, uses_hugetlb ? added_bytes : pool_bytes, config));
+  if (added_bytes == 0) return {};
+  const Status status = check_pool_memory(config, limits, added_bytes / kExtentSizeBytes,
+                                          options.worker_count + kServiceCount);
+  if (status) return {};
+  return make_error(status.error().code, "cannot allocate a pool of {}: {}",
+                    format_size(pool_bytes), status.error().message);
+}
+
+}  // namespace
+
+Status check_successor_options(const ServerOptions& options, const Handover& handover) {
+  if (handover.has_attached_processes && handover.layout_fingerprint != get_layout_fingerprint()) {
+    return make_error(
+        ErrorCode::kUnsupportedVersion,
+        "this binary has another shared-memory layout; stop the attached processes first");
+  }
+  PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
+  PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));
+  PAGEPOOL_ASSIGN(const Manifest manifest, check_storage(options.instance, handover));
+  PAGEPOOL_TRY(check_added_memory(options, manifest, handover.uses_hugetlb));
+  return check_new_listeners(options, handover.listeners);
+}
+
+}  // namespace pagepool
