@@ -49,7 +49,7 @@ def run_control(environment: Environment, transport: str) -> Report:
 def compare_tails(environment: Environment, transport: str) -> Metrics:
     report = run_control(environment, transport)
     floor = run_floor(environment, report)
-    metrics = {}
+    metrics: Metrics = {}
     for kind in KINDS:
         seconds = select_seconds(report, get_time_range(report, report["control"]), kind)
         tail_ms = statistics.median(second["p999_ms"] for second in seconds)
