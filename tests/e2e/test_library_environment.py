@@ -119,7 +119,7 @@ def test_reused_descriptor_numbers_are_left_alone(server):
 
     def replace_all_and_then_each():
         descriptor_count = replace_descriptors(slice(None))
-        assert descriptor_count == 12
+        assert descriptor_count == 13
         for index in range(descriptor_count):
             replace_descriptors(slice(index, index + 1))
 
