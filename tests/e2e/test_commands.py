@@ -171,6 +171,7 @@ def test_passwords_limit_every_command(address):
     assert find_commands(b"AUTH monitor\r\n", b"-NOPERM") == {
         *b"GET SET MGET MSET WATCH POOL.WORKERS POOL.CHECKPOINT POOL.SLOWLOG SLOWLOG".split(),
         b"POOL.PEER",
+        b"POOL.RESTART",
         *(name for name in names if name.startswith((b"PAGE.", b"VOLUME."))),
     }
 
