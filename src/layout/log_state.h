@@ -60,6 +60,13 @@ struct alignas(64) LogPositions {
 
 // Recovery initializes this. Invariant: tail_lsn <= published_lsn, both at batch boundaries.
 struct LogState : LogPositions {
+  // A kill can leave `open_batch` set for a batch that is already recorded.
+  [[nodiscard]] bool has_open_batch() const {
+    const OpenBatch batch = open_batch.load();
+    return batch.write_count != 0 &&
+           batch.number == static_cast<std::uint16_t>(recorded_batch_count.load());
+  }
+
   // Written by the checkpointer. Every page version below it is in its volume file or in a
   // sorted run, and the manifest says so.
   alignas(64) Atomic<Lsn, Owner::kCheckpointer> tail_lsn;
@@ -101,7 +108,7 @@ struct LogState : LogPositions {
   Lsn recovered_lsn;  // Of this start's first batch.
   // No write gets a lower version, because a client may have seen that one before a crash.
   Atomic<Lsn> min_version_lsn;
-  // Valid if it has writes, and its number is that of recorded_batch_count.
+  // Valid if has_open_batch().
   Atomic<OpenBatch, Owner::kWalWriter> open_batch;
   // Batch n is in batches[n % size], and is complete before recorded_batch_count exceeds n. It is
   // published only once durable_batch_count exceeds n, or abandoned while write_errno is set.

@@ -94,9 +94,8 @@ class WalWriter final : public Service {
 
   // Clients may have seen its deferred writes, which must therefore keep their versions.
   void resume_open_batch(TimePoint now) {
+    if (!log_.has_open_batch()) return log_.open_batch.store({});
     const OpenBatch open_batch = log_.open_batch.load();
-    if (open_batch.write_count == 0 || open_batch.number != get_open_batch_number())
-      return log_.open_batch.store({});
     BatchRecord& batch = get_open_batch();
     batch.write_count = open_batch.write_count;
     batch.next_lsn = batch.lsn + open_batch.block_count;

@@ -33,8 +33,8 @@ MUTANTS = {
     ),
     "successor_drops_the_open_batch": (
         "wal/wal_writer.cc",
-        "open_batch.write_count == 0 ||",
-        "true ||",
+        "!log_.has_open_batch()",
+        "true",
     ),
     "restart_keeps_dependencies": (
         "access/commit_dependencies.h",

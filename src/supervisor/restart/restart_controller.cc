@@ -50,11 +50,7 @@ bool has_undecided_requests(const SharedState& shared) {
        number < log.recorded_batch_count.load(); ++number) {
     if (log.batches->at(number % kMaxUnpublishedBatchCount).write_count != 0) return true;
   }
-  const OpenBatch open_batch = log.open_batch.load();
-  const bool has_open_batch =
-      open_batch.write_count != 0 &&
-      open_batch.number == static_cast<std::uint16_t>(log.recorded_batch_count.load());
-  return has_open_batch || shared.header->volume_operation.is_active.load();
+  return log.has_open_batch() || shared.header->volume_operation.is_active.load();
 }
 
 void publish_outcome(ServerState& server, std::uint64_t restart_number, ErrorCode code,
