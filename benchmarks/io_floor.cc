@@ -2,6 +2,7 @@
 // latencies as JSON. A hit does nothing, a miss is one direct read, and a write goes to a log
 // process that keeps several durable writes in flight. Large transfers stand for checkpoints.
 
+#include <liburing.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -123,21 +124,17 @@ struct FloorRun {
     while (is_waiting.load() != 0) wait_on_futex(is_waiting, 1, kInterval);
   }
 
+  // It uses its own ring, because an IoEngine needs more system calls and took a fifth longer.
   Status run_log() const {
-    PAGEPOOL_ASSIGN(const auto engine, create_io_engine(IoBackend::kAuto, kLogDepth));
+    constexpr std::uint64_t kWakeTag = kLogDepth;
+    io_uring ring{};
+    const int result = ::io_uring_queue_init(
+        2 * kLogDepth, &ring, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
+    if (result < 0) return make_system_error(-result, "cannot create an io_uring");
     const AlignedBuffer buffers = create_random_buffer(kLogDepth * kTransferSizeBytes);
     std::array<std::vector<std::uint32_t>, kLogDepth> batches;  // Client indexes, by I/O tag.
-    std::vector<IoCompletion> completions;
-    for (std::uint64_t taken_count = 0, offset_bytes = 0;;) {
-      engine->reap_completions(completions);
-      for (const IoCompletion& completion : completions) {
-        PAGEPOOL_CHECK(completion.result > 0, "a log write returned {}", completion.result);
-        for (const std::uint32_t index : batches[completion.tag]) {
-          queue.clients[index].is_waiting.store(0);
-          wake_futex(queue.clients[index].is_waiting);
-        }
-        batches[completion.tag].clear();
-      }
+    bool is_reading_event = false;
+    for (std::uint64_t taken_count = 0, offset_bytes = 0, signal_count = 0;;) {
       bool has_unused_tag = false;
       for (std::size_t tag = 0; tag < kLogDepth; ++tag) {
         if (!batches[tag].empty()) continue;
@@ -147,17 +144,39 @@ struct FloorRun {
         has_unused_tag = batches[tag].empty();
         if (has_unused_tag) break;
         if (offset_bytes + buffer.size() > load.log_bytes) offset_bytes = 0;
-        engine->enqueue_request(
-            {IoOperation::kDurableWrite, log.get_descriptor(), offset_bytes, buffer, tag});
+        io_uring_sqe* entry = ::io_uring_get_sqe(&ring);
+        ::io_uring_prep_write(entry, log.get_descriptor(), buffer.data(), buffer.size(),
+                              offset_bytes);
+        entry->rw_flags = RWF_DSYNC;
+        entry->user_data = tag;
         offset_bytes += buffer.size();
       }
-      engine->submit_requests();
+      if (!std::exchange(is_reading_event, true)) {
+        io_uring_sqe* entry = ::io_uring_get_sqe(&ring);
+        ::io_uring_prep_read(entry, wake_event.get(), &signal_count, sizeof(signal_count), 0);
+        entry->user_data = kWakeTag;
+      }
       queue.needs_signal = has_unused_tag;
-      if (has_unused_tag && queue.client_numbers[taken_count % kMaxClientCount] != 0) continue;
-      const std::array descriptors = {wake_event.get(), engine->get_descriptor()};
-      if ((wait_until_readable(descriptors, kInterval) & 1) != 0)
-        drain_wake_descriptor(wake_event.get());
+      const bool can_start =
+          has_unused_tag && queue.client_numbers[taken_count % kMaxClientCount] != 0;
+      ::io_uring_submit_and_wait(&ring, can_start ? 0 : 1);
       queue.needs_signal = false;
+      for (io_uring_cqe* entry = nullptr; ::io_uring_peek_cqe(&ring, &entry) == 0;) {
+        PAGEPOOL_CHECK(entry->res > 0, "request tag={} returned {}", entry->user_data, entry->res);
+        if (entry->user_data == kWakeTag) {
+          is_reading_event = false;
+        } else {
+          wake_clients(std::exchange(batches[entry->user_data], {}));
+        }
+        ::io_uring_cqe_seen(&ring, entry);
+      }
+    }
+  }
+
+  void wake_clients(const std::vector<std::uint32_t>& client_indexes) const {
+    for (const std::uint32_t index : client_indexes) {
+      queue.clients[index].is_waiting.store(0);
+      wake_futex(queue.clients[index].is_waiting);
     }
   }
 
