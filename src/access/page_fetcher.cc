@@ -206,7 +206,10 @@ void PageFetcher::release_finished_fetches(ReadClient& client, const Predicate& 
   }
 }
 
+// Under overload the pool evicts a new page sooner than a read passes the DiskQueue. A request that
+// waits for one page would then have to read all later ones again. Its share bounds what it keeps.
 void PageFetcher::release_cached_fetches(ReadClient& client) {
+  if (client.is_waiting()) return;
   release_finished_fetches(client, [](const Fetch& fetch) { return fetch.is_cached; });
 }
 
@@ -267,9 +270,12 @@ DiskRead* PageFetcher::create_read(const Fetch& fetch, std::uint32_t max_page_co
   return nullptr;
 }
 
-// A repetition goes first, because its page has already waited in the queue.
+// A repetition goes first, because its page has already waited in the queue. A checkpoint takes no
+// ticket: it pauses during a backlog until the log is nearly full, and then writers wait for it.
 void PageFetcher::queue_read(DiskRead& read, bool is_repeated) {
-  read.needs_ticket = !is_repeated;
+  const bool is_checkpoint =
+      slot_.role.load() == Role::kCheckpointer && !read.fetches.front().should_cache;
+  read.needs_ticket = !is_repeated && !is_checkpoint;
   if (first_queued_ == nullptr) last_queued_ = &read;
   if (first_queued_ == nullptr || is_repeated) {
     read.next_queued = std::exchange(first_queued_, &read);

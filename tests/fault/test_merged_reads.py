@@ -59,6 +59,25 @@ def test_pages_that_are_evicted_during_a_request_share_reads(file_system, create
     assert rule.get_fire_count() == 128 // 16
 
 
+def test_request_that_waits_for_one_page_keeps_its_other_reads(file_system, create_fuse_server):
+    server = create_fuse_server(pool_size="64MiB").start()
+    write_pages(server.connect(), range(16))
+    server.execute_command("POOL.CHECKPOINT")
+    restart_with_empty_pool(server)
+    with Handle(server.socket_path) as handle:
+        stuck_rule = file_system.add_rule("read", "*.pages", "delay", 3_600_000)
+        batch = handle.submit_request(Operation.READ, range(0, 16, 2))
+        completions = handle.poll_completions(timeout_us=200_000)
+        write_pages(server.connect(), range(1024, 1024 + 16384))  # Twice the pool's size.
+        server.execute_command("POOL.CHECKPOINT")
+        assert stuck_rule.get_fire_count() == 1
+        stuck_rule.remove()
+        rule = file_system.add_rule("read", "*.pages", "delay", 0, count=None)
+        assert completions | handle.poll_completions(timeout_us=-1) == {0: Code.OK}
+        assert all(batch.get_versions())
+    assert rule.get_fire_count() <= 1  # The stuck read may have been issued again.
+
+
 @pytest.mark.parametrize(("action", "argument"), [("fail", errno.EIO), ("delay", 3_600_000)])
 def test_pages_of_a_failed_or_stuck_read_are_read_again(
     file_system, uncached_volume, action, argument

@@ -3,6 +3,7 @@
 #include <deque>
 #include <random>
 
+#include "access/page_fetcher.h"
 #include "support/pool_fixture.h"
 #include "wal/disk_queue_controller.h"
 
@@ -62,6 +63,18 @@ TEST_F(DiskQueueTest, ReleaseAdmitsAndWakesOnlyTheOldestWaiter) {
   EXPECT_EQ(get_wake_count(), 1);
   EXPECT_TRUE(poll_ticket(tickets[kLimit]));
   EXPECT_FALSE(poll_ticket(tickets[kLimit + 1]));
+}
+
+TEST_F(DiskQueueTest, WarmUpWaitsForAdmissionAndACheckpointDoesNot) {
+  take_tickets(kLimit);
+  const auto slot_index = reserve_slot(shared_, Role::kCheckpointer, ::getpid(), -1);
+  const PageFiles files;
+  PageFetcher fetcher(shared_, shared_.slots[slot_index.value()], files);
+  fetcher.prefetch_page({kVolumeId, 1}, {.lsn = kFirstLsn}, /*should_cache=*/false);
+  EXPECT_EQ(fetcher.count_requested_reads(), 1);
+  EXPECT_FALSE(fetcher.awaits_admission());
+  fetcher.prefetch_page({kVolumeId, 3}, {.lsn = kFirstLsn}, /*should_cache=*/true);
+  EXPECT_TRUE(fetcher.awaits_admission());
 }
 
 TEST_F(DiskQueueTest, WaitingTicketsOfAnEndedProcessNeedNotExpire) {
