@@ -17,6 +17,8 @@ constexpr double kLogMarginSeconds = 2;
 constexpr double kCatchUpUrgency = 1.0 / 6;
 // A rate limiter empties the disk's queue about this often, even during a backlog.
 constexpr Duration kBacklogHoldTime = std::chrono::milliseconds(100);
+// Throttled writers keep the log just short of full, so the urgency reaches 1 only at times.
+constexpr Duration kWriterDelayHoldTime = std::chrono::seconds(1);
 constexpr std::uint64_t kMaxDistancePercent = 80;
 // The target moves this often, so that the writes of an interval share wake-ups and system calls.
 constexpr Duration kPacingInterval = std::chrono::milliseconds(8);
@@ -92,8 +94,12 @@ void CheckpointScheduler::sample_load(TimePoint now) {
   const std::uint64_t block_count = previous_lsn == 0 ? 0 : published_lsn - previous_lsn;
   const IoActivity writes = context_.queue.take_write_activity();
   const bool is_writing = writes.operation_count != 0 || context_.queue.has_pending_writes();
-  costs_.record_writes(writes, is_writing ? block_count * kBlockSizeBytes : 0, delays_writers(),
-                       now);
+  if (!goal_.is_pending() && compute_urgency() == 1)
+    writer_delay_end_time_ = now + kWriterDelayHoldTime;
+  const bool competes_with_log = is_writing && (is_behind() || delays_writers());
+  costs_.set_spilling(mode_.is_spilling);
+  costs_.record_writes(writes, competes_with_log ? block_count * kBlockSizeBytes : 0,
+                       delays_writers(), now);
   policy_.record_load(block_count, now - std::exchange(sample_time_, now), is_behind());
   // One run, one batch and their transfers in flight, or those of a round in place.
   const std::uint64_t sort_bytes = (spare_.get_run_size() + context_.get_batch_size()) *

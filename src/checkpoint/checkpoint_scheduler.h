@@ -40,9 +40,7 @@ class CheckpointScheduler {
   [[nodiscard]] Lsn get_progress_lsn() const;
   [[nodiscard]] bool is_behind() const;
   [[nodiscard]] double compute_urgency() const;
-  [[nodiscard]] bool delays_writers() const {
-    return !goal_.is_pending() && compute_urgency() == 1;
-  }
+  [[nodiscard]] bool delays_writers() const { return sample_time_ < writer_delay_end_time_; }
   [[nodiscard]] Duration acquire_budget(TimePoint now);
   [[nodiscard]] double count_due_images() const;
   [[nodiscard]] double count_completed_work() const;
@@ -84,6 +82,7 @@ class CheckpointScheduler {
   FailureState commit_failure_;
   std::optional<TimePoint> forced_start_time_;
   TimePoint commit_start_time_;
+  TimePoint writer_delay_end_time_ = TimePoint::min();
   TimePoint backlog_end_time_;
   TimePoint sample_time_;
   TimePoint last_write_time_;

@@ -61,18 +61,21 @@ void DiskCostModel::record_writes(const IoActivity& writes, std::uint64_t log_by
   window_.log_page_count += static_cast<double>(log_bytes) / page_size_bytes_;
   window_.is_saturated = delays_writers;
   if (window_.busy_seconds < kMinWindowSeconds || window_.page_count < kMinWindowPageCount) return;
-  const Totals window = std::exchange(window_, {});
+  Totals window = std::exchange(window_, {});
 
   if (now >= ratio_expiry_time_) ratio_expiry_time_ = TimePoint::max();
   const double ratio =
       has_measured_ratio() ? operation_seconds_ / page_seconds_ : kDefaultPagesPerOperation;
   const double mean_page_count = window.page_count / window.operation_count;
-  if (mean_page_count <= kMaxSmallWritePageCount && small_writes_.add_window(window, now)) {
+  const bool is_small = mean_page_count <= kMaxSmallWritePageCount;
+  if (is_small && is_spilling_) {
+    if (has_measured_limits()) return;
+    window.is_saturated = false;
+  }
+  if (is_small && small_writes_.add_window(window, now)) {
     operation_seconds_ = small_writes_.busy_seconds / small_writes_.operation_count;
   } else if (mean_page_count > kMaxMediumWritePageCount && large_writes_.add_window(window, now)) {
-    page_seconds_ = large_writes_.is_saturated
-                        ? 1 / large_writes_.get_page_rate()
-                        : large_writes_.busy_seconds / large_writes_.page_count;
+    page_seconds_ = 1 / large_writes_.get_page_rate();
   } else {
     return;
   }

@@ -20,9 +20,11 @@ class DiskCostModel {
   DiskCostModel(std::uint32_t page_size_bytes, std::uint32_t max_extent_page_count)
       : page_size_bytes_(page_size_bytes), max_extent_page_count_(max_extent_page_count) {}
 
-  // `log_bytes` were written beside `writes`. With `delays_writers`, checkpoints limit the former.
+  // `log_bytes` competed with `writes`. With `delays_writers`, checkpoints limit the former.
   void record_writes(const IoActivity& writes, std::uint64_t log_bytes, bool delays_writers,
                      TimePoint now);
+  // While rounds spill, small writes queue behind large ones, so their time is only an estimate.
+  void set_spilling(bool is_spilling) { is_spilling_ = is_spilling; }
   void record_commit(Duration duration);
 
   // Whether it has recently seen both sizes of write, and so knows the ratio of their times.
@@ -73,6 +75,7 @@ class DiskCostModel {
 
   double page_size_bytes_;
   std::uint32_t max_extent_page_count_;
+  bool is_spilling_ = false;
   Totals window_;
   Measurement small_writes_;
   Measurement large_writes_;
