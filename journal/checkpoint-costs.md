@@ -60,3 +60,24 @@ On a sparse 2,000 GiB volume on XFS, where each page in place also costs a check
 We had expected the budget to suffice. It also slowed the rounds on a healthy disk, so the log was two thirds full when the limit began.
 And a spilling round read its whole range of the log if an eighth of it was needed, which took all of the spare bandwidth; that
 share is now a quarter. The two changes were not measured apart. The run with 285 ms also had 277 ms after the limit had ended.
+
+## Measurements that the checkpoints disturbed
+
+`benchmarks/run T25` has replaced the two scripts above. A trace of the model's inputs in the cells that missed showed three faults:
+
+- At 250 MiB/s, the sweep's small writes queued behind a run's large ones, and seemed to take 168 µs against 50 for a page. They
+  counted as the device's limit, so no round went in place to measure it. Now only a round in place gives that limit.
+- At 125 MiB/s, large writes were measured once, before writers were throttled, when the log's bytes did not count. A page seemed to take
+  238 µs instead of 64, and `auto` never spilled again. The log now counts whenever rounds are behind.
+- Throttled writers keep the log just short of full, so the saturation flag toggled, and each toggle discarded the samples. It now holds for 1 s.
+
+The three changes were not measured apart. `auto` over the better fixed mode, in one run before; in three runs after:
+
+| Limit in each direction | Spare space of 1/64 | 1/8 | 1/2 |
+|---|---|---|---|
+| None | 1.04; 1.06, 1.10, 1.13 | 0.97; 0.91, **0.84**, 0.92 | 1.09; 0.99, 1.13, 0.96 |
+| 6,000 operations, 500 MiB/s | 1.02; **0.72**, 1.14, 0.96 | **0.898**; 0.90, **0.89**, 1.03 | 1.06; **0.88**, 0.97, 1.02 |
+| 3,000 operations, 125 MiB/s | 0.97; 1.15, 0.96, 0.99 | **0.86**; 1.03, 1.02, 1.19 | 1.06; 1.06, 1.09, 1.08 |
+| 250 MiB/s | 0.98; 0.99, 1.00, 1.00 | 1.00; 0.99, 0.95, 0.95 | **0.78**; 0.96, 0.97, 0.99 |
+
+With a 2 GiB log, the slowest request of the slow period took 214 ms (107–411), against 9.4 s for 2302c69 in three alternating runs.

@@ -89,3 +89,37 @@ can still block.
 One simulated run in 8,000 had a pipeline of 2.2 s, whose misses each waited 350 to 500 ms on a fast disk. Killed workers had left waiting
 tickets, each of which took its turn and then had to expire. A waiting ticket now records its owner's incarnation, and the controller
 releases it at its admission if that has changed. The tickets of a stopped attached process still expire one turn at a time.
+
+## Checkpoints behind the queue
+
+In the first runs of `benchmarks/run T24`, the readers' preload left the log nearly full. Writes then fell to 73 and 104 a second in two of
+three runs, until the readers ended. That is about one page per pass through the queue: the checkpointer's reads took tickets like any
+other. They now take none, since checkpoints already pause during a backlog while the log has slack. Three runs each:
+
+| | With tickets | Without | Release 0.2.0, alternating with the latter |
+|---|---|---|---|
+| Writes per second | 104 (73–7,755) | 8,017 (8,004–8,090) | 772 (628–844) |
+| Write p99.9 of the median second, ms | 2,047 (260–4,161) | 69 (59–72) | 11,811 |
+| Slowest write, ms | 5,100 (1,409–7,114) | 111 (107–147) | 14,227 |
+| 1,000 reads per second | 70 (50–87) | 49 (45–52) | 75 (74–76) |
+
+## Reads of 128 pages
+
+At 290,000 pages a second, a 1 GiB pool evicts a new page after about 45 ms (calculated), which is less than one pass through the queue.
+A request that waited for one page had released its other reads, and had to repeat them. It now keeps them while it waits. The slowest
+request over the median fell from 12.8, in one run, to 9.5 (7.6–9.5). Release 0.2.0 had 128 (110–166).
+
+## What limits 1,000 readers
+
+A profile has 28% of the CPU time in user space with no function above 2.3%, 14% in futex calls, 12% in submissions, 8% in `ppoll` and 19% idle.
+The device takes 0.2 ms. With 120 readers the same build served 99,000 reads a second instead of 68,000, so the cost is that of waking a
+process with cold caches, twice per read. We tried a ticket for only every second or fourth read of a handle, in three alternating runs on 2 GiB:
+
+| A ticket for | 1,000 reads/s | Write p99.9, ms | Slowest read over the median |
+|---|---|---|---|
+| Every read (kept) | 48, 47, 39 | 20, 68, 47 | 2.7, 5.8, 3.6 |
+| Every second | 55, 61, 56 | 25, 61, 69 | 16, 20, 19 |
+| Every fourth | 74, 75, 67 | 25, 45, 79 | 37, 38, 38 |
+| None, as in release 0.2.0 | 70, 80, 83 | 7,300 to 7,900 | 20, 26, 21 |
+
+Every fourth meets the readers' goal of 0.85, but breaks the limit of 10 on the last column.

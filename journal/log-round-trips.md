@@ -81,3 +81,24 @@ That is 1.5 to 2.0 times the bare program, against a goal of 1.25. In closed loo
 | 1,500 connections, at nice -5 | 162, 158, 173 | 176, 168, 182 |
 
 The last loss comes from the early syncs or the direct wake-ups: without both, the same build reached 171, 178 and 178.
+
+## A second attempt
+
+With `benchmarks/run T26 --bench-flags='--warmup=20 --control=15'`, on a VM of a busy host, the median write took 1.9 (1.35–2.7) times that of
+`io_floor`, and 2.8 (2.4–4.2) in release 0.2.0. On a quieter VM, where it took 0.92 ms, the device needed 0.10 ms per write and 0.09 per flush.
+Each of the 3,200 flushes a second came with 1.9 activations of the wal_writer, 2.4 of io_uring's threads and 1.8 of kernel workers, which
+waited 41, 21 and 4 µs for a CPU. A client waited 67 µs, at its start and again at its reply. The wal_writer ran for 56% of the time.
+
+One server switched its variant every 500 ms, in one run per column:
+
+| Variant | Workstation p50, ms | RESP with 1,500 connections and 14% writes, 1,000/s |
+|---|---|---|
+| Unchanged (kept) | 2.10 | 142 |
+| One write in flight | 1.90 | 144 |
+| The next batch starts before the last is published | 2.10 | 145 |
+| No direct wake-ups | 2.08 | 181 |
+| One durable write at a time | 2.03 | 145 |
+
+No order of the I/O closes the gap to the floor. The second column blames the direct wake-ups for the loss with 1,500 connections, which is
+now 12%: 195 against 221. But a build that woke only futex waiters directly reached 156 against 188 on another VM, so we did not keep it.
+Why the two experiments disagree is unknown.
