@@ -1,6 +1,6 @@
 # The replication protocol, as a model
 
-pagepool has no replication yet. `spec/group.pml` fixes the protocol first: primary-backup with three members, whose
+`spec/group.pml` fixed the protocol before any code: primary-backup with three members, whose
 configuration (term, primary, in-sync members) is one etcd key that changes by compare-and-swap. Its one assertion is that the
 log of whoever answers a client starts with everything that any client has seen. That excludes lost writes and stale reads.
 
@@ -34,3 +34,30 @@ One crash may return a disk to any earlier state, or empty it.
   record that durably beforehand, and rank as empty.
 - Clocks appear only as the assumption that a grace period outlasts every earlier lease.
 - It does not check liveness, only that a failover is reachable. It omits a restored or empty etcd, and `promote --force`.
+
+## From the model to the code
+
+`src/replication/membership/` is the state machine, without I/O or clocks. It has one message, a heartbeat with the sender's whole state,
+so no message needs a retransmission. An echoed timestamp shows that a report is fresh, and starts the lease. A proposal is repeated until
+a newer configuration number appears, which resolves every timed-out compare-and-swap in one way.
+
+These rules are not in the model:
+
+| Rule | Reason |
+|---|---|
+| A claim needs `min-copies` − 1 reachable members that follow no primary | A member that reaches only etcd would depose a working primary. With a restored etcd, a removed member would take over |
+| A removed member is awaited until the others have the removal on disk | Otherwise the previous rule can ask a member that does not know of it |
+| A standby is removed only if the remaining ones answer within half the timeout | A primary that is cut off from both would remove the first to time out, which may be the only member that can take over |
+| Standbys stop following a primary that lacks a lease and cannot repair that | With one-way loss they would hear it for ever |
+| No grace period after the primary has resigned, or for the primary's own next start | Nobody else holds a lease of that term. The first draft skipped it whenever etcd named the member, but a claim can apply after its sender has restarted and granted a lease; so the identity file records that it has been the primary |
+| A deposed primary stays trusted | Its disk has not changed since it had every committed batch |
+| A missing or older key is rewritten when all in-sync members confirm one configuration | This covers the serving primary, and also a power loss of the members and etcd together |
+
+`tests/unit/replication` runs three state machines in virtual time, with crashes, pauses, one-way cuts, late messages and compare-and-swaps,
+clock rates that differ by 20%, and a restored disk or etcd. It finds an ignored lease, a missing log comparison and a clock that is too fast.
+
+A member's identity is its address. A random id would make a replaced host a new member, and a restart of the other two would then wait for
+ever for the old one's log.
+
+The etcd client uses Boost.Beast's parser and the RESP client's TLS stream, on a thread. libcurl would add its many shared libraries to each
+forked worker; that cost was not measured. A request goes to one more server every 50 ms, because etcd often shares the lost host.

@@ -1,5 +1,5 @@
-// The planned primary-backup protocol of a group of three instances; see journal/group-protocol.md.
-// No code implements it yet.
+// The primary-backup protocol of a group of three instances; see journal/group-protocol.md.
+// src/replication/membership implements it.
 //
 // Each transition is one message with its effect, and can be delayed for ever, which covers pauses
 // and partitions in either direction. A compare-and-swap in etcd can apply long after its sender

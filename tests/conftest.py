@@ -6,7 +6,9 @@ import shutil
 
 import pytest
 
+from harness.etcd import Etcd
 from harness.fault_file_system import FaultFileSystem
+from harness.group import GROUP_NAME, Group
 from harness.server import Server
 
 _SERVERS = pytest.StashKey[list]()
@@ -70,6 +72,34 @@ def server(start_server):
 @pytest.fixture
 def client(server):
     return server.connect()
+
+
+@pytest.fixture
+def etcd(tmp_path_factory):
+    etcd = Etcd(tmp_path_factory.mktemp("etcd"))
+    yield etcd.start()
+    etcd.close()
+
+
+@pytest.fixture
+def create_member(create_server, etcd):
+    """Like create_server, for a member of a group. Only with init=True does it create the group."""
+    defaults = {"group": GROUP_NAME, "etcd": etcd.url, "init": False, "workers": 2}
+    return lambda **options: create_server(**defaults | options)
+
+
+@pytest.fixture
+def start_group(create_member):
+    """Returns a function that takes the options of Server and returns a Group that is in sync."""
+
+    def start(copies=3, **options):
+        group = Group(
+            [create_member(init=index == 0, **options).start() for index in range(copies)]
+        )
+        group.wait_until_in_sync()
+        return group
+
+    return start
 
 
 @pytest.fixture

@@ -153,3 +153,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than 1% of the disk reads or log writes take longer than 66 ms.
+      - alert: PagepoolGroupUnavailable
+        expr: max by (group) (pagepool_group_primary) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No member of the group serves.
+      - alert: PagepoolGroupDegraded
+        expr: pagepool_group_in_sync_members < pagepool_group_members and pagepool_group_primary == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A member is not in sync, so another failure can stop the group.
+      - alert: PagepoolEtcdUnreachable
+        expr: pagepool_group_etcd_reachable == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The member cannot use etcd, so it cannot take over.

@@ -177,3 +177,25 @@ tests:
           - {labels: '{alertname="PagepoolSmallPages",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolSlowLibraryCalls",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolSlowDisk",instance="faulty"}', value: 1}
+  - name: the alerts of groups
+    interval: 1m
+    input_series:
+      - {series: 'pagepool_group_primary{group="healthy"}', values: 1+0x30}
+      - {series: 'pagepool_group_in_sync_members{group="healthy"}', values: 3+0x30}
+      - {series: 'pagepool_group_members{group="healthy"}', values: 3+0x30}
+      - {series: 'pagepool_group_etcd_reachable{group="healthy"}', values: 1+0x30}
+      - {series: 'pagepool_group_primary{group="degraded"}', values: 1+0x30}
+      - {series: 'pagepool_group_in_sync_members{group="degraded"}', values: 2+0x30}
+      - {series: 'pagepool_group_members{group="degraded"}', values: 3+0x30}
+      - {series: 'pagepool_group_etcd_reachable{group="degraded"}', values: 1+0x30}
+      - {series: 'pagepool_group_primary{group="stopped"}', values: 0+0x30}
+      - {series: 'pagepool_group_in_sync_members{group="stopped"}', values: 2+0x30}
+      - {series: 'pagepool_group_members{group="stopped"}', values: 3+0x30}
+      - {series: 'pagepool_group_etcd_reachable{group="stopped"}', values: 0+0x30}
+    promql_expr_test:
+      - expr: sum by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="PagepoolGroupUnavailable",group="stopped"}', value: 1}
+          - {labels: '{alertname="PagepoolGroupDegraded",group="degraded"}', value: 1}
+          - {labels: '{alertname="PagepoolEtcdUnreachable",group="stopped"}', value: 1}

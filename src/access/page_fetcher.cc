@@ -373,6 +373,10 @@ Status PageFetcher::prepare_read(DiskRead& read) try {
 }
 
 Result<std::shared_ptr<const File>> PageFetcher::open_volume_file(VolumeId volume_id) {
+  // The copy from a group's primary can create a deleted volume again, with new files.
+  if (const Lsn lsn = shared_.header->stream.restart_lsn.load();
+      std::exchange(restart_lsn_, lsn) != lsn)
+    volume_files_.clear();
   const auto open = volume_files_.find(volume_id);
   if (open != volume_files_.end() && !open->second->is_lost()) return open->second;
   if (volume_files_.size() == kMaxOpenVolumeCount) volume_files_.clear();

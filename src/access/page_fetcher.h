@@ -149,6 +149,7 @@ class PageFetcher {
   std::vector<Fetch*> finished_fetches_;
   Fetch allocation_failure_{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM};
   std::map<VolumeId, std::shared_ptr<const File>> volume_files_;
+  Lsn restart_lsn_ = 0;  // Of StreamState, when those were opened.
   std::vector<IoCompletion> completions_;
   std::uint64_t last_sequence_ = 0;
   std::uint64_t poll_count_ = 0;

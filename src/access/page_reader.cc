@@ -166,6 +166,8 @@ ReadResult PageReader::consume_fetch(Fetch& fetch, ReadMode mode) {
   if (mode != ReadMode::kMaintenance) slot_.miss_count.add_as_owner(1);
   if (mode == ReadMode::kCached) sample_access(shared_, fetch.key);
   if (result.code == ErrorCode::kCorruption || result.code == ErrorCode::kIo) {
+    auto& damaged_keys = shared_.header->stream.damaged_keys;
+    damaged_keys[PageKeyHash()(fetch.key) % damaged_keys.size()].store(fetch.key);
     slot_.read_error_count.add_as_owner(1);
     log_error("cannot read volume_id={} page_number={} lsn={} from the {}: {}", fetch.key.volume_id,
               fetch.key.page_number, result.version, describe_image_source(fetch.location.source),

@@ -13,6 +13,7 @@ CommandDefinition define_resize_command;
 CommandDefinition define_workers_command;
 CommandDefinition define_checkpoint_command;
 CommandDefinition define_restart_command;
+CommandDefinition define_promote_command;
 CommandDefinition define_volume_create_command;
 CommandDefinition define_volume_list_command;
 CommandDefinition define_volume_resize_command;
@@ -53,6 +54,7 @@ inline constexpr CommandEntry kCommandTable[] = {
     {"", "checkpoint", define_checkpoint_command, "Copy every dirty page to its volume file"},
     {"", "restart", define_restart_command,
      "Switch to the installed binary and config file, keeping the clients"},
+    {"", "promote", define_promote_command, "Make a member the primary of its group"},
     {"", "volume", nullptr, "Manage volumes"},
     {"volume", "create", define_volume_create_command, "Create a volume whose pages are all zeros"},
     {"volume", "list", define_volume_list_command, "List the volumes"},

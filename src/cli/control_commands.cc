@@ -133,6 +133,21 @@ CommandAction define_checkpoint_command(CLI::App& command) {
   });
 }
 
+CommandAction define_promote_command(CLI::App& command) {
+  auto client = std::make_shared<ClientOptions>();
+  auto is_forced = std::make_shared<bool>();
+  add_flag(command, "--force", *is_forced,
+           "Serve without the members that do not answer, and lose the writes that only they have");
+  add_client_options(command, *client);
+  return [=]() -> Result<ExitCode> {
+    std::vector<std::string> arguments = {"POOL.PROMOTE"};
+    if (*is_forced) arguments.emplace_back("FORCE");
+    PAGEPOOL_ASSIGN(const ordered_json reply, run_long_command(*client, arguments, kPollInterval));
+    PAGEPOOL_TRY(print_text(reply.get<std::string>() + '\n'));
+    return ExitCode::kSuccess;
+  };
+}
+
 CommandAction define_restart_command(CLI::App& command) {
   auto client = std::make_shared<ClientOptions>();
   auto is_json = std::make_shared<bool>();

@@ -14,6 +14,7 @@
 #include "fleet/fleet_reloader.h"
 #include "fleet/hosts_file.h"
 #include "fleet/local_fleet.h"
+#include "layout/group_state.h"
 #include "supervisor/signals.h"
 
 namespace pagepool {
@@ -55,6 +56,7 @@ std::string format_fleet_status(const ordered_json& report) {
     const HostStatus status = parse_host_status(row.at("status")).value();
     const std::uint64_t read_count = status.hit_count + status.miss_count;
     row.erase("status");
+    if (!status.group.empty()) row.update({{"group", status.group}, {"role", status.role}});
     row["generation"] = status.generation;
     row["pool_bytes"] = status.pool_bytes;
     row["dirty_bytes"] = status.dirty_bytes;
@@ -64,8 +66,10 @@ std::string format_fleet_status(const ordered_json& report) {
     total_pool_bytes += status.pool_bytes;
     ++answered_count;
   }
-  return fmt::format("{}{} of {} hosts answered; their pools total {}\n", format_table(rows),
-                     answered_count, rows.size(), format_size(total_pool_bytes));
+  const ordered_json& groups = report.at("groups");
+  return fmt::format("{}{}{} of {} hosts answered; their pools total {}\n", format_table(rows),
+                     groups.empty() ? "" : '\n' + format_table(groups), answered_count, rows.size(),
+                     format_size(total_pool_bytes));
 }
 
 std::string format_fleet_resize(const ordered_json& report) {
@@ -215,8 +219,10 @@ Status run_autoscaler(const AutoscaleCommandOptions& options, const FleetSource&
 
 CommandAction define_fleet_up_command(CLI::App& command) {
   auto options = std::make_shared<LocalFleetOptions>();
-  require_option(
-      add_count_option(command, "--count", options->instance_count, "Number of instances"));
+  require_option(add_count_option(command, "--count", options->instance_count,
+                                  "Number of instances or groups"));
+  add_count_option(command, "--copies", options->copy_count,
+                   "Members per group; more than 1 also starts an etcd");
   add_text_option(command, "--data-dir", options->directory,
                   "Directory for the data and logs of all instances");
   add_text_option(command, "--hosts", options->hosts_path,
@@ -230,9 +236,14 @@ CommandAction define_fleet_up_command(CLI::App& command) {
   add_text_list_option(command, "serve_options", options->serve_arguments,
                        "After --, more options for each `pagepool serve`");
   return [options]() -> Result<ExitCode> {
-    if (options->instance_count == 0 || options->instance_count > kMaxHostCount) {
-      return report_usage_error(fmt::format("--count must be from 1 to {}", kMaxHostCount));
+    if (options->copy_count == 0 || options->copy_count > kMaxMemberCount) {
+      return report_usage_error(fmt::format("--copies must be from 1 to {}", kMaxMemberCount));
     }
+    const std::uint64_t max_count = kMaxHostCount / options->copy_count;
+    if (options->instance_count == 0 || options->instance_count > max_count) {
+      return report_usage_error(fmt::format("--count must be from 1 to {}", max_count));
+    }
+    options->instance_count *= options->copy_count;
     if (options->first_port > UINT16_MAX + 1 - options->instance_count) {
       return report_usage_error("--first-port and --count give a port above 65535");
     }

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cli/command_table.h"
 #include "cli/config_file.h"
+#include "cli/group_arguments.h"
 #include "cli/huge_page_option.h"
 #include "cli/options.h"
 #include "cli/output.h"
@@ -172,6 +173,7 @@ Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& a
   if (!arguments.socket_group.empty()) {
     PAGEPOOL_ASSIGN(options.socket_group_id, find_group_id(arguments.socket_group));
   }
+  resolve_group_options(options);
   PAGEPOOL_TRY(validate_server_options(options));
   return options;
 }
@@ -201,6 +203,7 @@ CommandAction define_serve_command(CLI::App& command) {
   add_storage_options(command, *arguments);
   add_pool_options(command, arguments->options);
   add_access_options(command, *arguments);
+  add_group_options(command, arguments->options.group);
   add_text_option(command, "--config", arguments->config_path,
                   "File of OPTION = VALUE lines; the command line overrides it")
       ->type_name("FILE")

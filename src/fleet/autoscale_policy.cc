@@ -57,8 +57,10 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
 
   const std::optional<double> reads_per_second =
       host.status ? compute_read_rate(*host.status, status, now - host.status_time) : std::nullopt;
-  host.demand = estimate_demand(status, reads_per_second, settings_.target_miss_ratio,
-                                host.min_bytes, host.max_bytes);
+  host.demand = status.group.empty() || status.role == "primary"
+                    ? estimate_demand(status, reads_per_second, settings_.target_miss_ratio,
+                                      host.min_bytes, host.max_bytes)
+                    : get_standby_demand(host, status);
   // An operator or a second autoscaler may have resized the pool. Their decision, and the time in
   // which this process saw nothing, count as demand for the current size.
   const bool was_resized = host.status && host.status->generation != status.generation;
@@ -76,6 +78,20 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
   host.is_reachable = true;
   host.requested_bytes = 0;
   return regression;
+}
+
+PoolDemand AutoscalePolicy::get_standby_demand(const Host& host, const HostStatus& status) const {
+  PoolDemand demand{status.pool_bytes, status.pool_bytes, "no primary of its group answers"};
+  for (const auto& [index, other] : hosts_) {
+    if (other.is_reachable && other.status->group == status.group &&
+        other.status->role == "primary") {
+      demand = other.demand;
+      demand.explanation = "on its group's primary, " + demand.explanation;
+    }
+  }
+  demand.required_bytes = std::clamp(demand.required_bytes, host.min_bytes, host.max_bytes);
+  demand.padded_bytes = std::clamp(demand.padded_bytes, host.min_bytes, host.max_bytes);
+  return demand;
 }
 
 void AutoscalePolicy::record_unreachable(std::size_t host_index) {

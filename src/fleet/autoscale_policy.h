@@ -83,6 +83,8 @@ class AutoscalePolicy {
     TimePoint pressure_hold_end;
   };
 
+  // A standby has no reads, but needs its primary's pool from the moment of a failover.
+  [[nodiscard]] PoolDemand get_standby_demand(const Host& host, const HostStatus& status) const;
   [[nodiscard]] bool is_under_pressure(const HostStatus& status) const;
   [[nodiscard]] std::string describe_pressure(const HostStatus& status) const;
   // The largest size that the host's memory and recent pressure permit.

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -51,10 +52,38 @@ Result<ordered_json> request_status(const ClientOptions& host) {
   return ordered_json{{"outcome", "ok"}, {"status", status}};
 }
 
+// Describes each group as its primary sees it, or else a member of the highest term.
+ordered_json summarize_groups(const ordered_json& hosts) {
+  const auto get_priority = [](const HostStatus& status) {
+    return std::pair(status.role == "primary", status.term);
+  };
+  std::map<std::string, HostStatus> members_by_group;
+  for (const ordered_json& host : hosts) {
+    if (!host.contains("status")) continue;
+    const HostStatus status = parse_host_status(host.at("status")).value();
+    if (status.group.empty()) continue;
+    HostStatus& member = members_by_group[status.group];
+    if (get_priority(status) >= get_priority(member)) member = status;
+  }
+  ordered_json groups = ordered_json::array();
+  for (const auto& [name, member] : members_by_group) {
+    const char* state = member.in_sync_count == member.member_count ? "healthy" : "degraded";
+    groups.push_back({{"group", name},
+                      {"state", member.role == "primary" ? state : "unavailable"},
+                      {"term", member.term},
+                      {"in_sync_count", member.in_sync_count},
+                      {"member_count", member.member_count}});
+    if (!member.waiting_for.empty()) groups.back()["message"] = "waiting for " + member.waiting_for;
+  }
+  return groups;
+}
+
 }  // namespace
 
 ordered_json collect_fleet_status(const Fleet& fleet, std::size_t concurrency_limit) {
-  return run_on_each_host(fleet, concurrency_limit, request_status);
+  ordered_json report = run_on_each_host(fleet, concurrency_limit, request_status);
+  report["groups"] = summarize_groups(report.at("hosts"));
+  return report;
 }
 
 ordered_json resize_fleet(const Fleet& fleet, std::size_t concurrency_limit,

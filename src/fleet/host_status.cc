@@ -30,6 +30,17 @@ Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status) try {
     host.miss_ratio_curve.push_back({point.at("pool_bytes"), point.at("miss_ratio")});
   }
   std::ranges::sort(host.miss_ratio_curve, {}, &CurvePoint::pool_bytes);
+  if (const auto replication = status.value("replication", nlohmann::ordered_json());
+      !replication.is_null()) {
+    host.group = replication.at("group");
+    host.role = replication.at("role");
+    host.term = replication.at("term");
+    host.member_count = replication.at("members").size();
+    for (const auto& member : replication.at("members")) {
+      if (member.at("in_sync").get<bool>()) ++host.in_sync_count;
+    }
+    if (const auto& text = replication.at("waiting_for"); !text.is_null()) host.waiting_for = text;
+  }
   return host;
 } catch (const nlohmann::json::exception& exception) {
   return make_error(ErrorCode::kProtocol, "unexpected reply to POOL.STATUS: {}", exception.what());
@@ -37,6 +48,11 @@ Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status) try {
 
 std::optional<std::string> detect_regression(const HostStatus& previous,
                                              const HostStatus& current) {
+  if (!current.group.empty() && current.group == previous.group) {
+    // A member gets its pages back from the others, so only the group as a whole can lose any.
+    if (current.role != "primary" || current.term >= previous.term) return std::nullopt;
+    return fmt::format("the term went backwards from {} to {}", previous.term, current.term);
+  }
   if (current.instance_id != previous.instance_id) {
     return fmt::format("instance_id changed from {} to {}", previous.instance_id,
                        current.instance_id);

@@ -33,6 +33,13 @@ struct HostStatus {
   std::uint64_t available_memory_bytes = 0;
   double memory_pressure_percent = 0;
   std::vector<CurvePoint> miss_ratio_curve;  // In ascending order of pool_bytes; may be empty.
+
+  std::string group;  // Empty without replication.
+  std::string role;
+  std::uint64_t term = 0;
+  std::uint64_t member_count = 0;
+  std::uint64_t in_sync_count = 0;
+  std::string waiting_for;
 };
 
 Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status);

@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "client/client.h"
 #include "fleet/hosts_file.h"
+#include "fleet/local_etcd.h"
 #include "fleet/signal_waiter.h"
 #include "platform/child_process.h"
 #include "platform/text_file.h"
@@ -20,39 +21,39 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kStartTimeout = std::chrono::minutes(5);
-constexpr std::size_t kConcurrentStartCount = 8;
+constexpr std::size_t kConcurrentStartCount = 8;  // A group is ready only as a whole.
 constexpr std::string_view kHostsFileHeader = "# Written by pagepool fleet up.\n";
 
-struct Instance {
-  SocketAddress address;
-  // Otherwise another server could get the port during the start, and answer in its place.
-  FileDescriptor port_reservation;
+struct Instance : ReservedAddress {
   std::string log_path;
   ChildProcess process;
   std::chrono::steady_clock::time_point start_deadline;
   bool is_ready = false;
 };
 
-Status start_instance(const LocalFleetOptions& options, std::list<Instance>& instances) {
-  SocketAddress address{.host = "127.0.0.1"};
-  if (options.first_port != 0)
-    address.port = static_cast<std::uint16_t>(options.first_port + instances.size());
-  PAGEPOOL_ASSIGN(FileDescriptor port_reservation, bind_to_address(address));
-  PAGEPOOL_ASSIGN(address.port, get_local_port(port_reservation.get()));
+Status start_instance(const LocalFleetOptions& options, const std::optional<LocalEtcd>& etcd,
+                      std::list<Instance>& instances) {
+  PAGEPOOL_ASSIGN(ReservedAddress reserved,
+                  ReservedAddress::reserve_loopback_port(
+                      options.first_port == 0 ? 0 : options.first_port + instances.size()));
   const std::string data_directory = fmt::format("{}/host-{}", options.directory, instances.size());
   const std::string log_path = data_directory + ".log";
   std::vector<std::string> arguments{"serve",
                                      "--init",
                                      "--data-dir=" + data_directory,
-                                     "--listen=" + format_socket_address(address),
+                                     "--listen=" + format_socket_address(reserved.address),
                                      fmt::format("--volume=main={}", options.volume_bytes),
                                      fmt::format("--pool-size={}", options.pool_bytes),
                                      fmt::format("--wal-size={}", options.wal_bytes),
                                      fmt::format("--workers={}", options.worker_count)};
+  if (etcd) {
+    arguments.push_back(fmt::format("--group=group-{}", instances.size() / options.copy_count));
+    arguments.push_back("--etcd=" + etcd->url);
+  }
   arguments.insert(arguments.end(), options.serve_arguments.begin(), options.serve_arguments.end());
   PAGEPOOL_ASSIGN(ChildProcess process,
                   ChildProcess::spawn({.arguments = arguments, .log_path = log_path}));
-  instances.push_back({address, std::move(port_reservation), log_path, std::move(process),
+  instances.push_back({std::move(reserved), log_path, std::move(process),
                        std::chrono::steady_clock::now() + kStartTimeout});
   return {};
 }
@@ -63,13 +64,28 @@ Status check_running(Instance& instance) {
                     format_socket_address(instance.address), instance.process.describe_exit());
 }
 
-Result<std::size_t> count_ready_instances(std::list<Instance>& instances) {
+// A member of a group must serve, or be the standby of one that does.
+bool is_answering(const SocketAddress& address) {
+  Result<Client> client =
+      Client::connect({.address = address, .timeout = std::chrono::milliseconds(200)});
+  if (!client) return false;
+  const Result<Reply> reply = client->send_command({"ROLE"});
+  if (!reply) return false;
+  // NOAUTH is an answer too.
+  return reply->elements.size() <= 3 || reply->elements[3].text == "connected";
+}
+
+Result<std::size_t> count_ready_instances(std::list<Instance>& instances,
+                                          std::optional<LocalEtcd>& etcd) {
+  if (etcd && etcd->process.poll_exit_code()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "--copies needs etcd (Debian: etcd-server), which {}",
+                      etcd->process.describe_exit());
+  }
   for (Instance& instance : instances) {
     PAGEPOOL_TRY(check_running(instance));
     if (instance.is_ready) continue;
-    Result<Client> client =
-        Client::connect({.address = instance.address, .timeout = std::chrono::milliseconds(200)});
-    instance.is_ready = client && client->send_command({"PING"});  // NOAUTH is an answer too.
+    instance.is_ready = is_answering(instance.address);
     if (!instance.is_ready && std::chrono::steady_clock::now() > instance.start_deadline) {
       return make_error(ErrorCode::kTimeout, "instance {} did not answer within {}; see {}",
                         format_socket_address(instance.address), format_duration(kStartTimeout),
@@ -124,19 +140,19 @@ Result<FileDescriptor> prepare_directory(const std::string& directory,
 }
 
 Status supervise_instances(const LocalFleetOptions& options, const std::string& hosts_path,
-                           std::list<Instance>& instances) {
+                           std::optional<LocalEtcd>& etcd, std::list<Instance>& instances) {
   const SignalWaiter signals;
   for (std::size_t ready_count = 0; ready_count < options.instance_count;) {
     // Each start populates a pool and fills a log with zeros, so only a few run at a time.
     while (instances.size() <
            std::min(options.instance_count, ready_count + kConcurrentStartCount)) {
-      PAGEPOOL_TRY(start_instance(options, instances));
+      PAGEPOOL_TRY(start_instance(options, etcd, instances));
       log_info("started instance {} of {} on {} with pid {}", instances.size(),
                options.instance_count, format_socket_address(instances.back().address),
                instances.back().process.get_pid());
     }
     if (signals.wait_for_exit_signal(std::chrono::milliseconds(20))) return {};
-    PAGEPOOL_ASSIGN(ready_count, count_ready_instances(instances));
+    PAGEPOOL_ASSIGN(ready_count, count_ready_instances(instances, etcd));
   }
   PAGEPOOL_TRY(write_hosts_file(hosts_path, instances));
   log_info("all instances are ready; try: pagepool fleet status --hosts {}", hosts_path);
@@ -157,8 +173,13 @@ Status run_local_fleet(const LocalFleetOptions& options) {
   const std::string hosts_path =
       options.hosts_path.empty() ? options.directory + "/hosts.txt" : options.hosts_path;
   PAGEPOOL_ASSIGN(const FileDescriptor lock, prepare_directory(options.directory, hosts_path));
+  std::optional<LocalEtcd> etcd;
+  if (options.copy_count > 1) {
+    PAGEPOOL_ASSIGN(LocalEtcd server, LocalEtcd::start_server(options.directory));
+    etcd.emplace(std::move(server));
+  }
   std::list<Instance> instances;
-  Status result = supervise_instances(options, hosts_path, instances);
+  Status result = supervise_instances(options, hosts_path, etcd, instances);
   for (const Instance& instance : instances) instance.process.request_exit();  // Before any wait.
   return result;
 }

@@ -11,6 +11,7 @@ namespace pagepool {
 
 struct LocalFleetOptions {
   std::uint64_t instance_count = 0;
+  std::uint64_t copy_count = 1;  // Above 1, that many consecutive instances form a group.
   std::string directory = "pagepool-fleet";  // Holds host-N/ and host-N.log for each instance.
   std::string hosts_path;                    // Empty means hosts.txt in `directory`.
   std::uint64_t first_port = 0;              // 0 means ports that the kernel chooses.

@@ -82,9 +82,11 @@ struct ConnectionState {
   // The channel's writes and control requests whose replies are in the output.
   std::uint64_t consumed_write_count;
   std::uint64_t consumed_control_count;
+  std::uint64_t lease_term;  // GroupState::serving_term before the unconsumed ones were submitted.
   RequestState request;
   TransactionState transaction;
   AccessLevel access_level;
+  bool expects_primary;  // INFO or ROLE has last reported the role `master`.
   bool uses_resp3;
   bool is_closing;  // No further request runs.
 };

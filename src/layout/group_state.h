@@ -56,6 +56,7 @@ struct MembershipRecord {
 
   GroupConfiguration configuration;  // The newest that the member knows.
   GroupConfiguration proposal;       // A compare-and-swap that may still apply.
+  GroupConfiguration confirmed;      // A primary's newest that all in-sync members have saved.
   std::uint64_t claim_id = 0;        // The member is the primary while the configuration has it.
   std::uint64_t resigned_term = 0;
   bool has_read_store = false;
@@ -78,6 +79,8 @@ struct GroupStatus {
   }
 
   bool is_standby = false;
+  bool is_store_available = false;
+  bool is_restart_acknowledged = false;  // Each reachable member knows of `pagepool restart`.
   std::uint64_t term = 0;
   MemberAddressText primary_address;
   BootTime primary_deadline;  // Until then, that member is taken to serve.
@@ -86,7 +89,7 @@ struct GroupStatus {
   GroupMessageText waiting_for;  // Empty while the member serves or follows a serving primary.
 };
 
-// The outcome of `promote`, unless that is an ordinary success.
+// The outcome of `promote`. A success has text only if it was forced.
 struct PromotionNotice {
   bool is_refusal = false;
   GroupMessageText text;

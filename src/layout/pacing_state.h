@@ -22,9 +22,11 @@ enum class WorkKind : std::uint8_t {
   kSweep,
   kWarmUp,
   kBackup,
+  kCatchUp,
 };
-inline constexpr std::array kWorkKindNames = {"population", "mapping_change", "drain",   "release",
-                                              "checkpoint", "sweep",          "warm_up", "backup"};
+inline constexpr std::array kWorkKindNames = {"population", "mapping_change", "drain",
+                                              "release",    "checkpoint",     "sweep",
+                                              "warm_up",    "backup",         "catch_up"};
 inline constexpr std::size_t kWorkKindCount = kWorkKindNames.size();
 
 constexpr PacedResource get_paced_resource(WorkKind kind) {

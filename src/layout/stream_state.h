@@ -45,6 +45,8 @@ struct alignas(64) StreamState {
   // The batches below this number are committed, and the replicator no longer reads their frames.
   // The wal_writer initializes it when it leaves LogSource::kStream.
   Atomic<std::uint64_t> released_batch_count;
+  // The wal_writer stores its batch count here before each `applied_mode`.
+  Atomic<std::uint64_t> client_batch_count;
   // Unless the source is LogSource::kStream, the wal_writer logs empty batches up to this LSN.
   Atomic<Lsn> skip_lsn;
   // By position in kStreamChannelIndex: where the next batch starts.

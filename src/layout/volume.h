@@ -30,8 +30,8 @@ struct alignas(8) ChecksumBlockRange {
 // removes from `roots`, and writes the last three fields.
 struct alignas(64) VolumeSlot {
   // The caller still holds the lock of the checksum file, which it has synced with that version.
-  void publish_file_version(VolumeId volume_id, std::uint64_t version, CheckpointerView view = {}) {
-    if (status.load().id == volume_id) file_version.store(version, view);
+  void publish_file_version(VolumeId volume_id, std::uint64_t version) {
+    if (status.load().id == volume_id) file_version.store(version);
   }
 
   Atomic<VolumeStatus, Owner::kWalWriter> status;
@@ -51,7 +51,7 @@ struct alignas(64) VolumeSlot {
   // pages.
   Atomic<ChecksumBlockRange, Owner::kCheckpointer> unstored_blocks;
   // See storage/file_version.h. It is at least the manifest's, and rises after the file is synced.
-  Atomic<std::uint64_t, Owner::kCheckpointer> file_version;
+  Atomic<std::uint64_t> file_version;
 };
 
 // Hashes of VolumeSlot::names, kept in their own array so that a search by name is one dense scan.

@@ -39,6 +39,8 @@ int call_attachment(pagepool_handle* handle, Function function) {
     PAGEPOOL_ASSIGN(Attachment* const attachment, handle->claim_attachment());
     attachment->get_call_limit().begin_call();
     Status status = function(*attachment);
+    // The call had no effect, and its repetition waits for this member's promotion.
+    while (!status && status.error().code == ErrorCode::kReadOnly) status = function(*attachment);
     attachment->update_poll_descriptor();
     return status;
   };

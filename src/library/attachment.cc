@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kMinAttachInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxAttachInterval = std::chrono::milliseconds(100);
+constexpr Duration kPromotionCheckInterval = std::chrono::milliseconds(20);
 // For events that produce no wake-up: a fence, or any event once descriptors are exhausted.
 constexpr Duration kPollingInterval = std::chrono::microseconds(500);
 
@@ -38,9 +39,22 @@ Result<Session*> Attachment::get_live_session() {
   return replace_session();
 }
 
+Result<Session*> Attachment::get_serving_session() {
+  for (TimePoint deadline = TimePoint::max();; sleep_for(kPromotionCheckInterval)) {
+    PAGEPOOL_ASSIGN(Session* const session, get_live_session());
+    if (session->renew_term()) return session;
+    if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
+    deadline = std::min(deadline, get_time() + target_.restart_timeout);
+    if (get_time() < deadline) continue;
+    return copy_failure(ErrorCode::kUnavailable,
+                        "this member has not become its group's serving primary within the restart "
+                        "timeout; the next call waits again");
+  }
+}
+
 Status Attachment::prepare_session(RequestTimer& timer) {
   const TimePoint previous_attach_time = attach_time_;
-  PAGEPOOL_TRY(get_live_session());
+  PAGEPOOL_TRY(get_serving_session());
   if (attach_time_ != previous_attach_time) timer.add_wait(WaitCause::kAttach, attach_time_);
   return {};
 }
@@ -183,8 +197,9 @@ void Attachment::sleep_once(WaitTicket& ticket, WakeSource source, Duration time
 
 template <typename Predicate>
 bool Attachment::wait_in_session(WakeSource source, Predicate is_done, TimePoint deadline) {
-  while (session_->is_server_alive() &&
-         (!session_->has_lost_descriptors() || has_channel_requests())) {
+  while (
+      session_->is_server_alive() &&
+      ((!session_->has_lost_descriptors() && session_->renew_term()) || has_channel_requests())) {
     WaitTicket ticket(session_->get_waiter());
     requests_.advance_requests(*session_);
     if (is_done()) return true;
@@ -201,7 +216,7 @@ void Attachment::wait_for_requests(Predicate is_done, TimePoint deadline) {
   while (!session_ || !wait_in_session(WakeSource::kNone, is_done, deadline)) {
     retire_session();
     if (is_done()) return;
-    if (const auto session = get_live_session(); !session) {
+    if (const auto session = get_serving_session(); !session) {
       if (target_.call_limit.has_ended()) return;
       return requests_.fail_unsubmitted_requests(session.error().code, session.error().message);
     }
@@ -343,10 +358,11 @@ Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
     return copy_failure(ErrorCode::kUnavailable, kLostDependencyText);
   // An earlier call may have ended before its reply.
   for (bool is_idle = false; !is_idle;) {
-    PAGEPOOL_TRY(get_live_session());
+    PAGEPOOL_TRY(get_serving_session());
     is_idle = wait_in_session(WakeSource::kSlot, is_answered) && is_answered();
     if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
   }
+  const std::uint64_t term = session_->get_term();
   session_->submit_volume_request(request);
   wait_in_session(WakeSource::kSlot, is_answered);
   const bool has_reply = is_answered();
@@ -355,6 +371,10 @@ Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
     return copy_failure(ErrorCode::kOutcomeUnknown,
                         "the call ended or the server stopped during the volume operation, which "
                         "takes effect completely or not at all; open the volume to find out");
+  }
+  if (reply.code != ErrorCode::kOk && reply.code != ErrorCode::kOutcomeUnknown &&
+      !session_->holds_lease(term)) {
+    return Failure(Error{ErrorCode::kReadOnly});
   }
   if (reply.code != ErrorCode::kOk) return copy_failure(reply.code, reply.text.get_text());
   return static_cast<VolumeId>(reply.value);

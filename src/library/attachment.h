@@ -24,6 +24,8 @@ class Attachment {
 
   // Returns a session whose server was alive during the call. Waits for a stopped server.
   Result<Session*> get_live_session();
+  // Also waits for a member of a group to be its serving primary.
+  Result<Session*> get_serving_session();
 
   // Makes one attempt to attach, when there is no session.
   Status open_session(Duration timeout);

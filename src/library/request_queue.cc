@@ -91,7 +91,10 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
     const std::uint64_t disk_read_count = reader.get_fetcher().count_requested_reads();
     const ReadResult result = reader.read_page(get_key(page), static_cast<std::byte*>(page.buffer),
                                                mode, request->deferred_end_lsn);
-    if (!session.is_server_alive()) return;
+    if (!session.is_serving()) {
+      has_new_session_ = true;
+      return;
+    }
     if (result.is_pending()) {
       std::size_t& index = request->prefetched_page_count;
       // A page that needs a new read was evicted since its prefetch, and the next ones may be too.
@@ -114,8 +117,13 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
 
 void RequestQueue::collect_write_results(Session& session) {
   while (has_submitted_writes() && session.has_write_result()) {
-    const WriteResult result = session.get_write_result();
+    WriteResult result = session.get_write_result();
     if (!session.is_server_alive() && !session.has_restart_reached(RestartStage::kDrained)) return;
+    // A rejection describes the pages, so it is a read.
+    if (result.code != ErrorCode::kOk && result.code != ErrorCode::kOutcomeUnknown &&
+        !session.holds_lease(submitted_writes_.front().term)) {
+      result.code = ErrorCode::kReadOnly;
+    }
     const auto request = submitted_writes_.begin();
     if (request->pages.empty()) {
       submitted_writes_.erase(request);
@@ -139,6 +147,8 @@ void RequestQueue::resolve_writes_after_restart(Session& session) {
 
 void RequestQueue::submit_write(Session& session) {
   if (session.has_restart_reached(RestartStage::kDraining)) return;
+  if (!session.is_serving()) return;
+  unsubmitted_write_.front().term = session.get_term();
   const auto request = unsubmitted_write_.begin();
   if (first_lost_write_ != nullptr) {
     return finish_request(

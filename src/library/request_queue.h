@@ -20,6 +20,7 @@ struct Request {
   std::span<pagepool_page> pages;  // Empty in a submitted write whose call has ended.
   std::uint64_t tag = 0;
   bool is_synchronous = false;
+  std::uint64_t term = 0;  // In which a write was submitted.
   std::size_t read_page_count = 0;
   std::size_t prefetched_page_count = 0;
   Lsn deferred_end_lsn = 0;  // For PageReader::read_page().

@@ -48,6 +48,17 @@ class Session {
   [[nodiscard]] bool has_restart_reached(RestartStage stage) const {
     return instance_->shared.header->restart.has_reached(stage);
   }
+  // The same for pages and volumes, which a member of a group may show only with its lease.
+  [[nodiscard]] bool is_serving() const { return is_server_alive() && holds_lease(term_); }
+  [[nodiscard]] bool holds_lease(std::uint64_t term) const {
+    return group_ == nullptr || group_->holds_lease(term);
+  }
+  // Makes is_serving() refer to the current term, and returns whether that has its lease.
+  bool renew_term() {
+    if (group_ != nullptr) term_ = group_->serving_term.load();
+    return holds_lease(term_);
+  }
+  [[nodiscard]] std::uint64_t get_term() const { return term_; }
 
   // Whether the application is known to have closed a descriptor that only a new attach restores.
   [[nodiscard]] bool has_lost_descriptors() const {
@@ -61,7 +72,7 @@ class Session {
     Lsn deferred_end_lsn = 0;
     const ReadResult result =
         reader_.read_page(key, destination, ReadMode::kCached, deferred_end_lsn);
-    return is_server_alive() ? result : ReadResult{ErrorCode::kBusy};
+    return is_serving() ? result : ReadResult{ErrorCode::kBusy};
   }
   [[nodiscard]] ReadResult pin_page(PageKey key, const std::byte*& page, Lsn& deferred_end_lsn) {
     const ScopedStep step(participant_);
@@ -69,7 +80,7 @@ class Session {
     const ReadResult result = reader_.pin_page(key, page, deferred_end_lsn);
     if (result.is_pending()) read_ahead(key, ReadMode::kCached);
     if (result.code == ErrorCode::kOk) ++pin_count_;
-    if (is_server_alive()) [[likely]] {
+    if (is_serving()) [[likely]] {
       return result;
     }
     if (result.code == ErrorCode::kOk) unpin_page(page);
@@ -151,6 +162,9 @@ class Session {
 
   std::shared_ptr<MappedInstance> instance_;
   const LivenessLock& server_liveness_;
+  const GroupState* group_ =
+      instance_->shared.get_config().is_group_member ? &instance_->shared.header->group : nullptr;
+  std::uint64_t term_ = 0;
   ScopedParticipant participant_;
   std::uint32_t pin_count_ = 0;
   HitSampler hit_sampler_;

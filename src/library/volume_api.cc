@@ -18,6 +18,17 @@ Result<VolumeName> convert_name(const char* name) {
   return VolumeName(name);
 }
 
+// Calls `Status function(Session&)`, and discards its result unless the server has kept serving.
+template <typename Function>
+int query_volumes(pagepool_handle* handle, Function function) {
+  return call_attachment(handle, [&](Attachment& attachment) -> Status {
+    PAGEPOOL_ASSIGN(Session* const session, attachment.get_serving_session());
+    Status status = function(*session);
+    if (!session->is_serving()) return Failure(Error{ErrorCode::kReadOnly});
+    return status;
+  });
+}
+
 Status change_volume(Attachment& attachment, const VolumeRequest& request) {
   PAGEPOOL_TRY(attachment.run_volume_request(request));
   return {};
@@ -30,7 +41,7 @@ using namespace pagepool;
 using namespace pagepool::library;
 
 int pagepool_open_volume(pagepool_handle* handle, const char* name, uint32_t* volume_id) {
-  return call_session(handle, [&](Session& session) -> Status {
+  return query_volumes(handle, [&](Session& session) -> Status {
     PAGEPOOL_REQUIRE_POINTER(volume_id);
     PAGEPOOL_TRY(convert_name(name));
     const std::optional<VolumeStatus> volume = session.get_volume_table().find_volume(name);
@@ -44,7 +55,7 @@ int pagepool_open_volume(pagepool_handle* handle, const char* name, uint32_t* vo
 }
 
 int pagepool_get_volume_size(pagepool_handle* handle, uint32_t volume_id, uint64_t* page_count) {
-  return call_session(handle, [&](Session& session) -> Status {
+  return query_volumes(handle, [&](Session& session) -> Status {
     PAGEPOOL_REQUIRE_POINTER(page_count);
     const std::optional<VolumeInfo> volume = session.get_volume_table().get_volume(volume_id);
     if (!volume) return make_error(ErrorCode::kNotFound, "volume_id={} does not exist", volume_id);

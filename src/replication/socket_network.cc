@@ -22,6 +22,8 @@ namespace {
 constexpr std::array<Duration, 2> kConnectTimeouts = {std::chrono::milliseconds(250),
                                                       std::chrono::milliseconds(900)};
 
+constexpr char kAcceptedMarker = '.';
+
 // Edge-triggered readiness, so that neither unread input nor an idle stream costs a system call.
 struct PeerEvents {
   Status watch_descriptor(int descriptor, std::uint32_t events) {
@@ -57,8 +59,19 @@ Result<Stream> connect_to_replicator(ClientOptions options, const MemberAddress&
     client = Client::connect(options);
   }
   if (!client) return Failure(client.error());
-  PAGEPOOL_TRY(client->run_command({"POOL.PEER"}, kConnectTimeouts[1]));
-  return std::move(*client).release_stream();
+  Stream stream = std::move(*client).release_stream();
+  const auto deadline = std::chrono::steady_clock::now() + kConnectTimeouts[1];
+  PAGEPOOL_TRY(stream.send_bytes("*1\r\n$9\r\nPOOL.PEER\r\n", deadline));
+  // The worker would consume any byte that is sent before the replicator has the socket.
+  const std::string expected = fmt::format("+OK\r\n{}", kAcceptedMarker);
+  for (std::string reply; reply != expected;) {
+    std::array<char, 256> buffer;
+    PAGEPOOL_ASSIGN(const std::size_t size_bytes, stream.receive_bytes(buffer, deadline));
+    if (!expected.starts_with(reply.append(buffer.data(), size_bytes)))
+      return make_error(ErrorCode::kProtocol, "POOL.PEER failed: {}",
+                        reply.substr(0, reply.find('\r')));
+  }
+  return stream;
 }
 
 class SocketStream final : public PeerStream {
@@ -116,12 +129,8 @@ class SocketStream final : public PeerStream {
 
 class SocketNetwork final : public PeerNetwork {
  public:
-  SocketNetwork(PeerOptions options, int accept_socket, std::shared_ptr<PeerEvents> events)
-      : options_{.password = std::move(options.password),
-                 .tls_context = std::move(options.tls_context),
-                 .allows_plaintext_password = true},
-        accept_socket_(accept_socket),
-        events_(std::move(events)) {}
+  SocketNetwork(ClientOptions options, int accept_socket, std::shared_ptr<PeerEvents> events)
+      : options_(std::move(options)), accept_socket_(accept_socket), events_(std::move(events)) {}
 
   void poll_events() override {
     std::array<epoll_event, 64> events;
@@ -141,8 +150,10 @@ class SocketNetwork final : public PeerNetwork {
     while (events_->readable_descriptors.contains(accept_socket_)) {
       std::array<std::byte, sizeof(int)> payload;
       Result<ReceivedMessage> message = receive_descriptors(accept_socket_, payload);
-      if (message && !message->descriptors.empty())
+      if (message && !message->descriptors.empty()) {
+        ::send(message->descriptors.front().get(), &kAcceptedMarker, 1, MSG_NOSIGNAL);
         return std::make_unique<SocketStream>(events_, std::move(message->descriptors.front()));
+      }
       // At the descriptor limit the kernel has closed that connection, and others may follow.
       if (message || message.error().system_errno == EAGAIN ||
           message.error().code != ErrorCode::kResourceExhausted) {
@@ -160,7 +171,12 @@ class SocketNetwork final : public PeerNetwork {
 
 }  // namespace
 
-Result<std::unique_ptr<PeerNetwork>> create_socket_network(PeerOptions options, int accept_socket) {
+Result<std::unique_ptr<PeerNetwork>> create_socket_network(const GroupOptions& group,
+                                                           int accept_socket) {
+  ClientOptions options{.password = group.peer_password, .allows_plaintext_password = true};
+  if (!group.peer_ca_path.empty()) {
+    PAGEPOOL_ASSIGN(options.tls_context, load_tls_context(group.peer_ca_path));
+  }
   auto events = std::make_shared<PeerEvents>();
   events->epoll = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
   if (!events->epoll.is_valid()) return make_system_error(errno, "cannot create an epoll instance");

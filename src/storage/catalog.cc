@@ -68,6 +68,7 @@ bool CatalogEntry::includes_record(const VolumeRecord& record) const {
 void CatalogEntry::assign_record(const VolumeRecord& record) {
   if (id != record.id || !record.is_live()) *this = {record.id, record.state};
   if (!record.is_live()) return;
+  state = record.state;
   page_count = record.page_count;
   sequence = record.sequence;
   name = record.name;

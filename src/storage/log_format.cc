@@ -71,11 +71,6 @@ bool is_valid_prefix(const EncodedPrefix& prefix) {
               : prefix.format_version == kImagesChecksumFormatVersion || prefix.content_word == 0);
 }
 
-bool is_valid_volume_record(const VolumeRecord& record) {
-  if (record.is_live()) return record.id != get_volume_index(record.id);
-  return record.state == VolumeState::kFree && record.page_count == 0;
-}
-
 std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
                                         std::size_t copy_offset_bytes) {
   const auto prefix = load_record<EncodedPrefix>(blocks.subspan(copy_offset_bytes));
@@ -137,6 +132,11 @@ std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byt
   prefix.checksum = compute_header_checksum(encoded, prefix);
   store_record(prefix, encoded);
   return prefix.checksum;
+}
+
+bool is_valid_volume_record(const VolumeRecord& record) {
+  if (record.is_live()) return record.id != get_volume_index(record.id);
+  return record.state == VolumeState::kFree && record.page_count == 0;
 }
 
 std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> encoded) {

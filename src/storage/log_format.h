@@ -53,6 +53,8 @@ struct DecodedBatch {
 // distinguish pages that end in their own CRC32C.
 [[nodiscard]] std::uint32_t compute_images_checksum(std::span<const std::byte> images);
 
+[[nodiscard]] bool is_valid_volume_record(const VolumeRecord& record);
+
 [[nodiscard]] std::uint32_t get_header_block_count(std::size_t page_count);
 
 // Returns the size of a batch of `page_count` pages, its header included.

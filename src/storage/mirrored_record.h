@@ -19,6 +19,7 @@ enum class RecordKind : std::uint32_t {
   kBackup,
   kFileVersions,
   kTermHistory = 16,
+  kMemberIdentity = 17,
 };
 
 // A small record stored in two consecutive blocks of a file. An update makes one copy durable

@@ -12,6 +12,7 @@
 #include "pool/volume_table.h"
 #include "recovery/instance_directory.h"
 #include "recovery/start_token.h"
+#include "replication/member_directory.h"
 #include "resize/initial_pool.h"
 #include "storage/space_reservation.h"
 #include "storage/term_history.h"
@@ -45,7 +46,7 @@ Result<OpenInstance> open_storage(const ServerOptions& options) {
       ::access(instance_options.paths.get_manifest_path().c_str(), F_OK) != 0) {
     PAGEPOOL_TRY(check_new_instance(options));
   }
-  return open_instance(instance_options);
+  return open_member_instance(instance_options, options.group);
 }
 
 // Every request touches the header, a slot and the rings. Huge pages save TLB misses there.
@@ -119,6 +120,7 @@ InstanceConfig make_instance_config(const ServerOptions& options, const OpenInst
   config.set_spare_segment_capacity(storage.spare.segment_capacity, space.total_bytes);
   config.data_directory = decltype(config.data_directory)(storage.paths.data_directory);
   config.supervisor_pid = ::getpid();
+  config.is_group_member = !options.group.name.empty();
   return config;
 }
 
@@ -133,6 +135,8 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
   }
   instance.connections = instance.memory.connections.table;
   instance.connections.server->requested_worker_count.store(options.worker_count);
+  instance.group = options.group;
+  publish_group_options(options.group, instance.shared.header->group);
   const DataPaths& paths = instance.storage.paths;
   PAGEPOOL_ASSIGN(instance.files.log, File::open_path(paths.get_log_path(), O_RDONLY | O_DIRECT));
   PAGEPOOL_ASSIGN(instance.files.volume_directory,

@@ -1,10 +1,8 @@
 #pragma once
 
 #include <array>
-#include <functional>
 
 #include "access/page_files.h"
-#include "registry/service.h"
 #include "registry/waker.h"
 #include "server/socket_pair.h"
 #include "supervisor/instance_memory.h"
@@ -30,10 +28,8 @@ struct RunningInstance {
   std::array<FileDescriptor, kServiceCount> service_events;
   // In a group, the connections of other members pass from the local end to the replicator.
   SocketPair peer_sockets;
-  // Set in a group. It selects the network and the configuration store.
-  std::function<Result<std::unique_ptr<Service>>(Participant&, Waker&, const RunningInstance&)>
-      create_replicator;
   std::vector<File> start_token_locks;
+  GroupOptions group;
 };
 
 // Opens or creates the data directory, allocates the pool and recovers.

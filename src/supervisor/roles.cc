@@ -3,6 +3,9 @@
 #include "base/failpoint.h"
 #include "checkpoint/checkpointer.h"
 #include "platform/background_task.h"
+#include "replication/membership/membership_service.h"
+#include "replication/replicator.h"
+#include "replication/socket_network.h"
 #include "resize/coordinator.h"
 #include "server/metrics/metrics_server.h"
 #include "server/worker/worker.h"
@@ -48,6 +51,22 @@ Status run_metrics_role(const RunningInstance& instance, int listener, int retir
       ConnectionMemory::map(instance.memory.connection_file.get(), shared.get_config()));
   return run_metrics_server(listener, retirement_socket, shared, connections.table,
                             instance.storage.paths);
+}
+
+Result<std::unique_ptr<Service>> create_member_replicator(Participant& participant, Waker& waker,
+                                                          const RunningInstance& instance) {
+  const GroupOptions& group = instance.group;
+  const DataPaths& paths = instance.storage.paths;
+  PAGEPOOL_ASSIGN(auto network,
+                  create_socket_network(group, instance.peer_sockets.remote_end.get()));
+  return create_replicator(participant, waker, paths, instance.files,
+                           {group.name, format_socket_address(group.advertised_address)},
+                           std::move(network), [&](DataPath& data_path, ControlLink& link) {
+                             return create_membership_service(
+                                 participant.get_shared_state(),
+                                 [&waker] { waker.wake_service(ServiceId::kReplicator); },
+                                 paths.data_directory, group, data_path, link);
+                           });
 }
 
 ProcessDefinition define_file_monitor(const RunningInstance& instance, const Listeners& listeners) {
@@ -101,7 +120,7 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
        raise_wal_writer_priority();
        request_short_time_slice();
        reserve_task_threads();
-       return instance.create_replicator(participant, waker, instance);
+       return create_member_replicator(participant, waker, instance);
      },
      ProcessKind::kWalWriter,
      // Other members always wait for its leases.

@@ -98,6 +98,7 @@ Status validate_server_options(const ServerOptions& options) {
   PAGEPOOL_TRY(check_tcp_address("--tls-listen", options.tls_address));
   PAGEPOOL_TRY(validate_tls(options));
   PAGEPOOL_TRY(validate_ranges(options));
+  PAGEPOOL_TRY(validate_group_options(options.group));
   return validate_access(options);
 }
 

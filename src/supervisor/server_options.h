@@ -7,6 +7,7 @@
 #include "layout/instance_config.h"
 #include "platform/socket.h"
 #include "recovery/recovery.h"
+#include "replication/group_options.h"
 #include "server/commands/passwords.h"
 #include "server/tls/tls_proxy.h"
 
@@ -33,6 +34,7 @@ struct ServerOptions {
   SocketAddress metrics_address;  // These two are disabled while they are empty.
   SocketAddress tls_address;
   TlsFiles tls_files;
+  GroupOptions group;
 };
 
 // Checks the ranges and combinations of the options. It changes nothing.

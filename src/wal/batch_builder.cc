@@ -68,7 +68,9 @@ const WriteRequest* BatchBuilder::find_next_write() {
     Channel& channel = shared_.channels[channel_queue_.front()];
     ChannelCursor& cursor = cursors_[channel_queue_.front()];
     cursor.batched_count = std::max(cursor.batched_count, channel.completed_count.load());
-    if (cursor.batched_count < channel.submitted_count.load()) {
+    const bool is_streamed =
+        channel_queue_.front() == kStreamChannelIndex && shared_.get_config().is_group_member;
+    if (!is_streamed && cursor.batched_count < channel.submitted_count.load()) {
       const WriteRequest& request = channel.get_write(cursor.batched_count);
       if (!reservation_ || !reservation_->blocks_write(channel, request)) return &request;
       blocked_channels_.push_back(channel_queue_.front());

@@ -29,7 +29,7 @@ void BatchPublisher::install_batch(const BatchRecord& batch) {
   visible_lsn.store_release(batch.next_lsn);
 }
 
-void BatchPublisher::acknowledge_batch(const BatchRecord& batch) {
+void BatchPublisher::acknowledge_batch(const BatchRecord& batch, bool is_committed) {
   for (; !superseded_images_.empty() && superseded_images_.front().successor_lsn < batch.next_lsn;
        superseded_images_.pop_front()) {
     log_index_.remove_page(superseded_images_.front().lsn);
@@ -37,9 +37,14 @@ void BatchPublisher::acknowledge_batch(const BatchRecord& batch) {
   LogState& log = shared_.header->log;
   log.published_header_checksum = batch.header_checksum;
   log.published_lsn.store(batch.next_lsn);
-  if (has_incomplete_volume_record(batch)) complete_volume_record(ErrorCode::kOk);
+  if (has_incomplete_volume_record(batch))
+    complete_volume_record(is_committed ? ErrorCode::kOk : ErrorCode::kOutcomeUnknown);
   PAGEPOOL_FAILPOINT("wal_writer.before_acknowledge");
-  for (const BatchedWrite& write : get_writes(batch)) complete_write(write, write.result);
+  for (const BatchedWrite& write : get_writes(batch)) {
+    const bool is_installed = write.result.code == ErrorCode::kOk;
+    const WriteResult failure{is_installed ? ErrorCode::kOutcomeUnknown : ErrorCode::kReadOnly};
+    complete_write(write, is_committed ? write.result : failure, is_installed);
+  }
   deferred_.take_waiters(owner_slot_indexes_);
   deferred_.answer_writes(owner_slot_indexes_);
   PAGEPOOL_FAILPOINT("wal_writer.before_wake");
@@ -97,10 +102,11 @@ void BatchPublisher::abandon_batch(const BatchRecord& batch) {
   wake_owners();
 }
 
-void BatchPublisher::complete_write(const BatchedWrite& write, const WriteResult& result) {
+void BatchPublisher::complete_write(const BatchedWrite& write, const WriteResult& result,
+                                    bool is_installed) {
   Channel& channel = shared_.channels[write.channel_index];
   if (channel.completed_count.load() == write.position) {
-    if (result.code != ErrorCode::kOk) {
+    if (!is_installed) {
       visit_pages(shared_, write, [this](const StagedPage& page, Lsn /*lsn*/) {
         free_frame(shared_, page.frame, FrameState::kHeld);
       });

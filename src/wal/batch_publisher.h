@@ -29,8 +29,11 @@ class BatchPublisher {
   void install_batch(const BatchRecord& batch);
 
   // Commits an installed and durable batch: frees the images that it supersedes, and completes its
-  // writes.
-  void acknowledge_batch(const BatchRecord& batch);
+  // writes. Unless `is_committed`, their clients learn no outcome.
+  void acknowledge_batch(const BatchRecord& batch, bool is_committed = true);
+
+  // Call it before a batch that may not be committed is installed.
+  void discard_deferred_pages() { deferred_.discard_pages(); }
 
   // Fails the writes of a batch that could not be made durable.
   void abandon_batch(const BatchRecord& batch);
@@ -52,7 +55,8 @@ class BatchPublisher {
   [[nodiscard]] bool has_incomplete_volume_record(const BatchRecord& batch) const;
   void publish_volume_record(Lsn lsn);
   void publish_page(const StagedPage& page, Lsn lsn);
-  void complete_write(const BatchedWrite& write, const WriteResult& result);
+  void complete_write(const BatchedWrite& write, const WriteResult& result,
+                      bool is_installed = false);
   void wake_owners();
 
   const SharedState& shared_;

@@ -7,8 +7,9 @@
 
 namespace pagepool {
 
-[[nodiscard]] inline BatchRecord& get_batch_record(LogState& log, std::uint64_t batch_number) {
-  return log.batches.get_writable()[batch_number % kMaxUnpublishedBatchCount];
+[[nodiscard]] inline BatchRecord& get_batch_record(LogState& log, std::uint64_t batch_number,
+                                                   WalWriterView view = {}) {
+  return log.batches.get_writable(view)[batch_number % kMaxUnpublishedBatchCount];
 }
 
 [[nodiscard]] inline std::span<const BatchedWrite> get_writes(const BatchRecord& batch) {

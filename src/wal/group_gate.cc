@@ -9,17 +9,24 @@
 
 namespace pagepool {
 
-void GroupGate::begin_step() {
-  if (!is_group_member_) return;
+void GroupGate::load_source() {
+  const LogMode mode = stream_.applied_mode.load();
+  source_ = stream_.has_abandoned_batches(mode) ? LogSource::kStream : mode.source;
+}
+
+void GroupGate::apply_mode() {
   const LogMode mode = stream_.mode.load();
   if (const LogMode applied_mode = stream_.applied_mode.load(); mode != applied_mode) {
     if (mode.source != LogSource::kStream && mode.sequence != applied_mode.sequence)
       stream_.released_batch_count.store(log_.recorded_batch_count.load());
+    stream_.client_batch_count.store(log_.recorded_batch_count.load());
     stream_.applied_mode.store(mode);
     notified_count_ = UINT64_MAX;
   }
-  source_ = stream_.has_abandoned_batches(mode) ? LogSource::kStream : mode.source;
+  load_source();
+}
 
+void GroupGate::add_requested_leaves() {
   if (const std::uint32_t key_count = stream_.leaf_key_count.load(); key_count != 0) {
     for (const Atomic<PageKey>& key : std::span(stream_.leaf_keys).first(key_count))
       std::ignore = PageTable(shared_).create_record(key.load());

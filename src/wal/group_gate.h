@@ -16,13 +16,16 @@ class GroupGate {
         log_(shared.header->log),
         stream_(shared.header->stream),
         waker_(waker),
-        is_group_member_(shared.get_config().is_group_member) {}
+        is_group_member_(shared.get_config().is_group_member) {
+    if (is_group_member_) load_source();
+  }
 
   [[nodiscard]] bool has_new_mode() const {
     return is_group_member_ && stream_.mode.load() != stream_.applied_mode.load();
   }
-  // Adopts the replicator's mode, and adds the page table nodes that it has requested.
-  void begin_step();
+  // Requires that no batch is open.
+  void apply_mode();
+  void add_requested_leaves();
   // Wakes the replicator if the log has changed in a way that concerns it.
   void notify_replicator();
   // Call it before any batch is abandoned.
@@ -47,6 +50,7 @@ class GroupGate {
   void fill_streamed_batch(BatchRecord& batch, const WriteResult& rejection);
 
  private:
+  void load_source();
   [[nodiscard]] ErrorCode check_streamed_pages(const WriteRequest& request) const;
 
   const SharedState& shared_;

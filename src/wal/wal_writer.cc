@@ -9,6 +9,7 @@
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
 #include "wal/disk_queue_controller.h"
+#include "wal/group_gate.h"
 #include "wal/log_appender.h"
 #include "wal/write_throttle.h"
 
@@ -41,17 +42,19 @@ class WalWriter final : public Service {
     if (!has_queue_controller_)
       has_queue_controller_ = start_disk_queue_controller(shared_, waker_).has_value();
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
+    if (shared_.get_config().is_group_member) follow_replicator(now);
     appender_.process_completions(now);
     if (const int system_errno = appender_.get_stop_errno(); system_errno != 0)
       stop_writes(system_errno);
     if (log_.write_errno.load() != 0) abandon_batches(now);
     if (log_.write_errno.load() == 0) {
       appender_.submit_writes(now);  // The next sync runs while this one's batches are published.
-      skip_abandoned_lsns();
+      if (gate_.orders_batches()) skip_lsns(now);
       complete_batches();
     }
     record_volume_operation(now);
-    const Duration timeout = record_batches(now);
+    const Duration timeout = std::min(record_streamed_batches(now), record_batches(now));
+    gate_.notify_replicator();
     appender_.submit_writes(now);
     update_block_rate(now);
     AdmissionQueue& admission_queue = builder_.get_admission_queue();
@@ -107,6 +110,7 @@ class WalWriter final : public Service {
 
   void stop_writes(int system_errno) {
     close_batch(get_time());
+    gate_.record_abandonment();
     if (log_.write_errno.exchange(system_errno) != 0) return;
     log_error("the log cannot be written ({}); all writes fail until the disk accepts them",
               std::generic_category().message(system_errno));
@@ -129,10 +133,52 @@ class WalWriter final : public Service {
   }
 
   // A version is never assigned twice: a backup may have read an abandoned batch.
-  void skip_abandoned_lsns() {
+  void skip_lsns(TimePoint now) {
     for (const Lsn end_lsn = log_.ordered_lsn.load(); head_lsn_ < end_lsn;) {
       record_empty_batch(std::min(end_lsn - head_lsn_, count_blocks_until_wrap()));
     }
+    for (const Lsn end_lsn = gate_.get_skip_lsn();
+         head_lsn_ < end_lsn && !has_open_batch_ &&
+         count_unpublished_batches() < kMaxUnpublishedBatchCount;) {
+      if (count_free_blocks() == 0) return request_log_space(now);
+      record_empty_batch(
+          std::min({end_lsn - head_lsn_, count_blocks_until_wrap(), count_free_blocks()}));
+    }
+  }
+
+  void follow_replicator(TimePoint now) {
+    if (gate_.has_new_mode()) {
+      close_batch(now);
+      gate_.apply_mode();
+    }
+    gate_.add_requested_leaves();
+    if (const Lsn tail_lsn = log_.tail_lsn.load();
+        tail_lsn > head_lsn_ && count_unpublished_batches() == 0) {
+      head_lsn_ = rate_start_lsn_ = tail_lsn;  // See StreamState::restart_lsn.
+      for (auto* position :
+           {&log_.ordered_lsn, &log_.durable_lsn, &log_.visible_lsn, &log_.published_lsn})
+        position->store_maximum(tail_lsn);
+    }
+  }
+
+  // Returns how long the wal_writer can sleep.
+  Duration record_streamed_batches(TimePoint now) {
+    while (!has_open_batch_ && count_unpublished_batches() < kMaxUnpublishedBatchCount) {
+      const std::optional<std::uint64_t> block_count = gate_.poll_streamed_batch(head_lsn_);
+      if (!block_count) break;
+      WriteResult rejection{.code = ErrorCode::kOk, .log_errno = log_.write_errno.load()};
+      if (rejection.log_errno != 0 || log_.files.stops_writes()) {
+        rejection.code = ErrorCode::kIo;
+      } else if (throttle_.count_admitted_blocks(head_lsn_, count_free_blocks()) < *block_count) {
+        request_log_space(now);
+        break;
+      }
+      BatchRecord& batch = begin_batch();
+      gate_.fill_streamed_batch(batch, rejection);
+      commit_batch(batch);
+      if (batch.next_lsn == batch.lsn) return Duration::zero();
+    }
+    return kMaxServiceSleep;
   }
 
   void complete_batches() {
@@ -147,13 +193,16 @@ class WalWriter final : public Service {
   }
 
   void publish_durable_batches() {
-    const std::uint64_t durable_count = log_.durable_batch_count.load();
+    const std::uint64_t durable_count =
+        gate_.count_publishable_batches(log_.durable_batch_count.load());
     for (std::uint64_t number = log_.published_batch_count.load(); number < durable_count;) {
       const BatchRecord& batch = get_batch_record(log_, number);
       log_.durable_lsn.store_release(batch.next_lsn);
       builder_.forget_batch(batch);
+      const bool is_committed = gate_.is_committed(number);
+      if (!is_committed) publisher_.discard_deferred_pages();
       publisher_.install_batch(batch);
-      publisher_.acknowledge_batch(batch);
+      publisher_.acknowledge_batch(batch, is_committed);
       log_.published_batch_count.store_release(++number);
     }
   }
@@ -168,8 +217,9 @@ class WalWriter final : public Service {
 
   // A position is reused only once it is checkpointed and no earlier write to it is in flight.
   [[nodiscard]] std::uint64_t count_reusable_blocks() const {
-    return std::min(log_.tail_lsn.load(), log_.oldest_in_flight_lsn.load()) + log_block_count_ -
-           head_lsn_;
+    const Lsn end_lsn =
+        std::min(log_.tail_lsn.load(), log_.oldest_in_flight_lsn.load()) + log_block_count_;
+    return end_lsn - std::min(end_lsn, head_lsn_);
   }
 
   [[nodiscard]] std::uint64_t count_free_blocks() const {
@@ -183,6 +233,8 @@ class WalWriter final : public Service {
     if (record == nullptr) return;
     close_batch(now);
     if (count_unpublished_batches() == kMaxUnpublishedBatchCount) return;
+    if (!gate_.accepts_volume_operation())
+      return publisher_.complete_volume_record(ErrorCode::kReadOnly);
     if (log_.write_errno.load() != 0 || log_.files.stops_volume_operation(!record->is_live())) {
       return publisher_.complete_volume_record(ErrorCode::kIo);
     }
@@ -201,7 +253,8 @@ class WalWriter final : public Service {
   // Returns how long the wal_writer can sleep.
   Duration record_batches(TimePoint now) {
     Duration timeout = kMaxServiceSleep;
-    const bool is_stopped = log_.write_errno.load() != 0 || log_.files.stops_writes();
+    const bool is_stopped =
+        !gate_.accepts_writes() || log_.write_errno.load() != 0 || log_.files.stops_writes();
     if (is_stopped) close_batch(now);
     while (count_unpublished_batches() < kMaxUnpublishedBatchCount) {
       const std::uint64_t required_count = builder_.poll_next_write();
@@ -215,7 +268,7 @@ class WalWriter final : public Service {
       const std::uint64_t max_block_count = std::min(free_count, contiguous_count);
       WriteResult rejection{ErrorCode::kOk};
       if (is_stopped) {
-        rejection.code = ErrorCode::kIo;
+        rejection.code = gate_.accepts_writes() ? ErrorCode::kIo : ErrorCode::kReadOnly;
       } else if (has_open_batch_) {
         // It has passed the following checks.
       } else if (free_count < std::min(required_count, contiguous_count)) {
@@ -255,7 +308,8 @@ class WalWriter final : public Service {
   void handle_idle_log(TimePoint now) {
     if (log_.unpublished_page_count.load() != 0) log_.unpublished_page_count.store(0);
     if (log_.unpublished_bulk_page_count.load() != 0) log_.unpublished_bulk_page_count.store(0);
-    if (now >= idle_marker_time_ && log_.write_errno.load() == 0 && count_free_blocks() != 0) {
+    if (now >= idle_marker_time_ && gate_.accepts_writes() && log_.write_errno.load() == 0 &&
+        count_free_blocks() != 0) {
       idle_marker_time_ = TimePoint::max();
       record_empty_batch(1);
     }
@@ -340,6 +394,7 @@ class WalWriter final : public Service {
   LogState& log_;
   std::uint64_t log_block_count_;
   Waker& waker_;
+  GroupGate gate_{shared_, waker_};
   BatchBuilder builder_;
   BatchPublisher publisher_;
   BatchEncoder encoder_;

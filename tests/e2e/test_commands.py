@@ -170,8 +170,7 @@ def test_passwords_limit_every_command(address):
     assert names - find_commands(b"AUTH wrong\r\n", b"-NOAUTH") == {b"AUTH", b"QUIT", b"RESET"}
     assert find_commands(b"AUTH monitor\r\n", b"-NOPERM") == {
         *b"GET SET MGET MSET WATCH POOL.WORKERS POOL.CHECKPOINT POOL.SLOWLOG SLOWLOG".split(),
-        b"POOL.PEER",
-        b"POOL.RESTART",
+        *b"POOL.PEER POOL.PROMOTE POOL.RESTART".split(),
         *(name for name in names if name.startswith((b"PAGE.", b"VOLUME."))),
     }
 

@@ -40,6 +40,14 @@ def send_signal(pid, signal_number):
         os.kill(pid, signal_number)
 
 
+def reserve_port():
+    """Returns a bound socket that never listens, which keeps its port for a server that is down."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation
+
+
 class Server:
     """One instance in `directory`.
 
@@ -50,10 +58,7 @@ class Server:
     """
 
     def __init__(self, directory, failpoints=False, command_prefix=(), password=None, **options):
-        # A bound socket that never listens reserves the port while the server is down.
-        self._port_reservation = socket.socket()
-        self._port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._port_reservation.bind(("127.0.0.1", 0))
+        self._port_reservation = reserve_port()
         self.port = self._port_reservation.getsockname()[1]
         self.address = f"127.0.0.1:{self.port}"
         self.options = DEFAULT_OPTIONS | {"data_dir": directory / "data", "listen": self.address}

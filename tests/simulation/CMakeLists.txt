@@ -15,6 +15,7 @@ foreach(file library/process_local supervisor/fork_process supervisor/orphaned_p
         supervisor/restart/preflight supervisor/restart/successor)
   list(REMOVE_ITEM production_sources ${PROJECT_SOURCE_DIR}/src/${file}.cc)
 endforeach()
+list(APPEND production_sources ${PROJECT_SOURCE_DIR}/src/platform/socket_address.cc)
 add_library(pagepool_simulated_modules STATIC ${production_sources})
 target_compile_definitions(pagepool_simulated_modules PUBLIC PAGEPOOL_SIMULATION)
 # A fortified call would have another name than the one that is wrapped below.

@@ -41,6 +41,9 @@ constexpr auto kCommands = std::to_array<ServerCommand>({
     {"POOL.PACE", "busy_microseconds", 2, 2, kControl, run_pool_pace},
     {"POOL.PEER", "", 1, 1, kFull, run_pool_peer},
     {"POOL.SLOWLOG", "", 1, 1, kFull, run_pool_slowlog, kQuery},
+    {"POOL.PROMOTE", "[FORCE]", 1, 2, kFull, run_pool_promote},
+    {"ROLE", "", 1, 1, kControl, run_role, kQuery},
+    {"SENTINEL", "MASTERS|subcommand group", 2, 3, kControl, run_sentinel},
     {"SLOWLOG", "GET [count]|LEN|RESET", 2, 3, kFull, run_slowlog},
     {"VOLUME.LIST", "", 1, 1, kFull, run_volume_list},
     {"VOLUME.CREATE", "name size", 3, 3, kFull, run_volume_create},
@@ -98,6 +101,14 @@ bool check_command(const ServerCommand* command, Request& request) {
   return false;
 }
 
+CommandResult run_or_queue_command(const ServerCommand* command, Request& request, bool is_queued) {
+  if (request.environment.shared.get_config().is_group_member && command != nullptr &&
+      requires_lease(*command, request)) {
+    return run_with_lease(*command, request, is_queued);
+  }
+  return is_queued ? queue_command(command, request) : command->run(request);
+}
+
 }  // namespace
 
 const ServerCommand* find_command(Arguments arguments) {
@@ -114,8 +125,7 @@ CommandStatus dispatch_command(const ServerCommand* command, Request& request) {
     const bool is_queued = transaction.phase != TransactionPhase::kNone &&
                            (command == nullptr || command->kind != kImmediate);
     if (command == nullptr && !is_queued) return CommandStatus::kComplete;
-    const CommandResult result =
-        is_queued ? queue_command(command, request) : command->run(request);
+    const CommandResult result = run_or_queue_command(command, request, is_queued);
     if (result) return *result;
     if (command != nullptr) request.write_error(result.error());
   }

@@ -105,6 +105,19 @@ CommandResult run_pool_restart(Request& request);
 CommandResult run_pool_pace(Request& request);
 CommandResult run_info(Request& request);
 
+// lease_gate.cc: for a member of a group.
+// Whether the answer to `command` depends on a page or a volume.
+[[nodiscard]] bool requires_lease(const ServerCommand& command, const Request& request);
+// Runs or queues `command`. Its answer becomes READONLY unless the member has served throughout.
+CommandResult run_with_lease(const ServerCommand& command, Request& request, bool is_queued);
+
+// group_commands.cc
+CommandResult run_role(Request& request);
+CommandResult run_sentinel(Request& request);
+CommandResult run_pool_promote(Request& request);
+// Returns whether this server is a primary, and records that the connection is told so.
+bool announce_role(Request& request);
+
 // slowlog_commands.cc
 CommandResult run_slowlog(Request& request);
 CommandResult run_pool_slowlog(Request& request);

@@ -9,6 +9,7 @@
 #include "protocol/encoder.h"
 #include "protocol/request_parser.h"
 #include "server/commands/commands.h"
+#include "server/status/group_status.h"
 
 namespace pagepool {
 namespace {
@@ -42,10 +43,13 @@ bool authenticate_user(Request& request, std::string_view user_name, std::string
 }
 
 CommandStatus write_server_description(Request& request) {
-  constexpr std::array<std::string_view, 8> kTextFields = {
-      "server", "pagepool", "version", PAGEPOOL_VERSION, "mode", "standalone", "role", "master"};
-  request.write_map_header(kTextFields.size() / 2 + 3);
-  for (const std::string_view text : kTextFields) request.write_bulk_string(text);
+  const bool is_primary =
+      take_group_snapshot(request.environment.shared).role == GroupRole::kPrimary;
+  const std::array<std::string_view, 8> text_fields = {
+      "server", "pagepool",   "version", PAGEPOOL_VERSION,
+      "mode",   "standalone", "role",    is_primary ? "master" : "replica"};
+  request.write_map_header(text_fields.size() / 2 + 3);
+  for (const std::string_view text : text_fields) request.write_bulk_string(text);
   request.write_bulk_string("proto");
   request.write_integer(request.state.uses_resp3 ? 3 : 2);
   request.write_bulk_string("id");

@@ -104,8 +104,8 @@ CommandResult run_pool_pace(Request& request) {
 }
 
 CommandResult run_info(Request& request) {
-  return request.write_bulk_string(
-      format_status_info(request.environment.shared, request.environment.connections));
+  return request.write_bulk_string(format_status_info(
+      request.environment.shared, request.environment.connections, announce_role(request)));
 }
 
 CommandResult run_pool_processes(Request& request) {

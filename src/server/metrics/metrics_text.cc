@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "resize/outcome.h"
+#include "server/metrics/group_metrics.h"
 #include "server/metrics/latency_metrics.h"
 #include "server/metrics/metrics_writer.h"
 #include "server/status/status_json.h"
@@ -120,6 +121,7 @@ std::string format_metrics(const SharedState& shared, const ConnectionTable& con
   writer.add_sample("", connections.server->has_crash_loop.load() ? 1 : 0);
   write_resize_metrics(writer, shared.header->resize);
   write_latency_metrics(writer, shared);
+  write_group_metrics(writer, shared);
   return writer.take_text();
 }
 

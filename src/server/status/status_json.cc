@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "pool/volume_table.h"
 #include "resize/resize_status.h"
+#include "server/status/group_status.h"
 #include "server/status/status_snapshot.h"
 #include "storage/data_paths.h"
 
@@ -85,6 +86,7 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   status["write_error"] =
       snapshot.has_lost_file ? file_error : describe_errno(snapshot.write_errno);
   status["checkpoint_error"] = describe_errno(snapshot.checkpoint_errno);
+  status["replication"] = build_replication_status(shared);
   return status;
 }
 
@@ -105,11 +107,13 @@ std::string format_status_json(const SharedState& shared, const ConnectionTable&
   return serialize_json(build_status(shared, connections));
 }
 
-std::string format_status_info(const SharedState& shared, const ConnectionTable& connections) {
+std::string format_status_info(const SharedState& shared, const ConnectionTable& connections,
+                               bool is_primary) {
   // Clients choose their handshake by redis_version, wait while loading is not 0, and write only
   // to a server whose role is master.
-  std::string text =
-      "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nloading:0\r\nrole:master\r\n";
+  std::string text = fmt::format(
+      "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nloading:0\r\nrole:{}\r\n",
+      is_primary ? "master" : "slave");
   const ordered_json status = build_status(shared, connections);
   for (const auto& [name, value] : status.items()) {
     if (value.is_number()) text += fmt::format("{}:{}\r\n", name, value.dump());

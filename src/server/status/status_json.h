@@ -12,7 +12,7 @@ namespace pagepool {
 [[nodiscard]] std::string format_status_json(const SharedState& shared,
                                              const ConnectionTable& connections);
 [[nodiscard]] std::string format_status_info(const SharedState& shared,
-                                             const ConnectionTable& connections);
+                                             const ConnectionTable& connections, bool is_primary);
 [[nodiscard]] std::string format_processes_json(const SharedState& shared,
                                                 const ConnectionTable& connections);
 

@@ -86,6 +86,17 @@ TEST_F(AutoscalePolicyTest, GrowsAtOnceToTheDemandPlusHeadroomAndExplainsIt) {
   EXPECT_EQ(resize_count_, 1);
 }
 
+TEST_F(AutoscalePolicyTest, StandbyFollowsItsPrimaryAndKeepsItsSizeWithoutOne) {
+  add_host(2 * kGiB, 20 * kGiB);
+  add_host(2 * kGiB, kGiB);
+  hosts_[0].group = hosts_[1].group = "orders";
+  hosts_[0].role = "primary";
+  hosts_[1].role = "standby";
+  run_policy(kPollInterval);
+  run_policy(1h, /*first_reachable_index=*/1);
+  EXPECT_EQ(hosts_[1].pool_bytes, 11 * kGiB);
+}
+
 TEST_F(AutoscalePolicyTest, ShrinksOnlyAfterObservingLowDemandForTheWholeDelay) {
   add_host(40 * kGiB, 20 * kGiB);
   run_policy(settings_.shrink_delay);

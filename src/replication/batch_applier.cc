@@ -1,0 +1,84 @@
+#include "replication/batch_applier.h"
+
+#include "base/checksum.h"
+#include "registry/channels.h"
+
+namespace pagepool {
+
+BatchApplier::BatchApplier(StreamContext& context)
+    : context_(context),
+      channel_(context.shared.channels[kStreamChannelIndex]),
+      writer_(context.participant, context.waker),
+      consumed_count_(channel_.submitted_count.load()),
+      next_lsn_(context.log.get_end_lsn()) {}
+
+Status BatchApplier::check_results() {
+  for (const std::uint64_t count = channel_.completed_count.load(); consumed_count_ < count;) {
+    const WriteRequest& write = channel_.get_write(consumed_count_++);
+    if (write.result.code == ErrorCode::kOk) continue;
+    return make_error(ErrorCode::kIo, "cannot log the batch at lsn={}: {}", write.tag,
+                      describe_write_error(context_.shared, write.result));
+  }
+  if (!has_volume_request_ || is_control_request_pending(channel_.mailbox)) return {};
+  has_volume_request_ = false;
+  if (channel_.mailbox.reply.code == ErrorCode::kOk) return {};
+  return make_error(ErrorCode::kIo, "cannot apply a volume operation: {}",
+                    channel_.mailbox.reply.text.get_text());
+}
+
+Result<bool> BatchApplier::submit_batch(const StreamedBatch& batch) {
+  const BatchHeader& header = batch.header;
+  if (header.lsn != next_lsn_) {
+    return make_error(ErrorCode::kProtocol, "a batch has lsn={}, but the log ends at lsn={}",
+                      header.lsn, next_lsn_);
+  }
+  const std::uint64_t position = channel_.submitted_count.load();
+  if (has_volume_request_ || position - consumed_count_ == kChannelWriteCapacity) return false;
+  context_.shared.header->stream.next_lsns[position % kChannelWriteCapacity] = header.next_lsn;
+  if (header.volume_record) {
+    if (!is_idle()) return false;
+    submit_volume_record(*header.volume_record);
+  } else if (header.pages.empty()) {
+    const WriteRequest& previous = channel_.get_write(position - 1);
+    channel_.get_write(position) = {
+        .tag = header.lsn,
+        .first_page_position = previous.first_page_position + previous.page_count};
+    channel_.submitted_count.store(position + 1);
+    context_.waker.wake_service(ServiceId::kWalWriter);
+  } else {
+    PAGEPOOL_ASSIGN(const bool is_submitted, submit_pages(batch));
+    if (!is_submitted) return false;
+  }
+  next_lsn_ = header.next_lsn;
+  return true;
+}
+
+Result<bool> BatchApplier::submit_pages(const StreamedBatch& batch) {
+  const std::size_t page_size_bytes = context_.shared.get_config().page_size_bytes;
+  pages_.clear();
+  for (const auto& [key, checksum] : batch.header.pages) {
+    const auto image = batch.images.subspan(pages_.size() * page_size_bytes, page_size_bytes);
+    if (verified_lsn_ != next_lsn_ && !matches_page_checksum(image, checksum)) {
+      return make_error(ErrorCode::kProtocol, "the batch at lsn={} was damaged in transit",
+                        next_lsn_);
+    }
+    pages_.push_back({key, image.data()});
+  }
+  verified_lsn_ = next_lsn_;
+  return writer_.submit_write(kStreamChannelIndex, consumed_count_, pages_, /*tag=*/next_lsn_) ==
+         SubmitStatus::kSubmitted;
+}
+
+void BatchApplier::submit_volume_record(const VolumeRecord& record) {
+  submit_control_request(context_.shared, context_.waker, kStreamChannelIndex,
+                         ServiceId::kCheckpointer, /*tag=*/0,
+                         VolumeRequest{.operation = VolumeOperation::kReplicate,
+                                       .volume_id = record.id,
+                                       .page_count = record.page_count,
+                                       .name = record.name,
+                                       .state = record.state,
+                                       .sequence = record.sequence});
+  has_volume_request_ = true;
+}
+
+}  // namespace pagepool

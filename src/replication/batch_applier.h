@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "access/page_writer.h"
+#include "replication/stream_context.h"
+
+namespace pagepool {
+
+// Appends another member's batches to the local log, at the same LSNs. Their pages take the path
+// of a client's write, and their volume records that of a volume operation.
+class BatchApplier {
+ public:
+  // Requires MemberLog::is_settled().
+  explicit BatchApplier(StreamContext& context);
+
+  // Returns the first error of anything that was submitted.
+  Status check_results();
+  // Both are as of the last check_results().
+  [[nodiscard]] bool is_changing_volume() const { return has_volume_request_; }
+  [[nodiscard]] bool is_idle() const {
+    return !has_volume_request_ && consumed_count_ == channel_.submitted_count.load();
+  }
+
+  // Returns false if the call must be repeated in a later step.
+  Result<bool> submit_batch(const StreamedBatch& batch);
+  // Requires is_idle(). The record takes one LSN.
+  void submit_volume_record(const VolumeRecord& record);
+
+ private:
+  Result<bool> submit_pages(const StreamedBatch& batch);
+
+  StreamContext& context_;
+  Channel& channel_;
+  PageWriter writer_;
+  std::uint64_t consumed_count_;
+  bool has_volume_request_ = false;
+  Lsn next_lsn_;
+  Lsn verified_lsn_ = 0;  // Of the last batch whose images matched their checksums.
+  std::vector<PageWrite> pages_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,84 @@
+#include "replication/batch_sender.h"
+
+#include "storage/log_scanner.h"
+
+namespace pagepool {
+namespace {
+
+constexpr std::size_t kSendWindowBytes = 4 * kMiB;
+
+// The wal_writer may overwrite the range meanwhile, which the checksums then show.
+Result<BatchSender::StoredBatches> read_stored_batches(const File& file,
+                                                       const InstanceConfig& config, Lsn first_lsn,
+                                                       Lsn end_lsn, std::uint64_t max_block_count) {
+  const LogRing ring{.instance = {.instance_id = config.instance_id,
+                                  .page_size_bytes = config.page_size_bytes,
+                                  .log_block_count = config.log_block_count}};
+  const AlignedBuffer window(
+      std::min({max_block_count, end_lsn - first_lsn, ring.count_blocks_until_wrap(first_lsn)}) *
+      kBlockSizeBytes);
+  const Status status = file.read_at(ring.get_offset_bytes(first_lsn), window.get_bytes());
+  BatchSender::StoredBatches stored{.end_lsn = first_lsn};
+  for (Lsn& lsn = stored.end_lsn;
+       status && (lsn - first_lsn) * kBlockSizeBytes < window.get_bytes().size();) {
+    const auto blocks = window.get_bytes().subspan((lsn - first_lsn) * kBlockSizeBytes);
+    const std::optional<DecodedBatch> batch = ring.decode_header(lsn, blocks);
+    if (!batch || batch->header.lsn != lsn) break;
+    const BatchHeader& header = batch->header;
+    const std::uint64_t block_count =
+        get_batch_block_count(header.pages.size(), config.page_size_bytes);
+    if (block_count > max_block_count && lsn == first_lsn)
+      return read_stored_batches(file, config, first_lsn, end_lsn, block_count);
+    if (block_count * kBlockSizeBytes > blocks.size() || !ring.has_intact_images(header, blocks))
+      break;
+    const auto images = blocks.first(block_count * kBlockSizeBytes)
+                            .last(header.pages.size() * config.page_size_bytes);
+    std::vector<std::byte> bytes = begin_batch_message(header, config.page_size_bytes);
+    bytes.insert(bytes.end(), images.begin(), images.end());
+    stored.messages.push_back(std::make_shared<const std::vector<std::byte>>(std::move(bytes)));
+    lsn = header.next_lsn;
+  }
+  if (!stored.messages.empty()) return stored;
+  return make_error(ErrorCode::kOutOfRange,
+                    "the batch at lsn={} is overwritten or unreadable in '{}'", first_lsn,
+                    file.get_path());
+}
+
+}  // namespace
+
+Status BatchSender::queue_batches(PeerConnection& connection, const RecentBatches* recent) {
+  if (std::optional<Status> result = read_task_.take_result()) {
+    PAGEPOOL_TRY(std::move(*result));
+    for (EncodedMessage& message : stored_batches_->messages)
+      connection.queue_message(std::move(message));
+    next_lsn_ = stored_batches_->end_lsn;
+  }
+  PAGEPOOL_TRY(connection.flush_output());
+  if (read_task_.is_pending() || connection.count_unsent_bytes() >= kSendWindowBytes) return {};
+  while (const auto* batch = recent != nullptr ? recent->find_batch(next_lsn_) : nullptr) {
+    connection.queue_message(batch->message);
+    next_lsn_ = batch->next_lsn;
+    if (connection.count_unsent_bytes() < kSendWindowBytes) continue;
+    context_.limit_sleep(Duration::zero());
+    return {};
+  }
+  const Lsn end_lsn = context_.log.get_end_lsn();
+  if (next_lsn_ >= end_lsn) {
+    // A predecessor has released the next batch, which is not published yet.
+    if (recent != nullptr && next_lsn_ < recent->get_head_lsn())
+      context_.limit_sleep(kStreamPollInterval);
+    return {};
+  }
+  stored_batches_ = std::make_shared<StoredBatches>();
+  read_task_.start(
+      [&file = context_.files.log, &config = context_.shared.get_config(), lsn = next_lsn_, end_lsn,
+       stored = stored_batches_]() -> Status {
+        PAGEPOOL_ASSIGN(*stored, read_stored_batches(file, config, lsn, end_lsn,
+                                                     kSendWindowBytes / kBlockSizeBytes));
+        return {};
+      },
+      context_.make_wake_function());
+  return {};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,80 @@
+#include "replication/control_connections.h"
+
+#include "base/log.h"
+
+namespace pagepool {
+namespace {
+
+// After a partition, a new connection works sooner than TCP retransmits on the old one.
+constexpr Duration kReceiptTimeout = std::chrono::milliseconds(1200);
+constexpr Duration kControlRetryDelay = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void ControlConnections::send_message(const MemberAddress& receiver, std::string_view payload) {
+  Outgoing& link = outgoing_[receiver];
+  if (!link.connection) {
+    if (context_.now < link.retry_time) return;
+    link.connection = context_.connect_to_member(receiver, /*term=*/0);
+    link.retry_time = context_.now + kControlRetryDelay;
+  }
+  link.deadline = std::min(link.deadline, context_.now + kReceiptTimeout);
+  link.connection->queue_message(
+      encode_message(PeerMessageType::kControl, std::as_bytes(std::span(payload))));
+  if (!link.connection->flush_output()) context_.limit_sleep(Duration::zero());
+}
+
+std::optional<ControlMessage> ControlConnections::receive_message() {
+  if (messages_.empty()) return std::nullopt;
+  ControlMessage message = std::move(messages_.front());
+  messages_.pop_front();
+  return message;
+}
+
+void ControlConnections::add_incoming(const MemberAddress& sender, PeerConnection connection) {
+  incoming_.insert_or_assign(sender, std::move(connection));
+}
+
+void ControlConnections::run_step() {
+  for (auto& [address, link] : outgoing_) {
+    const Status status = link.connection ? advance_outgoing(link) : Status();
+    if (status) continue;
+    if (std::exchange(link.last_error, status.error().message) != status.error().message)
+      log_warning("cannot reach member {}: {}", address, link.last_error);
+    link.connection.reset();
+    link.deadline = TimePoint::max();
+  }
+  for (auto link = incoming_.begin(); link != incoming_.end();)
+    link = advance_incoming(link->first, link->second) ? std::next(link) : incoming_.erase(link);
+}
+
+Status ControlConnections::advance_outgoing(Outgoing& link) {
+  PAGEPOOL_TRY(link.connection->flush_output());
+  PAGEPOOL_TRY(
+      context_.dispatch_messages(*link.connection, [&](PeerMessage message) -> Result<bool> {
+        if (message.type != PeerMessageType::kControlReceipt) return make_message_error(message);
+        link.deadline = TimePoint::max();
+        link.last_error.clear();
+        return true;
+      }));
+  if (context_.now < link.deadline) return {};
+  return make_error(ErrorCode::kTimeout, "no answer within {}", format_duration(kReceiptTimeout));
+}
+
+Status ControlConnections::advance_incoming(const MemberAddress& sender,
+                                            PeerConnection& connection) {
+  const std::size_t old_count = messages_.size();
+  PAGEPOOL_TRY(context_.dispatch_messages(connection, [&](PeerMessage message) -> Result<bool> {
+    if (message.type != PeerMessageType::kControl ||
+        message.payload.size() > kMaxControlMessageBytes)
+      return make_message_error(message);
+    messages_.push_back(
+        {sender, {reinterpret_cast<const char*>(message.payload.data()), message.payload.size()}});
+    return true;
+  }));
+  if (messages_.size() != old_count && connection.count_unsent_bytes() == 0)
+    connection.queue_message(encode_message(PeerMessageType::kControlReceipt));
+  return connection.flush_output();
+}
+
+}  // namespace pagepool

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "layout/group_state.h"
+#include "platform/socket.h"
+
+namespace pagepool {
+
+struct EtcdEndpoint {
+  SocketAddress address;
+  bool uses_tls = false;
+};
+
+struct EtcdOptions {
+  std::vector<EtcdEndpoint> endpoints;
+  std::string user;  // Empty without authentication.
+  std::string password;
+  std::string ca_path;
+  std::string certificate_path;  // These two are optional.
+  std::string key_path;
+};
+
+// The replication options of `pagepool serve`.
+struct GroupOptions {
+  std::string name;  // Empty without replication.
+  SocketAddress advertised_address;
+  std::uint64_t min_copy_count = 2;
+  bool may_create_group = false;
+  std::string peer_password;  // The full password, which all members share.
+  std::string peer_ca_path;   // If set, the advertised addresses are those of TLS listeners.
+  EtcdOptions etcd;
+};
+
+// Parses URL[,URL...], each http://HOST:PORT or https://HOST:PORT.
+Result<std::vector<EtcdEndpoint>> parse_etcd_endpoints(std::string_view text);
+
+Status validate_group_options(const GroupOptions& options);
+
+void publish_group_options(const GroupOptions& options, GroupState& state);
+
+}  // namespace pagepool

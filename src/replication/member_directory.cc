@@ -1,0 +1,71 @@
+#include "replication/member_directory.h"
+
+#include "replication/membership/member_identity.h"
+#include "storage/durable_file.h"
+
+namespace pagepool {
+namespace {
+
+Status check_member_options(const StoredIdentity& identity, const InstanceOptions& options,
+                            const GroupOptions& group) {
+  const std::string& directory = options.paths.data_directory;
+  if (group.name != identity.group_name.get_text()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{0}' belongs to group {1}, whose other members may have newer pages; add "
+                      "--group {1}, or see \"Leaving a group\" in docs/replication.md",
+                      directory, identity.group_name.get_text());
+  }
+  const std::uint64_t log_size_bytes = identity.configuration.log_size_bytes;
+  if (round_down(options.log_size_bytes.value_or(log_size_bytes), kBlockSizeBytes) ==
+      log_size_bytes) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid --wal-size {}: every member of group {} has {}",
+                    format_size(*options.log_size_bytes), group.name, format_size(log_size_bytes));
+}
+
+}  // namespace
+
+Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOptions& group) {
+  const std::string& directory = options.paths.data_directory;
+  // open_instance() explains a directory that cannot be read.
+  const Result<std::vector<std::string>> volume_files =
+      list_directory(options.paths.get_volume_directory());
+  std::optional<StoredIdentity> identity;
+  if (volume_files) {
+    PAGEPOOL_ASSIGN(identity, load_identity(directory));
+  }
+  if (identity && identity->configuration.claim_id != 0) {
+    PAGEPOOL_TRY(check_member_options(*identity, options, group));
+  }
+  if (identity && identity->group_name.get_text() == group.name &&
+      identity->configuration.number != 0) {
+    options.volumes.clear();  // Their creation would bypass the log, and so the other members.
+    return open_instance(options);
+  }
+
+  const bool has_own_volumes =
+      identity ? identity->has_own_volumes : volume_files && !volume_files->empty();
+  if (!group.name.empty() && !group.may_create_group) {
+    if (has_own_volumes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "'{}' has volumes, which the pages of group {} would replace; join with an "
+                        "empty directory, or add --init to create the group from these volumes",
+                        directory, group.name);
+    }
+    options.volumes.clear();
+  }
+  PAGEPOOL_ASSIGN(OpenInstance instance, open_instance(options));
+  if (!group.name.empty()) {
+    PAGEPOOL_TRY(
+        create_identity(directory, {.group_name = FixedString<kMaxGroupNameLength>(group.name),
+                                    .has_own_volumes = has_own_volumes}));
+  } else if (identity) {
+    PAGEPOOL_TRY(remove_file(get_identity_path(directory)));
+    PAGEPOOL_TRY(sync_directory(directory));
+  }
+  return instance;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "recovery/recovery.h"
+#include "replication/group_options.h"
+
+namespace pagepool {
+
+// open_instance() for a server with or without a group. It refuses a directory that would serve
+// outside its group or lose its own volumes, and gives a new member its identity file.
+Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOptions& group);
+
+}  // namespace pagepool

@@ -1,0 +1,78 @@
+#include "replication/member_log.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "registry/channels.h"
+
+namespace pagepool {
+
+void MemberLog::run_step(TimePoint now) {
+  constexpr Duration kHistoryRetryDelay = std::chrono::milliseconds(200);
+  if (const std::optional<Status> result = task_.take_result(); result && *result) {
+    history_ = *std::exchange(pending_history_, nullptr);
+    retry_time_ = {};
+  } else if (result) {
+    if (retry_time_ == TimePoint()) log_error("{}", result->error().message);
+    retry_time_ = now + kHistoryRetryDelay;
+  }
+  if (is_history_pending() && !task_.is_pending() && now >= retry_time_) start_task();
+}
+
+void MemberLog::store_history(const TermHistory& history) {
+  PAGEPOOL_CHECK(!is_history_pending(), "the term history is already being stored");
+  if (history == *history_) return;
+  pending_history_ = std::make_shared<TermHistory>(history);
+  start_task();
+}
+
+void MemberLog::start_task() {
+  task_.start(
+      [&paths = paths_, history = pending_history_, is_loaded = has_history()]() -> Status {
+        if (is_loaded) return persist_term_history(paths, *history);
+        PAGEPOOL_ASSIGN(*history, load_term_history(paths));
+        return {};
+      },
+      [&waker = waker_] { waker.wake_service(ServiceId::kReplicator); });
+}
+
+void MemberLog::set_source(LogSource source) {
+  const LogMode mode = stream_.mode.load();
+  if (mode.source == source) return;
+  const bool changes_role = mode.source == LogSource::kStream || source == LogSource::kStream;
+  stream_.mode.store({mode.sequence + (changes_role ? 1 : 0), source});
+  waker_.wake_service(ServiceId::kWalWriter);
+}
+
+// Batches that only reject clients' writes may be pending, because they have no LSN.
+bool MemberLog::is_settled() const {
+  const LogState& log = shared_.header->log;
+  const Channel& channel = shared_.channels[kStreamChannelIndex];
+  const LogMode mode = stream_.mode.load();
+  if (is_history_pending() || mode.source != LogSource::kStream ||
+      stream_.applied_mode.load() != mode || stream_.leaf_key_count.load() != 0 ||
+      channel.completed_count.load() != channel.submitted_count.load() ||
+      is_control_request_pending(channel.mailbox)) {
+    return false;
+  }
+  return log.published_batch_count.load() >= stream_.client_batch_count.load() &&
+         log.write_errno.load() == 0 && stream_.restart_lsn.load() <= get_end_lsn();
+}
+
+bool MemberLog::has_failed() const {
+  return shared_.header->log.write_errno.load() != 0 || shared_.header->log.files.stops_writes() ||
+         stream_.has_abandoned_batches(stream_.mode.load());
+}
+
+LogRank MemberLog::get_rank() const {
+  if (history_->is_copying != 0) return {};
+  const Lsn end_lsn = get_end_lsn();
+  return {history_->terms.find_term(end_lsn).term, end_lsn};
+}
+
+bool is_log_prefix(const MemberPosition& position, const MemberPosition& other) {
+  const TermStart start = position.history.terms.find_term(position.end_lsn);
+  return start.term != 0 && position.end_lsn <= other.end_lsn &&
+         other.history.terms.find_term(position.end_lsn) == start;
+}
+
+}  // namespace pagepool

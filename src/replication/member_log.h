@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "platform/background_task.h"
+#include "registry/waker.h"
+#include "replication/data_path.h"
+#include "replication/peer_protocol.h"
+
+namespace pagepool {
+
+// The replicator's view of the local log: its terms, its end, and who may append to it.
+class MemberLog {
+ public:
+  MemberLog(const SharedState& shared, const Waker& waker, const DataPaths& paths)
+      : shared_(shared), stream_(shared.header->stream), waker_(waker), paths_(paths) {}
+
+  // Advances the loading or storing of the history, which it repeats until it succeeds.
+  void run_step(TimePoint now);
+
+  [[nodiscard]] bool has_history() const { return history_.has_value(); }
+  // Returns the last one that is known to be durable.
+  [[nodiscard]] const TermHistory& get_history() const { return *history_; }
+  [[nodiscard]] bool is_history_pending() const { return pending_history_ != nullptr; }
+  // Requires that none is pending.
+  void store_history(const TermHistory& history);
+
+  void set_source(LogSource source);
+  // Whether the source is LogSource::kStream, and nothing is pending that would change the log.
+  [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] bool has_failed() const;
+
+  [[nodiscard]] Lsn get_end_lsn() const { return shared_.header->log.published_lsn.load(); }
+  [[nodiscard]] MemberPosition get_position() const { return {get_end_lsn(), *history_}; }
+  [[nodiscard]] LogRank get_rank() const;
+
+ private:
+  void start_task();
+
+  const SharedState& shared_;
+  StreamState& stream_;
+  const Waker& waker_;
+  const DataPaths& paths_;
+  std::optional<TermHistory> history_;
+  std::shared_ptr<TermHistory> pending_history_ = std::make_shared<TermHistory>();
+  BackgroundTask task_;
+  TimePoint retry_time_;
+};
+
+// A term starts with this many unused LSNs, because a client of the previous primary may have seen
+// that many uncommitted versions.
+[[nodiscard]] inline Lsn get_term_gap(const InstanceConfig& config) {
+  return config.get_deferred_block_count() + 1;
+}
+
+// Whether the log of `other` starts with the whole log of `position`.
+[[nodiscard]] bool is_log_prefix(const MemberPosition& position, const MemberPosition& other);
+
+}  // namespace pagepool

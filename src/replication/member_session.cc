@@ -1,0 +1,133 @@
+#include "replication/member_session.h"
+
+#include "pool/volume_table.h"
+#include "replication/cache_warmer.h"
+#include "replication/page_repair.h"
+
+namespace pagepool {
+
+Status MemberSession::receive_messages() {
+  if (applier_) {
+    PAGEPOOL_TRY(applier_->check_results());
+    if (applier_->is_idle() && context_.log.get_end_lsn() >= position_->end_lsn) applier_.reset();
+  }
+  return context_.dispatch_messages(connection_,
+                                    std::bind_front(&MemberSession::handle_message, this));
+}
+
+void MemberSession::fetch_log() {
+  applier_.emplace(context_);
+  TermHistory history = context_.log.get_history();
+  history.terms = position_->history.terms;
+  context_.log.store_history(history);
+  connection_.queue_message(PeerMessageType::kFetch, context_.log.get_end_lsn());
+}
+
+Result<bool> MemberSession::handle_message(PeerMessage message) {
+  if (message.type == PeerMessageType::kProgress && first_lsn_ != 0) {
+    PAGEPOOL_ASSIGN(report_, take_fixed_part<ProgressReport>(message));
+    report_time_ = context_.now;
+    if (!sender_) sender_.emplace(context_, first_lsn_);
+  } else if (sender_) {
+    PAGEPOOL_TRY(handle_stream_message(message));
+  } else if (message.type == PeerMessageType::kPosition && !position_) {
+    PAGEPOOL_ASSIGN(position_, take_fixed_part<MemberPosition>(message));
+  } else if (message.type == PeerMessageType::kBatch && applier_) {
+    if (context_.log.is_history_pending()) return false;
+    PAGEPOOL_ASSIGN(const auto batch, decode_batch_message(message, context_.shared.get_config()));
+    return applier_->submit_batch(batch);
+  } else if (message.type == PeerMessageType::kSkipRequest && first_lsn_ != 0) {
+    PAGEPOOL_ASSIGN(const Lsn lsn, take_fixed_part<Lsn>(message));
+    if (lsn >> kLsnBitCount != 0) return make_message_error(message);
+    context_.shared.header->stream.skip_lsn.store_maximum(lsn);
+    context_.waker.wake_service(ServiceId::kWalWriter);
+    first_lsn_ = 0;
+  } else {
+    return make_message_error(message);
+  }
+  return true;
+}
+
+Status MemberSession::handle_stream_message(PeerMessage message) {
+  switch (message.type) {
+    case PeerMessageType::kCompare:
+      return differences_.handle_request(message);
+    case PeerMessageType::kHotPageRequest:
+      return queue_hot_pages(context_.shared, message, connection_);
+    case PeerMessageType::kRepairRequest: {
+      PAGEPOOL_ASSIGN(const auto key, take_fixed_part<PageKey>(message));
+      repair_loader_.add_page(key);
+      return {};
+    }
+    case PeerMessageType::kRepairPage: {
+      PAGEPOOL_ASSIGN(const StreamedPage page,
+                      decode_page_message(message, context_.shared.get_config().page_size_bytes));
+      rewrite_page(context_, page);
+      return {};
+    }
+    default:
+      return make_message_error(message);
+  }
+}
+
+void MemberSession::queue_order(const RecentBatches& recent) {
+  const SharedState& shared = context_.shared;
+  const TermHistory& history = context_.log.get_history();
+  const Lsn end_lsn = position_->end_lsn;
+  if (is_log_prefix(*position_, {recent.get_head_lsn(), history}) &&
+      end_lsn >= std::max(min_resume_lsn_, history.first_lsn) &&
+      recent.get_head_lsn() - end_lsn <= shared.get_config().log_block_count) {
+    connection_.queue_message(PeerMessageType::kResume, history.terms);
+    report_.is_copying = position_->history.is_copying;
+    first_lsn_ = end_lsn;
+    return;
+  }
+  report_.is_copying = 1;
+  const Lsn published_lsn = context_.log.get_end_lsn();
+  if (published_lsn < shared.header->stream.skip_lsn.load() ||
+      !recent.has_stable_volumes(published_lsn))
+    return context_.limit_sleep(kStreamPollInterval);
+  std::vector<VolumeRecord> volumes;
+  for (std::uint32_t index = 0; index < shared.get_used_volumes().size(); ++index)
+    volumes.push_back(VolumeTable(shared).load_record(index));
+  connection_.queue_message(PeerMessageType::kReset, ResetOrder{published_lsn, history.terms},
+                            std::as_bytes(std::span(volumes)));
+  first_lsn_ = published_lsn;
+}
+
+Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited) {
+  if (recent != nullptr && position_ && first_lsn_ == 0) queue_order(*recent);
+  if (recent != nullptr && sender_) {
+    PAGEPOOL_TRY(sender_->queue_batches(connection_, recent));
+    PAGEPOOL_TRY(connection_.flush_output());
+    PAGEPOOL_TRY(differences_.queue_pages(connection_, recent->get_head_lsn()));
+    if (!has_sent_synchronized_ && is_awaited && get_progress(*recent).has_committed_log) {
+      connection_.queue_message(encode_message(PeerMessageType::kSynchronized));
+      has_sent_synchronized_ = true;
+    }
+    std::ignore = repair_loader_.load_pages(
+        [this](const StreamedPage& page) { rewrite_page(context_, page); });
+  }
+  return connection_.flush_output();
+}
+
+MemberProgress MemberSession::get_progress(const RecentBatches& recent) const {
+  constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(100);
+  MemberProgress progress{.wait_start_time = report_time_,
+                          .copied_page_count = differences_.get_sent_page_count()};
+  if (report_.is_copying != 0) progress.state = MemberProgress::State::kCopying;
+  if (report_.is_copying != 0 || !sender_) return progress;
+  progress.state = MemberProgress::State::kStreaming;
+  progress.durable_lsn = report_.durable_lsn;
+  const Lsn term_lsn = context_.log.get_history().terms.terms.back().lsn +
+                       get_term_gap(context_.shared.get_config());
+  progress.has_committed_log = report_.durable_lsn >= std::max(recent.get_released_lsn(), term_lsn);
+  const RecentBatches::Batch* batch = recent.find_batch(report_.durable_lsn);
+  if (batch != nullptr) progress.wait_start_time = batch->capture_time;
+  if (report_.durable_lsn >= recent.get_head_lsn()) progress.wait_start_time = TimePoint::max();
+  progress.is_current = (batch != nullptr || progress.has_committed_log) &&
+                        progress.wait_start_time > context_.now - kMaxCurrentLag;
+  return progress;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/batch_applier.h"
+#include "replication/batch_sender.h"
+#include "replication/page_comparison.h"
+
+namespace pagepool {
+
+// The primary's side of one connection to a member.
+class MemberSession {
+ public:
+  // The log file is known to lack a batch at or after each LSN below `min_resume_lsn`.
+  MemberSession(StreamContext& context, const MemberAddress& address, Term term, Lsn min_resume_lsn)
+      : context_(context),
+        connection_(context.connect_to_member(address, term)),
+        min_resume_lsn_(min_resume_lsn) {}
+
+  // Each step calls both. `recent` is null until the term has begun.
+  Status receive_messages();
+  Status send_messages(const RecentBatches* recent, bool is_awaited);
+
+  // Returns null until the member has reported it.
+  [[nodiscard]] const MemberPosition* get_position() const {
+    return position_ ? &*position_ : nullptr;
+  }
+  // Appends the rest of the member's log, of which the settled local one is a prefix.
+  void fetch_log();
+  [[nodiscard]] bool is_fetching() const { return applier_.has_value(); }
+
+  [[nodiscard]] MemberProgress get_progress(const RecentBatches& recent) const;
+  // Also during a copy, when it does not count. 0 before the first report.
+  [[nodiscard]] Lsn get_logged_lsn() const { return report_.durable_lsn; }
+  void request_repair(PageKey key) {
+    connection_.queue_message(PeerMessageType::kRepairRequest, key);
+  }
+
+ private:
+  Result<bool> handle_message(PeerMessage message);
+  Status handle_stream_message(PeerMessage message);
+  void queue_order(const RecentBatches& recent);
+
+  StreamContext& context_;
+  PeerConnection connection_;
+  Lsn min_resume_lsn_;
+  std::optional<MemberPosition> position_;
+  std::optional<BatchApplier> applier_;
+  Lsn first_lsn_ = 0;  // Of the stream; 0 until the member has been told.
+  std::optional<BatchSender> sender_;
+  ProgressReport report_;
+  TimePoint report_time_ = context_.now;
+  bool has_sent_synchronized_ = false;
+  DifferenceSender differences_{context_};
+  PageLoader repair_loader_{context_};
+};
+
+}  // namespace pagepool

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "layout/group_state.h"
+
+namespace pagepool {
+
+// Returns null if `address` is not a member.
+[[nodiscard]] const GroupMember* find_member(const GroupConfiguration& configuration,
+                                             std::string_view address);
+[[nodiscard]] bool is_in_sync(const GroupConfiguration& configuration, std::string_view address);
+[[nodiscard]] std::uint32_t count_in_sync_members(const GroupConfiguration& configuration);
+
+// Returns the member's index. In a full group, a new address replaces a member that is not in sync,
+// which must exist.
+std::size_t set_member(GroupConfiguration& configuration, std::string_view address,
+                       bool is_member_in_sync);
+
+// Whether changes of `earlier` can have led to `later`. They cannot if the term of `later` was
+// claimed from an older configuration, which a restored etcd permits.
+[[nodiscard]] bool is_successor(const GroupConfiguration& later, const GroupConfiguration& earlier);
+
+// For the log.
+[[nodiscard]] std::string describe_configuration(const GroupConfiguration& configuration);
+
+void to_json(nlohmann::json& json, const GroupConfiguration& configuration);
+// Throws a std::exception if `json` is invalid.
+void from_json(const nlohmann::json& json, GroupConfiguration& configuration);
+
+[[nodiscard]] std::string encode_configuration(const GroupConfiguration& configuration);
+Result<GroupConfiguration> decode_configuration(std::string_view text);
+
+}  // namespace pagepool

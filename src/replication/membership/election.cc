@@ -1,0 +1,171 @@
+// What a member does while it is not the primary: it follows one, or claims the next term.
+
+#include "base/log.h"
+#include "replication/membership/membership.h"
+
+namespace pagepool {
+namespace {
+
+// Without the newest configuration, a forced claim skips every number and term that it may have.
+constexpr std::uint64_t kSkippedNumberCount = 1'000'000;
+
+}  // namespace
+
+// Returns null unless the primary has sent a heartbeat in its term.
+const Membership::Peer* Membership::find_primary_peer() const {
+  const auto entry = peers_.find(get_configuration().get_primary());
+  if (entry == peers_.end()) return nullptr;
+  const GroupConfiguration& reported = entry->second.heartbeat.report.configuration;
+  return reported.term == get_configuration().term ? &entry->second : nullptr;
+}
+
+void Membership::update_following() {
+  const Peer* primary = find_primary_peer();
+  if (primary != nullptr && primary->heartbeat.report.is_primary) {
+    const MemberReport& report = primary->heartbeat.report;
+    const bool should_replace =
+        (report.is_blocked && is_store_current()) || (!report.is_serving && is_promotion_forced());
+    if (!should_replace && !has_elapsed(primary->receive_time, kGracePeriod)) {
+      grace_start_time_ = std::max(grace_start_time_, primary->receive_time);
+      is_following_ = record_.has_read_store && !has_proposal() && is_term_durable() &&
+                      !data_path_.has_failed();
+    }
+  }
+  if (is_following_ || report_.is_following || !data_path_.get_log_rank()) {
+    comparison_start_time_ = inputs_.now;
+  }
+}
+
+bool Membership::has_grace_period_ended() const {
+  // The only holder of this term's leases was an earlier start of this instance. Being named as the
+  // primary is not enough: a claim can apply late, after its sender has restarted and granted one.
+  if (is_term_durable() && durable_identity_.has_been_primary && !has_resigned() &&
+      get_configuration().get_primary() == own_address_) {
+    return true;
+  }
+  if (const Peer* primary = find_primary_peer()) {
+    const MemberReport& report = primary->heartbeat.report;
+    if (report.has_resigned && (report.successor.empty() || report.successor == own_address_)) {
+      return true;
+    }
+    if (report.is_restarting && !has_elapsed(grace_start_time_, kPrimaryRestartTimeout)) {
+      return false;
+    }
+  }
+  return has_elapsed(grace_start_time_, kGracePeriod) && has_elapsed(resume_time_, kMemberTimeout);
+}
+
+// A claim is useless unless enough members would follow. Their reports also keep a removed member
+// from claiming with a restored etcd key that still lists it.
+bool Membership::has_enough_voters() const {
+  const std::uint32_t voter_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const MemberReport& report = entry.second.heartbeat.report;
+    return is_reachable(entry.second) && report.configuration == get_configuration() &&
+           !report.is_following && (!report.is_primary || report.is_blocked);
+  });
+  return 1 + voter_count >= state_.min_copy_count || get_configuration().is_forced;
+}
+
+bool Membership::has_recent_store_reply() const {
+  return store_.is_available() && !has_elapsed(store_.get_reply_time(), 2 * kHeartbeatInterval);
+}
+
+std::string Membership::find_log_obstacle() const {
+  const std::optional<LogRank> rank = data_path_.get_log_rank();
+  if (!rank || data_path_.has_failed()) return "the local log has not completed its writes";
+  const bool is_founder = founded_group_id_ == get_configuration().group_id;
+  if (rank->end_lsn != 0 && (rank->term != 0 || is_founder)) return "";
+  return "this member has no complete copy of the group's pages";
+}
+
+std::string Membership::find_comparison_obstacle() const {
+  for (const auto& [address, peer] : peers_) {
+    if (!is_in_sync(get_configuration(), address)) continue;
+    if (peer.echoed_time <= comparison_start_time_ || !peer.heartbeat.log_rank) {
+      return fmt::format(
+          "this member has restarted and must compare its log with that of {}; if that member is "
+          "lost, run pagepool promote --force",
+          address);
+    }
+    if (peer.heartbeat.log_rank > data_path_.get_log_rank()) {
+      return fmt::format("{} has a newer log", address);
+    }
+  }
+  return "";
+}
+
+std::string Membership::find_claim_obstacle() const {
+  if (!is_store_current()) return describe_store_obstacle();
+  if (!is_in_sync(get_configuration(), own_address_)) return "this member is not in sync";
+  if (std::string obstacle = find_log_obstacle(); !obstacle.empty()) return obstacle;
+  if (!has_grace_period_ended()) return "the last primary's lease may not have ended";
+  if (!record_.is_trusted) {
+    if (std::string obstacle = find_comparison_obstacle(); !obstacle.empty()) return obstacle;
+  }
+  if (has_enough_voters()) return "";
+  return fmt::format(
+      "fewer than --min-copies {} members are available; start another, or run pagepool promote "
+      "--force",
+      state_.min_copy_count);
+}
+
+void Membership::claim_term(const GroupConfiguration& base) {
+  GroupConfiguration& claim = record_.proposal;
+  claim = base;
+  claim.term_start_number = ++claim.number;
+  ++claim.term;
+  claim.claim_id = record_.claim_id = random_() | 1;
+  claim.primary_index = set_member(claim, own_address_, /*is_member_in_sync=*/true);
+}
+
+void Membership::force_promotion() {
+  const bool is_complete = record_.is_trusted && is_in_sync(get_configuration(), own_address_);
+  const std::optional<LogRank> rank = data_path_.get_log_rank();
+  if (!rank) return;
+  if (const std::string obstacle = find_log_obstacle(); !obstacle.empty()) {
+    return end_promotion(/*is_refusal=*/true, obstacle);
+  }
+  for (const auto& [address, peer] : peers_) {
+    if (is_complete || !is_reachable(peer)) continue;
+    if (peer.heartbeat.report.is_serving || peer.heartbeat.log_rank > rank) {
+      return end_promotion(
+          /*is_refusal=*/true,
+          fmt::format("{} serves or has a newer log; promote that member, or stop it first",
+                      address));
+    }
+  }
+  // With a serving primary this is an ordinary switchover.
+  if (is_following_ || !has_grace_period_ended() || !has_elapsed(start_time_, kGracePeriod)) return;
+  needs_store_reply_ = !has_recent_store_reply();
+  const GroupConfiguration& stored = store_.get_configuration();
+  if (needs_store_reply_ || (stored.number != 0 && !find_conflict(stored).empty())) return;
+
+  const Peer* primary = find_primary_peer();
+  if (primary != nullptr && primary->heartbeat.report.successor == own_address_ &&
+      find_claim_obstacle().empty()) {
+    return claim_term(get_configuration());
+  }
+  GroupConfiguration base = get_configuration();
+  for (GroupMember& member : base.members) member.is_in_sync = false;
+  base.is_forced = true;
+  if (!is_store_current()) {
+    base.number += kSkippedNumberCount;
+    base.term += kSkippedNumberCount;
+  }
+  claim_term(base);
+  promotion_warning_ = fmt::format(
+      "{}; writes have one copy until another member has caught up",
+      is_complete && is_store_current()
+          ? "no acknowledged write is lost"
+          : fmt::format("any write that the group acknowledged after LSN {} of term {} is lost",
+                        rank->end_lsn, rank->term));
+  log_warning("forcing a promotion: {}", promotion_warning_);
+}
+
+void Membership::end_promotion(bool is_refusal, const std::string& text) {
+  state_.promotion_deadline.store({});
+  state_.forced_promotion_deadline.store({});
+  state_.promotion_notice.store({is_refusal, GroupMessageText(text)});
+}
+
+}  // namespace pagepool

@@ -1,0 +1,141 @@
+#include "replication/membership/etcd_connection.h"
+
+#include <openssl/evp.h>
+#include <openssl/ssl.h>
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "base/log.h"
+
+namespace pagepool {
+namespace {
+
+namespace http = boost::beast::http;
+using Json = nlohmann::json;
+
+constexpr std::size_t kMaxEtcdReplyBytes = 64 * kKiB;
+
+// `convert` is EVP_EncodeBlock or EVP_DecodeBlock.
+std::string convert_base64(std::string_view input, decltype(EVP_EncodeBlock)* convert) {
+  std::string output(2 * input.size() + 4, '\0');
+  const int size_bytes =
+      convert(reinterpret_cast<unsigned char*>(output.data()),
+              reinterpret_cast<const unsigned char*>(input.data()), static_cast<int>(input.size()));
+  output.resize(std::max(size_bytes, 0));
+  output.erase(output.find_last_not_of('\0') + 1);  // Padding decodes to NUL.
+  return output;
+}
+
+}  // namespace
+
+Result<TlsContext> load_etcd_tls_context(const EtcdOptions& options) {
+  if (options.ca_path.empty()) return TlsContext();
+  PAGEPOOL_ASSIGN(TlsContext context, load_tls_context(options.ca_path));
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);  // The newest that etcd 3.4 offers.
+  if (!options.certificate_path.empty() &&
+      (SSL_CTX_use_certificate_chain_file(context.get(), options.certificate_path.c_str()) != 1 ||
+       SSL_CTX_use_PrivateKey_file(context.get(), options.key_path.c_str(), SSL_FILETYPE_PEM) !=
+           1)) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot load the certificate {} and key {}: {}",
+                      options.certificate_path, options.key_path, describe_tls_error());
+  }
+  return context;
+}
+
+Result<StoredValue> EtcdConnection::run_request(const std::optional<StoredValue>& replacement,
+                                                Duration timeout) {
+  deadline_ = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const bool was_open = stream_.has_value();
+    Result<StoredValue> value = run_transaction(replacement);
+    if (value) return value;
+    stream_.reset();
+    // The server may have closed an idle connection, or its token may have expired.
+    if (was_open && value.error().code != ErrorCode::kTimeout) continue;
+    return make_error(value.error().code, "the request to etcd at {} failed: {}",
+                      format_socket_address(endpoint_.address),
+                      escape_control_characters(value.error().message));
+  }
+}
+
+// The files are read each time, so that renewed certificates need no restart.
+Status EtcdConnection::open_stream() {
+  PAGEPOOL_ASSIGN(
+      FileDescriptor socket,
+      connect_to_address(endpoint_.address, deadline_ - std::chrono::steady_clock::now()));
+  stream_.emplace(std::move(socket));
+  if (endpoint_.uses_tls) {
+    PAGEPOOL_ASSIGN(const TlsContext context, load_etcd_tls_context(options_));
+    PAGEPOOL_TRY(stream_->start_tls(context, endpoint_.address.host, deadline_));
+  }
+  token_.clear();
+  if (options_.user.empty()) return {};
+  PAGEPOOL_ASSIGN(const Json reply,
+                  post_json("/v3/auth/authenticate",
+                            {{"name", options_.user}, {"password", options_.password}}));
+  token_ = reply.at("token");
+  return {};
+}
+
+Result<StoredValue> EtcdConnection::run_transaction(
+    const std::optional<StoredValue>& replacement) try {
+  if (!stream_) PAGEPOOL_TRY(open_stream());
+  const std::string key = convert_base64(key_, EVP_EncodeBlock);
+  const Json read = {{"request_range", {{"key", key}}}};
+  Json transaction;
+  if (replacement) {
+    transaction["compare"].push_back({{"key", key},
+                                      {"target", "MOD"},
+                                      {"result", "EQUAL"},
+                                      {"mod_revision", std::to_string(replacement->revision)}});
+    const std::string value = convert_base64(replacement->text, EVP_EncodeBlock);
+    transaction["success"].push_back({{"request_put", {{"key", key}, {"value", value}}}});
+    transaction["failure"].push_back(read);
+  }
+  transaction["success"].push_back(read);
+  PAGEPOOL_ASSIGN(const Json reply, post_json("/v3/kv/txn", transaction));
+  const Json& responses = reply.at("responses");
+  const Json& range = responses.at(responses.size() - 1).at("response_range");
+  if (!range.contains("kvs")) return StoredValue{};
+  const Json& entry = range["kvs"].at(0);
+  PAGEPOOL_ASSIGN(const std::uint64_t revision,
+                  parse_unsigned(entry.at("mod_revision").get<std::string>()));
+  return StoredValue{revision, convert_base64(entry.value("value", ""), EVP_DecodeBlock)};
+} catch (const Json::exception& exception) {
+  return make_error(ErrorCode::kProtocol, "invalid JSON: {}", exception.what());
+}
+
+Result<Json> EtcdConnection::post_json(const char* path, const Json& body) {
+  constexpr int kHttpVersion = 11;
+  http::request<http::string_body> request(http::verb::post, path, kHttpVersion, body.dump());
+  request.set(http::field::host, format_socket_address(endpoint_.address));
+  if (!token_.empty()) request.set(http::field::authorization, token_);
+  request.prepare_payload();
+  PAGEPOOL_TRY(stream_->send_bytes((std::ostringstream() << request).str(), deadline_));
+
+  http::response_parser<http::string_body> parser;
+  parser.eager(true);
+  parser.body_limit(kMaxEtcdReplyBytes);
+  for (std::string input; !parser.is_done();) {
+    std::array<char, 4 * kKiB> buffer;
+    PAGEPOOL_ASSIGN(const std::size_t size_bytes, stream_->receive_bytes(buffer, deadline_));
+    input.append(buffer.data(), size_bytes);
+    boost::beast::error_code error;
+    input.erase(0, parser.put(boost::asio::buffer(input), error));
+    if ((error && error != http::error::need_more) || input.size() > kMaxEtcdReplyBytes) {
+      return make_error(ErrorCode::kProtocol, "invalid HTTP reply: {}", error.message());
+    }
+  }
+  const http::response<http::string_body>& response = parser.get();
+  if (response.result() != http::status::ok) {
+    return make_error(ErrorCode::kUnavailable, "HTTP status {}: {}", response.result_int(),
+                      response.body().substr(0, 200));
+  }
+  return Json::parse(response.body());
+}
+
+}  // namespace pagepool

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "client/stream.h"
+#include "replication/group_options.h"
+#include "replication/membership/configuration_store.h"
+
+namespace pagepool {
+
+// Returns null without EtcdOptions::ca_path.
+Result<TlsContext> load_etcd_tls_context(const EtcdOptions& options);
+
+// Blocking requests for one key to the JSON gateway of one etcd server. Not thread-safe.
+class EtcdConnection {
+ public:
+  EtcdConnection(EtcdOptions options, EtcdEndpoint endpoint, std::string key)
+      : options_(std::move(options)), endpoint_(std::move(endpoint)), key_(std::move(key)) {}
+
+  // See ConfigurationStore. It connects and authenticates if necessary.
+  Result<StoredValue> run_request(const std::optional<StoredValue>& replacement, Duration timeout);
+
+ private:
+  Status open_stream();
+  Result<StoredValue> run_transaction(const std::optional<StoredValue>& replacement);
+  Result<nlohmann::json> post_json(const char* path, const nlohmann::json& body);
+
+  EtcdOptions options_;
+  EtcdEndpoint endpoint_;
+  std::string key_;
+  std::optional<Stream> stream_;
+  std::string token_;
+  Stream::TimePoint deadline_;
+};
+
+}  // namespace pagepool

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "layout/group_state.h"
+#include "replication/data_path.h"
+
+namespace pagepool {
+
+// A time on the clock of one replicator process.
+struct Timestamp {
+  std::uint64_t process_id = 0;  // Random.
+  BootTime time;
+};
+
+// What a member tells all others, periodically and at each change.
+struct MemberReport {
+  bool operator==(const MemberReport&) const = default;
+
+  GroupConfiguration configuration;
+  std::uint64_t durable_number = 0;  // That of the configuration on its disk.
+  bool has_outdated_store = false;   // Its last reply from etcd had no key, or an older one.
+  bool is_restarting = false;
+  bool is_following = false;  // It grants the primary a lease from Heartbeat::echo on.
+  bool requests_promotion = false;
+  bool is_primary = false;
+  bool is_serving = false;
+  bool is_blocked = false;    // A primary that lacks a lease and cannot remove its grantor.
+  bool has_resigned = false;  // It will never serve in this term again.
+  MemberAddress successor;    // For whom it has resigned; empty for any member.
+};
+
+struct Heartbeat {
+  MemberReport report;
+  std::optional<LogRank> log_rank;
+  Timestamp timestamp;
+  Timestamp echo;  // That of the last heartbeat from the receiver.
+};
+
+[[nodiscard]] std::string encode_heartbeat(const Heartbeat& heartbeat);
+Result<Heartbeat> decode_heartbeat(std::string_view text);
+
+}  // namespace pagepool

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "layout/group_state.h"
+
+namespace pagepool {
+
+// The record in the file `group` of a member's data directory.
+struct StoredIdentity {
+  bool operator==(const StoredIdentity&) const = default;
+
+  FixedString<kMaxGroupNameLength> group_name;
+  GroupConfiguration configuration;    // Its number is 0 until the member has found its group.
+  std::uint64_t founded_group_id = 0;  // That group began with this directory's pages.
+  // The directory had volumes before it had this file, and a copy would overwrite them.
+  bool has_own_volumes = false;
+  bool has_been_primary = false;  // In the term of `configuration`.
+  std::array<std::uint8_t, 6> reserved{};
+};
+
+[[nodiscard]] inline std::string get_identity_path(const std::string& data_directory) {
+  return data_directory + "/group";
+}
+
+// Returns nothing if the file does not exist.
+Result<std::optional<StoredIdentity>> load_identity(const std::string& data_directory);
+Status create_identity(const std::string& data_directory, const StoredIdentity& identity);
+// Needs no free space.
+Status update_identity(const std::string& data_directory, const StoredIdentity& identity);
+
+}  // namespace pagepool

@@ -1,0 +1,325 @@
+#include "replication/membership/membership.h"
+
+#include "base/log.h"
+
+namespace pagepool {
+namespace {
+
+// The data path does not announce its progress, so a member in transition polls it more often.
+constexpr Duration kSteadyStepInterval = kHeartbeatInterval / 2;
+constexpr Duration kTransitionStepInterval = std::chrono::milliseconds(5);
+
+}  // namespace
+
+Membership::Membership(const MembershipOptions& options, const StoredIdentity& identity,
+                       GroupState& state, ConfigurationStore& store, DataPath& data_path,
+                       ControlLink& link, BootTime now)
+    : options_(options),
+      state_(state),
+      own_address_(state.own_address.get_text()),
+      store_(store),
+      data_path_(data_path),
+      link_(link),
+      random_(options.random_seed),
+      inputs_{.now = now},
+      start_time_(now),
+      record_(state.record.load()),
+      durable_identity_(identity),
+      founded_group_id_(identity.founded_group_id),
+      grace_start_time_(now),
+      comparison_start_time_(now),
+      term_start_time_(now) {
+  // A group that was created but not saved has had no effect.
+  if (!has_configuration() || identity.configuration.number == 0) {
+    record_ = {.configuration = identity.configuration};
+  }
+  update_peers();
+  restart_timeouts();
+  if (state_.serving_term.load() == 0) return;
+  for (auto& [address, peer] : peers_) {
+    if (is_in_sync(get_configuration(), address)) peer.lease_deadline = state.lease_deadline.load();
+  }
+}
+
+Duration Membership::run_step(const MembershipInputs& inputs) {
+  const bool was_paused = inputs.now >= inputs_.now + kMemberTimeout / 2;
+  inputs_ = inputs;
+  if (was_paused) restart_timeouts();
+  const bool has_reply = store_.receive_reply(inputs_.now);
+  if (has_reply && store_.is_available()) {
+    consider_configuration(store_.get_configuration());
+    record_.has_read_store |= is_store_current();
+  }
+  if (receive_heartbeats() || has_reply || inputs_.now >= next_step_time_) {
+    make_decisions();
+    apply_decisions();
+    const bool is_steady =
+        is_following_ || (is_serving_ && joining_member_.empty() && successor_.empty());
+    next_step_time_ = inputs_.now + (is_steady ? kSteadyStepInterval : kTransitionStepInterval);
+  }
+  return next_step_time_ - inputs_.now;
+}
+
+std::optional<StoredIdentity> Membership::get_unsaved_identity() const {
+  const GroupConfiguration& saved = durable_identity_.configuration;
+  if (saved.number == get_configuration().number &&
+      saved.group_id == get_configuration().group_id) {
+    return std::nullopt;
+  }
+  StoredIdentity identity = durable_identity_;
+  identity.configuration = get_configuration();
+  identity.founded_group_id = founded_group_id_;
+  identity.has_been_primary = is_primary();
+  return identity;
+}
+
+void Membership::confirm_identity(const StoredIdentity& identity) {
+  durable_identity_ = identity;
+  next_step_time_ = {};
+}
+
+bool Membership::receive_heartbeats() {
+  bool has_heartbeat = false;
+  while (const std::optional<ControlMessage> message = link_.receive_message()) {
+    const Result<Heartbeat> heartbeat = decode_heartbeat(message->payload);
+    if (!heartbeat || message->sender == own_address_) continue;
+    receive_heartbeat(message->sender, *heartbeat);
+    has_heartbeat = true;
+  }
+  return has_heartbeat;
+}
+
+void Membership::receive_heartbeat(const MemberAddress& sender, const Heartbeat& heartbeat) {
+  const GroupConfiguration& configuration = heartbeat.report.configuration;
+  consider_configuration(configuration);
+  if (configuration != get_configuration() && !is_successor(get_configuration(), configuration)) {
+    return;
+  }
+  Peer& peer = peers_[sender];
+  const Timestamp& previous = peer.heartbeat.timestamp;
+  if (heartbeat.timestamp.process_id == previous.process_id &&
+      heartbeat.timestamp.time < previous.time) {
+    return;
+  }
+  peer.needs_reply = heartbeat.report.is_primary && !is_primary();
+  peer.heartbeat = heartbeat;
+  peer.receive_time = inputs_.now;
+  peer.echoed_time =
+      heartbeat.echo.process_id == process_id_ ? heartbeat.echo.time : BootTime::min();
+  if (is_primary() && heartbeat.report.is_following && configuration.claim_id == record_.claim_id) {
+    peer.lease_deadline = std::max(peer.lease_deadline, peer.echoed_time + kLeaseDuration);
+    peer.grant_time = std::max(peer.grant_time, peer.echoed_time);
+  }
+}
+
+std::string Membership::find_conflict(const GroupConfiguration& configuration) const {
+  if (configuration.group_id == get_configuration().group_id) return "";
+  // Several members can create the group at once. Until the first claim, etcd decides between them.
+  if (get_configuration().claim_id != 0) {
+    return fmt::format(
+        "the key has group_id={}, but this data directory belongs to group_id={}; check --group "
+        "and --etcd",
+        configuration.group_id, get_configuration().group_id);
+  }
+  if (durable_identity_.has_own_volumes) {
+    return "the group exists, and its pages would replace the volumes in this data directory; "
+           "join with an empty directory";
+  }
+  if (configuration.page_size_bytes != options_.page_size_bytes ||
+      configuration.log_size_bytes != options_.log_size_bytes) {
+    return fmt::format(
+        "the group has other sizes; join with an empty directory, --page-size {} and --wal-size {}",
+        configuration.page_size_bytes, configuration.log_size_bytes);
+  }
+  return "";
+}
+
+void Membership::consider_configuration(const GroupConfiguration& configuration) {
+  if (configuration.number == 0) return;
+  if (configuration.group_id == get_configuration().group_id) {
+    if (is_successor(configuration, get_configuration())) adopt_configuration(configuration);
+  } else if (find_conflict(configuration).empty()) {
+    record_ = {};
+    adopt_configuration(configuration);
+  }
+}
+
+void Membership::adopt_configuration(const GroupConfiguration& configuration) {
+  log_info("group configuration: {}", describe_configuration(configuration));
+  const bool is_new_term = configuration.term != get_configuration().term;
+  record_.configuration = configuration;
+  record_.proposal = {};  // It was based on an older number, so it has applied or never will.
+  comparison_start_time_ = inputs_.now;
+  update_peers();
+  if (!is_primary()) record_.claim_id = 0;
+  if (!is_new_term) return;
+  grace_start_time_ = inputs_.now;
+  successor_.clear();
+  if (is_primary()) begin_term();
+}
+
+// The members of a group whose key is lost get time to announce it.
+void Membership::create_group() {
+  const std::optional<LogRank> rank = data_path_.get_log_rank();
+  if (!options_.may_create_group || !store_.is_available() ||
+      store_.get_configuration().number != 0 || !has_elapsed(start_time_, kGracePeriod) || !rank) {
+    return;
+  }
+  founded_group_id_ = random_() | 1;
+  GroupConfiguration configuration{.group_id = founded_group_id_,
+                                   .number = 1,
+                                   .term = rank->term,
+                                   .log_size_bytes = options_.log_size_bytes,
+                                   .page_size_bytes = options_.page_size_bytes};
+  set_member(configuration, own_address_, /*is_member_in_sync=*/true);
+  adopt_configuration(configuration);
+}
+
+void Membership::update_peers() {
+  const std::array configurations = {&record_.configuration, &record_.proposal, &record_.confirmed};
+  std::erase_if(peers_, [&](const auto& entry) {
+    return has_elapsed(entry.second.receive_time, kGracePeriod) &&
+           std::ranges::none_of(configurations, [&](const GroupConfiguration* configuration) {
+             return find_member(*configuration, entry.first) != nullptr;
+           });
+  });
+  for (const GroupConfiguration* configuration : configurations) {
+    for (const GroupMember& member : configuration->get_members()) {
+      const MemberAddress address(member.address.get_text());
+      if (address != own_address_) peers_.try_emplace(address);
+    }
+  }
+}
+
+// Silence while this process did not run says nothing about the others.
+void Membership::restart_timeouts() {
+  resume_time_ = inputs_.now;
+  for (auto& [address, peer] : peers_) peer.grant_time = peer.streaming_time = inputs_.now;
+}
+
+bool Membership::is_term_durable() const {
+  return durable_identity_.configuration.group_id == get_configuration().group_id &&
+         durable_identity_.configuration.term == get_configuration().term;
+}
+
+bool Membership::is_store_current() const {
+  return has_configuration() && store_.is_available() &&
+         store_.get_configuration() == get_configuration();
+}
+
+bool Membership::is_store_outdated() const {
+  const GroupConfiguration& stored = store_.get_configuration();
+  return has_configuration() && store_.is_available() &&
+         (stored.number == 0 || is_successor(get_configuration(), stored));
+}
+
+// Only an in-sync member can have changed the configuration, so it is the newest if none of them
+// knows another.
+bool Membership::may_rewrite_store() const {
+  if (!is_store_outdated() || !report_.has_outdated_store || !is_term_durable() ||
+      report_.configuration != get_configuration()) {
+    return false;
+  }
+  return std::ranges::all_of(peers_, [&](const auto& entry) {
+    const MemberReport& report = entry.second.heartbeat.report;
+    return !is_in_sync(get_configuration(), entry.first) ||
+           (entry.second.echoed_time > report_time_ && is_reachable(entry.second) &&
+            report.has_outdated_store && report.configuration == get_configuration());
+  });
+}
+
+void Membership::make_decisions() {
+  needs_store_reply_ = false;
+  is_following_ = false;
+  if (!has_configuration()) return create_group();
+  update_peers();
+  if (data_path_.get_log_rank() == LogRank{}) {
+    record_.is_trusted = false;
+  } else if (data_path_.is_synchronized()) {
+    record_.is_trusted = true;
+  }
+  if (is_primary()) return run_primary();
+  update_following();
+  if (has_proposal()) return;
+  if (is_promotion_forced()) return force_promotion();
+  if (is_following_ || !find_claim_obstacle().empty()) return;
+  // A claimant follows no primary until it knows the outcome, so it must not claim in vain.
+  needs_store_reply_ = !has_recent_store_reply();
+  if (!needs_store_reply_) claim_term(get_configuration());
+}
+
+void Membership::apply_decisions() {
+  const bool is_ready = is_primary() && may_serve();
+  if (state_.serving_term.load() != 0 && !is_ready) {
+    state_.serving_term.store(0);
+    state_.lease_deadline.store_minimum(inputs_.now);
+  }
+  if (record_ != state_.record.load()) state_.record.store(record_);
+
+  if (is_primary()) {
+    data_path_.set_orders(make_primary_orders());
+  } else if (is_following_) {
+    data_path_.set_orders({.role = StreamRole::kStandby, .term = get_configuration().term});
+  } else {
+    data_path_.set_orders({});
+  }
+
+  is_serving_ = false;
+  if (is_ready && data_path_.is_synchronized()) {
+    const BootTime deadline = compute_lease_deadline();
+    state_.lease_deadline.store(deadline);
+    state_.serving_term.store(get_configuration().term);
+    is_serving_ = inputs_.now < deadline;
+  }
+  send_store_request();
+  send_heartbeats();
+  publish_status();
+  if (is_serving_ && is_promotion_requested()) {
+    end_promotion(/*is_refusal=*/false, std::exchange(promotion_warning_, {}));
+  }
+}
+
+void Membership::send_store_request() {
+  const bool skips_numbers = record_.proposal.number > get_configuration().number + 1;
+  if (has_proposal() && (is_store_current() || (skips_numbers && store_.is_available()))) {
+    return store_.replace_value(inputs_.now, record_.proposal);
+  }
+  if (may_rewrite_store()) return store_.replace_value(inputs_.now, get_configuration());
+  const bool is_urgent =
+      needs_store_reply_ || has_proposal() ||
+      (store_.is_available() &&
+       (!is_store_current() || std::ranges::any_of(peers_, [&](const auto& entry) {
+         return is_reachable(entry.second) && entry.second.heartbeat.report.has_outdated_store;
+       })));
+  store_.refresh_value(inputs_.now, is_urgent ? 2 * kHeartbeatInterval : kStorePollInterval);
+}
+
+void Membership::send_heartbeats() {
+  if (!has_configuration()) return;
+  const MemberReport report{
+      .configuration = get_configuration(),
+      .durable_number = is_term_durable() ? durable_identity_.configuration.number : 0,
+      .has_outdated_store = is_store_outdated(),
+      .is_restarting = inputs_.is_restarting,
+      .is_following = is_following_,
+      .requests_promotion =
+          is_following_ && record_.is_trusted && is_store_current() && is_promotion_requested(),
+      .is_primary = is_primary(),
+      .is_serving = is_serving_,
+      .is_blocked = is_primary() && is_blocked(),
+      .has_resigned = has_resigned(),
+      .successor = successor_};
+  const bool is_due = report != report_ || inputs_.now >= next_heartbeat_time_;
+  if (report != report_) report_time_ = inputs_.now;
+  if (is_due) next_heartbeat_time_ = inputs_.now + kHeartbeatInterval;
+  report_ = report;
+  for (auto& [address, peer] : peers_) {
+    if (!std::exchange(peer.needs_reply, false) && !is_due) continue;
+    link_.send_message(address, encode_heartbeat({.report = report,
+                                                  .log_rank = data_path_.get_log_rank(),
+                                                  .timestamp = {process_id_, inputs_.now},
+                                                  .echo = peer.heartbeat.timestamp}));
+  }
+}
+
+}  // namespace pagepool

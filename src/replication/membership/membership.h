@@ -1,0 +1,178 @@
+#pragma once
+
+#include <map>
+#include <random>
+#include <string>
+
+#include "layout/group_state.h"
+#include "replication/data_path.h"
+#include "replication/membership/configuration.h"
+#include "replication/membership/heartbeat.h"
+#include "replication/membership/member_identity.h"
+#include "replication/membership/store_view.h"
+#include "replication/membership/timeouts.h"
+
+namespace pagepool {
+
+struct MembershipOptions {
+  bool may_create_group = false;
+  std::uint32_t page_size_bytes = 0;
+  std::uint64_t log_size_bytes = 0;
+  std::uint64_t random_seed = 0;  // Different in each process.
+};
+
+struct MembershipInputs {
+  BootTime now;
+  TimePoint monotonic_time;    // For MemberProgress::wait_start_time.
+  bool is_restarting = false;  // `pagepool restart` is about to stop this process.
+};
+
+// Decides which member is the primary and whom it awaits, by the rules of spec/group.pml. It does
+// no I/O and reads no clock. Each step receives, decides, stores its decisions in `state`, and only
+// then acts on them, so a new object with the same `state` continues wherever this one ends.
+class Membership {
+ public:
+  Membership(const MembershipOptions& options, const StoredIdentity& identity, GroupState& state,
+             ConfigurationStore& store, DataPath& data_path, ControlLink& link, BootTime now);
+
+  // Returns the time until the next step, unless a message or a reply of the store arrives.
+  Duration run_step(const MembershipInputs& inputs);
+
+  // Returns what the caller must write to disk and then pass to confirm_identity(), if anything.
+  [[nodiscard]] std::optional<StoredIdentity> get_unsaved_identity() const;
+  void confirm_identity(const StoredIdentity& identity);
+
+ private:
+  struct Peer {
+    Heartbeat heartbeat;  // The newest.
+    BootTime receive_time = BootTime::min();
+    // When this process sent the heartbeat that it echoes. The peer's report is newer than that.
+    BootTime echoed_time = BootTime::min();
+    bool needs_reply = false;
+
+    // For a primary.
+    BootTime lease_deadline = BootTime::min();
+    BootTime grant_time = BootTime::min();  // Both count towards kMemberTimeout.
+    BootTime streaming_time = BootTime::min();
+    BootTime min_rejoin_time = BootTime::min();
+  };
+
+  [[nodiscard]] const GroupConfiguration& get_configuration() const {
+    return record_.configuration;
+  }
+  [[nodiscard]] bool has_configuration() const { return get_configuration().number != 0; }
+  [[nodiscard]] bool has_proposal() const { return record_.proposal.number != 0; }
+  [[nodiscard]] bool is_primary() const {
+    return record_.claim_id != 0 && record_.claim_id == get_configuration().claim_id;
+  }
+  [[nodiscard]] bool has_resigned() const {
+    return record_.resigned_term != 0 && record_.resigned_term == get_configuration().term;
+  }
+  [[nodiscard]] bool has_elapsed(BootTime start_time, Duration duration) const {
+    return inputs_.now >= start_time + duration;
+  }
+  // Whether messages pass in both directions.
+  [[nodiscard]] bool is_reachable(const Peer& peer) const {
+    return !has_elapsed(peer.echoed_time, kMemberTimeout);
+  }
+  [[nodiscard]] bool is_promotion_forced() const {
+    return inputs_.now < state_.forced_promotion_deadline.load();
+  }
+  [[nodiscard]] bool is_promotion_requested() const {
+    return inputs_.now < state_.promotion_deadline.load() || is_promotion_forced();
+  }
+
+  // membership.cc: what every member does.
+  bool receive_heartbeats();
+  void receive_heartbeat(const MemberAddress& sender, const Heartbeat& heartbeat);
+  // Returns why this directory cannot belong to the group of `configuration`, or "".
+  [[nodiscard]] std::string find_conflict(const GroupConfiguration& configuration) const;
+  void consider_configuration(const GroupConfiguration& configuration);
+  void adopt_configuration(const GroupConfiguration& configuration);
+  void create_group();
+  void update_peers();
+  void restart_timeouts();
+  [[nodiscard]] bool is_term_durable() const;
+  [[nodiscard]] bool is_store_current() const;
+  [[nodiscard]] bool is_store_outdated() const;
+  [[nodiscard]] bool may_rewrite_store() const;
+  void make_decisions();
+  void apply_decisions();
+  void send_store_request();
+  void send_heartbeats();
+
+  // election.cc: a member that is not the primary.
+  [[nodiscard]] const Peer* find_primary_peer() const;
+  void update_following();
+  // Returns what keeps this member from claiming the next term, or "".
+  [[nodiscard]] std::string find_claim_obstacle() const;
+  [[nodiscard]] std::string find_log_obstacle() const;
+  [[nodiscard]] std::string find_comparison_obstacle() const;
+  [[nodiscard]] bool has_grace_period_ended() const;
+  [[nodiscard]] bool has_enough_voters() const;
+  [[nodiscard]] bool has_recent_store_reply() const;
+  void claim_term(const GroupConfiguration& base);
+  void force_promotion();
+  void end_promotion(bool is_refusal, const std::string& text);
+
+  // primary.cc
+  void begin_term();
+  void resign_term();
+  void run_primary();
+  void confirm_configuration();
+  void hand_over_term();
+  [[nodiscard]] bool is_lagging(const MemberAddress& address, Duration timeout) const;
+  void propose_removal();
+  void propose_addition();
+  void propose_change(const MemberAddress& address, bool is_member_in_sync);
+  [[nodiscard]] bool may_serve() const;
+  [[nodiscard]] BootTime compute_lease_deadline() const;
+  [[nodiscard]] bool is_blocked() const;
+  [[nodiscard]] StreamOrders make_primary_orders() const;
+
+  // status.cc
+  [[nodiscard]] std::string describe_wait() const;
+  [[nodiscard]] std::string describe_primary_wait() const;
+  [[nodiscard]] std::string describe_store_obstacle() const;
+  void publish_status();
+
+  MembershipOptions options_;
+  GroupState& state_;
+  MemberAddress own_address_;
+  StoreView store_;
+  DataPath& data_path_;
+  ControlLink& link_;
+  std::mt19937_64 random_;
+  std::uint64_t process_id_ = random_();
+  MembershipInputs inputs_;
+  BootTime start_time_;
+  BootTime next_step_time_;
+  BootTime next_heartbeat_time_;
+
+  MembershipRecord record_;
+  StoredIdentity durable_identity_;
+  std::uint64_t founded_group_id_;
+  std::map<MemberAddress, Peer, std::less<>> peers_;
+  MemberReport report_;   // The last one sent.
+  BootTime report_time_;  // When it changed.
+  BootTime resume_time_;  // When this process started, or continued after a pause.
+  bool is_serving_ = false;
+
+  bool is_following_ = false;
+  // No lease that this member has granted began later.
+  BootTime grace_start_time_;
+  // Since then the configuration and the local log have not changed.
+  BootTime comparison_start_time_;
+  bool needs_store_reply_ = false;  // It would claim a term if it had a recent one.
+  std::string promotion_warning_;
+
+  BootTime term_start_time_;
+  MemberAddress joining_member_;  // Awaited, so that its addition can be proposed.
+  MemberAddress successor_;       // Set from the start of a planned switchover.
+  BootTime handover_start_time_;
+
+  std::string wait_description_;
+  BootTime wait_log_time_ = BootTime::max();
+};
+
+}  // namespace pagepool

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "layout/group_state.h"
+#include "replication/membership/configuration_store.h"
+
+namespace pagepool {
+
+// The last known state of the group's key, and the schedule of the requests for it.
+class StoreView {
+ public:
+  explicit StoreView(ConfigurationStore& store) : store_(store) {}
+
+  // Returns whether a request has ended.
+  bool receive_reply(BootTime now);
+
+  // Neither does anything while a request is in flight or has just failed.
+  void refresh_value(BootTime now, Duration max_age);
+  // Succeeds only if the key has not changed since the last reply.
+  void replace_value(BootTime now, const GroupConfiguration& configuration);
+
+  // Whether the last request returned a configuration or a missing key.
+  [[nodiscard]] bool is_available() const { return error_.empty(); }
+  [[nodiscard]] const std::string& get_error() const { return error_; }
+  [[nodiscard]] BootTime get_reply_time() const { return reply_time_; }
+  // Its number is 0 if the key was missing.
+  [[nodiscard]] const GroupConfiguration& get_configuration() const { return configuration_; }
+
+ private:
+  void start_request(BootTime now, const std::optional<StoredValue>& replacement);
+  Status accept_value(const StoredValue& value);
+
+  ConfigurationStore& store_;
+  bool is_pending_ = false;
+  bool has_logged_error_ = false;
+  BootTime reply_time_ = BootTime::min();
+  std::string error_ = "etcd has not answered yet";
+  std::uint64_t revision_ = 0;
+  GroupConfiguration configuration_;
+};
+
+}  // namespace pagepool

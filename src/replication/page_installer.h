@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "pacing/delay_budget.h"
+#include "replication/stream_context.h"
+
+namespace pagepool {
+
+// Stores copied pages with the versions that they have on the primary. Those are below the local
+// log, so the pages go straight to their volume files, whose lock it takes in turn with
+// checkpoints.
+class PageInstaller {
+ public:
+  // A page whose local version has reached `end_lsn` came from the stream, and is left alone.
+  PageInstaller(StreamContext& context, Lsn end_lsn);
+  PageInstaller(const PageInstaller&) = delete;
+  PageInstaller& operator=(const PageInstaller&) = delete;
+  ~PageInstaller();
+
+  // Returns false if the call must be repeated in a later step.
+  [[nodiscard]] bool add_page(const StreamedPage& page);
+
+  // It changes the page table only while `is_log_idle`, because the wal_writer does so otherwise.
+  Status run_step(bool is_log_idle);
+  [[nodiscard]] bool awaits_idle_log() const { return is_written_; }
+  [[nodiscard]] bool is_idle() const { return !filling_chunk_ && !writing_chunk_; }
+
+ private:
+  struct Chunk;
+
+  [[nodiscard]] bool is_superseded(PageKey key) const;
+  Result<bool> request_leaves();
+  Status start_write();
+  void publish_pages();
+
+  StreamContext& context_;
+  StreamState& stream_;
+  PageTable page_table_;
+  Lsn end_lsn_;
+  DelayBudget budget_;
+  std::shared_ptr<Chunk> filling_chunk_;
+  std::shared_ptr<Chunk> writing_chunk_;
+  BackgroundTask task_;
+  TimePoint start_time_;
+  bool has_requested_leaves_ = false;
+  bool is_written_ = false;
+};
+
+}  // namespace pagepool

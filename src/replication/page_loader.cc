@@ -1,0 +1,34 @@
+#include "replication/page_loader.h"
+
+namespace pagepool {
+
+Status PageLoader::load_pages(const std::function<void(const StreamedPage&)>& handle) {
+  if (keys_.empty()) return {};
+  const ReadTurn turn(client_);
+  while (!keys_.empty()) {
+    while (prefetched_count_ < keys_.size() &&
+           context_.reader.prefetch_page(keys_[prefetched_count_], ReadMode::kMaintenance)) {
+      ++prefetched_count_;
+    }
+    const PageKey key = keys_.front();
+    const PageVersion version = PageTable(context_.shared).load_version(key);
+    const ReadResult result = context_.reader.read_page(key, image_.data(), ReadMode::kMaintenance);
+    if (result.is_pending()) return {};
+    if (result.code == ErrorCode::kOk && result.version != version.lsn) continue;
+    keys_.pop_front();
+    prefetched_count_ -= std::min<std::size_t>(prefetched_count_, 1);
+    if (result.code == ErrorCode::kOk) {
+      handle({key, version,
+              std::span(image_).first(version.lsn == kUnwrittenLsn ? 0 : image_.size())});
+    } else if (result.code == ErrorCode::kCorruption) {
+      handle({key, {kDamagedLsn}, {}});
+    } else if (result.code != ErrorCode::kNotFound && result.code != ErrorCode::kOutOfRange) {
+      return make_error(ErrorCode::kIo, "cannot read volume_id={} page_number={}: {}",
+                        key.volume_id, key.page_number, describe_read_error(result));
+    }
+  }
+  client_.release_reads();
+  return {};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,87 @@
+#include "replication/peer_protocol.h"
+
+#include "base/checksum.h"
+
+namespace pagepool {
+namespace {
+
+std::vector<std::byte> begin_message(PeerMessageType type, std::size_t size_bytes) {
+  std::vector<std::byte> bytes;
+  bytes.reserve(sizeof(MessageHeader) + size_bytes);
+  bytes.resize(sizeof(MessageHeader));
+  store_record(MessageHeader{type, static_cast<std::uint32_t>(size_bytes)}, bytes);
+  return bytes;
+}
+
+}  // namespace
+
+EncodedMessage encode_message(PeerMessageType type, std::span<const std::byte> fixed_part,
+                              std::span<const std::byte> array) {
+  std::vector<std::byte> bytes = begin_message(type, fixed_part.size() + array.size());
+  bytes.insert(bytes.end(), fixed_part.begin(), fixed_part.end());
+  bytes.insert(bytes.end(), array.begin(), array.end());
+  return std::make_shared<const std::vector<std::byte>>(std::move(bytes));
+}
+
+Failure make_message_error(const PeerMessage& message) {
+  return make_error(ErrorCode::kProtocol, "invalid or unexpected message: type={} size_bytes={}",
+                    static_cast<std::uint32_t>(message.type), message.payload.size());
+}
+
+Result<PeerHello> decode_hello_message(PeerMessage message, const PeerHello& own) {
+  if (message.type != PeerMessageType::kHello) return make_message_error(message);
+  PAGEPOOL_ASSIGN(const auto hello, take_fixed_part<PeerHello>(message));
+  const auto describe_member = [](const PeerHello& member) {
+    return fmt::format("protocol_version={} group={} page_size_bytes={} log_block_count={}",
+                       member.protocol_version, member.group_name.get_text(),
+                       member.page_size_bytes, member.log_block_count);
+  };
+  if (describe_member(hello) == describe_member(own)) return hello;
+  return make_error(ErrorCode::kProtocol, "it has {}, but this member has {}",
+                    describe_member(hello), describe_member(own));
+}
+
+std::vector<std::byte> begin_batch_message(const BatchHeader& header,
+                                           std::uint32_t page_size_bytes) {
+  const std::size_t header_bytes = get_packed_header_size(header);
+  std::vector<std::byte> bytes =
+      begin_message(PeerMessageType::kBatch, header_bytes + header.pages.size() * page_size_bytes);
+  bytes.resize(bytes.size() + header_bytes);
+  encode_packed_header(header, std::span(bytes).last(header_bytes));
+  return bytes;
+}
+
+Result<StreamedBatch> decode_batch_message(const PeerMessage& message,
+                                           const InstanceConfig& config) {
+  std::optional<DecodedBatch> decoded = decode_packed_header(message.payload);
+  if (!decoded) return make_message_error(message);
+  BatchHeader& header = decoded->header;
+  const auto images = message.payload.subspan(get_packed_header_size(header));
+  const std::uint64_t block_count = header.next_lsn - header.lsn;
+  const bool is_empty = header.pages.empty() && !header.volume_record;
+  if (images.size() != header.pages.size() * config.page_size_bytes ||
+      header.next_lsn <= header.lsn || header.next_lsn >> kLsnBitCount != 0 ||
+      block_count > config.log_block_count - header.lsn % config.log_block_count ||
+      (!is_empty &&
+       block_count != get_batch_block_count(header.pages.size(), config.page_size_bytes))) {
+    return make_message_error(message);
+  }
+  return StreamedBatch{std::move(header), images};
+}
+
+EncodedMessage encode_page_message(PeerMessageType type, const StreamedPage& page) {
+  return encode_message(type, get_record_bytes(WirePage{page.key, WireVersion(page.version)}),
+                        page.image);
+}
+
+Result<StreamedPage> decode_page_message(PeerMessage message, std::uint32_t page_size_bytes) {
+  PAGEPOOL_ASSIGN(const auto page, take_fixed_part<WirePage>(message));
+  const bool has_image = page.version.lsn != kUnwrittenLsn && page.version.lsn != kDamagedLsn;
+  if (message.payload.size() != (has_image ? page_size_bytes : 0) ||
+      (has_image && !matches_page_checksum(message.payload, page.version.checksum))) {
+    return make_message_error(message);
+  }
+  return StreamedPage{page.key, page.version.get_version(), message.payload};
+}
+
+}  // namespace pagepool

@@ -1,0 +1,176 @@
+#include "replication/primary_stream.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+
+namespace pagepool {
+namespace {
+
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(20);
+// A new primary has every committed batch. It waits this long for a longer log only because that
+// log's owner would otherwise need a copy.
+constexpr Duration kPositionTimeout = std::chrono::milliseconds(500);
+
+}  // namespace
+
+PrimaryStream::PrimaryStream(StreamContext& context, const StreamOrders& orders)
+    : context_(context),
+      stream_(context.shared.header->stream),
+      orders_(orders),
+      start_time_(context.now) {}
+
+void PrimaryStream::apply_orders() {
+  std::erase_if(members_, [this](const auto& member) {
+    return std::ranges::count(orders_.members, member.first) == 0;
+  });
+  for (const MemberAddress& address : orders_.members) {
+    const auto [member, is_new] = members_.try_emplace(address);
+    if (is_new) member->second.disconnection_time = context_.now;
+    member->second.is_awaited = std::ranges::count(orders_.awaited, address) != 0;
+  }
+  update_source();
+}
+
+void PrimaryStream::update_source() {
+  if (stream_.primary_term.load() != orders_.term) return;
+  context_.log.set_source(orders_.accepts_writes && is_synchronized() ? LogSource::kClients
+                                                                      : LogSource::kPausedClients);
+}
+
+void PrimaryStream::run_step() {
+  if (stream_.has_abandoned_batches(stream_.mode.load())) return;
+  for (auto& [address, member] : members_) {
+    if (!member.session && context_.now >= member.retry_time) {
+      member.session.emplace(context_, address, orders_.term, member.min_resume_lsn);
+      member.retry_time = context_.now + kReconnectDelay;
+    }
+    if (member.session) check_session(address, member, member.session->receive_messages());
+  }
+  if (!recent_) begin_term();
+  if (recent_) {
+    recent_->capture_batches();
+    commit_batches();
+  }
+  const std::vector<PageKey> damaged_keys = damage_reports_.take_keys();
+  for (auto& [address, member] : members_) {
+    for (const PageKey key : damaged_keys) {
+      if (member.is_awaited && get_progress(address).has_committed_log)
+        member.session->request_repair(key);
+    }
+    if (member.session) {
+      check_session(
+          address, member,
+          member.session->send_messages(recent_ ? &*recent_ : nullptr, member.is_awaited));
+    }
+    if (!member.session) context_.limit_sleep(member.retry_time - context_.now);
+  }
+}
+
+void PrimaryStream::check_session(const MemberAddress& address, Member& member,
+                                  const Status& status) {
+  if (status) return;
+  const Error& error = status.error();
+  // ControlConnections reports a member that cannot be reached.
+  if (member.session->get_position() != nullptr &&
+      std::exchange(member.last_error, error.message) != error.message) {
+    log_warning("the stream to member {} ended: {}", address, error.message);
+  }
+  if (error.code == ErrorCode::kOutOfRange) member.min_resume_lsn = context_.log.get_end_lsn();
+  if (member.session->get_logged_lsn() != 0) member.disconnection_time = context_.now;
+  member.session.reset();
+}
+
+// A successor that does not find `primary_term` starts again, before anything was streamed.
+void PrimaryStream::begin_term() {
+  context_.limit_sleep(kStreamPollInterval);
+  MemberLog& log = context_.log;
+  if (stream_.primary_term.load() == orders_.term) {
+    if (log.has_history() && stream_.applied_mode.load().sequence == stream_.mode.load().sequence)
+      recent_.emplace(context_);
+    return;
+  }
+  if (!log.is_settled()) return;
+  const InstanceConfig& config = context_.shared.get_config();
+  if (has_appended_term_) {
+    stream_.skip_lsn.store(log.get_end_lsn() + get_term_gap(config));
+    log.set_source(LogSource::kPausedClients);
+    stream_.primary_term.store(orders_.term);
+  } else if (fetch_longest_log()) {
+    TermHistory history = log.get_history();
+    // Only a forced promotion makes an incomplete copy the primary. No other log is its prefix.
+    if (std::exchange(history.is_copying, 0) != 0) history.terms = {};
+    const std::uint64_t primary_id =
+        config.start_epoch << 32 | compute_crc32c(get_record_bytes(config.instance_id));
+    history.terms.append_term({orders_.term, primary_id, log.get_end_lsn()});
+    log.store_history(history);
+    has_appended_term_ = true;
+  }
+}
+
+// Returns true once no member is known to have a continuation of the local log.
+bool PrimaryStream::fetch_longest_log() {
+  for (const auto& [address, member] : members_) {
+    if (member.session && member.session->is_fetching()) return false;
+  }
+  if (context_.now - start_time_ >= kPositionTimeout) return true;
+  const MemberPosition own = context_.log.get_position();
+  bool has_all_positions = true;
+  for (auto& [address, member] : members_) {
+    if (!member.is_awaited) continue;
+    const MemberPosition* other = member.session ? member.session->get_position() : nullptr;
+    has_all_positions &= other != nullptr;
+    if (other != nullptr && other->end_lsn > own.end_lsn &&
+        other->history.first_lsn <= own.end_lsn && is_log_prefix(own, *other)) {
+      member.session->fetch_log();
+      return false;
+    }
+  }
+  return has_all_positions;
+}
+
+void PrimaryStream::commit_batches() {
+  Lsn committed_lsn = recent_->get_head_lsn();
+  bool has_all_logs = true;
+  for (const MemberAddress& address : orders_.awaited) {
+    const MemberProgress progress = get_progress(address);
+    committed_lsn = std::min(committed_lsn, progress.durable_lsn);
+    has_all_logs &= progress.has_committed_log;
+  }
+  if (!is_synchronized()) {
+    // So far all batches are empty. The copy to an awaited member can begin only after them.
+    committed_lsn = recent_->get_head_lsn();
+    if (has_all_logs && context_.log.get_end_lsn() >= stream_.skip_lsn.load()) {
+      stream_.synchronized_term.store(orders_.term);
+      update_source();
+      context_.limit_sleep(Duration::zero());
+    }
+  }
+  recent_->release_batches(committed_lsn);
+  Lsn logged_lsn = recent_->get_head_lsn();
+  for (const auto& [address, member] : members_) {
+    if (member.session && member.session->get_position() != nullptr)
+      logged_lsn = std::min(logged_lsn, member.session->get_logged_lsn());
+  }
+  recent_->drop_batches(logged_lsn);
+}
+
+bool PrimaryStream::is_log_committed() const {
+  return is_synchronized() && recent_ && stream_.applied_mode.load() == stream_.mode.load() &&
+         stream_.released_batch_count.load() ==
+             context_.shared.header->log.recorded_batch_count.load();
+}
+
+MemberProgress PrimaryStream::get_progress(const MemberAddress& address) const {
+  const auto member = members_.find(address);
+  if (member == members_.end() || !recent_) return {};
+  const auto& session = member->second.session;
+  MemberProgress progress = session ? session->get_progress(*recent_) : MemberProgress();
+  if (progress.state != MemberProgress::State::kStreaming) {
+    const RecentBatches::Batch* batch = recent_->find_batch(recent_->get_released_lsn());
+    progress.wait_start_time = std::min(member->second.disconnection_time,
+                                        batch != nullptr ? batch->capture_time : TimePoint::max());
+  }
+  return progress;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,153 @@
+#include "replication/standby_session.h"
+
+#include "base/log.h"
+
+namespace pagepool {
+
+Status StandbySession::run_step() {
+  const Stage stage = stage_;
+  PAGEPOOL_TRY(advance_stage());
+  if (stage != stage_) context_.limit_sleep(Duration::zero());
+  return connection_.flush_output();
+}
+
+Status StandbySession::advance_stage() {
+  switch (stage_) {
+    case Stage::kSettling:
+      context_.limit_sleep(kStreamPollInterval);
+      if (!context_.log.is_settled()) break;
+      connection_.queue_message(PeerMessageType::kPosition, context_.log.get_position());
+      stage_ = Stage::kAwaitingOrder;
+      break;
+    case Stage::kAwaitingOrder:
+      PAGEPOOL_TRY(context_.dispatch_messages(
+          connection_, std::bind_front(&StandbySession::handle_order, this)));
+      return sender_ ? sender_->queue_batches(connection_, /*recent=*/nullptr) : Status();
+    case Stage::kPreparing: {
+      PAGEPOOL_ASSIGN(const bool is_ready, reset_
+                                               ? reset_->advance()
+                                               : Result<bool>(!context_.log.is_history_pending()));
+      if (!is_ready) break;
+      reset_.reset();
+      applier_.emplace(context_);
+      const TermHistory& history = context_.log.get_history();
+      if (history.is_copying != 0) copy_.emplace(context_, history.first_lsn);
+      stage_ = Stage::kStreaming;
+      break;
+    }
+    case Stage::kStreaming:
+      return advance_stream();
+  }
+  return {};
+}
+
+Result<bool> StandbySession::handle_order(PeerMessage message) {
+  if (stage_ != Stage::kAwaitingOrder) return false;
+  sender_.reset();
+  if (message.type == PeerMessageType::kFetch) {
+    PAGEPOOL_ASSIGN(const Lsn lsn, take_fixed_part<Lsn>(message));
+    sender_.emplace(context_, lsn);
+  } else if (message.type == PeerMessageType::kResume) {
+    TermHistory history = context_.log.get_history();
+    PAGEPOOL_ASSIGN(history.terms, take_fixed_part<TermList>(message));
+    context_.log.store_history(history);
+    stage_ = Stage::kPreparing;
+  } else if (message.type == PeerMessageType::kReset) {
+    PAGEPOOL_TRY(begin_reset(message));
+  } else {
+    return make_message_error(message);
+  }
+  return true;
+}
+
+Status StandbySession::begin_reset(PeerMessage message) {
+  PAGEPOOL_ASSIGN(const auto order, take_fixed_part<ResetOrder>(message));
+  if (order.first_lsn >> kLsnBitCount != 0) return make_message_error(message);
+  PAGEPOOL_ASSIGN(const auto volumes, decode_array<VolumeRecord>(message));
+  PAGEPOOL_ASSIGN(auto changes, plan_volume_changes(context_.shared, volumes));
+  if (const Lsn min_lsn = context_.log.get_end_lsn() + changes.size(); order.first_lsn < min_lsn) {
+    connection_.queue_message(PeerMessageType::kSkipRequest, min_lsn);
+    return {};
+  }
+  log_info("copying the pages that differ from the primary's: end_lsn={} primary_lsn={}",
+           context_.log.get_end_lsn(), order.first_lsn);
+  reset_.emplace(context_, order, std::move(changes));
+  stage_ = Stage::kPreparing;
+  return {};
+}
+
+Status StandbySession::advance_stream() {
+  PAGEPOOL_TRY(applier_->check_results());
+  const ProgressReport progress{context_.log.get_end_lsn(), context_.log.get_history().is_copying};
+  if (std::exchange(reported_progress_, progress) != progress) {
+    connection_.queue_message(PeerMessageType::kProgress, progress);
+    PAGEPOOL_TRY(connection_.flush_output());
+  }
+  PAGEPOOL_TRY(context_.dispatch_messages(
+      connection_, std::bind_front(&StandbySession::handle_stream_message, this)));
+  if (copy_) return advance_copy();
+  warmer_.run_step(connection_);
+  for (const PageKey key : damage_reports_.take_keys())
+    connection_.queue_message(PeerMessageType::kRepairRequest, key);
+  std::ignore = repair_loader_.load_pages([this](const StreamedPage& page) {
+    // A page that is being published may still show its previous checksum.
+    if (page.version.lsn < reported_progress_.durable_lsn)
+      connection_.queue_message(encode_page_message(PeerMessageType::kRepairPage, page));
+  });
+  return {};
+}
+
+Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
+  const InstanceConfig& config = context_.shared.get_config();
+  switch (message.type) {
+    case PeerMessageType::kBatch: {
+      PAGEPOOL_ASSIGN(const StreamedBatch batch, decode_batch_message(message, config));
+      // A copied page must not reappear after a truncation that follows it.
+      if (copy_ && (batch.header.volume_record ? !copy_->installer.is_idle()
+                                               : copy_->installer.awaits_idle_log())) {
+        return false;
+      }
+      return applier_->submit_batch(batch);
+    }
+    case PeerMessageType::kCopiedPage: {
+      PAGEPOOL_ASSIGN(const StreamedPage page,
+                      decode_page_message(message, config.page_size_bytes));
+      if (!copy_ || page.version.lsn >= context_.log.get_history().first_lsn) break;
+      return !applier_->is_changing_volume() && copy_->installer.add_page(page);
+    }
+    case PeerMessageType::kCompared:
+      if (!copy_) break;
+      PAGEPOOL_TRY(copy_->versions.handle_reply(message));
+      return true;
+    case PeerMessageType::kSynchronized:
+      if (copy_) break;
+      context_.shared.header->stream.synchronized_term.store(term_);
+      context_.limit_sleep(Duration::zero());
+      return true;
+    case PeerMessageType::kHotPages:
+      PAGEPOOL_TRY(warmer_.handle_reply(message));
+      return true;
+    case PeerMessageType::kRepairRequest: {
+      PAGEPOOL_ASSIGN(const auto key, take_fixed_part<PageKey>(message));
+      repair_loader_.add_page(key);
+      return true;
+    }
+    default:
+      break;
+  }
+  return make_message_error(message);
+}
+
+Status StandbySession::advance_copy() {
+  copy_->versions.queue_requests(connection_);
+  PAGEPOOL_TRY(copy_->installer.run_step(applier_->is_idle()));
+  if (!copy_->versions.is_complete() || !copy_->installer.is_idle()) return {};
+  copy_.reset();
+  TermHistory history = context_.log.get_history();
+  history.is_copying = 0;
+  context_.log.store_history(history);
+  log_info("the copy from the primary is complete: end_lsn={}", context_.log.get_end_lsn());
+  return {};
+}
+
+}  // namespace pagepool

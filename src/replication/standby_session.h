@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/batch_sender.h"
+#include "replication/cache_warmer.h"
+#include "replication/log_reset.h"
+#include "replication/page_comparison.h"
+#include "replication/page_installer.h"
+#include "replication/page_repair.h"
+
+namespace pagepool {
+
+// A standby's side of one connection from the primary of `term`. It can end at any point: the next
+// session starts from what is on the disk.
+class StandbySession {
+ public:
+  StandbySession(StreamContext& context, Term term, PeerConnection connection)
+      : context_(context), term_(term), connection_(std::move(connection)) {}
+
+  Status run_step();
+
+ private:
+  enum class Stage : std::uint8_t { kSettling, kAwaitingOrder, kPreparing, kStreaming };
+
+  Status advance_stage();
+  Result<bool> handle_order(PeerMessage message);
+  Status begin_reset(PeerMessage message);
+  Status advance_stream();
+  Result<bool> handle_stream_message(PeerMessage message);
+  Status advance_copy();
+
+  struct Copy {
+    Copy(StreamContext& context, Lsn end_lsn)
+        : versions(context, end_lsn), installer(context, end_lsn) {}
+
+    VersionSender versions;
+    PageInstaller installer;
+  };
+
+  StreamContext& context_;
+  Term term_;
+  PeerConnection connection_;
+  Stage stage_ = Stage::kSettling;
+  std::optional<BatchSender> sender_;  // For a new primary whose log is shorter.
+  std::optional<LogReset> reset_;
+  std::optional<BatchApplier> applier_;
+  std::optional<Copy> copy_;
+  ProgressReport reported_progress_;
+  CacheWarmer warmer_{context_};
+  DamageReports damage_reports_{context_};
+  PageLoader repair_loader_{context_};
+};
+
+}  // namespace pagepool

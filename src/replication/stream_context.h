@@ -1,0 +1,69 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "access/page_reader.h"
+#include "replication/member_log.h"
+#include "replication/peer_connection.h"
+#include "replication/replicator.h"
+
+namespace pagepool {
+
+inline constexpr Duration kStreamPollInterval = std::chrono::milliseconds(1);
+
+// What the parts of the replicator share.
+struct StreamContext {
+  // Makes the next step start within `delay`.
+  void limit_sleep(Duration delay) { sleep_limit = std::min(sleep_limit, delay); }
+
+  // For a BackgroundTask, which may outlive whatever started it.
+  [[nodiscard]] std::function<void()> make_wake_function() const {
+    return [&waker = waker] { waker.wake_service(ServiceId::kReplicator); };
+  }
+
+  // `term` is as in PeerHello.
+  [[nodiscard]] PeerHello make_hello(Term term) const {
+    return {.page_size_bytes = shared.get_config().page_size_bytes,
+            .log_block_count = shared.get_config().log_block_count,
+            .term = term,
+            .group_name = decltype(PeerHello::group_name)(identity.group_name),
+            .sender = decltype(PeerHello::sender)(identity.address)};
+  }
+
+  [[nodiscard]] PeerConnection connect_to_member(const MemberAddress& address, Term term) const {
+    PeerConnection connection(network.connect_stream(address));
+    connection.queue_message(PeerMessageType::kHello, make_hello(term));
+    return connection;
+  }
+
+  // Calls `handle` for a bounded amount of input. It returns false to get the same message again
+  // in a later step.
+  template <typename Handler>
+  Status dispatch_messages(PeerConnection& connection, Handler handle) {
+    constexpr std::size_t kMaxBytesPerStep = 2 * kMiB;
+    for (std::size_t size_bytes = 0; size_bytes < kMaxBytesPerStep; connection.pop_message()) {
+      PAGEPOOL_ASSIGN(const std::optional<PeerMessage> message, connection.peek_message());
+      if (!message) return {};
+      PAGEPOOL_ASSIGN(const bool is_handled, handle(*message));
+      if (!is_handled) return {};
+      size_bytes += message->payload.size() + kKiB;
+    }
+    limit_sleep(Duration::zero());
+    return {};
+  }
+
+  Participant& participant;
+  const SharedState& shared;
+  Waker& waker;
+  const DataPaths& paths;
+  const PageFiles& files;
+  MemberIdentity identity;
+  PeerNetwork& network;
+  PageReader& reader;
+  MemberLog& log;
+  TimePoint now{};  // When the step began.
+  Duration sleep_limit{};
+};
+
+}  // namespace pagepool

@@ -1,0 +1,69 @@
+// Keeps a member of a group from answering with pages or volumes that another member may have
+// changed. A committed write needs no lease: every member that can take over has it.
+
+#include "server/commands/commands.h"
+#include "server/status/group_status.h"
+
+namespace pagepool {
+namespace {
+
+bool has_submitted_update(const Request& request) {
+  return is_write_submitted(request) || request.get_channel().mailbox.submitted_count.load() !=
+                                            request.state.consumed_control_count;
+}
+
+bool may_have_taken_effect(ErrorCode code) {
+  return code == ErrorCode::kOk || code == ErrorCode::kOutcomeUnknown;
+}
+
+Failure reject_request(Request& request) {
+  request.context.volume_list = {};
+  // Such a client looks for the primary again only when it loses its connection.
+  request.state.is_closing |= request.state.expects_primary && !has_submitted_update(request);
+  const GroupSnapshot snapshot = take_group_snapshot(request.environment.shared);
+  return make_error(ErrorCode::kReadOnly,
+                    "this member is not the serving primary of group {}, so the request had no "
+                    "effect; the primary is {}",
+                    request.environment.shared.header->group.name.get_text(),
+                    snapshot.has_serving_primary ? snapshot.primary_address.get_text() : "unknown");
+}
+
+}  // namespace
+
+bool requires_lease(const ServerCommand& command, const Request& request) {
+  if (command.run == run_exec) return request.state.transaction.phase == TransactionPhase::kQueuing;
+  return command.kind == CommandKind::kRead || command.kind == CommandKind::kScan ||
+         command.kind == CommandKind::kWrite || command.run == run_watch ||
+         command.name.starts_with("VOLUME.");
+}
+
+CommandResult run_with_lease(const ServerCommand& command, Request& request, bool is_queued) {
+  const GroupState& group = request.environment.shared.header->group;
+  ConnectionState& state = request.state;
+  const bool is_read = command.prefetch != nullptr;
+  if (!has_submitted_update(request)) {
+    state.lease_term = group.serving_term.load();
+    const bool may_start = is_read ? state.lease_term != 0 : group.holds_lease(state.lease_term);
+    if (!may_start && !(is_read && state.request.step_index != 0)) return reject_request(request);
+  }
+
+  const ConnectionState initial_state = state;
+  CommandResult result = is_queued ? queue_command(&command, request) : command.run(request);
+  if (group.holds_lease(state.lease_term)) return result;
+
+  Channel& channel = request.get_channel();
+  if (state.consumed_write_count != initial_state.consumed_write_count) {
+    const WriteResult& write = channel.get_write(initial_state.consumed_write_count).result;
+    if (may_have_taken_effect(write.code)) return result;
+  } else if (state.consumed_control_count != initial_state.consumed_control_count) {
+    if (may_have_taken_effect(channel.mailbox.reply.code)) return result;
+  } else if (has_submitted_update(request)) {
+    return result;
+  }
+  state.output_end = initial_state.output_end;
+  if (!is_read || initial_state.request.step_index == 0) return reject_request(request);
+  state.is_closing = true;  // Part of an array has been sent.
+  return CommandStatus::kComplete;
+}
+
+}  // namespace pagepool

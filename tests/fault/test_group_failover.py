@@ -1,0 +1,93 @@
+"""No fault of a group's members or of its etcd loses a write or yields a stale page."""
+
+import os
+import shutil
+import signal
+
+import pytest
+import redis
+
+from harness.group import GroupLoad, get_replication
+from harness.processes import pause_processes
+from harness.wait import wait_until
+
+
+@pytest.fixture
+def group(start_group):
+    return start_group()
+
+
+@pytest.fixture
+def load(group):
+    return GroupLoad(group.addresses)
+
+
+def wait_until_blocked(member, text):
+    wait_until(lambda: text in (get_replication(member)["waiting_for"] or ""), text)
+    with pytest.raises(redis.ReadOnlyError):
+        member.execute_command("GET", "main:0")
+
+
+@pytest.mark.parametrize("indexes", [[0], [1], [0, 1], [1, 2], [0, 1, 2]], ids=str)
+def test_killed_members_rejoin(group, load, indexes):
+    with load:
+        members = group.wait_until_in_sync()
+        for index in indexes:
+            members[index].kill()
+        if len(indexes) == 1:
+            load.wait_for_writes()
+        for index in indexes:
+            members[index].start()
+        group.wait_until_in_sync()
+
+
+@pytest.mark.parametrize("index", [0, 1], ids=["primary", "standby"])
+def test_member_that_is_paused_beyond_its_lease_rejoins(group, load, index):
+    with load:
+        member = group.wait_until_in_sync()[index]
+        with pause_processes([process.pid for process in member.list_process_tree()]):
+            load.wait_for_writes()
+        group.wait_until_in_sync()
+
+
+def test_planned_promotions(group, load):
+    with load:
+        for _ in range(3):
+            standby = group.wait_until_in_sync()[1]
+            assert "is the primary" in standby.run_cli("promote").stdout
+            assert get_replication(standby)["role"] == "primary"
+            load.wait_for_writes()
+
+
+@pytest.mark.parametrize("is_empty", [False, True], ids=["snapshot", "empty"])
+def test_in_sync_member_with_an_old_disk_does_not_take_over(group, load, tmp_path, is_empty):
+    with load:
+        member = group.wait_until_in_sync()[1]
+        member.stop()
+        shutil.copytree(member.data_directory, tmp_path / "snapshot")
+        member.start()
+        group.wait_until_in_sync()
+        member.run_cli("promote")
+        load.wait_for_writes()
+        for entry in group.members:
+            entry.kill()
+        shutil.rmtree(member.data_directory)
+        if not is_empty:
+            shutil.move(tmp_path / "snapshot", member.data_directory)
+        wait_until_blocked(member.start(), "no complete copy" if is_empty else "compare its log")
+        for entry in set(group.members) - {member}:
+            entry.start()
+        group.wait_until_in_sync()
+        member.run_cli("promote")
+
+
+def test_group_outlasts_etcd_and_restores_its_key(group, load, etcd):
+    with load:
+        primary, *standbys = group.wait_until_in_sync()
+        etcd.erase_data()
+        wait_until(lambda: not get_replication(primary)["etcd_reachable"])
+        os.kill(*primary.get_pids("replicator"), signal.SIGKILL)
+        load.wait_for_writes()
+        etcd.start()
+        standbys[0].run_cli("promote")
+        group.wait_until_in_sync()[0].kill()

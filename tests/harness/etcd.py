@@ -1,0 +1,59 @@
+"""Starts and stops a private etcd server."""
+
+import contextlib
+import shutil
+import subprocess
+
+from harness.server import reserve_port
+from harness.wait import wait_until
+
+
+class Etcd:
+    """One server in `directory`. `arguments` are further flags, such as those for TLS."""
+
+    def __init__(self, directory, scheme="http", arguments=()):
+        self._reservations = [reserve_port(), reserve_port()]
+        client_port, peer_port = (entry.getsockname()[1] for entry in self._reservations)
+        self.url = f"{scheme}://127.0.0.1:{client_port}"
+        self.data_directory = directory / "etcd"
+        self.log_path = directory / "etcd.log"
+        self.process = None
+        peer_url = f"http://127.0.0.1:{peer_port}"
+        self._command = [
+            "etcd",
+            f"--data-dir={self.data_directory}",
+            f"--listen-client-urls={self.url}",
+            f"--advertise-client-urls={self.url}",
+            f"--listen-peer-urls={peer_url}",
+            f"--initial-advertise-peer-urls={peer_url}",
+            f"--initial-cluster=default={peer_url}",
+            "--heartbeat-interval=10",
+            "--election-timeout=100",
+            *map(str, arguments),
+        ]
+
+    def start(self):
+        def is_ready():
+            log = self.log_path.read_text(errors="replace")
+            assert self.process.poll() is None, log[-2000:]
+            return "client requests on" in log
+
+        with self.log_path.open("wb") as log_file:
+            self.process = subprocess.Popen(self._command, stdout=log_file, stderr=log_file)
+        wait_until(is_ready, f"etcd on {self.url}")
+        return self
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def erase_data(self):
+        self.kill()
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self.data_directory)
+
+    def close(self):
+        if self.process:
+            self.erase_data()
+        for reservation in self._reservations:
+            reservation.close()

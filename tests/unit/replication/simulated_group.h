@@ -1,0 +1,260 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "replication/membership/membership.h"
+
+// Three Membership objects in virtual time, with a model of the network, etcd and the data path.
+namespace pagepool::membership_test {
+
+using std::chrono::milliseconds;
+
+// The terms in which the entries were written.
+using Log = std::vector<Term>;
+
+inline constexpr int kStoreIndex = 3;
+
+enum class PlantedBug : std::uint8_t { kNone, kIgnoredLease, kEqualRanks, kFastClock };
+
+[[nodiscard]] inline bool starts_with(const Log& log, const Log& prefix) {
+  return log.size() >= prefix.size() && std::equal(prefix.begin(), prefix.end(), log.begin());
+}
+
+class SimulatedGroup {
+ public:
+  struct Member final : DataPath, ControlLink, ConfigurationStore {
+    void set_orders(const StreamOrders& new_orders) override {
+      if (new_orders.role != orders.role || new_orders.term != orders.term) {
+        has_synchronized = false;
+        committed_size = 0;
+        acknowledged_sizes = {};
+        if (new_orders.role == StreamRole::kPrimary) log.push_back(new_orders.term);
+      }
+      orders = new_orders;
+    }
+    [[nodiscard]] std::optional<LogRank> get_log_rank() const override {
+      if (group->bug_ == PlantedBug::kEqualRanks) return LogRank{1, 1};
+      return LogRank{log.empty() ? 0 : log.back(), log.size() + 1};
+    }
+    [[nodiscard]] bool is_synchronized() const override { return has_synchronized; }
+    [[nodiscard]] bool has_failed() const override { return false; }
+    [[nodiscard]] bool is_log_committed() const override { return committed_size == log.size(); }
+    [[nodiscard]] MemberProgress get_progress(const MemberAddress& address) const override {
+      const int other = std::stoi(address);
+      if (!group->is_streaming(index, other)) return {};
+      return {.state = MemberProgress::State::kStreaming,
+              .is_current = true,
+              .has_committed_log = acknowledged_sizes[other] >= std::max(committed_size, 1UL)};
+    }
+
+    void send_message(const MemberAddress& receiver, std::string_view payload) override {
+      Member& other = group->members[std::stoi(receiver)];
+      if (group->is_cut[index][other.index]) return;
+      other.inbox.emplace(group->draw_arrival_time(),
+                          ControlMessage{std::to_string(index), std::string(payload)});
+    }
+    [[nodiscard]] std::optional<ControlMessage> receive_message() override {
+      if (inbox.empty() || inbox.begin()->first > group->now) return std::nullopt;
+      return inbox.extract(inbox.begin()).mapped();
+    }
+
+    void start_request(const std::optional<StoredValue>& replacement) override {
+      store_result = make_error(ErrorCode::kTimeout, "timeout");
+      store_result_time = group->now + milliseconds(1000);
+      if (group->is_cut[index][kStoreIndex]) return;
+      group->events_.emplace(group->draw_arrival_time(), [=, this, id = ++request_id] {
+        StoredValue& value = group->stored_value;
+        if (replacement && replacement->revision == value.revision) {
+          value = {++group->revision_, replacement->text};
+        }
+        if (id != request_id || group->is_cut[kStoreIndex][index]) return;
+        store_result = value;
+        store_result_time = group->draw_arrival_time();
+      });
+    }
+    [[nodiscard]] std::optional<Result<StoredValue>> take_result() override {
+      if (group->now < store_result_time) return std::nullopt;
+      ++request_id;
+      return store_result;
+    }
+
+    [[nodiscard]] BootTime get_clock() const { return BootTime(group->now * clock_percent / 100); }
+    [[nodiscard]] bool is_serving() const {
+      return state && state->serving_term.load() != 0 &&
+             (get_clock() < state->lease_deadline.load() ||
+              group->bug_ == PlantedBug::kIgnoredLease);
+    }
+
+    SimulatedGroup* group = nullptr;
+    int index = 0;
+    int clock_percent = 100;
+    Log log;  // These two are its disk.
+    StoredIdentity identity;
+    std::unique_ptr<GroupState> state;  // Null while the instance is stopped.
+    std::optional<Membership> membership;
+    Duration resume_time{};
+    StreamOrders orders;
+    bool has_synchronized = false;
+    std::size_t committed_size = 0;
+    std::array<std::size_t, 3> acknowledged_sizes{};
+    std::multimap<Duration, ControlMessage> inbox;
+    std::uint64_t request_id = 0;
+    Result<StoredValue> store_result;
+    Duration store_result_time{};
+  };
+
+  explicit SimulatedGroup(std::uint64_t seed, PlantedBug bug = PlantedBug::kNone)
+      : random(seed), bug_(bug) {
+    for (int index = 0; index < 3; ++index) {
+      members[index].group = this;
+      members[index].index = index;
+      members[index].clock_percent =
+          100 + static_cast<int>(random() % (bug == PlantedBug::kFastClock ? 200 : 20));
+      start_instance(index);
+    }
+  }
+
+  void start_instance(int index) {
+    stop_instance(index);
+    Member& member = members[index];
+    member.state = std::make_unique<GroupState>();
+    member.state->own_address = MemberAddressText(std::to_string(index));
+    member.state->min_copy_count = 2;
+    replace_replicator(index);
+  }
+
+  void stop_instance(int index) {
+    members[index].membership.reset();
+    members[index].state.reset();
+    members[index].set_orders({});
+    for (Member& other : members) other.acknowledged_sizes[index] = 0;  // Its connections end.
+  }
+
+  void replace_replicator(int index) {
+    Member& member = members[index];
+    if (!member.state) return;
+    member.inbox.clear();
+    ++member.request_id;
+    member.membership.emplace(MembershipOptions{.may_create_group = true, .random_seed = random()},
+                              member.identity, *member.state, member, member, member,
+                              member.get_clock());
+  }
+
+  void run_for(Duration duration) {
+    for (const Duration end_time = now + duration; now < end_time;) run_tick();
+  }
+
+  // Returns the time that it took, or Duration::max() after 20 s.
+  Duration run_until(const std::function<bool()>& is_done) {
+    for (const Duration start_time = now; now < start_time + std::chrono::seconds(20); run_tick()) {
+      if (is_done()) return now - start_time;
+    }
+    return Duration::max();
+  }
+
+  // Returns -1 if no member serves.
+  [[nodiscard]] int find_primary() const {
+    const auto* member = std::ranges::find_if(members, &Member::is_serving);
+    return member == members.end() ? -1 : member->index;
+  }
+
+  [[nodiscard]] bool is_healthy() const {
+    const auto configuration = decode_configuration(stored_value.text);
+    return find_primary() >= 0 && configuration && count_in_sync_members(*configuration) == 3 &&
+           std::ranges::all_of(members, [](const Member& member) {
+             return member.state && member.state->status.load().waiting_for.get_text().empty() &&
+                    member.has_synchronized;
+           });
+  }
+
+  [[nodiscard]] std::string describe_members() const {
+    std::string text = stored_value.text;
+    for (const Member& member : members) {
+      if (!member.state) continue;
+      text +=
+          fmt::format("\n{}: {}", member.index, member.state->status.load().waiting_for.get_text());
+    }
+    return text;
+  }
+
+  std::mt19937_64 random;
+  Duration now = std::chrono::seconds(100);
+  std::array<Member, 3> members;
+  std::array<std::array<bool, 4>, 4> is_cut{};  // By sender and receiver.
+  bool has_long_delays = false;
+  StoredValue stored_value;
+  Log observed_log;  // What clients have seen.
+  bool has_stale_answer = false;
+
+ private:
+  Duration draw_arrival_time() {
+    return now + milliseconds(random() % (has_long_delays && random() % 8 == 0 ? 3000 : 10));
+  }
+
+  [[nodiscard]] bool is_streaming(int primary, int standby) const {
+    const StreamOrders& orders = members[primary].orders;
+    const Member& other = members[standby];
+    return other.orders.role == StreamRole::kStandby && other.orders.term == orders.term &&
+           std::ranges::count(orders.members, std::to_string(standby)) != 0 &&
+           now >= other.resume_time && !is_cut[primary][standby] && !is_cut[standby][primary];
+  }
+
+  void stream_log(Member& primary) {
+    if (primary.is_serving() && primary.orders.accepts_writes && random() % 4 == 0) {
+      primary.log.push_back(primary.orders.term);
+    }
+    for (Member& other : members) {
+      if (!is_streaming(primary.index, other.index) || random() % 2 == 0) continue;
+      other.log = primary.log;
+      primary.acknowledged_sizes[other.index] = primary.log.size();
+    }
+    bool is_committed = true;
+    for (const MemberAddress& address : primary.orders.awaited) {
+      const int other = std::stoi(address);
+      is_committed &= primary.acknowledged_sizes[other] == primary.log.size();
+      members[other].has_synchronized |= primary.get_progress(address).has_committed_log;
+    }
+    if (!is_committed) return;
+    // A write is acknowledged without a lease.
+    if (std::exchange(primary.committed_size, primary.log.size()) != primary.log.size() &&
+        std::exchange(primary.has_synchronized, true)) {
+      answer_client(primary);
+    }
+  }
+
+  void answer_client(const Member& member) {
+    const Log committed(member.log.begin(),
+                        member.log.begin() + std::ptrdiff_t(member.committed_size));
+    has_stale_answer |= !starts_with(committed, observed_log);
+    observed_log = committed;
+  }
+
+  void run_tick() {
+    now += milliseconds(10);
+    while (!events_.empty() && events_.begin()->first <= now) {
+      events_.extract(events_.begin()).mapped()();
+    }
+    for (Member& member : members) {
+      // Workers and attached processes answer while the replicator is paused.
+      if (member.is_serving()) answer_client(member);
+      if (!member.state || now < member.resume_time) continue;
+      if (const auto identity = member.membership->get_unsaved_identity()) {
+        member.membership->confirm_identity(member.identity = *identity);
+      }
+      member.membership->run_step({.now = member.get_clock(), .monotonic_time = TimePoint(now)});
+      if (member.orders.role == StreamRole::kPrimary) stream_log(member);
+    }
+  }
+
+  PlantedBug bug_;
+  std::uint64_t revision_ = 0;
+  std::multimap<Duration, std::function<void()>> events_;
+};
+
+}  // namespace pagepool::membership_test
