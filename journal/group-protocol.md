@@ -61,3 +61,21 @@ ever for the old one's log.
 
 The etcd client uses Boost.Beast's parser and the RESP client's TLS stream, on a thread. libcurl would add its many shared libraries to each
 forked worker; that cost was not measured. A request goes to one more server every 50 ms, because etcd often shares the lost host.
+
+## Results
+
+Of 6,000 seeds (`replication_test --gtest_filter='*NoAnswer*' --gtest_repeat=300`), none gives a stale answer. Seed 595 first did, because the test's
+data path kept a standby's acknowledgement across its restart. **Seeds 5858 and 5893 still fail:** etcd is restored between two claims, both get one
+number, and the group does not recover by itself.
+
+One run of 235 s on three 8-vCPU VMs, with etcd and the clients on a fourth, 5,700 written pages/s and a resize requested every 3 s. Its 279,545
+recorded operations were linearizable. Each fault ran once, and the clients tried every member.
+
+| Fault | Gap in the writes |
+|---|---|
+| Planned promotion | 0.05 s |
+| Standby cut off | 0.32 s |
+| Primary cut off; without power; paused after its date was changed; destroyed | 1.09; 1.04; 0.99; 1.07 s |
+| Primary hears no standby, but they hear it | 1.29 s |
+| Power loss of all three, started 2 s later | 3.24 s |
+| Standby's disk capped at 2 MiB/s for 4 s | Eleven gaps of 0.2 to 0.32 s: a standby stays in sync until one batch takes 300 ms |

@@ -257,7 +257,9 @@ def start_prometheus(directory, ports_by_job):
             process.kill()
 
 
-def test_prometheus_has_data_for_every_alert_and_panel(server, autoscaler_port, tmp_path):
+def test_prometheus_has_data_for_every_alert_and_panel(
+    server, create_member, autoscaler_port, tmp_path
+):
     expressions = set(re.findall(r"pagepool_\w+(?:\{.*?\})?", ALERTS_PATH.read_text()))
     if server.get_status()["memory_pressure_percent"] is None:
         expressions.remove("pagepool_memory_pressure_percent")
@@ -266,6 +268,8 @@ def test_prometheus_has_data_for_every_alert_and_panel(server, autoscaler_port, 
             expression = target["expr"].replace("$__rate_interval", "1m")
             expressions.add(expression.replace("$instance", ".*"))
     ports = {"pagepool": get_logged_port(server, "metrics"), "pagepool-autoscaler": autoscaler_port}
+    member = create_member(metrics_listen="127.0.0.1:0").start()
+    ports["pagepool-member"] = get_logged_port(member, "metrics")
     with start_prometheus(tmp_path, ports) as port:
 
         def has_data(expression):
