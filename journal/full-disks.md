@@ -24,3 +24,9 @@ only if their block count shows holes, or if the manifest, catalog or log has sh
 
 The first reserve was one `fallocate`, and on btrfs a single start used it up: truncating a part of an extent frees nothing. There
 it is now allocated in steps.
+
+## Without the reserve
+
+On XFS a socket needs free blocks for its transaction, but normally keeps none. So a start without a reserve punches 1 MiB of the log after
+its end, binds, and allocates that again. Serving without the socket was rejected, because the library needs it. This does not help
+with a full log, a log on another file system, or a snapshot that shares the log's blocks.

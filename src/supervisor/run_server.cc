@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "platform/wait.h"
+#include "recovery/borrowed_log_space.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/orphaned_processes.h"
 #include "supervisor/process_control.h"
@@ -72,7 +73,8 @@ Status run_server(ServerOptions options) {
   PAGEPOOL_ASSIGN(const RunningInstance instance, start_instance(options));
   if (predecessor && predecessor->memory_holder_pid != 0)
     send_kill_signal(predecessor->memory_holder_pid);
-  PAGEPOOL_TRY(listeners.open_inside_data_directory(options));
+  PAGEPOOL_TRY(run_with_log_space(instance.storage.paths, instance.shared,
+                                  [&] { return listeners.open_inside_data_directory(options); }));
   PAGEPOOL_ASSIGN(FileDescriptor signals, open_signal_descriptor());
 
   const auto report_readiness = [&] {

@@ -82,6 +82,18 @@ def test_full_disk_prevents_only_new_pages(small_disk, server):
     assert small_disk.get_free_bytes() >= 15 * MIB
 
 
+def test_start_read_and_deletion_need_no_reserve(small_disk, server):
+    for write_id, is_killed in enumerate([False, True], start=1):
+        write_pages(server.connect(), range(10), write_id)
+        server.kill() if is_killed else server.stop()
+        (server.data_directory / "reserve").unlink(missing_ok=True)
+        small_disk.fill_space()
+        assert read_write_ids(server.start().connect(), range(10)) == [write_id] * 10
+    write_all_pages(server, 3)
+    server.execute_command("VOLUME.DELETE", "other")
+    assert small_disk.get_free_bytes() >= 7 * MIB
+
+
 def test_start_needs_no_space_for_a_volume_that_only_the_log_has(small_disk, server):
     size_bytes = small_disk.get_free_bytes() * 3 // 4
     failpoint = server.failpoints.arm("volume.before_catalog_update", Action.KILL_INSTANCE)
