@@ -72,3 +72,22 @@ a time, and retries failures. It selects volumes by version 0, so it resumes aft
 
 With 100,000 one-page volumes on an 8-vCPU VM (one run), that took 52 s, during which the slowest write of one client took 113 ms.
 The upgrading start took 7.9 s, and the next one, which checks every version, 7.4 s. Release 2302c69 started in 5.9 s.
+
+## Closing both windows (0.4.0)
+
+**The guard now survives a crash.** Counting the lower of two versions would need format 4, because 0.3.0 writes block 1 with version 0.
+Instead, block 0 says that it has a guard, by zeros in every second copy of the version; 0.3.0 takes the highest copy, and so still reads it.
+The guard counts only while block 0 is ahead of the known version, since its writer checks it before it publishes. That keeps a block 1
+that a truncation left behind from raising a false alarm. `raise_file_version()` follows the same steps, and the revocation is gone.
+An update of a volume of over 256 pages costs one more 8 KiB read and one more sync of the checksum file; we did not time that.
+
+**The start stores the first versions itself.** In the background there is always an interval in which the server has served and
+a stop leaves nothing to compare. All writes come before all syncs. We did not time this with 100,000 volumes, for which the background
+task took 52 s. A damaged record no longer excludes its volume: it stays damaged only if two reads agree.
+
+## Versions of adopted pages
+
+All had version 1, so after two renames `IFVERSION 1` matched another volume's page. A version in a volume file must be below the tail,
+so `adopt` now checkpoints the log and moves the tail past one LSN. Skipping that LSN was the first design, but a restore would report
+the gap as lost writes; it gets an empty batch in a new epoch. The first build waited for ever for its own lock on the catalog.
+Pages that an earlier release adopted keep version 1 until they are written.

@@ -185,13 +185,14 @@ Result<bool> CatalogWriter::collect_file_update(const VolumeRecord& record,
   PAGEPOOL_ASSIGN(auto files, LockedVolumeFiles::try_open(paths_, record.id));
   if (!files) return false;
   const std::uint32_t block_count = divide_rounding_up(record.page_count, kChecksumsPerBlock);
-  const std::uint32_t first_index = std::max(blocks.first_index, 1U);
+  const std::uint32_t first_index = std::max(blocks.first_index, kVersionedBlockCount);
   const std::uint32_t end_index = std::max(std::min(blocks.end_index, block_count), first_index);
   const PageTable page_table(shared_);
   file_updates_.push_back(
       {record.id, shared_.volumes[get_volume_index(record.id)].file_version.load(),
        std::move(*files),
-       encode_checksum_snapshot(page_table, record.id, 0, std::min(block_count, 1U)),
+       encode_checksum_snapshot(page_table, record.id, 0,
+                                std::min(block_count, kVersionedBlockCount)),
        first_index * kBlockSizeBytes,
        encode_checksum_snapshot(page_table, record.id, first_index, end_index)});
   return true;
@@ -200,12 +201,12 @@ Result<bool> CatalogWriter::collect_file_update(const VolumeRecord& record,
 // All writes come first, so that one commit of the file system's journal covers them.
 Status CatalogWriter::write_files() {
   if (file_updates_.empty()) return {};
-  for (auto& [volume_id, version, files, first_block, offset_bytes, blocks] : file_updates_) {
+  for (auto& [volume_id, version, files, first_blocks, offset_bytes, blocks] : file_updates_) {
     if (!blocks.get_bytes().empty())
       PAGEPOOL_TRY(files.checksums.write_at(offset_bytes, blocks.get_bytes()));
-    if (first_block.get_bytes().empty()) continue;
+    if (first_blocks.get_bytes().empty()) continue;
     PAGEPOOL_ASSIGN(
-        version, raise_file_version(files.checksums, volume_id, version, first_block.get_bytes()));
+        version, raise_file_version(files.checksums, volume_id, version, first_blocks.get_bytes()));
   }
   PAGEPOOL_FAILPOINT("volume.before_file_sync");
   for (const FileUpdate& update : file_updates_) {

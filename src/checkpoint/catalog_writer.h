@@ -49,7 +49,7 @@ class CatalogWriter {
     VolumeId volume_id;
     std::uint64_t file_version;
     LockedVolumeFiles files;
-    AlignedBuffer first_block;
+    AlignedBuffer first_blocks;
     std::uint64_t offset_bytes;
     AlignedBuffer later_blocks;
   };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "checkpoint/checkpoint_scheduler.h"
-#include "checkpoint/file_version_initializer.h"
 #include "checkpoint/hot_page_loader.h"
 #include "checkpoint/hot_page_saver.h"
 #include "checkpoint/volume_manager.h"
@@ -25,7 +24,6 @@ class Checkpointer final : public Service {
         scheduler_(shared_, waker, paths, copier_, writer_, catalog_writer_, queue_, buffers_),
         volume_manager_(shared_, waker, paths, writer_, catalog_writer_,
                         scheduler_.get_spare_space()),
-        version_initializer_(shared_, waker, paths),
         witness_writer_(shared_, paths),
         hot_page_loader_(participant, files, paths.get_hot_pages_path()),
         hot_page_saver_(shared_, paths.get_hot_pages_path()) {}
@@ -39,10 +37,9 @@ class Checkpointer final : public Service {
         catalog_writer_.find_awaited_volume().value_or(volume_manager_.get_excluded_volume());
     if (excluded_volume_id == 0)
       excluded_volume_id = shared_.header->stream.excluded_volume_id.load();
-    const Duration timeout =
-        std::min({scheduler_.run_step(excluded_volume_id), copier_.submit_reads(),
-                  volume_manager_.run_step(), catalog_writer_.run_step(),
-                  version_initializer_.run_step(), hot_page_loader_.run_step()});
+    const Duration timeout = std::min({scheduler_.run_step(excluded_volume_id),
+                                       copier_.submit_reads(), volume_manager_.run_step(),
+                                       catalog_writer_.run_step(), hot_page_loader_.run_step()});
     queue_.submit_transfers();
     return timeout;
   }
@@ -62,7 +59,6 @@ class Checkpointer final : public Service {
   CatalogWriter catalog_writer_;
   CheckpointScheduler scheduler_;
   VolumeManager volume_manager_;
-  FileVersionInitializer version_initializer_;
   WitnessWriter witness_writer_;
   HotPageLoader hot_page_loader_;
   HotPageSaver hot_page_saver_;

@@ -25,8 +25,8 @@ class ChecksumUpdates {
 
   // Starts one write, and returns the number of blocks in it.
   std::uint32_t write_adjacent_blocks(const CheckpointContext& context) {
-    context.writer.request_first_checksum_block();
-    if (blocks_.erase(0) != 0) {
+    context.writer.request_version_update();
+    if (blocks_.erase(0) != 0 || blocks_.erase(kGuardBlockIndex) != 0) {
       context.count_written_bytes(kBlockSizeBytes);
       return 1;
     }

@@ -14,11 +14,6 @@ namespace {
 // The disk works on these writes while the caller prepares the next ones.
 constexpr std::uint64_t kWritesPerSubmission = 8;
 
-// An older copy that overwrites the file between the read and the write of block 0 would get the
-// newest version. So this block gets a version before that read, and is checked after that write.
-constexpr std::uint32_t kGuardBlockIndex = 1;
-
-// A smaller volume needs none: the write of block 0 replaces all of its records.
 bool has_guard_block(VolumeStatus status, VolumeId volume_id) {
   return status.id == volume_id && status.page_count > kGuardBlockIndex * kChecksumsPerBlock;
 }
@@ -66,19 +61,8 @@ void VolumeFileWriter::advance_closing(VolumeIterator volume) {
     if (volume->file_version != 0 && !volume->has_failed)
       slot.publish_file_version(volume->id, volume->file_version);
     volumes_.erase(volume);
-  } else if (volume->needs_first_block && volume->guard_version == 0 &&
-             has_guard_block(slot.status.load(), volume->id)) {
-    volume->guard_version = slot.file_version.load() + 1;
-    write_versioned_block(volume, kGuardBlockIndex, volume->guard_version);
-  } else if (std::exchange(volume->needs_first_block, false) && !volume->has_failed) {
-    start_request(make_block_request(volume, IoOperation::kRead, /*block_index=*/0),
-                  [this](const Request& request, int system_errno) {
-                    const Status started = write_first_block(request, system_errno == 0);
-                    if (!started && !error_) error_ = started.error();
-                  });
-  } else if (std::exchange(volume->needs_guard_check, false)) {
-    start_request(make_block_request(volume, IoOperation::kRead, kGuardBlockIndex),
-                  std::bind_front(&VolumeFileWriter::check_guard_block, this));
+  } else if (volume->next_step != VersionStep::kNone && !volume->has_failed) {
+    start_version_step(volume);
   } else {
     PAGEPOOL_FAILPOINT("checkpointer.before_sync");
     volume->state = OpenVolume::State::kSyncing;
@@ -86,6 +70,36 @@ void VolumeFileWriter::advance_closing(VolumeIterator volume) {
       start_request({volume, file, IoOperation::kSyncData},
                     std::bind_front(&VolumeFileWriter::record_result, this));
     }
+  }
+}
+
+void VolumeFileWriter::start_version_step(VolumeIterator volume) {
+  using enum VersionStep;
+  const VolumeSlot& slot = shared_.volumes[get_volume_index(volume->id)];
+  VersionStep& step = volume->next_step;
+  if (step <= kWriteGuard && !has_guard_block(slot.status.load(), volume->id)) step = kWriteVersion;
+  switch (step) {
+    case kCheckFile:
+      step = kWriteGuard;
+      return start_request({volume, &volume->checksums, IoOperation::kRead, /*offset_bytes=*/0,
+                            buffers_.allocate_buffer(kVersionedBlockCount * kBlockSizeBytes)},
+                           std::bind_front(&VolumeFileWriter::check_stored_version, this));
+    case kWriteGuard:
+      step = kSyncGuard;
+      volume->guard_version = slot.file_version.load() + 1;
+      return write_versioned_block(volume, kGuardBlockIndex, volume->guard_version);
+    case kSyncGuard:
+      step = kWriteVersion;
+      return start_request({volume, &volume->checksums, IoOperation::kSyncData},
+                           std::bind_front(&VolumeFileWriter::record_result, this));
+    case kWriteVersion:
+      step = volume->guard_version != 0 ? kCheckGuard : kNone;
+      return start_request(make_block_request(volume, IoOperation::kRead, /*block_index=*/0),
+                           std::bind_front(&VolumeFileWriter::write_first_block, this));
+    default:
+      step = kNone;
+      return start_request(make_block_request(volume, IoOperation::kRead, kGuardBlockIndex),
+                           std::bind_front(&VolumeFileWriter::check_guard_block, this));
   }
 }
 
@@ -102,41 +116,47 @@ void VolumeFileWriter::write_versioned_block(VolumeIterator volume, std::uint32_
   encode_checksum_block(volume->id, block_index,
                         load_checksum_block(PageTable(shared_), volume->id, block_index),
                         request.buffer.bytes);
-  encode_file_version(volume->id, version, request.buffer.bytes, block_index);
+  encode_file_version(volume->id, version, request.buffer.bytes, block_index,
+                      /*is_guarded=*/block_index == 0 && volume->guard_version != 0);
   start_write(request);
 }
 
-// `request` has tried to read that block. An outdated file keeps its version.
-Status VolumeFileWriter::write_first_block(const Request& request, bool is_read) {
+// `request` has tried to read the first blocks. An outdated file fails, and keeps its version.
+std::optional<std::uint64_t> VolumeFileWriter::check_stored_version(const Request& request,
+                                                                    int system_errno) {
   OpenVolume& volume = *request.volume;
-  const std::span<std::byte> block = request.buffer.bytes;
-  std::uint64_t version = shared_.volumes[get_volume_index(volume.id)].file_version.load();
-  if (is_read) {
-    PAGEPOOL_ASSIGN(version, check_file_version(volume.checksums, volume.id, version, block));
-  }
-  // A restore raises the tail above the versions of all files from before it.
-  volume.file_version = std::max(version + 1, shared_.header->log.tail_lsn.load());
-  volume.needs_guard_check = volume.guard_version != 0;
-  PAGEPOOL_FAILPOINT("checkpointer.before_first_checksum_block");
-  write_versioned_block(request.volume, /*block_index=*/0, volume.file_version);
-  return {};
+  const std::uint64_t min_version =
+      shared_.volumes[get_volume_index(volume.id)].file_version.load();
+  if (system_errno != 0) return min_version;
+  const Result<std::uint64_t> version =
+      check_file_version(volume.checksums, volume.id, min_version, request.buffer.bytes);
+  if (version) return *version;
+  volume.has_failed = true;
+  if (!error_) error_ = version.error();
+  return std::nullopt;
 }
 
-// An overwritten file gets version 0, which the file monitor and the next start refuse.
+void VolumeFileWriter::write_first_block(const Request& request, int system_errno) {
+  const std::optional<std::uint64_t> version = check_stored_version(request, system_errno);
+  if (!version) return;
+  // A restore raises the tail above the versions of all files from before it.
+  request.volume->file_version = std::max(*version + 1, shared_.header->log.tail_lsn.load());
+  PAGEPOOL_FAILPOINT("checkpointer.before_first_checksum_block");
+  write_versioned_block(request.volume, /*block_index=*/0, request.volume->file_version);
+}
+
 void VolumeFileWriter::check_guard_block(const Request& request, int system_errno) {
   if (system_errno != 0) return record_result(request, system_errno);
   OpenVolume& volume = *request.volume;
-  const auto version = decode_file_version(volume.id, request.buffer.bytes, kGuardBlockIndex);
-  if (!version) return record_result(request, EIO);
-  if (*version == volume.guard_version) return;
+  const auto guard = decode_file_version(volume.id, request.buffer.bytes, kGuardBlockIndex);
+  if (!guard) return record_result(request, EIO);
+  if (guard->version == volume.guard_version) return;
   volume.has_failed = true;
-  if (!error_) {
-    error_ = make_error(ErrorCode::kCorruption,
-                        "'{}' was overwritten: it has guard_version={}, but had guard_version={}",
-                        volume.checksums.get_path(), *version, volume.guard_version)
-                 .value();
-  }
-  write_versioned_block(request.volume, /*block_index=*/0, /*version=*/0);
+  if (error_) return;
+  error_ = make_error(ErrorCode::kCorruption,
+                      "'{}' was overwritten: it has guard_version={}, but had guard_version={}",
+                      volume.checksums.get_path(), guard->version, volume.guard_version)
+               .value();
 }
 
 std::span<std::byte> VolumeFileWriter::get_buffer() {

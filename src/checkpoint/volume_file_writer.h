@@ -32,8 +32,8 @@ class VolumeFileWriter {
   // files may still be in flight.
   bool open_volume(VolumeId volume_id);
 
-  // Has close_volume() write the first checksum block, which raises the file version.
-  void request_first_checksum_block() { volumes_.back().needs_first_block = true; }
+  // Has close_volume() write the first two checksum blocks, which raises the file version.
+  void request_version_update() { volumes_.back().next_step = VersionStep::kCheckFile; }
 
   // Syncs and closes the current volume once its writes have ended.
   void close_volume();
@@ -58,6 +58,16 @@ class VolumeFileWriter {
   [[nodiscard]] std::optional<Error> take_error() { return std::exchange(error_, std::nullopt); }
 
  private:
+  // The update of storage/file_version.h.
+  enum class VersionStep : std::uint8_t {
+    kNone,
+    kCheckFile,
+    kWriteGuard,
+    kSyncGuard,
+    kWriteVersion,
+    kCheckGuard
+  };
+
   struct OpenVolume {
     enum class State : std::uint8_t { kCurrent, kClosing, kSyncing };
 
@@ -66,8 +76,7 @@ class VolumeFileWriter {
     File checksums;
     State state = State::kCurrent;
     std::uint32_t in_flight_count = 0;
-    bool needs_first_block = false;
-    bool needs_guard_check = false;
+    VersionStep next_step = VersionStep::kNone;
     bool has_failed = false;
     std::uint64_t guard_version = 0;  // Set once the guard block is being written.
     std::uint64_t file_version = 0;   // Set once the first block is being written.
@@ -92,7 +101,9 @@ class VolumeFileWriter {
                              std::uint32_t block_index);
   void write_versioned_block(VolumeIterator volume, std::uint32_t block_index,
                              std::uint64_t version);
-  Status write_first_block(const Request& request, bool is_read);
+  void start_version_step(VolumeIterator volume);
+  std::optional<std::uint64_t> check_stored_version(const Request& request, int system_errno);
+  void write_first_block(const Request& request, int system_errno);
   void check_guard_block(const Request& request, int system_errno);
 
   const SharedState& shared_;

@@ -293,8 +293,11 @@ void VolumeManager::start_allocation() {
                                                  shared_.get_config().page_size_bytes));
                PAGEPOOL_FAILPOINT("volume.after_allocation");
                if (!is_large_range(blocks)) return {};
+               // The version in block 0 may still need its guard.
+               const std::uint64_t guard_version =
+                   shared_.volumes[get_volume_index(record.id)].file_version.load() + 1;
                return write_checksum_blocks(files.checksums, record.id, blocks.first_index + 1,
-                                            record.page_count, {});
+                                            record.page_count, {}, guard_version);
              });
 }
 

@@ -9,6 +9,7 @@
 #include "pool/run_table.h"
 #include "pool/volume_table.h"
 #include "recovery/directory_copy.h"
+#include "recovery/first_file_versions.h"
 #include "recovery/instance_directory.h"
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
@@ -288,6 +289,8 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
                  "config.start_epoch={} must be OpenInstance::record.start_epoch={}",
                  record.start_epoch, instance.record.start_epoch);
   PAGEPOOL_TRY(run_with_reserve(paths, [&] { return begin_epoch(paths, record); }));
+  if (record.get_format_version() >= kFileVersionFormatVersion)
+    store_first_file_versions(paths, shared);
   log_info("recovered {} of log in {}: epoch={} tail_lsn={} durable_lsn={}",
            format_size((log.end_lsn - manifest.tail_lsn) * kBlockSizeBytes),
            format_duration(get_time() - start_time), record.start_epoch, manifest.tail_lsn,
@@ -306,6 +309,7 @@ Status complete_format_upgrade(const DataPaths& paths, const SharedState& shared
   PAGEPOOL_TRY(run_with_reserve(paths, [&] {
     return persist_log_identity(paths.get_log_path(), record, paths.data_directory);
   }));
+  store_first_file_versions(paths, shared);
   shared.header->is_format_upgrade_pending.store(false);
   return {};
 }

@@ -15,6 +15,7 @@ namespace {
 // Occupies the top byte of the LSN field, so that a valid record is never all zeros.
 constexpr std::uint64_t kVersionTag = std::uint64_t{kFormatVersion} << 56;
 // Above the tag, record N of the first block has hexadecimal digit N % 16 of the file version.
+// A guarded version has zeros instead in the second half of each sector.
 constexpr int kDigitShift = 60;
 constexpr std::uint32_t kDigitCount = 16;
 
@@ -69,6 +70,19 @@ void store_version_record(VolumeId volume_id, std::uint32_t page_number, PageVer
   store_record(record, block.subspan(page_number % kChecksumsPerBlock * sizeof(record)));
 }
 
+// Returns the number in the kDigitCount records from `first_page_number`, if all are valid.
+std::optional<std::uint64_t> decode_digits(VolumeId volume_id, std::span<const std::byte> block,
+                                           std::uint32_t first_page_number) {
+  std::uint64_t number = 0;
+  for (std::uint32_t index = 0; index < kDigitCount; ++index) {
+    const std::uint32_t page_number = first_page_number + index;
+    const EncodedVersion record = load_version_record(block, page_number % kChecksumsPerBlock);
+    if (decode_page_number(volume_id, record) != page_number) return std::nullopt;
+    number |= record.tagged_lsn >> kDigitShift << (index * 4);
+  }
+  return number;
+}
+
 }  // namespace
 
 void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
@@ -106,30 +120,29 @@ std::optional<std::uint32_t> identify_checksum_block(VolumeId volume_id,
 }
 
 void encode_file_version(VolumeId volume_id, std::uint64_t version, std::span<std::byte> block,
-                         std::uint32_t block_index) {
+                         std::uint32_t block_index, bool is_guarded) {
   const ChecksumBlock versions = decode_checksum_block(volume_id, block_index, block);
   for (std::uint32_t index = 0; index < kChecksumsPerBlock; ++index) {
+    const std::uint64_t number = is_guarded && index / kDigitCount % 2 == 1 ? 0 : version;
     store_version_record(volume_id, block_index * kChecksumsPerBlock + index, versions[index],
-                         version >> (index % kDigitCount * 4) & 0xf, block);
+                         number >> (index % kDigitCount * 4) & 0xf, block);
   }
 }
 
-std::optional<std::uint64_t> decode_file_version(VolumeId volume_id,
-                                                 std::span<const std::byte> block,
-                                                 std::uint32_t block_index) {
-  std::optional<std::uint64_t> max_version;
-  for (std::uint32_t first = 0; first < kChecksumsPerBlock; first += kDigitCount) {
-    std::uint64_t version = 0;
-    bool is_valid = true;
-    for (std::uint32_t index = 0; index < kDigitCount; ++index) {
-      const EncodedVersion record = load_version_record(block, first + index);
-      is_valid &=
-          decode_page_number(volume_id, record) == block_index * kChecksumsPerBlock + first + index;
-      version |= record.tagged_lsn >> kDigitShift << (index * 4);
-    }
-    if (is_valid) max_version = std::max(max_version.value_or(0), version);
+std::optional<StoredFileVersion> decode_file_version(VolumeId volume_id,
+                                                     std::span<const std::byte> block,
+                                                     std::uint32_t block_index) {
+  std::optional<StoredFileVersion> newest;
+  for (std::uint32_t index = 0; index < kChecksumsPerBlock; index += 2 * kDigitCount) {
+    const std::uint32_t page_number = block_index * kChecksumsPerBlock + index;
+    const auto first = decode_digits(volume_id, block, page_number);
+    const auto second = decode_digits(volume_id, block, page_number + kDigitCount);
+    if (!first && second.value_or(0) == 0) continue;
+    const std::uint64_t version = std::max(first.value_or(0), second.value_or(0));
+    if (!newest || version > newest->version) newest = StoredFileVersion{version};
+    newest->is_guarded |= version == newest->version && version != 0 && second == 0U;
   }
-  return max_version;
+  return newest;
 }
 
 Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t first_block_index,
@@ -146,9 +159,11 @@ Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t
       ChecksumBlock block_versions{};
       std::copy_n(versions.begin(), version_count, block_versions.begin());
       versions = versions.subspan(version_count);
-      encode_checksum_block(volume_id, block_index++, block_versions, block);
+      encode_checksum_block(volume_id, block_index, block_versions, block);
+      if (block_index < kVersionedBlockCount)
+        encode_file_version(volume_id, file_version, block, block_index);
+      ++block_index;
     }
-    if (offset_bytes == 0 && file_version != 0) encode_file_version(volume_id, file_version, bytes);
     PAGEPOOL_TRY(file.write_at(offset_bytes, bytes));
   }
   return file.sync_data();

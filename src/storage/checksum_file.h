@@ -35,13 +35,22 @@ void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
 [[nodiscard]] std::optional<std::uint32_t> identify_checksum_block(
     VolumeId volume_id, std::span<const std::byte> block);
 
-// Adds the version of storage/file_version.h to an encoded block, which has version 0.
+// The file version of storage/file_version.h is in block 0, and its guard version in this block.
+inline constexpr std::uint32_t kGuardBlockIndex = 1;
+inline constexpr std::uint32_t kVersionedBlockCount = 2;
+
+struct StoredFileVersion {
+  std::uint64_t version = 0;
+  bool is_guarded = false;  // Its writer had made a guard version durable.
+};
+
+// Adds a version to an encoded block, which has version 0.
 void encode_file_version(VolumeId volume_id, std::uint64_t version, std::span<std::byte> block,
-                         std::uint32_t block_index = 0);
-// Returns nothing if each of the block's 16 copies of the version is damaged.
-[[nodiscard]] std::optional<std::uint64_t> decode_file_version(VolumeId volume_id,
-                                                               std::span<const std::byte> block,
-                                                               std::uint32_t block_index = 0);
+                         std::uint32_t block_index = 0, bool is_guarded = false);
+// Returns nothing if each of the block's 8 copies of the version is damaged.
+[[nodiscard]] std::optional<StoredFileVersion> decode_file_version(VolumeId volume_id,
+                                                                   std::span<const std::byte> block,
+                                                                   std::uint32_t block_index = 0);
 
 // Writes and syncs the blocks from `first_block_index` to the end of a volume of `page_count`
 // pages. `versions` starts at the first page of that block; the pages after its end are unwritten.

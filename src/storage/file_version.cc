@@ -3,39 +3,76 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/failpoint.h"
 #include "storage/durable_file.h"
 #include "storage/manifest.h"
 
 namespace pagepool {
+namespace {
+
+Status read_back_block(const File& checksums, std::uint32_t block_index,
+                       std::span<const std::byte> expected_block) {
+  const AlignedBuffer stored_block(kBlockSizeBytes);
+  PAGEPOOL_TRY(checksums.read_at(block_index * kBlockSizeBytes, stored_block.get_bytes()));
+  if (std::ranges::equal(expected_block, stored_block.get_bytes())) return {};
+  return make_system_error(EIO, "cannot read back block {} of '{}'", block_index,
+                           checksums.get_path());
+}
+
+}  // namespace
 
 Result<std::uint64_t> check_file_version(const File& checksums, VolumeId volume_id,
                                          std::uint64_t min_version,
-                                         std::span<const std::byte> first_block) {
-  const std::uint64_t version = decode_file_version(volume_id, first_block).value_or(min_version);
-  if (version >= min_version) return version;
+                                         std::span<const std::byte> first_blocks) {
+  const auto [version, is_guarded] =
+      decode_file_version(volume_id, first_blocks).value_or(StoredFileVersion{min_version});
+  if (version < min_version) {
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' is an older copy: it has file_version={}, but had file_version={}",
+                      checksums.get_path(), version, min_version);
+  }
+  if (!is_guarded || version == min_version || first_blocks.size() == kBlockSizeBytes)
+    return version;
+  const auto guard =
+      decode_file_version(volume_id, first_blocks.subspan(kBlockSizeBytes), kGuardBlockIndex);
+  if (!guard || guard->version > min_version) return version;
   return make_error(ErrorCode::kCorruption,
-                    "'{}' is an older copy: it has file_version={}, but had file_version={}",
-                    checksums.get_path(), version, min_version);
+                    "'{}' is an older copy: it has guard_version={}, but had one above {}",
+                    checksums.get_path(), guard->version, min_version);
 }
 
+// The blocks are read in the opposite order to that of their writes, so an update can be running.
 Result<std::uint64_t> check_file_version(const File& checksums, VolumeId volume_id,
                                          std::uint64_t min_version) {
-  const AlignedBuffer block(kBlockSizeBytes);
-  if (!checksums.read_at(0, block.get_bytes())) return min_version;
-  return check_file_version(checksums, volume_id, min_version, block.get_bytes());
+  const AlignedBuffer buffer(kVersionedBlockCount * kBlockSizeBytes);
+  std::span<std::byte> blocks = buffer.get_bytes();
+  if (!checksums.read_at(0, blocks.first(kBlockSizeBytes))) return min_version;
+  if (!checksums.read_at(kBlockSizeBytes, blocks.last(kBlockSizeBytes)))
+    blocks = blocks.first(kBlockSizeBytes);
+  return check_file_version(checksums, volume_id, min_version, blocks);
 }
 
+// Both blocks are read back, because a write that the disk drops would make the file outdated.
 Result<std::uint64_t> raise_file_version(const File& checksums, VolumeId volume_id,
                                          std::uint64_t min_version,
-                                         std::span<std::byte> first_block) {
+                                         std::span<std::byte> first_blocks) {
+  const std::span<std::byte> first_block = first_blocks.first(kBlockSizeBytes);
+  const std::span<std::byte> guard_block = first_blocks.subspan(kBlockSizeBytes);
+  const bool is_guarded = !guard_block.empty();
+  if (is_guarded) {
+    PAGEPOOL_TRY(check_file_version(checksums, volume_id, min_version));
+    encode_file_version(volume_id, min_version + 1, guard_block, kGuardBlockIndex);
+    PAGEPOOL_TRY(checksums.write_at(kGuardBlockIndex * kBlockSizeBytes, guard_block));
+    PAGEPOOL_TRY(checksums.sync_data());
+    PAGEPOOL_TRY(read_back_block(checksums, kGuardBlockIndex, guard_block));
+  }
   PAGEPOOL_ASSIGN(std::uint64_t version, check_file_version(checksums, volume_id, min_version));
-  encode_file_version(volume_id, ++version, first_block);
+  PAGEPOOL_FAILPOINT("volume.before_version_write");
+  encode_file_version(volume_id, ++version, first_block, /*block_index=*/0, is_guarded);
   PAGEPOOL_TRY(checksums.write_at(0, first_block));
-  // A write that the disk drops would make the file outdated.
-  const AlignedBuffer stored_block(kBlockSizeBytes);
-  PAGEPOOL_TRY(checksums.read_at(0, stored_block.get_bytes()));
-  if (std::ranges::equal(first_block, stored_block.get_bytes())) return version;
-  return make_system_error(EIO, "cannot read back the first block of '{}'", checksums.get_path());
+  PAGEPOOL_TRY(read_back_block(checksums, /*block_index=*/0, first_block));
+  if (is_guarded) PAGEPOOL_TRY(read_back_block(checksums, kGuardBlockIndex, guard_block));
+  return version;
 }
 
 Status rewrite_checksum_blocks(const DataPaths& paths, const File& checksums, VolumeId volume_id,
@@ -55,14 +92,14 @@ Status rewrite_checksum_blocks(const DataPaths& paths, const File& checksums, Vo
   } else {
     PAGEPOOL_TRY(checksums.read_at(0, first_block.get_bytes()));
   }
-  if (first_block_index * kBlockSizeBytes < get_checksum_file_size(page_count)) {
-    PAGEPOOL_TRY(
-        write_checksum_blocks(checksums, volume_id, first_block_index, page_count, versions));
-  }
   const std::uint32_t index = get_volume_index(volume_id);
   PAGEPOOL_ASSIGN(const auto stored_versions, read_file_versions(paths, index, index + 1));
   PAGEPOOL_ASSIGN(std::uint64_t version, check_file_version(checksums, volume_id, 0));
   version = std::max(version, stored_versions.front()) + 1;
+  if (first_block_index * kBlockSizeBytes < get_checksum_file_size(page_count)) {
+    PAGEPOOL_TRY(write_checksum_blocks(checksums, volume_id, first_block_index, page_count,
+                                       versions, version));
+  }
   encode_file_version(volume_id, version, first_block.get_bytes());
   PAGEPOOL_TRY(write_durably(checksums, 0, first_block.get_bytes()));
   PAGEPOOL_TRY(persist_file_versions(paths, {{index, version}}));
@@ -86,7 +123,10 @@ Result<std::vector<CatalogEntry>> find_outdated_volumes(const DataPaths& paths,
     PAGEPOOL_ASSIGN(const SharedFile file, std::move(opened));
     const auto check_block = [&outdated_volumes, &volume, file,
                               min_version](std::span<const std::byte> block) {
-      if (!check_file_version(*file, volume.id, min_version, block))
+      // Only an unfinished update needs the read of the guard block.
+      const auto version = check_file_version(*file, volume.id, min_version, block);
+      if (!version ||
+          (*version != min_version && !check_file_version(*file, volume.id, min_version)))
         outdated_volumes.push_back(volume);
       return Status();
     };

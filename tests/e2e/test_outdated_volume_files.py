@@ -18,6 +18,7 @@ from harness.wait import wait_until
 
 CHANGED_PAGE_NUMBER = 700  # Outside the first checksum block.
 PAGE_NUMBERS = [0, CHANGED_PAGE_NUMBER]
+COMMIT_FILE_NAMES = ["manifest", "catalog.0", "catalog.1"]
 
 
 @pytest.fixture
@@ -175,13 +176,56 @@ def test_overwrite_between_the_read_and_write_of_the_first_block_is_detected(sta
     check_start_is_refused(server)
 
 
-def test_upgrade_protects_a_volume_without_a_checkpoint(start_server, tmp_path):
+@pytest.mark.parametrize(
+    ("failpoint_name", "command"),
+    [
+        ("checkpointer.before_first_checksum_block", ["POOL.CHECKPOINT"]),
+        ("volume.before_version_write", ["VOLUME.RESIZE", "main", "9MiB"]),
+    ],
+)
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_crash_after_the_version_write_hides_no_overwrite(
+    start_server, failpoint_name, command, is_overwritten
+):
+    server = start_server(volume="main=8MiB", failpoints=True, workers=1)
+    client = server.connect()
+    write_pages(client, PAGE_NUMBERS)
+    server.execute_command("POOL.CHECKPOINT")
+    old_files = read_volume_files(server)
+    update_in_place(server)
+    write_pages(client, [0], write_id=3)
+    [checksums_path] = server.data_directory.glob("volumes/*.checksums")
+    rule = server.failpoints.arm(failpoint_name, Action.STOP)
+    with pause_processes([server.process.pid, *server.get_pids("file_monitor")]):
+        client.connection.send_command(*command)
+        checkpointer_pid = rule.wait_until_fired()
+        committed_paths = [server.data_directory / name for name in COMMIT_FILE_NAMES]
+        committed_files = {path: path.read_bytes() for path in committed_paths}
+        previous_block = checksums_path.read_bytes()[:4096]
+        os.kill(checkpointer_pid, signal.SIGCONT)
+        wait_until(lambda: checksums_path.read_bytes()[:4096] != previous_block)
+    server.kill()
+    # Builds the state of a crash directly after that write of block 0.
+    first_block = checksums_path.read_bytes()[:4096]
+    write_files(committed_files)
+    if is_overwritten:
+        write_files(old_files, "r+b")
+        write_files({checksums_path: first_block}, "r+b")
+        check_start_is_refused(server)
+    else:
+        assert read_write_ids(server.start().connect(), PAGE_NUMBERS) == [3, 2]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_upgrade_protects_a_volume_without_a_checkpoint(start_server, tmp_path, is_damaged):
     directory = tmp_path / "data"
     shutil.unpack_archive(REPOSITORY_DIRECTORY / "tests/fixtures/format_2/data.tar.xz", directory)
+    if is_damaged:
+        write_files({directory / "volumes/131072.checksums": bytes(2048)}, "r+b")
     old_files = {path: path.read_bytes() for path in directory.glob("volumes/131072.*")}
     server = start_server(data_dir=directory, wal_size=None, pool_size="64MiB", workers=1)
-    wait_for_log(server, "stored the first file version")
     server.kill()
+    assert "stored the first file versions" in server.read_log().partition("ready on")[0]
     current_files = read_volume_files(server)
     write_files(old_files)
     check_start_is_refused(server)

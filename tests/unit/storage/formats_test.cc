@@ -84,12 +84,12 @@ TEST(ChecksumFileTest, FileVersionChangesNoRecordAndNeedsOnlyOneIntactCopy) {
   versions.fill({(Lsn{1} << kLsnBitCount) - 1, 0x12345678});
   std::vector<std::byte> block(kBlockSizeBytes);
   encode_checksum_block(9, 0, versions, block);
-  EXPECT_EQ(decode_file_version(9, block), 0U);
+  EXPECT_EQ(decode_file_version(9, block).value().version, 0U);
   encode_file_version(9, kFileVersion, block);
   EXPECT_EQ(decode_checksum_block(9, 0, block), versions);
   EXPECT_FALSE(decode_file_version(8, block));
   for (std::size_t offset = 7; offset < kBlockSizeBytes; offset += 256) {
-    EXPECT_EQ(decode_file_version(9, block), kFileVersion);
+    EXPECT_EQ(decode_file_version(9, block).value().version, kFileVersion);
     block[offset] ^= std::byte{0x10};
   }
   EXPECT_FALSE(decode_file_version(9, block));
