@@ -11,7 +11,7 @@ namespace pagepool {
 using Lsn = std::uint64_t;
 
 inline constexpr Lsn kUnwrittenLsn = 0;  // The page was never written and reads as zeros.
-inline constexpr Lsn kAdoptedLsn = 1;    // The page came with an adopted file.
+inline constexpr Lsn kAdoptedLsn = 1;    // A release before 0.4.0 adopted the page.
 inline constexpr Lsn kDamagedLsn = 2;    // The page's checksum record is lost; reads fail.
 inline constexpr Lsn kFirstLsn = 16;     // The start of a new instance's log.
 inline constexpr int kLsnBitCount = 51;

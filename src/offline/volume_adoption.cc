@@ -8,6 +8,7 @@
 #include "offline/sqlite_adoption.h"
 #include "offline/user_file.h"
 #include "recovery/instance_directory.h"
+#include "recovery/log_replacement.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
@@ -82,7 +83,7 @@ Status link_input(const std::string& input_path, const std::string& pages_path) 
 }
 
 Result<std::vector<PageVersion>> compute_versions(const File& file, std::uint32_t page_count,
-                                                  std::uint64_t page_size_bytes,
+                                                  std::uint64_t page_size_bytes, Lsn lsn,
                                                   const VolumeObserver& observer) {
   std::vector<PageVersion> versions;
   versions.reserve(page_count);
@@ -92,7 +93,7 @@ Result<std::vector<PageVersion>> compute_versions(const File& file, std::uint32_
         std::min<std::size_t>(kPagesPerChunk, page_count - versions.size()) * page_size_bytes);
     PAGEPOOL_TRY(file.read_at(versions.size() * page_size_bytes, bytes));
     for (; !bytes.empty(); bytes = bytes.subspan(page_size_bytes)) {
-      versions.push_back({kAdoptedLsn, compute_page_checksum(bytes.first(page_size_bytes))});
+      versions.push_back({lsn, compute_page_checksum(bytes.first(page_size_bytes))});
     }
     observer.report_progress(versions.size() * page_size_bytes, page_count * page_size_bytes);
   }
@@ -131,9 +132,8 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
   const DataPaths& paths = instance.paths;
   const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;
   PAGEPOOL_ASSIGN(const Catalog catalog, recover_catalog(paths, instance.manifest));
-  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, catalog));
 
-  if (const CatalogEntry* existing = store.get_catalog().find_volume(options.volume_name)) {
+  if (const CatalogEntry* existing = catalog.find_volume(options.volume_name)) {
     const std::string pages_path = paths.get_pages_path(existing->id);
     if ((is_same_file(options.input_path, pages_path) ||
          is_unchanged_copy(options, instance, *existing)) &&
@@ -146,13 +146,17 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
   PAGEPOOL_ASSIGN(const AdoptionInput input,
                   inspect_input(options, paths, page_size_bytes, observer));
   if (input.is_vfs_database) {
-    PAGEPOOL_TRY(check_sqlite_volume_name(options.volume_name, store.get_catalog()));
+    PAGEPOOL_TRY(check_sqlite_volume_name(options.volume_name, catalog));
   }
   PAGEPOOL_ASSIGN(const std::uint32_t page_count,
                   count_volume_pages(input.volume_size_bytes, page_size_bytes));
+  PAGEPOOL_TRY(upgrade_format(instance));
+  PAGEPOOL_ASSIGN(const Lsn lsn, allocate_unlogged_version(instance));
+  PAGEPOOL_ASSIGN(const Catalog stored_catalog,
+                  Catalog::open_read_only(paths, instance.manifest.instance.instance_id));
+  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, stored_catalog));
   PAGEPOOL_ASSIGN(const VolumeId id, store.choose_volume_id());
   const std::string pages_path = paths.get_pages_path(id);
-  PAGEPOOL_TRY(upgrade_format(instance));
   PAGEPOOL_TRY(store.import_volume(id, options.volume_name, page_count, [&]() -> Status {
     PAGEPOOL_TRY(input.is_vfs_database
                      ? copy_sqlite_database(options.input_path, pages_path, page_size_bytes)
@@ -162,7 +166,7 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
     PAGEPOOL_TRY(pages.allocate_range(0, std::uint64_t{page_count} * page_size_bytes));
     PAGEPOOL_TRY(pages.sync_data());
     PAGEPOOL_ASSIGN(const auto versions,
-                    compute_versions(pages, page_count, page_size_bytes, observer));
+                    compute_versions(pages, page_count, page_size_bytes, lsn, observer));
     PAGEPOOL_ASSIGN(const File checksums,
                     File::open_path(paths.get_checksums_path(id), O_RDWR | O_CREAT | O_DIRECT,
                                     kVolumeFilePermissions));

@@ -70,6 +70,35 @@ Status merge_runs(StoppedInstance& instance) {
   return discard_runs(instance);
 }
 
+// The LSN gets an empty batch, because a restore would take a gap in the log for lost writes. As in
+// a start, a new epoch first invalidates the batches that a crash has left after the end.
+Result<Lsn> allocate_unlogged_version(StoppedInstance& instance) {
+  auto& [paths, manifest] = instance;
+  PAGEPOOL_ASSIGN(manifest.tail_lsn, checkpoint_log(instance));
+  PAGEPOOL_TRY(discard_runs(instance));
+  const Lsn lsn = manifest.tail_lsn;
+  InstanceRecord& record = manifest.instance;
+  ++record.start_epoch;
+  record.epoch_start_lsn = lsn;
+  // The next start can no longer tell that this file belongs to the original.
+  if (is_copied_directory(paths)) PAGEPOOL_TRY(remove_file(paths.get_segment_path()));
+  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory));
+  PAGEPOOL_TRY(persist_instance_record(paths, record));
+
+  const AlignedBuffer block(kBlockSizeBytes);
+  encode_batch_header({.instance_id = record.instance_id,
+                       .epoch = record.start_epoch,
+                       .lsn = lsn,
+                       .next_lsn = lsn + 1,
+                       .durable_lsn = lsn},
+                      block.get_bytes());
+  PAGEPOOL_ASSIGN(const File log, File::open_path(paths.get_log_path(), O_RDWR | O_DIRECT));
+  PAGEPOOL_TRY(
+      write_durably(log, lsn % record.log_block_count * kBlockSizeBytes, block.get_bytes()));
+  PAGEPOOL_TRY(persist_log_tail(paths, ++manifest.tail_lsn));
+  return lsn;
+}
+
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
                            std::uint64_t block_count, ExistingLog existing_log) {
   PAGEPOOL_TRY(discard_runs(instance));

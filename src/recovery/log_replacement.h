@@ -20,6 +20,10 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
 // Copies the log and the runs to the volume files, and frees the spare files.
 Status merge_runs(StoppedInstance& instance);
 
+// Empties the log as merge_runs() does, and moves its tail past the LSN of a new batch header.
+// Returns that LSN, as the version of pages that enter the volume files without the log.
+Result<Lsn> allocate_unlogged_version(StoppedInstance& instance);
+
 // Creates or empties the spare files of an instance without runs.
 Status reset_spare_files(const DataPaths& paths);
 
