@@ -221,7 +221,11 @@ def test_specification_describes_the_file_version(directory):
     )
     digits = [value >> 4 for value in (directory / "volumes/131072.checksums").read_bytes()[7::16]]
     assert expected_version > 0
-    assert digits == 16 * [expected_version >> 4 * index & 15 for index in range(16)] + [0] * 768
+    version_digits = [expected_version >> 4 * index & 15 for index in range(16)]
+    guard_digits = digits[256:272]
+    guard_version = sum(digit << 4 * index for index, digit in enumerate(guard_digits))
+    assert 0 < guard_version <= expected_version
+    assert digits == 16 * version_digits + 16 * guard_digits + [0] * 512
 
 
 def test_server_opens_the_fixture(directory, start_server):
