@@ -108,12 +108,13 @@ def test_adopted_volume_does_not_inherit_the_runs_of_a_deleted_one(server, tmp_p
     server.options["volume"] = None
     [old_volume] = server.start().execute_json_command("VOLUME.LIST")
     server.execute_command("VOLUME.DELETE", "main")
+    wait_until(lambda: server.get_status()["spare_used_bytes"], "runs")
     server.stop()
+    assert make_page(3, 2) in (server.data_directory / "spare").read_bytes()
     (tmp_path / "input").write_bytes(b"".join(make_page(page, 9) for page in range(PAGE_COUNT)))
     run_offline(server, "volume", "adopt", "main", tmp_path / "input")
     [volume] = server.start().execute_json_command("VOLUME.LIST")
     assert volume["id"] % 2**17 == old_volume["id"] % 2**17
-    wait_until(lambda: server.get_status()["spare_used_bytes"], "runs")
     assert read_all_ids(server) == [9] * PAGE_COUNT
     server.execute_command("POOL.CHECKPOINT")
     server.restart(kill=True)
