@@ -31,9 +31,9 @@ struct MappingState {
   }
 
   alignas(64) Atomic<MappingBounds, Owner::kCoordinator> bounds;
-  // The extents that are populated and initialized, and that entries and steps may refer to. A grow
-  // raises it before its commit, and the start of a large pool after it. It falls only after a
-  // drain and a barrier.
+  // The extents with initialized descriptors, which entries and steps may refer to. A grow raises
+  // it before its commit, and the start of a large pool after it. It falls only after a drain and a
+  // barrier, so a stalled process can keep it above the committed size after a rollback.
   Atomic<std::uint32_t, Owner::kCoordinator> usable_extent_count;
 
   // Hint: mapping changes take kernel locks that all processes share, so one process at a time

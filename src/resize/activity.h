@@ -23,6 +23,7 @@ struct ActivityState {
   Duration sleep_duration = kPollInterval;
   double completed_share = 0;
   std::vector<SlotIndex> waiting_slots;
+  std::vector<FrameIndex> held_frames;       // Those that a drain waits for.
   bool waits_for_pins = false;               // --pin-timeout-action applies to `waiting_slots`.
   std::uint32_t populated_extent_count = 0;  // Since the last step.
 };

@@ -9,6 +9,7 @@
 #include "resize/admission.h"
 #include "resize/memory_monitor.h"
 #include "resize/outcome.h"
+#include "resize/population.h"
 #include "resize/resize_machine.h"
 #include "resize/restart_hold.h"
 #include "resize/usage_aging.h"
@@ -139,13 +140,12 @@ class Coordinator final : public Service {
   std::optional<ControlReply> start_resize(const ResizeRequest& request, ChannelIndex channel_index,
                                            std::uint64_t position) {
     const InstanceConfig& config = shared_.get_config();
-    ResizeOperation operation{
-        .request = request,
-        .channel_index = channel_index,
-        .request_position = position,
-        .old_size = shared_.header->barrier.committed.load(),
-        .old_usable_extent_count = shared_.header->mapping.usable_extent_count.load(),
-        .target_extent_count = request.size_bytes / config.extent_size_bytes};
+    ResizeOperation operation{.request = request,
+                              .channel_index = channel_index,
+                              .request_position = position,
+                              .old_size = shared_.header->barrier.committed.load(),
+                              .old_usable_extent_count = count_allocatable_extents(shared_),
+                              .target_extent_count = request.size_bytes / config.extent_size_bytes};
     const std::optional<ResizeFailure> failure = admit_resize(shared_, operation);
     if (failure) operation.set_failure(failure->reason_code, failure->reason);
     if (request.is_dry_run) {

@@ -114,7 +114,7 @@ ActivityState Drain::retire_frames() {
 ActivityState Drain::retry_held_frames() {
   for (const FrameIndex index : held_frames_) retirer_.retire_frame(index);
   held_frames_ = retirer_.take_skipped_frames();
-  ActivityState state{.is_complete = held_frames_.empty()};
+  ActivityState state{.is_complete = held_frames_.empty(), .held_frames = held_frames_};
   for (const FrameIndex index : held_frames_) {
     const FrameStatus status = shared_.descriptors[index].status.load();
     if (status.state == FrameState::kHeld) state.waiting_slots.push_back(status.owner_slot_index);

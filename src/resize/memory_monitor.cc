@@ -34,7 +34,10 @@ MemoryMonitor::MemoryMonitor(Participant& participant)
       config_(shared_.get_config()) {}
 
 void MemoryMonitor::run_step() {
-  const std::uint32_t extent_count = shared_.header->barrier.committed.load().extent_count;
+  const std::uint32_t committed_count = shared_.header->barrier.committed.load().extent_count;
+  // A rollback that did not wait for a stalled process leaves a larger usable size.
+  const std::uint32_t extent_count =
+      std::max(committed_count, shared_.header->mapping.usable_extent_count.load());
   request_chunks(shared_, extent_count);
   if (get_time() < next_inspection_time_) return;
   next_inspection_time_ = get_time() + kInspectionInterval;
@@ -44,7 +47,8 @@ void MemoryMonitor::run_step() {
       std::exchange(inspected_total_, total) != total) {
     inspect_segments(extent_count);
   }
-  if (config_.pool_backing == PageBacking::kTransparentHugePages) restore_huge_pages(extent_count);
+  if (config_.pool_backing == PageBacking::kTransparentHugePages)
+    restore_huge_pages(committed_count);
 }
 
 // The punches run on this thread, so none is in progress when a grow starts.

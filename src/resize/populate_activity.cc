@@ -21,11 +21,10 @@ PopulateActivity::PopulateActivity(const SharedState& shared, MappingPacer& pace
       config_(shared.get_config()),
       pacer_(pacer),
       operation_(operation),
-      increment_{shared.header->mapping.usable_extent_count.load(),
-                 shared.header->mapping.usable_extent_count.load()} {
-  // A predecessor may have been killed between raising the usable size and this limit.
-  set_allocation_limit(shared_, config_.get_frame_count(increment_.first));
-  request_chunks(shared_, operation.target_extent_count);
+      initial_usable_count_(shared.header->mapping.usable_extent_count.load()),
+      increment_{count_allocatable_extents(shared), count_allocatable_extents(shared)} {
+  request_chunks(shared_,
+                 std::max<std::uint32_t>(operation.target_extent_count, initial_usable_count_));
 }
 
 bool PopulateActivity::stop_threads() {
@@ -76,19 +75,32 @@ void PopulateActivity::start_increment() {
   const bool is_urgent =
       added_count == 0 || operation_.get_unpopulated_extents().first >=
                               std::min(end + increment_.get_count(), extents.end);
-  pacer_.publish_bounds(end, extents.end, /*urgency=*/is_urgent ? 1 : 0);
-  const std::uint64_t seed = shared_.header->barrier.current.load().epoch;
+  pacer_.publish_bounds(std::max(end, initial_usable_count_),
+                        std::max(extents.end, initial_usable_count_),
+                        /*urgency=*/is_urgent ? 1 : 0);
   initialization_.emplace(config_.get_frame_count(increment_.first), config_.get_frame_count(end),
                           /*block_frame_count=*/FrameIndex{16384},
-                          [this, seed](FrameIndex first_index, FrameIndex end_index) {
-                            initialize_frames(shared_, first_index, end_index, seed);
+                          [this](FrameIndex first_index, FrameIndex end_index) {
+                            prepare_frames(first_index, end_index);
                           });
+}
+
+// A stalled process may still use the descriptors that a rollback has left below the usable size.
+void PopulateActivity::prepare_frames(FrameIndex first_index, FrameIndex end_index) const {
+  const FrameIndex usable_end_index =
+      std::clamp(config_.get_frame_count(initial_usable_count_), first_index, end_index);
+  for (FrameIndex index = first_index; index < usable_end_index; ++index) {
+    free_frame(shared_, {index, shared_.descriptors[index].status.load().version},
+               FrameState::kRetired);
+  }
+  initialize_frames(shared_, usable_end_index, end_index,
+                    /*seed=*/shared_.header->barrier.current.load().epoch);
 }
 
 // Once frames are allocated in the increment, every process that lacks it maps it on demand.
 void PopulateActivity::advance_increment() {
   if (!initialization_->run_step().is_complete || !pacer_.is_quiescent()) return;
-  shared_.header->mapping.usable_extent_count.store(increment_.end);
+  shared_.header->mapping.usable_extent_count.store_maximum(increment_.end);
   PAGEPOOL_FAILPOINT("coordinator.after_raise_usable_size");
   set_allocation_limit(shared_, config_.get_frame_count(increment_.end));
   increment_.first = increment_.end;

@@ -25,6 +25,7 @@ class PopulateActivity : public Activity {
   Result<bool> poll_population();
   Status check_remaining_memory();
   void start_increment();
+  void prepare_frames(FrameIndex first_index, FrameIndex end_index) const;
   void advance_increment();
 
   const SharedState& shared_;
@@ -32,7 +33,8 @@ class PopulateActivity : public Activity {
   MappingPacer& pacer_;
   const ResizeOperation& operation_;
   std::optional<Population> population_;  // Empty until the supervisor has answered.
-  ExtentRange increment_;                 // It starts at the usable size, and may be empty.
+  std::uint32_t initial_usable_count_;
+  ExtentRange increment_;  // It starts at the allocation limit, and may be empty.
   std::optional<FrameSweep> initialization_;
   TimePoint next_check_time_;
 };

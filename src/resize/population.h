@@ -19,6 +19,11 @@ namespace pagepool {
                                       config.get_frame_count(extents.end));
 }
 
+// Returns the allocation limit in extents. The next population starts there.
+[[nodiscard]] inline std::uint32_t count_allocatable_extents(const SharedState& shared) {
+  return shared.header->allocator.allocation_limit.load() / shared.get_config().get_frame_count(1);
+}
+
 // Allocates the memory of a range of extents, frames and descriptors, on background threads. A
 // shortage that the kernel reports is an error and never a signal.
 class Population {

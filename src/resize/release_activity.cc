@@ -51,16 +51,23 @@ std::deque<ReleasePart> divide_into_parts(const InstanceConfig& config, ExtentRa
 
 }  // namespace
 
+ExtentRange exclude_usable_extents(const SharedState& shared, ExtentRange extents) {
+  const std::uint32_t usable_count = shared.header->mapping.usable_extent_count.load();
+  return {std::clamp(usable_count, extents.first, extents.end), extents.end};
+}
+
 // Shared with the threads.
 struct ReleaseActivity::Work {
-  Work(const SharedState& shared_state, ExtentRange extents)
+  Work(const SharedState& shared_state, ExtentRange extents, const HugePageSet& held_pages)
       : shared(shared_state),
         config(shared.get_config()),
-        descriptors(get_descriptor_memory(shared, extents)),
+        descriptors(get_descriptor_memory(shared, exclude_usable_extents(shared, extents))),
         pinned_pages(find_pinned_huge_pages(shared, extents)),
         parts(divide_into_parts(config, extents)),
         thread_count(std::min<std::uint32_t>(parts.size(), count_usable_cpus())),
-        budget(shared.header->pacing, WorkKind::kRelease, thread_count) {}
+        budget(shared.header->pacing, WorkKind::kRelease, thread_count) {
+    pinned_pages.insert(held_pages.begin(), held_pages.end());
+  }
 
   [[nodiscard]] std::uint32_t count_unfinished_parts() const {
     return std::ranges::count_if(parts, &ReleasePart::count_remaining_bytes);
@@ -146,11 +153,12 @@ struct ReleaseActivity::Work {
   DelayBudget budget;
 };
 
-ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents)
+ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents,
+                                 const HugePageSet& held_pages)
     : shared_(participant.get_shared_state()),
       extents_(extents),
       deadline_(shared_.header->resize.operation.load().get_deadline()),
-      work_(std::make_shared<Work>(shared_, extents)),
+      work_(std::make_shared<Work>(shared_, extents, held_pages)),
       tasks_(work_->thread_count) {
   record_retained_extents(shared_, extents);
   for (std::uint32_t index = 0; index < tasks_.size(); ++index)

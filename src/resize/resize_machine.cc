@@ -68,7 +68,7 @@ ResizeMachine::ResizeMachine(Participant& participant, Waker& waker, const DataP
   log_info("continuing a resize in phase {}", get_phase_name(operation_.phase));
   // The memory checks cannot tell what a predecessor left incomplete, so that is released first.
   if (operation_.phase == kPrepare && operation_.is_grow()) {
-    plan_release(operation_.get_unpopulated_extents());
+    plan_release(exclude_usable_extents(shared_, operation_.get_unpopulated_extents()));
   }
   plan_phase();
 }
@@ -92,6 +92,7 @@ void ResizeMachine::start_rollback(const ResizeFailure& failure) {
 void ResizeMachine::enter_phase(ResizePhase phase) {
   plan_.clear();
   waits_for_pins_ = false;
+  stalled_process_pages_.reset();
   wait_start_time_ = TimePoint::max();
   const TimePoint now = get_time();
   operation_.phase_durations.at(static_cast<std::size_t>(operation_.phase)) =
@@ -135,7 +136,7 @@ Duration ResizeMachine::advance_operation() {
   if (!state.waiting_slots.empty() || wait_start_time_ != TimePoint::max()) {
     mark_blocking_slots(shared_, state.waiting_slots);
   }
-  if (!state.failure) state.failure = find_denied_kill(state.waiting_slots);
+  if (!state.failure) handle_denied_kills(state);
   publish_progress(plan_.front().name, state);
   if (state.failure) {
     start_rollback(*state.failure);
@@ -194,6 +195,17 @@ FrameIndex ResizeMachine::get_old_frame_count() const {
   return shared_.get_config().get_frame_count(operation_.old_usable_extent_count);
 }
 
+FrameIndex ResizeMachine::get_usable_frame_count() const {
+  return shared_.get_config().get_frame_count(shared_.header->mapping.usable_extent_count.load());
+}
+
+// For a shrink or the rollback of a grow. They include the extents that an earlier rollback kept.
+ExtentRange ResizeMachine::get_removed_extents() const {
+  const ExtentRange extents = operation_.get_changed_extents();
+  const std::uint32_t mapped_count = shared_.header->mapping.bounds.load().max_extent_count;
+  return {extents.first, std::max(extents.end, mapped_count)};
+}
+
 void ResizeMachine::plan_phase() {
   // What the previous phase or coordinator asked of the supervisor no longer applies.
   state_.is_barrier_due.store(false);
@@ -217,7 +229,7 @@ void ResizeMachine::plan_phase() {
     case kRelease:
       add_action([] { PAGEPOOL_FAILPOINT("coordinator.release"); });
       if (operation_.is_grow()) return;
-      plan_release(operation_.get_changed_extents());
+      plan_release(get_removed_extents());
       return plan_revocation();
     case kRollback:
       return plan_rollback();
@@ -239,9 +251,9 @@ void ResizeMachine::plan_drain() {
   if (shared_.get_config().drain_mode == DrainMode::kCheckpoint) {
     add_activity<CheckpointWait>("checkpoint", std::ref(shared_), std::ref(waker_));
   }
-  if (get_first_frame() < get_old_frame_count()) {
+  if (get_first_frame() < get_usable_frame_count()) {
     add_activity<Drain>("drain", std::ref(participant_), std::cref(lock_), get_first_frame(),
-                        get_old_frame_count(), PinPolicy::kLimit);
+                        get_usable_frame_count(), PinPolicy::kLimit);
   }
   add_action([] { PAGEPOOL_FAILPOINT("coordinator.after_drain"); });
 }
@@ -297,16 +309,24 @@ void ResizeMachine::publish_commit() {
 
 // Requires a drain of the changed extents, and a barrier after it. Processes keep them mapped until
 // the release has dropped their page table entries, which they would otherwise do inside a request.
+//
+// If a stalled process missed that barrier, the range stays mapped and keeps its descriptors. The
+// memory of its retired frames is still released: nobody can claim such a frame, and a reader
+// discards its copy of one, because the page's entry has changed.
 void ResizeMachine::lower_usable_size() {
-  const ExtentRange extents = operation_.get_changed_extents();
+  const ExtentRange extents = get_removed_extents();
   record_retained_extents(shared_, extents);
+  if (stalled_process_pages_) return;
   shared_.header->mapping.usable_extent_count.store(extents.first);
   mapping_pacer_.publish_bounds(extents.first, extents.end);
 }
 
 void ResizeMachine::plan_release(ExtentRange extents) {
   add_predecessor_wait();
-  add_activity<ReleaseActivity>("release_memory", std::ref(participant_), extents);
+  plan_.push_back({"release_memory", [this, extents] {
+                     return std::make_unique<ReleaseActivity>(
+                         participant_, extents, stalled_process_pages_.value_or(HugePageSet()));
+                   }});
 }
 
 // A chunk disappears when its last process detaches it. With few processes that takes a moment,
@@ -314,7 +334,7 @@ void ResizeMachine::plan_release(ExtentRange extents) {
 void ResizeMachine::plan_revocation() {
   const auto deadline = std::make_shared<TimePoint>();
   add_action([this, deadline] {
-    const std::uint32_t extent_count = operation_.get_changed_extents().first;
+    const std::uint32_t extent_count = shared_.header->mapping.usable_extent_count.load();
     mapping_pacer_.publish_bounds(extent_count, extent_count);
     *deadline = get_time() + kMaxRevocationWait;
   });
@@ -326,8 +346,7 @@ void ResizeMachine::plan_revocation() {
 
 // The part of a grow that is in use is removed as in a shrink, which nothing can refuse.
 void ResizeMachine::plan_grow_rollback() {
-  const FrameIndex end_frame =
-      shared_.get_config().get_frame_count(shared_.header->mapping.usable_extent_count.load());
+  const FrameIndex end_frame = get_usable_frame_count();
   if (end_frame > get_first_frame()) {
     add_activity<Drain>("drain", std::ref(participant_), std::cref(lock_), get_first_frame(),
                         end_frame, PinPolicy::kIgnore);
@@ -337,7 +356,7 @@ void ResizeMachine::plan_grow_rollback() {
                               /*waits_for_attached=*/true);
   }
   add_action([this] { lower_usable_size(); });
-  plan_release(operation_.get_changed_extents());
+  plan_release(get_removed_extents());
   plan_revocation();
 }
 
@@ -403,21 +422,27 @@ void ResizeMachine::publish_progress(const char* activity_name, const ActivitySt
   state_.progress.store(progress);
 }
 
-std::optional<ResizeFailure> ResizeMachine::find_denied_kill(
-    std::span<const SlotIndex> waiting_slots) {
+// A process that cannot be killed fails a resize, and a rollback continues without it.
+void ResizeMachine::handle_denied_kills(ActivityState& state) {
   // A process whose kill was denied earlier may have recovered, so it gets the usual time first.
   const TimePoint now = get_time();
-  wait_start_time_ = waiting_slots.empty() ? TimePoint::max() : std::min(wait_start_time_, now);
-  if (wait_start_time_ > now - kMinPinWait || !operation_.is_reversible()) return std::nullopt;
-  for (const SlotIndex slot_index : waiting_slots) {
-    if (!is_kill_denied(shared_, slot_index)) continue;
-    return ResizeFailure{
-        ReasonCode::kKillNotPermitted,
-        fmt::format(
-            "pid {} is stalled or keeps a pin, and the server may not kill it; continue or end it",
-            shared_.slots[slot_index].pid.load())};
+  wait_start_time_ =
+      state.waiting_slots.empty() ? TimePoint::max() : std::min(wait_start_time_, now);
+  if (wait_start_time_ > now - kMinPinWait) return;
+  const auto is_denied = [this](SlotIndex index) { return is_kill_denied(shared_, index); };
+  if (operation_.phase == kRollback && std::ranges::all_of(state.waiting_slots, is_denied)) {
+    state.is_complete = true;
+    if (!stalled_process_pages_) stalled_process_pages_.emplace();
+    for (const FrameIndex index : state.held_frames)
+      stalled_process_pages_->insert(get_huge_page_index(shared_.get_config(), index));
   }
-  return std::nullopt;
+  const auto denied_slot = std::ranges::find_if(state.waiting_slots, is_denied);
+  if (!operation_.is_reversible() || denied_slot == state.waiting_slots.end()) return;
+  state.failure = {
+      ReasonCode::kKillNotPermitted,
+      fmt::format(
+          "pid {} is stalled or keeps a pin, and the server may not kill it; continue or end it",
+          shared_.slots[*denied_slot].pid.load())};
 }
 
 ResizeFailure ResizeMachine::describe_timeout() const {

@@ -8,6 +8,7 @@
 #include "history/history_keeper.h"
 #include "pool/frame_holder.h"
 #include "registry/participant.h"
+#include "registry/pinned_memory.h"
 #include "registry/waker.h"
 #include "resize/activity.h"
 #include "resize/drain_threads.h"
@@ -68,11 +69,12 @@ class ResizeMachine {
   void lower_usable_size();
   void record_outcome();
   void publish_progress(const char* activity_name, const ActivityState& state);
-  [[nodiscard]] std::optional<ResizeFailure> find_denied_kill(
-      std::span<const SlotIndex> waiting_slots);
+  void handle_denied_kills(ActivityState& state);
   [[nodiscard]] ResizeFailure describe_timeout() const;
   [[nodiscard]] FrameIndex get_first_frame() const;
   [[nodiscard]] FrameIndex get_old_frame_count() const;
+  [[nodiscard]] FrameIndex get_usable_frame_count() const;
+  [[nodiscard]] ExtentRange get_removed_extents() const;
 
   Participant& participant_;
   const SharedState& shared_;
@@ -90,6 +92,8 @@ class ResizeMachine {
   std::unique_ptr<Activity> activity_;  // The first element of `plan_`, once it has started.
   bool has_predecessor_drain_threads_ = has_drain_threads(shared_);
   bool waits_for_pins_ = false;
+  // Set once a rollback has stopped waiting for a process: the huge pages of the frames it holds.
+  std::optional<HugePageSet> stalled_process_pages_;
   TimePoint wait_start_time_ = TimePoint::max();  // Of the current wait for other processes.
 };
 

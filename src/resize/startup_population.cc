@@ -31,12 +31,13 @@ Duration StartupPopulation::run_step() {
       return Duration::max();
     // Its timeout of 0 gives the population every thread that a grow may have.
     operation_ = {.old_size = size,
-                  .old_usable_extent_count = shared_.header->mapping.usable_extent_count.load(),
+                  .old_usable_extent_count = count_allocatable_extents(shared_),
                   .target_extent_count = size.extent_count,
                   .start_time = get_time(),
                   .phase_start_time = get_time()};
     // The memory checks cannot tell what an earlier attempt left, so that is released first.
-    activity_ = std::make_unique<ReleaseActivity>(participant_, operation_.get_changed_extents());
+    activity_ = std::make_unique<ReleaseActivity>(
+        participant_, exclude_usable_extents(shared_, operation_.get_changed_extents()));
     is_releasing_ = true;
   }
   if (is_releasing_) {

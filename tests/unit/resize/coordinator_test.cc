@@ -116,6 +116,57 @@ TEST_F(CoordinatorTest, StalledProcessThatCannotBeKilledCausesARollback) {
   expect_pool(1, 2);
 }
 
+// The test's process stalls while it holds a frame of a grow, which is then cancelled.
+class StalledRollbackTest : public CoordinatorTest {
+ protected:
+  void SetUp() override {
+    start_instance(2);
+    // A slow grow serves from its first extents long before its commit.
+    shared_.header->config.resize_cpu_percent = 1;
+    submit_request(make_request(64));
+    wait_until([&] { return shared_.header->allocator.allocation_limit.load() > page_count_; });
+    kill_coordinator();
+    participant_->begin_step();
+    holder_.emplace(*participant_);
+    ASSERT_TRUE(holder_->try_access_frame(page_count_));
+    frame_ = holder_->claim_frame(page_count_).value();
+    *mapping_->get_frame_data(frame_.index) = kContents;
+    report_kill_denied(shared_, participant_->get_slot_index());
+    submit_request(kCancellation, 1);
+    start_coordinator();
+    ASSERT_THAT(wait_for_reply(), StartsWith("ROLLEDBACK reason_code=cancelled"));
+    EXPECT_EQ(shared_.header->allocator.allocation_limit.load(), page_count_);
+    EXPECT_EQ(get_status()["release_pending_bytes"], kHugePageSizeBytes);
+    sleep_for(100ms);  // The memory monitor must not free the frame either.
+    EXPECT_EQ(count_allocated_bytes(), 2 * kExtentBytes + kHugePageSizeBytes);
+    EXPECT_FALSE(holder_->claim_frame(frame_.index + 1));
+  }
+
+  void resume_process() {
+    EXPECT_EQ(shared_.descriptors[frame_.index].status.load().state, FrameState::kHeld);
+    EXPECT_EQ(*mapping_->get_frame_data(frame_.index), kContents);
+    holder_->free_held_frames();
+    participant_->end_step();
+  }
+
+  static constexpr std::byte kContents{42};
+  std::optional<FrameHolder> holder_;
+  FrameReference frame_{};
+};
+
+TEST_F(StalledRollbackTest, NextGrowKeepsTheHeldFrameAndUsesTheOthers) {
+  EXPECT_EQ(run_json_request(make_request(64))["outcome"], "committed");
+  resume_process();
+  expect_pool(2, 64);
+}
+
+TEST_F(StalledRollbackTest, NextShrinkReleasesTheRest) {
+  resume_process();
+  EXPECT_EQ(run_json_request(make_request(1))["outcome"], "committed");
+  expect_pool(2, 1);
+  EXPECT_EQ(shared_.header->mapping.usable_extent_count.load(), 1);
+}
+
 TEST_F(CoordinatorTest, StatusShowsAMappingChangeAfterTheReply) {
   start_instance(2);
   run_request(make_request(1));
