@@ -230,6 +230,8 @@ Status PoolMapping::reduce_chunk(Chunk& chunk, std::uint32_t extent_count) {
 
 Status PoolMapping::extend_descriptors(std::uint32_t extent_count) {
   if (extent_count <= descriptor_extent_count_) return {};
+  // All descriptors share one kernel lock, so one call covers the whole grow.
+  extent_count = std::max<std::uint32_t>(extent_count, state_.bounds.load().max_extent_count);
   PAGEPOOL_TRY(set_descriptor_access({descriptor_extent_count_, extent_count}, true));
   descriptor_extent_count_ = extent_count;
   return {};

@@ -121,6 +121,17 @@ TEST_F(FullSizeMappingTest, ProcessThatWasIdleCatchesUpByOneChunkPerStep) {
   EXPECT_EQ(follow_resize(kSmallExtentCount), (MappingCallCounts{0, kAddedChunkCount, 1}));
 }
 
+TEST_F(FullSizeMappingTest, IncrementsOfOneGrowShareOneChangeOfTheDescriptors) {
+  attach_process(kSmallExtentCount);
+  MappingCallCounts totals;
+  for (int index = kSmallChunkCount; index < kSmallChunkCount + kAddedChunkCount; ++index) {
+    shared_.header->mapping.publish_bounds(config_.get_chunk_extents(index).end, kLargeExtentCount);
+    while (mapping_.get_applied_sequence() != shared_.header->mapping.bounds.load().sequence)
+      run_counted_step(*participant_, totals);
+  }
+  EXPECT_EQ(totals, (MappingCallCounts{kAddedChunkCount, 0, 1}));
+}
+
 TEST_F(FullSizeMappingTest, RequestOfAProcessThatWasIdleAttachesOnlyTheChunkOfItsFrame) {
   attach_process(kSmallExtentCount);
   shared_.header->mapping.publish_bounds(kLargeExtentCount, kLargeExtentCount);
@@ -169,7 +180,7 @@ TEST_F(CoordinatorTest, BusyProcessChangesOneChunkPerStepAndEachChunkOnce) {
   const MappingCallCounts counts = follow_resize(kLargeExtentCount);
   EXPECT_EQ(counts.attach_count, kAddedChunkCount);
   EXPECT_EQ(counts.detach_count, 0);
-  EXPECT_LE(counts.protect_count, 8);  // The doubling increments of the first chunk's 128 extents.
+  EXPECT_LE(counts.protect_count, 2);  // The first increment, and the rest of its chunk.
   EXPECT_EQ(follow_resize(kSmallExtentCount), (MappingCallCounts{0, kAddedChunkCount, 0}));
 }
 
