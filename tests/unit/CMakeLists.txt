@@ -23,6 +23,7 @@ foreach(module ${entries})
 endforeach()
 
 # The pool fixture creates its pool as the supervisor does.
+target_link_libraries(pacing_test PRIVATE pagepool_resize)
 target_link_libraries(pool_test PRIVATE pagepool_resize)
 target_link_libraries(wal_test PRIVATE pagepool_resize)
 # resize/mapping_cost_test.cc counts these calls.
