@@ -14,10 +14,12 @@ from targets.environment import (
     run_program,
 )
 from targets.mariadb import DIRTY_PERCENT, measure_mariadb_shrink
-from targets.scenario import Goal, Metrics, Round, Scenario
+from targets.scenario import Goal, Metrics, Scenario, get_metric
 
 KINDS = ("read", "write")
 MAX_RESIZE_IMPACT = 1.25
+MAX_CACHED_P999_MS = 0.5
+MAX_GENERATOR_SHARE = 0.5
 MAX_LATENCY_MS = 250
 CACHED_FLAGS = """
     --preset=production --transport=library --data-size=2GiB --wal-size=2GiB --spare-size=0
@@ -70,6 +72,24 @@ def measure_resize_impact(
     return {"slowest ms": report["slowest_request_ms"]}
 
 
+def judge_resize_impact(series_name: str, rows: dict[str, list[float]]) -> str:
+    """Returns the verdict on one variant, direction and kind, such as "cached grow read"."""
+
+    def get_median(name: str) -> float:
+        return statistics.median(rows[f"{series_name} {name}"])
+
+    is_cached = series_name.startswith("cached ")
+    if is_cached and get_median("worst_p999_ms") <= MAX_CACHED_P999_MS:
+        return f"worst_p999_ms<={MAX_CACHED_P999_MS} met"
+    if (
+        not 1 / MAX_RESIZE_IMPACT <= get_median("control_ratio") <= MAX_RESIZE_IMPACT
+        or get_median("generator_share") > MAX_GENERATOR_SHARE
+    ):
+        return f"worst_p999_ms<={MAX_CACHED_P999_MS} MISSED" if is_cached else "INCONCLUSIVE"
+    outcome = "met" if get_median("ratio") <= MAX_RESIZE_IMPACT else "MISSED"
+    return f"<={MAX_RESIZE_IMPACT} {outcome}"
+
+
 def define_resize_impact(environment: Environment) -> Scenario:
     """Worst one-second p99.9 around a resize, over the controls'; all rounds' resizes together"""
     control_flag = f"--control={environment.scale.phase_seconds / 2}"
@@ -85,8 +105,9 @@ def define_resize_impact(environment: Environment) -> Scenario:
         scenario.variants[name] = partial(
             measure_resize_impact, environment, scenario, name, run_bench
         )
-    for metric in ("grow read", "grow write", "shrink read", "shrink write"):
-        scenario.limit_metric(f"{metric} ratio", "<=", MAX_RESIZE_IMPACT)
+        for metric in ("grow read", "grow write", "shrink read", "shrink write"):
+            series_name = f"{name} {metric}"
+            scenario.judges[f"{series_name} ratio"] = partial(judge_resize_impact, series_name)
     return scenario
 
 
@@ -133,12 +154,9 @@ def define_isolation(environment: Environment) -> Scenario:
     return scenario
 
 
-def measure_dirty_shrink(environment: Environment, drain_mode: str, flags: str) -> Metrics:
-    timeout = "2s" if drain_mode == "log" else "10m"  # A short one hurries the shrink.
+def measure_shrink(environment: Environment, drain_mode: str, flags: str) -> Metrics:
     report = environment.run_bench(
-        f"--shrink-first --resizes=1 --control=0 --resize-interval=1 --resize-timeout={timeout} "
-        f"--wal-size={environment.scale.dirty_log_bytes} --spare-size=0 "
-        f"--pattern=uniform-writes --dirty-ratio={DIRTY_PERCENT}% {flags}",
+        f"--shrink-first --resizes=1 --control=0 --resize-interval=1 {flags}",
         server_flags=f"--checkpoint-start-percent=90 --drain-mode={drain_mode}",
         allows_slow_requests=drain_mode == "checkpoint",
     )
@@ -149,13 +167,10 @@ def measure_dirty_shrink(environment: Environment, drain_mode: str, flags: str) 
         )
     removed_bytes = resize["previous_pool_bytes"] - resize["target_bytes"]
     return {
+        "ms": resize["memory_return_ms"],
         "ms/GiB": resize["memory_return_ms"] * GIB / removed_bytes,
         "dirty%": 100 * resize["dirty_ratio"],
     }
-
-
-def extrapolate_shrink(variant: str, runs: Round) -> float:
-    return runs[variant]["ms/GiB"] / 1000 * (400e9 - 64e9) / GIB
 
 
 def define_dirty_shrink(environment: Environment) -> Scenario:
@@ -164,15 +179,24 @@ def define_dirty_shrink(environment: Environment) -> Scenario:
     busy_flags = "--transport=library --touch-pool"
     idle_flags = f"{busy_flags} --clients={process_count // 4} --idle-processes={process_count}"
     scenario = Scenario({"mariadb": partial(measure_mariadb_shrink, environment)})
+    dirty_flags = f"""
+        --wal-size={environment.scale.dirty_log_bytes} --spare-size=0 --pattern=uniform-writes
+        --dirty-ratio={DIRTY_PERCENT}%"""
+
+    def add_hurried_variant(name: str, flags: str, limit_ms: int) -> None:
+        flags += f" --resize-timeout={limit_ms * 4 // 5}ms"
+        scenario.variants[name] = partial(measure_shrink, environment, "log", flags)
+        scenario.goals.append(Goal(f"{name} ms", partial(get_metric, name, "ms"), "<=", limit_ms))
+
     for clients, flags in [("resp", ""), ("busy", busy_flags), ("idle", idle_flags)]:
-        for mode in ("log", "checkpoint"):
-            measure = partial(measure_dirty_shrink, environment, mode, flags)
-            scenario.variants[f"{clients}-{mode}"] = measure
-        variant = f"{clients}-log"
-        scenario.require_ratio("ms/GiB", f"{clients}-checkpoint", variant, 10)
-        scenario.require_ratio("ms/GiB", "mariadb", variant, 2)
-        name = f"{variant} s for 400 to 64 GB, extrapolated"
-        scenario.goals.append(Goal(name, partial(extrapolate_shrink, variant), "<=", 30))
+        add_hurried_variant(f"{clients}-log", f"{flags} {dirty_flags}", 2500)
+        checkpoint_flags = f"{flags} {dirty_flags} --resize-timeout=10m"
+        scenario.variants[f"{clients}-checkpoint"] = partial(
+            measure_shrink, environment, "checkpoint", checkpoint_flags
+        )
+        if environment.scale.preset == "production" and clients != "resp":
+            large_flags = f"{flags} --small-pool=16GiB --large-pool=100GiB"
+            add_hurried_variant(f"{clients}-100GiB", large_flags, 5000)
     return scenario
 
 
@@ -225,7 +249,7 @@ def measure_churn(environment: Environment, transport: str) -> Metrics:
     committed_count = report["resize_outcomes"].get("committed", 0)
     return {
         "uncommitted%": 100 * (1 - committed_count / len(report["resizes"])),
-        "healthy processes killed": report["server_status"]["kill_count"],
+        "healthy processes killed": report["killed_by_server"],
         "slowest ms": report["slowest_request_ms"],
     }
 

@@ -38,6 +38,8 @@ class Goal:
 class Scenario:
     variants: Variants = field(default_factory=dict)
     goals: list[Goal] = field(default_factory=list)
+    # By row: a verdict that depends on the values of several rows.
+    judges: dict[str, Callable[[dict[str, list[float]]], str]] = field(default_factory=dict)
     # Rows to which each run adds several values, such as one per resize.
     samples: dict[str, list[float]] = field(default_factory=dict)
     # The variants that a baseline shares instead of repeating them, such as other programs.
@@ -132,6 +134,9 @@ def run_scenario(target: str, builds: list[Build], round_count: int) -> Scenario
     for build in builds:
         for name, values in build.scenario.samples.items():
             result.values[build.prefix + name] = values
+    for name, judge_rows in builds[0].scenario.judges.items():
+        if name in result.values:
+            result.verdicts[name] = judge_rows(result.values)
     for goal in builds[0].scenario.goals:
         if goal.name in result.values:
             outcome = "met" if goal.is_met(result.values[goal.name]) else "MISSED"

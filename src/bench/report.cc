@@ -304,6 +304,7 @@ ordered_json build_report(const LoadContext& context, const RunResult& result) {
     if (!record.killed_phase.empty()) ++fault_counts["kill_instance_in_" + record.killed_phase];
   }
   report["faults"] = fault_counts;
+  report["killed_by_server"] = result.timeline.count_server_kills();
   report["configuration"] = describe_configuration(context);
   report["start_unix_time_ms"] = to_milliseconds(result.start_unix_time);
   report["preload_ms"] = to_milliseconds(result.preload_duration);

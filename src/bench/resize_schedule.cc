@@ -140,8 +140,8 @@ class ResizeSchedule {
     } else {
       PAGEPOOL_TRY(send_resize_and_kill(record));
     }
-    if (options_.dirty_ratio > 0 && options_.has_own_instance() && record.is_shrink() &&
-        record.outcome == "committed") {
+    if ((options_.dirty_ratio > 0 || options_.touches_pool) && options_.has_own_instance() &&
+        record.is_shrink() && record.outcome == "committed") {
       PAGEPOOL_TRY(wait_for_memory(record, initial_memory_bytes));
     }
     records_.push_back(record);

@@ -31,7 +31,8 @@ Result<PoolStatus> fetch_status(Client& client) try {
                     .usable_bytes = resize.contains("usable_bytes") ? resize.at("usable_bytes")
                                                                     : fields.at("pool_bytes"),
                     .is_remapping = fields.value("is_remapping", false),
-                    .unpopulated_bytes = fields.value("unpopulated_bytes", std::uint64_t{0})};
+                    .unpopulated_bytes = fields.value("unpopulated_bytes", std::uint64_t{0}),
+                    .kill_count = fields.at("kill_count")};
 } catch (const ordered_json::exception& exception) {
   return make_error(ErrorCode::kProtocol, "invalid reply to POOL.STATUS: {}", exception.what());
 }

@@ -24,6 +24,7 @@ struct PoolStatus {
   std::uint64_t usable_bytes = 0;  // It exceeds pool_bytes while a grow serves from new memory.
   bool is_remapping = false;
   std::uint64_t unpopulated_bytes = 0;
+  std::uint64_t kill_count = 0;
 };
 
 struct ServerProcess {

@@ -152,13 +152,10 @@ std::string format_verdict(const ordered_json& report) {
 std::string format_summary(const ordered_json& report) {
   ordered_json events = report.at("faults");
   for (const char* name : {"fork_count", "killed_attached_count", "stalled_connection_count",
-                           "interrupted_request_count"}) {
+                           "interrupted_request_count", "killed_by_server"}) {
     if (report.at(name) != 0) events[name] = report.at(name);
   }
   if (!report.at("outages").empty()) events["outage_count"] = report.at("outages").size();
-  if (const double count = get_number(report, "/server_status/kill_count"); count > 0) {
-    events["killed_by_server"] = static_cast<std::uint64_t>(count);
-  }
   return format_phase(report, "control") + format_phase(report, "measurement") +
          format_throughput(report) + format_counts("resizes", report.at("resize_outcomes")) +
          format_direction(report, "grow") + format_direction(report, "shrink") +

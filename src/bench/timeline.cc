@@ -32,6 +32,17 @@ std::optional<double> Timeline::compute_hit_ratio(TimeRange range) const {
   return hit_count / (hit_count + miss_count);
 }
 
+std::uint64_t Timeline::count_server_kills() const {
+  std::uint64_t count = 0;
+  for (std::size_t index = 1; index < statuses.size(); ++index) {
+    const PoolStatus& previous = statuses[index - 1].status;
+    const PoolStatus& current = statuses[index].status;
+    count += current.kill_count -
+             (current.start_epoch == previous.start_epoch ? previous.kill_count : 0);
+  }
+  return count;
+}
+
 Histogram merge_latencies(std::span<const LatencySample> samples, LatencyKind kind) {
   Histogram histogram;
   for (const LatencySample& sample : samples) {

@@ -47,6 +47,8 @@ struct Timeline {
   // Returns the last sample at or before `time`, or nullptr.
   [[nodiscard]] const StatusSample* find_status(TimePoint time) const;
   [[nodiscard]] std::optional<double> compute_hit_ratio(TimeRange range) const;
+  // Returns how many processes the server killed after the first sample.
+  [[nodiscard]] std::uint64_t count_server_kills() const;
 
   std::vector<LatencySample> latencies;
   std::vector<StatusSample> statuses;
