@@ -173,7 +173,7 @@ bool ServerRun::is_shrinking() const {
   // The rollback of a grow shrinks the usable size.
   return operation.phase == ResizePhase::kRollback &&
          instance_->shared.header->mapping.usable_extent_count.load() >
-             operation.old_size.extent_count;
+             operation.old_usable_extent_count;
 }
 
 void ServerRun::check_kill(const Process& victim) const {
