@@ -19,8 +19,12 @@ Options without numbers were rejected by reasoning.
 
 **The price is the rollback.** It now needs a drain and a barrier, so it kills a process that stays inside a library
 call for 2 s. The simulation's rule that only a shrink kills failed for 2 of 2,000 seeds, and now includes this case. If the kill is
-not permitted, the rollback waits, at the old size. Releasing anyway is wrong: a released descriptor reads as a free
+not permitted, the rollback first waited without bound. Releasing everything is wrong: a released descriptor reads as a free
 frame, which the stalled process would claim. `-DWITHOUT_ROLLBACK_WAIT` in the Spin model shows that.
+
+It now releases the retired frames, which nobody can claim, and keeps the usable size, the descriptors and the held frames. The next
+resize takes that range over. We rejected finishing the removal between resizes: that needs a second state machine, for 0.44% of
+the memory. Only unit tests cover this path; the model and the simulation can kill every process.
 
 **The probation ring** was indexed modulo the pool size, so each increment emptied it. We guessed that this was
 harmless; one such reset adds 0.2 points of misses for several seconds. The ring now keeps its size until the pool is five

@@ -1,0 +1,101 @@
+# What a resize costs without pagepool
+
+## Problem
+
+Grows missed T1, paced shrinks had single peaks of about 6 ms, and pacing made resizes 3 to 8 times slower. We did not know which of
+these costs belong to pagepool.
+
+## Why population delays requests
+
+A separate program populated cold memory beside a load without resizes, on 8-vCPU VMs, and changed its method every second. A cell
+is the median, over nine or six such seconds, of the mean read p99.9 of their 100 ms samples, and the GiB/s.
+
+| One thread | Workstation load | 60,000 hits/s of 1,500 processes |
+|---|---|---|
+| None | 30 ms | 2.2 ms |
+| **An empty loop in user mode**, with a pause every 8 ms | 46 | 4.4 |
+| Collapse with pauses of 20 µs, as in pagepool | 38; 0.08 | 4.4; 0.15 |
+| Without pauses, as in the following rows | 39; 0.09 | 3.5; 0.19 |
+| Bound to one CPU | 41; 0.11 | 3.0; 0.20 |
+| `SCHED_IDLE` | 33; 0.06 | 3.7; 0.16 |
+| The same after touching an anonymous huge page | 36; 0.05 | 4.0; 0.15 |
+| The same with 4 KiB faults, and no collapse | 40; 0.10 | 3.3; 0.47 |
+| Nice -15 | 66; 0.14 | 4.7; 0.19 |
+| `SCHED_FIFO` | 99; 0.19 | 8.9; 0.19 |
+
+A cold collapse stays in the kernel for 11 ms, so we expected its non-preemptible time to be the cause. But an empty loop does as much harm:
+the cost is the CPU time, 5 s per cold GiB. `SCHED_IDLE` gains about what a lower rate does. We did not adopt it, because on a saturated
+host such a thread could neither meet a timeout nor exit promptly. No variant is both fast and invisible, so the default is unchanged.
+
+## The bare program
+
+`resize_floor 1500 250000 2 24 6 3 6 3 6`, then the `cached` variant of T1, on one 32-vCPU VM with warm memory and Linux 6.18.
+The worst second's p99.9, in ms:
+
+| | Grows | Shrinks | Controls |
+|---|---|---|---|
+| Bare, at 3 or 6 GiB/s | 0.22 to 0.40 | 0.22 to 0.57 | 0.22 to 0.62, and **6.5** |
+| pagepool, growing at 5 to 6 GiB/s | 0.80, 0.59, 0.47 | 4.5, 0.69, 5.4 | 0.32 to 0.36 |
+| 0.2.0 | 206 | 15.5 | 0.36 to 0.56 |
+
+- The bare program shows a peak of the same size, in the control that followed a shrink. One of pagepool's two was in the release, and the
+  other over 3 s after the reply. Nearly all of both is send delay, before the library call. We suspect the guest's reporting of
+  free pages to its host, but did not trace it.
+- The bare program does not explain a grow's remaining 0.2 ms. It changes no mappings.
+
+`resize_floor 300 100000 1 1 0.03 0.06 0.12 1`, with the rates repeated three times on each of two 8-vCPU VMs, reached only 0.2 to 0.3 GiB/s.
+At 0.03 GiB/s its grows had 0.9 to 2.1 times their controls' p99.9.
+
+## Fewer mapping changes
+
+In a traced grow with 1,500 processes, `mprotect` was the most frequent contended call and the slowest: 22,491 calls, with a p99 of
+341 µs and a maximum of 7.2 ms. The 11,998 `shmat` calls had 150 µs and 1.4 ms. Now the descriptors become accessible once per grow, and
+increments within a chunk wait until pages fill the earlier ones. Unit tests count the calls. We did not measure the gain in latency by itself.
+
+## Workstation scale
+
+```sh
+pagepool bench --preset workstation --transport library --spare-size 4GiB --no-read-back --ramp-up --warmup 15 --control 15 --resize-interval 5 --resizes 6
+```
+
+From 1 to 6.25 GiB, on three 8-vCPU VMs per transport, each of which ran the builds in turn. Medians of the read ratio over nine resizes (six for 0.2.0's library):
+
+| | Grow | Shrink | Between controls: grow, shrink | Grow, s: first frames; a tenth fewer misses; commit |
+|---|---|---|---|---|
+| Library | 0.87 (0.66 to 1.3) | 1.63 (0.41 to 2.2) | 0.68, 0.67 | 0.65; 17; 130 |
+| `--resize-cpu-percent 100` | 2.0 (0.84 to 2.7) | 1.38 (0.62 to 5.3) | 1.05, 0.90 | 0.50; 5.8; 33 |
+| 0.2.0 | 3.3 (2.1 to 4.3) | 1.08 (0.62 to 1.8) | 0.80, 0.79 | 15; 19; 15 |
+| RESP at half the rates | 1.12 (0.42 to 2.1) | 1.34 (0.31 to 1.8) | 0.65, 0.63 | 0.43; 18; 171 |
+| 0.2.0 | 1.77 (0.60 to 8.1) | 1.04 (0.64 to 1.7) | 0.95, 0.80 | 12; mostly not reached; 12 |
+
+The default's rows are inconclusive, but give no sign that pacing helps a shrink. Through RESP the generator's share was also over half.
+
+One run each, the last two at 70% of the rates: filled shrinks 1.6, 0.98, 0.66. Write bursts: grows 1.3, 0.49, 0.39; shrinks 2.0, 0.36, 3.0. A scan of
+10,000 pages/s: grows 0.59, 1.2, 1.2; shrinks 0.21, 0.90, 1.9. **The moving hot set failed** with a request of 16 s in its last control, and of 20 s
+with 0.2.0. That VM had 628 s of steal time.
+
+## Production scale
+
+One run each on the 32-vCPU VM, with `--preset production --zipf-exponent 1.1 --transport library --no-read-back --ramp-up`:
+
+- `--warmup 25 --control 8 --resizes 6`: grows 2.4, 1.35, 3.2; shrinks 1.1, 5.9, 0.97. Inconclusive: 138 s were stolen, and the controls fell from 9.4 to 1.9 ms.
+- `--touch-pool --shrink-first --small-pool 16GiB --large-pool 100GiB --resizes 2 --resize-timeout 20s`: the memory was back after 10.6 s, and
+  the grow took 10.2 s, with its first frames after 0.44 s. The slowest request took 173 ms.
+- The run that had a request of 2.9 s did not finish within 300 s on another VM. At workstation scale it had at most 90 ms in two runs. There the
+  shrink raised the disk's load from 7,000 to 30,000 operations per second, which extrapolates to 75,000. That supports an overload, but does not prove it.
+
+### The RESP generator
+
+It spends 43% of its time in `_raw_spin_unlock_irqrestore`, probably waking workers, and its 16 threads get only 8.7 CPUs while a fifth of the host is idle.
+With 8 GiB of data, 3 to 4 s each, in ms:
+
+| Variant | Send delay: p50, p99.9 | Read: p50, p99.9 |
+|---|---|---|
+| As it is | 6.8, 19 | 8.9, 26 |
+| Unix sockets | 2.4, 16 | 7.6, 99 |
+| The server under `SCHED_BATCH` | 5.5, 20 | 7.3, 30 |
+| The generator under `SCHED_FIFO` | 0.02, 5.6 | 872, 2,013 |
+| 64 workers | 0.04, 23 | 0.52, 46 |
+| 12 threads on 12 CPUs, and the server on the other 20 (`taskset`) | 0.03, 13 | 0.34, 21 |
+
+Separate CPUs lower the generator's share of the median from 76 to 10%, but that of the p99.9 only from 72 to 61%.
