@@ -1,7 +1,10 @@
 """A grow caches pages in its new memory before its commit, and ends at the old or the new size."""
 
 import ctypes
+import mmap
+import os
 import signal
+import time
 
 import psutil
 import pytest
@@ -15,6 +18,7 @@ from harness.pages import MIB, PAGE_SIZE_BYTES
 from harness.processes import get_pool_memory_bytes
 from harness.wait import wait_until
 from library.binding import Handle, make_page
+from library.sqlite_client import start_child
 
 OLD_BYTES, NEW_BYTES = 64 * MIB, 1152 * MIB
 PAGE_COUNT = 12288  # 96 MiB: more than the old pool holds.
@@ -128,3 +132,63 @@ def test_rollback_keeps_pinned_pages_of_the_new_memory(server):
             assert ctypes.string_at(pin, PAGE_SIZE_BYTES) == make_page(number, 1)
     wait_until(lambda: server.get_status()["release_pending_bytes"] == 0, "the release")
     assert_pool_size(server, OLD_BYTES)
+
+
+def stop_inside_a_write(socket_path):
+    """Writes every page, and then stops itself while the library copies a page into a frame."""
+    libc = ctypes.CDLL(None)
+    buffer = mmap.mmap(-1, PAGE_SIZE_BYTES)
+    buffer.write(make_page(PAGE_COUNT, 2))
+    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
+
+    @ctypes.CFUNCTYPE(None, ctypes.c_int)
+    def stop_process(_signal_number):
+        signal.raise_signal(signal.SIGSTOP)
+        libc.mprotect(address, PAGE_SIZE_BYTES, mmap.PROT_READ)
+
+    with Handle(socket_path) as handle:
+        os.setresuid(65534, 0, 65534)  # A server without CAP_KILL may not signal this process.
+        handle.write_pages(range(PAGE_COUNT), 1)
+        libc.signal(signal.SIGSEGV, stop_process)
+        assert libc.mprotect(address, PAGE_SIZE_BYTES, 0) == 0
+        handle.call_function("write_page", handle.volume_id, PAGE_COUNT, address)
+        assert handle.read_page(PAGE_COUNT) == make_page(PAGE_COUNT, 2)
+
+
+@pytest.mark.parametrize("is_grown_while_stopped", [False, True])
+def test_rollback_ends_without_a_stopped_process_that_cannot_be_killed(
+    start_server, is_grown_while_stopped
+):
+    stall_timeout_s = 8  # The server attempts the kill after it.
+    options = SERVER_OPTIONS | {"stall_timeout": f"{stall_timeout_s}s"}
+    server = start_server(**options, command_prefix=("setpriv", "--bounding-set=-kill"))
+    coordinator = stop_serving_grow(server)
+    child = start_child(stop_inside_a_write, server.socket_path)
+    process = psutil.Process(child.pid)
+    try:
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED, "a stopped writer")
+        start_time = time.monotonic()
+        cancel_grow(server, coordinator)
+        assert time.monotonic() - start_time < stall_timeout_s + 2
+        assert "cannot kill attached process" in server.read_log()
+        status = server.get_status()
+        assert (status["pool_bytes"], status["release_pending_bytes"]) == (OLD_BYTES, 2 * MIB)
+        assert get_pool_memory_bytes(server.process.pid) == OLD_BYTES + 2 * MIB
+        if is_grown_while_stopped:
+            assert server.resize_pool(4 * OLD_BYTES)["outcome"] == "committed"
+        with Handle(server.socket_path) as handle:
+            for number in range(PAGE_COUNT):
+                assert handle.read_page(number) == make_page(number, 1)
+            handle.write_pages(range(PAGE_COUNT), 3)
+    finally:
+        process.resume()
+    child.join()
+    assert child.exitcode == 0
+    for size_bytes in (2 * OLD_BYTES, OLD_BYTES):
+        assert server.resize_pool(size_bytes)["outcome"] == "committed"
+    wait_until(lambda: server.get_status()["release_pending_bytes"] == 0, "the release")
+    assert_pool_size(server, OLD_BYTES)
+    with Handle(server.socket_path) as handle:
+        assert handle.read_page(PAGE_COUNT) == make_page(PAGE_COUNT, 2)
+        for number in range(PAGE_COUNT):
+            assert handle.read_page(number) == make_page(number, 3)
