@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/log.h"
+#include "bench/cpu_partition.h"
 #include "bench/interrupt.h"
 #include "bench/report.h"
 #include "bench/run_phases.h"
@@ -126,6 +127,8 @@ Result<ordered_json> run_on_server(const LoadContext& context, LocalInstance& in
   if (context.server_kind == ServerKind::kPagepool) {
     report["server_status"] =
         run_control_command(context.server, {"POOL.STATUS"}).value_or(nullptr);
+    report["server_slow_log"] =
+        run_control_command(context.server, {"POOL.SLOWLOG"}).value_or(nullptr);
   }
   if (context.options.has_own_instance()) {
     report["server_log_tail"] = instance.read_log_tail();
@@ -143,6 +146,8 @@ Result<ordered_json> run_bench(const BenchOptions& options) {
     PAGEPOOL_ASSIGN(trace, load_trace(options.trace_path));
   }
   install_interrupt_handler();
+  PAGEPOOL_ASSIGN(const std::vector<int> reserved_cpus,
+                  reserve_cpus(options.reserves_cpus ? options.scale.thread_count : 0));
   LocalInstance instance;
   ClientOptions server = options.server;
   server.timeout = options.request_timeout;
@@ -158,7 +163,8 @@ Result<ordered_json> run_bench(const BenchOptions& options) {
                   create_checker(options, properties.page_size_bytes, trace, instance));
   PAGEPOOL_ASSIGN(const SharedArray<RunState> state, SharedArray<RunState>::create(1));
   state[0].set_latency_limit(options.max_latency);
-  return run_on_server({options, server, properties.kind, checker, state[0]}, instance, trace);
+  return run_on_server({options, server, properties.kind, checker, state[0], reserved_cpus},
+                       instance, trace);
 }
 
 }  // namespace pagepool::bench

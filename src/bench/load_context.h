@@ -14,6 +14,7 @@ struct LoadContext {
   ServerKind server_kind;
   PageChecker& checker;
   RunState& state;
+  std::vector<int> reserved_cpus;  // Of --reserve-cpus.
 };
 
 }  // namespace pagepool::bench

@@ -88,6 +88,8 @@ Status validate_options(const BenchOptions& options) {
       {options.uses_library() &&
            (options.depth > 1 || options.stalled_threshold || !options.trace_path.empty()),
        "--depth, --stalled-threshold and --trace do not apply to --transport library"},
+      {options.reserves_cpus && options.uses_library(),
+       "--reserve-cpus does not apply to --transport library"},
       {!options.trace_path.empty() &&
            (options.resize_count > 0 || has_faults || options.reconnects),
        "--trace excludes --resizes, --reconnect and faults"},

@@ -109,6 +109,7 @@ struct BenchOptions {
   Duration pin_duration = std::chrono::seconds(30);
   std::uint64_t exit_rate = 0;
   bool touches_pool = false;
+  bool reserves_cpus = false;  // One for each of `scale.thread_count`.
 
   // The phases.
   bool skips_preload = false;

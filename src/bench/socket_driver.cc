@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <future>
 
+#include "bench/cpu_partition.h"
 #include "bench/interrupt.h"
 #include "supervisor/scheduling.h"
 
@@ -31,6 +32,7 @@ struct LoopOptions {
   // one connection, which share a system call when they are due together.
   std::uint64_t depth;
   std::optional<std::uint32_t> epoch;  // If set, the loop ends with this epoch of the RunState.
+  std::optional<int> reserved_cpu;     // If set, the loop runs only there and never sleeps.
 };
 
 // One thread's event loop.
@@ -141,7 +143,7 @@ class SocketLoop {
 
   void dispatch_events(Duration timeout) {
     std::array<epoll_event, 256> events;
-    const timespec interval{0, timeout < kMinSleep ? 0 : timeout.count()};
+    const timespec interval{0, timeout < kMinSleep || options_.reserved_cpu ? 0 : timeout.count()};
     const int count =
         ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &interval, nullptr);
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
@@ -233,6 +235,10 @@ class SocketLoop {
 
 void run_load_thread(const LoadContext& context, LoopOptions options, RequestSource source) {
   ::prctl(PR_SET_TIMERSLACK, 1);
+  if (options.reserved_cpu) {
+    if (const Status status = bind_to_cpus({&*options.reserved_cpu, 1}); !status)
+      context.state.report_failure(status.error().message);
+  }
   if (!options.is_closed_loop) request_short_time_slice();
   while ((options.epoch = context.state.wait_until_resumed())) {
     // The loop has reported any other error to the RunState.
@@ -251,20 +257,22 @@ std::vector<std::jthread> start_socket_load(const LoadContext& context) {
   const std::uint32_t page_count = context.checker.get_data_set().page_count;
   std::vector<std::jthread> threads;
   const auto start_threads = [&](std::uint64_t connection_count, bool is_closed_loop,
-                                 std::uint64_t depth, const auto& make_source) {
+                                 std::uint64_t depth, const auto& make_source,
+                                 std::span<const int> cpus) {
     const std::uint64_t thread_count = std::min(options.scale.thread_count, connection_count);
     for (std::uint64_t index = 0; index < thread_count; ++index) {
-      const LoopOptions loop_options{LoadPurpose::kMeasurement, is_closed_loop,
-                                     (connection_count + index) / thread_count, depth};
+      LoopOptions loop_options{LoadPurpose::kMeasurement, is_closed_loop,
+                               (connection_count + index) / thread_count, depth};
+      if (!cpus.empty()) loop_options.reserved_cpu = cpus[index];
       threads.emplace_back(run_load_thread, std::cref(context), loop_options,
                            make_source(options, page_count, {index, thread_count}));
     }
   };
   if (!options.uses_library()) {
     start_threads(options.get_client_count(), options.is_closed_loop, options.depth,
-                  make_random_source);
+                  make_random_source, context.reserved_cpus);
     start_threads(options.bulk.client_count, options.bulk.is_closed_loop(), /*depth=*/1,
-                  make_bulk_source);
+                  make_bulk_source, /*cpus=*/{});
   }
   if (options.scan_rate > 0) {
     const LoopOptions loop_options{.purpose = LoadPurpose::kMeasurement,

@@ -103,6 +103,8 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
            "Send as fast as the server replies; the rates give only the share of reads");
   add_count_option(command, "--depth", options.depth,
                    "Requests in flight (closed loop) or in a row (open loop) per connection");
+  add_flag(command, "--reserve-cpus", options.reserves_cpus,
+           "Give each of --threads a CPU that the started server does not use");
   add_text_option(command, "--pattern", arguments.pattern,
                   fmt::format("{}", fmt::join(bench::kPatternNames, "|")));
   add_text_option(command, "--zipf-exponent", arguments.zipf_exponent, "Skew, from 0 to 4");

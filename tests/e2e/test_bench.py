@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import socketserver
 import threading
@@ -298,3 +299,23 @@ def test_kept_instance_is_checked_against_the_writes_of_earlier_runs(
 )
 def test_bad_input_gets_a_clear_error(run_with_own_instance, flags, exit_code, expected_message):
     assert expected_message in run_with_own_instance(flags, exit_code=exit_code)
+
+
+def test_reserved_cpus_run_the_generator_and_not_the_server(tmp_path):
+    first_cpu, *other_cpus = sorted(psutil.Process().cpu_affinity())
+    flags = f"--temp-dir {tmp_path} --wal-size 64MiB --duration 3 --reserve-cpus --threads"
+
+    def find_generator():
+        for process in psutil.Process().children():
+            with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+                if [first_cpu] in (
+                    list(os.sched_getaffinity(id_)) for id_, *_ in process.threads()
+                ):
+                    return process
+
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(run_bench, f"{flags} 1")
+        server_processes = wait_until(find_generator, "a bound thread").children(recursive=True)
+        assert {tuple(process.cpu_affinity()) for process in server_processes} == {(*other_cpus,)}
+        assert run.result()["total"]["read"]["count"] > 0
+    assert "leaves none" in run_bench(f"{flags} {len(other_cpus) + 1}", exit_code=1)
