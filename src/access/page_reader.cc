@@ -229,9 +229,8 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page, Lsn& deferr
   Atomic<std::uint32_t>& pin = get_pin(shared_, slot_index_, *pin_index);
   std::optional<ReadResult> result;
   if (!deferred_pages_.is_empty() && deferred_pages_.find_page(key, kAnyVersion)) [[unlikely]] {
-    std::byte* const copy = get_private_copy(*pin_index);
-    page = copy;
-    result = read_deferred_page(key, copy, ReadMode::kCached, deferred_end_lsn);
+    result = read_deferred_page(key, select_private_copy(*pin_index, page), ReadMode::kCached,
+                                deferred_end_lsn);
   }
   while (true) {
     if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) {
@@ -255,7 +254,7 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page, Lsn& deferr
       continue;
     }
     if (is_frame_reserved(shared_, frame_index, frames_per_extent_)) [[unlikely]] {
-      result = pin_private_copy(key, *pin_index, page);
+      result = read_page(key, select_private_copy(*pin_index, page));
       continue;
     }
     FrameDescriptor& descriptor = shared_.descriptors[frame_index];
@@ -286,22 +285,17 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, std::uint32_t
   Fetch* fetch = fetcher_.demand_page(key, *version, /*should_cache=*/true);
   if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
   if (fetch->code != ErrorCode::kOk) return consume_fetch(*fetch, ReadMode::kCached);
-  if (!cache_fetch(*fetch, kPrefetchedUsageCount)) return pin_private_copy(key, pin_index, page);
+  if (!cache_fetch(*fetch, kPrefetchedUsageCount))
+    return read_page(key, select_private_copy(pin_index, page));
   fetcher_.release_fetch(*fetch);
   return std::nullopt;
 }
 
-ReadResult PageReader::pin_private_copy(PageKey key, std::uint32_t pin_index,
-                                        const std::byte*& page) {
-  std::byte* const copy = get_private_copy(pin_index);
-  page = copy;
-  return read_page(key, copy);
-}
-
-std::byte* PageReader::get_private_copy(std::uint32_t pin_index) {
+std::byte* PageReader::select_private_copy(std::uint32_t pin_index, const std::byte*& page) {
   private_copies_.resize(pinned_pages_.size());
   AlignedBuffer& copy = private_copies_[pin_index];
   if (copy.get_bytes().empty()) copy = AlignedBuffer(page_size_bytes_);
+  page = copy.get_bytes().data();
   return copy.get_bytes().data();
 }
 

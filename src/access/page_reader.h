@@ -102,9 +102,8 @@ class PageReader {
   [[nodiscard]] std::optional<ReadResult> pin_stored_page(PageKey key, std::uint32_t pin_index,
                                                           const std::byte*& page);
   [[nodiscard]] std::optional<ReadResult> find_mapping_error();
-  [[nodiscard]] ReadResult pin_private_copy(PageKey key, std::uint32_t pin_index,
-                                            const std::byte*& page);
-  [[nodiscard]] std::byte* get_private_copy(std::uint32_t pin_index);
+  // Points `page` at the pin's private buffer, and returns that for the caller to fill.
+  [[nodiscard]] std::byte* select_private_copy(std::uint32_t pin_index, const std::byte*& page);
   [[nodiscard]] ReadResult consume_fetch(Fetch& fetch, ReadMode mode);
   bool cache_fetch(Fetch& fetch, std::uint8_t usage_count);
   void record_resident_read(PageKey key, FrameDescriptor& descriptor, ReadMode mode);

@@ -18,6 +18,11 @@ namespace pagepool {
 // So no client has seen a version beyond that, whatever a crash discards.
 inline constexpr Lsn kMaxDeferredBlockCount = 4096;
 
+// Each start skips that many blocks, which must leave a small log its history.
+[[nodiscard]] constexpr Lsn count_deferred_blocks(std::uint64_t log_block_count) {
+  return std::clamp<Lsn>(log_block_count / 32, 64, kMaxDeferredBlockCount);
+}
+
 // The pool grows and shrinks by whole extents.
 inline constexpr std::uint64_t kExtentSizeBytes = 64 * kMiB;
 // Each chunk of the pool is one segment, with its own locks in the kernel.
@@ -107,9 +112,8 @@ struct InstanceConfig {
   [[nodiscard]] std::uint64_t get_writable_block_count() const {
     return log_block_count - log_block_count / 256;
   }
-  // Each start skips this many blocks, which must leave a small log its history.
   [[nodiscard]] Lsn get_deferred_block_count() const {
-    return std::min(max_deferred_block_count, std::max<Lsn>(log_block_count / 32, 64));
+    return std::min(max_deferred_block_count, count_deferred_blocks(log_block_count));
   }
   // A longer checkpoint round merges more writes, but frees its log space only at its end. The
   // maximum keeps its sort under 50 ms.

@@ -113,11 +113,13 @@ Status remove_all_volume_files(const DataPaths& paths) {
 }
 
 // A staged log becomes the log when the manifest commits its epoch. Any other is left over.
-Status resolve_staged_log(const std::string& log_path, const InstanceRecord& record) {
+Status resolve_staged_log(StoppedInstance& instance) {
+  const std::string log_path = instance.paths.get_log_path();
+  const InstanceRecord& record = instance.manifest.instance;
   const Result<LogIdentity> staged = read_log_identity(get_staging_path(log_path));
   if (!staged && staged.error().code == ErrorCode::kNotFound) return {};
   if (staged && staged->instance_id == record.instance_id && staged->epoch == record.start_epoch) {
-    return commit_staged_file(log_path);
+    return commit_staged_log(instance);
   }
   // After a read error, the staged file could be the only log.
   return check_log_file(log_path, record) ? remove_file(get_staging_path(log_path)) : Status();
@@ -232,8 +234,7 @@ Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
   instance.paths.log_directory = get_log_directory(paths.data_directory, record);
   // A copy may use its own copy of the log, whatever has happened to that of its original since.
   const bool is_recorded_log_shared = !check_log_is_unshared(instance.paths);
-  if (!is_recorded_log_shared)
-    PAGEPOOL_TRY(resolve_staged_log(instance.paths.get_log_path(), record));
+  if (!is_recorded_log_shared) PAGEPOOL_TRY(resolve_staged_log(instance));
   DataPaths requested = paths;
   if (requested.log_directory.empty() || !check_log_file(requested.get_log_path(), record)) {
     requested.log_directory = find_nested_log_directory(paths.data_directory, record);
@@ -283,6 +284,14 @@ Status stage_log(const DataPaths& paths, InstanceRecord& record, ExistingLog exi
   if (is_foreign && existing_log == ExistingLog::kRefuse) return make_log_exists_error(paths);
   PAGEPOOL_TRY(check_log_is_unshared(paths));
   return create_log_file(get_staging_path(paths.get_log_path()), record, paths.data_directory);
+}
+
+Status commit_staged_log(StoppedInstance& instance) {
+  Manifest& manifest = instance.manifest;
+  manifest.tail_lsn = std::max(manifest.tail_lsn, manifest.instance.epoch_start_lsn);
+  PAGEPOOL_TRY(persist_log_tail(instance.paths, manifest.tail_lsn, manifest.spare));
+  PAGEPOOL_FAILPOINT("log_replacement.after_tail");
+  return commit_staged_file(instance.paths.get_log_path());
 }
 
 std::string get_log_directory(const std::string& data_directory, const InstanceRecord& record) {

@@ -57,6 +57,10 @@ Status validate_log_size(std::uint64_t size_bytes, std::uint32_t page_size_bytes
 Status stage_log(const DataPaths& paths, InstanceRecord& record,
                  ExistingLog existing_log = ExistingLog::kRefuse);
 
+// Completes a replacement whose instance record is persisted: raises the tail to the start of the
+// staged log, and renames that. It can be repeated after a crash.
+Status commit_staged_log(StoppedInstance& instance);
+
 [[nodiscard]] std::string get_log_directory(const std::string& data_directory,
                                             const InstanceRecord& record);
 

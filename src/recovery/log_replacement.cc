@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "layout/instance_config.h"
 #include "platform/file_extents.h"
 #include "recovery/directory_copy.h"
 #include "recovery/version_recovery.h"
@@ -104,6 +105,10 @@ Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_dir
   PAGEPOOL_TRY(discard_runs(instance));
 
   InstanceRecord& record = instance.manifest.instance;
+  // The next start skips only the new log's share of the versions that lost writes may have had.
+  const Lsn old_skip_count = count_deferred_blocks(record.log_block_count);
+  instance.manifest.tail_lsn +=
+      old_skip_count - std::min(old_skip_count, count_deferred_blocks(block_count));
   record.log_block_count = block_count;
   record.start_epoch += 2;  // An interrupted start may have left the old log one epoch ahead.
   record.epoch_start_lsn = instance.manifest.tail_lsn;
@@ -112,7 +117,7 @@ Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_dir
   PAGEPOOL_FAILPOINT("log_replacement.before_commit");
   PAGEPOOL_TRY(persist_instance_record(instance.paths, record));
   PAGEPOOL_FAILPOINT("log_replacement.after_commit");
-  return commit_staged_file(instance.paths.get_log_path());
+  return commit_staged_log(instance);
 }
 
 Status replace_log(StoppedInstance& instance, const std::string& log_directory,

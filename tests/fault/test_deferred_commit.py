@@ -15,7 +15,8 @@ import pytest
 from fault.disk_faults import restart_after_power_loss, restart_with_empty_pool
 from fault.process_faults import signal_role
 from harness.binaries import BUILD_DIRECTORY
-from harness.server import send_signal
+from harness.failpoints import Action
+from harness.server import ServerExitedError, send_signal
 from harness.wait import wait_until
 from library.binding import Batch, Code, Handle, make_page
 
@@ -95,6 +96,31 @@ def test_loss_is_reported_before_the_next_write(file_system, server, attach, fau
         assert handle.try_call("flush_writes") == Code.OUTCOME_UNKNOWN
         assert try_write(handle, 3, 8) == handle.try_call("flush_writes") == Code.OK
     assert not any(other.read_page(2))
+
+
+@pytest.mark.parametrize("failpoint", [None, "before_commit", "after_commit", "after_tail"])
+def test_smaller_log_reuses_no_lost_version(file_system, create_fuse_server, failpoint):
+    server = create_fuse_server(wal_size="128MiB", failpoints=True).start()
+    with Handle(server.socket_path) as writer:
+        writer.write_pages([0], 1)
+        writer.call_function("set_commit_mode", 1)
+        rule = file_system.add_rule("write", "*/wal", "fail_slowly", 300, count=None)
+        lost_versions = writer.write_pages(range(400), 2).get_versions()
+        file_system.cut_power(0)
+    rule.remove()
+    server.kill()
+    file_system.restore_power()
+    server.options["wal_size"] = "34MiB"
+    if failpoint:
+        server.failpoints.arm(f"log_replacement.{failpoint}", Action.KILL)
+        with pytest.raises(ServerExitedError, match="exit code -9"):
+            server.start()
+    server.start().restart(kill=True)
+    with Handle(server.socket_path) as handle:
+        assert handle.read_page(0) == make_page(0, 1)
+        assert handle.write_pages([0], 3).get_versions()[0] > max(lost_versions)
+        server.restart(kill=True)
+        assert handle.read_page(0) == make_page(0, 3)
 
 
 @pytest.mark.parametrize("code", [Code.TIMEOUT, Code.INTERRUPTED], ids=lambda code: code.name)
