@@ -21,9 +21,9 @@ class CommitDependencies {
   // Forgets the versions once they are committed, or once some may have been discarded.
   void update_versions(const SharedState& shared) {
     if (is_empty()) return;
-    const bool is_pending = DeferredPages(shared).is_pending(newest_lsn_);
+    const bool is_decided = newest_lsn_ < DeferredPages(shared).get_decided_lsn();
     if (oldest_lsn_ < shared.header->deferred.discarded_lsn.load()) return discard_versions();
-    if (!is_pending) clear_versions();
+    if (is_decided) clear_versions();
   }
 
   // For versions whose server has stopped.

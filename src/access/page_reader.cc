@@ -111,7 +111,16 @@ ReadResult PageReader::read_deferred_page(PageKey key, std::byte* destination, R
     dependencies_->add_version(page->lsn);
     return {.version = page->lsn};
   }
-  return read_page(key, destination, mode);
+  const ReadResult result = read_page(key, destination, mode);
+  record_dependency(result.version);
+  return result;
+}
+
+// A batch enters the page table page by page. After a flush, a handle must find all of each write
+// of which it has read a part.
+void PageReader::record_dependency(Lsn version) {
+  if (dependencies_ != nullptr && version >= shared_.header->log.published_lsn.load())
+    dependencies_->add_version(version);
 }
 
 // Returns nothing if another attempt to map everything succeeds.
@@ -239,6 +248,7 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page, Lsn& deferr
     }
     if (result) {
       if (result->code == ErrorCode::kOk) pinned_pages_[*pin_index] = page;
+      record_dependency(result->version);
       return *result;
     }
 

@@ -49,7 +49,7 @@ class PageReader {
   // A client's read first waits for earlier deferred writes; see awaits_deferred_write().
   [[nodiscard]] ReadResult read_page(PageKey key, std::byte* destination, ReadMode mode,
                                      Lsn& deferred_end_lsn) {
-    return deferred_pages_.is_empty()
+    return dependencies_ == nullptr && deferred_pages_.is_empty()
                ? read_page(key, destination, mode)
                : read_deferred_page(key, destination, mode, deferred_end_lsn);
   }
@@ -96,6 +96,7 @@ class PageReader {
   [[nodiscard]] std::optional<PageVersion> load_stored_version(PageKey key) const;
   [[nodiscard]] ReadResult read_deferred_page(PageKey key, std::byte* destination, ReadMode mode,
                                               Lsn& deferred_end_lsn);
+  void record_dependency(Lsn version);
   // These return nothing if the entry has changed, so that the caller starts again.
   [[nodiscard]] std::optional<ReadResult> read_stored_page(PageKey key, std::byte* destination,
                                                            ReadMode mode);

@@ -23,6 +23,7 @@ struct DeferredState {
   Atomic<Lsn, Owner::kWalWriter> end_lsn;
   // Deferred versions below this may have been discarded, because the log could not be written.
   Atomic<Lsn, Owner::kWalWriter> discarded_lsn;
+  Atomic<bool> has_had_waiters;  // Until then, `awaited_lsns` is all zeros.
   alignas(64) std::array<Atomic<Lsn, Owner::kWalWriter>,
                          2 * kMaxDeferredBlockCount> newest_lsns;  // By key hash.
   std::array<DeferredPageRecord, kMaxDeferredBlockCount> pages;    // By LSN.

@@ -14,12 +14,13 @@ std::optional<DeferredPage> DeferredPages::find_page(PageKey key, Lsn end_lsn) c
   return std::nullopt;
 }
 
-// This stores the request and then loads `first_lsn`; the wal_writer does the reverse.
+// This stores the request and then loads the decided LSN; the wal_writer does the reverse.
 bool DeferredPages::request_wake(Lsn lsn, SlotIndex slot_index) {
   Atomic<Lsn>& awaited_lsn = state_.awaited_lsns[slot_index];
   if (const Lsn previous_lsn = awaited_lsn.load(); previous_lsn == 0 || previous_lsn > lsn)
     awaited_lsn.store(lsn);
-  return is_pending(lsn);
+  if (!state_.has_had_waiters.load()) state_.has_had_waiters.store(true);
+  return lsn >= get_decided_lsn();
 }
 
 }  // namespace pagepool

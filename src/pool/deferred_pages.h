@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "layout/shared_state.h"
@@ -15,7 +16,8 @@ struct DeferredPage {
 // eviction, checkpoints and backups cannot meet one. See journal/deferred-commit.md.
 class DeferredPages {
  public:
-  explicit DeferredPages(const SharedState& shared) : state_(shared.header->deferred) {}
+  explicit DeferredPages(const SharedState& shared)
+      : log_(shared.header->log), state_(shared.header->deferred) {}
 
   [[nodiscard]] bool is_empty() const {
     const Lsn end_lsn = get_end_lsn();
@@ -30,7 +32,12 @@ class DeferredPages {
   // Returns the newest pending version of `key` below `end_lsn`.
   [[nodiscard]] std::optional<DeferredPage> find_page(PageKey key, Lsn end_lsn) const;
 
-  // Returns is_pending(lsn). If that is true, the slot is woken when it changes, or earlier.
+  // Each version below the result is committed, with all of its batch, or discarded.
+  [[nodiscard]] Lsn get_decided_lsn() const {
+    return std::max(log_.published_lsn.load(), state_.discarded_lsn.load());
+  }
+
+  // Returns whether `lsn` is undecided. If so, the slot is woken when it changes, or earlier.
   [[nodiscard]] bool request_wake(Lsn lsn, SlotIndex slot_index);
 
  protected:
@@ -41,6 +48,7 @@ class DeferredPages {
     return state_.pages[lsn % state_.pages.size()];
   }
 
+  const LogState& log_;
   DeferredState& state_;
 };
 

@@ -48,12 +48,12 @@ void DeferredPublisher::discard_pages() {
 }
 
 void DeferredPublisher::take_waiters(std::vector<SlotIndex>& slot_indexes) {
-  const Lsn first_lsn = state_.first_lsn.load();
-  if (std::exchange(notified_lsn_, first_lsn) == first_lsn) return;
+  if (!state_.has_had_waiters.load()) return;
+  const Lsn decided_lsn = get_decided_lsn();
   const SlotIndex slot_count = shared_.header->used_slot_count.load();
   for (SlotIndex index = 0; index < slot_count; ++index) {
     const Lsn awaited_lsn = state_.awaited_lsns[index].load();
-    if (awaited_lsn == 0 || awaited_lsn >= first_lsn) continue;
+    if (awaited_lsn == 0 || awaited_lsn >= decided_lsn) continue;
     state_.awaited_lsns[index].store(0);
     slot_indexes.push_back(index);
   }

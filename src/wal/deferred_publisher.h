@@ -27,18 +27,19 @@ class DeferredPublisher : DeferredPages {
   // Call it before the frames of abandoned writes are freed.
   void discard_pages();
 
-  // Appends the slots that wait for a version that is no longer pending.
+  // Appends the slots that wait for a version that is now decided.
   void take_waiters(std::vector<SlotIndex>& slot_indexes);
 
   // Whether any client may ever have waited.
-  [[nodiscard]] bool was_used() const { return get_end_lsn() != 0; }
+  [[nodiscard]] bool was_used() const {
+    return get_end_lsn() != 0 || state_.has_had_waiters.load();
+  }
 
  private:
   void add_page(const StagedPage& page, Lsn lsn);
 
   const SharedState& shared_;
   std::deque<BatchedWrite> writes_;
-  Lsn notified_lsn_ = 0;  // `first_lsn` in the last take_waiters().
 };
 
 }  // namespace pagepool

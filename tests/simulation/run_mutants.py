@@ -31,6 +31,11 @@ MUTANTS = {
         "if (deferred_pages_.is_empty()) return false;",
         "return false;",
     ),
+    "flush_ignores_a_partly_installed_write": (
+        "access/page_reader.cc",
+        "dependencies_->add_version(version);",
+        "return;",
+    ),
     "successor_drops_the_open_batch": (
         "wal/wal_writer.cc",
         "!log_.has_open_batch()",
