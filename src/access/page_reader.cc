@@ -7,6 +7,7 @@
 #include "access/access_sampling.h"
 #include "base/log.h"
 #include "platform/page_copy.h"
+#include "pool/frame_adoption.h"
 #include "pool/pins.h"
 #include "pool/volume_table.h"
 
@@ -73,9 +74,13 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
       continue;
     }
     FrameDescriptor& descriptor = shared_.descriptors[observed.get_frame().index];
+    const std::byte* frame_data = mapping_.get_accessible_frame_data(observed.get_frame().index);
+    if (descriptor.is_unverified.load()) [[unlikely]] {
+      verify_adopted_frame(shared_, record, frame_data);
+      continue;
+    }
     const Lsn lsn = descriptor.lsn.load();
-    copy_shared_page(destination, mapping_.get_accessible_frame_data(observed.get_frame().index),
-                     page_size_bytes_);
+    copy_shared_page(destination, frame_data, page_size_bytes_);
     if (record.entry->load_after_copy() == observed) {
       record_resident_read(key, descriptor, mode);
       result = ReadResult{.version = lsn};
@@ -270,6 +275,10 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page, Lsn& deferr
     FrameDescriptor& descriptor = shared_.descriptors[frame_index];
     page = mapping_.get_accessible_frame_data(frame_index);
     __builtin_prefetch(page);  // Overlaps the caller's first cache miss with the descriptor's.
+    if (descriptor.is_unverified.load()) [[unlikely]] {
+      verify_adopted_frame(shared_, record, page);
+      continue;
+    }
     publish_pin(pin, frame_index, descriptor);
     const Lsn lsn = descriptor.lsn.load();
     if (record.entry->load() == observed &&

@@ -14,6 +14,7 @@ constexpr Duration kScanInterval = std::chrono::milliseconds(20);
 constexpr FrameIndex kFramesPerStep = 32768;
 
 static_assert(std::tuple_size_v<HotPageList> == kMaxUsageCount + 1);
+static_assert(kMaxHotPageCount >= kMaxPoolSizeBytes / kBlockSizeBytes);
 
 }  // namespace
 
@@ -55,11 +56,6 @@ bool HotPageSaver::scan_frames(FrameIndex& next_index) {
     const FrameDescriptor& descriptor = shared_.descriptors[next_index];
     if (descriptor.status.load().state != FrameState::kResident) continue;
     list_[std::min(descriptor.get_usage_count(), kMaxUsageCount)].push_back(descriptor.key.load());
-  }
-  std::uint64_t remaining_count = kMaxHotPageCount;
-  for (auto keys = list_.rbegin(); keys != list_.rend(); ++keys) {
-    keys->resize(std::min(keys->size(), remaining_count));
-    remaining_count -= keys->size();
   }
   return next_index >= frame_count;
 }

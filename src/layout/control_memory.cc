@@ -24,6 +24,7 @@ Result<ControlMemory> ControlMemory::create(const InstanceConfig& config) {
                                  config.metadata_backing, config.access_group_id));
   ControlMemory memory(std::move(addresses), segment.id, SharedState::initialize(range, config));
   memory.state_.header->config.control_segment = segment;
+  write_stable_header(memory.state_);
   for (std::size_t index = 0; index < kGrowingTableCount; ++index) {
     PAGEPOOL_ASSIGN(memory.table_files_.emplace_back(), create_memory_file(kTableNames[index]));
     memory.state_.table_descriptors[index] = memory.table_files_.back().get();

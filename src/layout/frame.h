@@ -55,6 +55,9 @@ struct alignas(32) FrameDescriptor {
   // A pinning process stores its pin, sets this and loads the entry again. A claiming process
   // unlinks the entry, loads this and then scans the pins. At least one observes the other.
   Atomic<bool> may_be_pinned;
+  // The page comes from an earlier start, and must match its checksum before its first use. Only
+  // the start sets this, so a late store of false is harmless.
+  Atomic<bool> is_unverified;
 };
 
 static_assert(sizeof(FrameDescriptor) == 32, "a descriptor must not cross a cache line");

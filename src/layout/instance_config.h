@@ -142,6 +142,7 @@ struct InstanceConfig {
   PageBacking metadata_backing = PageBacking::kTransparentHugePages;
   bool requires_huge_pages = false;  // For frames: getting small pages instead is an error.
   std::int32_t supervisor_pid = 0;
+  std::uint32_t inherited_pin_count = 0;
   bool is_group_member = false;
 
   // Replaces the DelayController's CPU limit. It makes a resize's duration predictable, but ignores

@@ -22,7 +22,9 @@
 #include "layout/resize_state.h"
 #include "layout/restart_state.h"
 #include "layout/spare_state.h"
+#include "layout/stable_header.h"
 #include "layout/stream_state.h"
+#include "layout/takeover_state.h"
 #include "layout/volume.h"
 
 namespace pagepool {
@@ -40,8 +42,9 @@ struct AccessSampling {
 
 // The start of the control segment.
 struct ControlHeader {
-  std::uint64_t magic;  // These two fields keep their offsets in every layout.
+  std::uint64_t magic;  // These three fields keep their offsets in every layout.
   std::uint32_t layout_fingerprint;
+  StableHeader stable;
   InstanceConfig config;
 
   alignas(64) LivenessLock supervisor_liveness;
@@ -64,6 +67,7 @@ struct ControlHeader {
   std::array<ServiceWaiter, kServiceCount> service_waiters;
   VolumeOperationState volume_operation;
   ChunkTable chunks;
+  TakeoverState takeover;
   ResizeState resize;
   LogState log;
   DeferredState deferred;
@@ -130,8 +134,9 @@ struct SharedState {
 
   ControlHeader* header = nullptr;
   std::span<ProcessSlot> slots;
-  std::span<HeldFrames> held_frames;  // By slot index.
-  std::span<PinGroup> pin_groups;     // By group index * slot_capacity + slot index.
+  std::span<HeldFrames> held_frames;               // By slot index.
+  std::span<PinGroup> pin_groups;                  // By group index * slot_capacity + slot index.
+  std::span<Atomic<InheritedPin>> inherited_pins;  // Ordered by frame index.
   std::span<Channel> channels;
   // Hints, per service: one bit for each channel that may have a new request.
   std::array<std::span<Atomic<std::uint64_t>>, kServiceCount> ready_channels;

@@ -129,7 +129,9 @@ Status attach_segment(SegmentIdentity segment, std::span<std::byte> range) {
 Result<SegmentInfo> query_segment(int segment_id) {
   shmid_ds attributes{};
   if (::shmctl(segment_id, IPC_STAT, &attributes) != 0) return make_attach_error(errno, segment_id);
-  return SegmentInfo{{segment_id, attributes.shm_cpid}, attributes.shm_segsz};
+  return SegmentInfo{{segment_id, attributes.shm_cpid},
+                     attributes.shm_segsz,
+                     attributes.shm_perm.cuid == ::geteuid()};
 }
 
 Status lock_segment(SegmentIdentity segment) {

@@ -32,6 +32,7 @@ struct alignas(8) SegmentIdentity {
 struct SegmentInfo {
   SegmentIdentity identity;
   std::uint64_t size_bytes;
+  bool is_created_by_user = true;  // By the effective user of this process.
 };
 
 struct SegmentUsage {

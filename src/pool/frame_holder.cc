@@ -1,5 +1,6 @@
 #include "pool/frame_holder.h"
 
+#include "base/checksum.h"
 #include "base/failpoint.h"
 #include "pool/free_frames.h"
 #include "pool/pins.h"
@@ -79,6 +80,7 @@ std::optional<FrameReference> FrameHolder::claim_frame(FrameIndex index,
     }
     descriptor.may_be_pinned.store_release(false);
   }
+  descriptor.is_unverified.store_release(false);
   return frame;
 }
 
@@ -118,14 +120,16 @@ bool FrameHolder::move_page(FrameReference source, FrameReference target) {
   const FrameDescriptor& source_descriptor = shared_.descriptors[source.index];
   FrameDescriptor& target_descriptor = shared_.descriptors[target.index];
   const PageKey key = source_descriptor.key.load();
-  copy_shared_bytes(mapping_.get_frame_data(target.index), mapping_.get_frame_data(source.index),
-                    shared_.get_config().page_size_bytes);
+  const std::span page(mapping_.get_frame_data(target.index), shared_.get_config().page_size_bytes);
+  copy_shared_bytes(page.data(), mapping_.get_frame_data(source.index), page.size());
   target_descriptor.key.store_release(key);
   target_descriptor.lsn.store_release(source_descriptor.lsn.load());
   target_descriptor.usage_count.store_release(source_descriptor.usage_count.load());
   target_descriptor.probation_index.store_release(kNoProbationIndex);
-  Atomic<PageEntry>* entry = page_table_.find_record(key).entry;
+  const auto [entry, checksum] = page_table_.find_record(key);
   return entry != nullptr &&
+         (!source_descriptor.is_unverified.load() ||
+          matches_page_checksum(page, checksum->load())) &&
          entry->compare_and_swap(get_previous_entry(source), PageEntry::make_resident(target));
 }
 

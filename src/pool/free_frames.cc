@@ -71,10 +71,13 @@ void initialize_frames(const SharedState& shared, FrameIndex first_index, FrameI
     descriptor.key.store_release({});
     descriptor.usage_count.store_release(0);
     descriptor.may_be_pinned.store_release(false);
+    descriptor.is_unverified.store_release(false);
     descriptor.status.store_release({FrameState::kFree, 0, version});
   }
   for (const Pin& pin : list_pins(shared, first_index, end_index))
     shared.descriptors[pin.frame_index].may_be_pinned.store(true);
+  for (const FrameIndex index : list_inherited_pins(shared, first_index, end_index))
+    shared.descriptors[index].may_be_pinned.store(true);
 }
 
 void set_allocation_limit(const SharedState& shared, FrameIndex frame_count) {

@@ -29,9 +29,35 @@ std::optional<SlotIndex> find_pinning_slot(const SharedState& shared, SlotIndex 
   return std::nullopt;
 }
 
+// Returns the inherited pins of frames [first_index, end_index), including the released ones.
+std::span<Atomic<InheritedPin>> find_inherited_pins(const SharedState& shared,
+                                                    FrameIndex first_index, FrameIndex end_index) {
+  const auto find_first = [&](FrameIndex index) {
+    return std::ranges::partition_point(
+        shared.inherited_pins, [=](const auto& pin) { return pin.load().frame_index < index; });
+  };
+  return {find_first(first_index), find_first(std::max(first_index, end_index))};
+}
+
 }  // namespace
 
+std::vector<FrameIndex> list_inherited_pins(const SharedState& shared, FrameIndex first_index,
+                                            FrameIndex end_index) {
+  std::vector<FrameIndex> indexes;
+  for (const auto& element : find_inherited_pins(shared, first_index, end_index)) {
+    if (const InheritedPin pin = element.load(); pin.is_released == 0)
+      indexes.push_back(pin.frame_index);
+  }
+  return indexes;
+}
+
+void release_inherited_pin(const SharedState& shared, FrameIndex index) {
+  find_inherited_pins(shared, index, index + 1).front().store({index, /*is_released=*/1});
+}
+
 bool is_frame_pinned(const SharedState& shared, FrameIndex index) {
+  const auto inherited_pins = find_inherited_pins(shared, index, index + 1);
+  if (!inherited_pins.empty() && inherited_pins.front().load().is_released == 0) return true;
   return find_pinning_slot(shared, /*slot_index=*/0, index, index + 1).has_value();
 }
 

@@ -40,7 +40,14 @@ struct Pin {
 [[nodiscard]] std::vector<Pin> list_pins(const SharedState& shared, FrameIndex first_index,
                                          FrameIndex end_index);
 
-// Allocates no memory, so the caller may hold frames.
+// Returns the frames in [first_index, end_index) that have an InheritedPin, in ascending order.
+[[nodiscard]] std::vector<FrameIndex> list_inherited_pins(const SharedState& shared,
+                                                          FrameIndex first_index,
+                                                          FrameIndex end_index);
+// For the coordinator.
+void release_inherited_pin(const SharedState& shared, FrameIndex index);
+
+// Includes inherited pins. Allocates no memory, so the caller may hold frames.
 [[nodiscard]] bool is_frame_pinned(const SharedState& shared, FrameIndex index);
 
 void clear_pins(const SharedState& shared, SlotIndex slot_index);

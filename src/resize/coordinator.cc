@@ -10,6 +10,7 @@
 #include "resize/memory_monitor.h"
 #include "resize/outcome.h"
 #include "resize/population.h"
+#include "resize/predecessor_monitor.h"
 #include "resize/resize_machine.h"
 #include "resize/restart_hold.h"
 #include "resize/usage_aging.h"
@@ -58,6 +59,7 @@ class Coordinator final : public Service {
       machine_.finish_operation();
     }
     sizing_monitor_.run_step();
+    predecessor_monitor_.run_step(/*is_resizing=*/operation_.phase != ResizePhase::kIdle);
     if (operation_.phase == ResizePhase::kIdle) {
       usage_aging_.run_step();
       if (lock_.is_held() && !machine_.is_populating_after_start()) memory_monitor_.run_step();
@@ -207,6 +209,7 @@ class Coordinator final : public Service {
   MemoryMonitor memory_monitor_;
   SizingMonitor sizing_monitor_;
   UsageAging usage_aging_;
+  PredecessorMonitor predecessor_monitor_{shared_};
 };
 
 }  // namespace

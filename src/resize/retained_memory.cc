@@ -63,6 +63,10 @@ HugePageSet find_pinned_huge_pages(const SharedState& shared, ExtentRange extent
     if (shared.slots[pin.owner.slot_index].liveness.is_held())
       pages.insert(get_huge_page_index(config, pin.frame_index));
   }
+  for (const FrameIndex index : list_inherited_pins(shared, config.get_frame_count(extents.first),
+                                                    config.get_frame_count(extents.end))) {
+    pages.insert(get_huge_page_index(config, index));
+  }
   return pages;
 }
 

@@ -10,7 +10,7 @@
 
 namespace pagepool {
 
-inline constexpr std::uint64_t kMaxHotPageCount = 1 << 22;
+inline constexpr std::uint64_t kMaxHotPageCount = 1 << 30;  // The frames of the largest pool.
 
 // The keys of cached pages, indexed by their usage count.
 using HotPageList = std::array<std::vector<PageKey>, 16>;

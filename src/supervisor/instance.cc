@@ -59,7 +59,8 @@ Status populate_control_header(const RunningInstance& instance) {
 }
 
 // Populates the pool beside recovery, and commits its size as a new generation if it has changed.
-Status recover_and_create_pool(const RunningInstance& instance, PoolRecord record) {
+Status recover_and_create_pool(const RunningInstance& instance, PoolRecord record,
+                               std::uint32_t adopted_extent_count) {
   const PoolRecord& previous = instance.storage.pool;
   if (record.pool_bytes != previous.pool_bytes) {
     ++record.generation;
@@ -67,8 +68,8 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
   }
   const CommittedSize size{record.generation, record.pool_bytes / kExtentSizeBytes};
   const std::span<std::byte> range = instance.memory.pool.get_range();
-  std::future<Status> population =
-      std::async([&] { return create_initial_pool(instance.shared, range, size); });
+  std::future<Status> population = std::async(
+      [&] { return create_initial_pool(instance.shared, range, size, adopted_extent_count); });
   PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
   PAGEPOOL_TRY(population.get());
   if (record.generation != previous.generation ||
@@ -158,12 +159,16 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
 
 Result<RunningInstance> start_instance(const ServerOptions& options) {
   PAGEPOOL_ASSIGN(OpenInstance storage, open_storage(options));
-  release_previous_memory(storage.paths, storage.record.instance_id);
+  PreviousMemory previous_memory(storage.paths, storage.record.instance_id);
 
   InstanceConfig config = make_instance_config(options, storage);
   config.start_token = generate_start_token();
-  PAGEPOOL_ASSIGN(const PoolRecord pool, plan_pool(options, storage.pool, config));
-  PAGEPOOL_ASSIGN(InstanceMemory memory, InstanceMemory::create(config, pool.pool_bytes));
+  PAGEPOOL_ASSIGN(PoolRecord pool,
+                  plan_pool(options, storage.pool, config, previous_memory.get_chunks()));
+  if (previous_memory.release_incompatible_chunks(config)) {
+    PAGEPOOL_ASSIGN(pool, plan_pool(options, storage.pool, config));
+  }
+  PAGEPOOL_ASSIGN(InstanceMemory memory, previous_memory.create_memory(config, pool.pool_bytes));
   if (const Status status = memory.check_swap_protection(); !status) {
     log_warning("{}; raise ulimit -Hl (LimitMEMLOCK in systemd)", status.error().message);
   }
@@ -171,12 +176,12 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   PAGEPOOL_ASSIGN(RunningInstance instance,
                   assemble_instance(options, std::move(storage), std::move(memory)));
   PAGEPOOL_TRY(populate_control_header(instance));
-  PAGEPOOL_TRY(recover_and_create_pool(instance, pool));
+  PAGEPOOL_TRY(recover_and_create_pool(instance, pool, previous_memory.get_adopted_extent_count()));
   reserve_disk_space(instance);
   PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
   PAGEPOOL_ASSIGN(instance.start_token_locks,
                   lock_start_token(instance.storage.pins, config.start_token));
-  record_control_segment(instance.storage.paths, instance.memory.control.get_segment_id());
+  previous_memory.finish_takeover(instance.shared);
   return instance;
 }
 

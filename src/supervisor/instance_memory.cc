@@ -27,8 +27,9 @@ Result<ConnectionMemory> ConnectionMemory::map(int descriptor, const InstanceCon
 }
 
 Result<InstanceMemory> InstanceMemory::create(const InstanceConfig& config,
-                                              std::uint64_t pool_bytes) {
-  PAGEPOOL_TRY(check_commit_headroom(compute_commit_bytes(config, pool_bytes)));
+                                              std::uint64_t pool_bytes,
+                                              const ExistingChunks& chunks) {
+  PAGEPOOL_TRY(check_commit_headroom(compute_commit_bytes(config, pool_bytes, chunks)));
   PAGEPOOL_ASSIGN(AddressRange pool,
                   AddressRange::reserve(config.get_pool_range_bytes(config.max_extent_count)));
   PAGEPOOL_ASSIGN(ControlMemory control, ControlMemory::create(config));
@@ -42,6 +43,8 @@ Result<InstanceMemory> InstanceMemory::create(const InstanceConfig& config,
                                   /*preallocates=*/false));
 
   const SharedState& shared = control.get_state();
+  for (std::size_t index = 0; index < chunks.segments.size(); ++index)
+    shared.header->chunks.segments.at(index).store(chunks.segments[index]);
   PAGEPOOL_TRY(hold_chunks(shared, pool.get_range(),
                            config.get_chunk_count(pool_bytes / config.extent_size_bytes)));
   // After the chunks, which have the first claim to RLIMIT_MEMLOCK.
@@ -51,9 +54,12 @@ Result<InstanceMemory> InstanceMemory::create(const InstanceConfig& config,
 }
 
 std::uint64_t InstanceMemory::compute_commit_bytes(const InstanceConfig& config,
-                                                   std::uint64_t pool_bytes) {
+                                                   std::uint64_t pool_bytes,
+                                                   const ExistingChunks& chunks) {
   const bool counts_chunks = config.pool_backing != PageBacking::kHugetlb;
-  return (counts_chunks ? config.get_pool_range_bytes(pool_bytes / config.extent_size_bytes) : 0) +
+  const std::uint64_t chunk_bytes =
+      config.get_pool_range_bytes(pool_bytes / config.extent_size_bytes);
+  return (counts_chunks ? chunk_bytes - std::min(chunk_bytes, chunks.size_bytes) : 0) +
          SharedState::compute_segment_size(config) + compute_record_bytes(config);
 }
 

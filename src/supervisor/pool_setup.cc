@@ -7,7 +7,6 @@
 #include "platform/clock.h"
 #include "platform/commit_limit.h"
 #include "sizing/memory_budget.h"
-#include "supervisor/instance_memory.h"
 
 namespace pagepool {
 namespace {
@@ -72,6 +71,16 @@ void adapt_to_commit_limit(const CommitLimit& limit, InstanceConfig& config) {
                                 config.min_extent_count, config.max_extent_count);
 }
 
+// Returns the limits as they would be if `chunks` were freed.
+Result<MemoryLimits> read_limits_with_chunks(const ExistingChunks& chunks) {
+  PAGEPOOL_ASSIGN(MemoryLimits limits, read_memory_limits());
+  limits.host_available_bytes += chunks.resident_bytes;
+  if (limits.cgroup_available_bytes) *limits.cgroup_available_bytes += chunks.resident_bytes;
+  if (chunks.backing == PageBacking::kHugetlb)
+    limits.hugetlb_available_bytes += chunks.resident_bytes;
+  return limits;
+}
+
 }  // namespace
 
 std::uint64_t get_configured_pool_bytes(const ServerOptions& options) {
@@ -89,7 +98,7 @@ Status configure_memory(const ServerOptions& options, const MemoryLimits& limits
 }
 
 Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& previous,
-                             InstanceConfig& config) {
+                             InstanceConfig& config, const ExistingChunks& chunks) {
   const std::uint64_t configured_bytes = get_configured_pool_bytes(options);
   const bool is_new_size =
       previous.generation == 0 ||
@@ -98,7 +107,7 @@ Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& pre
   if (is_new_size) record.pool_bytes = record.configured_pool_bytes = configured_bytes;
   record.pool_bytes = clamp_pool_bytes(options, record.pool_bytes);
 
-  PAGEPOOL_ASSIGN(MemoryLimits limits, read_memory_limits());
+  PAGEPOOL_ASSIGN(MemoryLimits limits, read_limits_with_chunks(chunks));
   if (limits.is_cgroup_hidden) {
     log_warning(
         "no mounted cgroup file system contains this process, so a grow cannot check the "
@@ -110,14 +119,15 @@ Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& pre
   const auto check_size = [&]() -> Status {
     PAGEPOOL_TRY(check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
                                    options.worker_count + count_running_services(config)));
-    return check_commit_headroom(InstanceMemory::compute_commit_bytes(config, record.pool_bytes));
+    return check_commit_headroom(
+        InstanceMemory::compute_commit_bytes(config, record.pool_bytes, chunks));
   };
   // The kernel may still be freeing the pool of an instance that was just killed.
   for (std::uint64_t earlier_bytes = 0;
        !check_size() && limits.get_available_bytes() > earlier_bytes + kExtentSizeBytes;) {
     earlier_bytes = limits.get_available_bytes();
     sleep_for(kMemoryPollInterval);
-    PAGEPOOL_ASSIGN(limits, read_memory_limits());
+    PAGEPOOL_ASSIGN(limits, read_limits_with_chunks(chunks));
   }
   if (const Status status = check_size(); !status) {
     const std::string problem = fmt::format("cannot allocate a pool of {}: {}",

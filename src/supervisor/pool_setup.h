@@ -1,6 +1,7 @@
 #pragma once
 
 #include "platform/memory_limits.h"
+#include "supervisor/instance_memory.h"
 #include "supervisor/server_options.h"
 
 namespace pagepool {
@@ -14,8 +15,9 @@ Status configure_memory(const ServerOptions& options, const MemoryLimits& limits
                         std::uint64_t pool_bytes, InstanceConfig& config);
 
 // Calls configure_memory(), and returns sizes that fit into memory, with the previous generation.
-// `previous` is the committed record, or all zeros before the instance exists.
+// `previous` is the committed record, or all zeros before the instance exists. The memory of
+// `chunks` counts as available.
 Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& previous,
-                             InstanceConfig& config);
+                             InstanceConfig& config, const ExistingChunks& chunks = {});
 
 }  // namespace pagepool

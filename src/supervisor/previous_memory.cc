@@ -1,105 +1,192 @@
 #include "supervisor/previous_memory.h"
 
-#include <cerrno>
-#include <csignal>
-#include <future>
-#include <vector>
+#include <algorithm>
 
+#include "base/failpoint.h"
 #include "base/log.h"
-#include "base/text.h"
-#include "platform/file.h"
-#include "platform/memory_limits.h"
-#include "resize/retained_memory.h"
-#include "storage/reserve_file.h"
+#include "pool/frame_adoption.h"
+#include "resize/initial_pool.h"
+#include "resize/stopped_pool_release.h"
+#include "supervisor/segment_file.h"
 
 namespace pagepool {
 namespace {
 
-constexpr std::size_t kSegmentIdDigitCount = 10;
-
-Status write_record(const DataPaths& paths, int segment_id) {
-  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_segment_path(), O_WRONLY | O_CREAT));
-  // The fixed width overwrites the previous record without new disk space, except on btrfs.
-  const std::string text = fmt::format("{:0{}}\n", segment_id, kSegmentIdDigitCount);
-  return file.write_at(0, std::as_bytes(std::span(text)));
+void log_pool_release_failure(const Status& status) {
+  if (!status) log_warning("cannot free the pool: {}", status.error().message);
 }
 
-Result<SharedSegment> attach_recorded_segment(const DataPaths& paths) {
-  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_segment_path(), O_RDONLY));
-  std::string text(kSegmentIdDigitCount, ' ');
-  PAGEPOOL_TRY(file.read_at(0, std::as_writable_bytes(std::span(text))));
-  PAGEPOOL_ASSIGN(const std::uint64_t segment_id, parse_unsigned(text));
-  return SharedSegment::attach(static_cast<int>(segment_id));
-}
-
-// False if the pid belongs to another PID namespace, where it cannot be checked.
-bool has_creator_exited(const SharedSegment& segment, int creator_pid) {
-  const Result<SegmentInfo> info = query_segment(segment.get_id());
-  return info && info->identity.creator_pid == creator_pid && ::kill(creator_pid, 0) != 0 &&
-         errno == ESRCH;
-}
-
-Status release_frames(const SharedState& shared) {
-  const InstanceConfig& config = shared.get_config();
-  const HugePageSet pinned_pages = find_pinned_huge_pages(shared, {0, config.max_extent_count});
-  log_info("freeing the pool of supervisor {}, except {} with pinned pages",
-           shared.get_config().supervisor_pid,
-           format_size(pinned_pages.size() * kHugePageSizeBytes));
-  const std::uint32_t chunk_count =
-      shared.get_config().get_chunk_count(shared.get_config().max_extent_count);
-  std::atomic<std::uint32_t> next_index = 0;
-  const auto release_chunks = [&]() -> Status {
-    for (std::uint32_t index = next_index++; index < chunk_count; index = next_index++) {
-      PAGEPOOL_ASSIGN(const ChunkReleaser releaser, ChunkReleaser::attach_chunk(shared, index));
-      PAGEPOOL_TRY(releaser.release_bytes(get_pool_bytes(config, config.get_chunk_extents(index)),
-                                          pinned_pages));
-    }
-    return {};
-  };
-  std::vector<std::future<Status>> tasks(
-      std::min(count_usable_cpus(), shared.header->chunks.held_count.load()));
-  for (std::future<Status>& task : tasks) task = std::async(release_chunks);
-  for (std::future<Status>& task : tasks) PAGEPOOL_TRY(task.get());
-  return {};
-}
-
-// Does nothing while a thread is inside a step, which may be halfway through the page table.
-Status release_metadata(const SharedState& shared) {
-  for (const ProcessSlot& slot : shared.get_used_slots()) {
-    if (slot.liveness.is_held() && slot.step_count.load() % 2 == 1) return {};
-  }
-  PAGEPOOL_TRY(release_memory(std::as_writable_bytes(shared.frame_groups)));
+Status release_own_pool(const SharedState& shared) {
+  PAGEPOOL_ASSIGN(const SegmentInfo segment, query_segment(shared.get_config().control_segment.id));
+  std::vector<SegmentInfo> segments = {segment};
+  std::ranges::copy(shared.header->takeover.get_predecessors(), std::back_inserter(segments));
+  PAGEPOOL_ASSIGN(const std::vector<StoppedPool> pools, attach_stopped_pools(segments));
+  PAGEPOOL_TRY(release_stopped_pools(pools));
+  // A thread inside a step may be halfway through the page table.
+  if (shared.header->stable.pool_state.load() < PoolState::kQuiescent) return {};
   return release_memory(std::as_writable_bytes(shared.nodes));
 }
 
 }  // namespace
 
-void record_control_segment(const DataPaths& paths, int segment_id) {
-  const Status status = run_with_reserve(paths, [&] { return write_record(paths, segment_id); });
-  if (!status) {
-    log_warning("{}; the next start cannot free this pool while a process is still attached to it",
-                status.error().message);
+PreviousMemory::PreviousMemory(DataPaths paths, const InstanceId& instance_id)
+    : paths_(std::move(paths)) {
+  const std::vector<int> segment_ids = read_segment_file(paths_).value_or(std::vector<int>());
+  for (const int segment_id : segment_ids) {
+    Result<StoppedPool> pool = StoppedPool::attach(segment_id);
+    if (!pool && pool.error().system_errno == EIDRM) continue;
+    const int owner_id = pool ? pool->get_header().owner_segment_id.load() : -1;
+    // In each case a start that the file does not describe may use the chunks, as when the
+    // directory is a copy or the file is outdated.
+    if (!pool || pool->get_header().instance_id != instance_id || pool->is_supervisor_running() ||
+        std::ranges::count(segment_ids, owner_id) == 0) {
+      pools_.clear();
+      owner_ids_.clear();
+      return;
+    }
+    pools_.push_back(std::move(*pool));
+    owner_ids_.push_back(owner_id);
+  }
+  if (pools_.empty()) return;
+  if (pools_.front().get_header().pool_state.load() == PoolState::kCurrent) {
+    attach_chunks();
+  } else {
+    log_pool_release_failure(release_stopped_pools(pools_));
   }
 }
 
-void release_previous_memory(const DataPaths& paths, const InstanceId& instance_id) {
-  const Result<SharedSegment> control = attach_recorded_segment(paths);
-  if (!control) return;
-  Result<SharedState> shared = SharedState::open(control->get_range());
-  if (!shared || shared->get_config().instance_id != instance_id) return;
-  LivenessLock& liveness = shared->header->supervisor_liveness;
-  if (has_creator_exited(*control, shared->get_config().supervisor_pid))
-    liveness.release_after_exit();
-  // The supervisor is alive if the directory is a copy of a running instance's.
-  if (liveness.is_held()) return;
-  shared->nodes = {};  // Only the attached processes still have the page table's file.
-  release_instance_memory(*shared);
+void PreviousMemory::attach_chunks() {
+  const StoppedPool& pool = pools_.front();
+  chunks_ = decltype(chunks_)(pool.get_header().chunk_count);
+  for (std::uint32_t index = 0; index < chunks_.size(); ++index) {
+    const SegmentInfo segment = pool.get_chunk_segment(index);
+    if (segment.identity == SegmentIdentity()) continue;
+    if (auto chunk = SharedSegment::attach(segment)) chunks_[index].emplace(std::move(*chunk));
+  }
+  while (!chunks_.empty() && !chunks_.back()) chunks_.pop_back();
+}
+
+ExistingChunks PreviousMemory::get_chunks() const {
+  if (chunks_.empty()) return {};
+  const StoppedPool& pool = pools_.front();
+  ExistingChunks chunks{.backing =
+                            static_cast<PageBacking>(pool.get_header().chunk_properties.backing)};
+  for (std::uint32_t index = 0; index < chunks_.size(); ++index) {
+    const SegmentInfo segment = chunks_[index] ? pool.get_chunk_segment(index) : SegmentInfo();
+    chunks.segments.push_back(segment.identity);
+    chunks.size_bytes += segment.size_bytes;
+  }
+  for (const SegmentUsage& usage : list_segment_usage()) {
+    if (std::ranges::count(chunks.segments, usage.identity) != 0)
+      chunks.resident_bytes += usage.resident_bytes;
+  }
+  return chunks;
+}
+
+std::optional<std::string> PreviousMemory::find_incompatibility(
+    const InstanceConfig& config) const {
+  if (pools_.size() > kMaxPredecessorCount)
+    return fmt::format("processes are still attached to {} earlier starts", pools_.size());
+  if (chunks_.empty()) return std::nullopt;
+  if (pools_.front().get_header().chunk_properties != ChunkProperties::from_config(config))
+    return "--socket-group or the use of huge pages has changed";
+  for (std::uint32_t index = 0; index < chunks_.size(); ++index) {
+    if (pools_.front().get_chunk_extents(index).end != config.get_chunk_extents(index).end)
+      return "--max-pool-size or vm.overcommit_memory has changed the sizes of the chunks";
+  }
+  return std::nullopt;
+}
+
+bool PreviousMemory::release_incompatible_chunks(const InstanceConfig& config) {
+  const std::optional<std::string> reason = find_incompatibility(config);
+  if (!reason) return false;
+  log_warning("cannot take over the cached pages: {}", *reason);
+  log_pool_release_failure(release_stopped_pools(pools_));
+  chunks_.clear();
+  while (pools_.size() > kMaxPredecessorCount / 2) pools_.pop_back();
+  owner_ids_.resize(pools_.size());
+  return true;
+}
+
+Result<InstanceMemory> PreviousMemory::create_memory(InstanceConfig config,
+                                                     std::uint64_t pool_bytes) {
+  std::vector<FrameIndex> inherited_indexes;
+  if (!chunks_.empty()) {
+    inherited_indexes = fence_stopped_pools(pools_);
+    PAGEPOOL_FAILPOINT("takeover.after_fence");
+  }
+  config.inherited_pin_count = inherited_indexes.size();
+  PAGEPOOL_ASSIGN(InstanceMemory memory, InstanceMemory::create(config, pool_bytes, get_chunks()));
+  PAGEPOOL_TRY(record_owner(memory.control.get_segment_id()));
+
+  const SharedState& shared = memory.control.get_state();
+  TakeoverState& takeover = shared.header->takeover;
+  for (const StoppedPool& pool : pools_)
+    takeover.predecessors.at(takeover.predecessor_count++) = pool.get_segment();
+  for (std::size_t index = 0; index < inherited_indexes.size(); ++index)
+    shared.inherited_pins[index].store_release({inherited_indexes[index]});
+  if (!chunks_.empty()) inherit_extents(shared, pool_bytes / config.extent_size_bytes);
+  return memory;
+}
+
+Status PreviousMemory::record_owner(int segment_id) const {
+  std::vector<int> segment_ids = {segment_id};
+  for (const StoppedPool& pool : pools_) segment_ids.push_back(pool.get_segment().identity.id);
+  // The file must still name them if this start is killed before it has replaced them.
+  for (const int owner_id : owner_ids_) {
+    if (std::ranges::count(segment_ids, owner_id) == 0) segment_ids.push_back(owner_id);
+  }
+  if (const Status status = write_segment_file(paths_, segment_ids); !status) {
+    log_warning("{}; the next start can neither take over nor free this pool",
+                status.error().message);
+  }
+  for (std::size_t index = 0; index < pools_.size(); ++index) {
+    PAGEPOOL_FAILPOINT("takeover.before_owner_change");
+    if (!pools_[index].get_header().owner_segment_id.compare_and_swap(owner_ids_[index],
+                                                                      segment_id)) {
+      return make_error(ErrorCode::kBusy,
+                        "a server in a copy of '{}' has just taken over its memory; start again",
+                        paths_.data_directory);
+    }
+  }
+  return {};
+}
+
+void PreviousMemory::inherit_extents(const SharedState& shared, std::uint32_t extent_count) {
+  const InstanceConfig& config = shared.get_config();
+  const StoppedPool& pool = pools_.front();
+  const std::uint32_t first_missing_index =
+      std::ranges::find_if(chunks_, [](const auto& chunk) { return !chunk; }) - chunks_.begin();
+  adopted_extent_count_ = std::min({extent_count, pool.get_usable_extent_count(),
+                                    config.get_chunk_extents(first_missing_index).first});
+  const std::uint32_t end_extent =
+      std::min(config.get_chunk_extents(chunks_.size()).first, config.max_extent_count);
+  record_inherited_extents(shared, pool, adopted_extent_count_, {extent_count, end_extent});
+}
+
+void PreviousMemory::finish_takeover(const SharedState& shared) {
+  const TimePoint start_time = get_time();
+  if (!chunks_.empty()) adopt_frames(shared, pools_.front(), adopted_extent_count_);
+  for (const StoppedPool& pool : pools_) {
+    StableHeader& header = pool.get_header();
+    if (header.recovered_lsn.load() == 0) {
+      header.recovered_checksum.store(shared.header->log.published_header_checksum);
+      header.recovered_lsn.store(shared.header->log.recovered_lsn);
+    }
+    PAGEPOOL_FAILPOINT("takeover.before_commit");
+    header.pool_state.store_maximum(PoolState::kStale);
+  }
+  shared.header->stable.pool_state.store(PoolState::kCurrent);
+  if (chunks_.empty()) return;
+  PAGEPOOL_FAILPOINT("takeover.after_commit");
+  log_pool_release_failure(release_stopped_frames(pools_, shared.get_config().max_extent_count));
+  log_info("took over {} cached pages and {} pins of supervisor {} in {}",
+           shared.header->takeover.adopted_page_count.load(), shared.inherited_pins.size(),
+           pools_.front().get_header().supervisor_pid, format_duration(get_time() - start_time));
 }
 
 void release_instance_memory(const SharedState& shared) {
-  for (const Status& status : {release_frames(shared), release_metadata(shared)}) {
-    if (!status) log_warning("cannot free the pool: {}", status.error().message);
-  }
+  log_pool_release_failure(release_own_pool(shared));
 }
 
 }  // namespace pagepool

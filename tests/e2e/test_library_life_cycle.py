@@ -215,13 +215,17 @@ def test_dead_instance_keeps_only_pinned_memory(server, is_killed):
         pin = handle.pin_page(3)
         assert get_resident_sizes(old_pid)[1024 * MIB] == 192 * MIB
         server.restart(kill=is_killed)
-        assert get_resident_sizes(old_pid)[1024 * MIB] <= 2 * MIB
+        if is_killed:  # The new start uses that chunk, and has created none.
+            assert get_resident_sizes(old_pid)[1024 * MIB] == 192 * MIB
+            assert 1024 * MIB not in get_resident_sizes(server.process.pid)
+        else:
+            assert get_resident_sizes(old_pid)[1024 * MIB] <= 2 * MIB
 
         server.execute_command("SET", "main:3", make_page(3, 2))
         assert handle.read_page(3) == make_page(3, 2)
         assert ctypes.string_at(pin, PAGE_SIZE_BYTES) == make_page(3, 1)
         handle.call_function("unpin_page", pin)
-        wait_until(lambda: get_resident_sizes(old_pid) == {})
+        wait_until(lambda: list(get_resident_sizes(old_pid)) == [1024 * MIB] * is_killed)
 
 
 def test_handle_refuses_another_instance_on_its_socket(server):

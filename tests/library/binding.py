@@ -88,7 +88,7 @@ class Handle:
         self.pointer = c_void_p()
         result = load_library().pagepool_attach(bytes(socket_path), byref(self.pointer))
         assert result == Code.OK, get_last_error()
-        self.volume_id = self.query_value("open_volume", c_uint32, b"main").value
+        self.volume_id = self.open_volume("main")
 
     def __enter__(self):
         return self
@@ -110,6 +110,9 @@ class Handle:
         value = value_type()
         self.call_function(name, *arguments, byref(value))
         return value
+
+    def open_volume(self, name):
+        return self.query_value("open_volume", c_uint32, name.encode()).value
 
     def read_page(self, page_number):
         page_type = ctypes.c_char * PAGE_SIZE_BYTES

@@ -8,7 +8,7 @@ foreach(directory base protocol storage layout registry pool access wal checkpoi
 endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})
 foreach(file library/process_local supervisor/fork_process supervisor/orphaned_processes
-        supervisor/pool_setup supervisor/previous_memory supervisor/process_control
+        supervisor/pool_setup supervisor/process_control
         supervisor/resource_limits supervisor/run_server supervisor/scheduling
         supervisor/service_manager supervisor/signals supervisor/thread_sample
         replication/socket_network

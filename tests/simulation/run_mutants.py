@@ -406,6 +406,21 @@ MUTANTS = {
         ": read_page(key, destination)",
         ": (ScopedStep(participant_), reader_).read_page(key, destination)",
     ),
+    "takeover_reuses_held_frames": (
+        "pool/stopped_pool.cc",
+        "observed.state == FrameState::kHeld && is_slot_in_step(observed.owner_slot_index)",
+        "false",
+    ),
+    "takeover_ignores_pins": (
+        "pool/frame_adoption.cc",
+        "pool.append_pinned_frames(indexes);",
+        "",
+    ),
+    "takeover_adopts_old_versions": (
+        "pool/frame_adoption.cc",
+        "!record.value.is_stored_at(lsn)",
+        "record.entry == nullptr || record.value.is_resident()",
+    ),
     "write_fence_does_not_wait": (
         "access/write_fence.cc",
         "return pending_queues_.empty();",

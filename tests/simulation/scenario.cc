@@ -1,10 +1,12 @@
 #include "simulation/scenario.h"
 
 #include "access/disk_queue.h"
+#include "pool/pins.h"
 #include "simulation/disk.h"
 #include "simulation/overload_scenario.h"
 #include "simulation/resp_connection.h"
 #include "simulation/server_run.h"
+#include "simulation/simulated_memory.h"
 #include "simulation/simulated_socket.h"
 #include "simulation/state_checks.h"
 
@@ -93,6 +95,8 @@ class Scenario {
     config_.checkpoint_mode = scheduler_.draw_element({kAuto, kInPlace, kSequential, kSequential});
     config_.spare_bytes =
         scheduler_.draw_element<std::uint64_t>({0, 4, 8, 8, 24, 24}) * config_.spare_segment_bytes;
+    // A start with another group frees the chunks of its predecessor.
+    if (scheduler_.draw_boolean(0.1)) config_.access_group_id = servers_.size();
     config_.min_read_limit = 1;
     config_.max_read_limit = scheduler_.draw_element({1U, 2U, 4U, 1024U});
     resp_client_count_ = 1 + scheduler_.draw_integer(3);
@@ -254,8 +258,12 @@ class Scenario {
     wait_until("the checkpoint", [&] {
       return connection.execute_command({"POOL.CHECKPOINT"}).get_status().has_value();
     });
+    wait_until("the release of inherited pins", [this] {
+      return list_inherited_pins(workload_.shared, 0, workload_.shared.descriptors.size()).empty();
+    });
     wait_until("the release of unpinned memory",
                [this] { return !has_retained_memory(workload_.shared); });
+    wait_until("the release of refaulted memory", [] { return !has_refaulted_blocks(); });
     for (const std::uint32_t extent_count : {config_.max_extent_count, 1U}) {
       const Status status = resize_pool(workload_, connection, extent_count, std::nullopt);
       SIMULATION_REQUIRE(status, "a resize without faults failed: {}", status.error().message);

@@ -7,9 +7,11 @@
 #include "simulation/disk.h"
 #include "simulation/memory_owners.h"
 #include "simulation/simulated_children.h"
+#include "simulation/simulated_memory.h"
 #include "simulation/stall_checker.h"
 #include "simulation/state_checks.h"
 #include "supervisor/log_pipe.h"
+#include "supervisor/previous_memory.h"
 #include "supervisor/signals.h"
 #include "supervisor/supervisor.h"
 
@@ -80,12 +82,21 @@ Status ServerRun::start_instance() {
   PAGEPOOL_ASSIGN(OpenInstance storage, open_instance(options_.instance));
   const InstanceConfig config = make_instance_config(options_, storage);
   const PoolRecord pool = storage.pool;
-  PAGEPOOL_ASSIGN(InstanceMemory memory, InstanceMemory::create(config, pool.pool_bytes));
+  mark_mappings_as_stopped();
+  PreviousMemory previous_memory(storage.paths, storage.record.instance_id);
+  if (previous_memory.release_incompatible_chunks(config))
+    ++scheduler_.counters["incompatible starts"];
+  PAGEPOOL_ASSIGN(InstanceMemory memory, previous_memory.create_memory(config, pool.pool_bytes));
   PAGEPOOL_ASSIGN(RunningInstance instance,
                   assemble_instance(options_, std::move(storage), std::move(memory)));
   PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
   PAGEPOOL_TRY(create_initial_pool(instance.shared, instance.memory.pool.get_range(),
-                                   {pool.generation, pool.pool_bytes / config.extent_size_bytes}));
+                                   {pool.generation, pool.pool_bytes / config.extent_size_bytes},
+                                   previous_memory.get_adopted_extent_count()));
+  previous_memory.finish_takeover(instance.shared);
+  scheduler_.counters["adopted pages"] +=
+      instance.shared.header->takeover.adopted_page_count.load();
+  scheduler_.counters["inherited pins"] += instance.shared.inherited_pins.size();
   workload_.shared = instance_.emplace(std::move(instance)).shared;
   enforce_memory_owners(workload_.shared);
   workload_.refresh_volumes();
@@ -108,7 +119,11 @@ Status ServerRun::run_supervisor() {
        .auxiliaries = {define_idle_logger(log.remote_end.get(), log.local_end.get())},
        .log_descriptor = log.local_end.get(),
        .report_readiness = [this] { is_ready_ = true; },
-       .report_stop = [this] { is_stopping_ = true; },
+       .report_stop =
+           [this] {
+             is_stopping_ = true;
+             mark_mappings_as_stopped();
+           },
        .close_log = [&log] { log.local_end.reset(); }});
   if (instance_->storage.spare.run_count != 0) ++scheduler_.counters["starts with runs"];
   SpillCounter spill_counter(instance_->shared.header->spare);

@@ -7,9 +7,9 @@
 #include "platform/cpu_load.h"
 #include "platform/creation_time.h"
 #include "platform/memory_limits.h"
+#include "platform/process_exit.h"
 #include "platform/socket_owner.h"
 #include "platform/text_file.h"
-#include "supervisor/previous_memory.h"
 #include "supervisor/resource_limits.h"
 #include "supervisor/scheduling.h"
 #include "supervisor/signals.h"
@@ -41,8 +41,8 @@ Duration read_cpu_stall_time(const std::string& /*root_directory*/) { return {};
 
 std::uint32_t count_possible_workers(std::uint64_t /*client_descriptor_count*/) { return 1000; }
 
-// It works in huge pages, which are larger than the whole simulated pool.
-void release_instance_memory(const SharedState& /*shared*/) {}
+// The simulated kernel releases every liveness lock of a process that exits.
+bool has_process_exited(int /*pid*/) { return false; }
 
 void lower_worker_priority() {}
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 
 #include "platform/aligned_buffer.h"
 #include "platform/atomic.h"
@@ -26,6 +27,8 @@ struct Segment {
   std::uint64_t size_bytes;
   std::uint64_t file_offset_bytes;
   std::vector<bool> populated_blocks = std::vector<bool>(size_bytes / kBlockSizeBytes);
+  // Released, and then allocated again by an access through the mapping of a stopped instance.
+  std::set<std::size_t> refaulted_blocks = {};
 };
 
 struct SegmentAttachment {
@@ -47,6 +50,7 @@ std::vector<std::weak_ptr<Segment>> segments_by_id;
 std::map<const void*, SegmentAttachment> segment_attachments;  // By the address after their end.
 // By pid, and then by address.
 std::map<int, std::map<std::byte*, std::size_t>> reservation_sizes;
+std::set<const void*> stopped_reservations;
 
 // All segments are ranges of one real file.
 int get_segment_file() {
@@ -116,8 +120,15 @@ void check_access(const void* address) {
   const std::size_t index = attachment->get_block_index(address);
   SIMULATION_REQUIRE(attachment->accessible_blocks[index],
                      "{} {} accessed a frame beyond its mapping", process.name, process.pid);
-  SIMULATION_REQUIRE(attachment->segment->populated_blocks[index],
+  if (attachment->segment->populated_blocks[index]) return;
+  const auto& reservations = reservation_sizes[process.pid];
+  const void* reservation =
+      std::prev(reservations.upper_bound(static_cast<std::byte*>(const_cast<void*>(address))))
+          ->first;
+  SIMULATION_REQUIRE(stopped_reservations.contains(reservation),
                      "{} {} accessed a frame that is released", process.name, process.pid);
+  attachment->segment->refaulted_blocks.insert(index);
+  ++get_scheduler().counters["refaulted blocks"];
 }
 
 // As in the kernel, the call holds the segments, so a concurrent unmap does not affect it.
@@ -132,6 +143,7 @@ void set_populated(std::span<std::byte> range, bool is_populated) {
     if (!is_populated) ::madvise(range.data(), range.size(), MADV_REMOVE);
     for (const auto& [segment, index] : std::exchange(blocks, {})) {
       segment->populated_blocks[index] = is_populated;
+      segment->refaulted_blocks.erase(index);
     }
   });
 }
@@ -153,6 +165,27 @@ bool simulation::is_chunk_populated(SegmentIdentity chunk, std::uint64_t offset_
   const std::shared_ptr<Segment> segment = segments_by_id.at(chunk.id).lock();
   return segment && segment->identity == chunk &&
          segment->populated_blocks[offset_bytes / kBlockSizeBytes];
+}
+
+std::vector<SegmentIdentity> simulation::list_populated_chunks() {
+  std::vector<SegmentIdentity> chunks;
+  for (const auto& [end_address, attachment] : segment_attachments) {
+    const Segment& segment = *attachment.segment;
+    if (std::ranges::count(segment.populated_blocks, true) != 0) chunks.push_back(segment.identity);
+  }
+  return chunks;
+}
+
+bool simulation::has_refaulted_blocks() {
+  return std::ranges::any_of(segment_attachments, [](const auto& entry) {
+    return !entry.second.segment->refaulted_blocks.empty();
+  });
+}
+
+void simulation::mark_mappings_as_stopped() {
+  for (const auto& [pid, sizes] : reservation_sizes) {
+    for (const auto& [address, size_bytes] : sizes) stopped_reservations.insert(address);
+  }
 }
 
 // Copies in two halves, so that a missing validation shows as a torn page.
@@ -180,6 +213,7 @@ Result<AddressRange> AddressRange::reserve(std::uint64_t size_bytes) {
   }
   std::byte* address = map_addresses(nullptr, size_bytes);
   reservation_sizes[process.pid][address] = size_bytes;
+  stopped_reservations.erase(address);
   return AddressRange({address, size_bytes});
 }
 

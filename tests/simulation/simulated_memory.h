@@ -17,4 +17,12 @@ using MemoryLocation = std::pair<int, std::uint64_t>;
 // False if the chunk does not exist.
 [[nodiscard]] bool is_chunk_populated(SegmentIdentity chunk, std::uint64_t offset_bytes);
 
+// Returns the populated chunks that any process has attached.
+[[nodiscard]] std::vector<SegmentIdentity> list_populated_chunks();
+
+// Call it when an instance ends. A step that is in progress in one of the existing mappings may
+// then access released frames, because its result is discarded. That allocates them again.
+void mark_mappings_as_stopped();
+[[nodiscard]] bool has_refaulted_blocks();
+
 }  // namespace pagepool::simulation

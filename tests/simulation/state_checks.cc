@@ -83,6 +83,8 @@ HugePageSet scan_pinned_huge_pages(const SharedState& shared) {
       pages.insert(get_huge_page_index(shared.get_config(), index));
     });
   }
+  for (const FrameIndex index : list_inherited_pins(shared, 0, shared.descriptors.size()))
+    pages.insert(get_huge_page_index(shared.get_config(), index));
   return pages;
 }
 
@@ -163,6 +165,11 @@ void check_settled_pool(const SharedState& shared, bool is_committed) {
 void check_for_leaks(const SharedState& shared) {
   check_frames(shared);
   check_nodes(shared);
+  for (const SegmentIdentity chunk : list_populated_chunks()) {
+    SIMULATION_REQUIRE(std::ranges::any_of(shared.header->chunks.segments,
+                                           [=](const auto& own) { return own.load() == chunk; }),
+                       "chunk {} of an earlier start leaked", chunk.id);
+  }
 }
 
 std::string describe_state(const SharedState& shared) {

@@ -1,0 +1,10 @@
+#include "platform/process_exit.h"
+
+#include <cerrno>
+#include <csignal>
+
+namespace pagepool {
+
+bool has_process_exited(int pid) { return ::kill(pid, 0) != 0 && errno == ESRCH; }
+
+}  // namespace pagepool
