@@ -26,6 +26,11 @@ class CommitDependencies {
     if (is_decided) clear_versions();
   }
 
+  // For versions whose server has stopped, after update_versions(). All below `end_lsn` survived.
+  void confirm_versions(Lsn end_lsn) {
+    if (newest_lsn_ < end_lsn) clear_versions();
+  }
+
   // For versions whose server has stopped.
   void discard_versions() {
     is_lost |= !is_empty();

@@ -2,6 +2,9 @@
 
 #include <poll.h>
 
+#include <algorithm>
+#include <cerrno>
+
 #include "platform/socket.h"
 
 namespace pagepool::library {
@@ -35,6 +38,28 @@ Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, T
                       message.size_bytes, message.descriptors.size());
   }
   return AttachGrant{reply, std::move(message.descriptors)};
+}
+
+Result<AttachConnection> request_attach(const std::string& socket_path, Duration timeout,
+                                        const CallLimit& limit) {
+  const TimePoint deadline = get_time() + std::max(timeout, kReplyTimeout);
+  timeout = std::max(std::min(deadline, limit.get_deadline()) - get_time(),
+                     Duration(std::chrono::milliseconds(1)));
+  // Afterwards, the received duplicate of a closed descriptor could have taken its number.
+  DescriptorGuard::verify_all_descriptors();
+  PAGEPOOL_ASSIGN(FileDescriptor socket, connect_to_address({.path = socket_path}, timeout));
+  PAGEPOOL_TRY(socket.enable_guard());
+  auto grant = exchange_attach_messages(socket.get(), /*needs_wake_pipe=*/false, deadline, limit);
+  if (!grant) return make_attach_failure(socket_path, grant.error());
+  for (FileDescriptor& descriptor : grant->descriptors) PAGEPOOL_TRY(descriptor.enable_guard());
+  return AttachConnection{std::move(socket), std::move(*grant)};
+}
+
+Failure make_attach_failure(const std::string& socket_path, const Error& error) {
+  // The segments of a server that stopped after its reply no longer exist.
+  const bool has_stopped = error.system_errno == EIDRM;
+  return make_error(has_stopped ? ErrorCode::kUnavailable : error.code, "cannot attach to {}: {}",
+                    socket_path, error.message);
 }
 
 }  // namespace pagepool::library

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -20,5 +21,19 @@ struct AttachGrant {
 // server closes the socket, and with kTimeout at `deadline` or the end of `limit`.
 Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, TimePoint deadline,
                                              const CallLimit& limit);
+
+struct AttachConnection {
+  FileDescriptor socket;
+  AttachGrant grant;
+};
+
+// The least time that a listening supervisor gets for a reply.
+inline constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+
+// Fails with kUnavailable if the server is not running or stops meanwhile.
+Result<AttachConnection> request_attach(const std::string& socket_path, Duration timeout,
+                                        const CallLimit& limit);
+
+[[nodiscard]] Failure make_attach_failure(const std::string& socket_path, const Error& error);
 
 }  // namespace pagepool::library

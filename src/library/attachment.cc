@@ -5,6 +5,7 @@
 
 #include "access/write_fence.h"
 #include "library/failures.h"
+#include "library/write_outcome.h"
 #include "platform/wait.h"
 #include "registry/channels.h"
 
@@ -64,7 +65,7 @@ Result<Session*> Attachment::replace_session() try {
   const TimePoint deadline = start_time + target_.restart_timeout;
   for (Duration interval = kMinAttachInterval;;
        interval = std::min(2 * interval, kMaxAttachInterval)) {
-    retire_session();
+    if (!awaits_next_start()) retire_session();
     const Status status = open_session(deadline - get_time());
     if (status && session_->is_server_alive()) {
       requests_.add_attach_wait(start_time);
@@ -74,11 +75,14 @@ Result<Session*> Attachment::replace_session() try {
     if (status) continue;
     const Error& error = status.error();
     if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout) {
-      return Failure(error);
+      if (!session_) return Failure(error);
+      retire_session();  // The attach may need its descriptors.
+      continue;
     }
     if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
     const Duration remaining_time = deadline - get_time();
     if (remaining_time <= Duration::zero()) {
+      retire_session();
       return make_error(ErrorCode::kUnavailable,
                         "{}; restart_timeout={} expired; the next call tries again", error.message,
                         format_duration(target_.restart_timeout));
@@ -86,11 +90,15 @@ Result<Session*> Attachment::replace_session() try {
     sleep_for(std::min({interval, remaining_time, target_.call_limit.get_deadline() - get_time()}));
   }
 } catch (const std::bad_alloc&) {
+  retire_session();
   return Failure(Error{ErrorCode::kResourceExhausted});
 }
 
 Status Attachment::open_session(Duration timeout) {
-  auto session = Session::open(target_.socket_path, timeout, target_.call_limit);
+  auto connection = request_attach(target_.socket_path, timeout, target_.call_limit);
+  if (!connection) return Failure(target_.classify_attach_error(std::move(connection.error())));
+  retire_session();
+  auto session = Session::open(target_.socket_path, std::move(*connection));
   if (!session) return Failure(target_.classify_attach_error(std::move(session.error())));
   if (has_orphaned_writes_) PAGEPOOL_TRY(wait_for_fence(**session, target_.call_limit));
   has_orphaned_writes_ = false;
@@ -134,10 +142,20 @@ void Attachment::record_server_progress() {
   target_.dependencies.update_versions(session_->get_shared_state());
 }
 
+bool Attachment::awaits_next_start() const {
+  if (!session_ || session_->is_server_alive()) return false;
+  const SharedState& shared = session_->get_shared_state();
+  return awaits_recovery(shared) &&
+         (shared.header->stable.pool_state.load() == PoolState::kCurrent ||
+          requests_.has_submitted_writes() || !target_.dependencies.is_empty());
+}
+
 void Attachment::retire_session() {
   if (!session_) return;
-  requests_.resolve_writes_after_restart(*session_);
+  const std::optional<Lsn> recovered_lsn = find_recovered_lsn(session_->get_shared_state());
+  if (!session_->is_server_alive()) requests_.resolve_submitted_writes(*session_);
   record_server_progress();
+  if (recovered_lsn) target_.dependencies.confirm_versions(*recovered_lsn);
   requests_.fail_submitted_writes();
   if (poll_descriptor_) poll_descriptor_->remove_sources();
   if (session_->has_pins()) move_session_to_list();
@@ -214,7 +232,7 @@ bool Attachment::wait_in_session(WakeSource source, Predicate is_done, TimePoint
 template <typename Predicate>
 void Attachment::wait_for_requests(Predicate is_done, TimePoint deadline) {
   while (!session_ || !wait_in_session(WakeSource::kNone, is_done, deadline)) {
-    retire_session();
+    if (!awaits_next_start()) retire_session();
     if (is_done()) return;
     if (const auto session = get_serving_session(); !session) {
       if (target_.call_limit.has_ended()) return;
@@ -244,9 +262,16 @@ Status Attachment::submit_request(Request request) {
   }
   PAGEPOOL_TRY(prepare_session(request.timer));
   requests_.start_request(*session_, request);
-  const auto is_submitted = [this] { return !requests_.has_unsubmitted_write(); };
+  // The supervisor stores the stage and then loads the submitted counts. So it finishes this write,
+  // or the call sees the stage and can submit the write again after the restart.
+  const auto is_submitted = [this] {
+    return !requests_.has_unsubmitted_write() &&
+           (!requests_.has_submitting_write() ||
+            !session_->has_restart_reached(RestartStage::kDraining));
+  };
   if (!is_submitted()) wait_for_requests(is_submitted, TimePoint::max());
-  if (is_submitted()) return {};
+  requests_.finish_submission();
+  if (!requests_.has_unsubmitted_write()) return {};
   requests_.cancel_newest_request();
   return target_.call_limit.make_failure();
 }
@@ -351,6 +376,7 @@ Status Attachment::set_commit_mode(bool defers_commits) {
   return {};
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): once per restart.
 Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
   const auto is_answered = [this] { return !is_control_request_pending(session_->get_mailbox()); };
   if (target_.defers_commits) PAGEPOOL_TRY(wait_for_commits());
@@ -365,9 +391,11 @@ Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
   const std::uint64_t term = session_->get_term();
   session_->submit_volume_request(request);
   wait_in_session(WakeSource::kSlot, is_answered);
+  const bool is_drained = has_drained_requests(session_->get_shared_state());
   const bool has_reply = is_answered();
+  if (is_drained && !has_reply) return run_volume_request(request);
   const ControlReply reply = session_->get_mailbox().reply;
-  if (!has_reply || !session_->is_server_alive()) {
+  if (!has_reply) {
     return copy_failure(ErrorCode::kOutcomeUnknown,
                         "the call ended or the server stopped during the volume operation, which "
                         "takes effect completely or not at all; open the volume to find out");

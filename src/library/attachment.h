@@ -27,7 +27,7 @@ class Attachment {
   // Also waits for a member of a group to be its serving primary.
   Result<Session*> get_serving_session();
 
-  // Makes one attempt to attach, when there is no session.
+  // Makes one attempt to attach, when there is no session with a live server.
   Status open_session(Duration timeout);
   [[nodiscard]] bool can_adopt_session() const { return !session_ && !has_orphaned_writes_; }
   // Uses a session of the calling thread that has no pin and no request.
@@ -72,6 +72,9 @@ class Attachment {
   // Like get_live_session(), and attributes the time of an attach.
   Status prepare_session(RequestTimer& timer);
   Result<Session*> replace_session();
+  // Whether the session of a stopped server must stay until the next start answers. Its mapping
+  // keeps the cached pages for that start, which reports the outcomes of its writes there.
+  [[nodiscard]] bool awaits_next_start() const;
   void retire_session();
   void move_session_to_list();
   void record_server_progress();

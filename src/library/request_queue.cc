@@ -118,7 +118,7 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
 void RequestQueue::collect_write_results(Session& session) {
   while (has_submitted_writes() && session.has_write_result()) {
     WriteResult result = session.get_write_result();
-    if (!session.is_server_alive() && !session.has_restart_reached(RestartStage::kDrained)) return;
+    if (!session.is_server_alive()) return;
     // A rejection describes the pages, so it is a read.
     if (result.code != ErrorCode::kOk && result.code != ErrorCode::kOutcomeUnknown &&
         !session.holds_lease(submitted_writes_.front().term)) {
@@ -136,13 +136,23 @@ void RequestQueue::collect_write_results(Session& session) {
   }
 }
 
-void RequestQueue::resolve_writes_after_restart(Session& session) {
-  if (!session.has_restart_reached(RestartStage::kDrained)) return;
-  collect_write_results(session);
-  // A fence may have passed an asynchronous write, which therefore must not take effect later.
-  if (submitted_writes_.size() == 1 && !has_unsubmitted_write() &&
-      submitted_writes_.front().is_synchronous && !submitted_writes_.front().pages.empty())
-    unsubmitted_write_.splice(unsubmitted_write_.end(), submitted_writes_);
+void RequestQueue::resolve_submitted_writes(Session& session) {
+  while (has_submitted_writes()) {
+    const std::optional<WriteResult> result = session.take_write_outcome();
+    if (result && result->code == ErrorCode::kOutcomeUnknown) return;
+    RequestList write;
+    write.splice(write.end(), submitted_writes_, submitted_writes_.begin());
+    if (write.front().pages.empty()) continue;
+    if (result) {
+      finish_request(write, write.begin(),
+                     apply_write_result(session.get_shared_state(), *result, write.front().pages));
+    } else if (write.front().has_call_returned) {
+      fail_requests(write, ErrorCode::kUnavailable,
+                    "the server stopped before it had logged the write, which had no effect");
+    } else {
+      unsubmitted_write_.splice(unsubmitted_write_.end(), write);
+    }
+  }
 }
 
 void RequestQueue::submit_write(Session& session) {
@@ -207,6 +217,7 @@ bool RequestQueue::cancel_newest_request() {
     reads_.pop_back();
   } else {
     submitted_writes_.back().pages = {};
+    finish_submission();
     return false;
   }
   return true;

@@ -21,6 +21,8 @@ struct Request {
   std::uint64_t tag = 0;
   bool is_synchronous = false;
   std::uint64_t term = 0;  // In which a write was submitted.
+  // Then a fence may have covered the write, so it must not take effect in a later start.
+  bool has_call_returned = false;
   std::size_t read_page_count = 0;
   std::size_t prefetched_page_count = 0;
   Lsn deferred_end_lsn = 0;  // For PageReader::read_page().
@@ -43,11 +45,20 @@ class RequestQueue {
 
   // Call it before a session ends. The other requests can continue in the next one.
   void fail_submitted_writes();
-  // Call it first. After a restart, it takes the results, and repeats a write that had no effect.
-  void resolve_writes_after_restart(Session& session);
+  // Call it first, if the server has stopped. It gives the writes their outcomes, as far as those
+  // are known. One without an effect becomes unsubmitted again, or fails if its call has returned.
+  void resolve_submitted_writes(Session& session);
   void fail_unsubmitted_requests(ErrorCode code, std::string_view message);
   // Tells the timers of those requests that getting a new session took from `start_time` until now.
   void add_attach_wait(TimePoint start_time);
+
+  // Whether the newest write is in the channel, and its call has not returned.
+  [[nodiscard]] bool has_submitting_write() const {
+    return has_submitted_writes() && !submitted_writes_.back().has_call_returned;
+  }
+  void finish_submission() {
+    if (has_submitted_writes()) submitted_writes_.back().has_call_returned = true;
+  }
 
   // Ends the unfinished request of the current call. Returns false if it may still take effect.
   bool cancel_newest_request();

@@ -2,9 +2,7 @@
 
 #include <sys/socket.h>
 
-#include <cerrno>
-
-#include "platform/socket.h"
+#include "library/write_outcome.h"
 #include "platform/wait.h"
 #include "pool/pins.h"
 #include "registry/channels.h"
@@ -12,8 +10,6 @@
 namespace pagepool::library {
 namespace {
 
-// The least time that a listening supervisor gets for a reply.
-constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 constexpr Duration kWakePipeRetryInterval = std::chrono::seconds(1);
 
 // Returns the listening process as this PID namespace numbers it, or 0.
@@ -31,35 +27,20 @@ Failure make_read_error(VolumeId volume_id, std::uint64_t page_number, const Rea
                     page_number, describe_read_error(result));
 }
 
-Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path, Duration timeout,
-                                               const CallLimit& limit) {
-  const TimePoint deadline = get_time() + std::max(timeout, kReplyTimeout);
-  timeout = std::max(std::min(deadline, limit.get_deadline()) - get_time(),
-                     Duration(std::chrono::milliseconds(1)));
-  // Afterwards, the received duplicate of a closed descriptor could have taken its number.
-  DescriptorGuard::verify_all_descriptors();
-  PAGEPOOL_ASSIGN(FileDescriptor socket, connect_to_address({.path = socket_path}, timeout));
-  PAGEPOOL_TRY(socket.enable_guard());
-  const auto add_context = [&](const Error& error) {
-    // The segments of a server that stopped after its reply no longer exist.
-    const bool has_stopped = error.system_errno == EIDRM;
-    return make_error(has_stopped ? ErrorCode::kUnavailable : error.code, "cannot attach to {}: {}",
-                      socket_path, error.message);
-  };
-  auto grant = exchange_attach_messages(socket.get(), /*needs_wake_pipe=*/false, deadline, limit);
-  if (!grant) return add_context(grant.error());
-  for (FileDescriptor& descriptor : grant->descriptors) PAGEPOOL_TRY(descriptor.enable_guard());
-  const AttachReply reply = grant->reply;
-  auto instance = MappedInstance::map_instance(std::move(*grant));
-  if (!instance) return add_context(instance.error());
+Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path,
+                                               AttachConnection connection) {
+  const AttachReply reply = connection.grant.reply;
+  auto instance = MappedInstance::map_instance(std::move(connection.grant));
+  if (!instance) return make_attach_failure(socket_path, instance.error());
   // The supervisor cannot check the namespace of another user's process.
-  if (get_peer_pid(socket.get()) != (*instance)->shared.get_config().supervisor_pid) {
-    return add_context(
-        {ErrorCode::kPermissionDenied, "the process is not in the server's PID namespace"});
+  if (get_peer_pid(connection.socket.get()) != (*instance)->shared.get_config().supervisor_pid) {
+    return make_attach_failure(socket_path, {ErrorCode::kPermissionDenied,
+                                             "the process is not in the server's PID namespace"});
   }
   if (const Status status = (*instance)->mapping.check_access(); !status)
-    return add_context(status.error());
-  return std::make_unique<Session>(socket_path, std::move(socket), std::move(*instance), reply);
+    return make_attach_failure(socket_path, status.error());
+  return std::make_unique<Session>(socket_path, std::move(connection.socket), std::move(*instance),
+                                   reply);
 }
 
 Session::Session(std::string socket_path, FileDescriptor socket,
@@ -122,6 +103,10 @@ WriteResult Session::get_write_result() const {
 void Session::consume_write_result() {
   if (const Lsn version = load_early_version(); version != 0) dependencies_->add_version(version);
   ++consumed_write_count_;
+}
+
+std::optional<WriteResult> Session::take_write_outcome() {
+  return find_write_outcome(instance_->shared, channel_index_, consumed_write_count_++);
 }
 
 void Session::revoke_slot() {

@@ -29,9 +29,9 @@ namespace pagepool::library {
 // liveness lock, so only that thread, or a child of fork(), may destroy it.
 class Session {
  public:
-  // Fails with kUnavailable if the server is not running or stops meanwhile.
-  static Result<std::unique_ptr<Session>> open(const std::string& socket_path, Duration timeout,
-                                               const CallLimit& limit);
+  // Fails with kUnavailable if the server has stopped since its reply.
+  static Result<std::unique_ptr<Session>> open(const std::string& socket_path,
+                                               AttachConnection connection);
 
   Session(std::string socket_path, FileDescriptor socket, std::shared_ptr<MappedInstance> instance,
           const AttachReply& reply);
@@ -139,6 +139,8 @@ class Session {
   }
   [[nodiscard]] WriteResult get_write_result() const;
   void consume_write_result();
+  // Replaces those once the server has stopped. See find_write_outcome().
+  [[nodiscard]] std::optional<WriteResult> take_write_outcome();
 
   void submit_volume_request(const VolumeRequest& request);
   [[nodiscard]] const Mailbox& get_mailbox() const { return channel_.mailbox; }

@@ -176,9 +176,10 @@ def test_other_user_attaches_only_through_the_socket_group(start_server):
 
 
 @with_options(stall_timeout="60s")
-def test_calls_continue_after_a_crash_and_writes_in_flight_are_unknown(server):
+def test_calls_continue_after_a_crash_and_writes_are_unknown_without_a_start(server):
     with Handle(server.socket_path) as handle, ThreadPoolExecutor() as executor:
         first_epoch = handle.query_value("get_info", Info).start_epoch
+        handle.call_function("set_restart_timeout", 100)
         os.kill(*server.get_pids("wal_writer"), signal.SIGSTOP)
         batch = handle.submit_request(Operation.WRITE, [1], sequence=2, tag=7)
         killer = executor.submit(lambda: (wait_for_sleep(os.getpid()), server.kill()))
@@ -186,7 +187,6 @@ def test_calls_continue_after_a_crash_and_writes_in_flight_are_unknown(server):
         assert handle.poll_completions(timeout_us=0) == {7: Code.OUTCOME_UNKNOWN}
         killer.result()
 
-        handle.call_function("set_restart_timeout", 100)
         assert handle.try_call("read_page", handle.volume_id, 1, *batch.buffers) == Code.UNAVAILABLE
         assert "restart_timeout=100 ms expired" in get_last_error()
         handle.call_function("set_restart_timeout", 60_000)

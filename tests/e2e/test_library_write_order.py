@@ -72,7 +72,7 @@ def test_no_write_survives_a_lost_earlier_one(server, is_submitted_before_crash)
             batch = Batch(handle.volume_id, [2000], sequence=1)
             assert handle.try_call("write_pages", *batch.arguments) == Code.BUSY
             assert "pagepool_poll_completions" in get_last_error()
-            assert handle.poll_completions(0) == {1: Code.OUTCOME_UNKNOWN, 2: Code.UNAVAILABLE}
+            assert handle.poll_completions(0) == {1: Code.UNAVAILABLE, 2: Code.UNAVAILABLE}
             assert handle.read_page(0) == handle.read_page(2000) == ZERO_PAGE
             handle.call_function("write_pages", *batch.arguments)
 

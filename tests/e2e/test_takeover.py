@@ -2,6 +2,8 @@
 
 import ctypes
 import re
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -41,6 +43,15 @@ def test_every_cached_page_is_a_hit_after_repeated_crashes(server, handle):
     assert get_pool_memory_bytes(first_pid) == 128 * MIB
     wait_until(lambda: len(list_segments(first_pid)) == 1, "the end of the first control segment")
     assert re.findall(r"took over (\d+) cached", server.read_log()) == ["12288"] * 3
+
+
+def test_call_that_waits_for_the_next_start_keeps_the_memory(server, handle):
+    server.kill()
+    with ThreadPoolExecutor() as executor:
+        starter = executor.submit(lambda: (time.sleep(0.5), server.start()))
+        assert handle.read_page(0) == make_page(0, 1)
+        starter.result()
+    assert count_misses_of_full_read(server, handle) == 0
 
 
 def test_restart_keeps_the_cache_without_an_attached_process(server):

@@ -94,7 +94,9 @@ def main():
         assert ctypes.string_at(address, PAGE_SIZE_BYTES) == make_page(number, 1)
     flush_code = deferred_handle.try_call("flush_writes")
     pages = handle.read_pages(DEFERRED_PAGE_NUMBERS)
-    if not pages.has_sequence(1):
+    if pages.has_sequence(1):
+        assert flush_code == Code.OK
+    else:
         assert (flush_code, set(pages.get_versions())) == (Code.OUTCOME_UNKNOWN, {0})
 
 

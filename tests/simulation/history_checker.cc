@@ -81,7 +81,8 @@ void HistoryChecker::check_error(std::span<const PageOperation> pages, const Err
         return overlaps_removal(operation);
       case ErrorCode::kBusy:
       case ErrorCode::kUnavailable:
-        return error.message.starts_with("nothing was written, because an earlier write") &&
+        return (error.message.starts_with("nothing was written, because an earlier write") ||
+                error.message.starts_with("the server stopped before it had logged")) &&
                overlaps_event(operation.outage_count, outage_count_);
       case ErrorCode::kOutcomeUnknown:
         return allows_io_errors || overlaps_event(operation.outage_count, outage_count_);

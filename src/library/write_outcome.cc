@@ -1,0 +1,62 @@
+#include "library/write_outcome.h"
+
+#include <ranges>
+
+namespace pagepool::library {
+namespace {
+
+auto list_unpublished_numbers(const LogState& log) {
+  return std::views::iota(log.published_batch_count.load(), log.recorded_batch_count.load());
+}
+
+const BatchRecord& get_batch(const LogState& log, std::uint64_t number) {
+  return log.batches->at(number % kMaxUnpublishedBatchCount);
+}
+
+}  // namespace
+
+// A batch is recorded before it is written. So the recovered log ends with a recorded batch, or
+// else something other than recovery has changed it.
+std::optional<Lsn> find_recovered_lsn(const SharedState& shared) {
+  // First: the wal_writer can outlive its supervisor, but not this store.
+  const Lsn recovered_lsn = shared.header->stable.recovered_lsn.load();
+  // In a group, the log of the next primary decides.
+  if (recovered_lsn == 0 || shared.get_config().is_group_member) return std::nullopt;
+  const LogState& log = shared.header->log;
+  if (recovered_lsn == log.published_lsn.load()) return recovered_lsn;
+  const std::uint32_t checksum = shared.header->stable.recovered_checksum.load();
+  for (const std::uint64_t number : list_unpublished_numbers(log)) {
+    const BatchRecord& batch = get_batch(log, number);
+    if (batch.next_lsn == recovered_lsn && (checksum == 0 || checksum == batch.header_checksum))
+      return recovered_lsn;
+  }
+  return std::nullopt;
+}
+
+std::optional<WriteResult> find_write_outcome(const SharedState& shared, ChannelIndex channel_index,
+                                              std::uint64_t position) {
+  constexpr WriteResult kUnknownResult{ErrorCode::kOutcomeUnknown};
+  // Before the channel, which can change until either of them has a value.
+  const bool is_drained = has_drained_requests(shared);
+  const std::optional<Lsn> recovered_lsn = find_recovered_lsn(shared);
+  Channel& channel = shared.channels[channel_index];
+  if (channel.completed_count.load() > position) {
+    const WriteResult result = channel.get_write(position).result;
+    // A rejection is a read, which a member of a group may answer only with its lease.
+    const bool is_valid = result.code == ErrorCode::kOk || !shared.get_config().is_group_member;
+    return is_valid ? result : kUnknownResult;
+  }
+  if (is_drained) return std::nullopt;
+  if (!recovered_lsn) return kUnknownResult;
+  const LogState& log = shared.header->log;
+  for (const std::uint64_t number : list_unpublished_numbers(log)) {
+    const BatchRecord& batch = get_batch(log, number);
+    if (batch.next_lsn > *recovered_lsn) break;
+    for (const BatchedWrite& write : std::span(batch.writes).first(batch.write_count)) {
+      if (write.channel_index == channel_index && write.position == position) return write.result;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pagepool::library

@@ -1,0 +1,69 @@
+"""A library write that is in flight at a crash learns its outcome."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fault.process_faults import restart_after_crash, signal_role
+from harness.failpoints import Action
+from library.binding import Batch, Code, Handle, Operation
+
+
+@pytest.mark.parametrize("is_synchronous", [True, False])
+@pytest.mark.parametrize(
+    ("name", "is_logged"),
+    [
+        ("before_record", False),
+        ("after_record", False),
+        ("after_write", True),
+        ("before_wake", True),
+    ],
+)
+def test_conditional_write_takes_effect_once_or_says_that_it_did_not(
+    start_server, name, is_logged, is_synchronous
+):
+    server = start_server(failpoints=True)
+    with Handle(server.socket_path) as handle, ThreadPoolExecutor(max_workers=1) as executor:
+        batch = Batch(handle.volume_id, [1, 2], sequence=1)
+
+        def write_pages():
+            if is_synchronous:
+                return handle.try_call("write_pages_if_unchanged", *batch.arguments)
+            handle.call_function(
+                "submit_request", Operation.WRITE_IF_UNCHANGED, *batch.arguments, 0
+            )
+            return handle.poll_completions(-1)[0]
+
+        rule = server.failpoints.arm(f"wal_writer.{name}", Action.KILL_INSTANCE)
+        write = executor.submit(write_pages)
+        restart_after_crash(server, rule)
+        has_effect = is_logged or is_synchronous
+        assert write.result() == (Code.OK if has_effect else Code.UNAVAILABLE)
+        pages = handle.read_pages([1, 2])
+        assert pages.has_sequence(1) == has_effect
+        assert pages.get_versions() == batch.get_versions()
+
+
+@pytest.mark.parametrize(("name", "is_logged"), [("after_record", False), ("after_write", True)])
+def test_flush_reports_whether_a_deferred_write_was_recovered(start_server, name, is_logged):
+    server = start_server(failpoints=True)
+    with Handle(server.socket_path) as handle:
+        handle.call_function("set_commit_mode", 1)
+        rule = server.failpoints.arm(f"wal_writer.{name}", Action.KILL_INSTANCE)
+        handle.write_pages([1, 2], 1)
+        restart_after_crash(server, rule)
+        assert handle.try_call("flush_writes") == (Code.OK if is_logged else Code.OUTCOME_UNKNOWN)
+        assert handle.read_pages([1, 2]).has_sequence(1) == is_logged
+
+
+def test_write_is_unknown_at_once_if_the_start_cannot_report_it(start_server):
+    server = start_server(stall_timeout="1h")
+    with Handle(server.socket_path) as handle:
+        handle.call_function("set_restart_timeout", 3_600_000)
+        signal_role(server, "wal_writer", signal.SIGSTOP)
+        _batch = handle.submit_request(Operation.WRITE, [1], sequence=1, tag=7)
+        server.kill()
+        (server.data_directory / "segment").unlink()
+        server.start()
+        assert handle.poll_completions(-1) == {7: Code.OUTCOME_UNKNOWN}
