@@ -224,7 +224,8 @@ bool Attachment::wait_in_session(WakeSource source, Predicate is_done, TimePoint
     const Duration remaining_time =
         std::min(deadline, target_.call_limit.get_deadline()) - get_time();
     if (remaining_time <= Duration::zero()) return true;
-    sleep_once(ticket, source, remaining_time);
+    // The wake-up at the server's end may have preceded the ticket.
+    if (session_->is_server_alive()) sleep_once(ticket, source, remaining_time);
   }
   return false;
 }

@@ -77,6 +77,8 @@ void AttachedHandles::attach_handle(FileDescriptor socket) {
 // Takes `socket` only if it succeeds.
 Status AttachedHandles::register_handle(FileDescriptor& socket) {
   PAGEPOOL_ASSIGN(const AttachRequest request, receive_request(socket));
+  // During a restart, calls with a short timeout leave many closed connections in the backlog.
+  if (char next_byte = 0; ::recv(socket.get(), &next_byte, 1, MSG_PEEK) == 0) return {};
   PAGEPOOL_ASSIGN(const int pid, get_peer_pid(socket));
   FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
   if (!process.is_valid()) return make_system_error(errno, "pidfd_open(pid={})", pid);

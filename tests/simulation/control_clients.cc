@@ -105,6 +105,12 @@ bool is_pool_populated(const SharedState& shared) {
          shared.get_config().get_frame_count(shared.header->barrier.committed.load().extent_count);
 }
 
+bool is_start_settled(const SharedState& shared, std::uint64_t earlier_start_epoch) {
+  const ScopedAtomicSection section;
+  return !shared.header->restart.has_reached(RestartStage::kDraining) &&
+         (shared.get_config().start_epoch == earlier_start_epoch || is_pool_populated(shared));
+}
+
 bool is_grow_serving(const SharedState& shared) {
   const ScopedAtomicSection section;
   return shared.header->mapping.usable_extent_count.load() >
@@ -120,6 +126,7 @@ Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t
                    std::optional<Duration> timeout) {
   const SharedState& shared = workload.shared;
   const CommittedSize old_size = shared.header->barrier.committed.load();
+  const std::uint64_t start_epoch = shared.get_config().start_epoch;
   std::vector<std::string> command{
       "POOL.RESIZE", std::to_string(extent_count * shared.get_config().extent_size_bytes)};
   if (timeout) command.insert(command.end(), {"TIMEOUT", std::to_string(*timeout / 1ms)});
@@ -132,6 +139,9 @@ Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t
   }
   // The check below is then exact. The other resizes can meet memory that was just unpinned.
   while (old_size.generation % 4 == 0 && has_unpinned_retained_memory(shared)) sleep_for(20ms);
+
+  // A restart since the request begins another population.
+  while (!is_start_settled(shared, start_epoch)) sleep_for(20ms);
 
   const ScopedAtomicSection section;
   Status status = reply.get_status();

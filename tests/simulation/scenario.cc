@@ -76,7 +76,8 @@ class Scenario {
     workload_.is_stopping = true;
     wait_until("the clients' requests", [this] {
       maintain_processes();
-      return stage_ == Stage::kServing && count_clients("") == 0;
+      return stage_ == Stage::kServing && count_clients("") == 0 &&
+             !servers_.back().is_restarting();
     });
     const Process& checker = start_client("checker", [this](Workload&) { check_final_state(); });
     wait_until("the last requests", [&] { return checker.has_exited(); });
@@ -105,6 +106,8 @@ class Scenario {
     attached_stop_probability_ = scheduler_.draw_element({0.0, 0.002});
     has_delay_bound_ =
         !workload_.history.allows_io_errors && servers_.empty() && scheduler_.draw_boolean(0.3);
+    const bool can_restart = !workload_.history.allows_io_errors && !has_delay_bound_;
+    restart_probability_ = can_restart ? scheduler_.draw_element({0.0, 0.03}) : 0;
     if (!has_delay_bound_) return;
     FaultRates& rates = scheduler_.fault_rates;
     rates.pause_weight = rates.core_dump_probability = rates.slow_io_probability = 0;
@@ -121,6 +124,9 @@ class Scenario {
       if (stage_ == Stage::kServing && workload_.history.allows_io_errors &&
           scheduler_.draw_boolean(0.01))
         fail_log_temporarily();
+      // It is no outage: every client stays, and no request may fail.
+      if (stage_ == Stage::kServing && scheduler_.draw_boolean(restart_probability_))
+        servers_.back().request_restart();
     }
   }
 
@@ -261,6 +267,12 @@ class Scenario {
     wait_until("the release of inherited pins", [this] {
       return list_inherited_pins(workload_.shared, 0, workload_.shared.descriptors.size()).empty();
     });
+    wait_until("the end of the earlier control segments", [this] {
+      return std::ranges::none_of(workload_.shared.header->takeover.get_predecessors(),
+                                  [](const SegmentInfo& segment) {
+                                    return query_segment(segment.identity.id).has_value();
+                                  });
+    });
     wait_until("the release of unpinned memory",
                [this] { return !has_retained_memory(workload_.shared); });
     wait_until("the release of refaulted memory", [] { return !has_refaulted_blocks(); });
@@ -290,6 +302,7 @@ class Scenario {
   Stage stage_ = Stage::kStarting;
   double memory_failure_probability_ = 0;  // Applies from Stage::kServing on.
   double attached_stop_probability_ = 0;
+  double restart_probability_ = 0;
   bool has_delay_bound_ = false;  // This start has only the faults under which P4 holds.
   std::size_t resp_client_count_ = 0;
   std::size_t attached_process_count_ = 0;

@@ -181,7 +181,7 @@ void Scheduler::wake_thread(Thread& thread) {
 
 void Scheduler::enter_thread() {
   Scheduler& scheduler = get_scheduler();
-  scheduler.current_->function();
+  std::exchange(scheduler.current_->function, nullptr)();  // The thread destroys its captures.
   scheduler.finish_thread(*scheduler.current_);
   // The stack of a killed thread is not reused, because I/O may still refer to it.
   scheduler.spare_stacks_.push_back(scheduler.current_->stack);

@@ -53,6 +53,7 @@ struct Process {
   TimePoint resume_time;  // Until then, its threads can only finish their system calls.
   bool is_killed = false;
   bool is_dumping_core = false;
+  bool is_restarting = false;      // No allocation fails meanwhile, which would be an outage.
   bool has_stalled = false;        // It has had a pause other than PauseKind::kStarved.
   bool has_thread_locals = false;  // Switching them takes time, and only the library has any.
   int exit_signal = 0;             // 0 if it ended with `exit_code`.

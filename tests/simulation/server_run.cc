@@ -1,5 +1,7 @@
 #include "simulation/server_run.h"
 
+#include <sys/socket.h>
+
 #include "base/log.h"
 #include "platform/wait.h"
 #include "resize/initial_pool.h"
@@ -18,6 +20,8 @@
 namespace pagepool::simulation {
 namespace {
 
+constexpr std::size_t kMaxRestartCount = 4;  // Each one uses more of the supervisor's stack.
+
 // It exits when every other process has closed the log. Records go directly to the real stderr.
 ProcessDefinition define_idle_logger(int read_end, int write_end) {
   return {kLoggerName, {read_end}, [=] {
@@ -25,6 +29,14 @@ ProcessDefinition define_idle_logger(int read_end, int write_end) {
             reach_preemption_point();
             return wait_for_descriptor(read_end, POLLIN, TimePoint::max());
           }};
+}
+
+Result<int> start_passing_preflight(const Handover& /*handover*/, int output) {
+  const auto run_check = [output] {
+    ::send(output, kPreflightSuccessLine.data(), kPreflightSuccessLine.size(), 0);
+    return Status();
+  };
+  return fork_process({"preflight", {}, run_check}, output);
 }
 
 bool has_fault(const Process& process) {
@@ -67,14 +79,38 @@ ServerRun::ServerRun(Workload& workload, const InstanceConfig& config)
                             .min_log_size_bytes = 0},
                .config = config,
                .worker_count = 1 + scheduler_.draw_integer(3)},
-      supervisor_(scheduler_.start_process("supervisor", FaultExposure::kNone, [this] {
-        Status status = start_instance();
-        if (status) status = run_supervisor();
-        check_exit(status);
-        exit_process(status);
-      })) {}
+      supervisor_(scheduler_.start_process("supervisor", FaultExposure::kNone,
+                                           [this] { run_server(std::nullopt); })) {
+  supervisor_.exit_handlers.emplace_back([this] { held_segments_.reset(); });
+}
 
-Status ServerRun::start_instance() {
+// NOLINTBEGIN(misc-no-recursion): as in execve(2), nothing of the previous start is destroyed.
+void ServerRun::run_server(std::optional<Handover> predecessor) {
+  Status status = start_instance(predecessor.has_value());
+  held_segments_.reset();
+  supervisor_.is_restarting = false;
+  if (status) status = run_supervisor(std::move(predecessor));
+  check_exit(status);
+  exit_process(status);
+}
+
+void ServerRun::execute_successor(Handover handover) {
+  ++scheduler_.counters["restarts"];
+  if (handover.resize.size_bytes != 0) ++scheduler_.counters["restarts in a resize"];
+  is_ready_ = false;
+  supervisor_.is_restarting = true;
+  options_.instance.volumes.clear();
+  held_segments_ = detach_all_segments();
+  std::vector<int> kept_descriptors = handover.list_descriptors();
+  kept_descriptors.insert(kept_descriptors.end(), {listener_descriptor_, signal_descriptor_});
+  for (std::size_t index = 0; index < supervisor_.descriptors.size(); ++index) {
+    if (std::ranges::count(kept_descriptors, kFirstDescriptor + static_cast<int>(index)) == 0)
+      supervisor_.descriptors[index].reset();
+  }
+  run_server(*decode_handover(encode_handover(handover)));
+}
+
+Status ServerRun::start_instance(bool is_restart) {
   if (workload_.main_volume_id == 0) {
     options_.instance.volumes = {{"main", std::uint64_t{kMainPageCount} * kPageSizeBytes},
                                  {"scratch", std::uint64_t{kScratchPageCount} * kPageSizeBytes}};
@@ -97,25 +133,29 @@ Status ServerRun::start_instance() {
   scheduler_.counters["adopted pages"] +=
       instance.shared.header->takeover.adopted_page_count.load();
   scheduler_.counters["inherited pins"] += instance.shared.inherited_pins.size();
-  workload_.shared = instance_.emplace(std::move(instance)).shared;
+  instance_ = &instances_.emplace_back(std::move(instance));
+  unpublished_blocks_.clear();
+  workload_.shared = instance_->shared;
   enforce_memory_owners(workload_.shared);
-  workload_.refresh_volumes();
+  if (!is_restart) workload_.refresh_volumes();
   get_disk().entries.at(instance_->storage.paths.get_log_path())->observe_submitted_write =
       std::bind_front(&ServerRun::observe_write, this);
   return {};
 }
 
-Status ServerRun::run_supervisor() {
+Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
+  if (!predecessor) {
+    listener_descriptor_ = listen_on_address({.path = kServerSocketPath})->release();
+    signal_descriptor_ = open_signal_descriptor()->release();
+  }
   Listeners listeners;
-  PAGEPOOL_ASSIGN(listeners.unix_sockets.emplace_back(),
-                  listen_on_address({.path = kServerSocketPath}));
+  listeners.unix_sockets.emplace_back(listener_descriptor_);
   PAGEPOOL_ASSIGN(SocketPair log, create_socket_pair(SOCK_STREAM));
-  PAGEPOOL_ASSIGN(FileDescriptor signals, open_signal_descriptor());
   supervisor_.fault_exposure = FaultExposure::kPauses;
   observe_kills(std::bind_front(&ServerRun::check_kill, this));
   Supervisor supervisor(
       options_, *instance_, listeners,
-      {.signals = std::move(signals),
+      {.signals = FileDescriptor(signal_descriptor_),
        .auxiliaries = {define_idle_logger(log.remote_end.get(), log.local_end.get())},
        .log_descriptor = log.local_end.get(),
        .report_readiness = [this] { is_ready_ = true; },
@@ -124,7 +164,9 @@ Status ServerRun::run_supervisor() {
              is_stopping_ = true;
              mark_mappings_as_stopped();
            },
-       .close_log = [&log] { log.local_end.reset(); }});
+       .close_log = [&log] { log.local_end.reset(); },
+       .start_preflight = start_passing_preflight,
+       .predecessor = std::move(predecessor)});
   if (instance_->storage.spare.run_count != 0) ++scheduler_.counters["starts with runs"];
   SpillCounter spill_counter(instance_->shared.header->spare);
   StallChecker stall_checker(workload_, *instance_);
@@ -135,7 +177,21 @@ Status ServerRun::run_supervisor() {
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
     was_shrinking_ = {is_shrinking(), was_shrinking_[0]};
   }
+  if (supervisor.get_handover()) execute_successor(*supervisor.get_handover());
   return supervisor.get_result();
+}
+// NOLINTEND(misc-no-recursion)
+
+void ServerRun::request_restart() {
+  if (!is_restarting() && instances_.size() <= kMaxRestartCount)
+    instance_->connections.server->requested_restart_number.fetch_add(1);
+}
+
+bool ServerRun::is_restarting() const {
+  const ScopedAtomicSection section;
+  const ServerState& server = *instance_->connections.server;
+  return !is_ready_ || instance_->shared.header->restart.has_reached(RestartStage::kRequested) ||
+         server.requested_restart_number.load() != server.started_restart_number.load();
 }
 
 // A start may fail because of an I/O error, or because a child crashed before it had joined.
@@ -192,6 +248,11 @@ bool ServerRun::is_shrinking() const {
 }
 
 void ServerRun::check_kill(const Process& victim) const {
+  if (victim.name == "preflight" ||
+      (victim.parent != nullptr &&
+       instance_->shared.header->restart.has_reached(RestartStage::kDraining))) {
+    return;
+  }
   if (victim.parent == nullptr) {
     SIMULATION_REQUIRE(was_shrinking_[0] || was_shrinking_[1] || is_shrinking(),
                        "{} {} was killed although no shrink ran", victim.name, victim.pid);

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <list>
+#include <memory>
 #include <optional>
 
 #include "simulation/workload.h"
 #include "supervisor/instance.h"
+#include "supervisor/restart/handover.h"
 
 namespace pagepool::simulation {
 
@@ -21,12 +24,18 @@ class ServerRun {
   // write remains beside one idle connection.
   [[nodiscard]] bool is_quiescent() const;
 
+  // As POOL.RESTART. Does nothing during another restart, or after kMaxRestartCount.
+  void request_restart();
+  [[nodiscard]] bool is_restarting() const;
+
   void send_stop_signal();
   void kill_supervisor(bool includes_children);
 
  private:
-  Status start_instance();
-  Status run_supervisor();
+  [[noreturn]] void run_server(std::optional<Handover> predecessor);
+  Status start_instance(bool is_restart);
+  Status run_supervisor(std::optional<Handover> predecessor);
+  [[noreturn]] void execute_successor(Handover handover);
   void observe_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes);
   void check_published_blocks();
   void check_exit(const Status& status);
@@ -37,7 +46,12 @@ class ServerRun {
   Workload& workload_;
   ServerOptions options_;
   Process& supervisor_;
-  std::optional<RunningInstance> instance_;
+  std::list<RunningInstance> instances_;  // One more after each restart.
+  RunningInstance* instance_ = nullptr;
+  // These stay across a restart.
+  int listener_descriptor_ = -1;
+  int signal_descriptor_ = -1;
+  std::shared_ptr<void> held_segments_;
   std::map<Lsn, std::vector<std::byte>> unpublished_blocks_;  // Of the log, at the last check.
   bool is_ready_ = false;
   bool is_stopping_ = false;

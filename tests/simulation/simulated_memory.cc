@@ -149,6 +149,7 @@ void set_populated(std::span<std::byte> range, bool is_populated) {
 }
 
 bool draw_memory_failure() {
+  if (get_scheduler().get_current_process().is_restarting) return false;
   return get_scheduler().draw_boolean(get_scheduler().fault_rates.memory_failure_probability);
 }
 
@@ -180,6 +181,19 @@ bool simulation::has_refaulted_blocks() {
   return std::ranges::any_of(segment_attachments, [](const auto& entry) {
     return !entry.second.segment->refaulted_blocks.empty();
   });
+}
+
+std::shared_ptr<void> simulation::detach_all_segments() {
+  const auto attachments = std::make_shared<std::vector<SegmentAttachment>>();
+  for (const auto& [address, size_bytes] :
+       reservation_sizes[get_scheduler().get_current_process().pid]) {
+    for (auto entry = segment_attachments.upper_bound(address);
+         entry != segment_attachments.upper_bound(address + size_bytes); ++entry) {
+      attachments->push_back(entry->second);
+    }
+    remove_attachments({address, size_bytes});
+  }
+  return attachments;
 }
 
 void simulation::mark_mappings_as_stopped() {

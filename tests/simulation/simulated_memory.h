@@ -20,6 +20,9 @@ using MemoryLocation = std::pair<int, std::uint64_t>;
 // Returns the populated chunks that any process has attached.
 [[nodiscard]] std::vector<SegmentIdentity> list_populated_chunks();
 
+// Detaches the current process's segments, as execve(2) does. They exist as long as the result.
+[[nodiscard]] std::shared_ptr<void> detach_all_segments();
+
 // Call it when an instance ends. A step that is in progress in one of the existing mappings may
 // then access released frames, because its result is discarded. That allocates them again.
 void mark_mappings_as_stopped();

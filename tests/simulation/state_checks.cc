@@ -4,6 +4,7 @@
 
 #include "pool/page_table.h"
 #include "pool/pins.h"
+#include "pool/stopped_pool.h"
 #include "registry/channels.h"
 #include "resize/resize_status.h"
 #include "resize/retained_memory.h"
@@ -83,8 +84,14 @@ HugePageSet scan_pinned_huge_pages(const SharedState& shared) {
       pages.insert(get_huge_page_index(shared.get_config(), index));
     });
   }
-  for (const FrameIndex index : list_inherited_pins(shared, 0, shared.descriptors.size()))
-    pages.insert(get_huge_page_index(shared.get_config(), index));
+  // An inherited pin outlasts its unpin, and so its chunk, until the coordinator's next check.
+  std::vector<FrameIndex> earlier_pins;
+  const auto predecessors = attach_stopped_pools(shared.header->takeover.get_predecessors());
+  for (const StoppedPool& pool : *predecessors) pool.append_pinned_frames(earlier_pins);
+  for (const FrameIndex index : list_inherited_pins(shared, 0, shared.descriptors.size())) {
+    if (std::ranges::count(earlier_pins, index) != 0)
+      pages.insert(get_huge_page_index(shared.get_config(), index));
+  }
   return pages;
 }
 
@@ -135,6 +142,8 @@ void check_settled_pool(const SharedState& shared, bool is_committed) {
                          bounds.max_extent_count == committed.extent_count,
                      "P5: the usable size or a mapping bound is not the committed size");
   const HugePageSet pinned_pages = scan_pinned_huge_pages(shared);
+  const bool may_retain_memory =
+      get_scheduler().counters["pin calls"] != 0 || shared.header->takeover.predecessor_count != 0;
   for (FrameIndex index = 0; index < shared.descriptors.size(); ++index) {
     const bool is_retained = index >= frame_count && is_frame_retained(shared, index);
     SIMULATION_REQUIRE(
@@ -143,7 +152,7 @@ void check_settled_pool(const SharedState& shared, bool is_committed) {
             (is_retained && is_frame_populated(shared, index)),
         "P3: frame {} is in a pinned huge page that is not retained", index);
     if (is_retained) ++get_scheduler().counters["frames retained for pins"];
-    SIMULATION_REQUIRE(is_retained ? get_scheduler().counters["pin calls"] != 0
+    SIMULATION_REQUIRE(is_retained ? may_retain_memory
                                    : is_frame_populated(shared, index) == (index < frame_count),
                        "P5: frame {} has the wrong backing in a pool of {} frames", index,
                        frame_count);
