@@ -43,6 +43,7 @@ struct AttachReply {
 
 static_assert(sizeof(AttachRequest) == 16 && sizeof(AttachReply) == 268);
 
+// In every layout, a kUnsupportedVersion reply can have a descriptor of the server's libpagepool.
 // The descriptors of a kOk reply start with the wake events of the services, by ServiceId.
 inline constexpr std::size_t kLogDescriptorIndex = kServiceCount;
 inline constexpr std::size_t kVolumeDirectoryDescriptorIndex = kServiceCount + 1;

@@ -4,6 +4,11 @@
 #include "layout/region_allocator.h"
 #include "platform/memory_file.h"
 
+// Tests of an upgrade define this, so that every array of their second build has another offset.
+#ifndef PAGEPOOL_LAYOUT_PADDING_BYTES
+#define PAGEPOOL_LAYOUT_PADDING_BYTES 0
+#endif
+
 namespace pagepool {
 namespace {
 
@@ -15,7 +20,8 @@ struct LayoutSizes {
 // Sets the arrays of `state` relative to its header.
 LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   const std::uint32_t max_frame_count = config.get_frame_count(config.max_extent_count);
-  RegionAllocator regions(reinterpret_cast<std::byte*>(state.header), sizeof(ControlHeader));
+  RegionAllocator regions(reinterpret_cast<std::byte*>(state.header),
+                          sizeof(ControlHeader) + PAGEPOOL_LAYOUT_PADDING_BYTES);
   regions.assign_array(state.slots, config.slot_capacity);
   for (auto& bitmap : state.ready_channels) {
     regions.assign_array(bitmap, divide_rounding_up(config.channel_capacity, 64));

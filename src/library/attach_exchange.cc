@@ -28,6 +28,9 @@ Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, T
     return make_error(ErrorCode::kUnavailable, "the server closed the connection");
   }
   if (message.size_bytes == sizeof(reply) && reply.code != ErrorCode::kOk) {
+    if (reply.code == ErrorCode::kUnsupportedVersion && !needs_wake_pipe &&
+        !message.descriptors.empty())
+      return AttachGrant{reply, std::move(message.descriptors)};
     return make_error(std::min(reply.code, ErrorCode::kProtocol), "{}",
                       reply.error_text.get_text());
   }

@@ -11,7 +11,8 @@
 
 namespace pagepool::library {
 
-// A successful reply of the supervisor, with all descriptors that the request asked for.
+// A successful reply of the supervisor, with all descriptors that the request asked for; or one
+// with kUnsupportedVersion and the descriptor of the server's library.
 struct AttachGrant {
   AttachReply reply;
   std::vector<FileDescriptor> descriptors;

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "layout/shared_state.h"
 #include "library/call_limit.h"
+#include "library/implementation.h"
 #include "platform/creation_time.h"
 
 namespace pagepool::library {
@@ -34,7 +35,7 @@ struct ServerProgress {
   Lsn durable_lsn = 0;
 };
 
-// The part of a handle that a child of fork() keeps.
+// The part of a handle that a child of fork() keeps. TransferredHandle has it too.
 struct AttachTarget {
   // Returns the error of a failed attach, with another code than kUnavailable if the cause is in
   // this process, so that waiting for the server would not help.
@@ -52,6 +53,8 @@ struct AttachTarget {
   CreationTime volume_directory_creation_time;
   // A directory that is rolled back in place keeps its creation time, and reuses volume ids too.
   ServerProgress progress;
+  // Set if the last attach found a server with another layout, to whose library the handle moves.
+  const Implementation* server_implementation = nullptr;
 };
 
 }  // namespace pagepool::library

@@ -5,6 +5,7 @@
 
 #include "access/write_fence.h"
 #include "library/failures.h"
+#include "library/server_library.h"
 #include "library/write_outcome.h"
 #include "platform/wait.h"
 #include "registry/channels.h"
@@ -95,14 +96,27 @@ Result<Session*> Attachment::replace_session() try {
 }
 
 Status Attachment::open_session(Duration timeout) {
+  target_.server_implementation = nullptr;
   auto connection = request_attach(target_.socket_path, timeout, target_.call_limit);
   if (!connection) return Failure(target_.classify_attach_error(std::move(connection.error())));
   retire_session();
+  if (connection->grant.reply.code != ErrorCode::kOk) return select_server_library(*connection);
   auto session = Session::open(target_.socket_path, std::move(*connection));
   if (!session) return Failure(target_.classify_attach_error(std::move(session.error())));
   if (has_orphaned_writes_) PAGEPOOL_TRY(wait_for_fence(**session, target_.call_limit));
   has_orphaned_writes_ = false;
   return adopt_session(std::move(*session));
+}
+
+// The loader then moves the handle to that library, if this could load it.
+Failure Attachment::select_server_library(const AttachConnection& connection) {
+  const auto loaded =
+      load_server_library(connection.socket.get(), connection.grant.descriptors.front().get());
+  target_.server_implementation = loaded.value_or(nullptr);
+  std::string message(connection.grant.reply.error_text.get_text());
+  if (!loaded)
+    message += "; cannot load the library that the server sent: " + loaded.error().message;
+  return make_attach_failure(target_.socket_path, {ErrorCode::kUnsupportedVersion, message});
 }
 
 Status Attachment::adopt_session(std::unique_ptr<Session> session) {
@@ -236,10 +250,15 @@ void Attachment::wait_for_requests(Predicate is_done, TimePoint deadline) {
     if (!awaits_next_start()) retire_session();
     if (is_done()) return;
     if (const auto session = get_serving_session(); !session) {
-      if (target_.call_limit.has_ended()) return;
+      if (target_.call_limit.has_ended() || target_.server_implementation != nullptr) return;
       return requests_.fail_unsubmitted_requests(session.error().code, session.error().message);
     }
   }
+}
+
+Failure Attachment::make_wait_failure() const {
+  if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
+  return Failure(Error{ErrorCode::kUnsupportedVersion});
 }
 
 Status Attachment::run_request(pagepool_operation operation, std::span<pagepool_page> pages) {
@@ -249,7 +268,7 @@ Status Attachment::run_request(pagepool_operation operation, std::span<pagepool_
   const auto has_result = [this] { return requests_.has_synchronous_result(); };
   if (!has_result()) wait_for_requests(has_result, TimePoint::max());
   if (has_result()) return requests_.take_synchronous_result();
-  if (requests_.cancel_newest_request()) return target_.call_limit.make_failure();
+  if (requests_.cancel_newest_request()) return make_wait_failure();
   return copy_failure(ErrorCode::kOutcomeUnknown,
                       "the call timed out or was interrupted after the write was submitted; it "
                       "takes effect completely or not at all, before any later write");
@@ -274,7 +293,7 @@ Status Attachment::submit_request(Request request) {
   requests_.finish_submission();
   if (!requests_.has_unsubmitted_write()) return {};
   requests_.cancel_newest_request();
-  return target_.call_limit.make_failure();
+  return make_wait_failure();
 }
 
 void Attachment::wait_for_completion(TimePoint deadline) {
@@ -414,6 +433,27 @@ Result<int> Attachment::get_poll_descriptor() {
     PAGEPOOL_ASSIGN(poll_descriptor_, PollDescriptor::create());
   }
   return poll_descriptor_->get_descriptor();
+}
+
+Status Attachment::export_requests(TransferredHandle state, const Implementation& successor,
+                                   pagepool_handle** new_handle) {
+  const std::vector<TransferredRequest> requests = requests_.export_requests();
+  state.requests = requests.data();
+  state.request_count = requests.size();
+  state.poll_descriptor = poll_descriptor_ ? poll_descriptor_->get_descriptor() : -1;
+  if (successor.import_handle(&state, new_handle) != PAGEPOOL_OK)
+    return copy_failure(ErrorCode::kResourceExhausted, successor.get_last_error());
+  requests_ = RequestQueue();
+  if (poll_descriptor_) poll_descriptor_->release_descriptor();
+  poll_descriptor_.reset();
+  return {};
+}
+
+Status Attachment::import_requests(const TransferredHandle& state) {
+  requests_.import_requests({state.requests, state.request_count});
+  if (state.poll_descriptor < 0) return {};
+  PAGEPOOL_ASSIGN(poll_descriptor_, PollDescriptor::adopt_descriptor(state.poll_descriptor));
+  return {};
 }
 
 void Attachment::update_poll_descriptor() {

@@ -65,6 +65,12 @@ class Attachment {
   // Call it after every other operation.
   void update_poll_descriptor();
 
+  // Adds the requests and the poll descriptor to `state`, and moves them to a handle of
+  // `successor`.
+  Status export_requests(TransferredHandle state, const Implementation& successor,
+                         pagepool_handle** new_handle);
+  Status import_requests(const TransferredHandle& state);
+
  private:
   // What ends a sleep, besides the progress of the pending requests.
   enum class WakeSource : std::uint8_t { kNone, kDiskRead, kSlot };
@@ -76,6 +82,9 @@ class Attachment {
   // keeps the cached pages for that start, which reports the outcomes of its writes there.
   [[nodiscard]] bool awaits_next_start() const;
   void retire_session();
+  [[nodiscard]] Failure select_server_library(const AttachConnection& connection);
+  // For a call that wait_for_requests() has left unfinished and without an effect.
+  [[nodiscard]] Failure make_wait_failure() const;
   void move_session_to_list();
   void record_server_progress();
   Status wait_for_commits();
@@ -87,7 +96,8 @@ class Attachment {
   // false if the session must be replaced first.
   template <typename Predicate>
   bool wait_in_session(WakeSource source, Predicate is_done, TimePoint deadline = TimePoint::max());
-  // The same across restarts. If the server does not return, the requests fail.
+  // The same across restarts. If the server does not return, the requests fail. If the handle
+  // must move to another implementation, they stay unfinished.
   template <typename Predicate>
   void wait_for_requests(Predicate is_done, TimePoint deadline);
 

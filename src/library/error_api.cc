@@ -49,6 +49,7 @@ static_assert(has_consistent_codes(), "a pagepool_error is the negated ErrorCode
 
 // It has no destructor and needs no allocation, so it works at exit and without memory.
 constinit thread_local FixedString<511> last_error;
+constinit thread_local std::uint64_t last_error_number = 0;
 
 }  // namespace
 
@@ -57,6 +58,7 @@ int report_error(ErrorCode code, std::string_view message) noexcept {
   // A message is empty if there was no memory for it.
   last_error = decltype(last_error)(
       message.empty() ? kDescriptions[static_cast<std::size_t>(code)].text : message);
+  ++last_error_number;
   return -static_cast<int>(code);
 }
 
@@ -70,4 +72,6 @@ const char* pagepool_strerror(int error_code) {
   return kDescriptions[-error_code].text;
 }
 
-const char* pagepool_get_last_error() { return last_error.get_text().data(); }
+std::uint64_t api::count_errors() { return last_error_number; }
+
+const char* api::get_last_error() { return last_error.get_text().data(); }

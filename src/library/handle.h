@@ -32,6 +32,7 @@ class Handle {
   // Makes the calling thread the owner. Fails while another thread has pins or requests on it.
   Result<Attachment*> claim_attachment();
 
+  [[nodiscard]] AttachTarget& get_target() { return target_; }
   void set_restart_timeout(Duration timeout) { target_.restart_timeout = timeout; }
   void interrupt_call() { target_.call_limit.interrupt_call(); }
 

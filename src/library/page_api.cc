@@ -85,8 +85,8 @@ Session* get_owned_session(const pagepool_handle* handle) {
 using namespace pagepool;
 using namespace pagepool::library;
 
-int pagepool_read_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
-                       void* buffer) {
+int api::read_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                   void* buffer) {
   return catch_exceptions([=]() -> int {
     Session* const session = get_owned_session(handle);
     if (session != nullptr && buffer != nullptr &&
@@ -99,18 +99,18 @@ int pagepool_read_page(pagepool_handle* handle, uint32_t volume_id, uint64_t pag
   });
 }
 
-int pagepool_pin_page_with_version(pagepool_handle* handle, uint32_t volume_id,
-                                   uint64_t page_number, const void** page, uint64_t* version) {
+int api::pin_page_with_version(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                               const void** page, uint64_t* version) {
   return run_pin(handle, volume_id, page_number, page, version);
 }
 
-int pagepool_pin_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
-                      const void** page) {
+int api::pin_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                  const void** page) {
   uint64_t version = 0;
   return run_pin(handle, volume_id, page_number, page, &version);
 }
 
-int pagepool_unpin_page(pagepool_handle* handle, const void* page) {
+int api::unpin_page(pagepool_handle* handle, const void* page) {
   const auto* bytes = static_cast<const std::byte*>(page);
   Session* const session = get_owned_session(handle);
   if (session != nullptr && session->unpin_page(bytes)) return PAGEPOOL_OK;
@@ -118,27 +118,27 @@ int pagepool_unpin_page(pagepool_handle* handle, const void* page) {
                          [=](Attachment& attachment) { return attachment.unpin_page(bytes); });
 }
 
-int pagepool_write_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
-                        const void* buffer) {
+int api::write_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                    const void* buffer) {
   pagepool_page page{volume_id, page_number, const_cast<void*>(buffer)};
   return run_batch(handle, PAGEPOOL_WRITE, &page, 1);
 }
 
-int pagepool_read_pages(pagepool_handle* handle, pagepool_page* pages, size_t page_count) {
+int api::read_pages(pagepool_handle* handle, pagepool_page* pages, size_t page_count) {
   return run_batch(handle, PAGEPOOL_READ, pages, page_count);
 }
 
-int pagepool_write_pages(pagepool_handle* handle, pagepool_page* pages, size_t page_count) {
+int api::write_pages(pagepool_handle* handle, pagepool_page* pages, size_t page_count) {
   return run_batch(handle, PAGEPOOL_WRITE, pages, page_count);
 }
 
-int pagepool_write_pages_if_unchanged(pagepool_handle* handle, pagepool_page* pages,
-                                      size_t page_count) {
+int api::write_pages_if_unchanged(pagepool_handle* handle, pagepool_page* pages,
+                                  size_t page_count) {
   return run_batch(handle, PAGEPOOL_WRITE_IF_UNCHANGED, pages, page_count);
 }
 
-int pagepool_scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
-                        size_t page_count, void* buffer) {
+int api::scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
+                    size_t page_count, void* buffer) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_REQUIRE_POINTER(buffer);
     std::size_t page_size_bytes = 0;
@@ -158,8 +158,8 @@ int pagepool_scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t fi
   });
 }
 
-int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
-                            size_t page_count) {
+int api::prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
+                        size_t page_count) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_TRY(query_session(attachment, [&](const Session& session) {
       return validate_range(session, volume_id, first_page_number, page_count);
@@ -168,8 +168,8 @@ int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_
   });
 }
 
-int pagepool_submit_request(pagepool_handle* handle, int operation, pagepool_page* pages,
-                            size_t page_count, uint64_t tag) {
+int api::submit_request(pagepool_handle* handle, int operation, pagepool_page* pages,
+                        size_t page_count, uint64_t tag) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     if (operation < PAGEPOOL_READ || operation > PAGEPOOL_SCAN) {
       return make_error(ErrorCode::kInvalidArgument, "operation={} is unknown", operation);
@@ -180,8 +180,8 @@ int pagepool_submit_request(pagepool_handle* handle, int operation, pagepool_pag
   });
 }
 
-int pagepool_poll_completions(pagepool_handle* handle, pagepool_completion* completions,
-                              size_t capacity, int64_t timeout_us) {
+int api::poll_completions(pagepool_handle* handle, pagepool_completion* completions,
+                          size_t capacity, int64_t timeout_us) {
   constexpr std::chrono::microseconds kMaxTimeout = std::chrono::years(100);
   const std::chrono::microseconds timeout(timeout_us);
   std::size_t completion_count = 0;
@@ -195,12 +195,16 @@ int pagepool_poll_completions(pagepool_handle* handle, pagepool_completion* comp
       if (!request) break;
       completions[completion_count++] = {request->tag, report_status(*request->result)};
     }
+    if (completion_count == 0 && attachment.has_requests() &&
+        handle->get_target().server_implementation != nullptr) {
+      return Failure(Error{ErrorCode::kUnsupportedVersion});
+    }
     return {};
   });
   return completion_count != 0 ? static_cast<int>(completion_count) : error_code;
 }
 
-int pagepool_get_poll_descriptor(pagepool_handle* handle, int* descriptor) {
+int api::get_poll_descriptor(pagepool_handle* handle, int* descriptor) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_REQUIRE_POINTER(descriptor);
     PAGEPOOL_ASSIGN(*descriptor, attachment.get_poll_descriptor());

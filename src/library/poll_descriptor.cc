@@ -4,6 +4,7 @@
 #include <sys/timerfd.h>
 
 #include <cerrno>
+#include <tuple>
 
 namespace pagepool::library {
 
@@ -14,6 +15,23 @@ Result<PollDescriptor> PollDescriptor::create() {
   PAGEPOOL_TRY(result.epoll_.enable_guard());
   if (!result.create_timer()) return make_system_error(errno, "cannot create a timerfd");
   return result;
+}
+
+Result<PollDescriptor> PollDescriptor::adopt_descriptor(int descriptor) {
+  PollDescriptor result;
+  result.epoll_.reset(descriptor);
+  try {
+    if (result.create_timer() && result.epoll_.enable_guard()) return result;
+  } catch (const std::bad_alloc&) {
+    errno = ENOMEM;
+  }
+  std::ignore = result.epoll_.release();
+  return make_system_error(errno, "cannot take over the poll descriptor");
+}
+
+void PollDescriptor::release_descriptor() {
+  set_timer(Duration::max());  // A child of fork() can keep the timer open, and so a source.
+  std::ignore = epoll_.release();
 }
 
 bool PollDescriptor::create_timer() try {

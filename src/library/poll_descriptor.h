@@ -14,6 +14,10 @@ class PollDescriptor {
  public:
   static Result<PollDescriptor> create();
 
+  // These move the epoll instance between implementations. The first takes it only on success.
+  static Result<PollDescriptor> adopt_descriptor(int descriptor);
+  void release_descriptor();
+
   // Returns -1 if the application has closed it.
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
 

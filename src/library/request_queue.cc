@@ -223,6 +223,38 @@ bool RequestQueue::cancel_newest_request() {
   return true;
 }
 
+std::vector<TransferredRequest> RequestQueue::export_requests() const {
+  std::vector<TransferredRequest> requests;
+  for (const RequestList* list : {&completions_, &reads_}) {
+    for (const Request& request : *list) {
+      const bool has_failed = request.result && !*request.result;
+      const char* success_text = request.result ? "" : nullptr;
+      requests.push_back({request.operation,
+                          has_failed ? -static_cast<int>(request.result->error().code) : 0,
+                          has_failed ? request.result->error().message.c_str() : success_text,
+                          request.pages.data(), request.pages.size(), request.tag,
+                          &request == first_lost_write_ ? 1U : 0U});
+    }
+  }
+  return requests;
+}
+
+void RequestQueue::import_requests(std::span<const TransferredRequest> requests) {
+  for (const TransferredRequest& source : requests) {
+    RequestList& list = source.error_text != nullptr ? completions_ : reads_;
+    Request& request = list.emplace_back(Request{static_cast<pagepool_operation>(source.operation),
+                                                 {source.pages, source.page_count},
+                                                 source.tag});
+    if (source.error_text == nullptr) continue;
+    request.result =
+        source.error_code == 0
+            ? Status()
+            : copy_failure(static_cast<ErrorCode>(-source.error_code), source.error_text);
+    if (source.is_lost_write != 0) first_lost_write_ = &request;
+  }
+  has_new_session_ = true;
+}
+
 void RequestQueue::fail_submitted_writes() {
   std::erase_if(submitted_writes_, [](const Request& request) { return request.pages.empty(); });
   fail_requests(submitted_writes_, ErrorCode::kOutcomeUnknown,

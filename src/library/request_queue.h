@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "library/implementation.h"
 #include "library/session.h"
 
 namespace pagepool::library {
@@ -59,6 +60,10 @@ class RequestQueue {
   void finish_submission() {
     if (has_submitted_writes()) submitted_writes_.back().has_call_returned = true;
   }
+
+  // Both require that there is no session. The result is valid until the queue changes.
+  [[nodiscard]] std::vector<TransferredRequest> export_requests() const;
+  void import_requests(std::span<const TransferredRequest> requests);
 
   // Ends the unfinished request of the current call. Returns false if it may still take effect.
   bool cancel_newest_request();

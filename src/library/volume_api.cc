@@ -40,7 +40,7 @@ Status change_volume(Attachment& attachment, const VolumeRequest& request) {
 using namespace pagepool;
 using namespace pagepool::library;
 
-int pagepool_open_volume(pagepool_handle* handle, const char* name, uint32_t* volume_id) {
+int api::open_volume(pagepool_handle* handle, const char* name, uint32_t* volume_id) {
   return query_volumes(handle, [&](Session& session) -> Status {
     PAGEPOOL_REQUIRE_POINTER(volume_id);
     PAGEPOOL_TRY(convert_name(name));
@@ -54,7 +54,7 @@ int pagepool_open_volume(pagepool_handle* handle, const char* name, uint32_t* vo
   });
 }
 
-int pagepool_get_volume_size(pagepool_handle* handle, uint32_t volume_id, uint64_t* page_count) {
+int api::get_volume_size(pagepool_handle* handle, uint32_t volume_id, uint64_t* page_count) {
   return query_volumes(handle, [&](Session& session) -> Status {
     PAGEPOOL_REQUIRE_POINTER(page_count);
     const std::optional<VolumeInfo> volume = session.get_volume_table().get_volume(volume_id);
@@ -64,8 +64,8 @@ int pagepool_get_volume_size(pagepool_handle* handle, uint32_t volume_id, uint64
   });
 }
 
-int pagepool_create_volume(pagepool_handle* handle, const char* name, uint64_t page_count,
-                           uint32_t* volume_id) {
+int api::create_volume(pagepool_handle* handle, const char* name, uint64_t page_count,
+                       uint32_t* volume_id) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_REQUIRE_POINTER(volume_id);
     VolumeRequest request{.operation = VolumeOperation::kCreate, .page_count = page_count};
@@ -75,13 +75,13 @@ int pagepool_create_volume(pagepool_handle* handle, const char* name, uint64_t p
   });
 }
 
-int pagepool_resize_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count) {
+int api::resize_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count) {
   return call_attachment(handle, [&](Attachment& attachment) {
     return change_volume(attachment, {VolumeOperation::kResize, volume_id, page_count});
   });
 }
 
-int pagepool_extend_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count) {
+int api::extend_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count) {
   return call_attachment(handle, [&](Attachment& attachment) {
     VolumeRequest request{VolumeOperation::kResize, volume_id, page_count};
     request.is_minimum = true;
@@ -89,7 +89,7 @@ int pagepool_extend_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t
   });
 }
 
-int pagepool_rename_volume(pagepool_handle* handle, uint32_t volume_id, const char* new_name) {
+int api::rename_volume(pagepool_handle* handle, uint32_t volume_id, const char* new_name) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     VolumeRequest request{VolumeOperation::kRename, volume_id};
     PAGEPOOL_ASSIGN(request.name, convert_name(new_name));
@@ -97,13 +97,13 @@ int pagepool_rename_volume(pagepool_handle* handle, uint32_t volume_id, const ch
   });
 }
 
-int pagepool_delete_volume(pagepool_handle* handle, uint32_t volume_id) {
+int api::delete_volume(pagepool_handle* handle, uint32_t volume_id) {
   return call_attachment(handle, [&](Attachment& attachment) {
     return change_volume(attachment, {VolumeOperation::kDelete, volume_id});
   });
 }
 
-int pagepool_delete_volume_by_name(pagepool_handle* handle, const char* name) {
+int api::delete_volume_by_name(pagepool_handle* handle, const char* name) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     VolumeRequest request{VolumeOperation::kDelete};
     PAGEPOOL_ASSIGN(request.current_name, convert_name(name));

@@ -70,8 +70,13 @@ void send_attach_error(const FileDescriptor& socket, const Error& error) {
 }
 
 void AttachedHandles::attach_handle(FileDescriptor socket) {
-  if (const Status status = register_handle(socket); !status)
-    send_attach_error(socket, status.error());
+  const Status status = register_handle(socket);
+  if (status) return;
+  const Error& error = status.error();
+  if (error.code != ErrorCode::kUnsupportedVersion || !library_file_.is_valid())
+    return send_attach_error(socket, error);
+  send_reply(socket, {error.code, decltype(AttachReply::error_text)(error.message)},
+             std::array{library_file_.get()});
 }
 
 // Takes `socket` only if it succeeds.

@@ -6,6 +6,7 @@
 #include "layout/attach_protocol.h"
 #include "server/event_loop.h"
 #include "supervisor/channel_allocator.h"
+#include "supervisor/installed_library.h"
 #include "supervisor/instance.h"
 
 namespace pagepool {
@@ -55,6 +56,7 @@ class AttachedHandles {
   ChannelAllocator& channels_;
   std::function<void(SlotIndex)> on_hangup_;
   std::unordered_map<SlotIndex, Handle> handles_;
+  FileDescriptor library_file_ = open_installed_library();
   bool has_warned_of_small_pages_ = false;
 };
 

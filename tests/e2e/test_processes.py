@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import shutil
 import signal
 import socket
 import struct
@@ -142,8 +143,11 @@ def test_attach_with_another_layout_is_refused_while_workers_are_stopped(start_s
         assert b"but the library has layout 00000999" in connection.recv(1024)
 
 
-def test_library_with_another_layout_gets_an_error_and_no_slot(server):
-    library = ctypes.CDLL(str(BUILD_DIRECTORY / "libpagepool_other_layout.so"))
+def test_library_with_another_layout_gets_an_error_and_no_slot(create_server, tmp_path):
+    server = create_server()
+    server.binary = shutil.copy(server.binary, tmp_path)  # It has no library to send.
+    server.start()
+    library = ctypes.CDLL(str(BUILD_DIRECTORY / "other-layout/libpagepool.so"))
     library.pagepool_get_last_error.restype = ctypes.c_char_p
     handle = ctypes.c_void_p()
     unsupported_version = -14
@@ -158,7 +162,7 @@ def test_library_with_another_layout_gets_an_error_and_no_slot(server):
     write_pages(server.connect(), [1])
 
 
-def test_restart_frees_the_pool_that_an_idle_process_still_maps(server):
+def test_start_frees_an_unusable_pool_that_an_idle_process_still_maps(server):
     library = ctypes.CDLL(str(BUILD_DIRECTORY / "libpagepool.so"))
     handle, volume_id, page = ctypes.c_void_p(), ctypes.c_uint32(), ctypes.c_void_p()
     write_pages(server.connect(), [1])
@@ -168,6 +172,7 @@ def test_restart_frees_the_pool_that_an_idle_process_still_maps(server):
     old_pid = server.process.pid
     server.kill()
     assert get_segment_memory_bytes(old_pid) >= 128 * MIB
+    server.options["max_pool_size"] = "128MiB"  # It needs smaller chunks.
     server.start()
     assert get_segment_memory_bytes(old_pid) < 16 * MIB
     assert ctypes.string_at(page, PAGE_SIZE_BYTES) == make_page(1)

@@ -73,7 +73,7 @@ def test_damaged_frames_are_read_from_disk(server, handle, first_use):
         handle.call_function("unpin_page", address)
     server.kill()
     for address in addresses:
-        ctypes.memset(address.value + 100, 0xFF, 1)
+        ctypes.memset(address.value + 103, 0xFF, 1)
     server.start()
     if first_use == "shrink":
         server.resize_pool("64MiB")

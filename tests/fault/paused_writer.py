@@ -21,7 +21,7 @@ from harness.processes import start_process
 from harness.wait import wait_until
 from library.binding import Batch, Code, Handle, make_page
 
-PINNED_PAGE_NUMBERS = range(32)
+PINNED_PAGE_NUMBERS = range(6)  # A shrink by 64 MiB would wait for more than 8 huge pages.
 WRITTEN_PAGE_NUMBERS = range(32, 64)
 DEFERRED_PAGE_NUMBERS = range(64, 72)
 

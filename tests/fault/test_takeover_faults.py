@@ -137,7 +137,7 @@ def test_deferred_write_that_was_never_logged_is_not_taken_over(server, is_cache
         server.kill()
         rule.action = Action.DISARMED
         server.start()
-        assert f"took over {int(is_cached)} cached pages and 1 pins" in server.read_log()
+        assert f"took over {int(is_cached)} cached pages" in server.read_log()
         expected_page = make_page(1, 1) if is_cached else ZERO_PAGE
         assert server.execute_command("GET", "main:1") == writer.read_page(1) == expected_page
         assert writer.try_call("flush_writes") == Code.OUTCOME_UNKNOWN

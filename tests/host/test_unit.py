@@ -58,7 +58,7 @@ def test_sighup_and_a_refused_reload_end_no_process(service):
     assert service.get_pids() == pids
 
 
-def test_reload_keeps_the_pid_and_the_clients(service):
+def test_reload_and_package_upgrade_keep_the_pid_the_clients_and_the_cache(service):
     service.start_new_instance(stall_timeout="10s")  # The emulated guest is slow.
     client = service.connect()
     client_id = client.client_id()
@@ -69,8 +69,12 @@ def test_reload_keeps_the_pid_and_the_clients(service):
 
         service.run_systemctl("reload")
         assert service.get_status()["worker_count"] == 3
+        start_epoch = service.get_status()["start_epoch"]
+        install_package("current")
 
         assert handle.read_pages([1000]).has_sequence(1)
+        status = service.get_status()
+        assert (status["start_epoch"], status["miss_count"]) == (start_epoch + 1, 0)
     assert Path(f"/proc/{main_pid}/exe").samefile("/usr/bin/pagepool")
     assert (service.get_property("MainPID"), client.client_id()) == (main_pid, client_id)
     assert service.get_property("ActiveState") == "active"

@@ -1,5 +1,6 @@
 """The Debian package, installed by dpkg into an empty root directory."""
 
+import ctypes
 import json
 import os
 import re
@@ -72,6 +73,17 @@ def test_service_serves_verified_load_through_resizes(root, create_server):
 
     assert report["passed"]
     assert server.get_status()["generation"] >= 3
+    server.stop()
+
+
+def test_service_sends_its_library_to_a_process_with_another_layout(root, create_server):
+    server = create_service(root, create_server)
+    server.options["init"] = True
+    server.start()
+    library = ctypes.CDLL(str(BUILD_DIRECTORY / "other-layout/libpagepool.so"))
+    handle = ctypes.c_void_p()
+    assert library.pagepool_attach(bytes(server.socket_path), ctypes.byref(handle)) == 0
+    library.pagepool_detach(handle)
     server.stop()
 
 

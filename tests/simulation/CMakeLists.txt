@@ -7,7 +7,8 @@ foreach(directory base protocol storage layout registry pool access wal checkpoi
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
 endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})
-foreach(file library/process_local supervisor/fork_process supervisor/orphaned_processes
+foreach(file library/process_local library/server_library supervisor/installed_library
+        supervisor/fork_process supervisor/orphaned_processes
         supervisor/pool_setup supervisor/process_control
         supervisor/resource_limits supervisor/run_server supervisor/scheduling
         supervisor/service_manager supervisor/signals supervisor/thread_sample

@@ -2,9 +2,11 @@
 // descriptors that it owns, so no guard is ever enabled.
 
 #include "library/process_local.h"
+#include "library/server_library.h"
 #include "platform/file_descriptor.h"
 #include "platform/io_engine.h"
 #include "simulation/scheduler.h"
+#include "supervisor/installed_library.h"
 
 namespace pagepool {
 
@@ -17,6 +19,14 @@ void DescriptorGuard::verify_all_descriptors() {}
 
 std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend, QueueDepth queue_depth) {
   return std::move(*create_io_engine(backend, queue_depth));
+}
+
+// Every simulated process has the same layout.
+FileDescriptor open_installed_library() { return {}; }
+
+Result<const library::Implementation*> library::load_server_library(int /*socket*/,
+                                                                    int /*descriptor*/) {
+  std::abort();
 }
 
 // No simulated application forks.

@@ -7,6 +7,7 @@
 #include "storage/space_reservation.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
+#include "supervisor/installed_library.h"
 #include "supervisor/listeners.h"
 #include "supervisor/pool_setup.h"
 #include "supervisor/resource_limits.h"
@@ -98,10 +99,12 @@ Status check_added_memory(const ServerOptions& options, const Manifest& manifest
 }  // namespace
 
 Status check_successor_options(const ServerOptions& options, const Handover& handover) {
-  if (handover.has_attached_processes && handover.layout_fingerprint != get_layout_fingerprint()) {
+  if (handover.has_attached_processes && handover.layout_fingerprint != get_layout_fingerprint() &&
+      !open_installed_library().is_valid()) {
     return make_error(
         ErrorCode::kUnsupportedVersion,
-        "this binary has another shared-memory layout; stop the attached processes first");
+        "this binary has another shared-memory layout, and no libpagepool for the attached "
+        "processes; install that with it");
   }
   PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
   PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));

@@ -4,9 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "layout/fingerprint.h"
-#include "supervisor/restart/preflight.h"
-
 namespace pagepool {
 namespace {
 
@@ -66,13 +63,6 @@ TEST(HandoverTest, OtherVersionsAndTruncatedRecordsAreRefused) {
   const std::vector<std::uint8_t> bytes = encode_handover({});
   for (std::size_t size_bytes = 0; size_bytes < bytes.size(); ++size_bytes)
     EXPECT_FALSE(decode_handover(std::span(bytes).first(size_bytes)));
-}
-
-TEST(HandoverTest, AnotherLayoutIsRefusedWhileProcessesAreAttached) {
-  const Status status = check_successor_options(
-      {}, {.layout_fingerprint = get_layout_fingerprint() + 1, .has_attached_processes = true});
-  ASSERT_FALSE(status);
-  EXPECT_EQ(status.error().code, ErrorCode::kUnsupportedVersion);
 }
 
 }  // namespace

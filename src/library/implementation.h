@@ -1,0 +1,135 @@
+#pragma once
+
+#include <pagepool/pagepool.h>
+
+#include <array>
+#include <cstdint>
+
+// The interface between the loader, which has the exported functions, and an implementation, which
+// may belong to any other release. Append to the table and the structs; change nothing in them.
+// TransferredRequest, an array element, keeps its size.
+
+// The exported functions that the loader forwards: F(name, (parameters), (arguments)).
+// clang-format off
+#define PAGEPOOL_FORWARDED_FUNCTIONS(F) \
+  F(set_restart_timeout, (, uint32_t timeout_ms), (, timeout_ms)) \
+  F(set_call_timeout, (, uint32_t timeout_ms), (, timeout_ms)) \
+  F(set_commit_mode, (, int mode), (, mode)) \
+  F(flush_writes, (), ()) \
+  F(get_info, (, pagepool_info* info), (, info)) \
+  F(read_page, (, uint32_t volume_id, uint64_t page_number, void* buffer), \
+    (, volume_id, page_number, buffer)) \
+  F(write_page, (, uint32_t volume_id, uint64_t page_number, const void* buffer), \
+    (, volume_id, page_number, buffer)) \
+  F(pin_page, (, uint32_t volume_id, uint64_t page_number, const void** page), \
+    (, volume_id, page_number, page)) \
+  F(pin_page_with_version, \
+    (, uint32_t volume_id, uint64_t page_number, const void** page, uint64_t* version), \
+    (, volume_id, page_number, page, version)) \
+  F(read_pages, (, pagepool_page* pages, size_t page_count), (, pages, page_count)) \
+  F(write_pages, (, pagepool_page* pages, size_t page_count), (, pages, page_count)) \
+  F(write_pages_if_unchanged, (, pagepool_page* pages, size_t page_count), (, pages, page_count)) \
+  F(scan_pages, \
+    (, uint32_t volume_id, uint64_t first_page_number, size_t page_count, void* buffer), \
+    (, volume_id, first_page_number, page_count, buffer)) \
+  F(prefetch_pages, (, uint32_t volume_id, uint64_t first_page_number, size_t page_count), \
+    (, volume_id, first_page_number, page_count)) \
+  F(wait_for_writes, (), ()) \
+  F(wait_for_orphaned_writes, (), ()) \
+  F(open_lock_descriptor, (, int* descriptor), (, descriptor)) \
+  F(submit_request, (, int operation, pagepool_page* pages, size_t page_count, uint64_t tag), \
+    (, operation, pages, page_count, tag)) \
+  F(poll_completions, (, pagepool_completion* completions, size_t capacity, int64_t timeout_us), \
+    (, completions, capacity, timeout_us)) \
+  F(get_poll_descriptor, (, int* descriptor), (, descriptor)) \
+  F(open_volume, (, const char* name, uint32_t* volume_id), (, name, volume_id)) \
+  F(create_volume, (, const char* name, uint64_t page_count, uint32_t* volume_id), \
+    (, name, page_count, volume_id)) \
+  F(get_volume_size, (, uint32_t volume_id, uint64_t* page_count), (, volume_id, page_count)) \
+  F(resize_volume, (, uint32_t volume_id, uint64_t page_count), (, volume_id, page_count)) \
+  F(extend_volume, (, uint32_t volume_id, uint64_t page_count), (, volume_id, page_count)) \
+  F(rename_volume, (, uint32_t volume_id, const char* new_name), (, volume_id, new_name)) \
+  F(delete_volume, (, uint32_t volume_id), (, volume_id)) \
+  F(delete_volume_by_name, (, const char* name), (, name))
+// clang-format on
+
+#define PAGEPOOL_EXPAND_LIST(...) __VA_ARGS__
+
+namespace pagepool::library {
+
+// An unfinished asynchronous read, or a completion that the application has not taken.
+struct TransferredRequest {
+  std::int32_t operation;
+  std::int32_t error_code;
+  const char* error_text;  // Null for an unfinished read.
+  pagepool_page* pages;
+  std::uint64_t page_count;
+  std::uint64_t tag;
+  std::uint64_t is_lost_write;  // Later writes fail until this completion is taken.
+};
+
+// All of a handle that moves to another implementation. Its pins stay behind.
+struct TransferredHandle {
+  std::uint64_t size_bytes = sizeof(TransferredHandle);  // Tells which fields the sender has.
+  const char* socket_path;
+  std::array<std::uint64_t, 2> root_directory_id;
+  std::int64_t restart_timeout_ns;
+  std::int64_t call_timeout_ns;
+  const std::array<std::uint8_t, 16>* instance_id;  // Null if the handle has never attached.
+  std::int64_t volume_directory_creation_time_ns;
+  std::uint64_t start_epoch;
+  std::uint64_t durable_lsn;
+  std::int32_t commit_mode;
+  std::int32_t has_lost_dependencies;
+  const TransferredRequest* requests;
+  std::uint32_t request_count;
+  std::int32_t poll_descriptor;  // An epoll instance without sources, or -1.
+};
+
+struct Implementation {
+  std::uint64_t size_bytes;  // Tells which functions it has.
+  decltype(&pagepool_get_last_error) get_last_error;
+  // Returns how often the calling thread's last error has been set.
+  std::uint64_t (*count_errors)();
+  // Creates a handle that has not attached.
+  int (*create_handle)(const char* socket_path, pagepool_handle** handle);
+  // Attaches it. Unless `timeout_ms` is null, it waits for the server to start.
+  int (*open_handle)(pagepool_handle* handle, const std::uint32_t* timeout_ms);
+  // Call it after PAGEPOOL_UNSUPPORTED_VERSION. Moves the handle's state to a new handle of the
+  // server's implementation. The old one remains for unpin_page and detach.
+  int (*export_handle)(pagepool_handle* handle, const Implementation** implementation,
+                       pagepool_handle** new_handle);
+  // Takes `state->poll_descriptor` only if it succeeds.
+  int (*import_handle)(const TransferredHandle* state, pagepool_handle** handle);
+  decltype(&pagepool_detach) detach;
+  decltype(&pagepool_interrupt_call) interrupt_call;
+  decltype(&pagepool_unpin_page) unpin_page;
+// NOLINTNEXTLINE(bugprone-macro-parentheses): `name` is a declarator.
+#define PAGEPOOL_DECLARE_POINTER(name, parameters, arguments) decltype(&pagepool_##name) name;
+  PAGEPOOL_FORWARDED_FUNCTIONS(PAGEPOOL_DECLARE_POINTER)
+};
+
+// This build's implementation, and its functions.
+extern const Implementation kBuiltInImplementation;
+
+namespace api {
+decltype(pagepool_get_last_error) get_last_error;
+std::uint64_t count_errors();
+int create_handle(const char* socket_path, pagepool_handle** handle);
+int open_handle(pagepool_handle* handle, const std::uint32_t* timeout_ms);
+int export_handle(pagepool_handle* handle, const Implementation** implementation,
+                  pagepool_handle** new_handle);
+int import_handle(const TransferredHandle* state, pagepool_handle** handle);
+decltype(pagepool_detach) detach;
+decltype(pagepool_interrupt_call) interrupt_call;
+decltype(pagepool_unpin_page) unpin_page;
+// NOLINTNEXTLINE(bugprone-macro-parentheses): `name` is a declarator.
+#define PAGEPOOL_DECLARE_FUNCTION(name, parameters, arguments) decltype(pagepool_##name) name;
+PAGEPOOL_FORWARDED_FUNCTIONS(PAGEPOOL_DECLARE_FUNCTION)
+}  // namespace api
+
+}  // namespace pagepool::library
+
+// Exported for the libraries of other releases.
+extern "C" [[gnu::visibility("default")]] const pagepool::library::Implementation*
+pagepool_get_implementation();

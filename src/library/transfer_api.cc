@@ -1,0 +1,62 @@
+// Moves a handle between the implementations of two releases.
+
+#include "library/api_call.h"
+
+namespace pagepool::library {
+namespace {
+
+TransferredHandle describe_target(const AttachTarget& target) {
+  const CommitDependencies& dependencies = target.dependencies;
+  return {.socket_path = target.socket_path.c_str(),
+          .root_directory_id = {target.root_directory_id.first, target.root_directory_id.second},
+          .restart_timeout_ns = std::chrono::nanoseconds(target.restart_timeout).count(),
+          .call_timeout_ns = std::chrono::nanoseconds(target.call_limit.timeout).count(),
+          .instance_id = target.instance_id ? &*target.instance_id : nullptr,
+          .volume_directory_creation_time_ns =
+              target.volume_directory_creation_time.time_since_epoch().count(),
+          .start_epoch = target.progress.start_epoch,
+          .durable_lsn = target.progress.durable_lsn,
+          .commit_mode = target.defers_commits ? PAGEPOOL_COMMIT_DEFERRED : PAGEPOOL_COMMIT_DURABLE,
+          .has_lost_dependencies = dependencies.is_lost || !dependencies.is_empty() ? 1 : 0};
+}
+
+void restore_target(const TransferredHandle& state, AttachTarget& target) {
+  using std::chrono::nanoseconds;
+  target.root_directory_id = {state.root_directory_id[0], state.root_directory_id[1]};
+  target.restart_timeout = nanoseconds(state.restart_timeout_ns);
+  target.call_limit.timeout = nanoseconds(state.call_timeout_ns);
+  if (state.instance_id != nullptr) target.instance_id = *state.instance_id;
+  target.volume_directory_creation_time =
+      CreationTime(nanoseconds(state.volume_directory_creation_time_ns));
+  target.progress = {.start_epoch = state.start_epoch, .durable_lsn = state.durable_lsn};
+  target.defers_commits = state.commit_mode == PAGEPOOL_COMMIT_DEFERRED;
+  target.dependencies.is_lost = state.has_lost_dependencies != 0;
+}
+
+}  // namespace
+
+int api::export_handle(pagepool_handle* handle, const Implementation** implementation,
+                       pagepool_handle** new_handle) {
+  const Implementation* successor = handle->get_target().server_implementation;
+  // The last error then has the reason.
+  if (successor == nullptr) return PAGEPOOL_UNSUPPORTED_VERSION;
+  *implementation = successor;
+  return call_attachment(handle, [&](Attachment& attachment) {
+    return attachment.export_requests(describe_target(handle->get_target()), *successor,
+                                      new_handle);
+  });
+}
+
+int api::import_handle(const TransferredHandle* state, pagepool_handle** handle) {
+  return catch_exceptions([&] {
+    auto new_handle = std::make_unique<pagepool_handle>(state->socket_path);
+    restore_target(*state, new_handle->get_target());
+    const int result = call_attachment(new_handle.get(), [&](Attachment& attachment) {
+      return attachment.import_requests(*state);
+    });
+    if (result == PAGEPOOL_OK) *handle = new_handle.release();
+    return result;
+  });
+}
+
+}  // namespace pagepool::library

@@ -1,0 +1,184 @@
+/* libpagepool: direct access to the pool of a pagepool server on the same host.
+ *
+ * A function that returns int returns 0 or a negative pagepool_error, unless it says otherwise.
+ * Every page buffer has the size that pagepool_get_info() reports, and any alignment.
+ * docs/library.md is the reference. */
+#ifndef PAGEPOOL_PAGEPOOL_H
+#define PAGEPOOL_PAGEPOOL_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS 30000
+#define PAGEPOOL_MAX_BATCH_PAGE_COUNT 1024
+#define PAGEPOOL_MAX_PIN_COUNT 256              /* Per handle. */
+#define PAGEPOOL_MAX_PENDING_REQUEST_COUNT 4096 /* Per handle. */
+
+enum pagepool_error {
+  PAGEPOOL_OK = 0,
+  PAGEPOOL_INVALID_ARGUMENT = -1,
+  PAGEPOOL_NOT_FOUND = -2, /* The volume does not exist. */
+  PAGEPOOL_ALREADY_EXISTS = -3,
+  PAGEPOOL_OUT_OF_RANGE = -4, /* The page is past the end of its volume. */
+  PAGEPOOL_CONFLICT = -5,     /* A conditional write found another version and wrote nothing. */
+  PAGEPOOL_CORRUPTION = -6,
+  PAGEPOOL_IO_ERROR = -7,
+  PAGEPOOL_OUTCOME_UNKNOWN = -8, /* The write took effect either completely or not at all. */
+  PAGEPOOL_RESOURCE_EXHAUSTED = -9,
+  PAGEPOOL_BUSY = -10,
+  PAGEPOOL_TIMEOUT = -11,
+  PAGEPOOL_PERMISSION_DENIED = -12,
+  PAGEPOOL_UNAVAILABLE = -13, /* The server is not running. The call had no effect. */
+  PAGEPOOL_UNSUPPORTED_VERSION = -14,
+  PAGEPOOL_PROTOCOL_ERROR = -15
+};
+
+/* One thread at a time uses a handle. After fork(), the child's first call on an inherited handle
+ * registers the child; it inherits neither pins nor pending requests. */
+typedef struct pagepool_handle pagepool_handle;
+
+typedef struct pagepool_info {
+  uint32_t page_size_bytes;
+  uint64_t generation; /* The committed generation and its size. */
+  uint64_t pool_bytes;
+  uint64_t start_epoch; /* Increases at each start of the server. */
+} pagepool_info;
+
+/* One page of a batch. */
+typedef struct pagepool_page {
+  uint32_t volume_id;
+  uint64_t page_number;
+  void* buffer; /* Filled by a read. A write does not change it. */
+  /* Set by each successful read and write; 0 for a page that was never written. A conditional
+   * write takes the expected version from here. */
+  uint64_t version;
+} pagepool_page;
+
+typedef enum pagepool_operation {
+  PAGEPOOL_READ = 0,               /* As pagepool_read_pages(). */
+  PAGEPOOL_WRITE = 1,              /* As pagepool_write_pages(). */
+  PAGEPOOL_WRITE_IF_UNCHANGED = 2, /* As pagepool_write_pages_if_unchanged(). */
+  PAGEPOOL_SCAN = 3                /* A read that does not displace the working set. */
+} pagepool_operation;
+
+typedef struct pagepool_completion {
+  uint64_t tag; /* As passed to pagepool_submit_request(). */
+  int error_code;
+} pagepool_completion;
+
+#pragma GCC visibility push(default)
+
+/* Handles */
+
+/* Fails at once with PAGEPOOL_UNAVAILABLE if no server listens on `socket_path`. */
+int pagepool_attach(const char* socket_path, pagepool_handle** handle);
+
+/* Waits up to `timeout_ms` for the server to start, and makes that the handle's restart timeout. */
+int pagepool_attach_with_timeout(const char* socket_path, uint32_t timeout_ms,
+                                 pagepool_handle** handle);
+
+/* Releases the handle and its pins. Pending writes may still take effect. Accepts NULL. */
+void pagepool_detach(pagepool_handle* handle);
+
+/* Sets how long a call waits for a stopped server to start again. */
+int pagepool_set_restart_timeout(pagepool_handle* handle, uint32_t timeout_ms);
+
+int pagepool_get_info(pagepool_handle* handle, pagepool_info* info);
+
+/* Errors */
+
+/* Returns a static description of `error_code`. */
+const char* pagepool_strerror(int error_code);
+
+/* Describes the calling thread's last failure, with its values. Valid until its next failure. */
+const char* pagepool_get_last_error(void);
+
+/* Pages */
+
+int pagepool_read_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                       void* buffer);
+
+/* Returns once the page is durable. */
+int pagepool_write_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                        const void* buffer);
+
+/* Sets `*page` to the page's bytes in the pool, which do not change until they are unpinned.
+ * A pin that blocks a shrink for 2 s gets the process killed or the shrink refused. */
+int pagepool_pin_page(pagepool_handle* handle, uint32_t volume_id, uint64_t page_number,
+                      const void** page);
+int pagepool_unpin_page(pagepool_handle* handle, const void* page);
+
+/* Reads the misses in parallel. Each page is linearizable; the batch is not a snapshot. */
+int pagepool_read_pages(pagepool_handle* handle, pagepool_page* pages, size_t page_count);
+
+/* Writes all of the pages or none, also across a crash. */
+int pagepool_write_pages(pagepool_handle* handle, pagepool_page* pages, size_t page_count);
+
+/* As pagepool_write_pages(), but only if each page still has its `version`. */
+int pagepool_write_pages_if_unchanged(pagepool_handle* handle, pagepool_page* pages,
+                                      size_t page_count);
+
+/* Copies any number of consecutive pages to `buffer` without displacing the working set. */
+int pagepool_scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
+                        size_t page_count, void* buffer);
+
+/* Starts reading the pages that are not cached, as far as the handle has free read buffers. */
+int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
+                            size_t page_count);
+
+/* Write fences */
+
+/* Waits for every write and volume operation that any process, dead or alive, submitted before this
+ * call. Both take effect even if their process is killed, so call this after taking over the lock
+ * of a dead process, as on EOWNERDEAD. */
+int pagepool_wait_for_writes(pagepool_handle* handle);
+
+/* For file locks, which do not report a holder's death: call this after each acquisition. It waits
+ * for the writes and volume operations of every process, thread and handle that has ended. If none
+ * has ended recently, it makes no system call. */
+int pagepool_wait_for_orphaned_writes(pagepool_handle* handle);
+
+/* Returns a new read-only, close-on-exec descriptor for F_OFD_SETLK, which the caller closes. It
+ * refers to the same inode in every process of the instance, also across server restarts. */
+int pagepool_open_lock_descriptor(pagepool_handle* handle, int* descriptor);
+
+/* Asynchronous requests */
+
+/* Starts a pagepool_operation without waiting for it. `pages` and its buffers must stay valid until
+ * the completion has been returned. The writes of one handle take effect in submission order; a
+ * read is ordered only after the writes that have completed. After an error there is no completion.
+ */
+int pagepool_submit_request(pagepool_handle* handle, int operation, pagepool_page* pages,
+                            size_t page_count, uint64_t tag);
+
+/* Advances the pending requests, and returns the number of completions stored (at most
+ * `capacity`) or a negative error code. Waits up to `timeout_us` for the first one, without limit
+ * if that is negative. Returns 0 at once if no request is pending. */
+int pagepool_poll_completions(pagepool_handle* handle, pagepool_completion* completions,
+                              size_t capacity, int64_t timeout_us);
+
+/* Returns a descriptor for poll() or epoll that is readable whenever pagepool_poll_completions()
+ * has work to do. The handle owns it. It survives a server restart, but not fork(). */
+int pagepool_get_poll_descriptor(pagepool_handle* handle, int* descriptor);
+
+/* Volumes. An id stays valid across restarts and renames, and is never reused. */
+
+int pagepool_open_volume(pagepool_handle* handle, const char* name, uint32_t* volume_id);
+int pagepool_create_volume(pagepool_handle* handle, const char* name, uint64_t page_count,
+                           uint32_t* volume_id);
+int pagepool_get_volume_size(pagepool_handle* handle, uint32_t volume_id, uint64_t* page_count);
+int pagepool_resize_volume(pagepool_handle* handle, uint32_t volume_id, uint64_t page_count);
+int pagepool_rename_volume(pagepool_handle* handle, uint32_t volume_id, const char* new_name);
+int pagepool_delete_volume(pagepool_handle* handle, uint32_t volume_id);
+
+#pragma GCC visibility pop
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* PAGEPOOL_PAGEPOOL_H */
