@@ -33,15 +33,20 @@ class Scale:
     churn_resize_count: int  # T7.
     peer_data_bytes: int  # T10; the other comparisons use multiples of it.
     dirty_log_bytes: int  # T5: a log that holds the dirty pages of the large pool.
+    crash_pool_bytes: int  # T15.
     zipf_exponent: float = 0.99  # Except in T9.
     resp_rate_percent: int = 100  # For latencies, if the full rates would saturate the CPUs.
 
 
 SCALES = {
-    "smoke": Scale("quick", 8, 2, 2, 20, 64 * MIB, 256 * MIB),
-    "small-host": Scale("small-host", 300, 30, 6, 3000, 256 * MIB, GIB),
-    "workstation": Scale("workstation", 300, 40, 6, 3000, GIB, 8 * GIB, resp_rate_percent=50),
-    "production": Scale("production", 1500, 40, 6, 3000, GIB, 20 * GIB, zipf_exponent=1.1),
+    "smoke": Scale("quick", 8, 2, 2, 20, 64 * MIB, 256 * MIB, 2 * GIB),
+    "small-host": Scale("small-host", 300, 30, 6, 3000, 256 * MIB, GIB, 3 * GIB),
+    "workstation": Scale(
+        "workstation", 300, 40, 6, 3000, GIB, 8 * GIB, 20 * GIB, resp_rate_percent=50
+    ),
+    "production": Scale(
+        "production", 1500, 40, 6, 3000, GIB, 20 * GIB, 100 * GIB, zipf_exponent=1.1
+    ),
 }
 
 

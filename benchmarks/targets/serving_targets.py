@@ -8,6 +8,7 @@ from functools import partial
 
 from targets import servers
 from targets.environment import Environment, run_program
+from targets.restart_target import measure_large_pool_crashes
 from targets.scenario import BASELINE_PREFIX, Goal, Metrics, Round, Scenario
 from targets.slow_disk import measure_limited_writes
 
@@ -189,4 +190,7 @@ def define_restart(environment: Environment) -> Scenario:
     scenario = Scenario({name: partial(measure_restart, environment, name) for name in names})
     scenario.require_ratio("ms", "valkey", "pagepool", 2)
     scenario.require_ratio("ms", "valkey", "small-batches", 2)
+    scenario.variants["large-pool"] = partial(measure_large_pool_crashes, environment)
+    for metric in ("attached ms", "alone ms"):
+        scenario.limit_metric(metric, "<=", 1000, aggregate=max)
     return scenario
