@@ -168,7 +168,8 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   if (previous_memory.release_incompatible_chunks(config)) {
     PAGEPOOL_ASSIGN(pool, plan_pool(options, storage.pool, config));
   }
-  PAGEPOOL_ASSIGN(InstanceMemory memory, previous_memory.create_memory(config, pool.pool_bytes));
+  PAGEPOOL_ASSIGN(InstanceMemory memory,
+                  previous_memory.create_memory(config, pool.pool_bytes, storage.pool.pool_bytes));
   if (const Status status = memory.check_swap_protection(); !status) {
     log_warning("{}; raise ulimit -Hl (LimitMEMLOCK in systemd)", status.error().message);
   }

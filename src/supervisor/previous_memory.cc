@@ -109,7 +109,8 @@ bool PreviousMemory::release_incompatible_chunks(const InstanceConfig& config) {
 }
 
 Result<InstanceMemory> PreviousMemory::create_memory(InstanceConfig config,
-                                                     std::uint64_t pool_bytes) {
+                                                     std::uint64_t pool_bytes,
+                                                     std::uint64_t committed_bytes) {
   std::vector<FrameIndex> inherited_indexes;
   if (!chunks_.empty()) {
     inherited_indexes = fence_stopped_pools(pools_);
@@ -125,7 +126,9 @@ Result<InstanceMemory> PreviousMemory::create_memory(InstanceConfig config,
     takeover.predecessors.at(takeover.predecessor_count++) = pool.get_segment();
   for (std::size_t index = 0; index < inherited_indexes.size(); ++index)
     shared.inherited_pins[index].store_release({inherited_indexes[index]});
-  if (!chunks_.empty()) inherit_extents(shared, pool_bytes / config.extent_size_bytes);
+  if (!chunks_.empty())
+    inherit_extents(shared, pool_bytes / config.extent_size_bytes,
+                    committed_bytes / config.extent_size_bytes);
   return memory;
 }
 
@@ -152,12 +155,13 @@ Status PreviousMemory::record_owner(int segment_id) const {
   return {};
 }
 
-void PreviousMemory::inherit_extents(const SharedState& shared, std::uint32_t extent_count) {
+void PreviousMemory::inherit_extents(const SharedState& shared, std::uint32_t extent_count,
+                                     std::uint32_t committed_count) {
   const InstanceConfig& config = shared.get_config();
   const StoppedPool& pool = pools_.front();
   const std::uint32_t first_missing_index =
       std::ranges::find_if(chunks_, [](const auto& chunk) { return !chunk; }) - chunks_.begin();
-  adopted_extent_count_ = std::min({extent_count, pool.get_usable_extent_count(),
+  adopted_extent_count_ = std::min({extent_count, committed_count, pool.get_usable_extent_count(),
                                     config.get_chunk_extents(first_missing_index).first});
   const std::uint32_t end_extent =
       std::min(config.get_chunk_extents(chunks_.size()).first, config.max_extent_count);

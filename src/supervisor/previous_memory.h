@@ -24,8 +24,9 @@ class PreviousMemory {
   bool release_incompatible_chunks(const InstanceConfig& config);
 
   // Creates the memory of the new start around the chunks. The frames that earlier processes still
-  // use become its inherited pins.
-  Result<InstanceMemory> create_memory(InstanceConfig config, std::uint64_t pool_bytes);
+  // use become its inherited pins. Beyond `committed_bytes`, a rollback may have released them.
+  Result<InstanceMemory> create_memory(InstanceConfig config, std::uint64_t pool_bytes,
+                                       std::uint64_t committed_bytes);
 
   // Returns how many of the first extents of that memory are populated.
   [[nodiscard]] std::uint32_t get_adopted_extent_count() const { return adopted_extent_count_; }
@@ -38,7 +39,8 @@ class PreviousMemory {
   void attach_chunks();
   [[nodiscard]] std::optional<std::string> find_incompatibility(const InstanceConfig& config) const;
   Status record_owner(int segment_id) const;
-  void inherit_extents(const SharedState& shared, std::uint32_t extent_count);
+  void inherit_extents(const SharedState& shared, std::uint32_t extent_count,
+                       std::uint32_t committed_count);
 
   DataPaths paths_;
   std::vector<StoppedPool> pools_;  // Newest first.

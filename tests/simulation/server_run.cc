@@ -122,7 +122,8 @@ Status ServerRun::start_instance(bool is_restart) {
   PreviousMemory previous_memory(storage.paths, storage.record.instance_id);
   if (previous_memory.release_incompatible_chunks(config))
     ++scheduler_.counters["incompatible starts"];
-  PAGEPOOL_ASSIGN(InstanceMemory memory, previous_memory.create_memory(config, pool.pool_bytes));
+  PAGEPOOL_ASSIGN(InstanceMemory memory,
+                  previous_memory.create_memory(config, pool.pool_bytes, pool.pool_bytes));
   PAGEPOOL_ASSIGN(RunningInstance instance,
                   assemble_instance(options_, std::move(storage), std::move(memory)));
   PAGEPOOL_TRY(recover_instance(instance.storage, instance.shared));
