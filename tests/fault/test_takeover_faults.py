@@ -26,9 +26,14 @@ FILLER_PAGE_NUMBERS = range(16384)  # As many as the initial pool has frames.
 
 
 @pytest.fixture
-def server(start_server):
-    # The stopped coordinator must stay in its phase, and must not hold requests at a barrier.
-    server = start_server(failpoints=True, stall_timeout="1h", barrier_mode="concurrent")
+def stall_timeout():
+    return "1h"  # A stopped coordinator must stay in its phase.
+
+
+@pytest.fixture
+def server(start_server, stall_timeout):
+    # That coordinator must not hold requests at a barrier.
+    server = start_server(failpoints=True, stall_timeout=stall_timeout, barrier_mode="concurrent")
     server.execute_command("VOLUME.CREATE", "filler", "128MiB")
     return server
 
@@ -106,14 +111,14 @@ def test_supervisor_is_killed_in_a_resize(server, phase, size_mib):
 
 
 @in_every_resize_phase
+@pytest.mark.parametrize("stall_timeout", ["1s"])
 def test_restart_in_a_resize(server, phase, size_mib):
     with VerifiedLoad(server), start_attached_writer(server) as writer:
         start_resize(server, phase, size_mib, Action.SLEEP, sleep_duration_ms=600)
         writer.pause_in_write()
         assert server.get_status()["resize"] is not None
         restart_in_place(server)
-        wait_until(lambda: server.get_status()["resize"] is None, "the end of the resize")
-        [entry] = [entry for entry in server.get_history() if "outcome" in entry]
+        entry = wait_until(lambda: server.get_status()["last_resize"], "the end of the resize")
         # The restart waits for a resize that has begun a barrier, and so for the paused process.
         if writer.process.pid not in entry["killed_pids"]:
             reuse_frames_and_resume(server, writer)
