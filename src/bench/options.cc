@@ -63,6 +63,11 @@ Status validate_options(const BenchOptions& options) {
        "--bulk-clients must be at most 50000, and --bulk-pages from 1 to 1024"},
       {scale.read_rate == 0 && scale.write_rate == 0,
        "--read-rate or --write-rate must be above 0"},
+      {options.writer_percent != 0 &&
+           (options.writer_percent > 99 || std::min(scale.read_rate, scale.write_rate) == 0 ||
+            options.get_client_count() < 2 || (!options.uses_library() && scale.thread_count < 2)),
+       "--writer-percent must be below 100, and requires both rates, 2 --clients and, for "
+       "connections, 2 --threads"},
       {options.exit_rate > 1000, "--exit-rate must be at most 1000"},
       {options.pattern_period <= Duration::zero() || options.request_timeout <= Duration::zero() ||
            options.worker_change_interval == Duration::zero(),

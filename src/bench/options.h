@@ -103,6 +103,7 @@ struct BenchOptions {
   std::string trace_path;
   bool is_closed_loop = false;
   std::optional<std::uint64_t> client_count;
+  std::uint64_t writer_percent = 0;  // 0: every client reads and writes.
   std::uint64_t depth = 1;
   std::uint64_t idle_process_count = 0;
   std::uint64_t pin_holder_count = 0;

@@ -28,7 +28,15 @@ class RandomSource {
         write_rate_(static_cast<double>(options.scale.write_rate) / partition.count),
         zipf_(page_count, options.zipf_exponent),
         page_order_(page_count, options.seed),
-        engine_(options.seed + 1 + partition.index) {}
+        engine_(options.seed + 1 + partition.index) {
+    if (options.writer_percent == 0) return;
+    const std::uint64_t writer_count =
+        std::max<std::uint64_t>(partition.count * options.writer_percent / 100, 1);
+    const bool is_writer = partition.index % partition.count < writer_count;
+    const auto count = static_cast<double>(partition.count);
+    read_rate_ *= is_writer ? 0 : count / static_cast<double>(partition.count - writer_count);
+    write_rate_ *= is_writer ? count / static_cast<double>(writer_count) : 0;
+  }
 
   PageRequest operator()(TimePoint previous_time) {
     const Duration time = previous_time.time_since_epoch();

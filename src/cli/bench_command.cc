@@ -99,6 +99,8 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
   add_count_option(command, "--rate-percent", arguments.rate_percent, "Scales both rates");
   add_count_option(command, "--clients,--connections", options.client_count,
                    "Connections, or busy attached processes");
+  add_count_option(command, "--writer-percent", options.writer_percent,
+                   "This share of the processes or threads only writes, and the rest only reads");
   add_flag(command, "--closed-loop", options.is_closed_loop,
            "Send as fast as the server replies; the rates give only the share of reads");
   add_count_option(command, "--depth", options.depth,

@@ -62,6 +62,17 @@ SecondOfLoad generate_second(const BenchOptions& options, Partition partition, s
   return load;
 }
 
+TEST(RandomSourceTest, WriterPercentSeparatesTheOperationsAndKeepsTheRates) {
+  const BenchOptions options{.scale = {.read_rate = 30'000, .write_rate = 8000},
+                             .writer_percent = 25};
+  SecondOfLoad writer = generate_second(options, {0, 4}, seconds(0));
+  EXPECT_EQ(writer.request_counts[Operation::kRead], 0);
+  EXPECT_NEAR(writer.request_counts[Operation::kWrite], 8000, 400);
+  SecondOfLoad reader = generate_second(options, {1, 4}, seconds(0));
+  EXPECT_NEAR(reader.request_counts[Operation::kRead], 10'000, 400);
+  EXPECT_EQ(reader.request_counts[Operation::kWrite], 0);
+}
+
 TEST(RandomSourceTest, PartitionsDivideTheRatesAndShareTheHotPagesOfTheirSeed) {
   BenchOptions options{.scale = {.read_rate = 40'000, .write_rate = 8000}};
   const SecondOfLoad load = generate_second(options, {0, 4}, seconds(0));
