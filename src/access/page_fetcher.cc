@@ -439,6 +439,7 @@ void PageFetcher::submit_reads() {
   }
   if (!started_reads_.empty()) engine_->submit_requests();
   if (reading_client_count_ == 0) free_unused_memory();
+  release_cached_fetches(default_client_);  // This ends its turn.
 }
 
 // Otherwise each of thousands of processes would keep megabytes after one scan or backlog.
@@ -499,7 +500,6 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
 
 bool PageFetcher::poll_fetches() {
   ++poll_count_;
-  release_cached_fetches(default_client_);
   release_finished_fetches(orphan_client_, [](const Fetch&) { return true; });
   finished_fetches_.clear();
   if (engine_) engine_->reap_completions(completions_);

@@ -1,6 +1,7 @@
 """Overload is a queue: requests are served in turn, and no disk read is wasted."""
 
 import contextlib
+import ctypes
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +29,24 @@ def cold_server(start_server):
 
 def count_read_pages(pid=None):
     return psutil.Process(pid).io_counters().read_bytes // PAGE_SIZE_BYTES
+
+
+def get_allocated_bytes():
+    class MallocStatistics(ctypes.Structure):
+        _fields_ = (("fields", ctypes.c_size_t * 10),)
+
+    mallinfo2 = ctypes.CDLL(None).mallinfo2
+    mallinfo2.restype = MallocStatistics
+    return mallinfo2().fields[7]  # uordblks
+
+
+def test_handle_keeps_no_buffers_of_earlier_misses(cold_server):
+    with Handle(cold_server.socket_path) as handle:
+        handle.read_page(0)
+        initial_bytes = get_allocated_bytes()
+        for page_number in range(PAGE_COUNT - 1, 0, -32):
+            handle.read_page(page_number)
+        assert get_allocated_bytes() - initial_bytes < 8 * PAGE_SIZE_BYTES
 
 
 def test_concurrent_scans_read_each_page_once(cold_server):
