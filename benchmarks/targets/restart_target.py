@@ -72,7 +72,7 @@ def measure_large_pool_crashes(environment: Environment) -> Metrics:
 def measure_restarts(environment: Environment, transport: str) -> Metrics:
     build_directory = environment.build_directory
     run_program("cmake", "--build", build_directory, "--target", "pagepool_other_layout")
-    flags = f"""{make_phase_flags(environment, transport)} --control=0 --restarts=3
+    flags = f"""{make_phase_flags(environment, transport)} --control=0 --restarts=3 --shrink-first
         --restart-executable={build_directory}/other-layout/pagepool"""
     restarts = environment.run_bench(flags, allows_slow_requests=True)["restarts"]
     return {
@@ -88,7 +88,7 @@ def measure_restarts(environment: Environment, transport: str) -> Metrics:
 
 
 def define_upgrade(environment: Environment) -> Scenario:
-    """The worst of 3 restarts between two builds with different layouts"""
+    """The worst of 3 restarts of the large pool, between two builds with different layouts"""
     scenario = compare_transports(environment, measure_restarts)
     scenario.limit_metric("slowest ms", "<=", 2000, aggregate=max)
     scenario.limit_metric("hit points lost", "<=", 2, aggregate=max)

@@ -1,16 +1,17 @@
 #include "library/write_outcome.h"
 
-#include <ranges>
-
 namespace pagepool::library {
 namespace {
 
-auto list_unpublished_numbers(const LogState& log) {
-  return std::views::iota(log.published_batch_count.load(), log.recorded_batch_count.load());
-}
-
-const BatchRecord& get_batch(const LogState& log, std::uint64_t number) {
-  return log.batches->at(number % kMaxUnpublishedBatchCount);
+// Returns the first unpublished batch for which `is_match` is true, or null.
+template <typename Predicate>
+const BatchRecord* find_unpublished_batch(const LogState& log, Predicate is_match) {
+  for (std::uint64_t number = log.published_batch_count.load();
+       number < log.recorded_batch_count.load(); ++number) {
+    const BatchRecord& batch = log.batches->at(number % kMaxUnpublishedBatchCount);
+    if (is_match(batch)) return &batch;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -25,12 +26,11 @@ std::optional<Lsn> find_recovered_lsn(const SharedState& shared) {
   const LogState& log = shared.header->log;
   if (recovered_lsn == log.published_lsn.load()) return recovered_lsn;
   const std::uint32_t checksum = shared.header->stable.recovered_checksum.load();
-  for (const std::uint64_t number : list_unpublished_numbers(log)) {
-    const BatchRecord& batch = get_batch(log, number);
-    if (batch.next_lsn == recovered_lsn && (checksum == 0 || checksum == batch.header_checksum))
-      return recovered_lsn;
-  }
-  return std::nullopt;
+  const auto is_last = [&](const BatchRecord& batch) {
+    return batch.next_lsn == recovered_lsn && (checksum == 0 || checksum == batch.header_checksum);
+  };
+  if (find_unpublished_batch(log, is_last) == nullptr) return std::nullopt;
+  return recovered_lsn;
 }
 
 std::optional<WriteResult> find_write_outcome(const SharedState& shared, ChannelIndex channel_index,
@@ -48,15 +48,14 @@ std::optional<WriteResult> find_write_outcome(const SharedState& shared, Channel
   }
   if (is_drained) return std::nullopt;
   if (!recovered_lsn) return kUnknownResult;
-  const LogState& log = shared.header->log;
-  for (const std::uint64_t number : list_unpublished_numbers(log)) {
-    const BatchRecord& batch = get_batch(log, number);
-    if (batch.next_lsn > *recovered_lsn) break;
-    for (const BatchedWrite& write : std::span(batch.writes).first(batch.write_count)) {
-      if (write.channel_index == channel_index && write.position == position) return write.result;
+  std::optional<WriteResult> result;
+  const BatchRecord* batch = find_unpublished_batch(shared.header->log, [&](const auto& record) {
+    for (const BatchedWrite& write : std::span(record.writes).first(record.write_count)) {
+      if (write.channel_index == channel_index && write.position == position) result = write.result;
     }
-  }
-  return std::nullopt;
+    return result.has_value();
+  });
+  return batch != nullptr && batch->next_lsn <= *recovered_lsn ? result : std::nullopt;
 }
 
 }  // namespace pagepool::library

@@ -94,7 +94,7 @@ void ServerRun::run_server(std::optional<Handover> predecessor) {
   exit_process(status);
 }
 
-void ServerRun::execute_successor(Handover handover) {
+void ServerRun::execute_successor(const Handover& handover) {
   ++scheduler_.counters["restarts"];
   if (handover.resize.size_bytes != 0) ++scheduler_.counters["restarts in a resize"];
   is_ready_ = false;

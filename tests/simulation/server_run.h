@@ -35,7 +35,7 @@ class ServerRun {
   [[noreturn]] void run_server(std::optional<Handover> predecessor);
   Status start_instance(bool is_restart);
   Status run_supervisor(std::optional<Handover> predecessor);
-  [[noreturn]] void execute_successor(Handover handover);
+  [[noreturn]] void execute_successor(const Handover& handover);
   void observe_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes);
   void check_published_blocks();
   void check_exit(const Status& status);
