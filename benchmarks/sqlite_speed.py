@@ -94,6 +94,12 @@ def open_database(uri: str) -> contextlib.closing[sqlite3.Connection]:
     return contextlib.closing(connection)
 
 
+def load_extension(build_directory: Path) -> None:
+    with open_database("file::memory:") as connection:
+        connection.enable_load_extension(True)
+        connection.load_extension(str(build_directory.resolve() / "pagepool_sqlite"))
+
+
 def create_table(uri: str, journal_mode: str) -> None:
     with open_database(uri) as connection:
         # The initial counter keeps the size of a row constant while it is incremented.
@@ -211,9 +217,7 @@ def main() -> None:
     if options.rows < SCAN_ROW_COUNT:
         parser.error(f"--rows must be at least {SCAN_ROW_COUNT}")
     table_row_count = options.rows
-    with open_database("file::memory:") as connection:
-        connection.enable_load_extension(True)
-        connection.load_extension(str(options.build_dir.resolve() / "pagepool_sqlite"))
+    load_extension(options.build_dir)
 
     print(f"SQLite {sqlite3.sqlite_version}, {os.cpu_count()} CPUs, load {os.getloadavg()[0]:.1f}")
     with (

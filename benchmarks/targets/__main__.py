@@ -19,6 +19,7 @@ from targets import (
     restart_target,
     serving_targets,
     slow_disk,
+    sqlite_target,
     traces,
     transactions,
 )
@@ -44,6 +45,7 @@ TARGETS = {
     "T18": overload.define_overload,
     "T19": restart_target.define_upgrade,
     "T20": transactions.define_transactions,
+    "T21": sqlite_target.define_sqlite,
     "T24": read_backlog.define_read_backlog,
     "T25": slow_disk.define_slow_disk,
     "T26": disk_floor.define_write_latency,
