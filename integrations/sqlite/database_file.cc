@@ -12,16 +12,17 @@ namespace {
 // The locks of xShmLock, as SQLite's "WAL-mode File Format" numbers them. Those below the read
 // locks are for writing, checkpointing and recovery.
 constexpr int kWalWriteLockIndex = 0;
+constexpr int kWalCheckpointLockIndex = 1;
 constexpr int kFirstWalReadLockIndex = 3;
 
 }  // namespace
 
 DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name,
-                           const char* wal_path, bool may_create)
+                           const char* wal_path, bool may_create, pagepool_commit_mode commit_mode)
     : OpenFile(std::move(handle), volume_name),
-      volume_id_(open_volume(volume_name, may_create)),
-      lock_(get_handle(), volume_id_),
+      lock_descriptor_(get_handle(), open_volume(volume_name, may_create)),
       journal_name_(volume_name + kSqliteJournalSuffix),
+      commits_(get_handle(), commit_mode),
       wal_path_(wal_path) {}
 
 std::uint32_t DatabaseFile::open_volume(const std::string& volume_name, bool may_create) {
@@ -39,7 +40,9 @@ void DatabaseFile::refresh_unless_locked() {
 
 std::size_t DatabaseFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
   refresh_unless_locked();
-  return OpenFile::read_bytes(offset_bytes, destination);
+  const std::size_t stored_bytes = OpenFile::read_bytes(offset_bytes, destination);
+  commits_.require_intact_snapshot();
+  return stored_bytes;
 }
 
 std::uint64_t DatabaseFile::get_size() {
@@ -49,6 +52,7 @@ std::uint64_t DatabaseFile::get_size() {
 
 void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
   if (wal_ == nullptr) return get_contents().write_bytes(offset_bytes, source);
+  commits_.require_durable_snapshot();  // With synchronous=OFF, no sync precedes a checkpoint.
   refresh_unless_locked();
   // Here SQLite can still be told of a full disk.
   get_contents().reserve_bytes(offset_bytes + source.size());
@@ -57,6 +61,7 @@ void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::
 
 void DatabaseFile::set_size(std::uint64_t size_bytes) {
   if (wal_ == nullptr) return OpenFile::set_size(size_bytes);
+  commits_.require_durable_snapshot();
   refresh_unless_locked();
   OpenFile::set_size(size_bytes);
   get_contents().flush_changes();
@@ -101,6 +106,9 @@ int DatabaseFile::control_file(int opcode, void* argument) {
       is_in_atomic_write_ = false;
       get_contents().discard_changes();
       return SQLITE_OK;
+    case SQLITE_FCNTL_CKPT_START:
+      commits_.take_snapshot();
+      return SQLITE_OK;
     case SQLITE_FCNTL_CKPT_DONE:
       finish_checkpoint();
       return SQLITE_OK;
@@ -128,7 +136,7 @@ bool DatabaseFile::raise_lock(int level) {
   // The last connection to a database that was renamed without its WAL still checkpoints it.
   if (!has_wal_under_its_name()) require_original_name();
   const int old_level = lock_.get_level();
-  if (!lock_.raise_level(level)) return false;
+  if (!lock_.raise_level(level, /*is_wal_mode=*/wal_ != nullptr)) return false;
   if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
   // The previous writer may have been killed with a request in flight: for the database before a
   // SHARED lock, and for its journal before a higher one.
@@ -148,7 +156,8 @@ bool DatabaseFile::raise_lock(int level) {
 void DatabaseFile::lower_lock(int level) {
   // Changes that remain belong to a transaction that failed, and must not reach other connections.
   if (get_contents().has_changes()) get_contents().discard_changes();
-  lock_.lower_level(level);
+  // SQLite keeps SHARED while the WAL index is mapped, and NONE would release the index's locks.
+  lock_.lower_level(wal_index_ ? std::max(level, SQLITE_LOCK_SHARED) : level);
 }
 
 bool DatabaseFile::is_reserved() {
@@ -180,10 +189,60 @@ void DatabaseFile::finish_checkpoint() {
   }
 }
 
+void DatabaseFile::set_wal(VolumeFile* wal) {
+  wal_ = wal;
+  if (!wal_index_) commits_.set_table(nullptr);
+}
+
 void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
   require_usable_connection();
-  if (!wal_index_) wal_index_.emplace(get_handle(), volume_id_);
+  if (!wal_index_) {
+    wal_index_.emplace(lock_descriptor_);
+    commits_.set_table(&wal_index_->get_deferred_commit_table());
+  }
   return wal_index_->get_region(region_index, region_bytes);
+}
+
+void DatabaseFile::unmap_wal_index() {
+  commits_.set_table(nullptr);
+  wal_index_.reset();
+  has_wal_write_lock_ = has_wal_checkpoint_lock_ = false;
+}
+
+bool DatabaseFile::reset_wal_index_after_loss() {
+  if (has_wal_write_lock_ || has_wal_checkpoint_lock_ || !commits_.poll_for_loss()) return true;
+  constexpr int kLockCount = kWalCheckpointLockIndex + 1;
+  WalLocks& locks = wal_index_->get_locks();
+  if (!locks.change_locks(kWalWriteLockIndex, kLockCount, SQLITE_SHM_EXCLUSIVE)) return false;
+  const auto release_locks = [&] {
+    std::ignore = locks.change_locks(kWalWriteLockIndex, kLockCount, SQLITE_SHM_UNLOCK);
+  };
+  try {
+    if (commits_.has_lost_write()) {
+      wal_index_->reset_header();
+      commits_.forget_lost_writes();
+      sqlite3_log(SQLITE_NOTICE, "pagepool: deferred commits were lost; rebuilding the WAL index");
+    }
+  } catch (const std::exception&) {
+    release_locks();
+    throw;
+  }
+  release_locks();
+  return true;
+}
+
+// A snapshot lasts as long as a read transaction or a checkpoint. With locking_mode=EXCLUSIVE,
+// SQLite releases its read lock within the transaction, and takes it again when that mode ends.
+void DatabaseFile::record_wal_lock(int index, int flags) {
+  const bool is_held = (flags & SQLITE_SHM_UNLOCK) == 0;
+  const bool is_read_lock = index >= kFirstWalReadLockIndex && (flags & SQLITE_SHM_SHARED) != 0;
+  if (index == kWalWriteLockIndex) has_wal_write_lock_ = is_held;
+  if (index == kWalCheckpointLockIndex) has_wal_checkpoint_lock_ = is_held;
+  if (is_held) {
+    if (is_read_lock && !commits_.has_snapshot()) commits_.take_snapshot();
+  } else if (is_read_lock || index == kWalCheckpointLockIndex) {
+    if (lock_.get_level() != SQLITE_LOCK_EXCLUSIVE) commits_.release_snapshot();
+  }
 }
 
 bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) {
@@ -193,23 +252,26 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
     require_original_name();
   }
   if (wal_index_.value().is_inherited()) return true;
-  if (is_release && first_index == kWalWriteLockIndex) has_wal_write_lock_ = false;
+  if (is_release) record_wal_lock(first_index, flags);
   // Changes that remain belong to a checkpoint or a transaction that did not complete.
   get_contents().discard_changes();
   if (!has_wal_write_lock_ && wal_ != nullptr) wal_->discard_changes();
 
+  if (!is_release && !reset_wal_index_after_loss()) return false;
   WalLocks& locks = wal_index_->get_locks();
   if (!locks.change_locks(first_index, lock_count, flags)) return false;
-  if (is_release || first_index >= kFirstWalReadLockIndex) return true;
+  if (is_release) return true;
   try {
-    wal_index_->verify_descriptor();
-    // The previous holder may have been killed with a request in flight.
-    throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
+    if (first_index < kFirstWalReadLockIndex) {
+      wal_index_->verify_descriptor();
+      // The previous holder may have been killed with a request in flight.
+      throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
+    }
   } catch (const std::exception&) {
     std::ignore = locks.change_locks(first_index, lock_count, SQLITE_SHM_UNLOCK);
     throw;
   }
-  if (first_index == kWalWriteLockIndex) has_wal_write_lock_ = true;
+  record_wal_lock(first_index, flags);
   return true;
 }
 

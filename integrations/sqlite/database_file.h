@@ -19,7 +19,7 @@ class DatabaseFile final : public OpenFile {
  public:
   // `wal_path` is SQLite's own copy, which outlives the object.
   DatabaseFile(ThreadHandle handle, const std::string& volume_name, const char* wal_path,
-               bool may_create);
+               bool may_create, pagepool_commit_mode commit_mode);
 
   void require_usable_connection() const override;
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
@@ -42,12 +42,13 @@ class DatabaseFile final : public OpenFile {
   void run_after_commit_sync(std::function<void()> action) {
     after_commit_sync_ = std::move(action);
   }
-  void set_wal(VolumeFile* wal) { wal_ = wal; }
+  void set_wal(VolumeFile* wal);
+  [[nodiscard]] DeferredCommits& get_deferred_commits() { return commits_; }
 
   // xShmMap, xShmLock and xShmUnmap.
   [[nodiscard]] void* map_wal_index(int region_index, int region_bytes);
   [[nodiscard]] bool change_wal_locks(int first_index, int lock_count, int flags);
-  void unmap_wal_index() { wal_index_.reset(); }
+  void unmap_wal_index();
 
  private:
   [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
@@ -59,16 +60,21 @@ class DatabaseFile final : public OpenFile {
     return wal_ != nullptr && !wal_->has_lost_name();
   }
   void finish_checkpoint();
+  // Returns false if commits are lost, and another connection's lock prevents the reset.
+  [[nodiscard]] bool reset_wal_index_after_loss();
+  void record_wal_lock(int index, int flags);
 
-  std::uint32_t volume_id_;
-  DatabaseLock lock_;
+  LockDescriptor lock_descriptor_;
+  DatabaseLock lock_{lock_descriptor_};
   std::string journal_name_;
   VolumeFile* journal_ = nullptr;
   std::function<void()> after_commit_sync_;
   bool is_in_atomic_write_ = false;
   VolumeFile* wal_ = nullptr;
   std::optional<WalIndex> wal_index_;
+  DeferredCommits commits_;
   bool has_wal_write_lock_ = false;
+  bool has_wal_checkpoint_lock_ = false;
   const char* wal_path_;
   std::optional<RetainedFile> wal_of_failed_checkpoint_;
 };

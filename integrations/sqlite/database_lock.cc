@@ -34,17 +34,18 @@ bool DatabaseLock::acquire_shared_lock() {
   return is_locked;
 }
 
-bool DatabaseLock::raise_level(int level) {
+bool DatabaseLock::raise_level(int level, bool is_wal_mode) {
   if (level <= level_) return true;
+  const Duration writer_timeout = is_wal_mode ? Duration::zero() : kMaxWriterWait;
   if (level == SQLITE_LOCK_SHARED && !acquire_shared_lock()) return false;
   if (level == SQLITE_LOCK_RESERVED && !descriptor_.try_lock_byte(kReservedByte, kReservedByte))
     return false;
   if (level >= SQLITE_LOCK_PENDING && level_ < SQLITE_LOCK_PENDING) {
-    wait_until_unlocked(kWaitingByte, kMaxWriterWait);
+    wait_until_unlocked(kWaitingByte, writer_timeout);
     if (!descriptor_.try_lock_byte(kPendingByte, kPendingByte)) return false;
     level_ = SQLITE_LOCK_PENDING;
   }
-  if (level == SQLITE_LOCK_EXCLUSIVE && !wait_until_unlocked(kSharedByte, kMaxWriterWait))
+  if (level == SQLITE_LOCK_EXCLUSIVE && !wait_until_unlocked(kSharedByte, writer_timeout))
     return false;
   level_ = level;
   return true;

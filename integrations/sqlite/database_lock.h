@@ -15,11 +15,12 @@ namespace pagepool::sqlite {
 // A reader therefore waits briefly for a commit to end, and the next commit lets it go first.
 class DatabaseLock {
  public:
-  DatabaseLock(ThreadHandle handle, std::uint32_t volume_id)
-      : descriptor_(std::move(handle), volume_id) {}
+  // `descriptor` outlives the object. Lowering the level to NONE releases all of its locks.
+  explicit DatabaseLock(LockDescriptor& descriptor) : descriptor_(descriptor) {}
 
   // Returns false if another connection prevents it. The level may then be SQLITE_LOCK_PENDING.
-  [[nodiscard]] bool raise_level(int level);
+  // In WAL mode, a connection keeps its SHARED lock until it closes, so a wait would be useless.
+  [[nodiscard]] bool raise_level(int level, bool is_wal_mode);
   void lower_level(int level);
   [[nodiscard]] int get_level() const { return level_; }
   // True in a child of fork() while the level is the parent's. Only lower_level() is valid then.
@@ -44,7 +45,7 @@ class DatabaseLock {
   bool wait_until_unlocked(LockByte byte, Duration timeout);
   [[nodiscard]] bool acquire_shared_lock();
 
-  LockDescriptor descriptor_;
+  LockDescriptor& descriptor_;
   int level_ = SQLITE_LOCK_NONE;
   TimePoint next_wait_time_;
 };

@@ -5,10 +5,10 @@
 
 #include <cerrno>
 #include <mutex>
-#include <random>
 #include <set>
 #include <system_error>
 
+#include "platform/clock.h"
 #include "storage/data_paths.h"
 
 namespace pagepool::sqlite {
@@ -78,10 +78,12 @@ void LockDescriptor::open_descriptor() {
     close_descriptor();
     throw std::runtime_error(guarded.error().message);
   }
-  marker_offset_ = off_t{1} << 32 | std::random_device()();
-  require_success(::lseek(descriptor_.get(), marker_offset_, SEEK_SET) >= 0,
+  const int descriptor = descriptor_.get_unverified();
+  marker_offset_ =
+      off_t{1} << 32 | static_cast<std::uint32_t>(get_time().time_since_epoch().count());
+  require_success(::lseek(descriptor, marker_offset_, SEEK_SET) >= 0,
                   "cannot set the offset of the lock descriptor");
-  void* const address = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor_.get(), 0);
+  void* const address = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor, 0);
   require_success(address != MAP_FAILED, "cannot map the database's volume");
   mapping_ = address;
   require_success(::madvise(mapping_, 1, MADV_DONTFORK) == 0, "cannot exclude a mapping from fork");
@@ -89,7 +91,7 @@ void LockDescriptor::open_descriptor() {
 
 void LockDescriptor::verify_descriptor() {
   // Each read transaction comes here twice, and this call costs a fraction of the guard's two.
-  if (::lseek(descriptor_.get_unverified(), 0, SEEK_CUR) == marker_offset_) return;
+  if (is_open() && ::lseek(descriptor_.get_unverified(), 0, SEEK_CUR) == marker_offset_) return;
   if (may_have_locks_) {
     throw std::runtime_error(
         "the application has closed the descriptor that holds this connection's locks; open a new "
@@ -120,7 +122,7 @@ void LockDescriptor::unlock_bytes(off_t offset, off_t byte_count) {
 
 void LockDescriptor::unlock_all_bytes() {
   may_have_locks_ = false;
-  unlock_bytes(0, /*byte_count=*/0);  // A count of 0 has no end.
+  unlock_bytes(0, /*byte_count=*/0);
 }
 
 std::optional<off_t> LockDescriptor::find_other_lock(off_t offset, off_t byte_count) {

@@ -35,6 +35,7 @@ class LockDescriptor {
   ~LockDescriptor();
 
   void lock_bytes(off_t offset, off_t byte_count = 1);
+  // A `byte_count` of 0 has no end.
   void unlock_bytes(off_t offset, off_t byte_count = 1);
   void unlock_all_bytes();
   // Returns the start of a lock that another descriptor has in the range.

@@ -1,26 +1,66 @@
 #include "sqlite/thread_handle.h"
 
+#include <pthread.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <system_error>
+#include <tuple>
 
 #include "platform/creation_time.h"
 
 namespace pagepool::sqlite {
 
+// A new socket file can reuse an inode number, so this includes the time of the last change.
+using SocketIdentity = std::tuple<dev_t, ino_t, time_t, long>;
+
 struct ServerHandles {
   std::string socket_path;
-  // The handle of an ended thread has no slot, and serves the next thread with the same id.
-  std::map<std::thread::id, Handle> handles;
-  CreationTime directory_creation_time;  // The same for all of `handles`.
+  SocketIdentity socket_identity;  // Before the first attach.
+  std::map<std::pair<std::thread::id, pagepool_commit_mode>, std::shared_ptr<const Handle>> handles;
+  // Set by the first attach, and the same for all of `handles`.
+  std::optional<CreationTime> directory_creation_time;
 };
 
 namespace {
 
-using ServerTable = std::map<std::string, std::weak_ptr<ServerHandles>>;
-constinit ServerTable* servers = nullptr;  // Never destroyed: atexit handlers may use SQLite.
+struct ServerTable {
+  std::map<std::string, std::weak_ptr<ServerHandles>> servers;
+  // An attach costs ten times as much as a short connection. One server bounds what stays open.
+  std::shared_ptr<ServerHandles> retained_server;
+  // Unlike a thread_local destructor, that of a key does not run in exit().
+  pthread_key_t thread_exit_key = 0;
+};
+
+constinit ServerTable* server_table = nullptr;  // Never destroyed: atexit handlers may use SQLite.
+
+void detach_thread_handles(void* /*key_value*/) {
+  const std::lock_guard lock(table_mutex);
+  for (const auto& [socket_path, entry] : server_table->servers) {
+    const std::shared_ptr<ServerHandles> server = entry.lock();
+    if (!server) continue;
+    server->handles.erase({std::this_thread::get_id(), PAGEPOOL_COMMIT_DURABLE});
+    server->handles.erase({std::this_thread::get_id(), PAGEPOOL_COMMIT_DEFERRED});
+  }
+}
+
+// The caller holds table_mutex.
+ServerTable& get_server_table() {
+  if (server_table != nullptr) return *server_table;
+  auto table = std::make_unique<ServerTable>();
+  if (const int system_errno = ::pthread_key_create(&table->thread_exit_key, detach_thread_handles))
+    throw std::system_error(system_errno, std::generic_category(), "cannot create a pthread key");
+  server_table = table.release();
+  return *server_table;
+}
+
+SocketIdentity get_socket_identity(const std::string& socket_path) {
+  struct stat status {};
+  if (::stat(socket_path.c_str(), &status) != 0) return {};
+  return {status.st_dev, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
 
 CreationTime get_directory_creation_time(const Handle& handle) {
   const Result<CreationTime> time = get_creation_time(open_volume_directory(handle).get());
@@ -46,11 +86,23 @@ FileDescriptor open_volume_directory(const Handle& handle) {
 }
 
 ThreadHandle::ThreadHandle(const std::string& socket_path) {
+  std::shared_ptr<ServerHandles> released_server;  // Destroyed outside the mutex.
   const std::lock_guard lock(table_mutex);
-  if (servers == nullptr) servers = new ServerTable;
-  std::weak_ptr<ServerHandles>& entry = (*servers)[socket_path];
+  ServerTable& table = get_server_table();
+  std::weak_ptr<ServerHandles>& entry = table.servers[socket_path];
+  // Once all connections are closed, the next one goes to whichever server has the socket now.
+  if (table.retained_server.use_count() == 1 && table.retained_server->socket_path == socket_path &&
+      table.retained_server->socket_identity != get_socket_identity(socket_path)) {
+    released_server = std::move(table.retained_server);
+    entry.reset();
+  }
   server_ = entry.lock();
-  if (!server_) entry = server_ = std::make_shared<ServerHandles>(ServerHandles{socket_path});
+  if (server_) return;
+  entry = server_ =
+      std::make_shared<ServerHandles>(ServerHandles{socket_path, get_socket_identity(socket_path)});
+  std::erase_if(table.servers, [](const auto& server) { return server.second.expired(); });
+  if (table.retained_server) released_server = std::move(table.retained_server);
+  table.retained_server = server_;
 }
 
 const std::string& ThreadHandle::get_socket_path() const { return server_->socket_path; }
@@ -62,28 +114,32 @@ bool ThreadHandle::is_same_instance(const std::string& socket_path) {
 
 void ThreadHandle::select_handle() {
   std::unique_lock lock(table_mutex);
-  auto entry = server_->handles.find(std::this_thread::get_id());
+  const std::pair key(std::this_thread::get_id(), commit_mode_);
+  auto entry = server_->handles.find(key);
   if (entry == server_->handles.end()) {
-    const bool has_attached = !server_->handles.empty();
+    const bool has_attached = server_->directory_creation_time.has_value();
     lock.unlock();
     // A server that has crashed may be restarting, but a mistyped path should fail at once.
     const std::string& path = server_->socket_path;
     Handle handle = has_attached || std::filesystem::is_socket(path)
                         ? Handle(path, PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS)
                         : Handle(path);
+    handle.set_commit_mode(commit_mode_);
     const CreationTime creation_time = get_directory_creation_time(handle);
     lock.lock();
-    if (server_->handles.empty()) server_->directory_creation_time = creation_time;
+    if (!server_->directory_creation_time) server_->directory_creation_time = creation_time;
     // The library makes this check for each handle, but a connection uses those of several threads.
     if (server_->directory_creation_time != creation_time) {
       throw std::runtime_error(path +
                                " now belongs to another instance or to a restored copy; close all "
                                "of this process's connections to it and open them again");
     }
-    entry = server_->handles.emplace(std::this_thread::get_id(), std::move(handle)).first;
+    if (::pthread_setspecific(server_table->thread_exit_key, server_table) != 0)
+      throw std::bad_alloc();
+    entry = server_->handles.emplace(key, std::make_shared<Handle>(std::move(handle))).first;
   }
-  thread_id_ = entry->first;
-  handle_ = &entry->second;
+  thread_id_ = key.first;
+  handle_ = entry->second;
 }
 
 }  // namespace pagepool::sqlite

@@ -19,10 +19,14 @@ struct ServerHandles;
 
 // Points to the calling thread's library handle for one server. SQLite uses a connection from any
 // thread, and names no connection in xAccess and xDelete, so handles belong to threads. They are
-// detached with the last ThreadHandle of their server. One thread at a time uses an object.
+// detached when their thread exits, or with the last ThreadHandle of their server. Those of the
+// server that was opened last stay for the next connection. One thread at a time uses an object.
 class ThreadHandle {
  public:
   explicit ThreadHandle(const std::string& socket_path);
+  // Points to another handle of the same thread and server, unless the mode is that of `other`.
+  ThreadHandle(const ThreadHandle& other, pagepool_commit_mode mode)
+      : server_(other.server_), commit_mode_(mode) {}
 
   // Attaches if the thread has no handle, and throws if that fails.
   const Handle& operator*() {
@@ -39,8 +43,9 @@ class ThreadHandle {
   void select_handle();
 
   std::shared_ptr<ServerHandles> server_;
+  pagepool_commit_mode commit_mode_ = PAGEPOOL_COMMIT_DURABLE;
   std::thread::id thread_id_;
-  const Handle* handle_ = nullptr;
+  std::shared_ptr<const Handle> handle_;
 };
 
 }  // namespace pagepool::sqlite

@@ -18,12 +18,20 @@ constexpr int kMaxPathBytes = 1024;
 // Serves temporary files and everything that is not about files.
 constinit sqlite3_vfs* system_vfs = nullptr;
 
+pagepool_commit_mode parse_commit_mode(const char* full_path) {
+  const char* const value = sqlite3_uri_parameter(full_path, "commit");
+  if (value == nullptr || std::strcmp(value, "durable") == 0) return PAGEPOOL_COMMIT_DURABLE;
+  if (std::strcmp(value, "deferred") == 0) return PAGEPOOL_COMMIT_DEFERRED;
+  throw SqliteError(SQLITE_CANTOPEN,
+                    std::string("commit=") + value + " is neither 'durable' nor 'deferred'");
+}
+
 std::unique_ptr<OpenFile> create_file(const char* full_path, int flags) {
   const FilePath path = locate_file(full_path);
   if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
-    return std::make_unique<DatabaseFile>(ThreadHandle(path.socket_path), path.volume_name,
-                                          sqlite3_filename_wal(full_path),
-                                          (flags & SQLITE_OPEN_CREATE) != 0);
+    return std::make_unique<DatabaseFile>(
+        ThreadHandle(path.socket_path), path.volume_name, sqlite3_filename_wal(full_path),
+        (flags & SQLITE_OPEN_CREATE) != 0, parse_commit_mode(full_path));
   }
   if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
     return std::make_unique<JournalFile>(get_database_file(sqlite3_database_file_object(full_path)),

@@ -13,7 +13,6 @@ namespace pagepool::sqlite {
 namespace {
 
 constexpr std::size_t kMaxChangedPageCount = PAGEPOOL_MAX_BATCH_PAGE_COUNT - 1;  // And page 0.
-constexpr int kMaxAttemptCount = 8;
 
 // A volume operation costs several syncs, so a volume grows geometrically.
 std::uint64_t choose_capacity(std::uint64_t used_page_count) {
@@ -46,7 +45,8 @@ VolumeFile::Metadata& VolumeFile::get_metadata() {
   const std::optional<std::uint32_t> volume_id =
       bound_volume_id_ ? bound_volume_id_ : handle_->find_volume(volume_name_);
   SqliteFileHeader header{};
-  if (volume_id) std::memcpy(&header, handle_->pin_page(*volume_id, 0).get(), sizeof(header));
+  if (volume_id)
+    std::memcpy(&header, (*read_handle_)->pin_page(*volume_id, 0).get(), sizeof(header));
   if (header != SqliteFileHeader{} && header.magic != kSqliteFileMagic) {
     throw SqliteError(SQLITE_NOTADB, "volume '" + volume_name_ + "' was not written by this VFS");
   }
@@ -65,7 +65,7 @@ std::size_t VolumeFile::read_bytes(std::uint64_t offset_bytes, std::span<std::by
     if (const auto changed = changed_pages_.find(page_number); changed != changed_pages_.end()) {
       std::memcpy(destination.data(), &changed->second[page_offset], length);
     } else {
-      const PinnedPage page = handle_->pin_page(metadata_->volume_id.value(), page_number);
+      const PinnedPage page = (*read_handle_)->pin_page(metadata_->volume_id.value(), page_number);
       std::memcpy(destination.data(), &page[page_offset], length);
     }
     destination = destination.subspan(length);
@@ -113,12 +113,19 @@ std::byte* VolumeFile::get_changed_page(std::uint64_t page_number, bool needs_co
   }
   std::vector<std::byte> page(page_size_bytes_);
   if (needs_contents && page_number < get_used_page_count()) {
-    handle_->read_page(metadata_->volume_id.value(), page_number, page.data());
+    (*read_handle_)->read_page(metadata_->volume_id.value(), page_number, page.data());
   }
   return changed_pages_.emplace(page_number, std::move(page)).first->second.data();
 }
 
 void VolumeFile::flush_changes() {
+  flush_changes([this](std::span<pagepool_page> pages) {
+    repeat_until_known(
+        [&] { return pagepool_write_pages(handle_->get(), pages.data(), pages.size()); });
+  });
+}
+
+void VolumeFile::flush_changes(const std::function<void(std::span<pagepool_page>)>& write_pages) {
   if (!has_changes()) return;
   reserve_pages(get_used_page_count());
   const std::uint32_t volume_id = metadata_->volume_id.value();
@@ -133,12 +140,11 @@ void VolumeFile::flush_changes() {
   for (auto& [page_number, page] : changed_pages_) {
     pages.push_back({volume_id, page_number, page.data()});
   }
-  repeat_until_known(
-      [&] { return pagepool_write_pages(handle_->get(), pages.data(), pages.size()); });
+  write_pages(pages);
   changed_pages_.clear();
   if (!std::exchange(has_new_size_, false)) return;
 
-  // The changes are durable, so a failure to return disk space must not fail the commit.
+  // The changes are stored, so a failure to return disk space must not fail the commit.
   const std::uint64_t capacity = choose_capacity(get_used_page_count());
   std::uint64_t old_capacity = 0;
   pagepool_get_volume_size(handle_->get(), volume_id, &old_capacity);

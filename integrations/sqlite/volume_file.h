@@ -13,6 +13,9 @@
 
 namespace pagepool::sqlite {
 
+// How often an operation is tried while restarts of the server leave its outcome unknown.
+inline constexpr int kMaxAttemptCount = 8;
+
 // A file of bytes in a volume: page 0 holds its size, and its contents start at page 1. Changes
 // stay in private memory until flush_changes() stores all of them in one atomic, durable write.
 // A missing volume is an empty file. The caller excludes other writers. Failures throw.
@@ -21,6 +24,8 @@ class VolumeFile {
   // When the changes outgrow one write, `before_spill` is called and then they are flushed.
   VolumeFile(
       ThreadHandle handle, std::string volume_name, std::function<void()> before_spill = [] {});
+  VolumeFile(const VolumeFile&) = delete;
+  VolumeFile& operator=(const VolumeFile&) = delete;
 
   [[nodiscard]] bool has_volume() { return get_metadata().volume_id.has_value(); }
   [[nodiscard]] bool has_changes() const { return has_new_size_ || !changed_pages_.empty(); }
@@ -36,6 +41,10 @@ class VolumeFile {
   void set_size(std::uint64_t size_bytes);
 
   void flush_changes();
+  // The same with another function for the write, whose last page has the highest number.
+  void flush_changes(const std::function<void(std::span<pagepool_page>)>& write_pages);
+  // Makes later reads of pages use `handle`, which outlives the object.
+  void set_read_handle(ThreadHandle& handle) { read_handle_ = &handle; }
   // Also forgets the size and the volume, so the next call sees what other processes have stored.
   void discard_changes() noexcept;
   // Makes the next call see the stored size, unless there are changes.
@@ -68,6 +77,7 @@ class VolumeFile {
   void reserve_pages(std::uint64_t page_count);
 
   ThreadHandle handle_;
+  ThreadHandle* read_handle_ = &handle_;
   std::string volume_name_;
   std::function<void()> before_spill_;
   std::size_t page_size_bytes_;

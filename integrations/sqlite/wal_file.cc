@@ -17,12 +17,15 @@ bool is_commit_frame_header(std::span<const std::byte> bytes) {
 }  // namespace
 
 WalFile::WalFile(DatabaseFile& database, std::string volume_name)
-    : OpenFile(database.get_handle(), std::move(volume_name)), database_(database) {
+    : OpenFile(database.get_handle(), std::move(volume_name)),
+      database_(database),
+      commits_(database.get_deferred_commits()) {
   database_.set_wal(&get_contents());
 }
 
 VolumeFile& WalFile::get_current_contents() {
   VolumeFile& contents = get_contents();
+  contents.set_read_handle(commits_.get_read_handle());
   contents.refresh_size();
   if (!has_bound_volume_ && contents.has_volume()) {
     contents.bind_volume();
@@ -32,7 +35,15 @@ VolumeFile& WalFile::get_current_contents() {
 }
 
 std::size_t WalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
-  return get_current_contents().read_bytes(offset_bytes, destination);
+  const std::size_t stored_bytes = get_current_contents().read_bytes(offset_bytes, destination);
+  commits_.require_intact_snapshot();
+  return stored_bytes;
+}
+
+std::uint64_t WalFile::get_size() {
+  const std::uint64_t size_bytes = get_current_contents().get_size();
+  commits_.require_intact_snapshot();
+  return size_bytes;
 }
 
 // A commit ends with the header and the page of its commit frame, in either order. If the
@@ -41,18 +52,38 @@ std::size_t WalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte>
 void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
   VolumeFile& contents = get_current_contents();
   contents.write_bytes(offset_bytes, source);
+  if (offset_bytes == 0) {
+    is_first_commit_ = true;
+    commit_frame_offset_.reset();
+  } else if (is_commit_frame_header(source) &&
+             commit_frame_offset_.value_or(offset_bytes) != offset_bytes) {
+    is_first_commit_ = false;
+  }
   const bool follows_its_page =
       std::exchange(last_write_offset_, offset_bytes) == offset_bytes + kFrameHeaderBytes;
   const bool is_end_of_commit =
       is_commit_frame_header(source)
           ? std::exchange(commit_frame_offset_, offset_bytes) == offset_bytes || follows_its_page
           : commit_frame_offset_ == offset_bytes - kFrameHeaderBytes;
-  if (is_end_of_commit) contents.flush_changes();
+  if (is_end_of_commit) store_commit();
+}
+
+// The index header of an empty WAL is the same in every state of the database. If a loss emptied
+// the WAL, a connection could therefore keep an outdated page cache. So the first commit is
+// durable.
+void WalFile::store_commit() {
+  if (!commits_.is_enabled() || is_first_commit_) return sync_file();
+  get_contents().flush_changes([this](auto pages) { commits_.write_pages(pages); });
 }
 
 void WalFile::set_size(std::uint64_t size_bytes) {
   get_current_contents().set_size(size_bytes);
-  get_contents().flush_changes();
+  sync_file();
+}
+
+void WalFile::sync_file() {
+  commits_.require_durable_writes();
+  get_current_contents().flush_changes();
 }
 
 }  // namespace pagepool::sqlite

@@ -8,7 +8,8 @@ namespace pagepool::sqlite {
 
 // The write-ahead log of `database`, which SQLite closes after it. A transaction's frames are
 // stored when its commit frame is complete, whatever PRAGMA synchronous says, because other
-// connections read them as soon as SQLite has updated the WAL index.
+// connections read them as soon as SQLite has updated the WAL index. With commit=deferred, that
+// write returns before it is durable, and only a sync waits for the disk.
 class WalFile final : public OpenFile {
  public:
   WalFile(DatabaseFile& database, std::string volume_name);
@@ -17,15 +18,19 @@ class WalFile final : public OpenFile {
   void require_usable_connection() const override { database_.require_usable_connection(); }
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
-  std::uint64_t get_size() override { return get_current_contents().get_size(); }
+  std::uint64_t get_size() override;
   void set_size(std::uint64_t size_bytes) override;
-  void sync_file() override { get_current_contents().flush_changes(); }
+  void sync_file() override;
 
  private:
   // Returns the contents with the size that other connections have given them.
   [[nodiscard]] VolumeFile& get_current_contents();
+  void prepare_spill() override { commits_.require_durable_writes(); }
+  void store_commit();
 
   DatabaseFile& database_;
+  DeferredCommits& commits_;
+  bool is_first_commit_ = false;  // Since this connection wrote the WAL header.
   bool has_bound_volume_ = false;
   std::optional<std::uint64_t> commit_frame_offset_;  // Of the last commit frame written.
   std::uint64_t last_write_offset_ = 0;

@@ -14,10 +14,20 @@
 namespace pagepool::sqlite {
 namespace {
 
-constexpr std::uint64_t kLockTableBytes = round_up(sizeof(WalLockTable), kHugePageSizeBytes);
+// The start of the segment. SQLite's regions follow.
+struct SharedTables {
+  DeferredCommitTable deferred_commits;
+  WalLockTable locks;
+};
+
+constexpr std::uint64_t kTableBytes = round_up(sizeof(SharedTables), kHugePageSizeBytes);
 constexpr std::uint64_t kAllRegionsBytes = 256 * kMiB;  // For 33 million frames.
 
 constexpr off_t kSegmentIdCount = off_t{1} << 31;
+
+SharedTables& get_tables(const SharedSegment& segment) {
+  return *reinterpret_cast<SharedTables*>(segment.get_range().data());
+}
 
 std::optional<int> find_segment_id(LockDescriptor& descriptor) {
   const auto offset = descriptor.find_other_lock(kFirstSegmentIdOffset, kSegmentIdCount);
@@ -39,16 +49,25 @@ SharedSegment attach_segment(int segment_id) {
   return require_segment(std::move(segment));
 }
 
+// If the application has closed the descriptor, the locks remain until the connection closes.
+void release_index_locks(LockDescriptor* descriptor) {
+  convert_exceptions(SQLITE_IOERR_UNLOCK, [=] {
+    if (descriptor->is_open()) descriptor->unlock_bytes(kWalIndexOpeningOffset, /*byte_count=*/0);
+    return SQLITE_OK;
+  });
+}
+
 void require_success(int return_code, const char* operation) {
   if (return_code != 0) throw std::system_error(errno, std::generic_category(), operation);
 }
 
 }  // namespace
 
-WalIndex::WalIndex(ThreadHandle handle, std::uint32_t volume_id)
-    : descriptor_(std::move(handle), volume_id),
+WalIndex::WalIndex(LockDescriptor& descriptor)
+    : descriptor_(descriptor),
+      lock_owner_(&descriptor, release_index_locks),
       segment_(open_segment()),
-      locks_(*reinterpret_cast<WalLockTable*>(segment_.get_range().data()), descriptor_) {
+      locks_(get_tables(segment_).locks, descriptor_) {
   // A rollback, which closing a connection includes, erases the transaction's frames from the index
   // without calling the VFS. In a child those are the frames that the parent commits.
   descriptor_.set_child_handler([this] { isolate_regions(); });
@@ -56,7 +75,6 @@ WalIndex::WalIndex(ThreadHandle handle, std::uint32_t volume_id)
 
 WalIndex::~WalIndex() { descriptor_.set_child_handler({}); }
 
-// An exception closes the descriptor, which releases all of its locks at once.
 SharedSegment WalIndex::open_segment() {
   if (!descriptor_.try_lock_byte(kWalIndexOpeningOffset, kWalIndexOpeningOffset)) {
     throw SqliteError(SQLITE_BUSY, "another connection is opening the WAL index");
@@ -79,7 +97,7 @@ SharedSegment WalIndex::open_segment() {
 // --socket-group.
 SharedSegment WalIndex::create_segment() {
   SharedSegment segment = require_segment(
-      SharedSegment::create(kLockTableBytes + kAllRegionsBytes, PageBacking::kSmallPages));
+      SharedSegment::create(kTableBytes + kAllRegionsBytes, PageBacking::kSmallPages));
   const struct stat& directory = descriptor_.get_directory_status();
   shmid_ds attributes{};
   attributes.shm_perm.uid = directory.st_uid;
@@ -90,7 +108,20 @@ SharedSegment WalIndex::create_segment() {
 }
 
 std::span<std::byte> WalIndex::get_regions() const {
-  return segment_.get_range().subspan(kLockTableBytes);
+  return segment_.get_range().subspan(kTableBytes);
+}
+
+DeferredCommitTable& WalIndex::get_deferred_commit_table() const {
+  return get_tables(segment_).deferred_commits;
+}
+
+// SQLite's "WAL-mode File Format" defines the words: two copies of the header, nBackfill and five
+// read marks. A rebuild keeps the marks of open transactions, which could be beyond the last frame
+// and so of no use to new readers. A mark of 0 is valid for every reader.
+void WalIndex::reset_header() {
+  constexpr std::size_t kWordCount = 30;
+  auto* const words = reinterpret_cast<Atomic<std::uint32_t>*>(get_regions().data());
+  for (Atomic<std::uint32_t>& word : std::span(words, kWordCount)) word.store(0);
 }
 
 void* WalIndex::get_region(int region_index, int region_bytes) {

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <memory>
 
 #include "platform/shared_memory.h"
+#include "sqlite/deferred_commits.h"
 #include "sqlite/wal_locks.h"
 
 namespace pagepool::sqlite {
@@ -15,7 +16,8 @@ namespace pagepool::sqlite {
 class WalIndex {
  public:
   // Throws SQLITE_BUSY, which SQLite answers by trying again, if another connection interferes.
-  WalIndex(ThreadHandle handle, std::uint32_t volume_id);
+  // `descriptor` outlives the object.
+  explicit WalIndex(LockDescriptor& descriptor);
   WalIndex(const WalIndex&) = delete;
   WalIndex& operator=(const WalIndex&) = delete;
   ~WalIndex();
@@ -23,6 +25,10 @@ class WalIndex {
   // Returns a region of xShmMap, which is all zeros at first.
   [[nodiscard]] void* get_region(int region_index, int region_bytes);
   [[nodiscard]] WalLocks& get_locks() { return locks_; }
+  [[nodiscard]] DeferredCommitTable& get_deferred_commit_table() const;
+
+  // Makes SQLite rebuild the index from the WAL. The caller holds the write and checkpoint locks.
+  void reset_header();
 
   // Replaces the regions returned so far with private zero pages, so that later stores reach no
   // other connection. Do not call get_region() afterwards.
@@ -39,7 +45,9 @@ class WalIndex {
   [[nodiscard]] SharedSegment create_segment();
   [[nodiscard]] std::span<std::byte> get_regions() const;
 
-  LockDescriptor descriptor_;
+  LockDescriptor& descriptor_;
+  // Releases the index's locks last, also if the constructor throws.
+  std::unique_ptr<LockDescriptor, void (*)(LockDescriptor*)> lock_owner_;
   SharedSegment segment_;
   WalLocks locks_;
   std::uint64_t used_region_bytes_ = 0;

@@ -1,5 +1,6 @@
 """SQLite's features on the pagepool VFS."""
 
+import os
 import sqlite3
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -150,14 +151,14 @@ def test_transaction_that_also_writes_another_vfs_is_refused(server, tmp_path, i
         assert get_revisions(connection) == get_revisions(connection, "other.items") == {0: 3}
 
 
-def test_connection_works_in_any_thread_and_detaches_when_closed(server):
+def test_connection_works_in_any_thread_and_ended_threads_detach(server):
     with open_database(server) as connection:
         create_rows(connection, 1)
         for _ in range(20):
             with ThreadPoolExecutor() as executor:
                 executor.submit(connection.execute, "UPDATE items SET revision = revision + 1")
         assert get_revisions(connection) == {20: 1}
-    wait_until(lambda: server.get_pids("attached") == [])
+    wait_until(lambda: server.get_pids("attached") == [os.getpid()])
 
 
 def test_deleted_volume_is_an_error_and_not_an_empty_database(server, connection):

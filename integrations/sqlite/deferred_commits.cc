@@ -1,0 +1,133 @@
+#include "sqlite/deferred_commits.h"
+
+#include "sqlite/sqlite_error.h"
+#include "sqlite/volume_file.h"
+
+namespace pagepool::sqlite {
+namespace {
+
+// Returns 0 if the page does not exist.
+std::uint64_t read_page_version(const Handle& handle, std::uint32_t volume_id,
+                                std::uint64_t page_number) {
+  const void* page = nullptr;
+  std::uint64_t version = 0;
+  const int result =
+      pagepool_pin_page_with_version(handle.get(), volume_id, page_number, &page, &version);
+  if (result == PAGEPOOL_OUT_OF_RANGE) return 0;
+  throw_on_error(result);
+  pagepool_unpin_page(handle.get(), page);
+  return version;
+}
+
+}  // namespace
+
+DeferredCommits::DeferredCommits(const ThreadHandle& handle, pagepool_commit_mode mode)
+    : is_enabled_(mode == PAGEPOOL_COMMIT_DEFERRED),
+      durable_handle_(handle),
+      deferred_handle_(handle, PAGEPOOL_COMMIT_DEFERRED) {}
+
+void DeferredCommits::set_table(DeferredCommitTable* table) {
+  private_table_.durable_count.store(private_table_.write_count.load());
+  table_ = table != nullptr ? table : &private_table_;
+  snapshot_.reset();
+  intact_start_epoch_.reset();
+}
+
+DeferredCommits::Snapshot DeferredCommits::load_snapshot() const {
+  while (true) {
+    const std::uint64_t generation = table_->generation.load();
+    const std::uint64_t write_number = table_->write_count.load();
+    if (write_number <= table_->durable_count.load()) return {};
+    const DeferredCommitTable::Write& write = table_->writes[write_number % 2];
+    const Snapshot snapshot{generation, write_number, write.volume_id.load(),
+                            write.page_number.load(), write.version.load()};
+    if (table_->write_count.load() == write_number) return snapshot;
+  }
+}
+
+bool DeferredCommits::is_intact(Snapshot& snapshot, ThreadHandle& handle) {
+  if (snapshot.write_number == 0) return true;
+  const auto is_durable = [&] { return snapshot.write_number <= table_->durable_count.load(); };
+  // A later write of the page implies this one. The page is truncated only once it is durable.
+  const bool is_stored =
+      !is_durable() &&
+      read_page_version(*handle, snapshot.volume_id, snapshot.page_number) >= snapshot.version;
+  const bool was_durable = is_durable();
+  if (!(is_stored || was_durable) || table_->generation.load() != snapshot.generation) {
+    intact_start_epoch_.reset();
+    return false;
+  }
+  if (was_durable || &handle == &durable_handle_) {
+    table_->durable_count.store_maximum(snapshot.write_number);
+    snapshot = {};
+  }
+  return true;
+}
+
+void DeferredCommits::require_intact(Snapshot& snapshot, ThreadHandle& handle) {
+  if (is_intact(snapshot, handle)) return;
+  throw SqliteError(SQLITE_IOERR,
+                    "this transaction depends on deferred commits that may be lost, because the "
+                    "instance crashed or could not write its log; roll it back and repeat it");
+}
+
+// Without a snapshot, SQLite rebuilds the index or holds a lock that excludes its reset.
+void DeferredCommits::require_snapshot(ThreadHandle& handle) {
+  if (!snapshot_) return require_durable_writes();
+  require_intact(*snapshot_, handle);
+}
+
+void DeferredCommits::require_durable_writes() {
+  Snapshot snapshot = load_snapshot();
+  require_intact(snapshot, durable_handle_);
+}
+
+// Once the handle has read the previous write, the library refuses this one if that is lost. The
+// connections of a thread share the handle, so the refusal may also concern another database.
+void DeferredCommits::write_pages(std::span<pagepool_page> pages) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Snapshot previous = load_snapshot();
+    require_intact(previous, deferred_handle_);
+    const int result = pagepool_write_pages(deferred_handle_->get(), pages.data(), pages.size());
+    if (result == PAGEPOOL_OK) break;
+    if (attempt_count == kMaxAttemptCount ||
+        (result != PAGEPOOL_OUTCOME_UNKNOWN && result != PAGEPOOL_UNAVAILABLE)) {
+      throw Exception(result);
+    }
+    const int flush_result = pagepool_flush_writes(deferred_handle_->get());
+    if (flush_result == PAGEPOOL_OUTCOME_UNKNOWN) continue;
+    throw_on_error(flush_result);
+    if (result == PAGEPOOL_UNAVAILABLE) throw Exception(result);
+  }
+  const std::uint64_t write_number = table_->write_count.load() + 1;
+  DeferredCommitTable::Write& write = table_->writes[write_number % 2];
+  write.volume_id.store_release(pages.back().volume_id);
+  write.page_number.store_release(pages.back().page_number);
+  write.version.store_release(pages.back().version);
+  table_->write_count.store(write_number);
+  take_snapshot();
+}
+
+bool DeferredCommits::poll_for_loss() {
+  Snapshot snapshot = load_snapshot();
+  if (snapshot.write_number == 0) return false;
+  if (is_enabled_) return !is_intact(snapshot, deferred_handle_);
+  // While a lock call waits, commits change the index header, and SQLite repeats the call.
+  const std::uint64_t start_epoch = durable_handle_->get_info().start_epoch;
+  if (intact_start_epoch_ == start_epoch) return false;
+  if (!is_intact(snapshot, durable_handle_)) return true;
+  intact_start_epoch_ = start_epoch;
+  return false;
+}
+
+bool DeferredCommits::has_lost_write() {
+  Snapshot snapshot = load_snapshot();
+  return !is_intact(snapshot, durable_handle_);
+}
+
+void DeferredCommits::forget_lost_writes() {
+  table_->generation.fetch_add(1);
+  table_->durable_count.store_maximum(table_->write_count.load());
+}
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "platform/atomic.h"
+#include "sqlite/thread_handle.h"
+
+// The WAL index and the page caches of SQLite outlast a crash of the instance, but deferred writes
+// to the WAL may not. The instance keeps a prefix of all writes, so the version of one page of the
+// last deferred write tells whether any is lost. See journal/sqlite-deferred-commits.md.
+//
+// Invariant: after a loss, nothing is written to the WAL or the database until the index is reset.
+
+namespace pagepool::sqlite {
+
+// Shared by the connections of one WAL index. All-zero bytes represent no deferred write.
+struct DeferredCommitTable {
+  struct Write {
+    Atomic<std::uint32_t> volume_id;
+    Atomic<std::uint64_t> page_number;
+    Atomic<std::uint64_t> version;
+  };
+
+  // Counts the resets of the index. It changes under the write and checkpoint locks, and before
+  // `durable_count` passes the lost writes.
+  Atomic<std::uint64_t> generation;
+  Atomic<std::uint64_t> durable_count;
+  // The holder of the write lock fills the other element of `writes`, and then increments this. So
+  // a write is counted before the index has its frames, and a kill leaves nothing to repair.
+  alignas(64) Atomic<std::uint64_t> write_count;
+  std::array<Write, 2> writes;  // By the parity of the write's number.
+};
+
+// One connection's side of that table, with or without commit=deferred. Methods whose names begin
+// with "require" throw SQLITE_IOERR after a loss.
+class DeferredCommits {
+ public:
+  DeferredCommits(const ThreadHandle& handle, pagepool_commit_mode mode);
+
+  [[nodiscard]] bool is_enabled() const { return is_enabled_; }
+  // Null selects a private table, for a connection that shares no index.
+  void set_table(DeferredCommitTable* table);
+
+  // A snapshot covers the writes until now. Take it after SQLite has read the index header.
+  void take_snapshot() { snapshot_ = load_snapshot(); }
+  void release_snapshot() { snapshot_.reset(); }
+  [[nodiscard]] bool has_snapshot() const { return snapshot_.has_value(); }
+
+  // Only a snapshot of a connection with commit=deferred may contain writes that are not durable.
+  [[nodiscard]] ThreadHandle& get_read_handle() {
+    return is_enabled_ && snapshot_ ? deferred_handle_ : durable_handle_;
+  }
+  // Call it after each read: the result is valid only if this returns.
+  void require_intact_snapshot() { require_snapshot(get_read_handle()); }
+  void require_durable_snapshot() { require_snapshot(durable_handle_); }
+  // Waits until the deferred writes of all connections are durable.
+  void require_durable_writes();
+
+  // Returns once the pages are visible. The caller holds the write lock.
+  void write_pages(std::span<pagepool_page> pages);
+
+  // A test for a loss that does not wait for the disk, except once per start of the instance. It
+  // can therefore miss a failure of the log, until another method has met it.
+  [[nodiscard]] bool poll_for_loss();
+  // These two need the write and checkpoint locks. Reset the index between them.
+  [[nodiscard]] bool has_lost_write();
+  void forget_lost_writes();
+
+ private:
+  struct Snapshot {
+    std::uint64_t generation = 0;
+    std::uint64_t write_number = 0;  // 0 once the snapshot is known to be durable.
+    std::uint32_t volume_id = 0;
+    std::uint64_t page_number = 0;
+    std::uint64_t version = 0;
+  };
+
+  [[nodiscard]] Snapshot load_snapshot() const;
+  // With the durable handle, this waits until `snapshot` is durable.
+  [[nodiscard]] bool is_intact(Snapshot& snapshot, ThreadHandle& handle);
+  void require_intact(Snapshot& snapshot, ThreadHandle& handle);
+  void require_snapshot(ThreadHandle& handle);
+
+  bool is_enabled_;
+  ThreadHandle durable_handle_;
+  ThreadHandle deferred_handle_;  // Attaches at its first use.
+  DeferredCommitTable private_table_{};
+  DeferredCommitTable* table_ = &private_table_;
+  std::optional<Snapshot> snapshot_;
+  std::optional<std::uint64_t> intact_start_epoch_;  // Of the last poll that found no loss.
+};
+
+}  // namespace pagepool::sqlite

@@ -1,0 +1,107 @@
+"""The attachment of the SQLite VFS outlives its connections."""
+
+import os
+import sqlite3
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.processes import get_pool_memory_bytes
+from harness.wait import wait_until
+from library.scenario import SERVER_OPTIONS, restore_server
+from library.sqlite_client import (
+    create_rows,
+    get_revisions,
+    open_database,
+    open_uri,
+    start_child,
+)
+
+
+@pytest.fixture(params=["delete", "wal"])
+def server(start_server, request):
+    server = start_server(**SERVER_OPTIONS)
+    with open_database(server) as connection:
+        connection.execute(f"PRAGMA journal_mode = {request.param}")
+        create_rows(connection, 3)
+    return server
+
+
+def increment_revision(server):
+    with open_database(server) as connection:
+        connection.execute("UPDATE items SET revision = revision + 1")
+        [revision] = get_revisions(connection)
+        return revision
+
+
+def count_own_slots(server):
+    return sum(process["pid"] == os.getpid() for process in server.get_processes())
+
+
+def count_resources():
+    """Returns the number of descriptors and of mapped System V segments."""
+    return len(os.listdir("/proc/self/fd")), Path("/proc/self/maps").read_text().count("/SYSV")
+
+
+def test_connections_share_one_attachment_through_resizes_and_restarts(server):
+    events = [
+        lambda: server.resize_pool("64MiB"),
+        lambda: server.resize_pool("192MiB"),
+        server.restart,
+        lambda: server.restart(kill=True),
+        lambda: server.run_cli("restart"),
+    ]
+    counts = []
+    for index, run_event in enumerate(events * 3):
+        run_event()
+        assert increment_revision(server) == index + 1
+        assert count_own_slots(server) == 1
+        counts.append(count_resources())
+    assert counts[len(events) : 2 * len(events)] == counts[2 * len(events) :]
+
+
+def test_children_and_threads_leave_nothing(server):
+    initial_counts = count_resources()
+    for _ in range(20):
+        child = start_child(increment_revision, server)
+        threads = [threading.Thread(target=increment_revision, args=[server]) for _ in range(4)]
+        for thread in threads:
+            thread.start()
+        for task in child, *threads:
+            task.join()
+        child.close()
+    wait_until(lambda: len(server.get_pids("attached")) == 1, "the release of the other slots")
+    wait_until(lambda: count_resources() == initial_counts, "the release of the descriptors")
+    assert increment_revision(server) == 101
+
+
+def test_stopped_server_has_no_memory_and_fails_an_open_at_once(server):
+    supervisor_pid = server.process.pid
+    server.stop()
+    assert get_pool_memory_bytes(supervisor_pid) == 0
+    start_time = time.monotonic()
+    with pytest.raises(sqlite3.OperationalError, match="unable to open"):
+        increment_revision(server)
+    assert time.monotonic() - start_time < 5
+
+
+def test_next_connection_opens_a_restored_copy(server, tmp_path):
+    server.run_cli("backup", tmp_path / "backup")
+    assert increment_revision(server) == 1
+    restore_server(server, tmp_path / "backup")
+    assert increment_revision(server) == 1
+
+
+def test_next_connection_follows_a_changed_link_and_detaches(server, start_server, tmp_path):
+    other_server = start_server(**SERVER_OPTIONS)
+    link = tmp_path / "link"
+    for target, expected_tables in (server, [("items",)]), (other_server, []):
+        link.unlink(missing_ok=True)
+        link.symlink_to(target.socket_path)
+        with open_uri(f"file:test?vfs=pagepool&socket={link}") as connection:
+            assert (
+                connection.execute("SELECT name FROM sqlite_master").fetchall() == expected_tables
+            )
+    wait_until(lambda: count_own_slots(server) == 0, "the detach")

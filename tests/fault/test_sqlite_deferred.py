@@ -1,0 +1,315 @@
+"""SQLite with commit=deferred while applications, the instance, the log and the power fail."""
+
+import contextlib
+import itertools
+import json
+import random
+import signal
+import sqlite3
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from fault.disk_faults import restart_after_power_loss
+from fault.process_faults import signal_role
+from fault.sqlite_chain import (
+    CLIENT_KINDS,
+    append_link,
+    check_chain,
+    create_chain,
+    run_chain_client,
+)
+from harness.wait import wait_until
+from library.sqlite_client import (
+    assert_integrity,
+    create_rows,
+    get_revisions,
+    kill_child,
+    make_uri,
+    open_database,
+    open_uri,
+    start_child,
+)
+
+DEFERRED = "&commit=deferred"
+LOSS_FAULTS = ["power loss", "log failure"]
+
+
+@pytest.fixture
+def server(create_fuse_server):
+    """The clients outlive the simulated power loss, so the files that they lock must be durable."""
+    server = create_fuse_server().start()
+    for name in "test", "other":
+        with open_database(server, name) as connection:
+            connection.execute("PRAGMA user_version = 1")
+    server.execute_command("POOL.CHECKPOINT")
+    return server
+
+
+@pytest.fixture
+def connect(server):
+    def open_connection(parameters=DEFERRED, synchronous="NORMAL", name="test", settings=""):
+        connection = stack.enter_context(open_uri(make_uri(server, name) + parameters, 5))
+        connection.executescript(f"{settings}; PRAGMA synchronous = {synchronous}")
+        return connection
+
+    with contextlib.ExitStack() as stack:
+        yield open_connection
+
+
+def create_table(connection):
+    connection.execute("PRAGMA journal_mode = wal")
+    create_rows(connection, 40)
+    connection.executescript("PRAGMA wal_checkpoint(TRUNCATE); UPDATE items SET revision = 1")
+
+
+@pytest.fixture
+def writer(connect):
+    connection = connect()
+    create_table(connection)
+    return connection
+
+
+def set_revision(connection, revision):
+    connection.execute(f"UPDATE items SET revision = {revision}")
+
+
+def stall_log(file_system):
+    return file_system.add_rule("write", "*/wal", "delay", 60_000, count=None)
+
+
+@contextlib.contextmanager
+def lose_writes(file_system, server, fault):
+    """The writes of the block never become durable. It must end within 300 ms."""
+    rule = file_system.add_rule("write", "*/wal", "fail_slowly", 300, count=None)
+    yield
+    if fault == "power loss":
+        file_system.cut_power(0)
+        rule.remove()
+        restart_after_power_loss(server, file_system)
+    else:
+        wait_until(lambda: server.get_status()["write_error"], "the failure of the log")
+        rule.remove()
+        wait_until(lambda: not server.get_status()["write_error"], "writes to resume")
+
+
+def assert_stored_revision(server, connections, revision):
+    """Checks the open connections, and the database after all of them have closed."""
+    for connection in connections:
+        assert get_revisions(connection) == {revision: 40}
+        connection.close()
+    server.restart(kill=True)
+    with open_database(server) as connection:
+        assert get_revisions(connection) == {revision: 40}
+        assert_integrity(connection)
+
+
+def test_unknown_commit_mode_is_refused(connect):
+    with pytest.raises(sqlite3.OperationalError, match="unable to open"):
+        connect("&commit=later")
+
+
+@pytest.mark.parametrize(
+    ("parameters", "synchronous", "statement"),
+    [
+        ("", "OFF", "UPDATE items SET revision = 3"),
+        ("&commit=durable", "NORMAL", "SELECT * FROM items"),
+        (DEFERRED, "FULL", "UPDATE items SET revision = 3"),
+        (DEFERRED, "OFF", "PRAGMA wal_checkpoint"),
+    ],
+)
+def test_only_deferred_commits_and_their_readers_skip_the_wait(
+    file_system, connect, writer, parameters, synchronous, statement
+):
+    reader, other = connect(), connect(parameters, synchronous)
+    with ThreadPoolExecutor() as executor:
+        rule = stall_log(file_system)
+        try:
+            executor.submit(set_revision, writer, 2).result(timeout=20)
+            assert executor.submit(get_revisions, reader).result(timeout=20) == {2: 40}
+            future = executor.submit(lambda: other.execute(statement).fetchall())
+            assert not wait([future], timeout=0.3).done
+        finally:
+            rule.remove()
+        future.result()
+
+
+@pytest.mark.parametrize("keeps_index", [False, True])
+def test_killed_application_loses_no_commit(file_system, server, connect, writer, keeps_index):
+    def commit_and_exit():
+        connection = connect()
+        for revision in range(2, 6):
+            set_revision(connection, revision)
+        signal.raise_signal(signal.SIGKILL)
+
+    def create_wal():
+        connect().execute("UPDATE items SET payload = randomblob(1000)")
+        signal.raise_signal(signal.SIGKILL)
+
+    if not keeps_index:
+        writer.close()
+        start_child(create_wal).join()
+    server.execute_command("POOL.CHECKPOINT")
+    rule = stall_log(file_system)
+    child = start_child(commit_and_exit)
+    child.join(20)
+    rule.remove()
+    assert child.exitcode == -signal.SIGKILL
+    assert_stored_revision(server, [connect()], 5)
+
+
+@pytest.mark.parametrize("fault", LOSS_FAULTS)
+@pytest.mark.parametrize("first_index", range(3))
+def test_idle_connections_continue_from_the_prefix(
+    file_system, server, connect, writer, fault, first_index
+):
+    connections = [writer, connect(), connect("")]
+    assert get_revisions(connections[2]) == {1: 40}
+    with lose_writes(file_system, server, fault):
+        set_revision(writer, 2)
+        assert get_revisions(connections[1]) == {2: 40}
+    connections[first_index].execute("UPDATE items SET revision = revision + 10")
+    assert_stored_revision(server, connections, 11)
+
+
+@pytest.mark.parametrize("fault", LOSS_FAULTS)
+def test_only_transactions_that_depend_on_a_lost_commit_fail(
+    file_system, server, connect, writer, fault
+):
+    durable_reader, reader, other_writer = connect(""), connect(), connect(name="other")
+    create_table(other_writer)
+    durable_reader.executescript("BEGIN; SELECT * FROM items")
+    with lose_writes(file_system, server, fault):
+        set_revision(writer, 2)
+        reader.executescript("BEGIN; SELECT * FROM items")
+        writer.executescript("BEGIN; UPDATE items SET revision = revision + 1")
+    set_revision(other_writer, 5)  # It shares the thread's handle.
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        writer.commit()
+    writer.executescript("UPDATE items SET revision = revision + 10; PRAGMA wal_checkpoint")
+    for connection in reader, durable_reader:
+        connection.execute("PRAGMA shrink_memory")
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        get_revisions(reader)
+    assert get_revisions(durable_reader) == {1: 40}
+    for connection in reader, durable_reader:
+        connection.rollback()
+    assert_stored_revision(server, [writer, reader, durable_reader], 11)
+
+
+@pytest.mark.parametrize("fault", LOSS_FAULTS)
+@pytest.mark.parametrize("synchronous", ["OFF", "NORMAL"])
+@pytest.mark.parametrize(
+    "settings",
+    [
+        "",
+        "PRAGMA locking_mode = exclusive",
+        "PRAGMA journal_mode = wal; PRAGMA user_version; PRAGMA locking_mode = exclusive",
+    ],
+    ids=["normal", "private_index", "exclusive_shared_index"],
+)
+def test_closing_after_a_loss_keeps_the_prefix(
+    file_system, server, connect, fault, synchronous, settings
+):
+    connection = connect(synchronous=synchronous, settings=settings)
+    create_table(connection)
+    with lose_writes(file_system, server, fault):
+        set_revision(connection, 2)
+    if settings:
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            set_revision(connection, 3)
+    connection.close()
+    assert_stored_revision(server, [], 1)
+
+
+def test_loss_never_restores_the_index_header_of_an_older_state(
+    file_system, server, connect, writer
+):
+    writer.close()
+    reader, writer = connect(""), connect(synchronous="OFF")
+    assert get_revisions(reader) == {1: 40}  # With an empty WAL.
+    writer.executescript("UPDATE items SET revision = 2; PRAGMA wal_checkpoint(TRUNCATE)")
+    with (
+        lose_writes(file_system, server, "log failure"),
+        contextlib.suppress(sqlite3.OperationalError),
+    ):
+        set_revision(writer, 3)
+    assert_stored_revision(server, [writer, reader], 2)
+
+
+@pytest.mark.parametrize("fault", ["process kill", "instance kill", *LOSS_FAULTS])
+def test_chain_of_commits_survives_random_faults(
+    file_system, server, tmp_path, request, fault_seed, fault
+):
+    generator = random.Random(fault_seed)
+    uri, record_path = make_uri(server), tmp_path / "record"
+    seeds = itertools.count(1)
+
+    def start_client(kind_index):
+        arguments = uri, record_path, kind_index, next(seeds), fault in LOSS_FAULTS
+        return start_child(run_chain_client, *arguments)
+
+    def wait_for_progress():
+        start_time = time.monotonic()
+
+        def has_new_events():
+            assert [client.exitcode for client in clients] == [None] * len(clients)
+            events = map(json.loads, record_path.read_text().splitlines()[-200:])
+            return {"durable", "deferred"} <= {kind for kind, _, at in events if at > start_time}
+
+        wait_until(has_new_events, "transactions of both kinds")
+
+    def inject_fault():
+        if fault == "process kill":
+            signal_role(server, "wal_writer", signal.SIGKILL)
+        elif fault == "instance kill":
+            server.restart(kill=True)
+        else:
+            with lose_writes(file_system, server, fault):
+                time.sleep(generator.uniform(0, 0.03))
+
+    create_chain(uri)
+    record_path.touch()
+    clients = [start_client(index) for index in range(len(CLIENT_KINDS))]
+    try:
+        for round_index in range(100 if request.config.getoption("--full-size") else 10):
+            server.resize_pool(("64MiB", "128MiB")[round_index % 2])
+            wait_for_progress()
+            index = generator.randrange(len(clients))
+            kill_child(clients[index])
+            clients[index] = start_client(index)
+            time.sleep(generator.uniform(0.1, 0.2))
+            inject_fault()
+        wait_for_progress()
+        time.sleep(1)
+        recovery_time = 0 if fault == "process kill" else time.monotonic()
+        time.sleep(1)
+        wait_for_progress()
+    finally:
+        for client in clients:
+            client.kill()
+            client.join()
+    failure_times, loss_times = check_chain(uri, record_path)
+    assert all(event_time < recovery_time for event_time in failure_times + loss_times)
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_message"),
+    [
+        ("UPDATE items SET revision = 9 WHERE rowid = 1", "partly applied"),
+        ("DELETE FROM chain WHERE write_id = 1", "no prefix"),
+        ("UPDATE chain SET write_id = 3 WHERE write_id = 2", "durable commit was lost"),
+    ],
+)
+def test_chain_check_detects_a_changed_database(start_server, tmp_path, script, expected_message):
+    uri, record_path = make_uri(start_server()), tmp_path / "record"
+    create_chain(uri)
+    record_path.write_text('["durable", 2, 0]\n')
+    with open_uri(uri) as connection:
+        for write_id in 1, 2:
+            append_link(connection, random.Random(1), write_id)
+        assert check_chain(uri, record_path) == ([], [])
+        connection.executescript(script)
+    with pytest.raises(AssertionError, match=expected_message):
+        check_chain(uri, record_path)
