@@ -104,7 +104,7 @@ ReadResult PageReader::read_deferred_page(PageKey key, std::byte* destination, R
                                                         : read_page(key, destination, mode);
   }
   // A page with a pending version exists, because its removal would be committed later.
-  while (const auto page = deferred_pages_.find_page(key, deferred_pages_.get_end_lsn())) {
+  while (const auto page = deferred_pages_.find_page(key)) {
     if (!mapping_.try_access_frame(page->frame_index)) [[unlikely]] {
       if (const std::optional<ReadResult> error = find_mapping_error()) return *error;
       continue;
@@ -242,7 +242,7 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page, Lsn& deferr
   if (!pin_index) return {ErrorCode::kResourceExhausted};
   Atomic<std::uint32_t>& pin = get_pin(shared_, slot_index_, *pin_index);
   std::optional<ReadResult> result;
-  if (!deferred_pages_.is_empty() && deferred_pages_.find_page(key, kAnyVersion)) [[unlikely]] {
+  if (!deferred_pages_.is_empty() && deferred_pages_.find_page(key)) [[unlikely]] {
     result = read_deferred_page(key, select_private_copy(*pin_index, page), ReadMode::kCached,
                                 deferred_end_lsn);
   }

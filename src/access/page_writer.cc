@@ -1,5 +1,6 @@
 #include "access/page_writer.h"
 
+#include <algorithm>
 #include <system_error>
 
 #include "access/access_sampling.h"
@@ -66,12 +67,37 @@ SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t 
   }
   channel.get_write(position) = write;
   if (deferral.is_deferred) channel.get_early_version(position).store_release(0);
+  const OrderingListHead head = deferral.is_deferred ? list_.load_head() : OrderingListHead{};
+  const bool can_append = head.is_open && is_next_write_valid(channel, pages);
   holder_.submit_held_frames(channel_index, position + 1);
+  const std::optional<Lsn> version =
+      can_append ? list_.try_append_write(head, channel_index, position) : std::nullopt;
+  if (version) channel.get_early_version(position).store_release(*version);
   count_unpublished_pages(log, write.page_count, /*sign=*/1);
   if (admission.state != AdmissionState::kNone) channel.admission.store({admission.sequence});
-  notify_service(shared_, waker_, ServiceId::kWalWriter, channel_index);
+  // A system call would take longer than the rest of the write, so it is left to the flush.
+  if (!version || list_.is_half_full())
+    notify_service(shared_, waker_, ServiceId::kWalWriter, channel_index);
   for (const PageWrite& page : pages) sample_access(shared_, page.key, /*is_write=*/true);
   return SubmitStatus::kSubmitted;
+}
+
+// Whether the write that is about to be submitted needs no decision of the wal_writer, and all
+// earlier ones of its channel are ordered.
+bool PageWriter::is_next_write_valid(Channel& channel, std::span<const PageWrite> pages) const {
+  const std::uint64_t position = channel.submitted_count.load();
+  if (channel.completed_count.load() < position &&
+      channel.get_early_version(position - 1).load() == 0) {
+    return false;
+  }
+  const WriteRequest& request = channel.get_write(position);
+  return request.condition_count == 0 &&
+         request.deferral.dependency_lsn >= shared_.header->deferred.discarded_lsn.load() &&
+         std::ranges::all_of(pages, [this](const PageWrite& page) {
+           return page.expected_version == kAnyVersion &&
+                  check_page_key(shared_, page.key) == ErrorCode::kOk &&
+                  PageTable(shared_).observe_record(page.key).entry != nullptr;
+         });
 }
 
 // A repeated call keeps the position in the queue. It still notifies the wal_writer, which a killed

@@ -8,6 +8,7 @@
 
 #include "pool/frame_allocator.h"
 #include "pool/frame_holder.h"
+#include "pool/ordering_list.h"
 #include "registry/participant.h"
 #include "registry/waker.h"
 
@@ -41,6 +42,7 @@ class PageWriter {
                                           WriteDeferral deferral = {});
 
  private:
+  [[nodiscard]] bool is_next_write_valid(Channel& channel, std::span<const PageWrite> pages) const;
   SubmitStatus request_admission(ChannelIndex channel_index, WriteAdmission previous,
                                  std::uint32_t page_count, AdmissionState state);
   [[nodiscard]] std::optional<StagedPage> stage_page(const PageWrite& page);
@@ -50,6 +52,7 @@ class PageWriter {
   const Waker& waker_;
   FrameHolder holder_;
   FrameAllocator allocator_;
+  OrderingList list_{shared_};
 };
 
 // Returns the cause of a failed write, as a clause that does not name the page.

@@ -65,6 +65,16 @@ struct WriteDeferral {
   Lsn dependency_lsn = kAnyVersion;
 };
 
+// The state of the OrderingList, with its newest write unless `page_count` is 0.
+struct alignas(8) OrderingListHead {
+  std::uint32_t sequence;  // Increases whenever the list is cleared.
+  std::uint16_t channel_index;
+  std::uint8_t write_index : 7;  // In Channel::writes.
+  std::uint8_t is_open : 1;
+  std::uint8_t page_count;  // Of all writes in the list.
+};
+static_assert(InstanceConfig{}.channel_capacity <= 1 << 16 && kChannelWriteCapacity <= 1 << 7);
+
 // One atomic write of one or more pages.
 struct WriteRequest {
   std::uint64_t tag;  // Lets the submitter's successor recognize the request.
@@ -72,7 +82,8 @@ struct WriteRequest {
   std::uint32_t page_count;
   std::uint32_t condition_count;  // The prefix of Channel::conditions that must hold.
   WriteDeferral deferral;
-  WriteResult result;  // Written by the wal_writer.
+  OrderingListHead previous_head;  // If the write is in that list.
+  WriteResult result;              // Written by the wal_writer.
 };
 
 enum class WriteClass : std::uint8_t { kSmall, kBulk };

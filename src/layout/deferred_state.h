@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/page_key.h"
+#include "layout/channel.h"
 #include "layout/frame.h"
 #include "layout/instance_config.h"
 #include "platform/atomic.h"
@@ -24,6 +25,12 @@ struct DeferredState {
   // Deferred versions below this may have been discarded, because the log could not be written.
   Atomic<Lsn, Owner::kWalWriter> discarded_lsn;
   Atomic<bool> has_had_waiters;  // Until then, `awaited_lsns` is all zeros.
+  // See OrderingList. The other two change only while it is closed and empty.
+  Atomic<OrderingListHead> list_head;
+  Atomic<Lsn, Owner::kWalWriter> list_lsn;  // Of its first page.
+  Atomic<std::uint32_t, Owner::kWalWriter> list_page_capacity;
+  // By key hash: at least `list_lsn` if the list has such a page.
+  alignas(64) std::array<Atomic<Lsn>, 2048> listed_lsns;
   alignas(64) std::array<Atomic<Lsn, Owner::kWalWriter>,
                          2 * kMaxDeferredBlockCount> newest_lsns;  // By key hash.
   std::array<DeferredPageRecord, kMaxDeferredBlockCount> pages;    // By LSN.

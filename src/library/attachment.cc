@@ -374,6 +374,8 @@ Status Attachment::wait_for_commits() {
   while (!is_committed()) {
     if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
     PAGEPOOL_TRY(get_live_session());
+    if (OrderingList(session_->get_shared_state()).load_head().page_count != 0)
+      session_->get_instance().waker.wake_service(ServiceId::kWalWriter);
     wait_in_session(WakeSource::kSlot, is_committed);
   }
   return {};

@@ -3,6 +3,8 @@
 namespace pagepool {
 
 std::optional<DeferredPage> DeferredPages::find_page(PageKey key, Lsn end_lsn) const {
+  if (const std::optional<DeferredPage> page = list_.find_page(key, end_lsn)) return page;
+  end_lsn = std::min(end_lsn, state_.end_lsn.load());
   for (Lsn lsn = get_newest_lsn(key).load(); lsn != kUnwrittenLsn;) {
     const DeferredPageRecord& record = get_record(lsn);
     const bool is_match = record.key.load() == key && lsn < end_lsn;

@@ -4,33 +4,34 @@
 #include <optional>
 
 #include "layout/shared_state.h"
+#include "pool/ordering_list.h"
 
 namespace pagepool {
-
-struct DeferredPage {
-  Lsn lsn;
-  FrameIndex frame_index;
-};
 
 // Finds the versions that are ordered but not committed. The page table never has those, so
 // eviction, checkpoints and backups cannot meet one. See journal/deferred-commit.md.
 class DeferredPages {
  public:
   explicit DeferredPages(const SharedState& shared)
-      : log_(shared.header->log), state_(shared.header->deferred) {}
+      : log_(shared.header->log), state_(shared.header->deferred), list_(shared) {}
 
   [[nodiscard]] bool is_empty() const {
-    const Lsn end_lsn = get_end_lsn();
+    if (state_.list_head.load().page_count != 0) return false;
+    const Lsn end_lsn = state_.end_lsn.load();
     return state_.first_lsn.load() >= end_lsn;
   }
-  [[nodiscard]] Lsn get_end_lsn() const { return state_.end_lsn.load(); }
+  // Returns a bound above the visible versions.
+  [[nodiscard]] Lsn get_end_lsn() const {
+    const Lsn list_end_lsn = list_.get_end_lsn();
+    return std::max(list_end_lsn, state_.end_lsn.load());
+  }
 
   // Whether the deferred version `lsn` is neither committed nor discarded. If so, its frame was
   // unchanged during any earlier copy.
   [[nodiscard]] bool is_pending(Lsn lsn) const { return state_.first_lsn.load_after_copy() <= lsn; }
 
   // Returns the newest pending version of `key` below `end_lsn`.
-  [[nodiscard]] std::optional<DeferredPage> find_page(PageKey key, Lsn end_lsn) const;
+  [[nodiscard]] std::optional<DeferredPage> find_page(PageKey key, Lsn end_lsn = kAnyVersion) const;
 
   // Each version below the result is committed, with all of its batch, or discarded.
   [[nodiscard]] Lsn get_decided_lsn() const {
@@ -50,6 +51,9 @@ class DeferredPages {
 
   const LogState& log_;
   DeferredState& state_;
+
+ private:
+  OrderingList list_;
 };
 
 }  // namespace pagepool

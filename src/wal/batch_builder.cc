@@ -2,17 +2,12 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "pool/volume_table.h"
 #include "storage/log_format.h"
 #include "wal/batch_record.h"
 
 namespace pagepool {
-namespace {
-
-// Only a single larger write exceeds this. Up to here a batch header has one block.
-constexpr std::uint32_t kMaxGroupedPageCount = 128;
-
-}  // namespace
 
 BatchBuilder::ChannelCursor& BatchBuilder::get_cursor(ChannelIndex channel_index) {
   if (channel_index >= cursors_.size()) cursors_.resize(channel_index + 1);
@@ -46,6 +41,12 @@ void BatchBuilder::forget_batch(const BatchRecord& batch) {
 std::uint64_t BatchBuilder::count_blocks(std::uint32_t page_count) const {
   return get_header_block_count(page_count) +
          std::uint64_t{page_count} * shared_.get_config().get_blocks_per_page();
+}
+
+// The inverse of count_blocks(), for a header of one block.
+std::uint32_t BatchBuilder::count_pages(Lsn block_count) const {
+  return (std::max(block_count, count_blocks(0)) - count_blocks(0)) /
+         shared_.get_config().get_blocks_per_page();
 }
 
 std::uint64_t BatchBuilder::poll_next_write() {
@@ -138,9 +139,7 @@ WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& r
 }
 
 bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection) {
-  const Lsn image_block_count =
-      std::max(batch.next_lsn - batch.lsn, count_blocks(0)) - count_blocks(0);
-  std::uint32_t page_count = image_block_count / shared_.get_config().get_blocks_per_page();
+  std::uint32_t page_count = count_pages(batch.next_lsn - batch.lsn);
   while (const WriteRequest* request = find_next_write()) {
     const ChannelIndex channel_index = channel_queue_.front();
     const std::uint32_t new_page_count = page_count + request->page_count;
@@ -169,6 +168,34 @@ bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
     if (request->condition_count != 0) update_reservation(write);
   }
   return page_count >= kMaxGroupedPageCount;
+}
+
+void BatchBuilder::add_listed_writes(BatchRecord& batch, std::span<const ListedWrite> writes) {
+  for (const auto& [channel_index, lsn] : writes) {
+    if (lsn < batch.next_lsn) continue;  // A predecessor added it.
+    const std::uint32_t page_count = count_pages(batch.next_lsn - batch.lsn);
+    PAGEPOOL_CHECK(lsn == batch.lsn + count_blocks(page_count), "lsn={} batch.next_lsn={}", lsn,
+                   batch.next_lsn);
+    Channel& channel = shared_.channels[channel_index];
+    ChannelCursor& cursor = get_cursor(channel_index);
+    const std::uint64_t position = std::max(cursor.batched_count, channel.completed_count.load());
+    cursor.batched_count = position + 1;
+    BatchedWrite& write = batch.writes[batch.write_count++];
+    write = {channel_index, position, {.code = ErrorCode::kOk, .lsn = lsn}};
+    add_unpublished_versions(write);
+    batch.next_lsn = batch.lsn + count_blocks(page_count + channel.get_write(position).page_count);
+  }
+}
+
+std::uint32_t BatchBuilder::count_listable_pages(const BatchRecord& batch, Lsn limit_lsn) const {
+  if (!channel_queue_.empty() || reservation_ || unpublished_volume_record_ ||
+      poll_volume_record() != nullptr || limit_lsn <= batch.next_lsn) {
+    return 0;
+  }
+  const std::uint32_t max_count =
+      std::min(count_pages(limit_lsn - batch.lsn), kMaxGroupedPageCount);
+  return std::min(max_count - count_pages(batch.next_lsn - batch.lsn),
+                  kMaxBatchWriteCount - batch.write_count);
 }
 
 void BatchBuilder::update_reservation(const BatchedWrite& write) {

@@ -10,9 +10,13 @@
 #include "pool/page_table.h"
 #include "registry/channels.h"
 #include "wal/admission_queue.h"
+#include "wal/ordering_list_owner.h"
 #include "wal/read_reservation.h"
 
 namespace pagepool {
+
+// Only a single larger write exceeds this. Up to here a batch header has one block.
+inline constexpr std::uint32_t kMaxGroupedPageCount = 128;
 
 // Takes submitted writes from the channels in turn, decides their results and assigns their LSNs.
 // Its state is private: a successor rebuilds it from the recorded batches.
@@ -39,6 +43,13 @@ class BatchBuilder {
   // code of `rejection` is kOk, each gets that result. Returns true if the batch is full.
   bool fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResult& rejection);
 
+  // Adds those of `writes` that `batch` does not have yet.
+  void add_listed_writes(BatchRecord& batch, std::span<const ListedWrite> writes);
+
+  // Returns how many pages clients may add to `batch` below `limit_lsn` without validation by
+  // fill_batch(), and without passing a write that waits.
+  [[nodiscard]] std::uint32_t count_listable_pages(const BatchRecord& batch, Lsn limit_lsn) const;
+
   // Returns the submitted volume record, if no batch has it yet.
   [[nodiscard]] const VolumeRecord* poll_volume_record() const;
   // Makes the empty `batch` log that record. Later writes are checked against its result.
@@ -56,6 +67,7 @@ class BatchBuilder {
   [[nodiscard]] ChannelCursor& get_cursor(ChannelIndex channel_index);
   [[nodiscard]] const WriteRequest* find_next_write();
   [[nodiscard]] std::uint64_t count_blocks(std::uint32_t page_count) const;
+  [[nodiscard]] std::uint32_t count_pages(Lsn block_count) const;
   [[nodiscard]] ErrorCode check_key(PageKey key) const;
   [[nodiscard]] Lsn get_newest_version(PageKey key) const;
   [[nodiscard]] WriteResult validate_write(Channel& channel, const WriteRequest& request);

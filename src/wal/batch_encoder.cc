@@ -39,15 +39,23 @@ std::shared_ptr<const EncodedBatch> BatchEncoder::encode_batch(const BatchRecord
   const std::shared_ptr<EncodedBatch> encoded = allocate_batch(
       get_batch_block_count(header_.pages.size(), page_size_bytes) * kBlockSizeBytes);
   visit_logged_pages(shared_, batch, [&](const StagedPage& page, Lsn lsn) {
-    copy_shared_bytes(&encoded->bytes[(lsn - batch.lsn) * kBlockSizeBytes],
-                      participant_.get_mapping().get_frame_data(page.frame.index), page_size_bytes);
-    participant_.report_progress();
+    pending_images_.push_back(
+        {&encoded->bytes[(lsn - batch.lsn) * kBlockSizeBytes], page.frame.index});
   });
   summary_writer_.add_header(header_);
   encoded->lsn = batch.lsn;
   encoded->next_lsn = batch.next_lsn;
   encoded->header_checksum = encode_batch_header(header_, encoded->bytes);
   return encoded;
+}
+
+void BatchEncoder::copy_images() {
+  for (const auto& [destination, frame_index] : pending_images_) {
+    copy_shared_bytes(destination, participant_.get_mapping().get_frame_data(frame_index),
+                      shared_.get_config().page_size_bytes);
+    participant_.report_progress();
+  }
+  pending_images_.clear();
 }
 
 }  // namespace pagepool

@@ -25,10 +25,19 @@ class BatchEncoder {
  public:
   explicit BatchEncoder(Participant& participant);
 
-  // Copies the pages of `batch`. The buffer is reused once the result has no other owner.
+  // The result lacks its images until copy_images(). Its buffer is reused once it has no other
+  // owner.
   [[nodiscard]] std::shared_ptr<const EncodedBatch> encode_batch(const BatchRecord& batch);
 
+  // Call it before the encoded batches are written, and before their frames are freed.
+  void copy_images();
+
  private:
+  struct PendingImage {
+    std::byte* destination;
+    FrameIndex frame_index;
+  };
+
   [[nodiscard]] std::shared_ptr<EncodedBatch> allocate_batch(std::size_t size_bytes);
 
   const SharedState& shared_;
@@ -36,6 +45,7 @@ class BatchEncoder {
   BatchHeader header_;
   LogSummaryWriter summary_writer_{shared_.get_config()};
   std::vector<std::shared_ptr<EncodedBatch>> batches_;
+  std::vector<PendingImage> pending_images_;
 };
 
 }  // namespace pagepool

@@ -26,7 +26,9 @@ void DeferredPublisher::answer_writes(std::vector<SlotIndex>& slot_indexes) {
     visit_pages(shared_, write, [this](const StagedPage& page, Lsn lsn) { add_page(page, lsn); });
     // One store makes all pages of the write visible.
     state_.end_lsn.store_maximum(end_lsn - blocks_per_page + 1);
-    channel.get_early_version(write.position).store(write.result.lsn);
+    Atomic<Lsn>& early_version = channel.get_early_version(write.position);
+    if (early_version.load() != 0) continue;  // The client has ordered the write itself.
+    early_version.store(write.result.lsn);
     slot_indexes.push_back(channel.owner_slot_index.load());
   }
 }

@@ -21,10 +21,10 @@ class DeferredPublisher : DeferredPages {
 
   // Call it for each version that has entered the page table, before its frame becomes evictable.
   void remove_page(Lsn lsn) {
-    if (lsn < get_end_lsn()) state_.first_lsn.store(lsn + 1);
+    if (lsn < state_.end_lsn.load()) state_.first_lsn.store(lsn + 1);
   }
 
-  // Call it before the frames of abandoned writes are freed.
+  // Call it before the frames of abandoned writes are freed, while the OrderingList is empty.
   void discard_pages();
 
   // Appends the slots that wait for a version that is now decided.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "base/check.h"
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "wal/batch_builder.h"
@@ -22,6 +23,8 @@ constexpr std::uint32_t kMaxPartialBatchCount = 2;
 constexpr Duration kIdleMarkerDelay = std::chrono::milliseconds(20);
 // Writes wait this long for log space before a failing checkpoint fails them too.
 constexpr Duration kFullLogTimeout = std::chrono::seconds(1);
+// A write in the OrderingList that nobody flushes waits this long for the wal_writer.
+constexpr Duration kListPollInterval = std::chrono::milliseconds(1);
 constexpr Duration kRateInterval = std::chrono::seconds(1);
 
 class WalWriter final : public Service {
@@ -48,14 +51,16 @@ class WalWriter final : public Service {
       stop_writes(system_errno);
     if (log_.write_errno.load() != 0) abandon_batches(now);
     if (log_.write_errno.load() == 0) {
-      appender_.submit_writes(now);  // The next sync runs while this one's batches are published.
+      submit_writes(now);  // The next sync runs while this one's batches are published.
       if (gate_.orders_batches()) skip_lsns(now);
       complete_batches();
     }
+    take_listed_writes();
     record_volume_operation(now);
-    const Duration timeout = std::min(record_streamed_batches(now), record_batches(now));
+    Duration timeout = std::min(record_streamed_batches(now), record_batches(now));
+    if (try_open_list(now)) timeout = std::min(timeout, kListPollInterval);
     gate_.notify_replicator();
-    appender_.submit_writes(now);
+    submit_writes(now);
     update_block_rate(now);
     AdmissionQueue& admission_queue = builder_.get_admission_queue();
     publisher_.wake_channel_owners(admission_queue.grant_admissions(now));
@@ -84,7 +89,10 @@ class WalWriter final : public Service {
     if (recorded_count != 0) idle_marker_time_ = now + kIdleMarkerDelay;
     rate_start_time_ = now;
     rate_start_lsn_ = head_lsn_;
-    if (log_.write_errno.load() != 0) return log_.open_batch.store({});
+    if (log_.write_errno.load() != 0) {
+      take_listed_writes();  // There are none.
+      return log_.open_batch.store({});
+    }
     for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;
          ++number) {
       const BatchRecord& batch = get_batch_record(log_, number);
@@ -92,11 +100,12 @@ class WalWriter final : public Service {
       if (batch.next_lsn != batch.lsn) append_batch(batch);
       publisher_.answer_deferred_writes(get_writes(batch));
     }
-    resume_open_batch(now);
+    resume_open_batch();
+    close_batch(now);
   }
 
   // Clients may have seen its deferred writes, which must therefore keep their versions.
-  void resume_open_batch(TimePoint now) {
+  void resume_open_batch() {
     if (!log_.has_open_batch()) return log_.open_batch.store({});
     const OpenBatch open_batch = log_.open_batch.load();
     BatchRecord& batch = get_open_batch();
@@ -105,11 +114,16 @@ class WalWriter final : public Service {
     builder_.adopt_batch(batch);
     publisher_.answer_deferred_writes(get_writes(batch));
     has_open_batch_ = true;
-    close_batch(now);
+  }
+
+  void submit_writes(TimePoint now) {
+    encoder_.copy_images();
+    appender_.submit_writes(now);
   }
 
   void stop_writes(int system_errno) {
     close_batch(get_time());
+    encoder_.copy_images();
     gate_.record_abandonment();
     if (log_.write_errno.exchange(system_errno) != 0) return;
     log_error("the log cannot be written ({}); all writes fail until the disk accepts them",
@@ -137,9 +151,10 @@ class WalWriter final : public Service {
     for (const Lsn end_lsn = log_.ordered_lsn.load(); head_lsn_ < end_lsn;) {
       record_empty_batch(std::min(end_lsn - head_lsn_, count_blocks_until_wrap()));
     }
-    for (const Lsn end_lsn = gate_.get_skip_lsn();
-         head_lsn_ < end_lsn && !has_open_batch_ &&
-         count_unpublished_batches() < kMaxUnpublishedBatchCount;) {
+    const Lsn end_lsn = gate_.get_skip_lsn();
+    if (head_lsn_ < end_lsn) take_listed_writes();
+    while (head_lsn_ < end_lsn && !has_open_batch_ &&
+           count_unpublished_batches() < kMaxUnpublishedBatchCount) {
       if (count_free_blocks() == 0) return request_log_space(now);
       record_empty_batch(
           std::min({end_lsn - head_lsn_, count_blocks_until_wrap(), count_free_blocks()}));
@@ -250,11 +265,14 @@ class WalWriter final : public Service {
     idle_marker_time_ = now + kIdleMarkerDelay;
   }
 
+  [[nodiscard]] bool accepts_writes() const {
+    return gate_.accepts_writes() && log_.write_errno.load() == 0 && !log_.files.stops_writes();
+  }
+
   // Returns how long the wal_writer can sleep.
   Duration record_batches(TimePoint now) {
     Duration timeout = kMaxServiceSleep;
-    const bool is_stopped =
-        !gate_.accepts_writes() || log_.write_errno.load() != 0 || log_.files.stops_writes();
+    const bool is_stopped = !accepts_writes();
     if (is_stopped) close_batch(now);
     while (count_unpublished_batches() < kMaxUnpublishedBatchCount) {
       const std::uint64_t required_count = builder_.poll_next_write();
@@ -287,7 +305,7 @@ class WalWriter final : public Service {
         return std::min(timeout, time - now);
       }
       if (rejection.code == ErrorCode::kOk) full_log_time_ = TimePoint::max();
-      const bool is_full = order_writes(max_block_count, rejection);
+      const bool is_full = order_writes(max_block_count, rejection, now);
       if (get_open_batch().next_lsn == head_lsn_) {
         timeout = Duration::zero();  // No I/O completion will follow.
       } else if (!is_full && appender_.count_unwritten_batches() >= kMaxPartialBatchCount) {
@@ -316,19 +334,63 @@ class WalWriter final : public Service {
   }
 
   // Adds the submitted writes to the open batch. Returns true if it is full.
-  bool order_writes(std::uint64_t max_block_count, const WriteResult& rejection) {
+  bool order_writes(std::uint64_t max_block_count, const WriteResult& rejection, TimePoint now) {
+    const Lsn limit_lsn = head_lsn_ + max_block_count;
+    bool is_full = false;
+    extend_open_batch(
+        [&](BatchRecord& batch) { is_full = builder_.fill_batch(batch, limit_lsn, rejection); });
+    // A client that finds the list full has to wait for the next step.
+    return is_full ||
+           (list_.has_recent_writes(now) &&
+            builder_.count_listable_pages(get_open_batch(), limit_lsn) < kMaxGroupedPageCount / 4);
+  }
+
+  // Clients assign the LSNs at the head of the log until this is called.
+  void take_listed_writes() {
+    if (!list_.is_open()) return;
+    if (const std::span<const ListedWrite> writes = list_.close_list(); !writes.empty())
+      extend_open_batch([&](BatchRecord& batch) { builder_.add_listed_writes(batch, writes); });
+    list_.clear_list();
+  }
+
+  // Offers the rest of the open batch, or else all of the next one.
+  bool try_open_list(TimePoint now) {
+    if (!list_.has_recent_writes(now) || !accepts_writes() ||
+        count_unpublished_batches() == kMaxUnpublishedBatchCount ||
+        head_lsn_ < std::max({log_.min_version_lsn.load(), log_.ordered_lsn.load(),
+                              gate_.get_skip_lsn()}) ||
+        shared_.header->restart.has_reached(RestartStage::kDraining)) {
+      return false;
+    }
+    const std::uint64_t free_count =
+        throttle_.count_admitted_blocks(head_lsn_, count_free_blocks());
+    const BatchRecord& batch = has_open_batch_ ? get_open_batch() : begin_batch();
+    const std::uint32_t page_count = builder_.count_listable_pages(
+        batch,
+        std::min(head_lsn_ + std::min(free_count, count_blocks_until_wrap()),
+                 log_.published_lsn.load() + shared_.get_config().get_deferred_block_count()));
+    if (page_count == 0 || (!has_open_batch_ && now < throttle_.get_resume_time(free_count)))
+      return false;
+    list_.open_list(std::max(batch.next_lsn, batch.lsn + get_header_block_count(page_count)),
+                    page_count);
+    return true;
+  }
+
+  // Calls add_writes(batch), and shows the new writes to a successor and to clients.
+  template <typename Function>
+  void extend_open_batch(Function add_writes) {
     BatchRecord& batch = std::exchange(has_open_batch_, true) ? get_open_batch() : begin_batch();
     const std::uint32_t old_write_count = batch.write_count;
-    const bool is_full = builder_.fill_batch(batch, head_lsn_ + max_block_count, rejection);
+    add_writes(batch);
     log_.open_batch.store_release({get_open_batch_number(),
                                    static_cast<std::uint16_t>(batch.write_count),
                                    static_cast<std::uint32_t>(batch.next_lsn - batch.lsn)});
     has_answered_early_ |=
         publisher_.answer_deferred_writes(get_writes(batch).subspan(old_write_count));
-    return is_full;
   }
 
   void close_batch(TimePoint now) {
+    take_listed_writes();
     if (!std::exchange(has_open_batch_, false)) return;
     BatchRecord& batch = get_open_batch();
     batch.durable_lsn = log_.durable_lsn.load();
@@ -365,6 +427,7 @@ class WalWriter final : public Service {
   }
 
   void commit_batch(BatchRecord& batch) {
+    PAGEPOOL_CHECK(!list_.is_open(), "clients may have assigned lsn={}", batch.next_lsn);
     if (batch.next_lsn != batch.lsn) head_checksum_ = append_batch(batch);
     batch.header_checksum = head_checksum_;
     head_lsn_ = batch.next_lsn;
@@ -396,6 +459,7 @@ class WalWriter final : public Service {
   Waker& waker_;
   GroupGate gate_{shared_, waker_};
   BatchBuilder builder_;
+  OrderingListOwner list_{shared_};
   BatchPublisher publisher_;
   BatchEncoder encoder_;
   LogAppender appender_;

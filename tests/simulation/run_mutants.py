@@ -36,6 +36,26 @@ MUTANTS = {
         "dependencies_->add_version(version);",
         "return;",
     ),
+    "list_is_read_without_validation": (
+        "pool/ordering_list.cc",
+        "state_.list_head.load_after_copy().sequence != head.sequence",
+        "request.previous_head.page_count >= head.page_count",
+    ),
+    "read_ignores_listed_writes": (
+        "pool/ordering_list.cc",
+        "get_listed_lsn(key).load() < list_lsn",
+        "list_lsn != 0",
+    ),
+    "write_enters_a_later_list": (
+        "access/page_writer.cc",
+        "try_append_write(head,",
+        "try_append_write(list_.load_head(),",
+    ),
+    "successor_drops_the_list": (
+        "wal/ordering_list_owner.h",
+        "is_open_ = true;",
+        "is_open_ = false;",
+    ),
     "successor_drops_the_open_batch": (
         "wal/wal_writer.cc",
         "!log_.has_open_batch()",

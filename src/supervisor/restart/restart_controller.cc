@@ -50,7 +50,9 @@ bool has_undecided_requests(const SharedState& shared) {
        number < log.recorded_batch_count.load(); ++number) {
     if (log.batches->at(number % kMaxUnpublishedBatchCount).write_count != 0) return true;
   }
-  return log.has_open_batch() || shared.header->volume_operation.is_active.load();
+  const OrderingListHead head = shared.header->deferred.list_head.load();
+  return head.is_open || head.page_count != 0 || log.has_open_batch() ||
+         shared.header->volume_operation.is_active.load();
 }
 
 void publish_outcome(ServerState& server, std::uint64_t restart_number, ErrorCode code,
