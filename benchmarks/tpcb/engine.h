@@ -44,11 +44,12 @@ struct Transaction {
   std::int64_t amount;
 };
 
-// Returns zeros that the children of fork() share.
+// Returns memory that the children of fork() share: zeros, or the file of `descriptor`.
 template <typename T>
-std::span<T> map_shared_array(std::size_t count) {
-  void* memory = ::mmap(nullptr, count * sizeof(T), PROT_READ | PROT_WRITE,
-                        MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+std::span<T> map_shared_array(std::size_t count, int descriptor = -1) {
+  void* memory =
+      ::mmap(nullptr, count * sizeof(T), PROT_READ | PROT_WRITE,
+             MAP_SHARED | MAP_POPULATE | (descriptor < 0 ? MAP_ANONYMOUS : 0), descriptor, 0);
   if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
   return {static_cast<T*>(memory), count};
 }

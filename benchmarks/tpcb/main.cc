@@ -1,6 +1,7 @@
 // A forking TPC-B engine with page latches. It replaces backends that end, and finally checks the
 // balances and that every commit is present.
 
+#include <fcntl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -23,6 +24,7 @@ constexpr std::uint64_t kTellersPerBranch = 10;
 struct Options {
   std::string storage;
   std::string path;
+  std::string counts_path;
   std::uint64_t backend_count = 64;
   std::uint64_t branch_count = 64;
   std::uint64_t accounts_per_branch = 100'000;
@@ -35,6 +37,18 @@ struct alignas(64) BackendCounts {
   std::atomic<std::uint64_t> committed_history_count;  // In its page, after the last commit.
   std::atomic<bool> has_lost_commit;
 };
+
+std::span<BackendCounts> map_counts(const Options& options) {
+  if (options.counts_path.empty()) return map_shared_array<BackendCounts>(options.backend_count);
+  const int descriptor = ::open(options.counts_path.c_str(), O_RDWR | O_CREAT, 0600);
+  const auto size_bytes = static_cast<off_t>(options.backend_count * sizeof(BackendCounts));
+  if (descriptor < 0 || ::ftruncate(descriptor, size_bytes) != 0)
+    throw std::system_error(errno, std::generic_category(), options.counts_path);
+  const auto all_counts = map_shared_array<BackendCounts>(options.backend_count, descriptor);
+  ::close(descriptor);
+  for (BackendCounts& counts : all_counts) counts.commit_count = 0;
+  return all_counts;
+}
 
 Row sum_rows(const Page& page) {
   Row sum{};
@@ -142,7 +156,7 @@ class Engine {
   const Options& options_;
   std::array<std::uint64_t, kTableCount + 1> first_pages_{};
   std::span<Latch> latches_;  // By page number.
-  std::span<BackendCounts> counts_ = map_shared_array<BackendCounts>(options_.backend_count);
+  std::span<BackendCounts> counts_ = map_counts(options_);
   std::unique_ptr<Storage> storage_;
   Clock::time_point deadline_;
   Page history_page_{};
@@ -163,6 +177,9 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--backends", options.backend_count)->check(CLI::Range(1, 16'000));
   app.add_option("--branches", options.branch_count)->check(CLI::PositiveNumber);
   app.add_option("--accounts-per-branch", options.accounts_per_branch)->check(CLI::PositiveNumber);
+  app.add_option(
+      "--counts-file", options.counts_path,
+      "Keeps the number of commits, so that a later run also checks those of a killed one");
   app.add_option("--seconds", options.duration_seconds);
   CLI11_PARSE(app, argument_count, arguments);
   tpcb::Engine engine(options);
