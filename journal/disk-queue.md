@@ -80,9 +80,20 @@ kernel's caches blocked no worker. Starting a journal commit just after the stal
 and waits for the inode's buffer. The wal_writer also waits for the disk then, so the watchdog sees congestion and kills neither. We
 have no stack from the failed runs themselves.
 
-Workers now read with `O_NOATIME`. Their reads also go to kernel threads once a log write has taken 30 ms or a ticket has expired,
-which covers other metadata from then on. A worker that opens a file, or needs an uncached extent in the first 60 ms of a stall,
-can still block.
+Workers now read with `O_NOATIME`. Their reads also go to kernel threads once a log write has taken 30 ms or a ticket has expired.
+
+That left a worker that opens a file, or needs an uncached extent before the stall is noticed. Dropping the caches had shown nothing,
+because the journal keeps recent blocks in memory and the file_monitor reads the inodes again within 100 ms. After a freeze of the
+file system, and with the caches dropped during the stall, six of seven cases failed: the hit timed out or a process was killed.
+
+| Wait | Chosen | Rejected |
+|---|---|---|
+| The open of a volume file | `IORING_OP_OPENAT`, which takes a kernel thread only if the lookup is not cached | A thread of the worker: it makes 1,500 processes multi-threaded. Keeping all files open: there can be 131,072 |
+| The last close of a deleted volume's file | `IORING_OP_CLOSE` in a kernel thread | |
+| Extents on ext4, which ignores `IOCB_NOWAIT` for them | `EXT4_IOC_GET_ES_CACHE` before each read; a range that is not cached goes to a kernel thread | A kernel thread for every read: two more context switches per miss. `FIEMAP_FLAG_CACHE` at the open: the kernel still reclaims those extents |
+| btrfs and other file systems | Always a kernel thread | |
+
+XFS honours `IOCB_NOWAIT`, and was the case that passed. An attached process still opens files itself, inside the call that missed.
 
 ## Waiting tickets of killed processes
 

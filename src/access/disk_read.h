@@ -54,6 +54,10 @@ struct DiskRead {
   };
 
   [[nodiscard]] bool is_submitted() const { return state > State::kStarted; }
+  // For a read that has started and not finished.
+  [[nodiscard]] bool awaits_volume_file() const {
+    return location.source == ImageSource::kVolume && !volume_file;
+  }
   [[nodiscard]] std::span<Fetch> get_fetches() { return std::span(fetches).first(page_count); }
   [[nodiscard]] bool covers_page(PageKey key) const {
     return key.page_number - first_key.page_number < page_count &&
@@ -85,8 +89,8 @@ struct DiskRead {
   ReadClient* client = nullptr;
   std::list<DiskRead>::iterator position;  // In the list of `client`.
   DiskRead* next_queued = nullptr;
-  AlignedBuffer buffer;                     // From the submission on.
-  std::shared_ptr<const File> volume_file;  // Null unless that is the source.
+  AlignedBuffer buffer;               // From the submission on.
+  std::shared_ptr<File> volume_file;  // Null unless that is the source and is open.
   std::array<Fetch, kMaxMergedPageCount> fetches;
 };
 

@@ -7,7 +7,6 @@
 #include "base/checksum.h"
 #include "platform/access_time.h"
 #include "pool/volume_table.h"
-#include "storage/data_paths.h"
 
 namespace pagepool {
 namespace {
@@ -28,7 +27,6 @@ constexpr std::uint32_t kMaxDirectReadCount = 52;
 // A worker limits those threads. In an attached process that would affect the application's own
 // I/O, so it limits its prefetches.
 constexpr std::uint32_t kMaxBusyPrefetchCount = 8;
-constexpr std::size_t kMaxOpenVolumeCount = 16;
 // After this time a failed fetch is repeated, and a page that its client has passed is released.
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);
 // A read starts after this time even if no wal_writer expires the tickets before its own.
@@ -46,7 +44,12 @@ PageFetcher::PageFetcher(const SharedState& shared, ProcessSlot& slot, const Pag
       files_(files),
       engine_owner_(slot.role.load() == Role::kAttached ? EngineOwner::kApplication
                                                         : EngineOwner::kServer),
-      page_table_(shared) {
+      page_table_(shared),
+      volume_files_(shared, files.volume_directory, slot.role.load(), engine_) {
+  if (slot.role.load() == Role::kWorker) {
+    extent_caches_ = {ExtentCache(files.volume_directory), ExtentCache(files.spare),
+                      ExtentCache(files.log)};
+  }
   for (std::vector<AlignedBuffer>& buffers : unused_buffers_) buffers.reserve(kMaxUnusedCount);
   started_reads_.reserve(kMaxStartedCount);
   finished_fetches_.reserve(std::size_t{kMaxStartedCount} * kMaxMergedPageCount);
@@ -352,10 +355,13 @@ void PageFetcher::start_read(DiskRead& read) {
 }
 
 Status PageFetcher::prepare_read(DiskRead& read) try {
+  const auto open_volume_file = [&]() -> Status {
+    if (!read.awaits_volume_file()) return {};
+    PAGEPOOL_ASSIGN(read.volume_file, volume_files_.open_file(read.first_key.volume_id));
+    return {};
+  };
   // First, because an application can do without the descriptor of an engine.
-  if (read.location.source == ImageSource::kVolume) {
-    PAGEPOOL_ASSIGN(read.volume_file, open_volume_file(read.first_key.volume_id));
-  }
+  if (engine_owner_ == EngineOwner::kApplication) PAGEPOOL_TRY(open_volume_file());
   if (read.state_time >= engine_retry_time_ && started_reads_.size() == 1) {
     const IoBackend backend = shared_.get_config().io_backend;
     if (engine_owner_ == EngineOwner::kApplication) {
@@ -367,42 +373,41 @@ Status PageFetcher::prepare_read(DiskRead& read) try {
     engine_retry_time_ =
         engine_->get_descriptor() < 0 ? read.state_time + kEngineRetryInterval : TimePoint::max();
   }
-  return {};
+  return open_volume_file();
 } catch (const std::bad_alloc&) {
   return Failure(Error{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM});
 }
 
-Result<std::shared_ptr<const File>> PageFetcher::open_volume_file(VolumeId volume_id) {
-  // The copy from a group's primary can create a deleted volume again, with new files.
-  if (const Lsn lsn = shared_.header->stream.restart_lsn.load();
-      std::exchange(restart_lsn_, lsn) != lsn)
-    volume_files_.clear();
-  const auto open = volume_files_.find(volume_id);
-  if (open != volume_files_.end() && !open->second->is_lost()) return open->second;
-  if (volume_files_.size() == kMaxOpenVolumeCount) volume_files_.clear();
-  Result<File> file =
-      files_.volume_directory.open_child(get_pages_file_name(volume_id), O_RDONLY | O_DIRECT);
-  if (!file) {
-    if (file.error().system_errno != EMFILE || volume_files_.empty()) return Failure(file.error());
-    volume_files_.clear();
-    return open_volume_file(volume_id);
+void PageFetcher::resume_reads(const VolumeFileCache::FinishedOpen& open) {
+  for (std::size_t index = 0; index < started_reads_.size();) {
+    DiskRead& read = *started_reads_[index];
+    if (!read.awaits_volume_file() || read.first_key.volume_id != open.volume_id) {
+      ++index;
+    } else if (open.file) {
+      read.volume_file = open.file;
+      if (read.is_submitted()) submit_read(read, open.file->get_descriptor());
+    } else {
+      report_read(read, open.system_errno);  // This removes it from `started_reads_`.
+    }
   }
-  if (engine_owner_ == EngineOwner::kApplication) PAGEPOOL_TRY(file->enable_guard());
-  if (engine_owner_ == EngineOwner::kServer) disable_access_time_updates(*file);
-  auto shared_file = std::make_shared<const File>(std::move(*file));
-  volume_files_.insert_or_assign(volume_id, shared_file);
-  return shared_file;
 }
 
-// Whether a submission could block, on a full device queue or on file system metadata, and so delay
-// other requests. A synchronous call of an application waits for the device anyway.
+// Whether a submission could block on a full device queue, and so delay other requests. A
+// synchronous call of an application waits for the device anyway.
 bool PageFetcher::is_device_busy() const {
   if (engine_owner_ == EngineOwner::kApplication && default_client_.awaited_key_) return false;
   return disk_queue_.count_admitted_reads() > kMaxDirectReadCount || disk_queue_.may_be_stalled();
 }
 
+bool PageFetcher::may_block_on_metadata(const DiskRead& read, int descriptor) const {
+  const std::uint64_t size_bytes =
+      std::uint64_t{read.page_count} * shared_.get_config().page_size_bytes;
+  return slot_.role.load() == Role::kWorker &&
+         extent_caches_[static_cast<std::size_t>(read.location.source)].may_block(
+             descriptor, {read.location.offset_bytes, size_bytes});
+}
+
 void PageFetcher::submit_read(DiskRead& read, int descriptor) {
-  read.state = DiskRead::State::kInFlight;
   const bool is_busy = is_device_busy();
   if (is_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
@@ -420,7 +425,7 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
          .offset_bytes = read.location.offset_bytes,
          .buffer = read.buffer.get_bytes().first(read.page_count * page_size_bytes),
          .tag = read.sequence,
-         .is_device_busy = is_busy});
+         .may_block = is_busy || may_block_on_metadata(read, descriptor)});
   } catch (const std::bad_alloc&) {
     engine_->add_local_completion({.tag = read.sequence, .result = -ENOMEM});
   }
@@ -431,13 +436,16 @@ void PageFetcher::submit_reads() {
   int descriptor = -1;
   for (DiskRead* read : started_reads_) {
     if (read->is_submitted()) continue;
+    read->state = DiskRead::State::kInFlight;
+    if (read->awaits_volume_file()) continue;
     const File* file = read->volume_file ? read->volume_file.get() : &files_.log;
     if (read->location.source == ImageSource::kSpare) file = &files_.spare;
     // In an application, getting the descriptor takes system calls.
     if (std::exchange(previous_file, file) != file) descriptor = file->get_descriptor();
     submit_read(*read, descriptor);
   }
-  if (!started_reads_.empty()) engine_->submit_requests();
+  if (!started_reads_.empty() || (engine_ && engine_->has_queued_requests()))
+    engine_->submit_requests();
   if (reading_client_count_ == 0) free_unused_memory();
   release_cached_fetches(default_client_);  // This ends its turn.
 }
@@ -459,12 +467,20 @@ void PageFetcher::finish_read(DiskRead& read, int system_errno) {
   release_ticket(read);
   std::erase(started_reads_, &read);
   if (read.state == DiskRead::State::kOverdue) slot_.overdue_read_count.store(--overdue_count_);
-  read.volume_file.reset();
+  volume_files_.release_file(read.first_key.volume_id, std::move(read.volume_file));
   set_read_state(read, DiskRead::State::kFinished);
   read.state_time = get_time();
   read.poll_count = poll_count_;
   for (Fetch& fetch : read.get_fetches()) {
     if (fetch.state == Fetch::State::kPending) finish_fetch(read, fetch, system_errno);
+  }
+}
+
+// As finish_read(), during a poll.
+void PageFetcher::report_read(DiskRead& read, int system_errno) {
+  finish_read(read, system_errno);
+  for (Fetch& fetch : read.get_fetches()) {
+    if (fetch.state == Fetch::State::kFinished) finished_fetches_.push_back(&fetch);
   }
 }
 
@@ -507,6 +523,10 @@ bool PageFetcher::poll_fetches() {
   // A service's reads are background work, which their own latency must not throttle.
   const Role role = shared_.slots[slot_index_].role.load();
   for (const IoCompletion& completion : completions_) {
+    if (VolumeFileCache::owns_request(completion)) {
+      if (const auto open = volume_files_.finish_request(completion)) resume_reads(*open);
+      continue;
+    }
     DiskRead& read = **std::find_if(
         started_reads_.begin(), started_reads_.end(),
         [&](const DiskRead* started) { return started->sequence == completion.tag; });
@@ -516,10 +536,7 @@ bool PageFetcher::poll_fetches() {
       shared_.header->latency.record_sample(LatencyKind::kDiskRead, slot_index_,
                                             get_time() - read.state_time);
     }
-    finish_read(read, completion.get_errno(read.page_count * page_size_bytes));
-    for (Fetch& fetch : read.get_fetches()) {
-      if (fetch.state == Fetch::State::kFinished) finished_fetches_.push_back(&fetch);
-    }
+    report_read(read, completion.get_errno(read.page_count * page_size_bytes));
   }
   start_queued_reads();
   bool has_progress = std::exchange(has_scheduled_retry_, false) || !completions_.empty();

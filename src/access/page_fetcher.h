@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <list>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -13,7 +12,9 @@
 #include "access/disk_queue.h"
 #include "access/disk_read.h"
 #include "access/page_files.h"
+#include "access/volume_file_cache.h"
 #include "layout/shared_state.h"
+#include "platform/extent_cache.h"
 #include "platform/io_engine.h"
 
 namespace pagepool {
@@ -121,12 +122,14 @@ class PageFetcher {
   void start_queued_reads();
   void start_read(DiskRead& read);
   Status prepare_read(DiskRead& read);
-  Result<std::shared_ptr<const File>> open_volume_file(VolumeId volume_id);
+  void resume_reads(const VolumeFileCache::FinishedOpen& open);
   [[nodiscard]] bool is_device_busy() const;
+  [[nodiscard]] bool may_block_on_metadata(const DiskRead& read, int descriptor) const;
   void submit_read(DiskRead& read, int descriptor);
   void free_unused_memory();
   static void set_read_state(DiskRead& read, DiskRead::State state);
   void finish_read(DiskRead& read, int system_errno);
+  void report_read(DiskRead& read, int system_errno);
   void finish_fetch(const DiskRead& read, Fetch& fetch, int system_errno);
 
   const SharedState& shared_;
@@ -148,8 +151,8 @@ class PageFetcher {
   std::int32_t overdue_count_ = 0;        // Among those.
   std::vector<Fetch*> finished_fetches_;
   Fetch allocation_failure_{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM};
-  std::map<VolumeId, std::shared_ptr<const File>> volume_files_;
-  Lsn restart_lsn_ = 0;  // Of StreamState, when those were opened.
+  VolumeFileCache volume_files_;
+  std::array<ExtentCache, 3> extent_caches_;  // By ImageSource. Only a worker has them.
   std::vector<IoCompletion> completions_;
   std::uint64_t last_sequence_ = 0;
   std::uint64_t poll_count_ = 0;

@@ -26,6 +26,10 @@ void prepare_control_block(iocb* block, const IoRequest& request) {
     case IoOperation::kSyncData:
       ::io_prep_fdsync(block, request.descriptor);
       break;
+    case IoOperation::kOpenForReads:
+    case IoOperation::kClose:  // io_submit() rejects this, so the request is performed directly.
+      *block = {.aio_lio_opcode = IO_CMD_NOOP, .aio_fildes = -1};
+      break;
   }
   block->data = reinterpret_cast<void*>(request.tag);  // NOLINT(performance-no-int-to-ptr)
 }

@@ -71,6 +71,7 @@ class File {
   [[nodiscard]] bool is_lost() const { return descriptor_.is_lost(); }
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] int release_descriptor() { return descriptor_.release(); }
   [[nodiscard]] const std::string& get_path() const { return path_; }
 
  private:

@@ -25,6 +25,9 @@ ssize_t call_kernel(const IoRequest& request) {
   const iovec segment{.iov_base = request.buffer.data(), .iov_len = request.buffer.size()};
   const auto offset_bytes = static_cast<off_t>(request.offset_bytes);
   if (request.operation == IoOperation::kSyncData) return ::fdatasync(request.descriptor);
+  if (request.operation == IoOperation::kClose) return ::close(request.descriptor);
+  if (request.operation == IoOperation::kOpenForReads)
+    return ::openat(request.descriptor, request.get_name(), kOpenForReadsFlags);
   if (request.operation == IoOperation::kRead) {
     return ::pread(request.descriptor, segment.iov_base, segment.iov_len, offset_bytes);
   }

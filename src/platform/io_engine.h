@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -29,18 +31,33 @@ struct QueueDepth {
   std::uint32_t max_count;       // Requests in flight, as far as the kernel accepts them.
 };
 
-enum class IoOperation : std::uint8_t { kRead, kWrite, kDurableWrite, kSyncData };
+enum class IoOperation : std::uint8_t {
+  kRead,
+  kWrite,
+  kDurableWrite,
+  kSyncData,
+  // These two are only for a server. Linux AIO performs them during the submission.
+  kOpenForReads,  // The descriptor is a directory, and the buffer a name that a null byte follows.
+  kClose,
+};
+
+inline constexpr int kOpenForReadsFlags = O_RDONLY | O_DIRECT | O_CLOEXEC;
 
 // The descriptor and the buffer must stay valid until the request completes.
 struct IoRequest {
+  [[nodiscard]] bool is_open_or_close() const {
+    return operation == IoOperation::kOpenForReads || operation == IoOperation::kClose;
+  }
+  [[nodiscard]] const char* get_name() const { return reinterpret_cast<char*>(buffer.data()); }
+
   IoOperation operation;
   int descriptor;
   std::uint64_t offset_bytes;
   std::span<std::byte> buffer;
   std::uint64_t tag;
-  // Submission blocks while the device's queue is full. With this, io_uring leaves it to a kernel
-  // thread, at the cost of a context switch. Linux AIO has no such option.
-  bool is_device_busy = false;
+  // Submission blocks on a full device queue, and on file system metadata. With this, io_uring
+  // leaves it to a kernel thread, at the cost of a context switch. Linux AIO has no such option.
+  bool may_block = false;
 };
 
 struct IoCompletion {
@@ -51,7 +68,7 @@ struct IoCompletion {
   }
 
   std::uint64_t tag;
-  std::int64_t result;  // A byte count, or a negated errno value.
+  std::int64_t result;  // A byte count or a new descriptor, or a negated errno value.
 };
 
 // Asynchronous file I/O for one thread. A child of fork() may only destroy an inherited engine.
@@ -64,6 +81,8 @@ class IoEngine {
 
   // Queues `request` in this process. There is no limit on queued requests.
   void enqueue_request(const IoRequest& request) { queued_requests_.push_back(request); }
+
+  [[nodiscard]] bool has_queued_requests() const { return !queued_requests_.empty(); }
 
   // Passes queued requests to the kernel, up to the queue depth. Call it before each sleep. It
   // performs a request synchronously if the kernel refuses to queue it.
@@ -81,7 +100,7 @@ class IoEngine {
   void add_local_completion(IoCompletion completion) { local_completions_.push_back(completion); }
   [[nodiscard]] bool has_local_completions() const { return !local_completions_.empty(); }
 
-  // Lets requests with `is_device_busy` share a few kernel threads instead of taking one each. This
+  // Lets requests with `may_block` share a few kernel threads instead of taking one each. This
   // also limits every other io_uring of the calling thread.
   virtual void limit_kernel_threads() {}
 

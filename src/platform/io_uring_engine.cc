@@ -29,8 +29,15 @@ void prepare_entry(io_uring_sqe* entry, const IoRequest& request) {
     case IoOperation::kSyncData:
       ::io_uring_prep_fsync(entry, request.descriptor, IORING_FSYNC_DATASYNC);
       break;
+    case IoOperation::kOpenForReads:  // It gets a kernel thread unless the inode is cached.
+      ::io_uring_prep_openat(entry, request.descriptor, request.get_name(), kOpenForReadsFlags, 0);
+      break;
+    case IoOperation::kClose:
+      ::io_uring_prep_close(entry, request.descriptor);
+      entry->flags |= IOSQE_ASYNC;
+      break;
   }
-  if (request.is_device_busy) entry->flags |= IOSQE_ASYNC;
+  if (request.may_block) entry->flags |= IOSQE_ASYNC;
 }
 
 class Ring {
@@ -135,11 +142,11 @@ class IoUringEngine final : public IoEngine {
       const std::uint32_t index = slot_indexes_[in_flight_count_];
       IoRequest& request = slots_[index] = queued_requests_.front();
       queued_requests_.pop_front();
-      request.is_device_busy &= can_use_kernel_threads_;
+      request.may_block &= can_use_kernel_threads_;
       io_uring_sqe* entry = ::io_uring_get_sqe(ring_.get_mapping());
       prepare_entry(entry, request);
       entry->user_data = index;
-      if (is_in_application_ && request.is_device_busy) ring_.bind_file(*entry);
+      if (is_in_application_ && request.may_block) ring_.bind_file(*entry);
     }
     submit_entries();
   }
@@ -179,8 +186,10 @@ class IoUringEngine final : public IoEngine {
       const bool is_cancelled = entry->res == -ECANCELED;
       should_bypass_ring_ |= is_cancelled && is_in_application_;
       if (is_cancelled && !is_in_application_ && request.operation == IoOperation::kRead) {
-        request.is_device_busy = false;
+        request.may_block = false;
         enqueue_request(request);
+      } else if (is_cancelled && request.is_open_or_close()) {
+        completions.push_back(perform_request(request));
       } else {
         completions.push_back({.tag = request.tag, .result = entry->res});
       }

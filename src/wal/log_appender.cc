@@ -127,6 +127,9 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
       for (const auto& [lsn, other] : images_) {
         if (other.first_sync_tag && *other.first_sync_tag <= completion.tag) handle_sync(lsn, now);
       }
+      break;
+    default:
+      break;
   }
 }
 

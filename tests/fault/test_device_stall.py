@@ -4,21 +4,24 @@ import contextlib
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 import redis
 
 from fault.disk_faults import restart_with_empty_pool
 from harness.loop_device import mount_image
+from harness.wait import wait_until
 
 PAGE_COUNT = 32768
 PAGE = b"p" * 8192
 
 
 @pytest.fixture
-def stall_device(tmp_path):
+def stall_device(tmp_path, request):
     """Mounts tmp_path/inner on a device whose backing file system can be frozen."""
     outer_path = tmp_path / "outer"
+    file_system_type = getattr(request, "param", "ext4")
 
     @contextlib.contextmanager
     def stall():
@@ -30,7 +33,7 @@ def stall_device(tmp_path):
 
     with (
         mount_image(tmp_path / "outer.img", "1G", outer_path),
-        mount_image(outer_path / "inner.img", "768M", tmp_path / "inner"),
+        mount_image(outer_path / "inner.img", "768M", tmp_path / "inner", file_system_type),
     ):
         yield stall
 
@@ -96,5 +99,84 @@ def test_stalled_journal_commit_delays_no_hit(tmp_path, stall_device, start_serv
         assert hit_client.get("main:1") == PAGE
 
     assert commit.wait() == 0
+    assert reader.read_response() == PAGE
+    assert server.get_pids() == pids
+
+
+@contextlib.contextmanager
+def stall_without_cached_metadata(stall_device, mount_path):
+    """Another program's write blocks the device, so no slow log write announces the stall."""
+    time.sleep(1)  # An idle wal_writer appends one more batch.
+    for option in ("--freeze", "--unfreeze"):  # The journal keeps its blocks in memory until then.
+        subprocess.run(["fsfreeze", option, mount_path], check=True)
+    with stall_device():
+        writer = subprocess.Popen(
+            ["dd", "if=/dev/zero", f"of={mount_path}/other", "count=1", "conv=fsync", "status=none"]
+        )
+        time.sleep(0.2)
+        for _ in range(3):  # A scan only unmarks the entries that were referenced.
+            Path("/proc/sys/vm/drop_caches").write_text("3")
+        yield
+    assert writer.wait() == 0
+
+
+@pytest.mark.parametrize("stall_device", ["ext4", "xfs", "btrfs"], indirect=True)
+@pytest.mark.parametrize("is_file_open", [False, True], ids=["inode", "extents"])
+def test_uncached_metadata_delays_no_hit(tmp_path, stall_device, start_server, is_file_open):
+    server = start_server(
+        data_dir=tmp_path / "inner/data",
+        volume="main=128MiB",
+        wal_size="128MiB",
+        page_size=4096,
+        checkpoint_mode="in-place",
+        workers=1,
+        io_backend="io_uring",
+    )
+    page = PAGE[:4096]
+    # The gaps give the file an extent tree of many blocks.
+    for first in range(0, PAGE_COUNT, 2048):
+        server.connect().mset({f"main:{number}": page for number in range(first, first + 2048, 32)})
+    server.execute_command("POOL.CHECKPOINT")
+    restart_with_empty_pool(server)
+    hit_client = server.connect(socket_timeout=2)
+    hit_client.set("main:1", page)
+    if is_file_open:
+        assert hit_client.get("main:0") == page
+    pids = server.get_pids()
+
+    with stall_without_cached_metadata(stall_device, tmp_path / "inner"):
+        reader = send_commands(server, [("GET", f"main:{PAGE_COUNT // 2}")])
+        time.sleep(1.5)
+        assert hit_client.get("main:1") == page
+        assert not reader.can_read()
+
+    assert reader.read_response() == page
+    assert server.get_pids() == pids
+
+
+def test_closing_deleted_volumes_delays_no_hit(tmp_path, stall_device, start_server):
+    server = start_server(data_dir=tmp_path / "inner/data", workers=1, io_backend="io_uring")
+    names = [f"deleted{index}" for index in range(16)]  # As many as a worker keeps open.
+    for name in names:
+        server.execute_command("VOLUME.CREATE", name, "1MiB")
+    server.connect().mset({f"{name}:0": PAGE for name in [*names, "main"]})
+    server.execute_command("POOL.CHECKPOINT")
+    restart_with_empty_pool(server)
+    hit_client = server.connect(socket_timeout=2)
+    hit_client.set("main:1", PAGE)
+    for name in names:
+        assert hit_client.get(f"{name}:0") == PAGE
+    for name in names:
+        server.execute_command("VOLUME.DELETE", name)
+    server.execute_command("POOL.CHECKPOINT")
+    wait_until(lambda: len(list(server.data_directory.glob("volumes/*.pages"))) == 1, "the removal")
+    pids = server.get_pids()
+
+    with stall_without_cached_metadata(stall_device, tmp_path / "inner"):
+        reader = send_commands(server, [("GET", "main:0")])
+        time.sleep(1.5)
+        assert hit_client.get("main:1") == PAGE
+        assert not reader.can_read()
+
     assert reader.read_response() == PAGE
     assert server.get_pids() == pids

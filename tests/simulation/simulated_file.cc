@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "platform/atomic.h"
+#include "platform/extent_cache.h"
 #include "platform/file_extents.h"
 #include "platform/pinned_path.h"
 #include "simulation/descriptors.h"
@@ -130,6 +131,11 @@ Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t
 }
 
 void commit_freed_space(const std::string& /*directory_path*/) {}
+
+ExtentCache::ExtentCache(const File& /*file*/) {}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it implements extent_cache.h.
+bool ExtentCache::may_block(int /*descriptor*/, FileRange /*range*/) const { return false; }
 
 bool is_copy_on_write(const File& /*file*/) { return false; }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "platform/aligned_buffer.h"
 #include "platform/io_engine.h"
@@ -118,7 +119,24 @@ class SimulatedIoEngine final : public IoEngine {
   [[nodiscard]] int get_descriptor() const override { return descriptor_.get(); }
 
  private:
+  static std::int64_t open_or_close_file(const IoRequest& request) {
+    File file(FileDescriptor(request.descriptor), "");
+    if (request.operation == IoOperation::kClose) return 0;
+    Result<File> child = file.open_child(request.get_name(), kOpenForReadsFlags);
+    std::ignore = file.release_descriptor();
+    return child ? child->release_descriptor() : -child.error().system_errno;
+  }
+
   void start_request(const IoRequest& request) {
+    if (request.is_open_or_close()) {
+      get_scheduler().schedule_event(
+          draw_io_latency(),
+          std::bind_front(
+              &InFlightRequest::complete_request,
+              InFlightRequest{
+                  .request = request, .queue = queue_, .result = open_or_close_file(request)}));
+      return;
+    }
     const auto address = reinterpret_cast<std::uintptr_t>(request.buffer.data());
     SIMULATION_REQUIRE(
         (request.offset_bytes | request.buffer.size() | address) % kBlockSizeBytes == 0,
