@@ -20,6 +20,7 @@ bool try_wake(Waiter& waiter) {
 bool DiskQueue::poll_ticket(ReadTicket ticket, SlotIndex slot_index) const {
   Atomic<WaitingSlot>& waiting_slot = get_waiting_slot(ticket);
   if (!is_admitted(ticket)) {
+    if (ticket - count_released_tickets() >= kWaitingSlotCount) return is_admitted(ticket);
     waiting_slot.store({static_cast<std::uint16_t>(slot_index + 1),
                         static_cast<std::uint16_t>(shared_.slots[slot_index].incarnation.load())});
     if (!is_admitted(ticket)) return false;

@@ -23,6 +23,11 @@ class DiskQueue {
   [[nodiscard]] ReadTicket take_ticket() const { return state_.next_ticket.fetch_add(1); }
   // Returns whether `ticket` is admitted. If not, its admission will wake `slot_index`.
   [[nodiscard]] bool poll_ticket(ReadTicket ticket, SlotIndex slot_index) const;
+  // Returns when a ticket from `take_time` has waited too long. A queue that is only long keeps its
+  // order: if its reads all started, the log would wait behind them.
+  [[nodiscard]] TimePoint get_admission_deadline(TimePoint take_time) const {
+    return std::max(take_time, state_.progress_time.load()) + kAdmissionTimeout;
+  }
   // Gives up a ticket that has waited too long. It expires together with all earlier ones.
   void abandon_ticket(ReadTicket ticket) const { state_.timed_out_end.store(ticket + 1); }
   // Only for a ticket that was admitted.
@@ -61,6 +66,8 @@ class DiskQueue {
   }
 
  private:
+  static constexpr Duration kAdmissionTimeout = std::chrono::milliseconds(500);
+
   [[nodiscard]] std::uint32_t count_released_tickets() const {
     return state_.release_counts.load() >> 32;
   }

@@ -29,8 +29,6 @@ constexpr std::uint32_t kMaxDirectReadCount = 52;
 constexpr std::uint32_t kMaxBusyPrefetchCount = 8;
 // After this time a failed fetch is repeated, and a page that its client has passed is released.
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);
-// A read starts after this time even if no wal_writer expires the tickets before its own.
-constexpr Duration kAdmissionTimeout = std::chrono::milliseconds(500);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kEngineRetryInterval = std::chrono::seconds(1);
 
@@ -303,7 +301,7 @@ void PageFetcher::take_ticket(DiskRead& read) {
 bool PageFetcher::poll_admission(DiskRead& read) {
   take_ticket(read);
   if (!read.ticket || disk_queue_.poll_ticket(*read.ticket, slot_index_)) return true;
-  if (get_time() - read.state_time < kAdmissionTimeout) return false;
+  if (get_time() < disk_queue_.get_admission_deadline(read.state_time)) return false;
   disk_queue_.abandon_ticket(*read.ticket);
   read.ticket.reset();
   return true;
@@ -557,8 +555,8 @@ Duration PageFetcher::get_sleep_limit() const {
   if (!awaits_admission()) return get_completion_timeout();
   const DiskRead& read = *first_queued_;
   if (!read.ticket || disk_queue_.poll_ticket(*read.ticket, slot_index_)) return Duration::zero();
-  return std::clamp(read.state_time + kAdmissionTimeout - get_time(), Duration::zero(),
-                    get_completion_timeout());
+  return std::clamp(disk_queue_.get_admission_deadline(read.state_time) - get_time(),
+                    Duration::zero(), get_completion_timeout());
 }
 
 Duration PageFetcher::get_completion_timeout() const {

@@ -11,7 +11,8 @@ namespace pagepool {
 // The position of a disk read in the order of arrival of all processes. It wraps around.
 using ReadTicket = std::uint32_t;
 
-inline constexpr std::uint32_t kWaitingSlotCount = 16384;
+// For 2,048 processes with 32 waiting reads each. A later ticket is registered by a later poll.
+inline constexpr std::uint32_t kWaitingSlotCount = 65536;
 
 struct alignas(8) TicketWindow {
   ReadTicket first_valid;   // Earlier tickets have expired, and count as released.
@@ -35,6 +36,8 @@ struct DiskQueueState {
   Atomic<std::uint32_t> limit;  // Of the admitted tickets that are not released. 0 means none.
   Atomic<bool> is_log_slow;
   Atomic<bool> may_be_stalled;  // Requests have not ended in time, and may fill the device's queue.
+  // The end of the last interval in which the disk completed more reads than tickets expired.
+  Atomic<TimePoint> progress_time;
 
   // Written by the wal_writer: the start of the oldest batch that is not durable, or zero.
   alignas(64) Atomic<TimePoint> log_wait_start_time;

@@ -33,14 +33,16 @@ DiskQueueController::DiskQueueController(const SharedState& shared, Waker& waker
       admitted_end_(state_.window.load().first_recent),
       woken_end_(state_.window.load().first_valid),
       log_latency_(shared.header->latency, LatencyKind::kLogWrite),
-      read_latency_(shared.header->latency, LatencyKind::kDiskRead) {}
+      read_latency_(shared.header->latency, LatencyKind::kDiskRead),
+      released_count_(state_.release_counts.load() >> 32),
+      read_sample_count_(read_latency_.get_sample_count()) {}
 
 Duration DiskQueueController::run_step(TimePoint now) {
   if (now >= update_time_) {
     update_time_ = now + kUpdateInterval;
     if (now >= expiry_time_) {
       expiry_time_ = now + kExpiryInterval;
-      expire_tickets();
+      expire_tickets(now);
     }
     advance_admitted_end();
     skip_timed_out_tickets();
@@ -89,7 +91,7 @@ void DiskQueueController::advance_admitted_end() {
 
 // The new total does not depend on the old one, so a lost or repeated release has no lasting
 // effect.
-void DiskQueueController::expire_tickets() {
+void DiskQueueController::expire_tickets(TimePoint now) {
   const ReadTicket first_valid = state_.window.load().first_recent;
   std::uint64_t counts = 0;
   std::uint32_t released_count = 0;
@@ -100,8 +102,14 @@ void DiskQueueController::expire_tickets() {
   } while (!state_.release_counts.compare_and_swap(counts, std::uint64_t{released_count} << 32));
   state_.window.store({.first_valid = first_valid, .first_recent = admitted_end_});
   // Only the end of a later read shows that the expired ones do not block the device.
-  const bool has_expired = get_ticket_distance(counts >> 32, released_count) > 0;
-  has_stuck_reads_ = has_expired || (has_stuck_reads_ && released_count == first_valid);
+  const std::int32_t expired_count = std::max(get_ticket_distance(counts >> 32, released_count), 0);
+  has_stuck_reads_ = expired_count != 0 || (has_stuck_reads_ && released_count == first_valid);
+  // The samples include reads without a valid ticket, but not those of asynchronous requests.
+  const std::uint64_t sample_count = read_latency_.get_sample_count();
+  const std::int64_t completed_count = std::max<std::int64_t>(
+      get_ticket_distance(std::exchange(released_count_, released_count), counts >> 32),
+      static_cast<std::int64_t>(sample_count - std::exchange(read_sample_count_, sample_count)));
+  if (completed_count > expired_count) state_.progress_time.store_release(now);
 }
 
 // If each took its turn and then expired, the queue would advance so slowly that all others time
@@ -111,6 +119,7 @@ void DiskQueueController::skip_timed_out_tickets() {
   if (end == 0 || end - admitted_end_ > state_.next_ticket.load() - admitted_end_) return;
   state_.window.store({.first_valid = end, .first_recent = end});
   state_.release_counts.store(std::uint64_t{end} << 32);
+  released_count_ = end;
   advance_admitted_end();
   has_stuck_reads_ = true;
 }

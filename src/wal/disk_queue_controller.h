@@ -15,6 +15,8 @@ class LatencyMeter {
 
   // Returns the mean of the samples since the last call, if there are any.
   std::optional<Duration> take_mean();
+  // Returns the number of all samples up to the last take_mean().
+  [[nodiscard]] std::uint64_t get_sample_count() const { return sample_count_; }
 
  private:
   const LatencyState& state_;
@@ -35,7 +37,7 @@ class DiskQueueController {
 
  private:
   void advance_admitted_end();
-  void expire_tickets();
+  void expire_tickets(TimePoint now);
   void skip_timed_out_tickets();
   void update_limit(TimePoint now);
   void wake_admitted_slots();
@@ -48,6 +50,9 @@ class DiskQueueController {
   ReadTicket woken_end_;
   LatencyMeter log_latency_;
   LatencyMeter read_latency_;
+  // These two are as of the last expiry.
+  std::uint32_t released_count_;
+  std::uint64_t read_sample_count_;
   TimePoint update_time_;
   TimePoint expiry_time_;
   bool has_stuck_reads_ = false;

@@ -105,6 +105,26 @@ TEST_F(DiskQueueTest, TimedOutTicketsDoNotDelayLaterOnes) {
   EXPECT_EQ(count_admitted(waiting_tickets), kLimit);
 }
 
+TEST_F(DiskQueueTest, TicketTimesOutOnlyAfterTheDiskHasStoppedCompletingReads) {
+  const TimePoint take_time = now_;
+  std::deque<ReadTicket> tickets = take_tickets(4000);
+  for (; tickets.size() > 1000; tickets.pop_front()) {
+    queue_->release_ticket(tickets.front());
+    run_controller(1ms);
+    ASSERT_GT(queue_->get_admission_deadline(take_time), now_ + 400ms);
+  }
+  run_controller(560ms);
+  EXPECT_LE(queue_->get_admission_deadline(take_time), now_);
+}
+
+TEST_F(DiskQueueTest, TicketBeyondTheWaitingSlotsDoesNotReplaceAnEarlierWaiter) {
+  const std::deque<ReadTicket> tickets = take_tickets(kLimit + kWaitingSlotCount + 1);
+  ASSERT_FALSE(poll_ticket(tickets[kLimit]));
+  ASSERT_FALSE(queue_->poll_ticket(tickets.back(), participant_->get_slot_index() + 1));
+  queue_->release_ticket(tickets[0]);
+  EXPECT_EQ(get_wake_count(), 1);
+}
+
 TEST_F(DiskQueueTest, ExpiredReadsAreNoLoadButSuggestAStallUntilAReadEnds) {
   take_tickets(kLimit);
   run_controller(1s);
