@@ -1,6 +1,7 @@
 """T14: the memory beyond the frames, by component, extrapolated from four configurations."""
 
 import contextlib
+import math
 import os
 import re
 import signal
@@ -15,7 +16,10 @@ from targets.scenario import Goal, Metrics, Round, Scenario, Variants
 TARGET_POOL_BYTES = 200e9
 TARGET_DATA_BYTES = 2e12
 TARGET_PROCESS_COUNT = 1500
-MAX_PERCENT = 4
+MAX_PERCENT = 5
+# The limit of the sort buffers at the default spare size; see "Sorted runs" in architecture.md. It
+# grows with a square root, so the runs have a fixed spare size and this is added to their result.
+TARGET_SORT_BYTES = 3 * MIB * math.sqrt(TARGET_DATA_BYTES / 8 / MIB)
 
 SMALL_PAGE_BYTES = 4096
 ENTRIES_PER_PAGE_TABLE = 512
@@ -117,8 +121,9 @@ def measure_overhead(
     metrics: Metrics = {}
     environment.run_bench(
         f"--transport=library --touch-pool --clients={process_count} --small-pool={pool_bytes} "
-        f"--data-size={data_bytes} --wal-size=256MiB --read-rate={20 * process_count} "
-        f"--write-rate={3 * process_count} --duration={environment.scale.phase_seconds}",
+        f"--data-size={data_bytes} --wal-size=256MiB --spare-size=256MiB "
+        f"--read-rate={20 * process_count} --write-rate={3 * process_count} "
+        f"--duration={environment.scale.phase_seconds}",
         allows_slow_requests=True,  # Of the stopped clients.
         observe_measurement=lambda pid: metrics.update(read_overhead(pid, pool_bytes)),
     )
@@ -157,10 +162,14 @@ def define_memory_overhead(environment: Environment) -> Scenario:
         "8x-pool-and-data": (TARGET_POOL_BYTES - base_bytes) / (7 * base_bytes),
         "8x-data": (TARGET_DATA_BYTES - TARGET_POOL_BYTES) / (14 * base_bytes),
     }
-    sums = {f"% of 200 GB from {metric}": [metric] for metric in PRODUCT_METRICS}
-    sums["% of 200 GB with 1,500 processes and 2 TB, extrapolated"] = PRODUCT_METRICS
+    extrapolate = partial(extrapolate_percent, step_counts)
     goals = [
-        Goal(name, partial(extrapolate_percent, step_counts, metrics), "<=", MAX_PERCENT)
-        for name, metrics in sums.items()
+        Goal(f"% of 200 GB from {metric}", partial(extrapolate, [metric]), "<=", MAX_PERCENT)
+        for metric in PRODUCT_METRICS
     ]
-    return Scenario(variants, goals)
+
+    def compute_total_percent(runs: Round) -> float:
+        return extrapolate(PRODUCT_METRICS, runs) + 100 * TARGET_SORT_BYTES / TARGET_POOL_BYTES
+
+    name = "% of 200 GB with 1,500 processes, 2 TB and full sort buffers, extrapolated"
+    return Scenario(variants, [*goals, Goal(name, compute_total_percent, "<=", MAX_PERCENT)])
