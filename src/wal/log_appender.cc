@@ -13,6 +13,10 @@ namespace {
 constexpr std::uint32_t kMaxConsecutiveFailureCount = 5;
 // Only the oldest batches are issued again, so that a slow disk does not get every write twice.
 constexpr std::uint32_t kMaxReissuedBatchCount = 4;
+// A batch costs about 100 us of CPU time, so a second partial one is in flight only if writes take
+// twice this long. See journal/log-round-trips.md.
+constexpr Duration kMinBatchInterval = std::chrono::microseconds(400);
+constexpr std::int64_t kMaxPartialBatchCount = 2;
 constexpr Duration kAppendRetryDelay = std::chrono::milliseconds(40);
 constexpr Duration kEraseRetryDelay = std::chrono::milliseconds(200);
 
@@ -113,6 +117,8 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
   }
   if (system_errno != 0) return handle_failure(system_errno, attempt, now);
   if (attempt.failure_count != failure_count_) return;
+  if (attempt.operation == IoOperation::kWrite || attempt.operation == IoOperation::kDurableWrite)
+    average_write_latency_ += (now - attempt.start_time - average_write_latency_) / 8;
   switch (attempt.operation) {
     case IoOperation::kRead:
       mark_durable(image, now);
@@ -204,10 +210,12 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
   return false;
 }
 
-std::uint32_t LogAppender::count_unwritten_batches() const {
-  return std::count_if(images_.begin(), images_.end(), [](const auto& image) {
+bool LogAppender::accepts_partial_batch() const {
+  const std::int64_t unwritten_count = std::ranges::count_if(images_, [](const auto& image) {
     return !image.second.is_durable && !image.second.first_sync_tag;
   });
+  return unwritten_count < std::clamp<std::int64_t>(average_write_latency_ / kMinBatchInterval, 1,
+                                                    kMaxPartialBatchCount);
 }
 
 }  // namespace pagepool

@@ -37,8 +37,8 @@ class LogAppender {
 
   // Returns the LSN below which all batches are durable.
   [[nodiscard]] Lsn get_durable_lsn() const;
-  // Returns the batches that are neither durable nor only wait for a sync.
-  [[nodiscard]] std::uint32_t count_unwritten_batches() const;
+  // Whether a batch that is not full should start now instead of collecting more writes.
+  [[nodiscard]] bool accepts_partial_batch() const;
 
   // Returns the last errno value once repeating the writes has failed too often, and otherwise 0.
   [[nodiscard]] int get_stop_errno() const { return stop_errno_; }
@@ -89,6 +89,7 @@ class LogAppender {
   std::uint32_t consecutive_failure_count_ = 0;
   std::uint64_t last_counted_failure_ = 0;  // A value of failure_count_.
   int stop_errno_ = 0;
+  Duration average_write_latency_{};
   TimePoint retry_time_;
   TimePoint erase_time_;  // The earliest start of the next `erase_task_`.
   BackgroundTask erase_task_;

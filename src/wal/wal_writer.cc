@@ -17,8 +17,6 @@
 namespace pagepool {
 namespace {
 
-// Beyond this many log writes in flight, only full batches start; see journal/log-round-trips.md.
-constexpr std::uint32_t kMaxPartialBatchCount = 2;
 // After this long without writes, an empty batch records that the last one was durable.
 constexpr Duration kIdleMarkerDelay = std::chrono::milliseconds(20);
 // Writes wait this long for log space before a failing checkpoint fails them too.
@@ -308,7 +306,7 @@ class WalWriter final : public Service {
       const bool is_full = order_writes(max_block_count, rejection, now);
       if (get_open_batch().next_lsn == head_lsn_) {
         timeout = Duration::zero();  // No I/O completion will follow.
-      } else if (!is_full && appender_.count_unwritten_batches() >= kMaxPartialBatchCount) {
+      } else if (!is_full && !appender_.accepts_partial_batch()) {
         break;
       }
       close_batch(now);

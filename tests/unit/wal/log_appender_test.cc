@@ -1,0 +1,62 @@
+#include "wal/log_appender.h"
+
+#include <gtest/gtest.h>
+
+#include "support/pool_fixture.h"
+
+namespace pagepool {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Completes every request at the next reap_completions().
+class InstantEngine final : public IoEngine {
+ public:
+  void submit_requests() override {
+    for (const IoRequest& request : std::exchange(queued_requests_, {}))
+      add_local_completion({request.tag, static_cast<std::int64_t>(request.buffer.size())});
+  }
+  void reap_completions(std::vector<IoCompletion>& completions) override {
+    take_local_completions(completions);
+  }
+  [[nodiscard]] int get_descriptor() const override { return -1; }
+};
+
+class LogAppenderTest : public PoolFixture {
+ protected:
+  void SetUp() override {
+    create_pool(1);
+    appender_.emplace(shared_, File::open_path("/dev/zero", O_RDONLY).value(),
+                      std::make_unique<InstantEngine>());
+    appender_->process_completions(now_);
+  }
+
+  // Starts all the partial batches that it accepts, completes them, and returns their number.
+  std::uint32_t write_partial_batches(Duration latency) {
+    std::uint32_t batch_count = 0;
+    for (; appender_->accepts_partial_batch(); ++batch_count, ++next_lsn_) {
+      const auto batch = std::make_shared<EncodedBatch>();
+      batch->lsn = next_lsn_;
+      batch->next_lsn = next_lsn_ + 1;
+      appender_->append_batch(batch);
+    }
+    appender_->submit_writes(now_);
+    appender_->process_completions(now_ += latency);
+    return batch_count;
+  }
+
+  std::optional<LogAppender> appender_;
+  Lsn next_lsn_ = 1 << 20;
+  TimePoint now_;
+};
+
+TEST_F(LogAppenderTest, OnlySlowWritesOverlapWithASecondPartialBatch) {
+  using Case = std::pair<Duration, std::uint32_t>;
+  for (const auto& [latency, expected_count] : {Case{200us, 1}, {1ms, 2}, {50ms, 2}, {200us, 1}}) {
+    for (int count = 0; count < 64; ++count) write_partial_batches(latency);
+    EXPECT_EQ(write_partial_batches(latency), expected_count) << latency.count();
+  }
+}
+
+}  // namespace
+}  // namespace pagepool
