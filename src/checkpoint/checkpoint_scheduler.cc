@@ -172,7 +172,6 @@ bool CheckpointScheduler::prepare_spare_space(bool is_round_due, TimePoint now) 
 }
 
 bool CheckpointScheduler::begin_round(TimePoint now) {
-  const InstanceConfig& config = shared_.get_config();
   // On a quiet instance, a page that is rewritten all the time must leave the log too.
   const bool is_quiet = log_age_.is_quiet();
   RoundPlan plan = plan_round(context_, mode_.max_page_count, is_quiet);
@@ -183,8 +182,7 @@ bool CheckpointScheduler::begin_round(TimePoint now) {
   if (mode_.max_page_count != previous_mode.max_page_count) {
     plan = plan_round(context_, mode_.max_page_count, is_quiet);
   }
-  const bool is_spilling = mode_.is_spilling && plan.compute_run_size(config, true).index_bytes <=
-                                                    spare_.get_index_capacity_bytes();
+  const bool is_spilling = mode_.is_spilling && policy_.confirm_spill(plan);
   round_ = std::make_unique<CheckpointRound>(context_, std::move(plan), is_spilling, wake_);
   sweep_.set_run_size(round_->get_run_size());
   progress_ = {shared_, round_->get_first_lsn(), round_->get_end_lsn(), count_completed_work()};
@@ -235,9 +233,9 @@ double CheckpointScheduler::count_due_images() const {
   if (runs_.count_runs() == 0 || context_.get_batch_size() == 0) return 0;
   // A requested checkpoint needs a whole cycle after its last round.
   const bool is_requested = goal_.is_pending() && !goal_.includes_lsn(log_.tail_lsn.load());
-  const bool is_unlimited = is_requested || spare_.has_excess() ||
-                            (round_ && round_->is_waiting_for_sweep()) ||
-                            (includes_slack && !policy_.expects_runs());
+  const bool is_unlimited =
+      is_requested || spare_.has_excess() || (round_ && policy_.awaits_sweep()) ||
+      (round_ && round_->is_waiting_for_sweep()) || (includes_slack && !policy_.expects_runs());
   return is_unlimited ? kUnlimitedShare : sweep_.count_due_images(round_.get(), includes_slack);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "checkpoint/sweep_quota.h"
+
 namespace pagepool {
 namespace {
 
@@ -63,6 +65,7 @@ bool SpillPolicy::may_spill() const {
 }
 
 RoundMode SpillPolicy::choose_mode(const RoundPlan& plan, bool delays_writers, TimePoint now) {
+  awaits_sweep_ = false;
   if (!may_spill() || !context_.spare.has_space()) return {};
   if (config_.checkpoint_mode == CheckpointMode::kAuto) {
     if (!plan.scattered_pages.empty()) {
@@ -76,6 +79,27 @@ RoundMode SpillPolicy::choose_mode(const RoundPlan& plan, bool delays_writers, T
     if (now < probe_end_time_) return {.max_page_count = kProbePageCount};
   }
   return {true, std::uint64_t{context_.spare.get_run_size()} * config_.get_segment_page_count()};
+}
+
+// The quota spreads the sweep over the rounds that still fit, but a lower limit removes those at
+// once. The log space of one round would then have to last for up to a whole cycle.
+bool SpillPolicy::confirm_spill(const RoundPlan& plan) {
+  const RunSize size = plan.compute_run_size(config_, /*is_spilling=*/true);
+  if (size.index_bytes > context_.spare.get_index_capacity_bytes()) return false;
+  const auto count_awaited_images = [this](RunSize run_size) {
+    return std::max(compute_sweep_quota(context_, run_size).required_count,
+                    static_cast<double>(count_blocking_images(context_, run_size)));
+  };
+  const double image_count = count_awaited_images(size);
+  // A sweep that keeps pace merges one run per round, in whole batches.
+  const std::uint64_t usual_count =
+      (size.segment_count + context_.get_batch_size()) * config_.get_segment_page_count();
+  if (plan.scattered_pages.empty() || image_count <= static_cast<double>(usual_count)) return true;
+  const double extra_count = image_count - static_cast<double>(usual_count) -
+                             count_awaited_images(plan.compute_run_size(config_, false));
+  awaits_sweep_ =
+      extra_count * estimate_cost_ratio(plan) > static_cast<double>(plan.scattered_pages.size());
+  return !awaits_sweep_;
 }
 
 double SpillPolicy::estimate_cost_ratio(const RoundPlan& plan) const {

@@ -24,6 +24,11 @@ class SpillPolicy {
 
   [[nodiscard]] RoundMode choose_mode(const RoundPlan& plan, bool delays_writers, TimePoint now);
 
+  // Returns whether the round of `plan`, for which choose_mode() chose a run, should write one.
+  [[nodiscard]] bool confirm_spill(const RoundPlan& plan);
+  // Whether the newest round went in place only because the sweep was too far behind.
+  [[nodiscard]] bool awaits_sweep() const { return awaits_sweep_; }
+
   // Whether rounds need spare space to be ready.
   [[nodiscard]] bool may_spill() const;
   // Whether more runs are expected. Otherwise the sweep gains nothing by waiting.
@@ -43,6 +48,7 @@ class SpillPolicy {
   bool is_busy_ = false;
   bool is_spilling_cheaper_ = true;
   bool has_failed_ = false;
+  bool awaits_sweep_ = false;
 };
 
 }  // namespace pagepool

@@ -3,7 +3,8 @@
 import random
 import time
 
-from harness.pages import write_pages
+from harness.pages import MIB, write_pages
+from harness.spills import SPILLING_OPTIONS, wait_for_empty_log
 
 OPTIONS = {"wal_size": "128MiB", "volume": "main=4GiB"}
 
@@ -40,4 +41,32 @@ def test_checkpoints_that_fall_behind_spill_by_default(file_system, create_fuse_
     server = create_fuse_server(**OPTIONS)
     durations_s = measure_write_durations(file_system, server)
     assert server.get_status()["spilled_page_count"] > 0
+    assert max(durations_s) < 2
+
+
+def test_lower_spare_limit_makes_no_round_wait_for_a_whole_cycle(file_system, create_fuse_server):
+    options = SPILLING_OPTIONS | {
+        "wal_size": "33MiB",
+        "volume": "main=2GiB",
+        "spare_size": "256MiB",
+    }
+    server = create_fuse_server(**options).start()
+    generator = random.Random(1)
+    # Each run has one cell with keys from the whole volume, so only a whole cycle frees the first.
+    for _ in range(160):
+        write_pages(server.connect(), generator.sample(range(262_144), 128))
+        used_bytes = wait_for_empty_log(server)["spare_used_bytes"]
+    assert used_bytes == 160 * MIB
+    server.stop()
+    server.options |= {"spare_size": used_bytes, "checkpoint_start_percent": None}
+    client = server.start().connect()
+    # That cycle then takes about 15 s, during which the log would admit only four writes.
+    rule = file_system.add_rule("write", "*.pages", "delay", 100, count=None)
+    durations_s = []
+    for _ in range(45):
+        start_time = time.monotonic()
+        write_pages(client, generator.sample(range(262_144), 128))
+        durations_s.append(time.monotonic() - start_time)
+    rule.remove()
+    assert sum(durations_s) > 3
     assert max(durations_s) < 2
