@@ -148,18 +148,30 @@ Status prepare_spare_files(StoppedInstance& instance, const std::vector<InitialV
 }
 
 Status publish_runs(const StoredRuns& runs, const SpareRecord& record, const SharedState& shared) {
-  shared.header->spare.sweep_position.store(record.sweep_position);
+  SpareState& spare = shared.header->spare;
+  spare.sweep_position.store(record.sweep_position);
+  RunTable table(shared);
+  std::uint64_t used_bytes = 0;
   for (const auto& [index, location] : runs.get_entries()) {
     if (record.segment_page_count != shared.get_config().get_segment_page_count() ||
-        !RunTable(shared).has_room(index.segments.size())) {
+        !table.has_room(index.segments.size())) {
       return make_error(
           ErrorCode::kUnsupportedVersion,
           "cannot load run_count={} with segment_page_count={} and segment_capacity={}",
           record.run_count, record.segment_page_count, record.segment_capacity);
     }
-    RunTable(shared).stage_run(index, location);
-    shared.header->spare.end_run_number.add_as_owner(1);
+    table.stage_run(index, location);
+    const Run& run = table.get_run(spare.end_run_number.load());
+    spare.end_run_number.add_as_owner(1);
+    for (std::uint32_t segment_index = 0; segment_index < table.count_segments(run);
+         ++segment_index) {
+      if (!table.is_swept(run, segment_index, record.sweep_position))
+        used_bytes += shared.get_config().spare_segment_bytes;
+    }
   }
+  // The status shows these before the checkpointer has opened the spare file.
+  spare.used_bytes.store(used_bytes);
+  spare.allocated_bytes.store(used_bytes);
   return {};
 }
 

@@ -1,5 +1,6 @@
 """Restarts and offline commands while the newest versions of pages are only in sorted runs."""
 
+import fcntl
 import os
 import struct
 import subprocess
@@ -92,6 +93,12 @@ def test_restart_with_other_options_keeps_the_runs(server, options):
     server.execute_command("POOL.CHECKPOINT")
     [path] = server.data_directory.glob("volumes/*.pages")
     assert path.read_bytes() == b"".join(map(make_page, range(PAGE_COUNT), expected_ids))
+
+
+def test_status_counts_the_runs_before_the_checkpointer_has_their_file(server):
+    with (server.data_directory / "spare").open("r+b") as spare_file:
+        fcntl.lockf(spare_file, fcntl.LOCK_EX)  # As a write of the previous checkpointer does.
+        assert server.start().get_status()["spare_used_bytes"] == 2 * MIB
 
 
 def test_verify_and_export_read_the_runs(server, tmp_path):
