@@ -30,3 +30,27 @@ it is now allocated in steps.
 On XFS a socket needs free blocks for its transaction, but normally keeps none. So a start without a reserve punches 1 MiB of the log after
 its end, binds, and allocates that again. Serving without the socket was rejected, because the library needs it. This does not help
 with a full log, a log on another file system, or a snapshot that shares the log's blocks.
+
+## Slow writes after a restart on a full btrfs
+
+A check saw requests of up to 2.9 s while the sweep freed none of 107 MiB of runs for 5.5 s. We reproduced that state with 12 clients that
+write 32 pages each, 92% of them to a hot set, a 64 MiB log, and a disk capped at 40 MiB/s. Each figure is from one run.
+
+The crash and btrfs are incidental. Hot writes give runs of one cell, and only a whole cycle frees the first of them. A disk that fills
+lowers the limit to about the used space, which removes the slack over which the quota spreads that cycle. One or two rounds then waited for all of it,
+and admitted only their own log space meanwhile. Now a round goes in place if the cost model says that the wait would take longer.
+
+| Until the first cells are free | Before: lowest pages/s; slowest write | After |
+|---|---|---|
+| Full btrfs, `sequential`, `--spare-size 120MiB` | 384; 1.10 s | 1,344; 0.62 s |
+| ext4 with free space, `sequential`, a restart with a lower `--spare-size` | 544; 1.00 s | 960; 0.61 s |
+| Full btrfs, defaults. The limit is below the used space, so rounds already alternated with the sweep | 1,184; 0.70 s | 1,184; 0.70 s |
+
+About 4,200 pages/s is usual there. In the regression test, with writes of 128 pages and a longer cycle, the slowest write took 4.0 s before.
+
+Our first guess is a second, smaller effect. With no free block, btrfs tries to reserve space for each direct write that io_uring has passed to a thread, and
+commits a transaction before it overwrites in place. Without a cap, that gave 170 commits a second and halved the write rate, but no write took over 0.12 s.
+We left it: the remedy would be to keep writes and syncs of one file from overlapping.
+
+A volume operation that needs the spare file's space waits for the same cycle, 2.4 s in one run, and `pagepool_wait_for_writes` waits for that operation.
+This remains. A fence that cancelled the operation would fail it although the space exists, and one that passed it would not be a fence.
