@@ -80,9 +80,9 @@ def measure_variant(
         # A process can load the extension of only one build.
         with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
             rate = executor.submit(run_client, environment, uri, journal_mode, measure_rate)
-            if error := rate.exception():
-                raise MeasurementError(repr(error))
-            return {"requests/s": rate.result()}
+    if error := rate.exception():
+        raise MeasurementError(repr(error))
+    return {"requests/s": rate.result()}
 
 
 def define_sqlite(environment: Environment) -> Scenario:
