@@ -260,13 +260,16 @@ const ServerProcesses::Child* ServerProcesses::find_child(int pid) const {
   return entry == children_.end() ? nullptr : &entry->second;
 }
 
-bool ServerProcesses::are_all_running() const {
-  const std::size_t active_count =
-      std::ranges::count_if(instance_.shared.get_used_slots(), [](const ProcessSlot& slot) {
-        return slot.state.load() == SlotState::kActive && slot.role.load() != Role::kAttached;
-      });
-  return active_count >= server_.requested_worker_count.load() +
-                             count_running_services(instance_.shared.get_config());
+bool ServerProcesses::are_running(std::uint32_t max_worker_count) const {
+  std::uint32_t worker_count = 0;
+  std::uint32_t service_count = 0;
+  for (const ProcessSlot& slot : instance_.shared.get_used_slots()) {
+    const Role role = slot.role.load();
+    if (slot.state.load() == SlotState::kActive && role != Role::kAttached)
+      ++(role == Role::kWorker ? worker_count : service_count);
+  }
+  return worker_count >= std::min(server_.requested_worker_count.load(), max_worker_count) &&
+         service_count >= count_running_services(instance_.shared.get_config());
 }
 
 bool ServerProcesses::has_crash_loop() const {

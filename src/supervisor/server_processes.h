@@ -69,8 +69,8 @@ class ServerProcesses {
 
   [[nodiscard]] const std::set<SlotIndex>& get_stopped_slots() const { return stopped_slots_; }
 
-  // Whether every service and every requested worker has joined.
-  [[nodiscard]] bool are_all_running() const;
+  // Whether every service has joined, and the requested workers up to `max_worker_count`.
+  [[nodiscard]] bool are_running(std::uint32_t max_worker_count) const;
 
   [[nodiscard]] bool has_crash_loop() const;
 

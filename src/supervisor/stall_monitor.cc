@@ -194,7 +194,9 @@ void StallMonitor::release_dumping_owner(SlotIndex slot_index) {
     slot.state.compare_and_swap(SlotState::kActive, SlotState::kFenced);
     reclaim_slot_frames(shared_, slot_index);
   } else {
-    if (!killed_slots_.contains(slot_index))
+    // Between SIGKILL and its exit, a thread has the flags of one that dumps core.
+    const ServerProcesses::Child* child = processes_.find_child(slot.pid.load());
+    if (!killed_slots_.contains(slot_index) && (child == nullptr || !child->is_exit_requested))
       core_dumps_.add_process(slot.pid.load(), slot.role.load());
     record_owner_exit(slot);
   }

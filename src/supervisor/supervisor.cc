@@ -15,6 +15,8 @@
 namespace pagepool {
 namespace {
 
+// A restart serves once this many workers run, because a thousand take seconds to start.
+constexpr std::uint32_t kRestartWorkerCount = 64;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(2);
 constexpr Duration kFlushTimeout = std::chrono::milliseconds(500);
 // A process in uninterruptible sleep can outlast this. The next start waits for its file locks.
@@ -66,7 +68,8 @@ Duration Supervisor::serve_clients() {
     const Status& status = processes_.get_first_failure();
     if (!environment_.predecessor || shared_.header->is_format_upgrade_pending.load())
       result_ = status;
-    if (result_ && (!status || processes_.are_all_running())) result_ = begin_serving();
+    const std::uint32_t worker_count = environment_.predecessor ? kRestartWorkerCount : UINT32_MAX;
+    if (result_ && (!status || processes_.are_running(worker_count))) result_ = begin_serving();
   }
   if (is_stop_requested_ || !result_) {
     enter_stop_phase(Phase::kFlushingWrites);
@@ -119,7 +122,7 @@ Duration Supervisor::supervise_processes(Duration max_sleep) {
   }
   if (monitor_.has_unfenced_processes()) max_sleep = kRetryInterval;
   // The connections of an ended worker move before its replacement is forked. Inherited ones wait
-  // for all workers, or the first would get them all.
+  // for several workers, or the first would get them all.
   if (phase_ == Phase::kServing && !router_.dispatch_connections()) max_sleep = kRetryInterval;
   if (processes_.adjust_processes()) max_sleep = Duration::zero();
   answer_chunk_request(shared_, instance_.memory.pool.get_range());

@@ -269,3 +269,12 @@ def test_bench_reports_restarts_under_load(tmp_path, transport):
     )
     assert report["passed"]
     assert [restart["reply"]["outcome"] for restart in report["restarts"]] == ["restarted"] * 2
+
+
+def test_restart_serves_before_all_of_many_workers_run(start_server):
+    server = start_server(workers=400)
+    with RawConnection(server) as connection:
+        _, status = connection.execute_pipeline(("POOL.RESTART",), ("POOL.STATUS",))
+    assert 64 <= json.loads(status)["worker_count"] < 400
+    wait_until(lambda: server.get_status()["worker_count"] == 400, "the other workers")
+    assert "WARNING" not in server.read_log()
