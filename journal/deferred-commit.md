@@ -65,3 +65,5 @@ index, its watermarks and the simulation's checker rely. Parity needs log record
 - A flush waited only for versions from the side index. A handle could read the first page of a durable write during its installation, flush, and then miss the write's
   other pages. The simulation found it in one of about 2,000 seeds. A flush now waits until the whole batch is published.
 - Read-ahead first began at the second consecutive miss, and fetched pages that nobody scanned. It now takes three.
+- The simulation did not find a mutant whose readers skip the check that the list is still the same, in seeds 1 to 7,125. Their later check that the version is
+  pending hides all cases but a `list_lsn` of the next list.

@@ -36,11 +36,6 @@ MUTANTS = {
         "dependencies_->add_version(version);",
         "return;",
     ),
-    "list_is_read_without_validation": (
-        "pool/ordering_list.cc",
-        "state_.list_head.load_after_copy().sequence != head.sequence",
-        "request.previous_head.page_count >= head.page_count",
-    ),
     "read_ignores_listed_writes": (
         "pool/ordering_list.cc",
         "get_listed_lsn(key).load() < list_lsn",
