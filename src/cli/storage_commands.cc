@@ -87,6 +87,13 @@ Status select_server(const ClientOptions& client, BackupOptions& options) {
       error != status.end() && !error->is_null() && *error == status.at("write_error")) {
     return make_error(ErrorCode::kIo, "cannot back up the server: {}", error->get<std::string>());
   }
+  if (const auto group = status.find("replication");
+      group != status.end() && !group->is_null() && !group->at("waiting_for").is_null()) {
+    return make_error(
+        ErrorCode::kBusy,
+        "cannot back up a member that may lack acknowledged writes: it is waiting for {}",
+        group->at("waiting_for").get<std::string>());
+  }
   options.data_directory = status.at("data_directory").get<std::string>();
   ServerIdentity& server = options.server.emplace();
   server.instance_id = status.at("instance_id").get<std::string>();

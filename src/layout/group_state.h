@@ -95,6 +95,9 @@ struct PromotionNotice {
   GroupMessageText text;
 };
 
+// How long the standbys leave the next term to a primary that has announced `pagepool restart`.
+inline constexpr Duration kPrimaryRestartTimeout = std::chrono::seconds(3);
+
 // Unused without InstanceConfig::is_group_member. Only the replicator writes it, unless noted.
 struct GroupState {
   // Returns whether the member has been the only serving primary since `serving_term` was loaded as
@@ -115,6 +118,9 @@ struct GroupState {
   alignas(64) FixedString<kMaxGroupNameLength> name;
   MemberAddressText own_address;
   std::uint32_t min_copy_count;
+  // After a primary's `pagepool restart`, requests wait until then for its next term. The
+  // replicator clears it once any member serves.
+  Atomic<BootTime> resumption_deadline;
 
   // A worker requests a promotion by raising one of these; the replicator clears both.
   Atomic<BootTime> promotion_deadline;

@@ -376,7 +376,8 @@ Status Attachment::wait_for_commits() {
     PAGEPOOL_TRY(get_live_session());
     if (OrderingList(session_->get_shared_state()).load_head().page_count != 0)
       session_->get_instance().waker.wake_service(ServiceId::kWalWriter);
-    wait_in_session(WakeSource::kSlot, is_committed);
+    if (!wait_in_session(WakeSource::kSlot, is_committed) && !session_->renew_term())
+      sleep_for(kPromotionCheckInterval);
   }
   return {};
 }

@@ -20,6 +20,7 @@
 #include "platform/clock.h"
 #include "recovery/instance_id.h"
 #include "storage/file_version.h"
+#include "storage/term_history.h"
 #include "storage/volume_reader.h"
 
 namespace pagepool {
@@ -43,6 +44,7 @@ class Backup {
 
   Result<VolumeSummary> copy_instance() {
     PAGEPOOL_ASSIGN(pipeline_, IoPipeline::create());
+    PAGEPOOL_ASSIGN(copy_lsn_, read_copy_lsn(source_));
     while (true) {
       PAGEPOOL_ASSIGN(catalog_, read_catalog());
       is_overrun_ = false;
@@ -244,6 +246,13 @@ class Backup {
   }
 
   Result<VolumeSummary> commit_backup() {
+    // A copy from a group's primary changes pages without the log.
+    PAGEPOOL_ASSIGN(const Lsn copy_lsn, read_copy_lsn(source_));
+    if (copy_lsn != copy_lsn_) {
+      return make_error(
+          ErrorCode::kBusy,
+          "this member has copied pages from its primary during the backup; repeat it");
+    }
     const Manifest& manifest = follower_.get_manifest();
     const auto age =
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
@@ -265,6 +274,7 @@ class Backup {
   StoredRuns runs_;
   IoPipeline pipeline_;
   std::optional<Catalog> catalog_;
+  Lsn copy_lsn_ = 0;
   bool is_overrun_ = false;
   std::uint32_t overrun_count_ = 0;
   TimePoint next_poll_time_;

@@ -4,6 +4,7 @@
 #include "offline/volume_replay.h"
 #include "recovery/version_recovery.h"
 #include "storage/backup_record.h"
+#include "storage/term_history.h"
 
 namespace pagepool {
 
@@ -25,6 +26,7 @@ Result<OfflineReader> OfflineReader::open(const DataPaths& paths) {
     return open_backup(paths.data_directory);
   }
   PAGEPOOL_ASSIGN(LockedDirectory directory, lock_directory(paths, /*allow_creation=*/false));
+  PAGEPOOL_TRY(read_copy_lsn(paths));
   PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
   PAGEPOOL_ASSIGN(OfflineReader reader, create(instance.paths, instance.manifest));
   reader.directory_ = std::move(directory);

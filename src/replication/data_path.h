@@ -16,7 +16,7 @@ namespace pagepool {
 
 // A member's --advertise address.
 using MemberAddress = std::string;
-// From 1. Each has at most one primary, in one start of its instance.
+// From 1. In each, at most one primary serves, in one start of its instance.
 using Term = std::uint64_t;
 
 // The higher of two logs has every committed batch of the lower. A disk whose copy is incomplete
@@ -31,7 +31,7 @@ struct LogRank {
 
 enum class StreamRole : std::uint8_t {
   kDetached,  // It sends, accepts and acknowledges no batch.
-  kStandby,   // It accepts and acknowledges only the batches of the primary of `term`.
+  kStandby,   // It accepts and acknowledges only the batches that `primary` sends in `term`.
   kPrimary,
 };
 
@@ -42,6 +42,7 @@ struct StreamOrders {
 
   StreamRole role = StreamRole::kDetached;
   Term term = 0;
+  MemberAddress primary;  // For a standby. A restored etcd can grant one term to two members.
   // The rest is for a primary. Neither list includes itself.
   std::vector<MemberAddress> members;  // It streams to these, after a copy where necessary.
   std::vector<MemberAddress> awaited;  // Of `members`. A batch commits once all have it on disk.

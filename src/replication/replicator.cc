@@ -60,8 +60,8 @@ class Replicator final : public Service, public DataPath {
 
   void set_orders(const StreamOrders& orders) override {
     if (has_orders_ && orders == orders_) return;
-    const bool changes_role =
-        !has_orders_ || orders.role != orders_.role || orders.term != orders_.term;
+    const bool changes_role = !has_orders_ || orders.role != orders_.role ||
+                              orders.term != orders_.term || orders.primary != orders_.primary;
     has_orders_ = true;
     orders_ = orders;
     if (changes_role) change_role();
@@ -125,7 +125,8 @@ class Replicator final : public Service, public DataPath {
                     connection.peek_message(kMaxHelloBytes));
     if (!message) return false;
     PAGEPOOL_ASSIGN(const PeerHello hello, decode_hello_message(*message, context_.make_hello(0)));
-    if (hello.term != 0 && (orders_.role != StreamRole::kStandby || hello.term != orders_.term))
+    if (hello.term != 0 &&
+        (hello.term != orders_.term || hello.sender.get_text() != orders_.primary))
       return false;
     connection.pop_message();
     if (hello.term == 0) {

@@ -69,4 +69,17 @@ Status persist_term_history(const DataPaths& paths, const TermHistory& history) 
   return MirroredRecord(file, RecordKind::kTermHistory).write_value(history);
 }
 
+Result<Lsn> read_copy_lsn(const DataPaths& paths) {
+  Result<File> file = File::open_path(paths.get_terms_path(), O_RDONLY | O_DIRECT);
+  if (!file && file.error().code == ErrorCode::kNotFound) return Lsn{0};
+  if (!file) return Failure(file.error());
+  PAGEPOOL_ASSIGN(const auto history,
+                  MirroredRecord(*file, RecordKind::kTermHistory).read_value<TermHistory>());
+  if (history.is_copying == 0) return history.first_lsn;
+  return make_error(ErrorCode::kBusy,
+                    "'{}' is an incomplete copy of its group's pages; use another member, or wait "
+                    "until this one has caught up",
+                    paths.data_directory);
+}
+
 }  // namespace pagepool

@@ -54,4 +54,8 @@ Status prepare_term_history(const DataPaths& paths, const InstanceRecord& instan
 Result<TermHistory> load_term_history(const DataPaths& paths);
 Status persist_term_history(const DataPaths& paths, const TermHistory& history);
 
+// For a reader outside the server; it takes no lock. Fails while the directory is an incomplete
+// copy. Otherwise returns a value that each copy changes.
+Result<Lsn> read_copy_lsn(const DataPaths& paths);
+
 }  // namespace pagepool

@@ -48,6 +48,8 @@ Supervisor::Supervisor(const ServerOptions& options, const RunningInstance& inst
     result_ = Failure(watch.error());
   }
   server_.client_id_epoch.store(shared_.get_config().start_epoch);
+  if (environment_.predecessor && environment_.predecessor->was_primary)
+    shared_.header->group.resumption_deadline.store(get_boot_time() + kPrimaryRestartTimeout);
   if (result_ && environment_.predecessor)
     result_ = restore_clients(*environment_.predecessor, instance, waker_, channels_, router_);
 }

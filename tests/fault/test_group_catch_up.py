@@ -4,14 +4,17 @@ import itertools
 import random
 import shutil
 import signal
+import subprocess
 
 import psutil
 import pytest
 import redis
 
 from harness.background import BackgroundLoop
+from harness.binaries import BUILD_DIRECTORY, run_cli
 from harness.group import GroupLoad
 from harness.pages import make_key, make_page, write_pages
+from harness.processes import pause_processes
 from harness.server import send_signal
 from harness.wait import wait_until
 
@@ -79,6 +82,43 @@ def test_uncommitted_write_and_deletion_of_a_former_primary_are_undone(start_gro
     primary.start()
     check_member(group, primary)
     assert "copying the pages that differ" in primary.read_log()
+
+
+def test_backup_of_a_member_fails_if_a_copy_overlaps_it(start_group, tmp_path):
+    group = start_group(wal_size="64MiB")
+    primary, member, _ = group.wait_until_in_sync()
+    write_pages(primary.connect(), range(PAGE_COUNT))
+    member.execute_command("POOL.CHECKPOINT")
+    directory = tmp_path / "backup"
+    command = [BUILD_DIRECTORY / "pagepool", "backup", directory, "--server", member.address]
+    with subprocess.Popen([*command, "--max-rate", "8MiB"], stderr=subprocess.PIPE) as backup:
+        wait_until(lambda: any(directory.glob("volumes/*.pages")), "the backup's first file")
+        with pause_processes([backup.pid]):
+            with pause_processes([process.pid for process in member.list_process_tree()]):
+                for write_id in range(2, 12):  # More than the log holds.
+                    write_pages(primary.connect(), range(1000), write_id)
+            wait_until(lambda: member.read_log().count("copy from the primary is complete") == 2)
+        assert b"has copied pages from its primary" in backup.communicate()[1]
+    assert not (directory / "backup_manifest").exists()
+    group.wait_until_in_sync()
+    member.run_cli("backup", directory)
+
+
+def test_incomplete_copy_is_neither_backed_up_nor_exported(start_group, tmp_path):
+    primary, member, _ = start_group().wait_until_in_sync()
+    member.kill()
+    shutil.rmtree(member.data_directory)
+    primary.execute_command("VOLUME.RESIZE", "main", "512MiB")
+    write_pages(primary.connect(), range(60000))
+    member.start()
+    wait_until(lambda: any(member.data_directory.glob("volumes/*.pages")), "the copy to begin")
+    with pause_processes(primary.get_pids("replicator")):
+        result = member.run_cli("backup", tmp_path / "backup", expected_exit_code=3)
+        member.kill()
+    assert "may lack acknowledged writes" in result.stderr
+    for command in (["backup", tmp_path / "backup"], ["volume", "export", "main", tmp_path / "f"]):
+        result = run_cli(*command, "--data-dir", member.data_directory, expected_exit_code=3)
+        assert "incomplete copy" in result.stderr
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])

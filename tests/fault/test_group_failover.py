@@ -7,9 +7,11 @@ import signal
 import pytest
 import redis
 
+from harness.background import BackgroundLoop
 from harness.group import GroupLoad, get_replication
 from harness.processes import pause_processes
 from harness.wait import wait_until
+from library.binding import Batch, Code, Handle, make_page
 
 
 @pytest.fixture
@@ -79,6 +81,48 @@ def test_in_sync_member_with_an_old_disk_does_not_take_over(group, load, tmp_pat
             entry.start()
         group.wait_until_in_sync()
         member.run_cli("promote")
+
+
+def test_deferred_write_of_a_deposed_primary_is_never_flushed(group):
+    primary, *standbys = group.wait_until_in_sync()
+    with Handle(primary.socket_path) as writer, Handle(primary.socket_path) as reader:
+        for handle in writer, reader:
+            handle.call_function("set_commit_mode", 1)
+            handle.call_function("set_call_timeout", 100)
+        for member in standbys:
+            member.kill()
+        lost_version = writer.write_pages([1], 5).get_versions()[0]
+        assert reader.read_page(1) == make_page(1, 5)
+        assert writer.try_call("flush_writes") == reader.try_call("flush_writes") == Code.TIMEOUT
+        with pause_processes([process.pid for process in primary.list_process_tree()]):
+            for member in standbys:
+                member.start()
+            standbys[0].run_cli("promote", "--force")
+        group.wait_until_in_sync()
+        primary.run_cli("promote")
+
+        assert not any(reader.read_page(1))
+        for handle in writer, reader:
+            handle.call_function("set_call_timeout", 10000)
+            batch = Batch(handle.volume_id, [2], 6)
+            assert handle.try_call("write_pages", *batch.arguments) == Code.UNAVAILABLE
+            assert handle.try_call("flush_writes") == Code.OUTCOME_UNKNOWN
+        assert writer.write_pages([1], 7).get_versions()[0] > lost_version
+        writer.call_function("flush_writes")
+
+
+@pytest.mark.parametrize("index", [0, 1], ids=["primary", "standby"])
+def test_restart_of_a_member_fails_no_request(group, load, index):
+    with load:
+        primary = group.wait_until_in_sync()[0]
+        client = primary.connect()
+        client_id = client.client_id()
+        with BackgroundLoop(lambda: client.set("main:100", client.get("main:100")), 0.001):
+            for _ in range(3):
+                group.wait_until_in_sync()[index].run_cli("restart")
+                load.wait_for_writes()
+        assert group.wait_until_in_sync()[0] is primary
+        assert client.client_id() == client_id
 
 
 def test_group_outlasts_etcd_and_restores_its_key(group, load, etcd):

@@ -47,6 +47,16 @@ bool is_successor(const GroupConfiguration& later, const GroupConfiguration& ear
   return later.term > earlier.term && later.term_start_number > earlier.number;
 }
 
+bool are_rivals(const GroupConfiguration& first, const GroupConfiguration& second) {
+  return first.group_id == second.group_id && !have_same_claim(first, second) &&
+         !is_successor(first, second) && !is_successor(second, first);
+}
+
+bool have_same_claim(const GroupConfiguration& first, const GroupConfiguration& second) {
+  return first.group_id == second.group_id && first.term == second.term &&
+         first.claim_id == second.claim_id;
+}
+
 std::string describe_configuration(const GroupConfiguration& configuration) {
   std::vector<std::string_view> addresses;
   for (const GroupMember& member : configuration.get_members()) {

@@ -24,6 +24,13 @@ std::size_t set_member(GroupConfiguration& configuration, std::string_view addre
 // claimed from an older configuration, which a restored etcd permits.
 [[nodiscard]] bool is_successor(const GroupConfiguration& later, const GroupConfiguration& earlier);
 
+// Whether both belong to one group, but neither can have led to the other.
+[[nodiscard]] bool are_rivals(const GroupConfiguration& first, const GroupConfiguration& second);
+
+// Whether both belong to the term of one claim.
+[[nodiscard]] bool have_same_claim(const GroupConfiguration& first,
+                                   const GroupConfiguration& second);
+
 // For the log.
 [[nodiscard]] std::string describe_configuration(const GroupConfiguration& configuration);
 

@@ -16,7 +16,7 @@ const Membership::Peer* Membership::find_primary_peer() const {
   const auto entry = peers_.find(get_configuration().get_primary());
   if (entry == peers_.end()) return nullptr;
   const GroupConfiguration& reported = entry->second.heartbeat.report.configuration;
-  return reported.term == get_configuration().term ? &entry->second : nullptr;
+  return have_same_claim(reported, get_configuration()) ? &entry->second : nullptr;
 }
 
 void Membership::update_following() {

@@ -62,8 +62,7 @@ Duration Membership::run_step(const MembershipInputs& inputs) {
 
 std::optional<StoredIdentity> Membership::get_unsaved_identity() const {
   const GroupConfiguration& saved = durable_identity_.configuration;
-  if (saved.number == get_configuration().number &&
-      saved.group_id == get_configuration().group_id) {
+  if (saved.number == get_configuration().number && have_same_claim(saved, get_configuration())) {
     return std::nullopt;
   }
   StoredIdentity identity = durable_identity_;
@@ -92,9 +91,7 @@ bool Membership::receive_heartbeats() {
 void Membership::receive_heartbeat(const MemberAddress& sender, const Heartbeat& heartbeat) {
   const GroupConfiguration& configuration = heartbeat.report.configuration;
   consider_configuration(configuration);
-  if (configuration != get_configuration() && !is_successor(get_configuration(), configuration)) {
-    return;
-  }
+  if (configuration.group_id != get_configuration().group_id) return;
   Peer& peer = peers_[sender];
   const Timestamp& previous = peer.heartbeat.timestamp;
   if (heartbeat.timestamp.process_id == previous.process_id &&
@@ -146,7 +143,7 @@ void Membership::consider_configuration(const GroupConfiguration& configuration)
 
 void Membership::adopt_configuration(const GroupConfiguration& configuration) {
   log_info("group configuration: {}", describe_configuration(configuration));
-  const bool is_new_term = configuration.term != get_configuration().term;
+  const bool is_new_term = !have_same_claim(configuration, get_configuration());
   record_.configuration = configuration;
   record_.proposal = {};  // It was based on an older number, so it has applied or never will.
   comparison_start_time_ = inputs_.now;
@@ -198,8 +195,7 @@ void Membership::restart_timeouts() {
 }
 
 bool Membership::is_term_durable() const {
-  return durable_identity_.configuration.group_id == get_configuration().group_id &&
-         durable_identity_.configuration.term == get_configuration().term;
+  return have_same_claim(durable_identity_.configuration, get_configuration());
 }
 
 bool Membership::is_store_current() const {
@@ -216,6 +212,9 @@ bool Membership::is_store_outdated() const {
 // Only an in-sync member can have changed the configuration, so it is the newest if none of them
 // knows another.
 bool Membership::may_rewrite_store() const {
+  if (store_.is_available() && are_rivals(store_.get_configuration(), get_configuration())) {
+    return is_term_durable() && is_outvoted(store_.get_configuration(), get_configuration());
+  }
   if (!is_store_outdated() || !report_.has_outdated_store || !is_term_durable() ||
       report_.configuration != get_configuration()) {
     return false;
@@ -228,10 +227,36 @@ bool Membership::may_rewrite_store() const {
   });
 }
 
+// A primary serves only once --min-copies members have its claim on disk, and they give that up
+// only by this rule. So `loser` has never served if all but fewer of its members have its rival
+// `winner`.
+bool Membership::is_outvoted(const GroupConfiguration& loser,
+                             const GroupConfiguration& winner) const {
+  const std::uint32_t remaining_count =
+      std::ranges::count_if(loser.get_members(), [&](const GroupMember& member) {
+        if (member.address.get_text() == own_address_) return get_configuration() != winner;
+        const auto peer = peers_.find(member.address.get_text());
+        if (peer == peers_.end() || !is_reachable(peer->second)) return true;
+        const MemberReport& report = peer->second.heartbeat.report;
+        return report.configuration != winner || report.durable_number != winner.number;
+      });
+  return !loser.is_forced && remaining_count < state_.min_copy_count;
+}
+
+bool Membership::has_lost_to_store() const {
+  const GroupConfiguration& stored = store_.get_configuration();
+  return store_.is_available() && are_rivals(stored, get_configuration()) &&
+         is_outvoted(get_configuration(), stored);
+}
+
 void Membership::make_decisions() {
   needs_store_reply_ = false;
   is_following_ = false;
   if (!has_configuration()) return create_group();
+  if (has_lost_to_store()) {
+    record_ = {.configuration = get_configuration()};
+    adopt_configuration(store_.get_configuration());
+  }
   update_peers();
   if (data_path_.get_log_rank() == LogRank{}) {
     record_.is_trusted = false;
@@ -259,7 +284,9 @@ void Membership::apply_decisions() {
   if (is_primary()) {
     data_path_.set_orders(make_primary_orders());
   } else if (is_following_) {
-    data_path_.set_orders({.role = StreamRole::kStandby, .term = get_configuration().term});
+    data_path_.set_orders({.role = StreamRole::kStandby,
+                           .term = get_configuration().term,
+                           .primary = MemberAddress(get_configuration().get_primary())});
   } else {
     data_path_.set_orders({});
   }
@@ -271,6 +298,7 @@ void Membership::apply_decisions() {
     state_.serving_term.store(get_configuration().term);
     is_serving_ = inputs_.now < deadline;
   }
+  if (is_serving_ || is_following_) state_.resumption_deadline.store({});
   send_store_request();
   send_heartbeats();
   publish_status();

@@ -96,6 +96,9 @@ class Membership {
   [[nodiscard]] bool is_store_current() const;
   [[nodiscard]] bool is_store_outdated() const;
   [[nodiscard]] bool may_rewrite_store() const;
+  [[nodiscard]] bool is_outvoted(const GroupConfiguration& loser,
+                                 const GroupConfiguration& winner) const;
+  [[nodiscard]] bool has_lost_to_store() const;
   void make_decisions();
   void apply_decisions();
   void send_store_request();

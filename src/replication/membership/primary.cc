@@ -54,8 +54,10 @@ void Membership::run_primary() {
 // can miss it, even if etcd returns to an older state.
 void Membership::confirm_configuration() {
   const bool is_known = std::ranges::all_of(peers_, [&](const auto& entry) {
+    const MemberReport& report = entry.second.heartbeat.report;
     return !is_in_sync(get_configuration(), entry.first) ||
-           entry.second.heartbeat.report.durable_number == get_configuration().number;
+           (have_same_claim(report.configuration, get_configuration()) &&
+            report.durable_number == get_configuration().number);
   });
   if (is_known && !get_unsaved_identity()) record_.confirmed = get_configuration();
 }

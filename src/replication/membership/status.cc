@@ -15,7 +15,8 @@ std::string Membership::describe_store_obstacle() const {
   if (stored.number == 0) return "etcd has no such group; its first member needs --init";
   if (std::string conflict = find_conflict(stored); !conflict.empty()) return conflict;
   return fmt::format(
-      "the etcd key ({}) contradicts this member's configuration ({}); run pagepool promote "
+      "the etcd key ({}) contradicts this member's configuration ({}); start all members, or run "
+      "pagepool promote "
       "--force on the member that served last",
       describe_configuration(stored), describe_configuration(get_configuration()));
 }
@@ -65,7 +66,11 @@ void Membership::publish_status() {
   GroupStatus status{
       .is_standby = record_.is_trusted && is_in_sync(get_configuration(), own_address_),
       .is_store_available = store_.is_available(),
-      .is_restart_acknowledged = inputs_.is_restarting,
+      // A standby waits for its removal, so that it delays no write.
+      .is_restart_acknowledged =
+          inputs_.is_restarting &&
+          (!is_following_ || !is_in_sync(get_configuration(), own_address_) ||
+           count_in_sync_members(get_configuration()) <= state_.min_copy_count),
       .term = get_configuration().term,
       .primary_address = MemberAddressText(get_configuration().get_primary()),
       .waiting_for = GroupMessageText(wait_description_)};

@@ -13,8 +13,6 @@ inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(800);
 // From the receipt of that heartbeat, on the standby's clock. It outlasts the lease unless that
 // clock runs over 25% faster.
 inline constexpr Duration kGracePeriod = std::chrono::milliseconds(1000);
-// How long the standbys leave the next term to a primary that has announced `pagepool restart`.
-inline constexpr Duration kPrimaryRestartTimeout = std::chrono::seconds(3);
 inline constexpr Duration kStorePollInterval = std::chrono::milliseconds(500);
 
 }  // namespace pagepool

@@ -42,6 +42,9 @@ CommandResult run_with_lease(const ServerCommand& command, Request& request, boo
   ConnectionState& state = request.state;
   const bool is_read = command.prefetch != nullptr;
   if (!has_submitted_update(request)) {
+    if (const BootTime deadline = group.resumption_deadline.load();
+        deadline != BootTime() && get_boot_time() < deadline)
+      return CommandStatus::kPolling;
     state.lease_term = group.serving_term.load();
     const bool may_start = is_read ? state.lease_term != 0 : group.holds_lease(state.lease_term);
     if (!may_start && !(is_read && state.request.step_index != 0)) return reject_request(request);

@@ -27,9 +27,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedWrite, request_index, page_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedControlReply, exists, code, value, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedConnection, descriptor, accept_sequence,
                                                 accept_time_ns, peer, name, initial_access_level,
-                                                access_level, uses_resp3, is_closing, input, output,
-                                                step_index, operand, transaction, writes,
-                                                control_reply)
+                                                access_level, uses_resp3, expects_primary,
+                                                is_closing, input, output, step_index, operand,
+                                                transaction, writes, control_reply)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResize, size_bytes, deadline_ns, generation,
                                                 request_id, is_asynchronous, accept_sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedListener, address, descriptor)
@@ -39,7 +39,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     log_descriptor, memory_holder_pid, restart_number, requested_restart_number, start_time_ns,
     pause_time_ns, configured_worker_count, worker_count, client_id_epoch,
     accepted_connection_count, buffer_descriptor, buffer_file_size_bytes, connections,
-    silent_descriptors, resize)
+    silent_descriptors, resize, was_primary)
 
 std::vector<int> Handover::list_descriptors() const {
   std::vector<int> descriptors = silent_descriptors;

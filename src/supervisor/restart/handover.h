@@ -74,6 +74,7 @@ struct SavedConnection {
   AccessLevel initial_access_level = AccessLevel::kNone;
   AccessLevel access_level = AccessLevel::kNone;
   bool uses_resp3 = false;
+  bool expects_primary = false;
   bool is_closing = false;
   SavedBytes input;
   SavedBytes output;
@@ -130,6 +131,7 @@ struct Handover {
   std::vector<SavedConnection> connections;
   std::vector<int> silent_descriptors;  // Unix connections that have sent nothing yet.
   SavedResize resize;
+  bool was_primary = false;
 };
 
 [[nodiscard]] std::vector<std::uint8_t> encode_handover(const Handover& handover);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kResizeEndTimeout = std::chrono::seconds(60);
 constexpr Duration kPreflightTimeout = std::chrono::seconds(10);
+constexpr Duration kAnnouncementTimeout = std::chrono::seconds(1);
 constexpr Duration kMinDrainTimeout = std::chrono::seconds(1);
 constexpr std::size_t kMaxPreflightOutputBytes = 1024;
 
@@ -48,7 +49,10 @@ bool has_undecided_requests(const SharedState& shared) {
   const LogState& log = shared.header->log;
   for (std::uint64_t number = log.published_batch_count.load();
        number < log.recorded_batch_count.load(); ++number) {
-    if (log.batches->at(number % kMaxUnpublishedBatchCount).write_count != 0) return true;
+    const BatchRecord& batch = log.batches->at(number % kMaxUnpublishedBatchCount);
+    const bool is_streamed =
+        shared.get_config().is_group_member && batch.writes[0].channel_index == kStreamChannelIndex;
+    if (batch.write_count != 0 && !is_streamed) return true;
   }
   const OrderingListHead head = shared.header->deferred.list_head.load();
   return head.is_open || head.page_count != 0 || log.has_open_batch() ||
@@ -77,6 +81,7 @@ std::optional<Handover> RestartController::run_step() {
   handover.start_time_ns = attempt_.start_time.time_since_epoch().count();
   handover.pause_time_ns = attempt_.wait_start_time.time_since_epoch().count();
   handover.configured_worker_count = options_.worker_count;
+  handover.was_primary = shared_.header->group.serving_term.load() != 0;
   handover.silent_descriptors = acceptor_.list_silent_sockets();
   save_clients(instance_, router_, handover);
   return handover;
@@ -88,6 +93,8 @@ Result<bool> RestartController::advance_stage(RestartStage stage) {
       return server_.requested_restart_number.load() > server_.started_restart_number.load();
     case RestartStage::kRequested:
       return check_preconditions();
+    case RestartStage::kAnnounced:
+      return is_announcement_complete();
     case RestartStage::kDraining:
       return drain_requests();
     default:
@@ -107,6 +114,8 @@ void RestartController::enter_stage(RestartStage stage) {
       attempt_.coordinator_slot = &slot;
       attempt_.coordinator_step_count = slot.step_count.load();
     }
+  } else if (stage == RestartStage::kAnnounced) {
+    set_timeout(kAnnouncementTimeout);
   } else if (stage == RestartStage::kDraining) {
     PAGEPOOL_FAILPOINT("restart.before_drain");
     set_timeout(std::max(kMinDrainTimeout, shared_.get_config().stall_timeout));
@@ -137,9 +146,6 @@ bool RestartController::is_coordinator_held() {
 
 // The preflight check comes last, so that little time passes between it and the execution.
 Result<bool> RestartController::check_preconditions() {
-  if (shared_.get_config().is_group_member)
-    return make_error(ErrorCode::kInvalidArgument,
-                      "group_member stop and start a member of a group instead");
   const LogState& log = shared_.header->log;
   if (log.files.stops_writes() || log.write_errno.load() != 0) {
     return make_error(
@@ -183,6 +189,13 @@ Result<bool> RestartController::run_preflight() {
   return make_error(
       ErrorCode::kInvalidArgument, "the installed binary cannot take over: {}",
       output.empty() ? "it ended without any output" : escape_control_characters(output));
+}
+
+// Members that do not know of the restart treat it as a crash, which only takes longer.
+bool RestartController::is_announcement_complete() const {
+  return !shared_.get_config().is_group_member ||
+         shared_.header->group.status.load().is_restart_acknowledged ||
+         get_time() - attempt_.wait_start_time >= attempt_.timeout;
 }
 
 Result<bool> RestartController::drain_requests() {

@@ -136,6 +136,7 @@ SavedConnection save_connection(const RunningInstance& instance, ChannelIndex in
       .initial_access_level = origin.access_level,
       .access_level = state.access_level,
       .uses_resp3 = state.uses_resp3,
+      .expects_primary = state.expects_primary,
       .is_closing = state.is_closing,
       .input =
           locate_bytes(table, input.subspan(state.input_begin - state.transaction.queued_bytes)),
@@ -172,6 +173,7 @@ void restore_connection(const RunningInstance& instance, ChannelIndex index,
       .request = {.step_index = saved.step_index, .operand = saved.operand},
       .transaction = restore_transaction(instance.shared, channel, saved.transaction),
       .access_level = saved.access_level,
+      .expects_primary = saved.expects_primary,
       .uses_resp3 = saved.uses_resp3,
       .is_closing = saved.is_closing};
   record.name.store(ClientName(saved.name));

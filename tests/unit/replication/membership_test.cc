@@ -67,16 +67,22 @@ void inject_random_faults(SimulatedGroup& group) {
   }
 }
 
+void run_seed(std::uint64_t seed) {
+  SimulatedGroup group(seed);
+  ASSERT_TRUE(wait_until_healthy(group)) << "seed " << seed << group.describe_members();
+  inject_random_faults(group);
+  ASSERT_TRUE(wait_until_healthy(group)) << "seed " << seed << group.describe_members();
+  ASSERT_FALSE(group.has_stale_answer) << "seed " << seed;
+}
+
 TEST(MembershipFaultTest, NoAnswerIsStaleAndTheGroupRecovers) {
   // --gtest_repeat continues with further seeds.
   static std::uint64_t seed = 0;
-  for (int run_index = 0; run_index < 20; ++run_index) {
-    SimulatedGroup group(++seed);
-    ASSERT_TRUE(wait_until_healthy(group)) << "seed " << seed << group.describe_members();
-    inject_random_faults(group);
-    ASSERT_TRUE(wait_until_healthy(group)) << "seed " << seed << group.describe_members();
-    ASSERT_FALSE(group.has_stale_answer) << "seed " << seed;
-  }
+  for (int run_index = 0; run_index < 20; ++run_index) run_seed(++seed);
+}
+
+TEST(MembershipFaultTest, RecoversFromARestoreOfEtcdBetweenTwoClaims) {
+  for (const std::uint64_t seed : {5858, 5893}) run_seed(seed);
 }
 
 TEST(MembershipFaultTest, FindsEachPlantedBug) {
@@ -187,6 +193,26 @@ TEST_F(MembershipTest, RemovedMemberDoesNotTakeOverWithARestoredKeyThatListsIt) 
   EXPECT_TRUE(promote_member(standby_, /*is_forced=*/true).is_refusal);
   EXPECT_FALSE(promote_member(other_standby_, /*is_forced=*/true).is_refusal);
   group_.start_instance(primary_);
+  EXPECT_TRUE(wait_until_healthy(group_)) << group_.describe_members();
+  EXPECT_FALSE(group_.has_stale_answer);
+}
+
+TEST_F(MembershipTest, ServingMembersReplaceARivalClaim) {
+  GroupConfiguration rival = *decode_configuration(group_.stored_value.text);
+  rival.claim_id += 2;
+  rival.primary_index = set_member(rival, std::to_string(standby_), /*is_member_in_sync=*/true);
+  const std::string expected_text =
+      std::exchange(group_.stored_value.text, encode_configuration(rival));
+  EXPECT_EQ(group_.run_until([&] { return group_.find_primary() != primary_; }), Duration::max());
+  EXPECT_EQ(group_.stored_value.text, expected_text);
+}
+
+TEST_F(MembershipTest, MemberWithARivalClaimRejoins) {
+  group_.stop_instance(standby_);
+  GroupConfiguration& rival = group_.members[standby_].identity.configuration;
+  rival.claim_id += 2;
+  rival.primary_index = set_member(rival, std::to_string(standby_), /*is_member_in_sync=*/true);
+  group_.start_instance(standby_);
   EXPECT_TRUE(wait_until_healthy(group_)) << group_.describe_members();
   EXPECT_FALSE(group_.has_stale_answer);
 }

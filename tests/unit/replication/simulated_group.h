@@ -201,6 +201,7 @@ class SimulatedGroup {
     const StreamOrders& orders = members[primary].orders;
     const Member& other = members[standby];
     return other.orders.role == StreamRole::kStandby && other.orders.term == orders.term &&
+           other.orders.primary == std::to_string(primary) &&
            std::ranges::count(orders.members, std::to_string(standby)) != 0 &&
            now >= other.resume_time && !is_cut[primary][standby] && !is_cut[standby][primary];
   }
