@@ -3,7 +3,7 @@
 set(production_patterns)
 foreach(directory base protocol storage layout registry pool access wal checkpoint recovery resize
         sizing history library server server/commands server/status server/worker supervisor
-        supervisor/restart latency pacing replication)
+        supervisor/restart latency pacing replication replication/membership)
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
 endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})
@@ -12,7 +12,8 @@ foreach(file library/process_local library/server_library supervisor/installed_l
         supervisor/pool_setup supervisor/process_control
         supervisor/resource_limits supervisor/run_server supervisor/scheduling
         supervisor/service_manager supervisor/signals supervisor/thread_sample
-        replication/socket_network
+        replication/socket_network replication/membership/etcd_connection
+        replication/membership/etcd_store
         supervisor/restart/preflight supervisor/restart/successor)
   list(REMOVE_ITEM production_sources ${PROJECT_SOURCE_DIR}/src/${file}.cc)
 endforeach()
@@ -56,6 +57,7 @@ if(PAGEPOOL_SANITIZERS OR PAGEPOOL_FAILPOINTS)
                         PROPERTIES EXCLUDE_FROM_ALL ON)
 else()
   add_test(NAME simulation COMMAND pagepool_simulation 1 2000)
+  add_test(NAME group_simulation COMMAND pagepool_simulation --group 1 200)
   # The output includes the number of preemption points.
   add_test(NAME simulation_is_deterministic
            COMMAND sh -c "first=$(\"$0\" 1 100) && test \"$first\" = \"$(\"$0\" 1 100)\""

@@ -17,8 +17,11 @@ class VolumeClient {
   }
 
   void run_requests() {
+    workload_.refresh_volumes();
     while (!workload_.is_stopping || workload_.retained_page_count) {
-      while (workload_.shared.header->log.write_errno.load() != 0) sleep_for(20ms);
+      for (workload_.select_instance(); workload_.shared.header->log.write_errno.load() != 0;
+           workload_.select_instance())
+        sleep_for(20ms);
       if (workload_.retained_page_count) {
         advance_cycle(*workload_.retained_page_count);
         continue;
@@ -84,6 +87,10 @@ class VolumeClient {
 
   void check_result(const Status& status) {
     const ErrorCode code = status ? ErrorCode::kOk : status.error().code;
+    // The next client uses the new primary.
+    if (workload_.history.allows_failover &&
+        (code == ErrorCode::kReadOnly || code == ErrorCode::kOutcomeUnknown))
+      scheduler_.kill_process(scheduler_.get_current_process());
     const bool is_io_error =
         code == ErrorCode::kIo || (code == ErrorCode::kOutcomeUnknown &&
                                    workload_.shared.header->volume_operation.log_errno != 0);

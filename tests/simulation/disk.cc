@@ -27,7 +27,7 @@ Duration draw_io_latency() {
 }
 
 std::int64_t Inode::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> buffer) const {
-  if (draw_io_failure()) return -EIO;
+  if (get_scheduler().fault_rates.fails_reads && draw_io_failure()) return -EIO;
   if (offset_bytes >= get_size()) return 0;
   const std::uint64_t byte_count = std::min(buffer.size(), get_size() - offset_bytes);
   std::copy_n(&contents_[offset_bytes], byte_count, buffer.data());
@@ -116,9 +116,34 @@ void Disk::lose_power() {
   durable_entries = entries;
 }
 
-Disk& get_disk() {
-  static Disk disk;
+Disk Disk::create_empty() {
+  Disk disk;
+  disk.entries[""] = std::make_shared<Inode>();
+  disk.entries[""]->is_directory = true;
+  disk.sync_directory("");
   return disk;
+}
+
+Disk Disk::copy_after_power_loss() const {
+  Disk disk = *this;
+  std::map<const Inode*, std::shared_ptr<Inode>> copies;
+  for (auto* directory : {&disk.entries, &disk.durable_entries}) {
+    for (auto& [path, inode] : *directory) {
+      std::shared_ptr<Inode>& copy = copies[inode.get()];
+      if (!copy) copy = std::make_shared<Inode>(*inode);
+      copy->open_files.clear();
+      copy->observe_submitted_write = nullptr;
+      copy->rejects_writes = copy->rejects_syncs = false;
+      inode = copy;
+    }
+  }
+  disk.lose_power();
+  return disk;
+}
+
+Disk& get_disk(std::size_t host_index) {
+  static std::array<Disk, kHostCount> disks;
+  return disks.at(host_index);
 }
 
 }  // namespace pagepool::simulation

@@ -65,6 +65,10 @@ struct OpenFile final : KernelObject {
 };
 
 struct Disk {
+  [[nodiscard]] static Disk create_empty();
+  // Shares no inode with this disk.
+  [[nodiscard]] Disk copy_after_power_loss() const;
+
   void sync_directory(const std::string& directory_path);
   void lose_power();
 
@@ -79,7 +83,7 @@ struct Disk {
   void persist_entries(const std::function<bool(const std::string&)>& should_persist);
 };
 
-Disk& get_disk();
+Disk& get_disk(std::size_t host_index = get_scheduler().get_host_index());
 [[nodiscard]] std::string get_parent_path(const std::string& path);
 [[nodiscard]] Duration draw_io_latency();
 

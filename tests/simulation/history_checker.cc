@@ -79,8 +79,11 @@ void HistoryChecker::check_error(std::span<const PageOperation> pages, const Err
                overlaps_event(operation.rename_count, pages_[operation.page_index].rename_count);
       case ErrorCode::kOutOfRange:
         return overlaps_removal(operation);
+      case ErrorCode::kReadOnly:
+        return allows_failover;
       case ErrorCode::kBusy:
       case ErrorCode::kUnavailable:
+        if (allows_failover) return true;
         return (error.message.starts_with("nothing was written, because an earlier write") ||
                 error.message.starts_with("the server stopped before it had logged")) &&
                overlaps_event(operation.outage_count, outage_count_);

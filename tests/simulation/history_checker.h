@@ -77,9 +77,9 @@ class HistoryChecker {
   void fail_write(WriteId write_id, const Error& error, std::vector<PageOperation> reads = {});
   // For a failure that the caller has checked. The write must never take effect.
   void reject_write(WriteId write_id);
-  // Unless the write has been logged, it must never take effect.
+  // Unless the write has been logged, it must never take effect. Another member may still log it.
   void fence_write(WriteId write_id) {
-    writes_[write_id].is_void |= !writes_[write_id].first_version;
+    writes_[write_id].is_void |= !writes_[write_id].first_version && !allows_failover;
   }
 
   // A truncation or deletion of the pages from `first_index` on is requested, has completed, and
@@ -102,6 +102,7 @@ class HistoryChecker {
   void finish_read_back();
 
   bool allows_io_errors = false;
+  bool allows_failover = false;
 
  private:
   struct PageHistory {

@@ -34,6 +34,7 @@ Status Reply::get_status() const {
   for (const auto& [phrase, code] : {std::pair{"CONFLICT", kConflict},
                                      {"CORRUPT", kCorruption},
                                      {"IOERR", kIo},
+                                     {"READONLY", kReadOnly},
                                      {"UNKNOWN", kOutcomeUnknown},
                                      {"unknown volume", kNotFound},
                                      {"does not exist", kNotFound},

@@ -11,9 +11,6 @@
 #include "simulation/state_checks.h"
 
 namespace pagepool::simulation {
-namespace {
-
-constexpr Duration kProgressTimeout = 60s;
 
 InstanceConfig draw_config(Scheduler& scheduler) {
   return {
@@ -54,6 +51,10 @@ FaultRates draw_fault_rates(Scheduler& scheduler, bool allows_io_errors) {
       .misplaced_read_probability = scheduler.draw_element({0.0, 0.2}),
       .memory_failure_probability = scheduler.draw_element({0.0, 0.1})};
 }
+
+namespace {
+
+constexpr Duration kProgressTimeout = 60s;
 
 class Scenario {
  public:
@@ -311,9 +312,7 @@ class Scenario {
 }  // namespace
 
 void run_scenario() {
-  get_disk().entries[""] = std::make_shared<Inode>();
-  get_disk().entries[""]->is_directory = true;
-  get_disk().sync_directory("");
+  get_disk() = Disk::create_empty();
   // It is never destroyed, because its descriptors and mappings belong to simulated processes.
   static Scenario& scenario = *new Scenario;
   get_scheduler().start_process("scenario", FaultExposure::kNone, [] { scenario.run(); });

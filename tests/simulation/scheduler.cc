@@ -84,8 +84,8 @@ Duration Scheduler::draw_duration(Duration minimum, Duration maximum) {
 
 Process& Scheduler::start_process(std::string name, FaultExposure exposure,
                                   std::function<void()> function) {
-  Process& process =
-      processes_.emplace_back(Process{.name = std::move(name), .fault_exposure = exposure});
+  Process& process = processes_.emplace_back(
+      Process{.name = std::move(name), .fault_exposure = exposure, .host_index = get_host_index()});
   start_thread(process, std::move(function));
   process.pid = process.threads.front()->id;
   return process;

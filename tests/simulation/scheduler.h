@@ -27,6 +27,9 @@ using namespace std::chrono_literals;
     if (!(condition)) ::pagepool::simulation::report_violation(fmt::format(__VA_ARGS__)); \
   } while (false)
 
+// Each has its own disk and Unix sockets. Only a group uses more than the first.
+inline constexpr std::size_t kHostCount = 3;
+
 class KernelObject;
 struct Thread;
 
@@ -46,6 +49,7 @@ struct Process {
   int pid = 0;
   std::string name;
   FaultExposure fault_exposure = FaultExposure::kNone;
+  std::size_t host_index = 0;   // Inherited from the process that starts it.
   double stop_probability = 0;  // At each preemption point, however often that has been reached.
   Process* parent = nullptr;    // Set for a child of the supervisor.
   std::vector<Thread*> threads;
@@ -103,6 +107,7 @@ struct FaultRates {
   double core_dump_probability = 0;  // Of each kill.
   double slow_io_probability = 0;
   double io_failure_probability = 0;
+  bool fails_reads = true;
   double misplaced_read_probability = 0;
   double memory_failure_probability = 0;
   // Long pauses are those that P4 covers: stalls of the supervisor's children, two at a time.
@@ -143,6 +148,9 @@ class Scheduler {
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] Thread* get_current_thread() const { return current_; }
   [[nodiscard]] Process& get_current_process() const { return *current_->process; }
+  [[nodiscard]] std::size_t get_host_index() const {
+    return current_ != nullptr ? current_->process->host_index : 0;
+  }
   // The first thread of a process has its pid as its id. Ids are never reused.
   [[nodiscard]] Thread& get_thread(int thread_id);
   [[nodiscard]] std::deque<Process>& get_processes() { return processes_; }

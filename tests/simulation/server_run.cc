@@ -4,12 +4,14 @@
 
 #include "base/log.h"
 #include "platform/wait.h"
+#include "replication/member_directory.h"
 #include "resize/initial_pool.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
 #include "simulation/memory_owners.h"
 #include "simulation/simulated_children.h"
 #include "simulation/simulated_memory.h"
+#include "simulation/simulated_socket.h"
 #include "simulation/stall_checker.h"
 #include "simulation/state_checks.h"
 #include "supervisor/log_pipe.h"
@@ -68,19 +70,23 @@ class SpillCounter {
 
 }  // namespace
 
-ServerRun::ServerRun(Workload& workload, const InstanceConfig& config)
+ServerRun::ServerRun(Workload& workload, const InstanceConfig& config, const GroupOptions& group)
     : workload_(workload),
-      options_{.instance = {.paths = {"/host/data", "/host/data"},
-                            .allow_creation = true,
-                            .page_size_bytes = kPageSizeBytes,
-                            .log_size_bytes = config.log_block_count * kBlockSizeBytes,
-                            .pool_bytes = 2 * config.extent_size_bytes,
-                            .instance_id = InstanceId{1},
-                            .min_log_size_bytes = 0},
-               .config = config,
-               .worker_count = 1 + scheduler_.draw_integer(3)},
+      options_{
+          .instance = {.paths = {"/host/data", "/host/data"},
+                       .allow_creation = true,
+                       .page_size_bytes = kPageSizeBytes,
+                       .log_size_bytes = config.log_block_count * kBlockSizeBytes,
+                       .pool_bytes = 2 * config.extent_size_bytes,
+                       .instance_id =
+                           InstanceId{1, static_cast<std::uint8_t>(group.advertised_address.port)},
+                       .min_log_size_bytes = 0},
+          .config = config,
+          .worker_count = 1 + scheduler_.draw_integer(3),
+          .group = group},
       supervisor_(scheduler_.start_process("supervisor", FaultExposure::kNone,
                                            [this] { run_server(std::nullopt); })) {
+  supervisor_.host_index = group.advertised_address.port;
   supervisor_.exit_handlers.emplace_back([this] { held_segments_.reset(); });
 }
 
@@ -115,7 +121,7 @@ Status ServerRun::start_instance(bool is_restart) {
     options_.instance.volumes = {{"main", std::uint64_t{kMainPageCount} * kPageSizeBytes},
                                  {"scratch", std::uint64_t{kScratchPageCount} * kPageSizeBytes}};
   }
-  PAGEPOOL_ASSIGN(OpenInstance storage, open_instance(options_.instance));
+  PAGEPOOL_ASSIGN(OpenInstance storage, open_member_instance(options_.instance, options_.group));
   const InstanceConfig config = make_instance_config(options_, storage);
   const PoolRecord pool = storage.pool;
   mark_mappings_as_stopped();
@@ -136,9 +142,11 @@ Status ServerRun::start_instance(bool is_restart) {
   scheduler_.counters["inherited pins"] += instance.shared.inherited_pins.size();
   instance_ = &instances_.emplace_back(std::move(instance));
   unpublished_blocks_.clear();
-  workload_.shared = instance_->shared;
-  enforce_memory_owners(workload_.shared);
-  if (!is_restart) workload_.refresh_volumes();
+  enforce_memory_owners(instance_->shared);
+  if (!is_group_member()) {
+    workload_.shared = instance_->shared;
+    if (!is_restart) workload_.refresh_volumes();
+  }
   get_disk().entries.at(instance_->storage.paths.get_log_path())->observe_submitted_write =
       std::bind_front(&ServerRun::observe_write, this);
   return {};
@@ -148,6 +156,7 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
   if (!predecessor) {
     listener_descriptor_ = listen_on_address({.path = kServerSocketPath})->release();
     signal_descriptor_ = open_signal_descriptor()->release();
+    if (is_group_member()) link_socket(kServerSocketPath, kClientSocketPath);
   }
   Listeners listeners;
   listeners.unix_sockets.emplace_back(listener_descriptor_);
@@ -173,7 +182,7 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
   StallChecker stall_checker(workload_, *instance_);
   while (const std::optional<Duration> timeout = supervisor.run_step()) {
     stall_checker.check_processes();
-    check_committed_size(workload_);
+    if (!is_group_member()) check_committed_size(workload_);
     spill_counter.update_counters();
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
     was_shrinking_ = {is_shrinking(), was_shrinking_[0]};
@@ -213,9 +222,12 @@ void ServerRun::check_exit(const Status& status) {
 void ServerRun::observe_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes) {
   const ScopedAtomicSection section;
   const std::uint64_t block_count = options_.config.log_block_count;
-  const Lsn published_lsn = instance_->shared.header->log.published_lsn.load();
-  Lsn lsn = round_down(published_lsn, block_count) + offset_bytes / kBlockSizeBytes;
-  if (lsn < published_lsn) lsn += block_count;
+  const LogState& log = instance_->shared.header->log;
+  // A primary can write a durable batch again while it waits for the standbys.
+  const Lsn min_lsn =
+      is_group_member() ? log.oldest_in_flight_lsn.load() : log.published_lsn.load();
+  Lsn lsn = round_down(min_lsn, block_count) + offset_bytes / kBlockSizeBytes;
+  if (lsn < min_lsn) lsn += block_count;
   for (; !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes)) {
     unpublished_blocks_[lsn].assign(bytes.begin(), bytes.begin() + kBlockSizeBytes);
     workload_.history.record_log_block(lsn++, bytes.first(kBlockSizeBytes));

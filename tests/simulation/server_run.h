@@ -15,10 +15,12 @@ namespace pagepool::simulation {
 // Children read its members, so it must outlive them.
 class ServerRun {
  public:
-  ServerRun(Workload& workload, const InstanceConfig& config);
+  // The port of a member's address is its host index.
+  ServerRun(Workload& workload, const InstanceConfig& config, const GroupOptions& group = {});
 
   [[nodiscard]] bool has_exited() const { return supervisor_.has_exited(); }
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] const SharedState& get_shared_state() const { return instance_->shared; }
 
   // Whether exactly the requested processes run, none of them has a fault, and no client, slot or
   // write remains beside one idle connection.
@@ -32,6 +34,7 @@ class ServerRun {
   void kill_supervisor(bool includes_children);
 
  private:
+  [[nodiscard]] bool is_group_member() const { return !options_.group.name.empty(); }
   [[noreturn]] void run_server(std::optional<Handover> predecessor);
   Status start_instance(bool is_restart);
   Status run_supervisor(std::optional<Handover> predecessor);

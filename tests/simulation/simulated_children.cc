@@ -36,10 +36,10 @@ struct ProcessReference final : ReadableFlag {
 };
 
 std::map<int, std::shared_ptr<SignalQueue>> signal_queues;  // By pid.
-std::function<void(const Process&)> kill_observer;
+std::array<std::function<void(const Process&)>, kHostCount> kill_observers;
 
 void kill_for_supervisor(Process& victim) {
-  if (!victim.is_killed && !victim.has_exited()) kill_observer(victim);
+  if (!victim.is_killed && !victim.has_exited()) kill_observers[victim.host_index](victim);
   get_scheduler().kill_process(victim);
 }
 
@@ -99,7 +99,7 @@ void send_stop_signal(Process& supervisor) {
 }
 
 void observe_kills(std::function<void(const Process&)> observer) {
-  kill_observer = std::move(observer);
+  kill_observers[get_scheduler().get_host_index()] = std::move(observer);
 }
 
 // The calls that the C library does not wrap, or that production code makes directly.

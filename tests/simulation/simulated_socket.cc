@@ -113,7 +113,10 @@ struct Listener final : KernelObject {
   std::deque<std::shared_ptr<Socket>> backlog;
 };
 
-std::map<std::string, std::weak_ptr<Listener>> listeners_by_path;
+std::weak_ptr<Listener>& find_listener(const std::string& path) {
+  static std::map<std::pair<std::size_t, std::string>, std::weak_ptr<Listener>> listeners;
+  return listeners[{get_scheduler().get_host_index(), path}];
+}
 
 Socket& get_socket(int descriptor) { return *get_kernel_object<Socket>(descriptor); }
 
@@ -135,7 +138,7 @@ TransferStatus run_transfer(const void* site, TransferRecord& record,
 }  // namespace
 
 void link_socket(const std::string& path, const std::string& new_path) {
-  listeners_by_path[new_path] = listeners_by_path.at(path);
+  find_listener(new_path) = find_listener(path);
 }
 
 SIMULATED_FUNCTION(int, socketpair)(int /*domain*/, int type, int /*protocol*/, int* descriptors) {
@@ -187,13 +190,13 @@ using simulation::get_socket;
 
 Result<FileDescriptor> listen_on_address(const SocketAddress& address) {
   const auto listener = std::make_shared<simulation::Listener>();
-  simulation::listeners_by_path[address.path] = listener;
+  simulation::find_listener(address.path) = listener;
   return simulation::add_descriptor(listener);
 }
 
 Result<FileDescriptor> connect_to_address(const SocketAddress& address, Duration /*timeout*/) {
   REACH_CALLER_PREEMPTION_POINT();
-  const auto listener = simulation::listeners_by_path[address.path].lock();
+  const auto listener = simulation::find_listener(address.path).lock();
   if (!listener) return make_error(ErrorCode::kUnavailable, "cannot connect to {}", address.path);
   const auto [client_end, server_end] = simulation::Socket::create_pair(/*has_packets=*/false);
   client_end->peer_pid = listener->owner_pid;

@@ -34,6 +34,7 @@ Duration Workload::draw_think_time() const {
 }
 
 std::uint32_t Workload::refresh_volumes() {
+  select_instance();
   const ScopedAtomicSection section;
   const std::vector<VolumeInfo> volumes = VolumeTable(shared).list_volumes();
   SIMULATION_REQUIRE(volumes.size() <= 2, "a volume was created twice");

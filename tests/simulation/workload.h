@@ -45,6 +45,8 @@ struct Workload {
 
   HistoryChecker history{kTotalPageCount};
   SharedState shared;  // Of the latest start. Only checks use it.
+  // In a group, it waits for a serving primary and makes `shared` refer to that.
+  std::function<void()> select_instance = [] {};
   VolumeId main_volume_id = 0;
   VolumeId scratch_volume_id = 0;
   std::string scratch_name;
