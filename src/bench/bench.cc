@@ -81,7 +81,8 @@ Result<bool> prepare_volume(const LoadContext& context) {
     return false;
   }
   const std::uint64_t size_bytes = std::uint64_t{data_set.page_count} * data_set.page_size_bytes;
-  PAGEPOOL_ASSIGN(const ordered_json volumes, run_control_command(context.server, {"VOLUME.LIST"}));
+  PAGEPOOL_ASSIGN(const ordered_json volumes,
+                  run_control_command(context.get_page_server(), {"VOLUME.LIST"}));
   for (const ordered_json& volume : volumes) {
     if (volume.at("name") != name) continue;
     if (!options.allows_overwrite) return overwrite_error;
@@ -89,14 +90,15 @@ Result<bool> prepare_volume(const LoadContext& context) {
     return make_error(ErrorCode::kOutOfRange, "volume '{}' has {}, less than --data-size {}", name,
                       format_size(volume.at("size_bytes")), format_size(size_bytes));
   }
-  PAGEPOOL_TRY(run_long_command(context.server, {"VOLUME.CREATE", name, std::to_string(size_bytes)},
+  PAGEPOOL_TRY(run_long_command(context.get_page_server(),
+                                {"VOLUME.CREATE", name, std::to_string(size_bytes)},
                                 std::chrono::seconds(1)));
   return true;
 }
 
 void delete_volume(const LoadContext& context) {
   const std::string name(context.checker.get_data_set().volume_name.get_text());
-  const auto reply = run_control_command(context.server, {"VOLUME.DELETE", name});
+  const auto reply = run_control_command(context.get_page_server(), {"VOLUME.DELETE", name});
   if (!reply) log_warning("cannot delete volume {}: {}", name, reply.error().message);
 }
 
@@ -163,7 +165,11 @@ Result<ordered_json> run_bench(const BenchOptions& options) {
                   create_checker(options, properties.page_size_bytes, trace, instance));
   PAGEPOOL_ASSIGN(const SharedArray<RunState> state, SharedArray<RunState>::create(1));
   state[0].set_latency_limit(options.max_latency);
-  return run_on_server({options, server, properties.kind, checker, state[0], reserved_cpus},
+  std::optional<PrimaryMonitor> primary;
+  if (!options.other_members.empty())
+    PAGEPOOL_TRY(primary.emplace(options, state[0]).wait_for_primary());
+  return run_on_server({options, server, properties.kind, checker, state[0], reserved_cpus,
+                        primary ? &*primary : nullptr},
                        instance, trace);
 }
 

@@ -31,7 +31,9 @@ void sample_latencies(const std::stop_token& stop, const RunState& state, TimePo
 Status append_status_sample(Client& client, const LoadContext& context,
                             std::vector<StatusSample>& samples) {
   PAGEPOOL_ASSIGN(const PoolStatus status, fetch_status(client));
-  if (!samples.empty()) {
+  // A member of a group can return with another disk.
+  if (!samples.empty() &&
+      (context.primary == nullptr || samples.back().status.start_epoch == status.start_epoch)) {
     const auto violation = check_status_order(samples.back().status, status);
     if (violation) context.state.report_violation(*violation);
   }
@@ -58,6 +60,10 @@ void sample_statuses(const LoadContext& context, TimePoint origin,
   while (const std::optional<std::uint32_t> epoch = context.state.wait_until_resumed()) {
     const Status status = poll_statuses(context, origin, samples);
     if (status) return;
+    if (context.primary != nullptr) {  // The load continues on another member.
+      sleep_until_next_sample(origin);
+      continue;
+    }
     context.state.report_disconnection(*epoch, context.options.reconnects, status.error().message,
                                        0);
   }

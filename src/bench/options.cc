@@ -85,6 +85,9 @@ Status validate_options(const BenchOptions& options) {
            (options.transport == Transport::kMemcached || options.reconnects ||
             !options.saved_record_path.empty() || !options.verified_record_path.empty()),
        "--transport memcached, --reconnect, --save-record and --verify-record require --server"},
+      {!options.other_members.empty() &&
+           (options.has_own_instance() || options.transport != Transport::kResp),
+       "--other-members requires --server and --transport resp"},
       {options.uses_library() && !options.has_own_instance() && !options.server.address.is_unix(),
        "the library requires a socket path as --server"},
       {!options.uses_library() && (options.idle_process_count > 0 || options.pin_holder_count > 0 ||

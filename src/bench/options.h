@@ -80,6 +80,7 @@ struct BenchOptions {
 
   // The target.
   ClientOptions server{.address = {}};
+  std::vector<SocketAddress> other_members;
   Transport transport = Transport::kResp;
   std::string volume_name;
   bool allows_overwrite = false;

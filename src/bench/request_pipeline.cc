@@ -53,6 +53,9 @@ Status RequestPipeline::handle_reply(const ParsedReply& reply, TimePoint now) {
     return {};
   }
   if (reply.type == ReplyType::kError) {
+    if (context_.primary != nullptr &&
+        (reply.text.starts_with("READONLY") || reply.text.starts_with("UNKNOWN")))
+      return make_error(ErrorCode::kUnavailable, "{}", reply.text);
     context_.state.report_failure(fmt::format("{} of page {}: {}", is_write ? "write" : "read",
                                               first_page.label.page_number, reply.text));
     pending_.erase(pending_.begin(), pending_.begin() + first_page.reply_page_count);
@@ -68,6 +71,7 @@ Status RequestPipeline::handle_reply(const ParsedReply& reply, TimePoint now) {
     const PendingPage& page = pending_.front();
     if (is_write) {
       context_.checker.get_record().complete_write(page.label);
+      if (context_.primary != nullptr) context_.state.set_last_write_time(now);
     } else {
       check_page(page, reply);
     }

@@ -35,6 +35,7 @@ Status RunControl::run_with_reconnect(const std::function<Status()>& operation) 
   while (!status && context_.options.reconnects && get_time() < deadline) {
     PAGEPOOL_TRY(check_interrupt());
     sleep_for(kControlPollInterval);
+    if (context_.primary != nullptr) PAGEPOOL_TRY(context_.primary->wait_for_primary());
     status = operation();
   }
   return status;
@@ -61,6 +62,10 @@ Status RunControl::end_outage() {
   OutageRecord outage{{.start = get_time()}};
   log_info("the server is unavailable; the load is paused");
   if (context_.options.has_own_instance()) PAGEPOOL_TRY(instance_.restart_server());
+  if (context_.primary != nullptr) PAGEPOOL_TRY(context_.primary->wait_for_primary());
+  // A lost host closes no connection, so its outage is noticed only when another member serves.
+  if (const TimePoint time = context_.state.get_last_write_time(); time > result_.start_time)
+    outage.range.start = std::min(outage.range.start, time);
   std::vector<std::uint32_t> page_numbers{0};
   const auto verify_pages = [&] {
     return transfer_pages(context_, LoadPurpose::kVerification, Operation::kRead, page_numbers);

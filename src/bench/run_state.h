@@ -11,6 +11,7 @@
 #include "base/histogram.h"
 #include "base/units.h"
 #include "bench/page_checker.h"
+#include "platform/clock.h"
 
 namespace pagepool::bench {
 
@@ -52,6 +53,12 @@ class RunState {
   // Returns all values so far, in nanoseconds.
   [[nodiscard]] Histogram get_histogram(LatencyKind kind) const;
   [[nodiscard]] Duration get_max_latency() const { return max_latency_.load(); }
+
+  // Of the last acknowledged write. Only a run on a group sets it.
+  void set_last_write_time(TimePoint time) {
+    last_write_time_.store(time, std::memory_order_relaxed);
+  }
+  [[nodiscard]] TimePoint get_last_write_time() const { return last_write_time_.load(); }
 
   void add_count(Counter counter, std::uint64_t count = 1);
   [[nodiscard]] std::uint64_t get_count(Counter counter) const;
@@ -96,6 +103,7 @@ class RunState {
   alignas(64) std::array<AtomicCount, kCounterNames.size()> counts_;
   std::array<AtomicCount, kViolationNames.size()> violation_counts_;
   AtomicCount message_count_;
+  std::atomic<TimePoint> last_write_time_;
   std::array<FixedString<255>, 16> messages_;
   alignas(64) std::array<std::array<Buckets, kLatencyNames.size()>, kShardCount> shards_;
 };

@@ -72,7 +72,7 @@ class SocketLoop {
   Status open_connections() {
     epoll_.reset(::epoll_create1(EPOLL_CLOEXEC));
     while (connections_.size() < options_.connection_count) {
-      PAGEPOOL_ASSIGN(Client client, Client::connect(context_.server));
+      PAGEPOOL_ASSIGN(Client client, Client::connect(context_.get_page_server()));
       // The first request's latency must not include the server's accept().
       if (context_.server_kind != ServerKind::kMemcached)
         PAGEPOOL_TRY(client.run_command({"PING"}));

@@ -51,6 +51,7 @@ struct BenchArguments {
   std::string zipf_exponent = "0.99";
   std::string bulk_operation = "read";
   std::optional<std::uint64_t> seed;
+  std::string other_members;
   std::string kill_rates;
   std::string stop_rates;
   std::string instance_kill_phases;
@@ -62,6 +63,8 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
   BenchOptions& options = arguments.options;
   add_address_option(command, "--server", options.server.address,
                      "HOST:PORT or socket path of a running server (default: start one)");
+  add_text_option(command, "--other-members", arguments.other_members,
+                  "HOST:PORT,... of the rest of that server's group; the load follows the primary");
   add_password_options(command, options.server);
   add_text_option(command, "--transport", arguments.transport,
                   fmt::format("{}", fmt::join(bench::kTransportNames, "|")));
@@ -230,6 +233,10 @@ Result<BenchOptions> resolve_options(const BenchArguments& arguments) {
   options.bulk.operation = static_cast<bench::Operation>(choice);
   PAGEPOOL_ASSIGN(options.zipf_exponent,
                   bench::parse_number("--zipf-exponent", arguments.zipf_exponent, 0, 4));
+  for (const std::string& text : split_list(arguments.other_members)) {
+    PAGEPOOL_ASSIGN(options.other_members.emplace_back(), parse_socket_address(text));
+    options.reconnects = true;
+  }
   for (const std::string& text : split_list(arguments.kill_rates)) {
     PAGEPOOL_ASSIGN(options.kill_rates.emplace_back(), bench::parse_fault_rate("--kill", text));
   }

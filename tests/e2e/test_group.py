@@ -18,6 +18,7 @@ from harness.group import GROUP_NAME, Group
 from harness.pages import PAGE_SIZE_BYTES, make_page
 from harness.processes import pause_processes
 from harness.server import ServerExitedError, reserve_port
+from harness.wait import wait_until
 from library.binding import Code, Handle
 
 
@@ -124,3 +125,24 @@ def test_fleet_up_starts_groups(tmp_path_factory):
         assert [(entry["state"], entry["in_sync_count"]) for entry in groups] == [
             ("healthy", 2)
         ] * 2
+
+
+def test_bench_follows_the_primary(start_group):
+    group = start_group()
+    primary, standby, other = group.wait_until_in_sync()
+    arguments = [
+        "--server",
+        standby.address,
+        "--other-members",
+        f"{primary.address},{other.address}",
+    ]
+    arguments += ["--data-size", "16MiB", "--warmup", 0, "--duration", 6, "--read-rate", 500]
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        run = executor.submit(query_json, "bench", *arguments)
+        wait_until(lambda: primary.get_status()["hit_count"] > 100, "the load")
+        other.run_cli("promote")
+        wait_until(lambda: other.get_status()["hit_count"] > 2500, "the load on the new primary")
+        other.kill()
+        report = run.result()
+    assert report["passed"]
+    assert len(report["outages"]) == 2
