@@ -12,7 +12,7 @@ constexpr Duration kRoleTimeout = std::chrono::milliseconds(500);
 Result<bool> is_primary(Result<Client>& client, const ClientOptions& options) {
   if (!client) client = Client::connect(options);
   if (!client) return Failure(client.error());
-  PAGEPOOL_ASSIGN(const Reply reply, client->run_command({"INFO", "replication"}));
+  PAGEPOOL_ASSIGN(const Reply reply, client->run_command({"INFO"}));
   return reply.text.find("role:master") != std::string::npos;
 }
 

@@ -21,6 +21,8 @@ constexpr Duration kFailingSweepTimeout = std::chrono::milliseconds(500);
 constexpr std::uint32_t kMaxClearedEntriesPerStep = 65536;
 constexpr const char* kNotPrimaryMessage =
     "this member is not the primary of its group, so the volume operation has no effect";
+constexpr const char* kSteppedDownMessage =
+    "this member has stepped down, so the volume operation may or may not take effect";
 
 // Writing that many checksum blocks later could delay a checkpoint round, so the operation does it.
 bool is_large_range(ChecksumBlockRange blocks) {
@@ -151,6 +153,7 @@ Duration VolumeManager::start_next_request() {
   const auto request = read_control_request<VolumeRequest>(mailbox);
   // The channel's next request comes with a notification, and so waits for those of the others.
   channel_queue_.pop_front();
+  const std::uint64_t term = shared_.header->group.serving_term.load();
   const Result<VolumeRecord> record = make_record(request);
   if (!record) {
     finish_operation(Failure(record.error()));
@@ -162,7 +165,11 @@ Duration VolumeManager::start_next_request() {
   operation_.record_number = operation_.submitted_number.load() + 1;
   if (request.operation == VolumeOperation::kResize &&
       record->page_count == record->old_page_count) {
-    finish_operation({});
+    // Nothing is logged, so this success is a read.
+    const bool is_current =
+        !shared_.get_config().is_group_member || shared_.header->group.holds_lease(term);
+    finish_operation(is_current ? Status()
+                                : Failure(Error{ErrorCode::kReadOnly, kNotPrimaryMessage}));
   } else {
     operation_.is_active.store(true);
     stage_ = Stage::kReserve;
@@ -358,10 +365,6 @@ Error VolumeManager::describe_log_failure() const {
                         operation_.log_result == ErrorCode::kIo ? "has no effect"
                                                                 : "may or may not be durable")};
   }
-  if (operation_.log_result == ErrorCode::kOutcomeUnknown) {
-    return {ErrorCode::kOutcomeUnknown,
-            "this member has stepped down, so the volume operation may or may not take effect"};
-  }
   if (log.files.stops_writes()) return log.files.get_error();
   return {ErrorCode::kIo,
           "the log is full because checkpoints fail, so the volume operation has no effect; read "
@@ -414,8 +417,11 @@ void VolumeManager::cancel_operation(const Error& error) {
 
 void VolumeManager::finish_operation(const Status& result) {
   ControlReply reply{.code = ErrorCode::kOk, .value = operation_.record.id};
-  if (!result)
+  if (!result) {
     reply = {.code = result.error().code, .text = decltype(reply.text)(result.error().message)};
+  } else if (operation_.uncommitted_number.load() == operation_.record_number) {
+    reply = {.code = ErrorCode::kOutcomeUnknown, .text = decltype(reply.text)(kSteppedDownMessage)};
+  }
   complete_control_request(shared_, waker_, operation_.channel_index, operation_.request_position,
                            reply);
   operation_.is_active.store(false);

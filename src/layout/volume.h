@@ -89,6 +89,8 @@ struct VolumeOperationState {
   Atomic<std::uint64_t, Owner::kCheckpointer> submitted_number;
   // The wal_writer stores it here after `log_result`, which is kOk, kIo or kOutcomeUnknown.
   Atomic<std::uint64_t, Owner::kWalWriter> completed_number;
+  // The last record that a deposed primary has published without knowing it to be committed.
+  Atomic<std::uint64_t, Owner::kWalWriter> uncommitted_number;
   ErrorCode log_result;
   std::int32_t log_errno;  // LogState::write_errno at that time.
   // The wal_writer stores the LSN of the durable record before it changes the volume table. The

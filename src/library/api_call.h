@@ -57,6 +57,16 @@ Status query_session(Attachment& attachment, Function function) {
   }
 }
 
+// The same for a function that reads the volume table, which needs a group's lease.
+template <typename Function>
+Status query_serving_session(Attachment& attachment, Function function) {
+  while (true) {
+    PAGEPOOL_ASSIGN(Session* const session, attachment.get_serving_session());
+    Status status = function(*session);
+    if (session->is_serving()) return status;
+  }
+}
+
 template <typename Function>
 int call_session(pagepool_handle* handle, Function function) {
   return call_attachment(

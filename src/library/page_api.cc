@@ -142,7 +142,7 @@ int api::scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_REQUIRE_POINTER(buffer);
     std::size_t page_size_bytes = 0;
-    PAGEPOOL_TRY(query_session(attachment, [&](const Session& session) {
+    PAGEPOOL_TRY(query_serving_session(attachment, [&](const Session& session) {
       page_size_bytes = session.get_shared_state().get_config().page_size_bytes;
       return validate_range(session, volume_id, first_page_number, page_count);
     }));
@@ -161,7 +161,7 @@ int api::scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_
 int api::prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
                         size_t page_count) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
-    PAGEPOOL_TRY(query_session(attachment, [&](const Session& session) {
+    PAGEPOOL_TRY(query_serving_session(attachment, [&](const Session& session) {
       return validate_range(session, volume_id, first_page_number, page_count);
     }));
     return attachment.prefetch_pages(make_page_key(volume_id, first_page_number), page_count);

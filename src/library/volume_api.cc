@@ -18,15 +18,10 @@ Result<VolumeName> convert_name(const char* name) {
   return VolumeName(name);
 }
 
-// Calls `Status function(Session&)`, and discards its result unless the server has kept serving.
 template <typename Function>
 int query_volumes(pagepool_handle* handle, Function function) {
-  return call_attachment(handle, [&](Attachment& attachment) -> Status {
-    PAGEPOOL_ASSIGN(Session* const session, attachment.get_serving_session());
-    Status status = function(*session);
-    if (!session->is_serving()) return Failure(Error{ErrorCode::kReadOnly});
-    return status;
-  });
+  return call_attachment(
+      handle, [&](Attachment& attachment) { return query_serving_session(attachment, function); });
 }
 
 Status change_volume(Attachment& attachment, const VolumeRequest& request) {

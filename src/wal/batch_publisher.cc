@@ -37,8 +37,11 @@ void BatchPublisher::acknowledge_batch(const BatchRecord& batch, bool is_committ
   LogState& log = shared_.header->log;
   log.published_header_checksum = batch.header_checksum;
   log.published_lsn.store(batch.next_lsn);
-  if (has_incomplete_volume_record(batch))
-    complete_volume_record(is_committed ? ErrorCode::kOk : ErrorCode::kOutcomeUnknown);
+  if (has_incomplete_volume_record(batch)) {
+    VolumeOperationState& operation = shared_.header->volume_operation;
+    if (!is_committed) operation.uncommitted_number.store(batch.volume_record_number);
+    complete_volume_record(ErrorCode::kOk);
+  }
   PAGEPOOL_FAILPOINT("wal_writer.before_acknowledge");
   for (const BatchedWrite& write : get_writes(batch)) {
     const bool is_installed = write.result.code == ErrorCode::kOk;
