@@ -91,14 +91,13 @@ bool PageInstaller::add_page(const StreamedPage& page) {
   return true;
 }
 
-Status PageInstaller::run_step(bool is_log_idle) {
+Status PageInstaller::run_step() {
   if (std::optional<Status> result = task_.take_result()) {
     PAGEPOOL_TRY(std::move(*result));
     budget_.charge_time(context_.now - start_time_);
-    is_written_ = true;
+    publish_pages();
   }
-  if (is_written_ && is_log_idle) publish_pages();
-  if (task_.is_pending() || is_written_ || is_idle()) return {};
+  if (task_.is_pending() || is_idle()) return {};
   context_.limit_sleep(kStreamPollInterval);
   if (!writing_chunk_) {
     // Checkpoints keep the files while the stream waits for log space.
@@ -122,6 +121,18 @@ Status PageInstaller::run_step(bool is_log_idle) {
 bool PageInstaller::is_superseded(PageKey key) const {
   return check_page_key(context_.shared, key) != ErrorCode::kOk ||
          page_table_.load_lsn(key) >= end_lsn_;
+}
+
+std::set<PageKey> PageInstaller::list_submitted_keys() const {
+  Channel& channel = context_.shared.channels[kStreamChannelIndex];
+  std::set<PageKey> keys;
+  for (std::uint64_t position = channel.completed_count.load();
+       position < channel.submitted_count.load(); ++position) {
+    const WriteRequest& write = channel.get_write(position);
+    for (std::uint32_t index = 0; index < write.page_count; ++index)
+      keys.insert(channel.get_page(write, index).key);
+  }
+  return keys;
 }
 
 // Returns true once every page has its page table leaf.
@@ -176,8 +187,16 @@ Status PageInstaller::start_write() {
 // A kill can leave a page unwritten, which the successor's comparison finds.
 void PageInstaller::publish_pages() {
   const std::shared_ptr<Chunk> chunk = std::exchange(writing_chunk_, nullptr);
+  // The wal_writer can change these entries at any time. Waiting for it would deadlock with a full
+  // log, whose checkpoint needs the files.
+  const std::set<PageKey> submitted_keys = list_submitted_keys();
+  if (!submitted_keys.empty()) {
+    const std::uint64_t position =
+        context_.shared.channels[kStreamChannelIndex].submitted_count.load() - 1;
+    required_lsn_ = stream_.next_lsns[position % kChannelWriteCapacity];
+  }
   for (const auto& [key, version, image] : chunk->pages) {
-    if (is_superseded(key)) continue;
+    if (submitted_keys.contains(key) || is_superseded(key)) continue;
     const PageRecord record = page_table_.find_record(key);
     clear_page_entry(context_.shared, *record.entry);
     record.checksum->store_release(version.checksum);
@@ -188,7 +207,6 @@ void PageInstaller::publish_pages() {
         chunk->volume_id, chunk->file_version);
   }
   chunk->files.reset();
-  is_written_ = false;
   has_requested_leaves_ = false;
   stream_.excluded_volume_id.store(0);
   context_.waker.wake_service(ServiceId::kCheckpointer);

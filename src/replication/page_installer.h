@@ -1,7 +1,7 @@
 #pragma once
 
 #include <memory>
-#include <vector>
+#include <set>
 
 #include "pacing/delay_budget.h"
 #include "replication/stream_context.h"
@@ -22,15 +22,18 @@ class PageInstaller {
   // Returns false if the call must be repeated in a later step.
   [[nodiscard]] bool add_page(const StreamedPage& page);
 
-  // It changes the page table only while `is_log_idle`, because the wal_writer does so otherwise.
-  Status run_step(bool is_log_idle);
-  [[nodiscard]] bool awaits_idle_log() const { return is_written_; }
+  Status run_step();
   [[nodiscard]] bool is_idle() const { return !filling_chunk_ && !writing_chunk_; }
+  // Whether each added page is installed, or superseded by the local log.
+  [[nodiscard]] bool is_complete() const {
+    return is_idle() && context_.log.get_end_lsn() >= required_lsn_;
+  }
 
  private:
   struct Chunk;
 
   [[nodiscard]] bool is_superseded(PageKey key) const;
+  [[nodiscard]] std::set<PageKey> list_submitted_keys() const;
   Result<bool> request_leaves();
   Status start_write();
   void publish_pages();
@@ -39,13 +42,13 @@ class PageInstaller {
   StreamState& stream_;
   PageTable page_table_;
   Lsn end_lsn_;
+  Lsn required_lsn_ = 0;
   DelayBudget budget_;
   std::shared_ptr<Chunk> filling_chunk_;
   std::shared_ptr<Chunk> writing_chunk_;
   BackgroundTask task_;
   TimePoint start_time_;
   bool has_requested_leaves_ = false;
-  bool is_written_ = false;
 };
 
 }  // namespace pagepool

@@ -103,10 +103,7 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
     case PeerMessageType::kBatch: {
       PAGEPOOL_ASSIGN(const StreamedBatch batch, decode_batch_message(message, config));
       // A copied page must not reappear after a truncation that follows it.
-      if (copy_ && (batch.header.volume_record ? !copy_->installer.is_idle()
-                                               : copy_->installer.awaits_idle_log())) {
-        return false;
-      }
+      if (copy_ && batch.header.volume_record && !copy_->installer.is_idle()) return false;
       return applier_->submit_batch(batch);
     }
     case PeerMessageType::kCopiedPage: {
@@ -140,8 +137,8 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
 
 Status StandbySession::advance_copy() {
   copy_->versions.queue_requests(connection_);
-  PAGEPOOL_TRY(copy_->installer.run_step(applier_->is_idle()));
-  if (!copy_->versions.is_complete() || !copy_->installer.is_idle()) return {};
+  PAGEPOOL_TRY(copy_->installer.run_step());
+  if (!copy_->versions.is_complete() || !copy_->installer.is_complete()) return {};
   copy_.reset();
   TermHistory history = context_.log.get_history();
   history.is_copying = 0;
