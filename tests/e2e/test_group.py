@@ -4,6 +4,7 @@ import concurrent.futures
 import ctypes
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 import redis
@@ -45,6 +46,36 @@ def test_redis_py_follows_a_promotion_and_a_failover(start_group):
     assert read_page() == make_page(1)
     group.wait_until_in_sync()[0].kill()
     assert read_page() == make_page(1)
+
+
+def test_connection_that_expects_the_primary_is_closed_after_a_promotion(start_group):
+    primary, standby = start_group(copies=2).wait_until_in_sync()
+    client = primary.connect()
+    assert client.info()["role"] == "master"
+    standby.run_cli("promote")
+    with pytest.raises(redis.ConnectionError):
+        client.set("main:1", make_page(1))
+    assert not any(standby.execute_command("GET", "main:1"))
+
+
+@pytest.mark.skipif("IOREDIS_PATH" not in os.environ, reason="see docs/testing.md")
+def test_ioredis_follows_a_promotion_and_a_failover(start_group):
+    group = start_group()
+    command = ["node", Path(__file__).with_name("sentinel_client.js")]
+    command += [str(port) for _, port in group.addresses]
+    environment = os.environ | {"NODE_PATH": os.environ["IOREDIS_PATH"]}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, env=environment, bufsize=0, **pipes) as client:
+
+        def write_and_read(line):
+            client.stdin.write(line)
+            assert client.stdout.readline() == line
+
+        write_and_read(b"start\n")
+        group.wait_until_in_sync()[1].run_cli("promote")
+        write_and_read(b"promotion\n")
+        group.wait_until_in_sync()[0].kill()
+        write_and_read(b"failover\n")
 
 
 def test_attached_process_waits_for_its_promotion_and_needs_the_lease(start_group):

@@ -16,10 +16,14 @@ bool may_have_taken_effect(ErrorCode code) {
   return code == ErrorCode::kOk || code == ErrorCode::kOutcomeUnknown;
 }
 
-Failure reject_request(Request& request) {
+CommandResult reject_request(Request& request) {
   request.context.volume_list = {};
-  // Such a client looks for the primary again only when it loses its connection.
-  request.state.is_closing |= request.state.expects_primary && !has_submitted_update(request);
+  // Such a client looks for the primary, and repeats its requests, only when it loses its
+  // connection.
+  if (request.state.expects_primary && !has_submitted_update(request)) {
+    request.state.is_closing = true;
+    return CommandStatus::kComplete;
+  }
   const GroupSnapshot snapshot = take_group_snapshot(request.environment.shared);
   return make_error(ErrorCode::kReadOnly,
                     "this member is not the serving primary of group {}, so the request had no "
