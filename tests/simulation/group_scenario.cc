@@ -316,6 +316,13 @@ class GroupScenario {
     std::string text = network_.etcd_value.text;
     for (const Host& host : hosts_) {
       if (!host.is_running()) continue;
+      const ControlHeader& header = *host.get_shared_state().header;
+      text += fmt::format(
+          "\nrestart_lsn={} excluded_volume_id={} leaf_key_count={} checkpointed_lsn={} "
+          "write_errno={} checkpoint_errno={}",
+          header.stream.restart_lsn.load(), header.stream.excluded_volume_id.load(),
+          header.stream.leaf_key_count.load(), header.log.checkpointed_lsn.load(),
+          header.log.write_errno.load(), header.log.checkpoint_errno.load());
       text += fmt::format("\nhost_index={} waiting_for={}\n{}", host.index,
                           host.get_snapshot().waiting_for.get_text(),
                           describe_state(host.get_shared_state()));

@@ -19,12 +19,20 @@ const Membership::Peer* Membership::find_primary_peer() const {
   return have_same_claim(reported, get_configuration()) ? &entry->second : nullptr;
 }
 
+bool Membership::can_any_standby_claim() const {
+  return is_store_current() || std::ranges::any_of(peers_, [&](const auto& entry) {
+           const MemberReport& report = entry.second.heartbeat.report;
+           return is_reachable(entry.second) && report.has_current_store && !report.is_primary &&
+                  is_in_sync(get_configuration(), entry.first);
+         });
+}
+
 void Membership::update_following() {
   const Peer* primary = find_primary_peer();
   if (primary != nullptr && primary->heartbeat.report.is_primary) {
     const MemberReport& report = primary->heartbeat.report;
-    const bool should_replace =
-        (report.is_blocked && is_store_current()) || (!report.is_serving && is_promotion_forced());
+    const bool should_replace = (report.is_blocked && can_any_standby_claim()) ||
+                                (!report.is_serving && is_promotion_forced());
     if (!should_replace && !has_elapsed(primary->receive_time, kGracePeriod)) {
       grace_start_time_ = std::max(grace_start_time_, primary->receive_time);
       is_following_ = record_.has_read_store && !has_proposal() && is_term_durable() &&

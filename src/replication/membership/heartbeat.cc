@@ -8,8 +8,9 @@ namespace pagepool {
 
 // The field names are part of the protocol between releases. Unknown ones are ignored.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, configuration, durable_number, has_outdated_store,
-                                   is_restarting, is_following, requests_promotion, is_primary,
-                                   is_serving, is_blocked, has_resigned, successor)
+                                   has_current_store, is_restarting, is_following,
+                                   requests_promotion, is_primary, is_serving, is_blocked,
+                                   has_resigned, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogRank, term, end_lsn)
 
 namespace {

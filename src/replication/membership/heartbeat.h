@@ -23,6 +23,7 @@ struct MemberReport {
   GroupConfiguration configuration;
   std::uint64_t durable_number = 0;  // That of the configuration on its disk.
   bool has_outdated_store = false;   // Its last reply from etcd had no key, or an older one.
+  bool has_current_store = false;
   bool is_restarting = false;
   bool is_following = false;  // It grants the primary a lease from Heartbeat::echo on.
   bool requests_promotion = false;

@@ -328,6 +328,7 @@ void Membership::send_heartbeats() {
       .configuration = get_configuration(),
       .durable_number = is_term_durable() ? durable_identity_.configuration.number : 0,
       .has_outdated_store = is_store_outdated(),
+      .has_current_store = is_store_current(),
       .is_restarting = inputs_.is_restarting,
       .is_following = is_following_,
       .requests_promotion =

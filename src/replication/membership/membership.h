@@ -106,6 +106,7 @@ class Membership {
 
   // election.cc: a member that is not the primary.
   [[nodiscard]] const Peer* find_primary_peer() const;
+  [[nodiscard]] bool can_any_standby_claim() const;
   void update_following();
   // Returns what keeps this member from claiming the next term, or "".
   [[nodiscard]] std::string find_claim_obstacle() const;
