@@ -105,14 +105,16 @@ def test_backup_of_a_member_fails_if_a_copy_overlaps_it(start_group, tmp_path):
 
 
 def test_incomplete_copy_is_neither_backed_up_nor_exported(start_group, tmp_path):
-    primary, member, _ = start_group().wait_until_in_sync()
+    primary, member, other = start_group().wait_until_in_sync()
     member.kill()
     shutil.rmtree(member.data_directory)
     primary.execute_command("VOLUME.RESIZE", "main", "512MiB")
     write_pages(primary.connect(), range(60000))
     member.start()
     wait_until(lambda: any(member.data_directory.glob("volumes/*.pages")), "the copy to begin")
-    with pause_processes(primary.get_pids("replicator")):
+    with pause_processes(
+        [entry.pid for entry in primary.list_process_tree() + other.list_process_tree()]
+    ):
         result = member.run_cli("backup", tmp_path / "backup", expected_exit_code=3)
         member.kill()
     assert "may lack acknowledged writes" in result.stderr

@@ -118,6 +118,10 @@ class GroupScenario {
          }},
         {"instance kill", [&] { end_instance(host, /*is_killed=*/true); }},
         {"instance stop", [&] { end_instance(host, /*is_killed=*/false); }},
+        {"restart",
+         [&] {
+           if (host.is_running()) host.servers.back().request_restart();
+         }},
         {"server pause", [&] { pause_server(host); }},
         {"isolation",
          [&] { isolate_host(scheduler_.draw_boolean(0.8) ? host.index : kEtcdHostIndex); }},

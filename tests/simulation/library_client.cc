@@ -75,7 +75,8 @@ class LibraryClient {
 
   void finish_batch(const Batch& batch, int result, bool has_versions) {
     if (const Status status = convert_result(result); !status) {
-      SIMULATION_REQUIRE(result != PAGEPOOL_OUTCOME_UNKNOWN || history_.allows_io_errors,
+      SIMULATION_REQUIRE(result != PAGEPOOL_OUTCOME_UNKNOWN || history_.allows_io_errors ||
+                             history_.allows_failover,
                          "a write has not learned its outcome: {}", status.error().message);
       return batch.is_write() ? history_.fail_write(batch.write_id, status.error())
                               : history_.check_error(batch.operations, status.error());

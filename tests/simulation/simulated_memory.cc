@@ -198,6 +198,8 @@ std::shared_ptr<void> simulation::detach_all_segments() {
 
 void simulation::mark_mappings_as_stopped() {
   for (const auto& [pid, sizes] : reservation_sizes) {
+    if (get_scheduler().get_thread(pid).process->host_index != get_scheduler().get_host_index())
+      continue;
     for (const auto& [address, size_bytes] : sizes) stopped_reservations.insert(address);
   }
 }
