@@ -50,6 +50,8 @@ These rules are not in the model:
 | A standby is removed only if the remaining ones answer within half the timeout | A primary that is cut off from both would remove the first to time out, which may be the only member that can take over |
 | Standbys stop following a primary that lacks a lease and cannot repair that | With one-way loss they would hear it for ever |
 | No grace period after the primary has resigned, or for the primary's own next start | Nobody else holds a lease of that term. The first draft skipped it whenever etcd named the member, but a claim can apply after its sender has restarted and granted a lease; so the identity file records that it has been the primary |
+| Standbys vote against a blocked primary if any of them reaches etcd | The one that reaches etcd needs the other's vote. The test of all 64 partitions found that only when another change gave it a different primary |
+| Of two rival claims, the one that fewer than `min-copies` members can hold is given up, in etcd or on its member | A restore between two claims gives both one number. Neither follows from the other, and the group waited for ever (seeds 5858 and 5893). The loser cannot have served |
 | A deposed primary stays trusted | Its disk has not changed since it had every committed batch |
 | A missing or older key is rewritten when all in-sync members confirm one configuration | This covers the serving primary, and also a power loss of the members and etcd together |
 
@@ -65,8 +67,7 @@ forked worker; that cost was not measured. A request goes to one more server eve
 ## Results
 
 Of 6,000 seeds (`replication_test --gtest_filter='*NoAnswer*' --gtest_repeat=300`), none gives a stale answer. Seed 595 first did, because the test's
-data path kept a standby's acknowledgement across its restart. **Seeds 5858 and 5893 still fail:** etcd is restored between two claims, both get one
-number, and the group does not recover by itself.
+data path kept a standby's acknowledgement across its restart.
 
 One run of 235 s on three 8-vCPU VMs, with etcd and the clients on a fourth, 5,700 written pages/s and a resize requested every 3 s. Its 279,545
 recorded operations were linearizable. Each fault ran once, and the clients tried every member.

@@ -19,8 +19,38 @@ None of the rejected ones was built, so they have reasons and no measurements.
 
 - **Discarding an uncommitted end of the log** was the plan. But a member that restarts cannot know which batches were committed,
   so recovery would need a second, unpublished page table. Instead a member that is not the primary publishes whatever it has
-  logged, no client can read there, and a copy undoes the difference. The costs: a former primary compares all versions, at
+  logged, and a copy undoes the difference; see below. The costs: a former primary compares all versions, at
   16 bytes per page, and the backup of a standby can have writes whose clients never learned an outcome.
 - **Copying in passes until the log covers the rest** needs no lock against checkpoints, but converges only if random writes
   outrun the clients.
 - **Repairing a page in place** races with the reuse of log and spare space. A conditional write does not, but changes the version.
+
+## Why publishing an uncommitted batch is safe
+
+1. Every answer about pages or volumes is checked against the lease after it was computed. `serving_term` is cleared before the
+   wal_writer publishes an uncommitted batch, and no term is served twice.
+2. A member serves again only once all awaited members have its whole log. That commits every batch that it has published, and
+   no client was told that one of those failed.
+3. A member whose log is no prefix of the primary's marks its disk as incomplete before it changes anything. Until the copy has
+   replaced each page whose version or checksum differs, it has the lowest rank, counts as no copy, and refuses a backup.
+4. An uncommitted truncation can destroy committed pages on such a member. The primary has them, and serves only with
+   `--min-copies` complete members.
+
+Deferred writes are the one way to see an uncommitted version. Their pages are discarded before such a batch is published, which fails
+the flush, and each term skips the versions that they can have.
+
+## What the simulation of a group found
+
+The fault tests, the model and the membership test had all passed. The first 1,000 seeds found these:
+
+| Bug | Effect |
+|---|---|
+| A deposed primary published an uncommitted volume record, but told the checkpointer that it had failed | The files of a live volume were released, checkpoints stopped, and the member never rejoined |
+| Copied pages waited for an idle log while they held the volume files | Deadlock with a full log |
+| The first fix of that ended the copy before the batches that replaced its skipped pages | Pages failed their checksum on a member that counted as complete |
+| The range check of a scan or prefetch had no lease | A member with an empty disk answered that the volume does not exist |
+| A deposed primary kept answering deferred writes while it published uncommitted batches | One version was shown for two writes |
+
+Reading the code for those showed that a resize to the current size succeeded without the lease, and that a standby accepted any
+sender with the right term. Two failures came from the simulation itself: a 12-frame pool cannot hold every batch, and a finished
+thread kept its captured file locks.

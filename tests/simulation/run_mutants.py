@@ -441,6 +441,41 @@ MUTANTS = {
         "return pending_queues_.empty();",
         "return true;",
     ),
+    "group_commits_without_standbys": (
+        "replication/primary_stream.cc",
+        "committed_lsn = std::min(committed_lsn, progress.durable_lsn);",
+        "",
+    ),
+    "group_lease_never_ends": (
+        "layout/group_state.h",
+        "now < lease_deadline.load_after_copy()",
+        "now < BootTime::max()",
+    ),
+    "group_flush_survives_a_demotion": (
+        "wal/wal_writer.cc",
+        "if (!is_committed) publisher_.discard_deferred_pages();",
+        "",
+    ),
+    "group_acknowledges_after_a_demotion": (
+        "wal/batch_publisher.cc",
+        "is_committed ? write.result : failure",
+        "is_committed || is_installed ? write.result : failure",
+    ),
+    "group_term_has_no_gap": (
+        "replication/member_log.h",
+        "config.get_deferred_block_count() + 1",
+        "config.get_blocks_per_page()",
+    ),
+    "group_copy_keeps_uncommitted_pages": (
+        "replication/page_comparison.cc",
+        "version != other",
+        "version.lsn > other.lsn",
+    ),
+    "group_trusts_a_restarted_member": (
+        "replication/membership/election.cc",
+        "if (!record_.is_trusted) {",
+        "if (false) {",
+    ),
 }
 
 
@@ -459,7 +494,8 @@ def run_mutant(directory, name, seed_count):
     path.write_text(source.replace(original, replacement))
     build_simulation(directory)
     path.write_text(source)
-    command = [directory / "build/pagepool_simulation", "1", str(seed_count)]
+    scenario_flags = ["--group"] if name.startswith("group_") else []
+    command = [directory / "build/pagepool_simulation", *scenario_flags, "1", str(seed_count)]
     options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen(command, **options, process_group=0) as simulation:
         lines = []
