@@ -5,6 +5,11 @@
 #include "replication/page_repair.h"
 
 namespace pagepool {
+namespace {
+
+constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(100);
+
+}  // namespace
 
 Status MemberSession::receive_messages() {
   if (applier_) {
@@ -111,8 +116,17 @@ Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited
   return connection_.flush_output();
 }
 
+Lsn MemberSession::limit_commits(const RecentBatches& recent) {
+  const RecentBatches::Batch* batch = recent.find_batch(report_.durable_lsn);
+  if (!sender_ || report_.durable_lsn >= recent.get_released_lsn() ||
+      (batch != nullptr && batch->capture_time > context_.now - kMaxCurrentLag)) {
+    throttle_ = {};
+    return CatchUpThrottle::kNoLimit;
+  }
+  return throttle_.limit_commits(context_.now, report_.durable_lsn, recent.get_released_lsn());
+}
+
 MemberProgress MemberSession::get_progress(const RecentBatches& recent) const {
-  constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(100);
   MemberProgress progress{.wait_start_time = report_time_,
                           .copied_page_count = differences_.get_sent_page_count()};
   if (report_.is_copying != 0) progress.state = MemberProgress::State::kCopying;

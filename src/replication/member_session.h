@@ -4,6 +4,7 @@
 
 #include "replication/batch_applier.h"
 #include "replication/batch_sender.h"
+#include "replication/catch_up_throttle.h"
 #include "replication/page_comparison.h"
 
 namespace pagepool {
@@ -32,6 +33,8 @@ class MemberSession {
   [[nodiscard]] MemberProgress get_progress(const RecentBatches& recent) const;
   // Also during a copy, when it does not count. 0 before the first report.
   [[nodiscard]] Lsn get_logged_lsn() const { return report_.durable_lsn; }
+  // For a member that is not awaited. Returns up to which LSN batches may commit.
+  [[nodiscard]] Lsn limit_commits(const RecentBatches& recent);
   void request_repair(PageKey key) {
     connection_.queue_message(PeerMessageType::kRepairRequest, key);
   }
@@ -51,6 +54,7 @@ class MemberSession {
   ProgressReport report_;
   TimePoint report_time_ = context_.now;
   bool has_sent_synchronized_ = false;
+  CatchUpThrottle throttle_;
   DifferenceSender differences_{context_};
   PageLoader repair_loader_{context_};
 };

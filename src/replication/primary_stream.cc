@@ -136,6 +136,10 @@ void PrimaryStream::commit_batches() {
     committed_lsn = std::min(committed_lsn, progress.durable_lsn);
     has_all_logs &= progress.has_committed_log;
   }
+  for (auto& [address, member] : members_) {
+    if (member.session && !member.is_awaited)
+      committed_lsn = std::min(committed_lsn, member.session->limit_commits(*recent_));
+  }
   if (!is_synchronized()) {
     // So far all batches are empty. The copy to an awaited member can begin only after them.
     committed_lsn = recent_->get_head_lsn();
