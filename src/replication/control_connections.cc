@@ -36,11 +36,13 @@ void ControlConnections::add_incoming(const MemberAddress& sender, PeerConnectio
 }
 
 void ControlConnections::run_step() {
+  context_.silent_members.clear();
   for (auto& [address, link] : outgoing_) {
     const Status status = link.connection ? advance_outgoing(link) : Status();
     if (status) continue;
     if (std::exchange(link.last_error, status.error().message) != status.error().message)
       log_warning("cannot reach member {}: {}", address, link.last_error);
+    if (status.error().code == ErrorCode::kTimeout) context_.silent_members.push_back(address);
     link.connection.reset();
     link.deadline = TimePoint::max();
   }

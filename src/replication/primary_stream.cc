@@ -40,6 +40,10 @@ void PrimaryStream::update_source() {
 void PrimaryStream::run_step() {
   if (stream_.has_abandoned_batches(stream_.mode.load())) return;
   for (auto& [address, member] : members_) {
+    // After a partition, TCP would retransmit seconds later than a new connection succeeds.
+    if (member.session && member.session->get_position() != nullptr &&
+        std::ranges::count(context_.silent_members, address) != 0)
+      check_session(address, member, make_error(ErrorCode::kTimeout, "the member is silent"));
     if (!member.session && context_.now >= member.retry_time) {
       member.session.emplace(context_, address, orders_.term, member.min_resume_lsn);
       member.retry_time = context_.now + kReconnectDelay;

@@ -64,6 +64,8 @@ struct StreamContext {
   MemberLog& log;
   TimePoint now{};  // When the step began.
   Duration sleep_limit{};
+  std::vector<MemberAddress>
+      silent_members{};  // Whose control connection has timed out in this step.
 };
 
 }  // namespace pagepool
