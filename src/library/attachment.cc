@@ -76,14 +76,17 @@ Result<Session*> Attachment::replace_session() try {
     if (status) continue;
     const Error& error = status.error();
     if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout) {
-      if (!session_) return Failure(error);
-      retire_session();  // The attach may need its descriptors.
+      if (target_.server_implementation != nullptr || (!session_ && !retained_pool_))
+        return Failure(error);
+      retire_session();  // The attach may need their descriptors and addresses.
+      retained_pool_.reset();
       continue;
     }
     if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
     const Duration remaining_time = deadline - get_time();
     if (remaining_time <= Duration::zero()) {
       retire_session();
+      retained_pool_.reset();
       return make_error(ErrorCode::kUnavailable,
                         "{}; restart_timeout={} expired; the next call tries again", error.message,
                         format_duration(target_.restart_timeout));
@@ -101,7 +104,8 @@ Status Attachment::open_session(Duration timeout) {
   if (!connection) return Failure(target_.classify_attach_error(std::move(connection.error())));
   retire_session();
   if (connection->grant.reply.code != ErrorCode::kOk) return select_server_library(*connection);
-  auto session = Session::open(target_.socket_path, std::move(*connection));
+  auto session =
+      Session::open(target_.socket_path, std::move(*connection), std::move(retained_pool_));
   if (!session) return Failure(target_.classify_attach_error(std::move(session.error())));
   if (has_orphaned_writes_) PAGEPOOL_TRY(wait_for_fence(**session, target_.call_limit));
   has_orphaned_writes_ = false;
@@ -172,7 +176,11 @@ void Attachment::retire_session() {
   if (recovered_lsn) target_.dependencies.confirm_versions(*recovered_lsn);
   requests_.fail_submitted_writes();
   if (poll_descriptor_) poll_descriptor_->remove_sources();
-  if (session_->has_pins()) move_session_to_list();
+  if (session_->has_pins()) {
+    move_session_to_list();
+  } else if (!session_->is_server_alive()) {
+    retained_pool_ = session_->retain_pool();
+  }
   session_.reset();
 }
 
@@ -444,9 +452,20 @@ Status Attachment::export_requests(TransferredHandle state, const Implementation
   state.requests = requests.data();
   state.request_count = requests.size();
   state.poll_descriptor = poll_descriptor_ ? poll_descriptor_->get_descriptor() : -1;
+  std::vector<TransferredChunk> chunks;
+  if (retained_pool_) {
+    for (const auto& [segment, size_bytes] : retained_pool_->chunks)
+      chunks.push_back({segment.id, segment.creator_pid, size_bytes});
+    state.pool_address = retained_pool_->addresses->get_range().data();
+    state.pool_range_bytes = retained_pool_->addresses->get_range().size();
+  }
+  state.chunks = chunks.data();
+  state.chunk_count = chunks.size();
   if (successor.import_handle(&state, new_handle) != PAGEPOOL_OK)
     return copy_failure(ErrorCode::kResourceExhausted, successor.get_last_error());
   requests_ = RequestQueue();
+  if (retained_pool_) retained_pool_->addresses->abandon();
+  retained_pool_.reset();
   if (poll_descriptor_) poll_descriptor_->release_descriptor();
   poll_descriptor_.reset();
   return {};
@@ -454,8 +473,16 @@ Status Attachment::export_requests(TransferredHandle state, const Implementation
 
 Status Attachment::import_requests(const TransferredHandle& state) {
   requests_.import_requests({state.requests, state.request_count});
-  if (state.poll_descriptor < 0) return {};
-  PAGEPOOL_ASSIGN(poll_descriptor_, PollDescriptor::adopt_descriptor(state.poll_descriptor));
+  // It gets its addresses once nothing else can fail.
+  auto pool = std::make_unique<RetainedPool>();
+  for (const TransferredChunk& chunk : std::span(state.chunks, state.chunk_count))
+    pool->chunks.push_back({{chunk.segment_id, chunk.creator_pid}, chunk.size_bytes});
+  if (state.poll_descriptor >= 0) {
+    PAGEPOOL_ASSIGN(poll_descriptor_, PollDescriptor::adopt_descriptor(state.poll_descriptor));
+  }
+  if (state.chunk_count == 0) return {};
+  pool->addresses.emplace(AddressRange::adopt_range({state.pool_address, state.pool_range_bytes}));
+  retained_pool_ = std::move(pool);
   return {};
 }
 

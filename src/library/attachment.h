@@ -65,8 +65,8 @@ class Attachment {
   // Call it after every other operation.
   void update_poll_descriptor();
 
-  // Adds the requests and the poll descriptor to `state`, and moves them to a handle of
-  // `successor`.
+  // Adds the requests, the poll descriptor and the retained pool to `state`, and moves them to a
+  // handle of `successor`.
   Status export_requests(TransferredHandle state, const Implementation& successor,
                          pagepool_handle** new_handle);
   Status import_requests(const TransferredHandle& state);
@@ -102,6 +102,7 @@ class Attachment {
   void wait_for_requests(Predicate is_done, TimePoint deadline);
 
   std::unique_ptr<Session> session_;
+  std::unique_ptr<RetainedPool> retained_pool_;  // Of the previous session, until the next one.
   AttachTarget& target_;
   TimePoint attach_time_;         // When replace_session() last succeeded.
   SessionList pinning_sessions_;  // Replaced ones. Each stays mapped until its last unpin.

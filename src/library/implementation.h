@@ -3,11 +3,12 @@
 #include <pagepool/pagepool.h>
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 // The interface between the loader, which has the exported functions, and an implementation, which
 // may belong to any other release. Append to the table and the structs; change nothing in them.
-// TransferredRequest, an array element, keeps its size.
+// An array element keeps its size.
 
 // The exported functions that the loader forwards: F(name, (parameters), (arguments)).
 // clang-format off
@@ -68,6 +69,13 @@ struct TransferredRequest {
   std::uint64_t is_lost_write;  // Later writes fail until this completion is taken.
 };
 
+// A System V segment that is attached for reading and writing, directly after the previous one.
+struct TransferredChunk {
+  std::int32_t segment_id;
+  std::int32_t creator_pid;
+  std::uint64_t size_bytes;
+};
+
 // All of a handle that moves to another implementation. Its pins stay behind.
 struct TransferredHandle {
   std::uint64_t size_bytes = sizeof(TransferredHandle);  // Tells which fields the sender has.
@@ -84,6 +92,11 @@ struct TransferredHandle {
   const TransferredRequest* requests;
   std::uint32_t request_count;
   std::int32_t poll_descriptor;  // An epoll instance without sources, or -1.
+  // Unless `chunk_count` is 0, reserved addresses that start with the chunks of the previous start.
+  std::byte* pool_address;
+  std::uint64_t pool_range_bytes;
+  const TransferredChunk* chunks;
+  std::uint64_t chunk_count;
 };
 
 struct Implementation {
@@ -99,7 +112,7 @@ struct Implementation {
   // server's implementation. The old one remains for unpin_page and detach.
   int (*export_handle)(pagepool_handle* handle, const Implementation** implementation,
                        pagepool_handle** new_handle);
-  // Takes `state->poll_descriptor` only if it succeeds.
+  // Takes `state->poll_descriptor` and the addresses only if it succeeds.
   int (*import_handle)(const TransferredHandle* state, pagepool_handle** handle);
   decltype(&pagepool_detach) detach;
   decltype(&pagepool_interrupt_call) interrupt_call;

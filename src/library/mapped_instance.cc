@@ -13,9 +13,40 @@ struct InstanceTable {
   std::map<int, std::weak_ptr<MappedInstance>> instances;
 };
 
+// Resets `retained` unless the result is its range.
+Result<AddressRange> reserve_pool_range(const SharedState& shared,
+                                        std::unique_ptr<RetainedPool>& retained) {
+  const InstanceConfig& config = shared.get_config();
+  const std::uint64_t max_bytes = config.get_pool_range_bytes(config.max_extent_count);
+  if (retained && retained->addresses->get_range().size() == max_bytes) {
+    const std::span<std::byte> range = retained->addresses->get_range();
+    retained->addresses->abandon();
+    return AddressRange::adopt_range(range);
+  }
+  retained.reset();
+  const CommittedSize size = shared.header->barrier.committed.load();
+  return AddressRange::reserve_between(config.get_pool_range_bytes(size.extent_count), max_bytes);
+}
+
 }  // namespace
 
-Result<std::shared_ptr<MappedInstance>> MappedInstance::map_instance(AttachGrant grant) {
+std::unique_ptr<RetainedPool> MappedInstance::retain_pool(
+    const std::shared_ptr<MappedInstance>& instance) noexcept try {
+  auto& table = get_process_local<InstanceTable>();
+  const std::lock_guard lock(table.mutex);
+  if (instance.use_count() != 1) return nullptr;
+  auto pool = std::make_unique<RetainedPool>();
+  pool->chunks = instance->mapping.list_attached_chunks();
+  if (pool->chunks.empty()) return nullptr;
+  table.instances.erase(instance->control_memory.get_segment_id());
+  pool->addresses.emplace(std::move(instance->pool_addresses));
+  return pool;
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
+Result<std::shared_ptr<MappedInstance>> MappedInstance::map_instance(
+    AttachGrant grant, std::unique_ptr<RetainedPool> retained) {
   auto& table = get_process_local<InstanceTable>();
   const std::lock_guard lock(table.mutex);
   std::erase_if(table.instances, [](const auto& entry) { return entry.second.expired(); });
@@ -30,13 +61,10 @@ Result<std::shared_ptr<MappedInstance>> MappedInstance::map_instance(AttachGrant
       ControlMemory control,
       ControlMemory::attach(grant.reply.control_segment_id, tables, /*is_attached_process=*/true));
   grant.descriptors.resize(kFirstTableDescriptorIndex);
-  const InstanceConfig& config = control.get_state().get_config();
-  const CommittedSize size = control.get_state().header->barrier.committed.load();
-  PAGEPOOL_ASSIGN(AddressRange pool, AddressRange::reserve_between(
-                                         config.get_pool_range_bytes(size.extent_count),
-                                         config.get_pool_range_bytes(config.max_extent_count)));
+  PAGEPOOL_ASSIGN(AddressRange pool, reserve_pool_range(control.get_state(), retained));
   auto instance = std::make_shared<MappedInstance>(std::move(control), std::move(pool),
                                                    std::move(grant.descriptors));
+  if (retained) PAGEPOOL_TRY(instance->mapping.adopt_chunks(retained->chunks));
   entry = instance;
   return instance;
 }

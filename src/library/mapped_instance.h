@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "access/page_files.h"
@@ -12,11 +13,29 @@
 
 namespace pagepool::library {
 
+// The chunks that a process keeps attached from one start of a server to the next. Each attach and
+// detach takes a lock that all processes of the host share.
+struct RetainedPool {
+  ~RetainedPool() {
+    if (addresses && !process.is_current()) addresses->abandon();
+  }
+
+  std::optional<AddressRange> addresses;
+  std::vector<AttachedChunk> chunks;
+  ProcessIdentity process;
+};
+
 // The segments and descriptors of one start of a server. All sessions of a process share them, and
 // the last one unmaps them. A child of fork() may only destroy an inherited object.
 struct MappedInstance {
   // Returns this process's mapping of the instance that sent `grant`, and creates it if necessary.
-  static Result<std::shared_ptr<MappedInstance>> map_instance(AttachGrant grant);
+  static Result<std::shared_ptr<MappedInstance>> map_instance(
+      AttachGrant grant, std::unique_ptr<RetainedPool> retained);
+
+  // Takes the chunks of `instance`, which may then only be destroyed. Returns null if another
+  // session uses it, or there is nothing to keep.
+  static std::unique_ptr<RetainedPool> retain_pool(
+      const std::shared_ptr<MappedInstance>& instance) noexcept;
 
   MappedInstance(ControlMemory control, AddressRange pool, std::vector<FileDescriptor> descriptors);
   ~MappedInstance();

@@ -28,9 +28,10 @@ Failure make_read_error(VolumeId volume_id, std::uint64_t page_number, const Rea
 }
 
 Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path,
-                                               AttachConnection connection) {
+                                               AttachConnection connection,
+                                               std::unique_ptr<RetainedPool> retained) {
   const AttachReply reply = connection.grant.reply;
-  auto instance = MappedInstance::map_instance(std::move(connection.grant));
+  auto instance = MappedInstance::map_instance(std::move(connection.grant), std::move(retained));
   if (!instance) return make_attach_failure(socket_path, instance.error());
   // The supervisor cannot check the namespace of another user's process.
   if (get_peer_pid(connection.socket.get()) != (*instance)->shared.get_config().supervisor_pid) {

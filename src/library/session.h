@@ -31,10 +31,16 @@ class Session {
  public:
   // Fails with kUnavailable if the server has stopped since its reply.
   static Result<std::unique_ptr<Session>> open(const std::string& socket_path,
-                                               AttachConnection connection);
+                                               AttachConnection connection,
+                                               std::unique_ptr<RetainedPool> retained);
 
   Session(std::string socket_path, FileDescriptor socket, std::shared_ptr<MappedInstance> instance,
           const AttachReply& reply);
+
+  // Call it just before the destruction. See MappedInstance::retain_pool().
+  [[nodiscard]] std::unique_ptr<RetainedPool> retain_pool() {
+    return MappedInstance::retain_pool(instance_);
+  }
 
   // Gives up the pins and the slot from another thread, while the session's own thread is alive.
   void revoke_slot();

@@ -54,6 +54,8 @@ Result<AddressRange> AddressRange::reserve_between(std::uint64_t min_bytes,
   return reserve(min_bytes + round_down(spare_bytes / 4, kHugePageSizeBytes));
 }
 
+AddressRange AddressRange::adopt_range(std::span<std::byte> range) { return AddressRange(range); }
+
 AddressRange::~AddressRange() {
   if (range_.empty()) return;
   restore_memcheck(range_);

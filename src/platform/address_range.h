@@ -22,6 +22,9 @@ class AddressRange {
   // reserves `min_bytes` and at most a quarter of the remaining ones.
   static Result<AddressRange> reserve_between(std::uint64_t min_bytes, std::uint64_t max_bytes);
 
+  // Takes over the range of an abandoned object, with its mappings.
+  static AddressRange adopt_range(std::span<std::byte> range);
+
   AddressRange(AddressRange&& other) noexcept : range_(std::exchange(other.range_, {})) {}
   AddressRange& operator=(AddressRange&&) = delete;  // Would unmap a range in use.
   ~AddressRange();

@@ -41,6 +41,36 @@ PoolMapping::PoolMapping(const SharedState& shared, std::span<std::byte> range, 
   std::ignore = set_descriptor_access({0, config_.max_extent_count}, false);
 }
 
+std::vector<AttachedChunk> PoolMapping::list_attached_chunks() {
+  const std::lock_guard lock(mutex_);
+  std::vector<AttachedChunk> attached_chunks;
+  for (const Chunk& chunk : chunks_) {
+    if (chunk.accessible_end != chunk.extents.end) break;
+    attached_chunks.push_back({shared_.header->chunks.segments[attached_chunks.size()].load(),
+                               get_extents(chunk.extents).size()});
+  }
+  return attached_chunks;
+}
+
+Status PoolMapping::adopt_chunks(std::span<const AttachedChunk> attached_chunks) {
+  const std::lock_guard lock(mutex_);
+  const std::uint32_t max_extent_count = state_.bounds.load().min_extent_count;
+  std::uint32_t extent_count = 0;
+  for (std::size_t index = 0; index < std::min(attached_chunks.size(), chunks_.size()); ++index) {
+    Chunk& chunk = chunks_[index];
+    if (chunk.extents.end > max_extent_count ||
+        attached_chunks[index].segment != shared_.header->chunks.segments[index].load() ||
+        attached_chunks[index].size_bytes != get_extents(chunk.extents).size()) {
+      break;
+    }
+    chunk.is_attached = true;
+    extent_count = chunk.accessible_end = chunk.extents.end;
+  }
+  const std::span<std::byte> rest = range_.subspan(extent_count * config_.extent_size_bytes);
+  if (!rest.empty()) PAGEPOOL_TRY(unmap_memory(rest));
+  return extend_descriptors(extent_count);
+}
+
 void PoolMapping::change_one_chunk() {
   const TimePoint observed_end_time = state_.lease_end_time.load();
   if (is_mapping_lease_held(observed_end_time, get_time())) return;

@@ -11,6 +11,12 @@
 
 namespace pagepool {
 
+// A chunk that is attached, and accessible as a whole, directly after the previous one.
+struct AttachedChunk {
+  SegmentIdentity segment;
+  std::uint64_t size_bytes;
+};
+
 // One process's view of the frames: a range of addresses in which it attaches the chunks. A prefix
 // of each attached chunk is accessible, and so are the huge pages that the process has pinned. The
 // threads of a process share it.
@@ -27,6 +33,11 @@ class PoolMapping {
   // others.
   PoolMapping(const SharedState& shared, std::span<std::byte> range,
               Role role = Role::kCoordinator);
+
+  // These pass the first chunks to the mapping of a later start in the same range. Call the second
+  // before any other method. It unmaps the chunks that this start does not have.
+  [[nodiscard]] std::vector<AttachedChunk> list_attached_chunks();
+  Status adopt_chunks(std::span<const AttachedChunk> attached_chunks);
 
   // If the mapping is outside the bounds and no other process has the lease, attaches or detaches
   // one chunk, and adjusts the accessible prefix of the chunk before it.

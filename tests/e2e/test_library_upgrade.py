@@ -13,7 +13,7 @@ import pytest
 
 from harness.binaries import BUILD_DIRECTORY
 from harness.pages import PAGE_SIZE_BYTES
-from harness.processes import start_process
+from harness.processes import list_chunks, start_process
 from harness.restarts import install_binary, restart_in_place
 from library.binding import Code, Handle, Operation, get_last_error, make_page
 from library.sqlite_client import start_child
@@ -106,6 +106,31 @@ def test_unflushed_writes_and_forked_children_continue_in_the_other_release(serv
             assert handle.read_page(2) == make_page(2, sequence)
         assert deferred_handle.read_page(1) == make_page(1, 1)
         assert deferred_handle.try_call("flush_writes") == Code.OK
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_process_keeps_the_chunks_attached_that_the_next_start_has(server, is_killed):
+    def list_mapped_chunk_ids():
+        chunk_ids = {chunk["shmid"] for pid in pids for chunk in list_chunks(pid)}
+        rows = [line.split() for line in Path("/proc/self/maps").read_text().splitlines()]
+        return {int(row[4]) for row in rows if "SYSV" in "".join(row[5:])} & chunk_ids
+
+    pids = [server.process.pid]
+    server.resize_pool("1088MiB")
+    with Handle(server.socket_path) as handle:
+        handle.write_pages(range(1024), 1)
+        first_id, _ = sorted(list_mapped_chunk_ids())
+        for directory in (OTHER_DIRECTORY, OTHER_DIRECTORY, BUILD_DIRECTORY):
+            install_binary(server, directory / "pagepool")
+            server.restart(kill=True) if is_killed else restart_in_place(server)
+            assert handle.read_pages(range(1024)).has_sequence(1)
+            # It is the process that attached or detached a segment last.
+            last_pids = {chunk["shmid"]: chunk["lpid"] for chunk in list_chunks(pids[0])}
+            assert [id_ for id_, pid in last_pids.items() if pid != os.getpid()] == [first_id]
+        server.restart()
+        pids.append(server.process.pid)
+        assert handle.read_pages(range(1024)).has_sequence(1)
+        assert list_mapped_chunk_ids() == {chunk["shmid"] for chunk in list_chunks(pids[-1])}
 
 
 def test_restart_into_another_layout_needs_its_library(server, tmp_path):

@@ -238,6 +238,12 @@ Result<AddressRange> AddressRange::reserve_between(std::uint64_t /*min_bytes*/,
   return reserve(max_bytes);
 }
 
+AddressRange AddressRange::adopt_range(std::span<std::byte> range) {
+  stopped_reservations.erase(range.data());
+  ++get_scheduler().counters["retained pool mappings"];
+  return AddressRange(range);
+}
+
 AddressRange::~AddressRange() {
   if (range_.empty()) return;
   reservation_sizes[get_scheduler().get_current_process().pid].erase(range_.data());
