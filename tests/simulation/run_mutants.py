@@ -436,6 +436,11 @@ MUTANTS = {
         "!record.value.is_stored_at(lsn)",
         "record.entry == nullptr || record.value.is_resident()",
     ),
+    "lost_write_is_reported_as_recovered": (
+        "library/write_outcome.cc",
+        "batch->next_lsn <= *recovered_lsn",
+        "true",
+    ),
     "write_fence_does_not_wait": (
         "access/write_fence.cc",
         "return pending_queues_.empty();",
