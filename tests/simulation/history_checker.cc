@@ -49,11 +49,20 @@ Page HistoryChecker::make_page(WriteId write_id, std::size_t position) {
   return std::bit_cast<Page>(words);
 }
 
+void HistoryChecker::record_recovery(Lsn end_lsn) {
+  for (Write& write : writes_) write.is_lost |= write.first_version >= end_lsn;
+}
+
 void HistoryChecker::record_log_block(Lsn lsn, std::span<const std::byte> block) {
   const std::optional<PageWord> word = parse_page(block);
   if (!word || word->marker != PageWord().marker) return;
   Write& write = writes_.at(word->write_id);
   const Lsn first_version = lsn - word->position;
+  if (std::exchange(write.is_lost, false) && !write.is_confirmed && !write.is_rejected) {
+    ++get_scheduler().counters["lost writes that were logged again"];
+    write.first_version.reset();
+    write.is_void = false;
+  }
   SIMULATION_REQUIRE(write.first_version.value_or(first_version) == first_version,
                      "write {} was logged twice, the second time as version {}", word->write_id,
                      first_version);
@@ -226,7 +235,7 @@ void HistoryChecker::fail_write(WriteId write_id, const Error& error,
 void HistoryChecker::reject_write(WriteId write_id) {
   SIMULATION_REQUIRE(!writes_[write_id].is_confirmed, "write {} was read and then rejected",
                      write_id);
-  writes_[write_id].is_void = true;
+  writes_[write_id].is_void = writes_[write_id].is_rejected = true;
 }
 
 void HistoryChecker::check_conflict(WriteId write_id, const std::string& message) {

@@ -44,12 +44,15 @@ class HistoryChecker {
     std::optional<Lsn> first_version;   // Once it is being written to the log.
     bool is_confirmed = false;          // Acknowledged or read.
     bool is_void = false;               // Rejected, or absent after a recovery.
+    bool is_rejected = false;
+    bool is_lost = false;  // Beyond a recovered log's end, so a library call may submit it again.
   };
 
   explicit HistoryChecker(std::uint32_t page_count) : pages_(page_count) {}
 
   [[nodiscard]] static Page make_page(WriteId write_id, std::size_t position);
 
+  void record_recovery(Lsn end_lsn);
   // Call it for each block of each log write.
   void record_log_block(Lsn lsn, std::span<const std::byte> block);
 

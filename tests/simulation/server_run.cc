@@ -136,6 +136,7 @@ Status ServerRun::start_instance(bool is_restart) {
   PAGEPOOL_TRY(create_initial_pool(instance.shared, instance.memory.pool.get_range(),
                                    {pool.generation, pool.pool_bytes / config.extent_size_bytes},
                                    previous_memory.get_adopted_extent_count()));
+  workload_.history.record_recovery(instance.shared.header->log.recovered_lsn);
   previous_memory.finish_takeover(instance.shared);
   scheduler_.counters["adopted pages"] +=
       instance.shared.header->takeover.adopted_page_count.load();
