@@ -28,3 +28,21 @@ The frame of a deferred write is in the state `kHeld` until its commit, so it is
   now outlives it. The coordinator frees that range again once the last such step has ended.
 - With restarts in the simulation, calls with a 1 ms timeout left so many closed connections in the backlog that they took all process slots.
   It also found a lost wake-up at the server's end, which cost 100 ms.
+
+## The pause
+
+The first run at the production load (32 vCPUs, a full pool of 40 GiB, three restarts each) lost no hits and failed no request, but missed 2 s:
+
+| Clients | Pause, s | Slowest request, s | Recovery, s | Adoption of 5.2 million pages |
+|---|---|---|---|---|
+| 1,500 attached processes | 0.62 to 0.83 | 1.5, 3.0, 3.4 | 0.33 to 0.46 | 10 ms |
+| 1,500 RESP workers | 3.0 to 3.2 | 3.5 to 3.6 | 0.29 in the last | 10 ms |
+
+Two changes followed. Each was measured by itself on 8 vCPUs with 1,500 clients, as the slowest request of three restarts in one run:
+
+| Change | Before, s | After, s |
+|---|---|---|
+| Serve once 64 workers run; starting 1,500 took 2.3 s. Here there were 300 | 2.05, 2.48, 2.82 | 0.87, 0.94, 1.14 |
+| Attached processes keep their chunks attached, also across a change of the implementation; a pool of 20 GiB | 1.17, 0.82, 1.17 | 0.92, 0.91, 0.72 |
+
+The second rests on a guess: that 72,000 calls of `shmat` and detaches queue for one kernel lock. A profile on 8 vCPUs did not show that.
