@@ -1,5 +1,7 @@
 # A second release in other-layout/, whose shared arrays all have other offsets. The objects of
-# these two sources take precedence over those in pagepool_layout.
+# these two sources take precedence over those in pagepool_layout, which therefore needs one object
+# per source.
+set_target_properties(pagepool_layout PROPERTIES UNITY_BUILD OFF)
 add_library(other_layout OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/src/layout/fingerprint.cc
             ${PROJECT_SOURCE_DIR}/src/layout/shared_state.cc)
 target_compile_definitions(other_layout PRIVATE PAGEPOOL_LAYOUT_SOURCE_HASH=0
