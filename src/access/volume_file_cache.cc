@@ -33,7 +33,8 @@ Result<std::shared_ptr<File>> VolumeFileCache::open_file(VolumeId volume_id) {
   return Failure(file.error());
 }
 
-void VolumeFileCache::release_file(VolumeId volume_id, std::shared_ptr<File> file) {
+void VolumeFileCache::release_file(VolumeId volume_id, std::shared_ptr<File>&& reference) {
+  const std::shared_ptr<File> file = std::move(reference);
   if (role_ != Role::kWorker || file.use_count() != 1 ||
       check_page_key(shared_, {volume_id, 0}) != ErrorCode::kNotFound) {
     return;

@@ -31,7 +31,7 @@ class VolumeFileCache {
 
   // Returns null if finish_request() will report the result.
   Result<std::shared_ptr<File>> open_file(VolumeId volume_id);
-  void release_file(VolumeId volume_id, std::shared_ptr<File> file);
+  void release_file(VolumeId volume_id, std::shared_ptr<File>&& reference);
 
   [[nodiscard]] static bool owns_request(const IoCompletion& completion) {
     return completion.tag >= kCloseTag;
