@@ -108,8 +108,8 @@ MUTANTS = {
     ),
     "grow_forgets_old_pins": (
         "pool/free_frames.cc",
-        "may_be_pinned.store(true)",
-        "may_be_pinned.store(false)",
+        "[pin.frame_index].may_be_pinned.store(true)",
+        "[pin.frame_index].may_be_pinned.store(false)",
     ),
     "frames_of_killed_drain_threads_stay_held": (
         "resize/resize_machine.cc",
@@ -328,7 +328,7 @@ MUTANTS = {
     ),
     "grow_successor_releases_usable_memory": (
         "resize/resize_machine.cc",
-        "plan_release(operation_.get_unpopulated_extents())",
+        "plan_release(exclude_usable_extents(shared_, operation_.get_unpopulated_extents()))",
         "plan_release(operation_.get_changed_extents())",
     ),
     "grow_rollback_without_a_drain": (
