@@ -223,6 +223,35 @@ def test_closing_after_a_loss_keeps_the_prefix(
     assert_stored_revision(server, [], 1)
 
 
+def test_reader_never_gets_the_older_frame_at_a_lost_position(file_system, server, connect, writer):
+    create_rows(writer, 1, "single_page")
+    for revision in range(10):
+        writer.execute(f"UPDATE single_page SET revision = {revision}")
+    writer.executescript("PRAGMA wal_checkpoint(RESTART); UPDATE single_page SET revision = 10")
+    reader = connect()
+    with lose_writes(file_system, server, "power loss"):
+        writer.execute("UPDATE single_page SET revision = 11")
+        reader.executescript("BEGIN; SELECT * FROM sqlite_master")
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        get_revisions(reader, "single_page")
+    reader.rollback()
+    assert get_revisions(reader, "single_page") == {10: 1}
+
+
+def test_checkpoint_without_a_sync_stores_no_lost_commit(file_system, server, connect, writer):
+    writer.executescript(
+        """PRAGMA synchronous = OFF; PRAGMA wal_checkpoint(TRUNCATE);
+           UPDATE items SET payload = randomblob(1000) WHERE rowid = 1"""
+    )
+    with ThreadPoolExecutor() as executor:
+        with lose_writes(file_system, server, "power loss"):
+            set_revision(writer, 2)
+            checkpoint = executor.submit(writer.executescript, "PRAGMA wal_checkpoint")
+            assert not wait([checkpoint], timeout=0.1).done
+        assert "disk I/O error" in str(checkpoint.exception())
+    assert_stored_revision(server, [writer], 1)
+
+
 def test_loss_never_restores_the_index_header_of_an_older_state(
     file_system, server, connect, writer
 ):
