@@ -1,5 +1,7 @@
 # The SQLite VFS: one write per commit, and locks that outlive the server
 
+[Deferred commits and short connections](sqlite-deferred-commits.md) came later.
+
 ## The journal
 
 Debian's SQLite lacks `SQLITE_ENABLE_BATCH_ATOMIC_WRITE`, so most users commit through a rollback
