@@ -187,6 +187,23 @@ TEST(ReadLimitTest, BoundsTheDelayOfReadsWhileTheLogIsIdle) {
   EXPECT_THAT(limit.get_limit(), testing::AllOf(testing::Ge(100), testing::Le(300)));
 }
 
+TEST(ReadLimitTest, LogIsSlowDuringASlowPeriodWithoutReadsButNotForEver) {
+  ReadLimit limit(32, 65536);
+  const auto count_slow_intervals = [&](int interval_count, Duration latency) {
+    int slow_count = 0;
+    for (; interval_count != 0; --interval_count) {
+      limit.update_limit(0, latency, std::nullopt);
+      slow_count += limit.is_log_slow() ? 1 : 0;
+    }
+    return slow_count;
+  };
+  EXPECT_EQ(count_slow_intervals(6000, 1ms), 0);
+  EXPECT_EQ(count_slow_intervals(2000, 15ms), 2000);
+  EXPECT_EQ(limit.get_limit(), 256);
+  count_slow_intervals(6000, 15ms);
+  EXPECT_EQ(count_slow_intervals(100, 15ms), 0);
+}
+
 TEST(ReadLimitTest, OnlyProbesBesideASlowSeparateLogDisk) {
   ReadLimit limit(32, 65536);
   const std::vector<std::uint32_t> limits = list_limits(limit, 30ms, 0us);
