@@ -40,6 +40,7 @@ std::vector<SlotIndex> StallMonitor::check_processes() {
   observe_auxiliaries();
   std::vector<SlotIndex> ended_slots = observe_slots();
   const WatchdogActions actions = watchdog_.check_processes(get_time(), observations_);
+  check_interval_ = actions.check_interval;
   server_.stalled_process_count.store(actions.stalled_count);
   for (const ProcessObservation& process : actions.wakeups) {
     if (process.kind == ProcessKind::kWorker) router_.wake_worker(process.index - kFirstSlotIndex);

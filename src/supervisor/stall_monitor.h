@@ -15,8 +15,9 @@ class StallMonitor {
   StallMonitor(const RunningInstance& instance, Waker& waker, ServerProcesses& processes,
                ConnectionRouter& router, const AttachedHandles& handles);
 
-  // Call it every kWatchdogInterval. Returns the slots whose owners have ended.
+  // Call it again after get_check_interval(). Returns the slots whose owners have ended.
   std::vector<SlotIndex> check_processes();
+  [[nodiscard]] Duration get_check_interval() const { return check_interval_; }
 
   // Returns the killed server processes that will run no further instruction but have not ended,
   // each of them once.
@@ -49,6 +50,7 @@ class StallMonitor {
   std::unordered_set<SlotIndex> killed_slots_;
   std::set<SlotIndex> unfenced_slots_;  // A subset of them.
   TimePoint next_timer_check_time_;
+  Duration check_interval_ = kWatchdogInterval;
 };
 
 }  // namespace pagepool

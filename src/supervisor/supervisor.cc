@@ -111,7 +111,7 @@ Status Supervisor::begin_serving() {
 Duration Supervisor::supervise_processes(Duration max_sleep) {
   if (get_time() >= next_check_time_) {
     release_ended_slots(monitor_.check_processes());
-    next_check_time_ = get_time() + kWatchdogInterval;
+    next_check_time_ = get_time() + monitor_.get_check_interval();
     channels_.collect_drained_channels();
     router_.balance_connections();
     server_.last_check_time.store(get_time());
@@ -151,7 +151,10 @@ void Supervisor::release_ended_slots(const std::vector<SlotIndex>& candidate_ind
 
 void Supervisor::handle_signals() {
   is_stop_requested_ |= receive_stop_signal(environment_.signals);
+  const bool had_stopped_process = !processes_.get_stopped_slots().empty();
   for (const SlotIndex index : processes_.reap_children()) hangup_slots_.push_back(index);
+  // Its timeout starts at the first check that observes it.
+  if (!had_stopped_process && !processes_.get_stopped_slots().empty()) next_check_time_ = {};
 }
 
 void Supervisor::release_liveness() {

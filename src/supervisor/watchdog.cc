@@ -15,8 +15,10 @@ constexpr int kKernelTimeDivisor = 10;
 constexpr int kExtendedTimeoutLifetime = 60;
 // A longer interval between two checks means that the caller was paused or had no CPU.
 constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(100);
+// Between the two probes of an early kill. A wake-up makes a process runnable within the call.
+constexpr Duration kProbeInterval = std::chrono::milliseconds(4);
 // The timeout of an early kill, to which a stall timeout adds what it has above the second value.
-constexpr Duration kEarlyTimeout = 2 * kWatchdogInterval;
+constexpr Duration kEarlyTimeout = kWatchdogInterval + kProbeInterval;
 constexpr Duration kUsualStallTimeout = std::chrono::seconds(1);
 // On an overloaded host every worker delays requests. This many probes take about 1 ms.
 constexpr int kMaxProbesPerCheck = 32;
@@ -138,8 +140,8 @@ bool Watchdog::probe_process(const ProcessObservation& process, History& history
   const Duration delay = clock_ - *history.delay_begin;
   const Duration timeout =
       kEarlyTimeout + std::max(stall_timeout_ - kUsualStallTimeout, Duration::zero());
-  if (delay < timeout - kWatchdogInterval ||
-      clock_ < std::max(history.next_probe_time, early_kill_begin_ - kWatchdogInterval))
+  if (delay < timeout - kProbeInterval ||
+      clock_ < std::max(history.next_probe_time, early_kill_begin_ - kProbeInterval))
     return false;
   const StallPolicy policy = get_stall_policy(process.kind);
   if (!policy.is_service && !process.is_stopped && !history.probed_cpu_time && --probe_budget_ < 0)
@@ -156,7 +158,11 @@ bool Watchdog::probe_process(const ProcessObservation& process, History& history
     actions.kills.push_back({process, sample.state, delay});
     return true;
   }
-  history.next_probe_time = clock_ + kWatchdogInterval;
+  history.next_probe_time = clock_ + kProbeInterval;
+  if (clock_ >= short_interval_time_) {
+    short_interval_time_ = clock_ + kWatchdogInterval;
+    actions.check_interval = kProbeInterval;
+  }
   actions.wakeups.push_back(process);
   return false;
 }

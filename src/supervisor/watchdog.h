@@ -13,7 +13,7 @@
 
 namespace pagepool {
 
-// Call Watchdog::check_processes() this often.
+// The usual interval between calls of Watchdog::check_processes().
 inline constexpr Duration kWatchdogInterval = std::chrono::milliseconds(20);
 
 struct ProcessObservation {
@@ -38,6 +38,7 @@ struct WatchdogActions {
   std::vector<Stall> kills;
   std::vector<ProcessObservation> core_dumps;  // These run no further instruction.
   std::uint32_t stalled_count = 0;  // Excludes processes that wait for a CPU or the kernel.
+  Duration check_interval = kWatchdogInterval;  // Until the next check.
 };
 
 // Decides which processes have stalled; docs/processes.md has the rules. It makes no system call.
@@ -106,6 +107,7 @@ class Watchdog {
   Duration early_kill_begin_{};  // Until then, the whole instance may be pausing or resuming.
   std::ptrdiff_t stopped_count_ = 0;
   int probe_budget_ = 0;
+  Duration short_interval_time_{};      // No earlier check may shorten its interval.
   std::deque<Interval> recent_stalls_;  // Disjoint and sorted.
   std::optional<Duration> short_timeout_end_;
   std::map<ProcessKind, ExtendedTimeout> running_timeouts_;  // After the kill of a running service.
