@@ -7,6 +7,7 @@
 #include "checkpoint/hot_page_saver.h"
 #include "checkpoint/volume_manager.h"
 #include "checkpoint/witness_writer.h"
+#include "platform/delegated_engine.h"
 
 namespace pagepool {
 namespace {
@@ -71,7 +72,8 @@ Result<std::unique_ptr<Service>> create_checkpointer(Participant& participant, W
                                                      const PageFiles& files) {
   const IoBackend backend = participant.get_shared_state().get_config().io_backend;
   PAGEPOOL_ASSIGN(auto engine, create_io_engine(backend, 2 * kMaxVolumeWriteDepth));
-  return std::make_unique<Checkpointer>(participant, waker, paths, files, std::move(engine));
+  return std::make_unique<Checkpointer>(participant, waker, paths, files,
+                                        delegate_to_thread(std::move(engine)));
 }
 
 }  // namespace pagepool

@@ -20,7 +20,7 @@ Status start_task_thread(std::function<void()> function);
 
 // Runs a blocking function on its own thread, so that the main thread keeps arriving at barriers
 // and dies at once when killed. The function must not write shared state: the process can be
-// replaced while it still runs. It keeps the process's file locks held until it returns.
+// replaced while it still runs.
 class BackgroundTask {
  public:
   // `on_completion` runs on the task's thread once the result is available. Whatever the two

@@ -10,6 +10,7 @@
 
 #include "platform/file_extents.h"
 #include "platform/pinned_path.h"
+#include "platform/unreferenced_call.h"
 
 namespace pagepool {
 namespace {
@@ -58,6 +59,8 @@ Result<bool> create_missing_directory(const std::string& path, unsigned permissi
 }  // namespace
 
 Result<File> File::open_path(const std::string& path, int flags, unsigned permissions) {
+  std::optional<ScopedUnreferencedCall> call;
+  if ((flags & (O_CREAT | O_TRUNC)) != 0) call.emplace();
   ResolvedPath resolved = resolve_pinned_path(path);
   if (resolved.pin != nullptr) {
     if ((flags & O_EXCL) != 0) return make_system_error(EEXIST, "cannot create '{}'", path);
@@ -233,6 +236,7 @@ Result<std::vector<std::string>> list_directory(const std::string& path) {
 }
 
 Status remove_file(const std::string& path) {
+  const ScopedUnreferencedCall call;
   const ResolvedPath resolved = resolve_pinned_path(path);
   if (resolved.pin != nullptr) {
     const Result<FileAttributes> attributes = get_file_attributes(path);
@@ -248,6 +252,7 @@ Status remove_file(const std::string& path) {
 }
 
 Status rename_file(const std::string& old_path, const std::string& new_path) {
+  const ScopedUnreferencedCall call;
   const ResolvedPath source = resolve_pinned_path(old_path);
   const ResolvedPath target = resolve_pinned_path(new_path);
   if (::renameat(source.get_directory_descriptor(), source.name, target.get_directory_descriptor(),

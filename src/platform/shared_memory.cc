@@ -13,6 +13,7 @@
 
 #include "platform/kernel_files.h"
 #include "platform/transient_segment.h"
+#include "platform/unreferenced_call.h"
 
 namespace pagepool {
 namespace {
@@ -183,6 +184,7 @@ Status request_huge_pages(std::span<std::byte> range) {
 }
 
 Result<std::uint64_t> populate_memory(std::span<std::byte> range, PageBacking backing) {
+  const ScopedUnreferencedCall call;
   if (backing != PageBacking::kTransparentHugePages) {
     PAGEPOOL_TRY(advise_memory(range, MADV_POPULATE_WRITE, "allocate"));
     return 0;
@@ -200,6 +202,7 @@ Result<std::uint64_t> populate_memory(std::span<std::byte> range, PageBacking ba
 }
 
 Status release_memory(std::span<std::byte> range) {
+  const ScopedUnreferencedCall call;
   return advise_memory(range, MADV_REMOVE, "release");
 }
 

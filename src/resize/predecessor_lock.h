@@ -10,9 +10,10 @@
 namespace pagepool {
 
 // A killed coordinator's threads finish their system calls after its successor has started: a late
-// hole punch could erase frames in use, a late population could leak memory, and a late write
-// could replace a newer record. Each coordinator takes this file lock before it starts such a
-// thread, and the kernel releases it only when the process's last thread has exited.
+// hole punch could erase frames in use, and a late population could leak memory.
+// Each coordinator takes this file lock before it starts such a
+// thread. It is released once no thread of the process can run or is in such a call on memory. A
+// late write to the manifest keeps the lock of its section.
 class PredecessorLock {
  public:
   explicit PredecessorLock(const DataPaths& paths)

@@ -16,6 +16,7 @@
 #include "platform/clock.h"
 #include "platform/file_descriptor.h"
 #include "platform/kernel_files.h"
+#include "supervisor/lock_releaser.h"
 
 namespace pagepool {
 namespace {
@@ -56,7 +57,7 @@ Status run_child(const ProcessDefinition& definition, int parent_pid, int parent
   if (::getppid() != parent_pid) return {};
   std::vector<int> kept_descriptors = definition.descriptors;
   kept_descriptors.push_back(log_descriptor);
-  PAGEPOOL_TRY(close_other_descriptors(std::move(kept_descriptors)));
+  PAGEPOOL_TRY(close_other_descriptors(kept_descriptors));
   ::prctl(PR_SET_NAME, ("pp:" + definition.name).c_str());
   reduce_oom_protection();
   // A terminal sends SIGINT to the whole process group, and the supervisor handles it.
@@ -65,6 +66,11 @@ Status run_child(const ProcessDefinition& definition, int parent_pid, int parent
   sigset_t no_signals;
   ::sigemptyset(&no_signals);
   ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  if (definition.has_lock_releaser) {
+    // At a thread limit the process runs without one, and keeps its locks until it exits.
+    std::ignore =
+        start_lock_releaser([&] { std::ignore = close_other_descriptors(kept_descriptors); });
+  }
   return definition.run();
 }
 
@@ -73,6 +79,7 @@ Status run_child(const ProcessDefinition& definition, int parent_pid, int parent
 Result<int> fork_process(const ProcessDefinition& definition, int log_descriptor) {
   const int parent_pid = ::getpid();
   const int parent_thread_id = ::gettid();
+  if (definition.has_lock_releaser) ::prctl(PR_SET_CHILD_SUBREAPER, 1);  // It outlives its parent.
   const int pid = ::fork();
   if (pid < 0) return make_system_error(errno, "fork (limits: ulimit -u, pids.max, memory)");
   if (pid == 0) exit_process(run_child(definition, parent_pid, parent_thread_id, log_descriptor));

@@ -13,6 +13,8 @@ struct ProcessDefinition {
   std::string name;              // Its role, which `ps -o comm` shows.
   std::vector<int> descriptors;  // It closes all others, except 0 to 2 and the log descriptor.
   std::function<Status()> run;   // An error is logged and gives exit code 1.
+  // Once it is killed, the files that it has opened are closed even if a thread cannot exit.
+  bool has_lock_releaser = false;
 };
 
 // Returns the pid of a new child, which receives SIGKILL when the calling process ends. Call it on

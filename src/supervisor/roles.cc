@@ -1,5 +1,6 @@
 #include "supervisor/roles.h"
 
+#include "access/disk_queue.h"
 #include "base/failpoint.h"
 #include "checkpoint/checkpointer.h"
 #include "platform/background_task.h"
@@ -90,7 +91,9 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
      },
      ProcessKind::kWalWriter,
      [](const SharedState& shared) {
+       const DiskQueue queue(shared);  // Its controller, which wakes reads, runs in this process.
        return shared.header->log.unpublished_page_count.load() > 0 ||
+              queue.count_reads() > queue.get_limit() ||
               shared.header->volume_operation.is_active.load();
      }},
     {Role::kCheckpointer, ServiceId::kCheckpointer,
@@ -139,6 +142,7 @@ ProcessDefinition define_service(const RunningInstance& instance, const ServiceD
                     std::back_inserter(definition.descriptors));
   if (service.id == ServiceId::kReplicator)
     definition.descriptors.push_back(instance.peer_sockets.remote_end.get());
+  definition.has_lock_releaser = true;
   definition.run = [&instance, &service, slot_index] {
     return run_in_slot(instance, slot_index, [&](Participant& participant, Waker& waker) -> Status {
       PAGEPOOL_ASSIGN(const auto created, service.create_service(participant, waker, instance));

@@ -38,6 +38,7 @@ struct ThreadStatistics {
   std::uint64_t flags = 0;
   Duration kernel_time{};
   bool is_kill_pending = false;
+  int thread_count = 0;
 };
 
 ThreadStatistics read_statistics(int thread_id) {
@@ -50,9 +51,12 @@ ThreadStatistics read_statistics(int thread_id) {
   fields >> letter;
   for (std::uint64_t& number : numbers) fields >> number;
   return {
-      letter, static_cast<int>(numbers[0]), numbers[5],
+      letter,
+      static_cast<int>(numbers[0]),
+      numbers[5],
       static_cast<std::int64_t>(numbers[11]) * Duration(std::nano::den / ::sysconf(_SC_CLK_TCK)),
-      (numbers[27] >> (SIGKILL - 1) & 1) != 0};
+      (numbers[27] >> (SIGKILL - 1) & 1) != 0,
+      static_cast<int>(numbers[16])};
 }
 
 bool is_stopped_letter(char letter) { return letter == 'T' || letter == 't'; }
@@ -158,5 +162,9 @@ bool is_thread_off_cpu(int thread_id) {
   const char letter = read_statistics(thread_id).state_letter;
   return letter != 'R' && letter != '?';
 }
+
+bool has_thread_exited(int thread_id) { return read_statistics(thread_id).state_letter == 'Z'; }
+
+int count_process_threads(int pid) { return read_statistics(pid).thread_count; }
 
 }  // namespace pagepool

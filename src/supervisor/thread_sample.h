@@ -38,6 +38,12 @@ struct ThreadSample {
 // Whether the thread is neither on a CPU nor waiting for one. False if its state cannot be read.
 [[nodiscard]] bool is_thread_off_cpu(int thread_id);
 
+// Whether the thread is a zombie. False if its state cannot be read.
+[[nodiscard]] bool has_thread_exited(int thread_id);
+
+// Counts zombies too. Returns 0 if the count cannot be read.
+[[nodiscard]] int count_process_threads(int pid);
+
 [[nodiscard]] constexpr std::string_view describe_thread_state(ThreadState state) {
   constexpr std::array kDescriptions = {"running",
                                         "stopped",

@@ -109,7 +109,11 @@ def replace_without_threads(start_server, role):
             [pid] = server.get_pids(role)
             server.resize_pool("192MiB")  # It waits for the threads of the start.
             server.execute_command("POOL.CHECKPOINT")
-            others = [process for process in server.list_process_tree() if process.pid != pid]
+            others = [
+                process
+                for process in server.list_process_tree()
+                if pid not in (process.pid, process.ppid())
+            ]
             limit_path = cgroup.directory / "pids.max"
             limit_path.write_text(str(1 + sum(process.num_threads() for process in others)))
             send_signal(pid, signal.SIGKILL)

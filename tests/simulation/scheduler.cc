@@ -122,6 +122,10 @@ void Scheduler::kill_process(Process& process, int signal_number) {
   for (Thread* thread : std::vector(process.threads)) {
     if (!thread->is_in_system_call) finish_thread(*thread);
   }
+  if (process.release_locks && !process.has_exited() &&
+      std::ranges::none_of(process.threads, &Thread::is_in_unreferenced_call)) {
+    schedule_event(draw_duration(1us, 4ms), std::exchange(process.release_locks, nullptr));
+  }
   if (current_ != nullptr && current_->is_finished) suspend_current_thread();
 }
 
@@ -323,6 +327,12 @@ void Scheduler::run_system_call(const std::function<void()>& function) {
     kill_process(*current_->process);
   }
   if (now_ < current_->process->resume_time) sleep_for(kInstructionTime);
+}
+
+void Scheduler::run_unreferenced_call(const std::function<void()>& function) {
+  current_->is_in_unreferenced_call = true;
+  run_system_call(function);
+  current_->is_in_unreferenced_call = false;
 }
 
 void Scheduler::schedule_event(Duration delay, std::function<void()> function) {

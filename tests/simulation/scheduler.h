@@ -65,6 +65,7 @@ struct Process {
   std::function<void(bool is_stopped)> report_stop = [](bool) {};
   // Whether a wait on a futex or on descriptors continues although this timeout has expired.
   std::function<bool(Duration)> ignores_timeout = [](Duration) { return false; };
+  std::function<void()> release_locks;  // See supervisor/lock_releaser.h. May be empty.
   std::vector<std::function<void()>> exit_handlers;
 };
 
@@ -80,6 +81,7 @@ struct Thread {
   bool is_waiting = false;         // wake_thread() ends its sleep.
   bool is_in_system_call = false;  // A kill takes effect only when the call returns.
   bool is_waiting_for_mutex = false;
+  bool is_in_unreferenced_call = false;  // See platform/unreferenced_call.h.
   PauseKind pause_kind = PauseKind::kNone;
   TimePoint wake_time;
   Duration cpu_time{};
@@ -143,6 +145,8 @@ class Scheduler {
   void wake_thread(Thread& thread);
   // Runs `function`, which may sleep, as one system call of the current thread.
   void run_system_call(const std::function<void()>& function);
+  // The same for a call that keeps all file locks of a killed process.
+  void run_unreferenced_call(const std::function<void()>& function);
   void schedule_event(Duration delay, std::function<void()> function);
 
   [[nodiscard]] TimePoint get_time() const { return now_; }

@@ -65,6 +65,17 @@ void link_to_parent(Process& child, Process& parent) {
   });
 }
 
+void add_lock_releaser(Process& process) {
+  std::vector<bool> is_inherited;
+  for (const auto& object : process.descriptors) is_inherited.push_back(object != nullptr);
+  process.release_locks = [&process, is_inherited] {
+    if (!process.has_exited()) ++get_scheduler().counters["locks released before an exit"];
+    for (std::size_t index = 0; index < process.descriptors.size(); ++index) {
+      if (index >= is_inherited.size() || !is_inherited[index]) process.descriptors[index].reset();
+    }
+  };
+}
+
 // Ignores whether the thread waits for a mutex.
 ThreadState get_thread_state(const Thread& thread) {
   if (thread.is_finished) return ThreadState::kBlocked;
@@ -141,6 +152,7 @@ Result<int> fork_process(const ProcessDefinition& definition, int log_descriptor
       child.descriptors[index] = parent.descriptors[index];
     }
   }
+  if (definition.has_lock_releaser) simulation::add_lock_releaser(child);
   simulation::link_to_parent(child, parent);
   return child.pid;
 }

@@ -210,7 +210,7 @@ Result<std::vector<std::string>> list_directory(const std::string& path) {
 
 Status remove_file(const std::string& path) {
   reach_preemption_point();
-  get_scheduler().run_system_call([&] {
+  get_scheduler().run_unreferenced_call([&] {
     // It can wait for the directory's lock, also beyond the replacement of a killed caller.
     if (get_scheduler().draw_boolean(0.2)) sleep_for(get_scheduler().draw_duration(1ms, 50ms));
     get_disk().entries.erase(path);

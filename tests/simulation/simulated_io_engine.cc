@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "platform/aligned_buffer.h"
+#include "platform/delegated_engine.h"
 #include "platform/io_engine.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
@@ -19,6 +20,9 @@ struct CompletionQueue final : KernelObject {
     return completions.empty() ? 0 : POLLIN;
   }
   std::vector<IoCompletion> completions;
+  // As with io_uring, a request keeps its file until the thread that submitted it runs again.
+  std::vector<std::shared_ptr<OpenFile>> completed_files;
+  bool is_delegated = false;
 };
 
 struct InFlightRequest {
@@ -60,6 +64,7 @@ struct InFlightRequest {
 
   void complete_request() {
     queue->completions.push_back({request.tag, result});
+    if (!queue->is_delegated && !process->has_exited()) queue->completed_files.push_back(file);
     queue->signal_events(POLLIN);
   }
 
@@ -93,7 +98,10 @@ void check_concurrent_writes(const std::shared_ptr<InFlightRequest>& write) {
 
 class SimulatedIoEngine final : public IoEngine {
  public:
-  SimulatedIoEngine() = default;
+  SimulatedIoEngine() {
+    auto& handlers = get_scheduler().get_current_process().exit_handlers;
+    handlers.emplace_back([queue = queue_] { queue->completed_files.clear(); });
+  }
   SimulatedIoEngine(const SimulatedIoEngine&) = delete;
   SimulatedIoEngine& operator=(const SimulatedIoEngine&) = delete;
   ~SimulatedIoEngine() override {
@@ -102,6 +110,7 @@ class SimulatedIoEngine final : public IoEngine {
       return queue_->completions.size() == in_flight_count_;
     };
     get_scheduler().wait_until(is_idle, Duration::max());
+    queue_->completed_files.clear();
   }
 
   void submit_requests() override {
@@ -114,7 +123,10 @@ class SimulatedIoEngine final : public IoEngine {
   void reap_completions(std::vector<IoCompletion>& completions) override {
     completions = std::exchange(queue_->completions, {});
     in_flight_count_ -= completions.size();
+    queue_->completed_files.clear();
   }
+
+  void mark_delegated() { queue_->is_delegated = true; }
 
   [[nodiscard]] int get_descriptor() const override { return descriptor_.get(); }
 
@@ -170,6 +182,11 @@ class SimulatedIoEngine final : public IoEngine {
 
 }  // namespace
 }  // namespace simulation
+
+std::unique_ptr<IoEngine> delegate_to_thread(std::unique_ptr<IoEngine> engine) {
+  static_cast<simulation::SimulatedIoEngine&>(*engine).mark_delegated();
+  return engine;
+}
 
 Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend /*backend*/,
                                                    QueueDepth /*queue_depth*/) {

@@ -137,7 +137,7 @@ void set_populated(std::span<std::byte> range, bool is_populated) {
   visit_chunk_blocks(range, [&](const SegmentAttachment& attachment, std::size_t index) {
     blocks.emplace_back(attachment.segment, index);
   });
-  get_scheduler().run_system_call([&] {
+  get_scheduler().run_unreferenced_call([&] {
     using namespace std::chrono_literals;
     sleep_for(get_scheduler().draw_duration(1us, 5ms));
     if (!is_populated) ::madvise(range.data(), range.size(), MADV_REMOVE);

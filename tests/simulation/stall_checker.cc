@@ -29,8 +29,9 @@ void StallChecker::check_processes() {
     if (process.parent != &scheduler.get_current_process() || process.has_exited()) continue;
     if (can_run(process)) {
       ++running_counts[process.name];
-    } else if (process.name != "worker" || has_connection_in_system_call()) {
-      workload_.delay_exemption_time = now;  // Requests can wait for its file locks or its call.
+    } else if (process.name == "worker" ? has_connection_in_system_call()
+                                        : is_log_blocked_by_io()) {
+      workload_.delay_exemption_time = now;  // Requests can wait for its system call.
     }
   }
   for (const ServiceDefinition& service : list_running_services(instance_.shared)) {
@@ -40,6 +41,12 @@ void StallChecker::check_processes() {
     if (running_counts[name] == 1 || !is_bounded) last_time = now;
     SIMULATION_REQUIRE(now - last_time <= kMaxReplacementDelay, "the {} has no successor", name);
   }
+}
+
+// Whether an earlier write that cannot be skipped, and not the checkpoint, limits the log.
+bool StallChecker::is_log_blocked_by_io() const {
+  const LogState& log = instance_.shared.header->log;
+  return log.oldest_in_flight_lsn.load() < log.tail_lsn.load();
 }
 
 bool StallChecker::has_connection_in_system_call() const {

@@ -19,6 +19,7 @@ class StallChecker {
 
  private:
   [[nodiscard]] bool has_connection_in_system_call() const;
+  [[nodiscard]] bool is_log_blocked_by_io() const;
 
   Workload& workload_;
   const RunningInstance& instance_;
