@@ -47,6 +47,14 @@ struct alignas(8) OpenBatch {
   std::uint32_t block_count;
 };
 
+struct ExcludedRange {
+  Lsn first_lsn;
+  Lsn end_lsn;
+};
+
+// See wal/excluded_ranges.h. The unused elements are zeros, and come last.
+using ExcludedRangeArray = std::array<ExcludedRange, 8>;
+
 // How far batches have advanced, from the first stage to the last. Only the wal_writer writes
 // these, and none decreases.
 struct alignas(64) LogPositions {
@@ -97,8 +105,9 @@ struct LogState : LogPositions {
   std::array<Atomic<bool, Owner::kWalWriter>, kWriteClassCount> requires_grant;
 
   // The wal_writer writes the rest.
-  // No write to the log below this LSN is in flight, in this wal_writer or a predecessor.
+  // No write to the log below this LSN is in flight, except a predecessor's in `excluded_ranges`.
   alignas(64) Atomic<Lsn, Owner::kWalWriter> oldest_in_flight_lsn;
+  PublishedValue<ExcludedRangeArray, Owner::kWalWriter> excluded_ranges;
   Atomic<std::uint64_t, Owner::kWalWriter> written_page_count;
   Atomic<std::uint64_t, Owner::kWalWriter> reissued_batch_count;
   // Log blocks written per second, averaged over about one second.

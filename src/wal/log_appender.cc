@@ -184,7 +184,7 @@ void LogAppender::release_published_images() {
     image = images_.erase(image);
   }
   if (has_predecessor_io_) has_predecessor_io_ = log_file_.is_locked_by_others().value_or(true);
-  if (!has_predecessor_io_) {
+  if (!has_predecessor_io_ || passes_predecessor_io_) {
     log_.oldest_in_flight_lsn.store_release(
         images_.empty() ? published_lsn : std::min(published_lsn, images_.begin()->first));
   }

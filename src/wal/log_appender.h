@@ -47,6 +47,10 @@ class LogAppender {
   // durably replaced them, so that no recovery applies them, and batches can be appended again.
   bool try_erase_abandoned_batches(TimePoint now);
 
+  [[nodiscard]] bool has_predecessor_io() const { return has_predecessor_io_; }
+  // Call it once LogState::excluded_ranges covers that I/O.
+  void pass_predecessor_io() { passes_predecessor_io_ = true; }
+
   [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
 
  private:
@@ -84,6 +88,7 @@ class LogAppender {
   std::uint64_t next_tag_ = 0;
   std::vector<IoCompletion> completions_;
   bool has_predecessor_io_ = true;
+  bool passes_predecessor_io_ = false;
   std::uint64_t failure_count_ = 0;
   // Counts only the attempts that started after the last failure that it counted.
   std::uint32_t consecutive_failure_count_ = 0;

@@ -10,6 +10,7 @@
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
 #include "wal/disk_queue_controller.h"
+#include "wal/excluded_ranges.h"
 #include "wal/group_gate.h"
 #include "wal/log_appender.h"
 #include "wal/write_throttle.h"
@@ -45,6 +46,7 @@ class WalWriter final : public Service {
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
     if (shared_.get_config().is_group_member) follow_replicator(now);
     appender_.process_completions(now);
+    if (!appender_.has_predecessor_io()) excluded_ranges_.clear_ranges();
     if (const int system_errno = appender_.get_stop_errno(); system_errno != 0)
       stop_writes(system_errno);
     if (log_.write_errno.load() != 0) abandon_batches(now);
@@ -83,6 +85,12 @@ class WalWriter final : public Service {
       head_lsn_ = get_batch_record(log_, recorded_count - 1).next_lsn;
       head_checksum_ = get_batch_record(log_, recorded_count - 1).header_checksum;
       log_.ordered_lsn.store_maximum(head_lsn_);
+    }
+    // The members of a group have one sequence of batches, so none can skip blocks by itself.
+    if (!shared_.get_config().is_group_member &&
+        excluded_ranges_.try_add_range(
+            {log_.oldest_in_flight_lsn.load(), log_.ordered_lsn.load()})) {
+      appender_.pass_predecessor_io();
     }
     if (recorded_count != 0) idle_marker_time_ = now + kIdleMarkerDelay;
     rate_start_time_ = now;
@@ -228,6 +236,12 @@ class WalWriter final : public Service {
     return log_block_count_ - head_lsn_ % log_block_count_;
   }
 
+  [[nodiscard]] std::uint64_t count_empty_batch_blocks() const {
+    return excluded_ranges_.count_contiguous_blocks(head_lsn_) != 0
+               ? 1
+               : excluded_ranges_.count_padding_blocks(head_lsn_);
+  }
+
   // A position is reused only once it is checkpointed and no earlier write to it is in flight.
   [[nodiscard]] std::uint64_t count_reusable_blocks() const {
     const Lsn end_lsn =
@@ -251,12 +265,14 @@ class WalWriter final : public Service {
     if (log_.write_errno.load() != 0 || log_.files.stops_volume_operation(!record->is_live())) {
       return publisher_.complete_volume_record(ErrorCode::kIo);
     }
-    if ((record->frees_space() ? count_reusable_blocks() : count_free_blocks()) == 0) {
+    const std::uint64_t block_count = count_empty_batch_blocks();
+    if ((record->frees_space() ? count_reusable_blocks() : count_free_blocks()) < block_count) {
       request_log_space(now);
       if (log_.checkpoint_errno.load() != 0 && now - full_log_time_ >= kFullLogTimeout)
         publisher_.complete_volume_record(ErrorCode::kIo);
       return;
     }
+    if (block_count > 1) return record_empty_batch(block_count);
     BatchRecord& batch = begin_batch();
     builder_.fill_volume_batch(batch);
     commit_batch(batch);
@@ -280,23 +296,28 @@ class WalWriter final : public Service {
       }
       const std::uint64_t free_count =
           throttle_.count_admitted_blocks(head_lsn_, count_free_blocks());
-      const std::uint64_t contiguous_count = count_blocks_until_wrap();
+      const std::uint64_t contiguous_count = excluded_ranges_.count_contiguous_blocks(head_lsn_);
+      const std::uint64_t next_block_count = required_count <= contiguous_count
+                                                 ? required_count
+                                                 : excluded_ranges_.count_padding_blocks(head_lsn_);
       const std::uint64_t max_block_count = std::min(free_count, contiguous_count);
       WriteResult rejection{ErrorCode::kOk};
       if (is_stopped) {
         rejection.code = gate_.accepts_writes() ? ErrorCode::kIo : ErrorCode::kReadOnly;
       } else if (has_open_batch_) {
         // It has passed the following checks.
-      } else if (free_count < std::min(required_count, contiguous_count)) {
+      } else if (free_count < next_block_count ||
+                 !excluded_ranges_.has_gap(head_lsn_, required_count)) {
         request_log_space(now);
         shared_.header->latency.log_space_wait_time.store_release(now);
         rejection = {.code = ErrorCode::kIo, .checkpoint_errno = log_.checkpoint_errno.load()};
         if (rejection.checkpoint_errno == 0 || now - full_log_time_ < kFullLogTimeout) break;
       } else if (const Lsn min_lsn = log_.min_version_lsn.load(); head_lsn_ < min_lsn) {
-        record_empty_batch(std::min(min_lsn - head_lsn_, max_block_count));
+        record_empty_batch(
+            std::max(std::min(min_lsn - head_lsn_, max_block_count), count_empty_batch_blocks()));
         continue;
       } else if (required_count > contiguous_count) {
-        record_empty_batch(contiguous_count);  // A batch never wraps.
+        record_empty_batch(next_block_count);
         continue;
       } else if (const TimePoint time = throttle_.get_resume_time(free_count); now < time) {
         shared_.header->latency.log_space_wait_time.store_release(time);
@@ -325,9 +346,9 @@ class WalWriter final : public Service {
     if (log_.unpublished_page_count.load() != 0) log_.unpublished_page_count.store(0);
     if (log_.unpublished_bulk_page_count.load() != 0) log_.unpublished_bulk_page_count.store(0);
     if (now >= idle_marker_time_ && gate_.accepts_writes() && log_.write_errno.load() == 0 &&
-        count_free_blocks() != 0) {
+        count_free_blocks() >= count_empty_batch_blocks()) {
       idle_marker_time_ = TimePoint::max();
-      record_empty_batch(1);
+      record_empty_batch(count_empty_batch_blocks());
     }
   }
 
@@ -461,6 +482,7 @@ class WalWriter final : public Service {
   BatchPublisher publisher_;
   BatchEncoder encoder_;
   LogAppender appender_;
+  ExcludedRanges excluded_ranges_{log_, log_block_count_};
   bool has_queue_controller_ = false;
   bool has_resumed_ = false;
   bool has_open_batch_ = false;

@@ -22,6 +22,12 @@ void StallChecker::check_processes() {
     const Process& owner = *scheduler.get_thread(slot.liveness.get_holder_thread_id()).process;
     SIMULATION_REQUIRE(!can_run(owner), "{} {} is fenced but can run", owner.name, owner.pid);
   }
+  const LogState& log = instance_.shared.header->log;
+  if (const Lsn end_lsn = log.excluded_ranges.load().front().end_lsn;
+      end_lsn != 0 &&
+      log.published_lsn.load() > end_lsn + instance_.shared.get_config().log_block_count) {
+    ++scheduler.counters["checks after a skipped log range"];
+  }
   const bool is_bounded = scheduler.fault_rates.limits_pauses;
   const TimePoint now = scheduler.get_time();
   std::map<std::string_view, int> running_counts;
