@@ -29,6 +29,7 @@ std::int64_t read_first_number(int thread_id, std::string_view name, std::int64_
 
 // The kernel's PF_ flags.
 constexpr std::uint64_t kExitingFlag = 0x4;
+constexpr std::uint64_t kPostCoreDumpFlag = 0x8;
 constexpr std::uint64_t kForkWithoutExecFlag = 0x40;
 constexpr std::uint64_t kSignaledFlag = 0x400;
 
@@ -135,11 +136,17 @@ ThreadSample sample_thread(int thread_id) {
   const ThreadStatistics statistics = read_statistics(thread_id);
   ThreadSample sample{.cpu_time = Duration(read_first_number(thread_id, "schedstat", 0)),
                       .kernel_time = statistics.kernel_time};
-  if ((statistics.flags & (kSignaledFlag | kExitingFlag)) == kSignaledFlag) {
+  // A killed thread has the same flags while its exit waits for io_uring requests.
+  const bool has_taken_signal =
+      (statistics.flags & (kSignaledFlag | kExitingFlag)) == kSignaledFlag;
+  if (has_taken_signal &&
+      read_thread_file(thread_id, "status").find("\nCoreDumping:\t1") != std::string::npos) {
     sample.state = ThreadState::kDumpingCore;
   } else if (statistics.state_letter == 'R') {
     sample.state = ThreadState::kRunnable;
-  } else if (statistics.is_kill_pending && (statistics.flags & kExitingFlag) == 0) {
+  } else if ((statistics.is_kill_pending ||
+              (has_taken_signal && (statistics.flags & kPostCoreDumpFlag) != 0)) &&
+             (statistics.flags & kExitingFlag) == 0) {
     sample.state = ThreadState::kKilled;
   } else if (is_stopped_letter(statistics.state_letter)) {
     sample.state = ThreadState::kStopped;
