@@ -56,6 +56,7 @@ Status start_thread(std::function<void()> function) {
 }
 
 void reserve_task_threads() {
+  if (reserved_queue != nullptr) return;
   const auto queue = std::make_shared<TaskQueue>();
   for (int count = 0; count < kReservedThreadCount && start_thread([queue] { queue->run_tasks(); });
        ++count) {

@@ -10,6 +10,8 @@
 namespace pagepool {
 namespace {
 
+bool is_io_uring_disabled = false;
+
 class SynchronousEngine final : public IoEngine {
  public:
   using IoEngine::IoEngine;
@@ -51,8 +53,10 @@ void IoEngine::perform_queued_requests() {
   }
 }
 
+void disable_io_uring() { is_io_uring_disabled = true; }
+
 Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend backend, QueueDepth queue_depth) {
-  if (backend != IoBackend::kAio) {
+  if (backend != IoBackend::kAio && !is_io_uring_disabled) {
     auto engine = create_io_uring_engine(queue_depth.max_count);
     if (engine ||
         (backend == IoBackend::kIoUring && engine.error().code != ErrorCode::kResourceExhausted)) {

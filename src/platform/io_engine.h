@@ -123,7 +123,9 @@ class IoEngine {
 // Returns the first engine that the process can create, starting at `backend`: io_uring, Linux AIO
 // or a thread pool. Fails instead if `backend` is kIoUring and io_uring is disabled.
 Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend backend, QueueDepth queue_depth);
-// The same for an attached process, whose last choice is synchronous calls.
+// Makes later calls of create_io_engine() in this process start at Linux AIO.
+void disable_io_uring();
+// As create_io_engine() for an attached process, whose last choice is synchronous calls.
 [[nodiscard]] std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend,
                                                                      QueueDepth queue_depth);
 

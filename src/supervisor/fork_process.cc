@@ -58,7 +58,7 @@ Status run_child(const ProcessDefinition& definition, int parent_pid, int parent
   std::vector<int> kept_descriptors = definition.descriptors;
   kept_descriptors.push_back(log_descriptor);
   PAGEPOOL_TRY(close_other_descriptors(kept_descriptors));
-  ::prctl(PR_SET_NAME, ("pp:" + definition.name).c_str());
+  set_process_name(definition.name);
   reduce_oom_protection();
   // A terminal sends SIGINT to the whole process group, and the supervisor handles it.
   std::signal(SIGINT, SIG_IGN);
@@ -99,6 +99,10 @@ Status run_with_low_descriptors(int max_descriptor, const std::function<void()>&
     return make_system_error(error.code().value(), "clone (limits: ulimit -u, pids.max, memory)");
   }
   return status;
+}
+
+void set_process_name(const std::string& role_name) {
+  ::prctl(PR_SET_NAME, ("pp:" + role_name).c_str());
 }
 
 void exit_process(const Status& status) {

@@ -25,6 +25,8 @@ Result<int> fork_process(const ProcessDefinition& definition, int log_descriptor
 // and waits for it. A fork there need not copy and close the descriptors above.
 Status run_with_low_descriptors(int max_descriptor, const std::function<void()>& function);
 
+void set_process_name(const std::string& role_name);
+
 // Ends a child without running destructors, which could wait for I/O or unmap a held lock.
 [[noreturn]] void exit_process(const Status& status);
 

@@ -7,11 +7,14 @@
 #include "base/log.h"
 #include "registry/slots.h"
 #include "resize/kill_requests.h"
+#include "server/socket_pair.h"
+#include "supervisor/spare_process.h"
 
 namespace pagepool {
 namespace {
 
 constexpr std::size_t kMaxWorkersPerStart = 32;  // About 10 ms of forks.
+constexpr std::size_t kSpareProcessCount = 2;    // P4 covers two stalls on one request's path.
 // A process that fails later than this after its start is not part of a crash loop.
 constexpr Duration kMinHealthyLifetime = std::chrono::seconds(1);
 
@@ -35,11 +38,16 @@ bool ServerProcesses::adjust_processes() {
     auxiliary.is_running = try_start(auxiliary_definitions_[index].name, auxiliary.backoff,
                                      [&] { return start_auxiliary(index); });
   }
+  bool are_services_running = true;
   for (const ServiceDefinition& definition : list_running_services(instance_.shared)) {
     Singleton& service = get_service(definition.role);
     if (service.is_running) continue;
     service.is_running = try_start(get_role_name(definition.role), service.backoff,
                                    [&] { return start_service(definition); });
+    are_services_running &= service.is_running;
+  }
+  if (spare_sockets_.size() < kSpareProcessCount && are_services_running) {
+    try_start(kSpareName, spare_backoff_, [this] { return start_spares(); });
   }
   const std::uint32_t requested_count = server_.requested_worker_count.load();
   while (router_.get_worker_count() > requested_count) {
@@ -105,10 +113,37 @@ Status ServerProcesses::register_child(SlotIndex slot_index, const Result<int>& 
 
 Status ServerProcesses::start_service(const ServiceDefinition& service) {
   PAGEPOOL_ASSIGN(const SlotIndex slot_index, reserve_child_slot(service.role));
-  const Result<int> pid =
-      fork_process(define_service(instance_, service, slot_index), log_descriptor_);
+  Result<int> pid = fork_process(define_service(instance_, service, slot_index), log_descriptor_);
+  substitute_spare(pid, slot_index);
   get_service(service.role).slot_index = slot_index;
   return register_child(slot_index, pid, get_service(service.role).backoff);
+}
+
+Status ServerProcesses::start_spares() {
+  while (spare_sockets_.size() < kSpareProcessCount) {
+    PAGEPOOL_ASSIGN(SocketPair sockets, create_socket_pair(SOCK_SEQPACKET));
+    PAGEPOOL_ASSIGN(const int pid,
+                    fork_process(define_spare(instance_, passwords_, sockets.remote_end.get()),
+                                 log_descriptor_));
+    children_[pid] = {kSpareName, &spare_backoff_, get_time()};
+    spare_sockets_[pid] = std::move(sockets.local_end);
+  }
+  return {};
+}
+
+void ServerProcesses::substitute_spare(Result<int>& pid, SlotIndex slot_index,
+                                       std::span<const int> descriptors) {
+  if (pid) return;
+  const Role role = instance_.shared.slots[slot_index].role.load();
+  for (const auto& [spare_pid, socket] : spare_sockets_) {
+    if (children_.at(spare_pid).is_stopped ||
+        !activate_spare(socket.get(), {slot_index, role}, descriptors))
+      continue;
+    log_warning("spare {} becomes a {}: {}", spare_pid, get_role_name(role), pid.error().message);
+    pid = spare_pid;
+    spare_sockets_.erase(*pid);
+    return;
+  }
 }
 
 struct ServerProcesses::NewWorker {
@@ -155,6 +190,13 @@ Status ServerProcesses::start_workers(std::size_t max_count) {
     for (NewWorker& worker : workers) worker.pid = Failure(status.error());
   }
 
+  if (router_.get_worker_count() == workers.size()) {  // No other worker can take the connections.
+    NewWorker& worker = workers.front();
+    substitute_spare(
+        worker.pid, worker.slot_index,
+        std::array{worker.descriptors.wake_pipe.get(), worker.descriptors.control_socket.get()});
+  }
+
   Status first_error;
   for (const NewWorker& worker : workers) {
     if (!worker.pid) router_.remove_worker(worker.slot_index);
@@ -180,6 +222,7 @@ std::vector<SlotIndex> ServerProcesses::reap_children() {
     }
     handle_exit(*event, child);
     if (child.slot_index) ended_slots.push_back(*child.slot_index);
+    spare_sockets_.erase(event->pid);
     children_.erase(entry);
   }
   return ended_slots;

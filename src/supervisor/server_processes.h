@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -90,6 +91,10 @@ class ServerProcesses {
   Result<SlotIndex> reserve_child_slot(Role role) const;
   Status register_child(SlotIndex slot_index, const Result<int>& pid, RestartBackoff& backoff);
   Status start_service(const ServiceDefinition& service);
+  Status start_spares();
+  // Replaces `pid`, if it is the error of a fork, with that of a spare that takes the slot.
+  void substitute_spare(Result<int>& pid, SlotIndex slot_index,
+                        std::span<const int> descriptors = {});
   struct NewWorker;
   Result<NewWorker> prepare_worker();
   Status start_workers(std::size_t max_count);
@@ -109,6 +114,8 @@ class ServerProcesses {
   std::vector<Singleton> auxiliaries_;
   std::array<Singleton, kServiceCount> services_;
   RestartBackoff worker_backoff_;
+  std::map<int, FileDescriptor> spare_sockets_;  // By pid.
+  RestartBackoff spare_backoff_;
   Status first_failure_;
   bool (*is_suspended_)(std::string_view) = nullptr;
 };

@@ -13,6 +13,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import psutil
 import pytest
 import redis
 
@@ -100,6 +101,26 @@ def test_killed_processes_are_replaced_once_fork_succeeds(server, client, role):
     assert_write_id(server, 2)
 
 
+def list_spare_pids(server):
+    children = psutil.Process(server.process.pid).children()
+    return [process.pid for process in children if process.name() == "pp:spare"]
+
+
+@pytest.mark.parametrize("roles", [("wal_writer", "worker"), ("checkpointer", "coordinator")])
+def test_spares_replace_two_roles_without_a_fork(server, roles):
+    spare_pids = list_spare_pids(server)
+    client = server.connect(socket_timeout=2)
+    forbid_threads(server)
+    for pid in [pid for role in roles for pid in server.get_pids(role)]:
+        send_signal(pid, signal.SIGKILL)
+    for write_id in range(2, 400):  # Three times the log.
+        write_pages(client, PAGE_NUMBERS, write_id)
+    server.resize_pool("192MiB")
+    assert sorted(pid for role in roles for pid in server.get_pids(role)) == sorted(spare_pids)
+    server.restart(kill=True)
+    assert_write_id(server, write_id)
+
+
 @contextlib.contextmanager
 def replace_without_threads(start_server, role):
     """Yields a server whose `role` has no reserved thread, and a function that lifts the limit."""
@@ -109,14 +130,15 @@ def replace_without_threads(start_server, role):
             [pid] = server.get_pids(role)
             server.resize_pool("192MiB")  # It waits for the threads of the start.
             server.execute_command("POOL.CHECKPOINT")
-            others = [
-                process
-                for process in server.list_process_tree()
-                if pid not in (process.pid, process.ppid())
-            ]
             limit_path = cgroup.directory / "pids.max"
-            limit_path.write_text(str(1 + sum(process.num_threads() for process in others)))
-            send_signal(pid, signal.SIGKILL)
+            limit_path.write_text("0")
+            for victim_pid in [*list_spare_pids(server), pid]:
+                victim = psutil.Process(victim_pid)
+                processes = [victim, *victim.children()]
+                victim.kill()
+                assert not psutil.wait_procs(processes, timeout=30)[1]
+            thread_count = sum(process.num_threads() for process in server.list_process_tree())
+            limit_path.write_text(str(thread_count + 1))
             wait_until(lambda: set(server.get_pids(role)) - {pid})
             yield server, lambda: limit_path.write_text("max")
         finally:

@@ -162,6 +162,10 @@ Status run_with_low_descriptors(int /*max_descriptor*/, const std::function<void
   return {};
 }
 
+void set_process_name(const std::string& role_name) {
+  get_scheduler().get_current_process().name = role_name;
+}
+
 void exit_process(const Status& status) {
   if (!status) log_error("{}", status.error().message);
   simulation::Process& process = get_scheduler().get_current_process();

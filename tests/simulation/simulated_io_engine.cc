@@ -188,6 +188,8 @@ std::unique_ptr<IoEngine> delegate_to_thread(std::unique_ptr<IoEngine> engine) {
   return engine;
 }
 
+void disable_io_uring() {}
+
 Result<std::unique_ptr<IoEngine>> create_io_engine(IoBackend /*backend*/,
                                                    QueueDepth /*queue_depth*/) {
   return std::make_unique<simulation::SimulatedIoEngine>();
