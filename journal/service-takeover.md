@@ -1,0 +1,36 @@
+# Taking over from a service that cannot exit
+
+## The problem
+
+A killed service with one thread in uninterruptible sleep got a successor, but kept its descriptors and so its file locks.
+Checkpoints and resizes waited for the whole sleep, even if it was in an unrelated file. The log stopped after one lap,
+which for 8 GiB at the production rate is 26 s.
+
+## File locks
+
+The rejected options were not built.
+
+| Option | Problem |
+|---|---|
+| Record each write in shared memory, and ignore a fenced holder's locks | Each of 20 lock sites changes, and nobody learns when a recorded write ends |
+| The supervisor unlocks through `pidfd_getfd` | It would also unlock a file whose write is in flight |
+| A thread of the service closes them before the kill | It cannot run after a stop or another program's SIGKILL, and other threads could reuse the numbers |
+| A process that shares the descriptor table closes them after the kill | Chosen: the kernel's reference counts then keep exactly the files in use |
+
+Calls on memory and on directories reference no file, so they record their thread, and the releaser waits for it.
+
+io_uring releases a request's file on the thread that submitted it. So the checkpointer's ring moved to a thread that does nothing else.
+
+## The log
+
+Such a thread would add two wake-ups to each write. The wal_writer's successor instead records the LSNs that were in flight, and
+later laps cover their blocks with an empty batch, as at the wrap. The format is unchanged. The first block of the ring cannot be
+skipped, nor can a group's member skip anything.
+
+## Spares
+
+A spare is used only after a fork has failed, so it removes no latency. Using one for every replacement was not measured.
+
+## Detection
+
+The second probe of an early kill follows the first after 4 ms instead of 20, and the first stop signal starts a check.
