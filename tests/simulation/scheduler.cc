@@ -107,6 +107,7 @@ void Scheduler::finish_thread(Thread& thread) {
     if (*word == thread.id) *word = 0;
   }
   Process& process = *thread.process;
+  thread.referenced_file.reset();
   std::erase(process.threads, &thread);
   std::erase(live_threads_, &thread);
   std::erase(runnable_threads_, &thread);

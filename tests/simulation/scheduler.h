@@ -86,6 +86,7 @@ struct Thread {
   TimePoint wake_time;
   Duration cpu_time{};
   std::vector<int*> liveness_words;
+  std::shared_ptr<KernelObject> referenced_file;  // A system call keeps it, and so its locks.
 };
 
 // The threads that wait for a change of one object.

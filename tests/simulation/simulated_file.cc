@@ -22,11 +22,14 @@ using simulation::OpenFile;
 namespace {
 
 // Runs `operation` in the middle of a blocking system call.
-std::int64_t run_blocking_io(const std::function<std::int64_t()>& operation) {
+std::int64_t run_blocking_io(const File& file, const std::function<std::int64_t()>& operation) {
   std::int64_t result = 0;
   get_scheduler().run_system_call([&] {
+    simulation::Thread& thread = *get_scheduler().get_current_thread();
+    thread.referenced_file = get_kernel_object<OpenFile>(file.get_descriptor());
     sleep_for(simulation::draw_io_latency());
     result = operation();
+    thread.referenced_file.reset();
   });
   return result;
 }
@@ -66,7 +69,7 @@ Result<File> File::open_child(const std::string& name, int flags) const {
 Status File::read_at(std::uint64_t offset_bytes, std::span<std::byte> buffer) const {
   const Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
   const std::int64_t result =
-      run_blocking_io([&] { return inode.read_bytes(offset_bytes, buffer); });
+      run_blocking_io(*this, [&] { return inode.read_bytes(offset_bytes, buffer); });
   if (result < 0) return make_system_error(EIO, "cannot read '{}'", path_);
   if (static_cast<std::size_t>(result) == buffer.size()) return {};
   return make_error(ErrorCode::kCorruption, "'{}' is truncated", path_);
@@ -79,7 +82,7 @@ Status File::write_at(std::uint64_t offset_bytes, std::span<const std::byte> buf
       get_scheduler().get_current_process().name == "wal_writer") {
     file.inode->observe_submitted_write(offset_bytes, buffer);
   }
-  if (run_blocking_io([&] { return file.inode->write_bytes(offset_bytes, buffer); }) < 0) {
+  if (run_blocking_io(*this, [&] { return file.inode->write_bytes(offset_bytes, buffer); }) < 0) {
     return make_system_error(EIO, "cannot write '{}'", path_);
   }
   return (file.flags & O_DSYNC) != 0 ? sync_data() : Status();
@@ -88,7 +91,7 @@ Status File::write_at(std::uint64_t offset_bytes, std::span<const std::byte> buf
 Status File::sync_data() const {
   get_scheduler().reach_preemption_point(__builtin_return_address(0));
   Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
-  if (run_blocking_io([&] { return inode.sync_data(); }) < 0) {
+  if (run_blocking_io(*this, [&] { return inode.sync_data(); }) < 0) {
     return make_system_error(EIO, "cannot sync '{}'", path_);
   }
   if (inode.is_directory) get_disk().sync_directory(path_);
@@ -97,7 +100,7 @@ Status File::sync_data() const {
 
 Status File::allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const {
   Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
-  run_blocking_io([&] {  // Another thread may extend the file meanwhile.
+  run_blocking_io(*this, [&] {  // Another thread may extend the file meanwhile.
     inode.set_size(std::max(inode.get_size(), size_bytes == 0 ? 0 : offset_bytes + size_bytes));
     return 0;
   });
@@ -106,7 +109,7 @@ Status File::allocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes
 
 Status File::deallocate_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) const {
   Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
-  const std::int64_t result = run_blocking_io([&]() -> std::int64_t {
+  const std::int64_t result = run_blocking_io(*this, [&]() -> std::int64_t {
     const std::uint64_t end_bytes = std::min(offset_bytes + size_bytes, inode.get_size());
     if (offset_bytes >= end_bytes) return 0;
     return inode.write_bytes(offset_bytes, std::vector<std::byte>(end_bytes - offset_bytes));
@@ -143,7 +146,7 @@ void disable_copy_on_write(const File& /*file*/) {}
 
 Status File::set_size(std::uint64_t size_bytes) const {
   Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
-  run_blocking_io([&] {
+  run_blocking_io(*this, [&] {
     inode.set_size(size_bytes);
     return 0;
   });
