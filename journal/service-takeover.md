@@ -34,3 +34,19 @@ A spare is used only after a fork has failed, so it removes no latency. Using on
 ## Detection
 
 The second probe of an early kill follows the first after 4 ms instead of 20, and the first stop signal starts a check.
+
+On an 8-vCPU VM, with `pagepool bench --preset small-host --data-size 448MiB --small-pool 512MiB --large-pool 1GiB --control 0
+--warmup 1 --duration 6 --no-read-back`. The earlier figures are from [another day](early-replacement.md), not from alternating runs.
+
+| Fault | Slowest request of each run, ms | Earlier |
+|---|---|---|
+| `--stop wal_writer=0.5` | 78, 52, 57 | 82 to 103 |
+| `--stop worker=0.5` | 34, 35, 35 | 57 to 63 |
+| `--kill wal_writer=0.5` | 34 | |
+| Stops and kills of the checkpointer and the coordinator | 37 | |
+
+With `--closed-loop --resizes 2 --resize-interval 2` beside 16 busy loops, nobody was killed, at 10,600 reads/s against 9,700 for 0.2.0 (one run each).
+
+## What the simulation found
+
+Its blocking calls held no reference to their file, so it crashed once a releaser closed the descriptor. The kernel holds one.

@@ -91,8 +91,9 @@ def test_process_that_dumps_core_is_replaced_and_not_killed(
 
 def test_dump_is_truncated_once_writes_wait_for_its_locks(file_system, create_server):
     slow_writes = file_system.add_rule("write", "/core*", "delay", 100, count=None)
-    server = create_server().start(cwd=file_system.mount_directory)
-    [pid] = server.get_pids("wal_writer")
+    server = create_server(checkpoint_mode="sequential").start(cwd=file_system.mount_directory)
+    server.execute_command("POOL.CHECKPOINT")  # From then on it holds the spare file's lock.
+    [pid] = server.get_pids("checkpointer")
     allow_core_dump(pid)
     with VerifiedLoad(server, page_count=256, client_count=0) as load:
         client = load.create_client()
@@ -100,7 +101,7 @@ def test_dump_is_truncated_once_writes_wait_for_its_locks(file_system, create_se
         slow_writes.wait_until_fired()
         for _ in range(80):  # More than the log holds.
             client.write_pages(range(128))
-    assert f"killed wal_writer {pid}, which truncates its core dump" in server.read_log()
+    assert f"killed checkpointer {pid}, which truncates its core dump" in server.read_log()
 
 
 @pytest.mark.parametrize("scenario", ["stall_in_call", "hold_pins"])
