@@ -105,7 +105,7 @@ struct LogState : LogPositions {
   std::array<Atomic<bool, Owner::kWalWriter>, kWriteClassCount> requires_grant;
 
   // The wal_writer writes the rest.
-  // No write to the log below this LSN is in flight, except a predecessor's in `excluded_ranges`.
+  // No write to the log below this LSN is in flight, except in `excluded_ranges`.
   alignas(64) Atomic<Lsn, Owner::kWalWriter> oldest_in_flight_lsn;
   PublishedValue<ExcludedRangeArray, Owner::kWalWriter> excluded_ranges;
   Atomic<std::uint64_t, Owner::kWalWriter> written_page_count;

@@ -14,6 +14,8 @@
 namespace pagepool {
 
 inline constexpr std::uint32_t kMaxBatchPageCount = 1024;
+// Recovery searches this many largest batches past the last header, to detect a gap in the log.
+inline constexpr std::uint64_t kLookaheadBatchCount = 4;
 inline constexpr std::uint32_t kImagesChecksumFormatVersion = 2;
 
 struct LogPageRecord {
@@ -24,7 +26,8 @@ struct LogPageRecord {
 };
 
 // A batch is its header blocks followed by one image per element of `pages`. It never wraps around
-// the ring: a batch without pages, whose next_lsn is the end of the ring, fills the remainder.
+// the ring: a batch without pages, whose next_lsn is the end of the ring, fills the remainder. Such
+// a batch can also skip blocks elsewhere.
 struct BatchHeader {
   bool operator==(const BatchHeader&) const = default;
   [[nodiscard]] bool has_images_checksum() const {
@@ -60,6 +63,13 @@ struct DecodedBatch {
 // Returns the size of a batch of `page_count` pages, its header included.
 [[nodiscard]] std::uint64_t get_batch_block_count(std::size_t page_count,
                                                   std::uint32_t page_size_bytes);
+
+// Returns how many blocks a batch without pages may skip, besides a remainder that is too short for
+// a batch. If its header is damaged, recovery then still finds the next one.
+[[nodiscard]] inline std::uint64_t get_max_skipped_block_count(std::uint32_t page_size_bytes) {
+  return (kLookaheadBatchCount - 1) * get_batch_block_count(kMaxBatchPageCount, page_size_bytes) -
+         1;
+}
 
 // Returns the LSN of the image of header.pages[page_index].
 [[nodiscard]] Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,

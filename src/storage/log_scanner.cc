@@ -14,8 +14,6 @@ namespace {
 constexpr std::uint64_t kWindowBlockCount = 64;
 // After a larger batch, only the block of the next header is read.
 constexpr std::uint64_t kMaxSmallBatchBlockCount = 8;
-// The search continues this many largest batches past the last header, to detect a gap in the log.
-constexpr std::uint64_t kLookaheadBatchCount = 4;
 
 // Each header locates the next one, so one chain allows only one read at a time. The scanner splits
 // the ring into segments, searches each for its first header, and follows all chains concurrently.

@@ -4,36 +4,55 @@
 #include <cstdint>
 
 #include "layout/shared_state.h"
+#include "storage/log_format.h"
 
 namespace pagepool {
 
-// The log blocks that a killed wal_writer's I/O can still overwrite. Such a write is harmless in
-// its own lap of the ring, where the successor writes the same bytes. Each later lap skips the
-// blocks with an empty batch, whose header needs the block before them.
+// The log blocks that a stuck write, or a killed wal_writer's I/O, can still overwrite. Such a
+// write is harmless in its own lap of the ring, where its repetition has stored the same bytes.
+// Each later lap skips the blocks with an empty batch, whose header needs the block before them.
 class ExcludedRanges {
  public:
-  ExcludedRanges(LogState& log, std::uint64_t log_block_count)
-      : log_(log), log_block_count_(log_block_count), ranges_(log.excluded_ranges.load()) {}
+  ExcludedRanges(LogState& log, const InstanceConfig& config)
+      : log_(log),
+        log_block_count_(config.log_block_count),
+        // The members of a group have one sequence of batches, so none can skip blocks by itself.
+        max_block_count_(config.is_group_member
+                             ? 0
+                             : std::min(log_block_count_ / 4,
+                                        get_max_skipped_block_count(config.page_size_bytes))),
+        ranges_(log.excluded_ranges.load()) {}
 
   // Returns false if the range cannot be skipped. The next lap must then stop before it.
   bool try_add_range(ExcludedRange range) {
     if (range.first_lsn == range.end_lsn) return true;
-    const auto element = std::ranges::find_if(ranges_, [&](const ExcludedRange& other) {
-      return other.end_lsn == 0 || other.first_lsn == range.first_lsn;
-    });
-    // Every lap has a header in its first block.
-    if (element == ranges_.end() || round_up(range.first_lsn, log_block_count_) < range.end_lsn ||
-        range.end_lsn - range.first_lsn > log_block_count_ / 4) {
+    // Every lap has a header in its first block, and the next one needs the block before the range.
+    if (round_up(range.first_lsn, log_block_count_) < range.end_lsn ||
+        log_.ordered_lsn.load() >= range.first_lsn + log_block_count_) {
       return false;
     }
-    *element = range;
-    log_.excluded_ranges.store(ranges_);
+    ExcludedRangeArray ranges = ranges_;
+    const auto element = std::ranges::find_if(ranges, [&](const ExcludedRange& other) {
+      return other.end_lsn == 0 || other.first_lsn == range.first_lsn;
+    });
+    if (element == ranges.end()) return false;
+    *element = {range.first_lsn, std::max(range.end_lsn, element->end_lsn)};
+    std::uint64_t block_count = 0;
+    for (const auto& [first_lsn, end_lsn] : ranges) block_count += end_lsn - first_lsn;
+    if (block_count > max_block_count_) return false;
+    log_.excluded_ranges.store(ranges_ = ranges);
     return true;
   }
 
-  // Call it once no I/O of a predecessor is in flight.
-  void clear_ranges() {
-    if (ranges_.front().end_lsn != 0) log_.excluded_ranges.store(ranges_ = {});
+  // Removes each range for whose first LSN `has_io_in_flight` returns false.
+  template <typename Predicate>
+  void remove_ended_ranges(const Predicate& has_io_in_flight) {
+    if (ranges_.front().end_lsn == 0) return;
+    const auto removed = std::ranges::remove_if(ranges_, [&](const ExcludedRange& range) {
+      return range.end_lsn == 0 || !has_io_in_flight(range.first_lsn);
+    });
+    std::ranges::fill(removed, ExcludedRange{});
+    log_.excluded_ranges.store(ranges_);
   }
 
   // Returns the most blocks that a batch at `lsn` may write. A batch never wraps.
@@ -72,6 +91,7 @@ class ExcludedRanges {
 
   LogState& log_;
   std::uint64_t log_block_count_;
+  std::uint64_t max_block_count_;  // Of all ranges together.
   ExcludedRangeArray ranges_;
 };
 

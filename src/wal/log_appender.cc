@@ -26,6 +26,9 @@ LogAppender::LogAppender(const SharedState& shared, File log_file, std::unique_p
     : shared_(shared),
       log_(shared.header->log),
       log_file_(std::move(log_file)),
+      excluded_ranges_(log_, shared.get_config()),
+      is_predecessor_io_excluded_(excluded_ranges_.try_add_range(
+          {log_.oldest_in_flight_lsn.load(), log_.ordered_lsn.load()})),
       engine_(std::move(engine)) {}
 
 void LogAppender::append_batch(const std::shared_ptr<const EncodedBatch>& batch) {
@@ -101,7 +104,7 @@ void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoin
 void LogAppender::process_completions(TimePoint now) {
   engine_->reap_completions(completions_);
   for (const IoCompletion& completion : completions_) handle_completion(completion, now);
-  release_published_images();
+  release_published_images(now);
 }
 
 void LogAppender::handle_completion(const IoCompletion& completion, TimePoint now) {
@@ -173,10 +176,14 @@ void LogAppender::handle_failure(int system_errno, const Attempt& attempt, TimeP
   retry_time_ = stop_errno_ == 0 ? now + kAppendRetryDelay : TimePoint::max();
 }
 
-void LogAppender::release_published_images() {
+void LogAppender::release_published_images(TimePoint now) {
   const Lsn published_lsn = log_.published_lsn.load();
   for (auto image = images_.begin(); image != images_.end() && image->first < published_lsn;) {
-    if (image->second.in_flight_count != 0) {
+    if (auto& [lsn, published] = *image; published.in_flight_count != 0) {
+      if (!published.is_excluded && has_overdue_attempt(lsn, now)) {
+        published.is_excluded = excluded_ranges_.try_add_range(
+            {lsn, lsn + published.batch->bytes.size() / kBlockSizeBytes});
+      }
       ++image;
       continue;
     }
@@ -184,10 +191,13 @@ void LogAppender::release_published_images() {
     image = images_.erase(image);
   }
   if (has_predecessor_io_) has_predecessor_io_ = log_file_.is_locked_by_others().value_or(true);
-  if (!has_predecessor_io_ || passes_predecessor_io_) {
-    log_.oldest_in_flight_lsn.store_release(
-        images_.empty() ? published_lsn : std::min(published_lsn, images_.begin()->first));
-  }
+  if (!has_predecessor_io_)
+    excluded_ranges_.remove_ended_ranges([this](Lsn lsn) { return images_.contains(lsn); });
+  if (has_predecessor_io_ && !is_predecessor_io_excluded_) return;
+  const auto oldest =
+      std::ranges::find_if(images_, [](const auto& image) { return !image.second.is_excluded; });
+  log_.oldest_in_flight_lsn.store_release(
+      oldest == images_.end() ? published_lsn : std::min(published_lsn, oldest->first));
 }
 
 // The zeros differ from what a write in flight would store, so they wait until there is none.

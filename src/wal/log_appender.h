@@ -13,6 +13,7 @@
 #include "platform/file.h"
 #include "platform/io_engine.h"
 #include "wal/batch_encoder.h"
+#include "wal/excluded_ranges.h"
 
 namespace pagepool {
 
@@ -47,10 +48,7 @@ class LogAppender {
   // durably replaced them, so that no recovery applies them, and batches can be appended again.
   bool try_erase_abandoned_batches(TimePoint now);
 
-  [[nodiscard]] bool has_predecessor_io() const { return has_predecessor_io_; }
-  // Call it once LogState::excluded_ranges covers that I/O.
-  void pass_predecessor_io() { passes_predecessor_io_ = true; }
-
+  [[nodiscard]] const ExcludedRanges& get_excluded_ranges() const { return excluded_ranges_; }
   [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
 
  private:
@@ -62,6 +60,7 @@ class LogAppender {
     std::optional<std::uint64_t> first_sync_tag;
     bool has_predecessor_io = false;  // When any of its writes started.
     bool is_durable = false;
+    bool is_excluded = false;  // Published, with stuck I/O that `excluded_ranges_` covers.
   };
   struct Attempt {
     IoOperation operation;
@@ -78,7 +77,7 @@ class LogAppender {
   void handle_sync(Lsn batch_lsn, TimePoint now);
   void handle_completion(const IoCompletion& completion, TimePoint now);
   void handle_failure(int system_errno, const Attempt& attempt, TimePoint now);
-  void release_published_images();
+  void release_published_images(TimePoint now);
 
   const SharedState& shared_;
   LogState& log_;
@@ -88,7 +87,8 @@ class LogAppender {
   std::uint64_t next_tag_ = 0;
   std::vector<IoCompletion> completions_;
   bool has_predecessor_io_ = true;
-  bool passes_predecessor_io_ = false;
+  ExcludedRanges excluded_ranges_;
+  bool is_predecessor_io_excluded_;
   std::uint64_t failure_count_ = 0;
   // Counts only the attempts that started after the last failure that it counted.
   std::uint32_t consecutive_failure_count_ = 0;

@@ -10,7 +10,6 @@
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
 #include "wal/disk_queue_controller.h"
-#include "wal/excluded_ranges.h"
 #include "wal/group_gate.h"
 #include "wal/log_appender.h"
 #include "wal/write_throttle.h"
@@ -46,7 +45,6 @@ class WalWriter final : public Service {
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
     if (shared_.get_config().is_group_member) follow_replicator(now);
     appender_.process_completions(now);
-    if (!appender_.has_predecessor_io()) excluded_ranges_.clear_ranges();
     if (const int system_errno = appender_.get_stop_errno(); system_errno != 0)
       stop_writes(system_errno);
     if (log_.write_errno.load() != 0) abandon_batches(now);
@@ -85,12 +83,6 @@ class WalWriter final : public Service {
       head_lsn_ = get_batch_record(log_, recorded_count - 1).next_lsn;
       head_checksum_ = get_batch_record(log_, recorded_count - 1).header_checksum;
       log_.ordered_lsn.store_maximum(head_lsn_);
-    }
-    // The members of a group have one sequence of batches, so none can skip blocks by itself.
-    if (!shared_.get_config().is_group_member &&
-        excluded_ranges_.try_add_range(
-            {log_.oldest_in_flight_lsn.load(), log_.ordered_lsn.load()})) {
-      appender_.pass_predecessor_io();
     }
     if (recorded_count != 0) idle_marker_time_ = now + kIdleMarkerDelay;
     rate_start_time_ = now;
@@ -482,7 +474,7 @@ class WalWriter final : public Service {
   BatchPublisher publisher_;
   BatchEncoder encoder_;
   LogAppender appender_;
-  ExcludedRanges excluded_ranges_{log_, log_block_count_};
+  const ExcludedRanges& excluded_ranges_ = appender_.get_excluded_ranges();
   bool has_queue_controller_ = false;
   bool has_resumed_ = false;
   bool has_open_batch_ = false;

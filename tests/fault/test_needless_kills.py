@@ -89,6 +89,20 @@ def test_process_that_dumps_core_is_replaced_and_not_killed(
     assert core_path.stat().st_size > MIB // 2
 
 
+def test_log_wraps_while_a_wal_writer_dumps_core(file_system, create_server, dump_delay):
+    server = create_server().start(cwd=file_system.mount_directory)
+    [pid] = server.get_pids("wal_writer")
+    allow_core_dump(pid)
+    with VerifiedLoad(server, page_count=256, client_count=0) as load:
+        client = load.create_client()
+        os.kill(pid, signal.SIGABRT)
+        dump_delay.wait_until_fired()
+        for _ in range(80):  # More than the log holds.
+            client.write_pages(range(128))
+        assert "killed" not in server.read_log()
+        dump_delay.remove()
+
+
 def test_dump_is_truncated_once_writes_wait_for_its_locks(file_system, create_server):
     slow_writes = file_system.add_rule("write", "/core*", "delay", 100, count=None)
     server = create_server(checkpoint_mode="sequential").start(cwd=file_system.mount_directory)
