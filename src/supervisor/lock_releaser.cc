@@ -20,6 +20,8 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kThreadPollInterval = std::chrono::milliseconds(2);
+// The freezer of cgroup version 1 keeps every thread from exiting, so no death signal arrives.
+constexpr timespec kKillPollInterval = {.tv_nsec = 200'000'000};
 
 // Shared by a process and its releaser, which has its own address space and so its own memory lock.
 struct ReleaserState {
@@ -66,7 +68,8 @@ bool are_threads_fenced(const ReleaserState& state) {
   ::sigfillset(&signals);
   ::sigprocmask(SIG_SETMASK, &signals, nullptr);
   ::prctl(PR_SET_PDEATHSIG, SIGCONT);
-  while (state.parent_liveness.is_held()) ::sigwaitinfo(&signals, nullptr);
+  while (state.parent_liveness.is_held() && !is_kill_pending(state.pid))
+    ::sigtimedwait(&signals, nullptr, &kKillPollInterval);
   while (wait_until_readable({&state.pid_descriptor, 1}, kThreadPollInterval) == 0 &&
          !are_threads_fenced(state)) {
   }

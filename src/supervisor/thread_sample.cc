@@ -170,6 +170,8 @@ bool is_thread_off_cpu(int thread_id) {
   return letter != 'R' && letter != '?';
 }
 
+bool is_kill_pending(int thread_id) { return read_statistics(thread_id).is_kill_pending; }
+
 bool has_thread_exited(int thread_id) { return read_statistics(thread_id).state_letter == 'Z'; }
 
 int count_process_threads(int pid) { return read_statistics(pid).thread_count; }

@@ -38,6 +38,9 @@ struct ThreadSample {
 // Whether the thread is neither on a CPU nor waiting for one. False if its state cannot be read.
 [[nodiscard]] bool is_thread_off_cpu(int thread_id);
 
+// Whether the thread has been sent SIGKILL and has not acted on it yet.
+[[nodiscard]] bool is_kill_pending(int thread_id);
+
 // Whether the thread is a zombie. False if its state cannot be read.
 [[nodiscard]] bool has_thread_exited(int thread_id);
 

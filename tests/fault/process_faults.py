@@ -1,9 +1,11 @@
 """Signals server processes while a VerifiedLoad runs."""
 
+import contextlib
 import json
 import random
 import signal
 
+from harness.cgroups import create_cgroup
 from harness.server import is_process_alive, send_signal
 from harness.wait import wait_until
 
@@ -32,6 +34,20 @@ def signal_role(server, role, signal_number):
     for pid in pids:
         send_signal(pid, signal_number)
     return pids
+
+
+@contextlib.contextmanager
+def stop_by_freezer(pid):
+    with create_cgroup("freezer") as cgroup:
+        (cgroup.directory / "cgroup.procs").write_text(str(pid))
+        path, frozen, thawed = cgroup.directory / "freezer.state", "FROZEN", "THAWED"
+        if not path.exists():
+            path, frozen, thawed = cgroup.directory / "cgroup.freeze", "1", "0"
+        path.write_text(frozen)
+        try:
+            yield
+        finally:
+            path.write_text(thawed)
 
 
 def wait_for_exit(*pids):

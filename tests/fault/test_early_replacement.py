@@ -10,8 +10,7 @@ import time
 import psutil
 import pytest
 
-from fault.process_faults import wait_for_exit
-from harness.cgroups import create_cgroup
+from fault.process_faults import stop_by_freezer, wait_for_exit
 from harness.failpoints import Action
 from harness.load import VerifiedLoad
 from harness.pages import read_write_ids, write_pages
@@ -35,20 +34,6 @@ def stop_by_debugger(pid):
     os.waitpid(pid, 0)
     yield
     os.waitpid(pid, 0)
-
-
-@contextlib.contextmanager
-def stop_by_freezer(pid):
-    with create_cgroup("freezer") as cgroup:
-        (cgroup.directory / "cgroup.procs").write_text(str(pid))
-        path, frozen, thawed = cgroup.directory / "freezer.state", "FROZEN", "THAWED"
-        if not path.exists():
-            path, frozen, thawed = cgroup.directory / "cgroup.freeze", "1", "0"
-        path.write_text(frozen)
-        try:
-            yield
-        finally:
-            path.write_text(thawed)
 
 
 def check_early_kill(server, role, pid, state):

@@ -8,7 +8,7 @@ import time
 import psutil
 import pytest
 
-from fault.process_faults import wait_for_exit
+from fault.process_faults import stop_by_freezer, wait_for_exit
 from harness.failpoints import Action
 from harness.load import VerifiedLoad
 from harness.pages import read_write_ids, write_pages
@@ -95,6 +95,34 @@ def test_late_log_write_hits_only_skipped_blocks(file_system, create_fuse_server
     os.kill(pid, signal.SIGKILL)
     write_three_laps(server)
     delay.remove()
+    wait_for_exit(pid)
+    check_pages_survive_a_crash(server)
+
+
+def test_log_passes_its_own_stuck_write(file_system, create_fuse_server):
+    server = create_fuse_server(wal_size=f"{WAL_SIZE_MIB}MiB", checkpoint_start_percent=80).start()
+    write_pages(server.connect(), [0])
+    delay = file_system.add_rule("write", "*/wal", "delay", 120_000, count=1)
+    write_three_laps(server)
+    assert delay.get_fire_count() == 1
+    delay.remove()
+    check_pages_survive_a_crash(server)
+
+
+@pytest.mark.parametrize("role", ["wal_writer", "checkpointer", "coordinator"])
+def test_successor_of_a_frozen_service_gets_its_locks(start_server, modes, role):
+    """With cgroup version 1, no thread of the service exits before the thaw."""
+    server = start_server(wal_size=f"{WAL_SIZE_MIB}MiB", checkpoint_mode="sequential", **modes)
+    write_pages(server.connect(), FILLER_PAGES)
+    server.execute_command("POOL.CHECKPOINT")
+    server.resize_pool("192MiB")
+    [pid] = server.get_pids(role)
+    with stop_by_freezer(pid):
+        write_three_laps(server)
+        assert b"committed" in server.connect(socket_timeout=20).execute_command(
+            "POOL.RESIZE", "64MiB"
+        )
+        server.connect(socket_timeout=10).execute_command("POOL.CHECKPOINT")
     wait_for_exit(pid)
     check_pages_survive_a_crash(server)
 
