@@ -1,6 +1,7 @@
 #include "access/page_fetcher.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "access/process_errors.h"
@@ -17,8 +18,9 @@ constexpr std::uint32_t kMaxPrefetchCount = kMaxFetchCount * 3 / 4;
 constexpr std::uint32_t kMinPrefetchPageCount = 4;
 // The pages that a merged read skips can each need a read beyond the share.
 constexpr std::uint32_t kMaxClientReadCount = kMaxFetchCount + kMaxMergedPageCount;
-// Overdue reads keep their buffers, so this bounds the memory while the whole device is stalled.
-constexpr std::uint32_t kMaxStartedCount = 4 * kMaxFetchCount;
+// If clients give up on this many reads and none ends, the whole device counts as stalled. Each
+// read keeps its buffer, so further ones start at growing intervals until one ends.
+constexpr std::uint32_t kMaxAbandonedCount = 4 * kMaxFetchCount;
 // Enough for the reads in flight and those of the previous poll.
 constexpr std::uint32_t kMaxUnusedCount = 2 * kMaxFetchCount;
 // With the checkpointer's and the log's writes, this many reads fit a device queue of 128.
@@ -30,6 +32,7 @@ constexpr std::uint32_t kMaxBusyPrefetchCount = 8;
 // After this time a failed fetch is repeated, and a page that its client has passed is released.
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
+constexpr Duration kOverduePollInterval = std::chrono::milliseconds(20);
 constexpr Duration kEngineRetryInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -43,19 +46,18 @@ PageFetcher::PageFetcher(const SharedState& shared, ProcessSlot& slot, const Pag
       engine_owner_(slot.role.load() == Role::kAttached ? EngineOwner::kApplication
                                                         : EngineOwner::kServer),
       page_table_(shared),
-      volume_files_(shared, files.volume_directory, slot.role.load(), engine_) {
+      volume_files_(shared, files.volume_directory, slot.role.load(), engines_),
+      engines_(shared.get_config().io_backend, engine_owner_) {
   if (slot.role.load() == Role::kWorker) {
     extent_caches_ = {ExtentCache(files.volume_directory), ExtentCache(files.spare),
                       ExtentCache(files.log)};
   }
   for (std::vector<AlignedBuffer>& buffers : unused_buffers_) buffers.reserve(kMaxUnusedCount);
-  started_reads_.reserve(kMaxStartedCount);
-  finished_fetches_.reserve(std::size_t{kMaxStartedCount} * kMaxMergedPageCount);
-  completions_.reserve(kMaxStartedCount);
+  reserve_reads(ReadEngines::kQueueDepth);
 }
 
 PageFetcher::~PageFetcher() {
-  engine_.reset();  // Waits for the reads in flight, before their buffers are freed.
+  engines_.destroy_engines();  // Waits for the reads in flight, before their buffers are freed.
   default_client_.reads_.clear();
   orphan_client_.reads_.clear();
 }
@@ -97,7 +99,8 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
     return nullptr;
   }
 
-  if (client.reads_.size() < kMaxClientReadCount || release_oldest_read()) {
+  if (client.reads_.size() < kMaxClientReadCount || release_oldest_read() ||
+      abandon_overdue_read(key)) {
     DiskRead* read =
         create_read(make_fetch(key, version, should_cache), is_repeated ? 1 : kMaxMergedPageCount);
     if (read == nullptr) return &allocation_failure_;
@@ -233,6 +236,21 @@ bool PageFetcher::release_oldest_read() {
   return false;
 }
 
+// The earlier calls of a handle may have left stuck reads that nobody waits for.
+bool PageFetcher::abandon_overdue_read(PageKey demanded_key) {
+  const auto read = std::ranges::find_if(client_->reads_, [&](const DiskRead& other) {
+    return other.state == DiskRead::State::kOverdue && !other.covers_page(demanded_key);
+  });
+  if (read == client_->reads_.end()) return false;
+  abandon_read(*read);
+  return true;
+}
+
+void PageFetcher::abandon_read(DiskRead& read) {
+  if (read.is_submitted()) ++abandoned_count_;
+  move_read(read, &orphan_client_);
+}
+
 void PageFetcher::release_read(DiskRead& read) {
   for (Fetch& fetch : read.get_fetches()) release_fetch(fetch);
 }
@@ -240,7 +258,7 @@ void PageFetcher::release_read(DiskRead& read) {
 void PageFetcher::release_client_reads(ReadClient& client) {
   client.awaited_key_.reset();
   release_finished_fetches(client, [](const Fetch&) { return true; });
-  while (client.has_reads()) move_read(client.reads_.front(), &orphan_client_);
+  while (client.has_reads()) abandon_read(client.reads_.front());
 }
 
 // A read without a client is unused.
@@ -287,8 +305,34 @@ void PageFetcher::queue_read(DiskRead& read, bool is_repeated) {
 }
 
 std::size_t PageFetcher::count_startable_reads() const {
-  return std::min<std::size_t>(kMaxFetchCount + overdue_count_, kMaxStartedCount) -
-         started_reads_.size();
+  const std::size_t limit =
+      std::max(extended_limit_, std::size_t{kMaxFetchCount} +
+                                    std::min<std::uint32_t>(overdue_count_, kMaxFetchCount));
+  return limit - std::min(limit, started_reads_.size());
+}
+
+void PageFetcher::reserve_reads(std::size_t read_count) {
+  finished_fetches_.reserve(read_count * kMaxMergedPageCount);
+  completions_.reserve(read_count);
+  started_reads_.reserve(read_count);
+}
+
+// Any number of the queued reads may get stuck too, so none of them may have to wait for another.
+// What the clients can demand still bounds the memory.
+void PageFetcher::extend_read_limit(TimePoint now) try {
+  extended_limit_ = 0;
+  if (std::cmp_less(overdue_count_, kMaxFetchCount)) return;
+  std::size_t limit = started_reads_.size();
+  if (abandoned_count_ < kMaxAbandonedCount) {
+    limit += kMaxFetchCount;
+    for (const DiskRead* read = first_queued_; read != nullptr; read = read->next_queued) ++limit;
+  } else if (now - started_reads_.back()->state_time >=
+             kIoReissueDelay * (abandoned_count_ - kMaxAbandonedCount + 1)) {
+    ++limit;
+  }
+  reserve_reads(std::bit_ceil(limit));
+  extended_limit_ = limit;
+} catch (const std::bad_alloc&) {  // The next poll tries again.
 }
 
 void PageFetcher::take_ticket(DiskRead& read) {
@@ -361,15 +405,12 @@ Status PageFetcher::prepare_read(DiskRead& read) try {
   // First, because an application can do without the descriptor of an engine.
   if (engine_owner_ == EngineOwner::kApplication) PAGEPOOL_TRY(open_volume_file());
   if (read.state_time >= engine_retry_time_ && started_reads_.size() == 1) {
-    const IoBackend backend = shared_.get_config().io_backend;
-    if (engine_owner_ == EngineOwner::kApplication) {
-      engine_ = create_application_io_engine(backend, {kMaxFetchCount, kMaxStartedCount});
-    } else {
+    if (engine_owner_ == EngineOwner::kServer) {
       for (const File* file : {&files_.log, &files_.spare}) disable_access_time_updates(*file);
-      PAGEPOOL_ASSIGN(engine_, create_io_engine(backend, {kMaxFetchCount, kMaxStartedCount}));
     }
+    PAGEPOOL_TRY(engines_.create_first_engine());
     engine_retry_time_ =
-        engine_->get_descriptor() < 0 ? read.state_time + kEngineRetryInterval : TimePoint::max();
+        engines_.get_descriptor() < 0 ? read.state_time + kEngineRetryInterval : TimePoint::max();
   }
   return open_volume_file();
 } catch (const std::bad_alloc&) {
@@ -407,7 +448,8 @@ bool PageFetcher::may_block_on_metadata(const DiskRead& read, int descriptor) co
 
 void PageFetcher::submit_read(DiskRead& read, int descriptor) {
   const bool is_busy = is_device_busy();
-  if (is_busy && slot_.role.load() == Role::kWorker) engine_->limit_kernel_threads();
+  IoEngine& engine = engines_.acquire_engine();
+  if (is_busy && slot_.role.load() == Role::kWorker) engine.limit_kernel_threads();
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   const bool is_merged = read.page_count > 1;
   std::vector<AlignedBuffer>& buffers = unused_buffers_[is_merged ? 1 : 0];
@@ -417,7 +459,7 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
     }
     read.buffer = std::move(buffers.back());
     buffers.pop_back();
-    engine_->enqueue_request(
+    engine.enqueue_request(
         {.operation = IoOperation::kRead,
          .descriptor = descriptor,
          .offset_bytes = read.location.offset_bytes,
@@ -425,7 +467,7 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
          .tag = read.sequence,
          .may_block = is_busy || may_block_on_metadata(read, descriptor)});
   } catch (const std::bad_alloc&) {
-    engine_->add_local_completion({.tag = read.sequence, .result = -ENOMEM});
+    engine.add_local_completion({.tag = read.sequence, .result = -ENOMEM});
   }
 }
 
@@ -442,8 +484,7 @@ void PageFetcher::submit_reads() {
     if (std::exchange(previous_file, file) != file) descriptor = file->get_descriptor();
     submit_read(*read, descriptor);
   }
-  if (!started_reads_.empty() || (engine_ && engine_->has_queued_requests()))
-    engine_->submit_requests();
+  engines_.submit_requests();
   if (reading_client_count_ == 0) free_unused_memory();
   release_cached_fetches(default_client_);  // This ends its turn.
 }
@@ -516,7 +557,8 @@ bool PageFetcher::poll_fetches() {
   ++poll_count_;
   release_finished_fetches(orphan_client_, [](const Fetch&) { return true; });
   finished_fetches_.clear();
-  if (engine_) engine_->reap_completions(completions_);
+  engines_.reap_completions(completions_);
+  if (!completions_.empty()) abandoned_count_ = 0;
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   // A service's reads are background work, which their own latency must not throttle.
   const Role role = shared_.slots[slot_index_].role.load();
@@ -536,11 +578,8 @@ bool PageFetcher::poll_fetches() {
     }
     report_read(read, completion.get_errno(read.page_count * page_size_bytes));
   }
-  start_queued_reads();
-  bool has_progress = std::exchange(has_scheduled_retry_, false) || !completions_.empty();
-  if (started_reads_.empty()) return has_progress;
-
-  const TimePoint now = get_time();
+  bool has_progress = !completions_.empty();
+  const TimePoint now = started_reads_.empty() ? TimePoint() : get_time();
   for (DiskRead* read : started_reads_) {
     if (now - read->state_time < kIoReissueDelay) break;
     if (read->state != DiskRead::State::kInFlight) continue;
@@ -548,7 +587,9 @@ bool PageFetcher::poll_fetches() {
     slot_.overdue_read_count.store(++overdue_count_);
     has_progress = true;
   }
-  return has_progress;
+  extend_read_limit(now);
+  start_queued_reads();
+  return std::exchange(has_scheduled_retry_, false) || has_progress;
 }
 
 Duration PageFetcher::get_sleep_limit() const {
@@ -562,12 +603,14 @@ Duration PageFetcher::get_sleep_limit() const {
 Duration PageFetcher::get_completion_timeout() const {
   if (has_scheduled_retry_) return kRetryInterval;
   if (started_reads_.empty()) return Duration::max();
-  if (engine_->has_local_completions()) return Duration::zero();
+  if (engines_.has_local_completions()) return Duration::zero();
   for (const DiskRead* read : started_reads_) {
     if (read->state == DiskRead::State::kOverdue) continue;
+    if (engines_.needs_polling()) return kRetryInterval;
     return std::max(read->state_time + kIoReissueDelay - get_time(), Duration::zero());
   }
-  return Duration::max();
+  return engines_.needs_polling() || first_queued_ != nullptr ? kOverduePollInterval
+                                                              : Duration::max();
 }
 
 }  // namespace pagepool

@@ -12,16 +12,16 @@
 #include "access/disk_queue.h"
 #include "access/disk_read.h"
 #include "access/page_files.h"
+#include "access/read_engines.h"
 #include "access/volume_file_cache.h"
 #include "layout/shared_state.h"
 #include "platform/extent_cache.h"
-#include "platform/io_engine.h"
 
 namespace pagepool {
 
-// Disk reads in flight per participant, without overdue ones. With Linux AIO, each one that has
-// missed takes this much of fs.aio-max-nr.
-inline constexpr std::uint32_t kMaxFetchCount = 32;
+// Disk reads in flight per participant, while fewer than this many are overdue. With Linux AIO,
+// each one that has missed takes this much of fs.aio-max-nr.
+inline constexpr std::uint32_t kMaxFetchCount = ReadEngines::kQueueDepth / 2;
 // An I/O request that takes this long is issued once more.
 inline constexpr Duration kIoReissueDelay = std::chrono::milliseconds(500);
 
@@ -84,7 +84,7 @@ class PageFetcher {
   [[nodiscard]] std::span<Fetch* const> get_finished_fetches() const { return finished_fetches_; }
 
   void submit_reads();
-  [[nodiscard]] int get_io_descriptor() const { return engine_ ? engine_->get_descriptor() : -1; }
+  [[nodiscard]] int get_io_descriptor() const { return engines_.get_descriptor(); }
   [[nodiscard]] Duration get_sleep_limit() const;
   // Whether a read waits in the DiskQueue, which wakes the slot and not the I/O descriptor.
   [[nodiscard]] bool awaits_admission() const {
@@ -109,6 +109,8 @@ class PageFetcher {
   void release_cached_fetches(ReadClient& client);
   void release_stale_fetches();
   bool release_oldest_read();
+  bool abandon_overdue_read(PageKey demanded_key);
+  void abandon_read(DiskRead& read);
   void release_read(DiskRead& read);
   void release_client_reads(ReadClient& client);
   void move_read(DiskRead& read, ReadClient* client);
@@ -116,6 +118,8 @@ class PageFetcher {
   [[nodiscard]] DiskRead* create_read(const Fetch& fetch, std::uint32_t max_page_count);
   void queue_read(DiskRead& read, bool is_repeated);
   [[nodiscard]] std::size_t count_startable_reads() const;
+  void reserve_reads(std::size_t read_count);
+  void extend_read_limit(TimePoint now);
   void take_ticket(DiskRead& read);
   [[nodiscard]] bool poll_admission(DiskRead& read);
   void release_ticket(DiskRead& read);
@@ -149,6 +153,8 @@ class PageFetcher {
   DiskRead* last_queued_ = nullptr;
   std::vector<DiskRead*> started_reads_;  // In the order of their start, until they finish.
   std::int32_t overdue_count_ = 0;        // Among those.
+  std::size_t extended_limit_ = 0;        // Of `started_reads_`, while many are overdue.
+  std::uint32_t abandoned_count_ = 0;     // Submitted reads, since any read last ended.
   std::vector<Fetch*> finished_fetches_;
   Fetch allocation_failure_{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM};
   VolumeFileCache volume_files_;
@@ -158,7 +164,7 @@ class PageFetcher {
   std::uint64_t poll_count_ = 0;
   bool has_scheduled_retry_ = false;                // For a read that no completion would resume.
   TimePoint engine_retry_time_ = TimePoint::min();  // When to try for an asynchronous engine.
-  std::unique_ptr<IoEngine> engine_;
+  ReadEngines engines_;
 };
 
 // While it exists, demands and prefetches are those of `client`.

@@ -39,9 +39,9 @@ void VolumeFileCache::release_file(VolumeId volume_id, std::shared_ptr<File>&& r
       check_page_key(shared_, {volume_id, 0}) != ErrorCode::kNotFound) {
     return;
   }
-  engine_->enqueue_request({.operation = IoOperation::kClose,
-                            .descriptor = file->release_descriptor(),
-                            .tag = kCloseTag});
+  engines_.acquire_engine().enqueue_request({.operation = IoOperation::kClose,
+                                             .descriptor = file->release_descriptor(),
+                                             .tag = kCloseTag});
 }
 
 std::optional<VolumeFileCache::FinishedOpen> VolumeFileCache::finish_request(
@@ -62,10 +62,10 @@ std::optional<VolumeFileCache::FinishedOpen> VolumeFileCache::finish_request(
 
 void VolumeFileCache::enqueue_open(VolumeId volume_id) {
   PendingOpen& open = pending_opens_[volume_id] = {get_pages_file_name(volume_id), restart_lsn_};
-  engine_->enqueue_request({.operation = IoOperation::kOpenForReads,
-                            .descriptor = directory_.get_descriptor(),
-                            .buffer = std::as_writable_bytes(std::span(open.name)),
-                            .tag = kCloseTag + volume_id});
+  engines_.acquire_engine().enqueue_request({.operation = IoOperation::kOpenForReads,
+                                             .descriptor = directory_.get_descriptor(),
+                                             .buffer = std::as_writable_bytes(std::span(open.name)),
+                                             .tag = kCloseTag + volume_id});
 }
 
 // Returns whether an open that failed with `system_errno` should be repeated.

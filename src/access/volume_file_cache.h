@@ -6,9 +6,9 @@
 #include <optional>
 #include <string>
 
+#include "access/read_engines.h"
 #include "layout/shared_state.h"
 #include "platform/file.h"
-#include "platform/io_engine.h"
 
 namespace pagepool {
 
@@ -24,10 +24,9 @@ class VolumeFileCache {
     int system_errno = 0;
   };
 
-  // `engine` is used only for Role::kWorker, and must exist from its first open_file() on.
-  VolumeFileCache(const SharedState& shared, const File& directory, Role role,
-                  const std::unique_ptr<IoEngine>& engine)
-      : shared_(shared), directory_(directory), role_(role), engine_(engine) {}
+  // `engines` is used only for Role::kWorker, and must have one from its first open_file() on.
+  VolumeFileCache(const SharedState& shared, const File& directory, Role role, ReadEngines& engines)
+      : shared_(shared), directory_(directory), role_(role), engines_(engines) {}
 
   // Returns null if finish_request() will report the result.
   Result<std::shared_ptr<File>> open_file(VolumeId volume_id);
@@ -55,7 +54,7 @@ class VolumeFileCache {
   const SharedState& shared_;
   const File& directory_;
   Role role_;
-  const std::unique_ptr<IoEngine>& engine_;
+  ReadEngines& engines_;
   std::map<VolumeId, std::shared_ptr<File>> files_;
   Lsn restart_lsn_ = 0;  // Of StreamState, when those were opened.
   std::map<VolumeId, PendingOpen> pending_opens_;
