@@ -4,6 +4,8 @@
 #include <array>
 #include <numeric>
 
+#include "base/log.h"
+#include "platform/background_task.h"
 #include "platform/clock.h"
 #include "platform/file_descriptor.h"
 #include "platform/io_engine.h"
@@ -138,6 +140,7 @@ class IoUringEngine final : public IoEngine {
   void submit_requests() override {
     if (!queued_requests_.empty() && std::exchange(should_bypass_ring_, false))
       return perform_queued_requests();
+    if (successor_) return submit_to_successor();
     for (; !queued_requests_.empty() && in_flight_count_ < slots_.size(); ++in_flight_count_) {
       const std::uint32_t index = slot_indexes_[in_flight_count_];
       IoRequest& request = slots_[index] = queued_requests_.front();
@@ -152,12 +155,15 @@ class IoUringEngine final : public IoEngine {
   }
 
   void reap_completions(std::vector<IoCompletion>& completions) override {
+    if (has_switched()) return successor_->reap_completions(completions);
     take_local_completions(completions);
     // An idle ring is not touched, which saves a TLB miss in each step.
     if (in_flight_count_ != 0) reap_ring(completions);
   }
 
-  [[nodiscard]] int get_descriptor() const override { return ring_.get_descriptor(); }
+  [[nodiscard]] int get_descriptor() const override {
+    return has_switched() ? successor_->get_descriptor() : ring_.get_descriptor();
+  }
 
   void limit_kernel_threads() override {
     if (std::exchange(has_thread_limit_, true)) return;
@@ -167,6 +173,24 @@ class IoUringEngine final : public IoEngine {
   }
 
  private:
+  [[nodiscard]] bool has_switched() const { return successor_ && in_flight_count_ == 0; }
+
+  // Linux AIO needs no thread of the process. Only engines that write switch, and their callers get
+  // the descriptor anew for each sleep.
+  void create_successor() {
+    auto engine = create_aio_engine(slots_.size());
+    if (!engine) return;
+    successor_ = std::move(*engine);
+    log_warning("io_uring cannot start a thread; this process uses Linux AIO for its writes");
+  }
+
+  void submit_to_successor() {
+    if (!has_switched()) return submit_entries();
+    for (const IoRequest& request : std::exchange(queued_requests_, {}))
+      successor_->enqueue_request(request);
+    successor_->submit_requests();
+  }
+
   void submit_entries() {
     if (::io_uring_sq_ready(ring_.get_mapping()) == 0) return;
     ::io_uring_submit(ring_.get_verified());
@@ -178,20 +202,33 @@ class IoUringEngine final : public IoEngine {
     }
   }
 
+  // The kernel could not create a thread for `request`. Returns true if it is to be queued again.
+  // In an application, only the caller can verify the descriptor again.
+  bool handle_cancellation(IoRequest& request, IoCompletion& completion) {
+    should_bypass_ring_ = is_in_application_;
+    if (is_in_application_) return false;
+    if (request.is_open_or_close()) {
+      completion = perform_request(request);
+      return false;
+    }
+    if (request.operation != IoOperation::kRead) {
+      // If a thread can start, the error may be the file system's, and a repetition would hide it.
+      if (!successor_ && !start_thread([] {})) create_successor();
+      return successor_ != nullptr;
+    }
+    // Without IOSQE_ASYNC, a read needs a thread only if it cannot start without a wait.
+    if (!std::exchange(request.may_block, false)) completion = perform_request(request);
+    return completion.result == -ECANCELED;
+  }
+
   void reap_ring(std::vector<IoCompletion>& completions) {
     for (io_uring_cqe* entry = nullptr; ::io_uring_peek_cqe(ring_.get_mapping(), &entry) == 0;) {
       IoRequest& request = slots_[entry->user_data];
-      // The kernel could not create a thread. Only the caller can repeat a write or sync safely, or
-      // verify a descriptor of an application again.
-      const bool is_cancelled = entry->res == -ECANCELED;
-      should_bypass_ring_ |= is_cancelled && is_in_application_;
-      if (is_cancelled && !is_in_application_ && request.operation == IoOperation::kRead) {
-        request.may_block = false;
+      IoCompletion completion{.tag = request.tag, .result = entry->res};
+      if (entry->res == -ECANCELED && handle_cancellation(request, completion)) {
         enqueue_request(request);
-      } else if (is_cancelled && request.is_open_or_close()) {
-        completions.push_back(perform_request(request));
       } else {
-        completions.push_back({.tag = request.tag, .result = entry->res});
+        completions.push_back(completion);
       }
       free_slot(entry->user_data);
       ::io_uring_cqe_seen(ring_.get_mapping(), entry);
@@ -203,6 +240,7 @@ class IoUringEngine final : public IoEngine {
   std::vector<IoRequest> slots_;
   std::vector<std::uint32_t> slot_indexes_;  // Those from in_flight_count_ on are unused.
   Ring ring_;
+  std::unique_ptr<IoEngine> successor_;  // Takes all requests once the ring is idle.
   std::uint32_t in_flight_count_ = 0;
   bool is_in_application_;
   bool should_bypass_ring_ = false;  // For one submission, which repeats cancelled requests.

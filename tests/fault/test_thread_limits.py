@@ -122,10 +122,10 @@ def test_spares_replace_two_roles_without_a_fork(server, roles):
 
 
 @contextlib.contextmanager
-def replace_without_threads(start_server, role):
+def replace_without_threads(start_server, role, io_backend="aio"):
     """Yields a server whose `role` has no reserved thread, and a function that lifts the limit."""
     with create_cgroup("pids") as cgroup:
-        server = start_server(command_prefix=cgroup.command_prefix, io_backend="aio")
+        server = start_server(command_prefix=cgroup.command_prefix, io_backend=io_backend)
         try:
             [pid] = server.get_pids(role)
             server.resize_pool("192MiB")  # It waits for the threads of the start.
@@ -141,6 +141,28 @@ def replace_without_threads(start_server, role):
             limit_path.write_text(str(thread_count + 1))
             wait_until(lambda: set(server.get_pids(role)) - {pid})
             yield server, lambda: limit_path.write_text("max")
+        finally:
+            server.kill()
+
+
+def test_wal_writer_without_a_thread_for_io_uring_writes(start_server):
+    with replace_without_threads(start_server, "wal_writer", "io_uring") as (server, _):
+        client = server.connect(socket_timeout=2)
+        for write_id in range(1, 20):
+            write_pages(client, PAGE_NUMBERS, write_id)
+        assert_write_id(server, write_id)
+
+
+def test_first_io_uring_writes_need_no_new_thread(start_server):
+    with create_cgroup("pids") as cgroup:
+        server = start_server(command_prefix=cgroup.command_prefix, io_backend="io_uring")
+        try:
+            (cgroup.directory / "pids.max").write_text("0")
+            client = server.connect(socket_timeout=2)
+            for write_id in range(1, 400):  # Three times the log.
+                write_pages(client, PAGE_NUMBERS, write_id)
+            client.execute_command("POOL.CHECKPOINT")
+            assert_write_id(server, write_id)
         finally:
             server.kill()
 
