@@ -11,6 +11,7 @@ from pathlib import Path
 
 from targets import (
     disk_floor,
+    isolation,
     memory_overhead,
     operations,
     overload,
@@ -30,7 +31,7 @@ TARGETS = {
     "T1": resize_targets.define_resize_impact,
     "T2": disk_floor.define_control_latency,
     "T3": resize_targets.define_faults,
-    "T4": resize_targets.define_isolation,
+    "T4": isolation.define_isolation,
     "T5": resize_targets.define_dirty_shrink,
     "T6": resize_targets.define_grow,
     "T7": resize_targets.define_churn,

@@ -130,30 +130,6 @@ def define_faults(environment: Environment) -> Scenario:
     return scenario
 
 
-def measure_stopped_worker(environment: Environment) -> Metrics:
-    stop_rate = 1 / environment.scale.phase_seconds
-    flags = f"{make_phase_flags(environment)} --stop=worker={stop_rate} --stalled-threshold=200ms"
-    report = environment.run_bench(flags)
-    ratios = {kind: report["measurement_over_control"][kind]["ratio"] for kind in KINDS}
-    return ratios | {"excluded connections": report["stalled_connection_count"]}
-
-
-def measure_killed_role(environment: Environment, role: str) -> Metrics:
-    report = environment.run_bench(f"{make_phase_flags(environment)} --control=0 --kill={role}=0.5")
-    return {"slowest ms": max(report["measurement"][kind]["max_ms"] for kind in KINDS)}
-
-
-def define_isolation(environment: Environment) -> Scenario:
-    """Other clients' p99.9 over the control's with a worker stopped; delay by a kill"""
-    scenario = Scenario({"stop-worker": partial(measure_stopped_worker, environment)})
-    for role in ("worker", "wal_writer", "checkpointer", "coordinator"):
-        scenario.variants[f"kill-{role}"] = partial(measure_killed_role, environment, role)
-    for kind in KINDS:
-        scenario.limit_metric(kind, "<=", 1.25)
-    scenario.limit_metric("slowest ms", "<=", 100)
-    return scenario
-
-
 def measure_shrink(environment: Environment, drain_mode: str, flags: str) -> Metrics:
     report = environment.run_bench(
         f"--shrink-first --resizes=1 --control=0 --resize-interval=1 {flags}",
