@@ -58,7 +58,7 @@ STUCK_PAGES = range(0, 600, 2)
 
 @pytest.fixture
 def server_with_stuck_volume(file_system, create_fuse_server):
-    """Yields a server whose reads of the volume `main` do not end, and the rule that delays them."""
+    """Yields a server whose reads of `main` do not end, and the rule that delays them."""
     server = create_fuse_server(workers=1).start()
     [stuck_path] = (server.data_directory / "volumes").glob("*.pages")
     server.execute_command("VOLUME.CREATE", "other", "1MiB")
