@@ -27,9 +27,27 @@ Such a thread would add two wake-ups to each write. The wal_writer's successor i
 later laps cover their blocks with an empty batch, as at the wrap. The format is unchanged. The first block of the ring cannot be
 skipped, nor can a group's member skip anything.
 
+A review found two gaps. A running wal_writer's own stuck write also stopped the log after one lap, so it is now excluded as soon as
+its repetition is published. And a skip could be a quarter of the log, while recovery searches only four largest batches past a
+damaged header: it would have taken that header for the end of the log. All ranges together now have at most three.
+
+The freezer of cgroup version 1 stops the releaser's parent thread too, so the releaser also polls for a pending SIGKILL.
+
+## Stuck reads
+
+| Option | Problem |
+|---|---|
+| A higher limit than 128 | The same exception with another number |
+| 32 more reads every 500 ms | A read behind 200 stuck ones and their repetitions waits 6 s |
+| One deeper ring | A Linux AIO context cannot grow, and each of 1,500 processes would reserve the depth |
+| No limit while 32 are overdue, in further engines that are polled every millisecond | Chosen. Each client's demand is bounded, so only abandoned reads need a limit |
+
 ## Spares
 
 A spare is used only after a fork has failed, so it removes no latency. Using one for every replacement was not measured.
+
+io_uring cancels a sync for which it has no thread. A thread started in advance would not help a successor that got the last pid,
+so the engine switches to Linux AIO instead.
 
 ## Detection
 
