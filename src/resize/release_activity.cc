@@ -161,6 +161,10 @@ ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents,
       work_(std::make_shared<Work>(shared_, extents, held_pages)),
       tasks_(work_->thread_count) {
   record_retained_extents(shared_, extents);
+  // A grow's successor releases the few slices that its predecessor had begun. Pacing the holes
+  // around them would take longer than a coordinator lives while it is killed repeatedly.
+  if (shared_.header->resize.operation.load().phase == ResizePhase::kPrepare)
+    work_->budget.set_urgency(1);
   for (std::uint32_t index = 0; index < tasks_.size(); ++index)
     tasks_[index].start([work = work_, index] { return work->run_thread(index); }, [] {});
   tasks_.emplace_back().start([work = work_] { return work->release_descriptors(); }, [] {});
