@@ -39,6 +39,12 @@ WatchdogActions Watchdog::check_processes(TimePoint now,
   const auto stopped_count = std::ranges::count_if(processes, &ProcessObservation::is_stopped);
   if (stopped_count > std::exchange(stopped_count_, stopped_count))
     early_kill_begin_ = std::max(early_kill_begin_, clock_ + kEarlyTimeout);
+  // A gap in the checks can also be a wait for a CPU or the kernel, which stops no other process.
+  const auto is_server_process = [](const ProcessObservation& process) {
+    return process.kind != ProcessKind::kAttached;
+  };
+  if (2 * stopped_count > std::ranges::count_if(processes, is_server_process))
+    early_kill_begin_ = std::max(early_kill_begin_, resumption_end_);
   probe_budget_ = kMaxProbesPerCheck;
   WatchdogActions actions;
   for (const ProcessObservation& process : processes) {
@@ -53,8 +59,10 @@ WatchdogActions Watchdog::check_processes(TimePoint now,
 void Watchdog::advance_clock(TimePoint now) {
   const Duration elapsed = now - std::exchange(last_check_time_, now);
   clock_ += std::min(elapsed, kMaxCheckInterval);
-  if (elapsed > kMaxCheckInterval && !histories_.empty())
-    early_kill_begin_ = clock_ + stall_timeout_;
+  if (elapsed > kMaxCheckInterval && !histories_.empty()) {
+    resumption_end_ = clock_ + stall_timeout_;
+    early_kill_begin_ = std::max(early_kill_begin_, clock_ + kEarlyTimeout);
+  }
   if (elapsed < std::max(stall_timeout_, 2 * kMaxCheckInterval)) return;
   // The caller was paused. The others may be resumed after it, so each gets a whole timeout.
   histories_.clear();
@@ -140,8 +148,11 @@ bool Watchdog::probe_process(const ProcessObservation& process, History& history
   const Duration delay = clock_ - *history.delay_begin;
   const Duration timeout =
       kEarlyTimeout + std::max(stall_timeout_ - kUsualStallTimeout, Duration::zero());
+  // The kernel reports no freezer and no debugger, so any number of others may be paused too.
+  const Duration kill_begin =
+      std::max(early_kill_begin_, process.is_stopped ? Duration::zero() : resumption_end_);
   if (delay < timeout - kProbeInterval ||
-      clock_ < std::max(history.next_probe_time, early_kill_begin_ - kProbeInterval))
+      clock_ < std::max(history.next_probe_time, kill_begin - kProbeInterval))
     return false;
   const StallPolicy policy = get_stall_policy(process.kind);
   if (!policy.is_service && !process.is_stopped && !history.probed_cpu_time && --probe_budget_ < 0)
@@ -154,7 +165,7 @@ bool Watchdog::probe_process(const ProcessObservation& process, History& history
     return false;
   }
   if (std::exchange(history.probed_cpu_time, sample.cpu_time) == sample.cpu_time &&
-      clock_ >= early_kill_begin_) {
+      clock_ >= kill_begin) {
     actions.kills.push_back({process, sample.state, delay});
     return true;
   }

@@ -105,6 +105,7 @@ class Watchdog {
   Duration clock_{};  // Advances only while the caller runs, so a pause of the machine is excluded.
   std::vector<History> histories_;
   Duration early_kill_begin_{};  // Until then, the whole instance may be pausing or resuming.
+  Duration resumption_end_{};    // One timeout after the last gap in the checks.
   std::ptrdiff_t stopped_count_ = 0;
   int probe_budget_ = 0;
   Duration short_interval_time_{};      // No earlier check may shorten its interval.

@@ -135,6 +135,18 @@ TEST_F(WatchdogTest, PausingAndResumingAllProcessesInTurnKillsNone) {
   EXPECT_THAT(processes, Each(testing::Field(&Process::lifetime, std::nullopt)));
 }
 
+TEST_F(WatchdogTest, GapInTheChecksDoesNotProtectOneStoppedProcess) {
+  for (int count = 0; count < 3; ++count) add_process(ProcessKind::kWorker, ThreadState::kRunnable);
+  run_checks(kWatchdogInterval);
+  now += 150ms;
+  const Process& stopped = add_awaited_process(ProcessKind::kWorker, ThreadState::kStopped);
+  Process& frozen = add_awaited_process(ProcessKind::kWorker, ThreadState::kStopped);
+  frozen.observation.is_stopped = false;
+  run_checks(500ms);
+  EXPECT_THAT(stopped.lifetime, Optional(Le(100ms)));
+  EXPECT_FALSE(frozen.lifetime);
+}
+
 TEST_F(WatchdogTest, WorkersAreNotKilledWhileSeveralWaitForTheDisk) {
   EXPECT_LE(run_until_killed(ProcessKind::kWorker, ThreadState::kDiskWait), 1050ms);
   for (int count = 0; count < 2; ++count) add_process(ProcessKind::kWorker, ThreadState::kDiskWait);
