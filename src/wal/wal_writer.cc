@@ -378,8 +378,9 @@ class WalWriter final : public Service {
     const BatchRecord& batch = has_open_batch_ ? get_open_batch() : begin_batch();
     const std::uint32_t page_count = builder_.count_listable_pages(
         batch,
-        std::min(head_lsn_ + std::min(free_count, count_blocks_until_wrap()),
-                 log_.published_lsn.load() + shared_.get_config().get_deferred_block_count()));
+        std::min(
+            head_lsn_ + std::min(free_count, excluded_ranges_.count_contiguous_blocks(head_lsn_)),
+            log_.published_lsn.load() + shared_.get_config().get_deferred_block_count()));
     if (page_count == 0 || (!has_open_batch_ && now < throttle_.get_resume_time(free_count)))
       return false;
     list_.open_list(std::max(batch.next_lsn, batch.lsn + get_header_block_count(page_count)),
