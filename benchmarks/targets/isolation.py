@@ -53,7 +53,8 @@ def run_with_blocked_process(environment: Environment, role: str, flags: str) ->
         def block_role(bench_pid: int) -> None:
             stack.enter_context(block_process(find_server_process(bench_pid, role)))
 
-        return environment.run_bench(flags, observe_measurement=block_role)
+        report = environment.run_bench(flags, observe_measurement=block_role)
+    return report
 
 
 def measure_fault(environment: Environment, fault: str, role: str, flags: str = "") -> Metrics:

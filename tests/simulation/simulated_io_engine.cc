@@ -64,7 +64,8 @@ struct InFlightRequest {
 
   void complete_request() {
     queue->completions.push_back({request.tag, result});
-    if (!queue->is_delegated && !process->has_exited()) queue->completed_files.push_back(file);
+    if (file && !queue->is_delegated && !process->has_exited())
+      queue->completed_files.push_back(file);
     queue->signal_events(POLLIN);
   }
 
