@@ -42,3 +42,26 @@ The idle supervisor of 1,500 workers went from 0.6% to 1.6% of a core (one run e
 
 Its new check that each service has a process within 200 ms failed in 1 of 6,000 seeds. Another program's SIGKILL had
 reached a wal_writer in uninterruptible sleep, of which the parent hears nothing. A pending SIGKILL in `/proc` now fences at once.
+
+## Under the workstation load
+
+With 24 ms until the kill, on an 8-vCPU VM.
+
+- **A late check.** In 5 minutes of T3 through RESP, one request took 919 ms: a stopped worker had lived for 900 ms. The only rule that
+  allows that suspended early kills for a second after a check that was 100 ms late. That now protects a process with a stop signal
+  only if most others have one too. In the next 4 minutes the slowest request took 241 ms.
+- **A grow that did not advance.** Each new coordinator first released the unpopulated range at the paced rate, 5 s for 5 GiB of
+  holes, and was killed before it could populate. That release is no longer paced. The grow still gained only 1 GiB in 190 s,
+  because a successor discards a partly populated extent. So T3 now gives its resizes a timeout.
+- **With that timeout** of 40 s the slowest RESP request took 594 ms, and the slowest library request 219 ms, in one run each. The RESP requests over
+  400 ms fell into the last seconds before the two deadlines, while the median stayed under 25 ms. I suspect that the hurried population
+  starves single workers, which run at a lower priority; I took no profile.
+- **T4 at Zipf 0.99** decided nothing, since the slowest request without a fault took 107 to 185 ms.
+
+Beside 16 busy loops, `pagepool bench --preset workstation --data-size 1GiB --closed-loop` with two grows and their rollbacks killed nobody,
+nor did a shrink from 16 GiB. Reads per second in three alternating runs:
+
+| Transport | Default | `--stall-timeout 60s`, so without probes |
+|---|---|---|
+| RESP | 19,900, 19,500, 21,000 | 20,900, 18,900, 24,800 |
+| Library | 213,000, 213,000, 265,000 | 210,000, 229,000, 295,000 |
