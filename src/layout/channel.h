@@ -34,6 +34,9 @@ struct StagedPage {
   PageKey key;
   Lsn expected_version;
   std::uint32_t checksum;
+  // Set by the wal_writer if a later page of the same write has this key. It is logged, but no
+  // client may see it.
+  bool is_superseded = false;
 };
 
 inline constexpr std::uint32_t kMaxConditionCount = 1024;

@@ -15,8 +15,14 @@ BatchBuilder::ChannelCursor& BatchBuilder::get_cursor(ChannelIndex channel_index
 }
 
 void BatchBuilder::add_unpublished_versions(const BatchedWrite& write) {
-  visit_pages(shared_, write,
-              [this](const StagedPage& page, Lsn lsn) { unpublished_versions_[page.key] = lsn; });
+  visit_pages(shared_, write, [&](const StagedPage& page, Lsn lsn) {
+    const Lsn previous_lsn = std::exchange(unpublished_versions_[page.key], lsn);
+    if (previous_lsn < write.result.lsn) return;
+    Channel& channel = shared_.channels[write.channel_index];
+    const Lsn page_index =
+        (previous_lsn - write.result.lsn) / shared_.get_config().get_blocks_per_page();
+    channel.get_page(channel.get_write(write.position), page_index).is_superseded = true;
+  });
 }
 
 void BatchBuilder::adopt_batch(const BatchRecord& batch) {
@@ -123,15 +129,16 @@ WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& r
   }
   for (std::uint32_t page_index = 0; page_index < request.page_count; ++page_index) {
     const auto failed_page_index = static_cast<std::uint16_t>(page_index);
-    const auto& [frame, key, expected_version, checksum] = channel.get_page(request, page_index);
+    const StagedPage& page = channel.get_page(request, page_index);
+    const PageKey key = page.key;
     if (const ErrorCode code = check_key(key); code != ErrorCode::kOk) {
       return {code, failed_page_index};
     }
     // Allocated now, because publishing a durable write must not fail.
     if (page_table_.create_record(key).entry == nullptr) return {ErrorCode::kResourceExhausted};
-    if (expected_version == kAnyVersion) continue;
+    if (page.expected_version == kAnyVersion) continue;
     const Lsn current_version = get_newest_version(key);
-    if (current_version != expected_version) {
+    if (current_version != page.expected_version) {
       return {ErrorCode::kConflict, failed_page_index, current_version};
     }
   }

@@ -80,6 +80,7 @@ void BatchPublisher::complete_volume_record(ErrorCode result) {
 void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
   const Lsn old_lsn = page_table_.load_lsn(page.key);
   if (old_lsn > lsn) return;
+  if (page.is_superseded) return shared_.header->log.written_page_count.add_as_owner(1);
   log_index_.add_page(page.key, lsn);
   const PageRecord record = page_table_.find_record(page.key);
   if (old_lsn != lsn) {
@@ -109,11 +110,9 @@ void BatchPublisher::complete_write(const BatchedWrite& write, const WriteResult
                                     bool is_installed) {
   Channel& channel = shared_.channels[write.channel_index];
   if (channel.completed_count.load() == write.position) {
-    if (!is_installed) {
-      visit_pages(shared_, write, [this](const StagedPage& page, Lsn /*lsn*/) {
-        free_frame(shared_, page.frame, FrameState::kHeld);
-      });
-    }
+    visit_pages(shared_, write, [&](const StagedPage& page, Lsn /*lsn*/) {
+      if (!is_installed || page.is_superseded) free_frame(shared_, page.frame, FrameState::kHeld);
+    });
     WriteRequest& request = channel.get_write(write.position);
     request.result = result;
     count_unpublished_pages(shared_.header->log, request.page_count, /*sign=*/-1);

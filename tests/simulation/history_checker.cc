@@ -151,6 +151,11 @@ std::optional<std::pair<WriteId, std::size_t>> HistoryChecker::identify_page(
                          position < writes_[write_id].pages.size() &&
                          writes_[write_id].pages[position].page_index == read.page_index,
                      "P3: page {} has contents that were not written to it", read.page_index);
+  SIMULATION_REQUIRE(std::ranges::none_of(std::span(writes_[write_id].pages).subspan(position + 1),
+                                          [&](const PageOperation& later) {
+                                            return later.page_index == read.page_index;
+                                          }),
+                     "P3: page {} has contents that the same write replaces", read.page_index);
   return {{write_id, position}};
 }
 

@@ -36,6 +36,11 @@ MUTANTS = {
         "dependencies_->add_version(version);",
         "return;",
     ),
+    "repeated_page_is_published_twice": (
+        "wal/batch_builder.cc",
+        "is_superseded = true",
+        "is_superseded = false",
+    ),
     "read_ignores_listed_writes": (
         "pool/ordering_list.cc",
         "get_listed_lsn(key).load() < list_lsn",
