@@ -57,6 +57,19 @@ A version is its image's position, and is returned before anybody knows that the
 superseded position to another page of the superseding write. Then a write's versions are neither consecutive nor above all earlier ones, on which the
 index, its watermarks and the simulation's checker rely. Parity needs log records of changed bytes, and then a page can no longer be evicted and read back from the log.
 
+## Results
+
+`benchmarks/run T20`, three alternating runs of 10 s on a busy host, per second:
+
+| | Deferred | Durable | Shared memory with a redo log |
+|---|---|---|---|
+| Commits of 1 backend | 2,250 (2,040–3,130) | 2,470 (2,160–2,810) | 5,760 (5,740–6,330) |
+| Of 64 backends | 27,100 (26,200–30,300) | 1,820 (1,690–1,970) | 69,600 (57,700–76,000) |
+| Single pages from one writer | 71,500 (63,700–75,900) | 2,120 (2,050–2,300) | |
+
+With 1,500 backends the engine kept its balances and its 2.0 million flushed commits. A run of 90 s had 20 committed resizes, 109 kills of 30 backends, 41 of the wal_writer,
+13 stops of it, 21 kills of other services and 4 of the instance. Three shorter ones with the same faults ended in a power loss of the VM's data disk.
+
 ## What failed
 
 - Each start skips the versions that a lost write may have shown. A fixed 16 MiB took half of a 33 MiB log, and a restore could no
@@ -65,5 +78,6 @@ index, its watermarks and the simulation's checker rely. Parity needs log record
 - A flush waited only for versions from the side index. A handle could read the first page of a durable write during its installation, flush, and then miss the write's
   other pages. The simulation found it in one of about 2,000 seeds. A flush now waits until the whole batch is published.
 - Read-ahead first began at the second consecutive miss, and fetched pages that nobody scanned. It now takes three.
+- That trace also showed an older fault: a write that repeats a page published both values in turn, and the checker accepted a read of the first.
 - The simulation did not find a mutant whose readers skip the check that the list is still the same, in seeds 1 to 7,125. Their later check that the version is
   pending hides all cases but a `list_lsn` of the next list.
