@@ -397,6 +397,11 @@ void VolumeManager::clear_entries() {
   }
   if (!node_reclaimer_.unlink_nodes(id, operation_.record.page_count)) return;
   mark_record_applied();
+  // The stream, and so every write of the group, waits for this reply. The second has no effect.
+  if (operation_.kind == VolumeOperation::kReplicate) {
+    complete_control_request(shared_, waker_, operation_.channel_index, operation_.request_position,
+                             {.code = ErrorCode::kOk});
+  }
   start_release(operation_.record);
 }
 

@@ -1,5 +1,6 @@
 """A member with an empty, old, diverged or damaged disk ends up with the primary's pages."""
 
+import fcntl
 import itertools
 import random
 import shutil
@@ -139,6 +140,17 @@ def test_services_are_replaced_during_a_copy(start_group, role, signal_number):
                 send_signal(pid, signal_number)
             load.wait_for_writes(10)
     check_member(group, member)
+
+
+def test_writes_do_not_wait_until_a_standby_has_freed_disk_space(start_group):
+    primary, standby = start_group(copies=2).wait_until_in_sync()
+    path = next(standby.data_directory.glob("volumes/*.pages"))
+    with path.open("r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        primary.execute_command("VOLUME.RESIZE", "main", "1MiB")
+        assert primary.connect(socket_timeout=5).set(make_key(0), make_page(0))
+        assert path.stat().st_size > 1 << 20
+    wait_until(lambda: path.stat().st_size == 1 << 20, "the truncation")
 
 
 def test_standby_caches_the_pages_that_the_primary_reads(start_group):
