@@ -84,6 +84,7 @@ class DeferredClient {
     if (result == PAGEPOOL_OK) {
       ++scheduler_.counters["deferred writes"];
       history_.order_write(write_id, pages.front().version);
+      own_writes_.push_back(write_id);
       dependencies_.push_back(write_id);
     } else if (result == PAGEPOOL_UNAVAILABLE) {
       require_possible_loss();
@@ -107,7 +108,14 @@ class DeferredClient {
     } else {
       require_success(result);
       for (const WriteId write_id : dependencies_) history_.acknowledge_write(write_id);
+      // A lost write is usually overwritten before any read could miss it.
+      for (const WriteId write_id : own_writes_) {
+        SIMULATION_REQUIRE(
+            !history_.allows_failover || history_.get_write(write_id).host_indexes.size() > 1,
+            "P1: write {} was flushed, but only one member has logged it", write_id);
+      }
     }
+    own_writes_.clear();
     dependencies_.clear();
     flush_outage_count_ = outage_count;
   }
@@ -119,6 +127,7 @@ class DeferredClient {
   pagepool_handle* handle_ = attach_handle(kClientSocketPath);
   std::uint32_t timeout_ms_ = scheduler_.draw_element({0U, 0U, 1U, 30U});
   std::vector<WriteId> dependencies_;  // Written or read since the last flush.
+  std::vector<WriteId> own_writes_;    // Of those.
 };
 
 }  // namespace

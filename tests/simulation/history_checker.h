@@ -40,10 +40,11 @@ class HistoryChecker {
  public:
   struct Write {
     std::vector<PageOperation> pages;
-    std::vector<WriteId> dependencies;  // It may only take effect together with these.
-    std::optional<Lsn> first_version;   // Once it is being written to the log.
-    bool is_confirmed = false;          // Acknowledged or read.
-    bool is_void = false;               // Rejected, or absent after a recovery.
+    std::vector<WriteId> dependencies;   // It may only take effect together with these.
+    std::optional<Lsn> first_version;    // Once it is being written to the log.
+    std::set<std::size_t> host_indexes;  // Whose logs it was written to.
+    bool is_confirmed = false;           // Acknowledged or read.
+    bool is_void = false;                // Rejected, or absent after a recovery.
     bool is_rejected = false;
     bool is_lost = false;  // Beyond a recovered log's end, so a library call may submit it again.
   };
