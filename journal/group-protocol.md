@@ -80,3 +80,19 @@ recorded operations were linearizable. Each fault ran once, and the clients trie
 | Primary hears no standby, but they hear it | 1.29 s |
 | Power loss of all three, started 2 s later | 3.24 s |
 | Standby's disk capped at 2 MiB/s for 4 s | Eleven gaps of 0.2 to 0.32 s: a standby stays in sync until one batch takes 300 ms |
+
+Two later runs had a closed loop of 256 requests, a resize on each member every few seconds, three 4-vCPU members, and etcd and the clients on two more VMs.
+Their 61,136 and 77,947 recorded operations were linearizable, and the load generator found no wrong page.
+
+| Fault | Gap in the writes |
+|---|---|
+| 24 partitions and 6 one-way cuts among the members and etcd, 3.5 s each | Up to 5.5 s. For most of them one standby was behind, which led to the catch-up throttle |
+| All members cut off from each other for 3.5 s, after the stream began to reconnect with the control connection | 3.86 s, from 5.29 s |
+| Primary without power; paused after the dates were moved by an hour; destroyed | 1.09; 1.09; 1.11 s |
+| Standby without power; paused; with a disk at 5 MiB/s; back with an empty disk | 0.31; 0.28; up to 0.22; 0.33 s |
+| Power loss of two, started 3 s later | 4.28 s |
+| Power loss of all, started 2 to 6 s later, the first from an old snapshot | 8.52 s |
+| etcd without power, and back empty | None |
+
+A first attempt at the snapshot did not sync the copy, which the power loss then truncated. That member refused to start, and the other two
+waited for its log, as they must.

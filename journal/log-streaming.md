@@ -54,3 +54,26 @@ The fault tests, the model and the membership test had all passed. The first 1,0
 Reading the code for those showed that a resize to the current size succeeded without the lease, and that a standby accepted any
 sender with the right term. Two failures came from the simulation itself: a 12-frame pool cannot hold every batch, and a finished
 thread kept its captured file locks.
+
+## Catching up at the peak
+
+On three 4-vCPU VMs under a closed loop, a standby that was cut off for 3.5 s was still 200,000 blocks behind after 30 s. Each link carried
+about 85 MB/s, and the clients filled it, so the standby followed at exactly their rate.
+
+- **Delaying each commit by part of its latency** was rejected by arithmetic: with deep pipelines it only moves the queue.
+- **Always coupling commits to the returning member** would let one slow disk stop the group.
+- `CatchUpThrottle` couples them at 7/8, and only while that member has at least half the clients' rate. After absences of 11 and 13 s
+  at the peak, the standby was in sync 34 and 43 s later.
+
+## Measurements
+
+docs/performance.md has the figures. An earlier peak of 7,700 writes/s against 272,000 alone was the network's limit: plain TCP to both
+standbys carried 8,951, 7,557 and 8,585 pages/s just before runs of 8,899, 8,887 and 7,958. So the replicator was not tuned. The median write
+rose by 2.54, 2.70 and 2.77 ms, with round trips of 2.42, 3.22 and 2.65 ms for one page. A shrink's worst second was 1.22 times the control for reads
+(1.06 to 4.00) and 1.20 for writes (1.03 to 3.20), but the controls differed from each other by a factor of two, so that shows nothing.
+With 512 MiB pools the p99.9 between resizes was about 150 ms; its cause was not found.
+
+A single Valkey connection with `WAITAOF 1 2` made about one write per second, in stalls of up to 1 s; several connections hid most of that.
+
+Each run ended with the removal of a standby, when the load generator deleted its volume: the standby's stream waited until the files
+were freed. It now continues beside that.
