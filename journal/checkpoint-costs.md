@@ -81,3 +81,24 @@ The three changes were not measured apart. `auto` over the better fixed mode, in
 | 250 MiB/s | 0.98; 0.99, 1.00, 1.00 | 1.00; 0.99, 0.95, 0.95 | **0.78**; 0.96, 0.97, 0.99 |
 
 With a 2 GiB log, the slowest request of the slow period took 214 ms (107–411), against 9.4 s for 2302c69 in three alternating runs.
+
+## Checkpoints that slow the log
+
+Four more runs of the slow period took 78, 688, 327 and 419 ms. A trace showed checkpoints at a depth of up to 30 with the log 35% full, while the median write took 370 ms.
+Neither signal saw that. The delay budget's mean latency is that of the misses, which outnumber log batches. And with few reads queued, the read limit takes any log latency as its base.
+
+The log now also counts as slow above twice its mean of the last minute plus 4 ms. Six runs on two VMs took 133 ms (103–176). In the traced one
+the log peaked at 55%. One run of the twelve settings gave `auto` 0.89 to 1.18 of the better fixed mode, with eleven at 0.9 or above and no write over 206 ms.
+
+## A sparse 2 TB volume
+
+2,000 GiB on XFS in a loop device, 300 closed-loop clients with uniform writes, a 1 GiB log, and one run of 12 s each:
+
+| Mode | Spare limit | Writes/s | Slowest, ms | Checkpoint bytes per client byte |
+|---|---|---|---|---|
+| `auto` | 250 GiB, the default | 35,600 | 176 | 0.93 |
+| `in-place` | | 1,270 | 604 | 0.48 |
+| `auto` | 512 MiB | 1,820 | 654 | 0.59 |
+| `sequential` | 512 MiB | 1,040 | 1,208 | 0.90 |
+
+The first run ended before its sweep began, because the disk below had 23 GB. The ratios exclude what was still in the log.

@@ -121,6 +121,10 @@ At 290,000 pages a second, a 1 GiB pool evicts a new page after about 45 ms (cal
 A request that waited for one page had released its other reads, and had to repeat them. It now keeps them while it waits. The slowest
 request over the median fell from 12.8, in one run, to 9.5 (7.6–9.5). Release 0.2.0 had 128 (110–166).
 
+Two mistakes followed. Keeping them for at most 500 ms discarded them just when a stuck read was issued again. And a synchronous handle released
+them at its next poll, when it already waited for another page, so it kept 48 buffers, and searching them took 7% of all CPU time. They are now
+released when the request ends.
+
 ## What limits 1,000 readers
 
 A profile has 28% of the CPU time in user space with no function above 2.3%, 14% in futex calls, 12% in submissions, 8% in `ppoll` and 19% idle.
@@ -135,3 +139,42 @@ process with cold caches, twice per read. We tried a ticket for only every secon
 | None, as in release 0.2.0 | 70, 80, 83 | 7,300 to 7,900 | 20, 26, 21 |
 
 Every fourth meets the readers' goal of 0.85, but breaks the limit of 10 on the last column.
+
+With the 48 buffers gone, three alternating runs of T24 gave 58, 76 and 80 thousand reads a second against 98, 79 and 71, and a write p99.9 of 77, 48 and 43 ms.
+An allowed read delay of 0.3, 1, 2 and 4 ms gave a median write p99.9 of 12, 15, 29 and 47 ms in four shorter runs each, with no trend in the reads. We kept 2 ms,
+because the lower values left more CPU time idle and were not measured on 32 vCPUs.
+
+## A queue that is longer than its timeout
+
+On 32 vCPUs, RESP with 1,500 workers collapsed once the disk was too slow. About 250 reads were at the device although the limit should have fallen to 32,
+and the log got 3 to 15 flushes a second. Up to 48,000 reads can wait, which takes over 500 ms, so each timeout admitted all of them. They also
+overwrote each other in the table of 16,384 waiters. The timeout now runs only while the disk completes fewer reads than tickets expire.
+
+| | Timeout from the ticket's time | From the last progress |
+|---|---|---|
+| 8 vCPUs, 1,500 workers, 120,000 reads/s offered: slowest of 4,000 writes/s in five alternating runs, ms | 638 (172–1,778) | 235 (155–302) |
+| 1,000 reads per second there | 39 (33–46) | 40 (26–46) |
+| 32 vCPUs, `--writer-percent 25`: slowest request | 9.1 s | 0.8 s |
+| 32 vCPUs, a step from idle | 11.0 s | 4.6 s |
+
+The last two rows are single runs on different VMs, of which the first had more steal time, and other changes lie between them.
+Taking a worker's tickets in bursts, to share its wake-ups, gave 37 (34–52) thousand reads a second against 44 (40–46), and was not kept.
+
+## Requests over 2 s at the production load
+
+Each row has the seconds in which the backlog grew, from the block device's counters. *Needed* is the offered rate times the miss ratio, and the offered writes' bytes.
+
+| Run | Slowest | Seconds | 1,000 reads/s needed; delivered | MB/s of log needed; all writes delivered | Device's ms per read | Stolen CPUs |
+|---|---|---|---|---|---|---|
+| T9, library, 630 s | 3.9 s | 35, 37, 43 | 38; 23 to 27 | 330; 214 to 365 | 2.0 to 2.9 | 12 to 15 |
+| T9, RESP, during the ramp-up | 3.4 s | 14 to 18 | 37 to 40; 17 to 29 | 220 to 260; 123 to 211 | 3.3 to 7.2 | 0.1 |
+| Step from idle, RESP | 4.6 s | 0 to 9 | 118 falling to 58; 31 to 55 | 330; 188 to 402 | 0.5 to 2.0 | 0.1 |
+| Step from idle, library | 2.1 s | 0 to 6 | 105 falling to 58; 56 to 82 | 330; 242 to 352 | 1.1 to 1.8 | 0 to 3 |
+| `--writer-percent 25`, library | 2.8 s | 40 to 45 | 40; 41 | 330; 256 to 433 | 1.5 to 2.3 | 6 to 8 |
+
+A healthy second had 0.4 to 0.8 ms per read. The first three rows show a device that delivered less than the misses alone needed, and so do the first
+seconds of the fourth. The last does not: its writes include checkpoints, and 375 synchronous writers need a write to take under 9 ms. The counters show
+what was delivered, not what a deeper queue would have got. In the first row checkpoints also kept writing, because the log was over five eighths full.
+
+In the second row the log had filled from 67% to 94% beside about 2,000 small writes a second. We suspect a round that began in place at the low rate after the
+start, and could not finish on the slow disk. That is not verified.

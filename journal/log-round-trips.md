@@ -102,3 +102,24 @@ One server switched its variant every 500 ms, in one run per column:
 No order of the I/O closes the gap to the floor. The second column blames the direct wake-ups for the loss with 1,500 connections, which is
 now 12%: 195 against 221. But a build that woke only futex waiters directly reached 156 against 188 on another VM, so we did not keep it.
 Why the two experiments disagree is unknown.
+
+## The cost of small batches
+
+Separate runs, six or seven of each in turn, did not confirm the direct wake-ups as the cause. The throughput followed the number of device writes:
+
+| 1,500 connections with 14% writes | 1,000 reads/s | Device writes/s |
+|---|---|---|
+| Release 0.2.0 | 135 | 6,600 |
+| Two partial batches in flight | 123 | 8,500 |
+| The same without direct wake-ups; at nice 0 | 120; 126 | 8,400; 7,400 |
+| Two, counting those that await a sync | 130 | 4,300 |
+| One | 133 | 3,600 |
+
+A second partial batch now starts only if writes take 0.8 ms, as on a network disk. Two later series still lost 8% and 5% against release 0.2.0, with either
+release's load generator. The profiles of both have the same shape, with no function of a worker above 2.2%, so the rest is unexplained.
+
+It is a trade-off. With 64 connections a quarter of the CPU time is idle, and two batches gave 152 thousand reads a second against 147, and a median write of 0.93 ms against 1.11, in five runs each.
+Choosing by idle CPU time might get both, and was not built.
+
+T26 is 1.57 (1.56–1.87) times the floor, against 3.2 (1.7–5.8) for release 0.2.0. The wal_writer runs for half of the time, two fifths of it in futex wake-ups.
+The floor overlaps four durable writes. With one at a time, a write also waits for half of its predecessor, which alone accounts for up to 1.5.

@@ -77,3 +77,12 @@ SQLite journal, would then have kept three nodes, or 18 KiB. These options were 
 | Retain only nodes that existed when the step began | A resumed step can reach newer ones, so it needs an era per lookup, and a queue that can skip nodes |
 | Validate with a global reuse counter | A stale walk could read a leaf as a branch and follow a wild index. A stale compare-and-swap of LSN 37 also matches a branch with the children 37 and 0 |
 | That counter, and one queue per level (chosen) | Two loads of a rarely written word per lookup. A stale pointer always refers to an entry, and no two pages ever have the same written value there |
+
+## The server's buffers in the extrapolation
+
+With sorted runs T14 rose to 5.3%, and to 6.3% while each attached process kept [48 read buffers](disk-queue.md#reads-of-128-pages). With a
+fixed spare size, the server's processes still had 21 MiB more with 16 GiB of data than with 2 GiB: the high-water marks of the wal_writer's, the checkpointer's
+and the coordinator's buffers. The 120 steps to 2 TB made 1.6% of that.
+
+We therefore measured them on a sparse volume of 2,000 GiB, after 650,000 uniform writes. The three had 171 MiB with the default spare limit of
+250 GiB and a 1 GiB log, and 58 MiB in place. T14 now takes their largest value and adds the limit of the sort buffers, 0.77%. A full volume of that size was not measured.
