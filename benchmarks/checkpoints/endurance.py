@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from checkpoints.support import run_bench
-from targets.disk import get_disk_directory
+from targets.disk import get_disk_directory, read_counters
 from targets.environment import MIB, Report
 from targets.servers import read_status
 
@@ -40,6 +40,7 @@ class Monitor(threading.Thread):
         self.max_spare_used_bytes = 0
         self.max_log_used_bytes = 0
         self._write_counts: list[tuple[float, int]] = []
+        self._samples: list[dict[str, float]] = []
         self._instance_directory = instance_directory
         self._disk_directory = disk_directory
 
@@ -49,12 +50,29 @@ class Monitor(threading.Thread):
             self._write_counts.append((time.time(), write_count))
             with contextlib.suppress(OSError, ValueError):  # The server is restarting.
                 status = read_status(self._instance_directory)
+                self._samples.append(
+                    read_counters(self._instance_directory.parent)
+                    | {name: status[name] for name in ("log_used_bytes", "spare_used_bytes")}
+                )
                 self.tail_lsns.add(status["checkpoint_lsn"])
                 self.max_spare_used_bytes = max(
                     self.max_spare_used_bytes, status["spare_used_bytes"]
                 )
                 self.max_log_used_bytes = max(self.max_log_used_bytes, status["log_used_bytes"])
             time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+    def describe_second(self, start_time: float) -> str:
+        """Returns the space in use, and how much each counter of the host rose."""
+        samples = [
+            sample for sample in self._samples if 0 <= sample["unix_seconds"] - start_time <= 1
+        ]
+        if not samples:
+            return "no status"
+        first, last = samples[0], samples[-1]
+        return " ".join(
+            f"{name}={value if name.endswith('used_bytes') else value - first[name]:.3g}"
+            for name, value in last.items()
+        )
 
     def measure_stall_seconds(self, start_time: float, end_time: float) -> float:
         """Returns for how long in that interval the disk completed no write."""
@@ -67,13 +85,17 @@ class Monitor(threading.Thread):
 
 
 def count_slow_seconds(report: Report, monitor: Monitor) -> tuple[int, int]:
-    """Counts the seconds with a slow write, and those that no stall of the disk explains."""
+    """Prints and counts the seconds with a slow write, and those that no disk stall explains."""
     slow_count = unexplained_count = 0
     for row in report["series_1s"]:
         seconds = max(row.get(kind, {}).get("max_ms", 0) for kind in ("write", "bulk")) / 1000
         if seconds > MAX_WRITE_SECONDS:
             row_time = report["start_unix_time_ms"] / 1000 + row["start_seconds"]
             stall_seconds = monitor.measure_stall_seconds(row_time - seconds, row_time + 1)
+            print(
+                f"  start_seconds={row['start_seconds']:.0f} max_write_seconds={seconds:.1f}",
+                f"{stall_seconds=:.1f} {monitor.describe_second(row_time)}",
+            )
             slow_count += 1
             unexplained_count += seconds - stall_seconds > MAX_WRITE_SECONDS
     return slow_count, unexplained_count
@@ -86,6 +108,7 @@ def main() -> int:
     parser.add_argument("--log-mib", type=int, default=1024)
     parser.add_argument("--rate-percent", type=int, default=100)
     parser.add_argument("--resizes", type=int, default=12, help="per kind of write")
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=list(PHASES))
     arguments = parser.parse_args()
     flags = f"""{COMMON_FLAGS} --wal-size={arguments.log_mib}MiB --resizes={arguments.resizes}
         --rate-percent={arguments.rate_percent}"""
@@ -94,9 +117,9 @@ def main() -> int:
         instance_directory = Path(directory) / "instance"
         monitor = Monitor(instance_directory, get_disk_directory(arguments.directory))
         monitor.start()
-        for name, phase_flags in itertools.cycle(PHASES.items()):
+        for name in itertools.cycle(arguments.phases):
             monitor.max_spare_used_bytes = monitor.max_log_used_bytes = 0
-            report = run_bench(instance_directory, f"{flags} {phase_flags}")
+            report = run_bench(instance_directory, f"{flags} {PHASES[name]}")
             slow_count, unexplained_count = count_slow_seconds(report, monitor)
             failure_count += unexplained_count
             total = report["total"]
