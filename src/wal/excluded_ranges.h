@@ -48,10 +48,11 @@ class ExcludedRanges {
   template <typename Predicate>
   void remove_ended_ranges(const Predicate& has_io_in_flight) {
     if (ranges_.front().end_lsn == 0) return;
-    const auto removed = std::ranges::remove_if(ranges_, [&](const ExcludedRange& range) {
-      return range.end_lsn == 0 || !has_io_in_flight(range.first_lsn);
-    });
-    std::ranges::fill(removed, ExcludedRange{});
+    const auto end =
+        std::remove_if(ranges_.begin(), ranges_.end(), [&](const ExcludedRange& range) {
+          return range.end_lsn == 0 || !has_io_in_flight(range.first_lsn);
+        });
+    std::fill(end, ranges_.end(), ExcludedRange{});
     log_.excluded_ranges.store(ranges_);
   }
 
