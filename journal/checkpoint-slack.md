@@ -108,3 +108,31 @@ and writes separately. Each row is one interval of 30 to 70 s. The first six are
 
 We changed no code, because no admission rule adds capacity. One possible gain remains: at 330 MiB/s, `auto` mostly spilled, at about
 100 MiB/s of log, although its 4 s in place reached 150. A kill then erased its measurements. The `in-place` row, which reads limited, does not confirm that gain.
+
+## The log's slack with a full spare file
+
+The whole endurance run was repeated on 6116de8, on the same kind of VM and XFS device. The default spare size is now 2.8 GiB there.
+It had 4,517 rounds in 67 minutes, with 60 resizes and 398 kills of services. No reply was wrong, and all 1,572,864 pages verified. **It failed:**
+
+| Phase | Seconds | Seconds with a write over 1 s | Slowest write |
+|---|---|---|---|
+| Hot | 1,098 | 0 | 0.65 s |
+| Scattered | 789 | 67 | 13.7 s |
+| Sequential | 754 | 0 | 0.37 s |
+| Hot | 741 | 0 | 0.47 s |
+| Scattered | 628 | 0 | 0.76 s |
+
+Nothing recorded the disk's speed in the failed phase, so its cause is not established. The script now prints the counters of each slow second.
+With those, `--phases scattered --resizes=6` failed on a second VM, with the log and the spare file full, and the disk 90% busy at about 600 MB/s of reads
+and 480 MB/s of writes. That just matched the load, so a delay stayed, and each of two kills of the checkpointer added about 0.8 s to it.
+
+On the first VM the disk had at other times run at half of that rate while the log filled: checkpoints gave way until two margins were left, although the spare
+file had no slack either. They now stop giving way once they are behind and less than an eighth of the spare file is available.
+
+| Consecutive phases of 6 to 7 minutes, on the second VM | Seconds with a write over 1 s | Slowest write | Most log in use, MiB |
+|---|---|---|---|
+| Before | 26, 14 | 3.2 s, 3.0 s | 989, 1,006 |
+| After | 0, 0 | 0.42 s, 0.46 s | 966, 884 |
+
+The runs did not alternate, so a change of the disk's speed is not excluded, and the effect on the reads' percentiles was not measured.
+By calculation the slack covers a deficit of about 4 s, which is less than the first VM's. The whole run has not been repeated with this change.
