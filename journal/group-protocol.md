@@ -86,7 +86,7 @@ Their 61,136 and 77,947 recorded operations were linearizable, and the load gene
 
 | Fault | Gap in the writes |
 |---|---|
-| 24 partitions and 6 one-way cuts among the members and etcd, 3.5 s each | Up to 5.5 s. For most of them one standby was behind, which led to the catch-up throttle |
+| 24 partitions and 6 one-way cuts among the members and etcd, 3.5 s each | Up to 5.5 s. During at least the first five, one standby never caught up, which led to the catch-up throttle |
 | All members cut off from each other for 3.5 s, after the stream began to reconnect with the control connection | 3.86 s, from 5.29 s |
 | Primary without power; paused after the dates were moved by an hour; destroyed | 1.09; 1.09; 1.11 s |
 | Standby without power; paused; with a disk at 5 MiB/s; back with an empty disk | 0.31; 0.28; up to 0.22; 0.33 s |

@@ -75,5 +75,5 @@ With 512 MiB pools the p99.9 between resizes was about 150 ms; its cause was not
 
 A single Valkey connection with `WAITAOF 1 2` made about one write per second, in stalls of up to 1 s; several connections hid most of that.
 
-Each run ended with the removal of a standby, when the load generator deleted its volume: the standby's stream waited until the files
+Most runs ended with the removal of a standby, when the load generator deleted its volume: the standby's stream waited until the files
 were freed. It now continues beside that.
