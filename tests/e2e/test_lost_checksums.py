@@ -76,7 +76,8 @@ def test_rebuilt_file_does_not_validate_an_older_page(server, checksums_path):
         file.write(bytes(PAGE_SIZE_BYTES))
     checksums_path.unlink()
     wait_for_repair(server)
-    server.restart(kill=True)
+    server.kill_and_discard_pool()
+    server.start()
     assert str(read_write_ids(server.connect(), [7])[0]).startswith("CORRUPT")
 
 

@@ -40,7 +40,7 @@ def saved_instance(tmp_path_factory):
         contents = path.read_bytes()
         write_pages(client, [*UNLISTED_PAGES, *HOT_PAGES], write_id=2)
         server.run_cli("volume", "delete", "deleted")
-        server.kill()
+        server.kill_and_discard_pool()
         yield server, contents
     finally:
         server.close()
@@ -53,7 +53,7 @@ def server(saved_instance):
     (server.data_directory / "hot_pages").write_bytes(contents)
     server.log_path.write_text("")
     yield server
-    server.kill()
+    server.kill_and_discard_pool()
 
 
 def count_read_misses(server, page_numbers):

@@ -53,7 +53,7 @@ def test_flipped_bit_damages_at_most_its_own_page(
         volume.write_pages(2**60, [LOGGED_PAGE])
         volume.write_pages(2, [0])  # Its batch records that the previous one was durable.
         with load.expect_outage():
-            server.kill()
+            server.kill_and_discard_pool()
             if file_name == "wal":
                 log = path.read_bytes()
                 image_offset = log.index(make_page(LOGGED_PAGE, 2**60))

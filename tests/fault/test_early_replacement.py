@@ -104,7 +104,8 @@ def test_service_that_outlives_an_external_kill_is_replaced(file_system, start_s
 def test_worker_that_is_stopped_while_it_awaits_a_read_is_replaced(file_system, create_fuse_server):
     server = create_fuse_server(workers=1).start()
     write_pages(server.connect(), [0])
-    server.restart(kill=True)
+    server.kill_and_discard_pool()
+    server.start()
     [pid] = server.get_pids("worker")
     client = server.connect()
     delay = file_system.add_rule("read", "*/wal", "delay", 400)

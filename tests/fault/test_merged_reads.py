@@ -34,7 +34,7 @@ def test_read_spans_pages_that_are_cached_or_in_the_log(file_system, create_fuse
     volume.write_pages(write_id=1)
     server.execute_command("POOL.CHECKPOINT")
     volume.write_pages(write_id=2, page_numbers=range(3, PAGE_COUNT, 8))
-    server.kill()
+    server.kill_and_discard_pool()
     (server.data_directory / "hot_pages").unlink(missing_ok=True)
     server.start()
     read_write_ids(server.connect(), range(5, PAGE_COUNT, 8), volume.NAME)

@@ -7,6 +7,7 @@ import pytest
 
 from fault.process_faults import restart_after_crash, signal_role
 from harness.failpoints import Action
+from harness.wait import wait_until
 from library.binding import Batch, Code, Handle, Operation
 
 
@@ -47,12 +48,16 @@ def test_conditional_write_takes_effect_once_or_says_that_it_did_not(
 
 @pytest.mark.parametrize(("name", "is_logged"), [("after_record", False), ("after_write", True)])
 def test_flush_reports_whether_a_deferred_write_was_recovered(start_server, name, is_logged):
-    server = start_server(failpoints=True)
+    server = start_server(failpoints=True, stall_timeout="1h")
     with Handle(server.socket_path) as handle:
         handle.call_function("set_commit_mode", 1)
-        rule = server.failpoints.arm(f"wal_writer.{name}", Action.KILL_INSTANCE)
+        # The crash must follow the write's return. A replacement stops there too.
+        rule = server.failpoints.arm(f"wal_writer.{name}", Action.STOP, count=10**6)
         handle.write_pages([1, 2], 1)
-        restart_after_crash(server, rule)
+        wait_until(lambda: rule.fire_count != 0, name)
+        server.kill()
+        rule.action = Action.DISARMED
+        server.start()
         assert handle.try_call("flush_writes") == (Code.OK if is_logged else Code.OUTCOME_UNKNOWN)
         assert handle.read_pages([1, 2]).has_sequence(1) == is_logged
 

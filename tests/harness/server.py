@@ -124,6 +124,11 @@ class Server:
                 process.kill()
         self.process.wait(60)
 
+    def kill_and_discard_pool(self):
+        """The next start could otherwise take the pages over from a child that is still exiting."""
+        self.kill()
+        (self.data_directory / "segment").unlink(missing_ok=True)
+
     def restart(self, kill=False):
         if kill:
             self.kill()
