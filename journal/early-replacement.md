@@ -52,8 +52,9 @@ With 24 ms until the kill, on an 8-vCPU VM.
   only if most others have one too. In the next 4 minutes the slowest request took 241 ms.
 - **A grow that did not advance.** Each new coordinator first released the unpopulated range at the paced rate, 5 s for 5 GiB of
   holes, and was killed before it could populate. That release is no longer paced. The grow still gained only 1 GiB in 190 s,
-  because a successor discards a partly populated extent. So T3 now gives its resizes a timeout.
-- **With that timeout** of 40 s the slowest RESP request took 594 ms, and the slowest library request 219 ms, in one run each. The RESP requests over
+  because a successor discards a partly populated extent. I therefore ran T3 with `--resize-timeout 40`. Its
+  grows then rolled back and no shrink ran, so the script keeps the default.
+- **With that timeout** the slowest RESP request took 594 and 341 ms, and the slowest library request 219 and 427 ms, on two VMs and builds. In the first run the RESP requests over
   400 ms fell into the last seconds before the two deadlines, while the median stayed under 25 ms. I suspect that the hurried population
   starves single workers, which run at a lower priority; I took no profile.
 - **T4 at Zipf 0.99** decided nothing, since the slowest request without a fault took 107 to 185 ms.

@@ -115,8 +115,6 @@ def measure_faults(environment: Environment, transport: str, flags: str = "") ->
     report = environment.run_bench(
         f"{make_phase_flags(environment, transport)} --control=0 "
         f"--resizes={environment.scale.resize_count} "
-        # The faults would otherwise keep each grow at its minimum rate for minutes.
-        f"--resize-timeout={max(environment.scale.phase_seconds, 30)} "
         f"--resize-interval=3 {CHURN_FLAGS[transport]},{SERVICE_FAULTS} "
         f"--stop=worker=0.2,{SERVICE_FAULTS} --change-workers-every=5 {flags}",
         suffix="-faults",
