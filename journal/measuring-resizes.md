@@ -53,5 +53,19 @@ it starved the receiving side. With ten threads the server closed connections wh
 16, the latency stayed at 5.5 s while `send_delay` showed 15 ms. It is removed.
 
 Without it, and with 8 GiB of data, 12, 16 and 24 threads all send with a median delay of 4 to 6 ms, and the generator's share is
-63 to 71%. A request costs it 36 to 45 µs; a send on loopback also runs the server's side of TCP and wakes a worker. So
-T1 through RESP at production scale stays inconclusive until the generator has a machine of its own.
+63 to 71%. A request costs it 36 to 45 µs; a send on loopback also runs the server's side of TCP and wakes a worker.
+
+## CPUs of its own
+
+`--reserve-cpus` binds each thread to a CPU that the server does not use, where it never sleeps. It takes the first CPUs, because the
+disk interrupts the last one. Half of the workstation rates on 4 GiB of data with Zipf 1.1, two alternating runs of 6 s, in ms:
+
+| Variant | Send delay: p50; p99.9 | Read: p50; p99.9 |
+|---|---|---|
+| 3 threads on shared CPUs | 4.5, 0.85; 29, 36 | 6.7, 2.4; 43, 45 |
+| 3 reserved CPUs | 0.01, 0.00; 61, 0.34 | 1.3, 0.87; 88, 86 |
+| 2 reserved CPUs | 0.04, 0.03; 11, 23 | 0.66, 0.31; 66, 32 |
+
+Sending takes three fifths of a thread's time, and half of that is the wake-up of the worker. Two threads are saturated at 29,000 requests per
+second each. With three, six resizes at workstation scale had a generator's share of 3 to 14%. The price is a server on five CPUs, whose
+controls had a p99.9 of 78 to 889 ms; their ratios of 0.56 to 3.5 left that run inconclusive.

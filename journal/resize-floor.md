@@ -99,3 +99,35 @@ With 8 GiB of data, 3 to 4 s each, in ms:
 | 12 threads on 12 CPUs, and the server on the other 20 (`taskset`) | 0.03, 13 | 0.34, 21 |
 
 Separate CPUs lower the generator's share of the median from 76 to 10%, but that of the p99.9 only from 72 to 61%.
+
+## Requests over 2 s under steal time
+
+These runs, at fed1d55 on 8-vCPU VMs, recorded `/proc/stat` and the disk's counters every 100 ms. The workstation command above failed once
+with each build:
+
+| | Stolen CPUs | The disk's mean read, ms | Reads served per second | Slowest request |
+|---|---|---|---|---|
+| A usual second | 0.0 to 0.1 | 0.1 to 0.3 | 100,000 | |
+| 0.2.0, in a control | 4.1 to 4.4 | 1.3 to 2.0 | 49,000 to 71,000 | 8.0 s |
+| fed1d55, in the warm-up and the first control | 2.5 to 5.0 | 1.4 to 2.8 | 33,000 to 111,000 | 6.8 s |
+
+Neither had a resize running. The load needs six of the eight CPUs, so the open loop's backlog grows while the host takes more than two. The
+median request was as late as the slowest, and the backlog vanished during the following grow, once the steal time fell.
+
+The moving hot set, which had a request of 16 s beside 628 s of steal time, passed on two VMs with 0.0 and 0.5 stolen CPUs on average. Its slowest
+requests took 239 and 312 ms, in ten resizes. So we attribute the 16 s to the same overload, although that run has no series to prove it.
+
+With grows hurried to 35 s by `--resize-timeout 70s`, at 70% of the rates, one run each:
+
+| Traffic | Grows | Shrinks | Between controls | Slowest request | Stolen CPUs |
+|---|---|---|---|---|---|
+| Write bursts | 1.4, 0.46 | 1.5, 1.2 | 0.89 to 1.8 | 1.9 s, in a burst with 2.6 CPUs stolen | 1.5 |
+| A scan | 2.8, 0.56 | 1.3, 0.51 | 0.16 to 1.0 | 283 ms | 0.8 |
+| The moving hot set | 0.90, 0.71 | 0.94, 2.1 | 0.46 to 5.7 | 312 ms | 0.5 |
+
+## What the slow requests wait for
+
+At the full workstation rates without steal time, such hurried grows had ratios of 1.4, 1.9 and 1.7, and a tenth fewer misses after 5.0 to 7.2 s.
+The shrinks had 2.1, 1.5 and 1.2, with 1.4 to 2.2 between the controls. In nearly every second the read p99.9 is just below the write p99.9, because a
+process's reads queue behind its write. The slow log names `log_write` for 97 of 132 entries, while the disk's mean write takes 0.1 to 0.2 ms and
+two CPUs are idle. So the tail is probably the wal_writer's wait for a CPU, which any further running thread lengthens.

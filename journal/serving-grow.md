@@ -24,7 +24,7 @@ frame, which the stalled process would claim. `-DWITHOUT_ROLLBACK_WAIT` in the S
 
 It now releases the retired frames, which nobody can claim, and keeps the usable size, the descriptors and the held frames. The next
 resize takes that range over. We rejected finishing the removal between resizes: that needs a second state machine, for 0.44% of
-the memory. Only unit tests cover this path; the model and the simulation can kill every process.
+the memory. Unit tests and one fault test cover this path; the model and the simulation can kill every process.
 
 **The probation ring** was indexed modulo the pool size, so each increment emptied it. We guessed that this was
 harmless; one such reset adds 0.2 points of misses for several seconds. The ring now keeps its size until the pool is five

@@ -1,6 +1,7 @@
 """The pool's chunks follow resizes, outlive every server process, and end with the instance."""
 
 import ctypes
+import json
 import os
 import signal
 from pathlib import Path
@@ -104,6 +105,10 @@ def test_process_that_may_not_attach_a_new_chunk_gets_errors_until_it_may(server
             os.setegid(65534)
             os.seteuid(65534)
             client.execute_command("POOL.RESIZE", TWO_CHUNK_BYTES)
+            # While another process changes its mapping, this one would not attempt the attach.
+            wait_until(
+                lambda: not json.loads(client.execute_command("POOL.STATUS"))["is_remapping"]
+            )
             result = handle.try_call("write_page", handle.volume_id, 0, make_page(0, 2))
             assert result == Code.PERMISSION_DENIED
             assert "--socket-group" in get_last_error()
