@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <iterator>
+#include <numeric>
 #include <sstream>
 #include <utility>
 
@@ -37,6 +39,16 @@ Duration read_cgroup_cpu_time(const std::string& directory, bool is_version_1) {
   if (is_version_1) return Duration(read_number(directory + "/cpuacct.usage").value_or(0));
   return std::chrono::microseconds(
       find_number(read_optional_file(directory + "/cpu.stat"), "usage_usec ").value_or(0));
+}
+
+// Returns whether the calling thread's mask has changed. The kernel refuses an empty one.
+bool change_affinity(std::size_t cpu_index, bool is_allowed) {
+  cpu_set_t cpus;
+  if (::sched_getaffinity(0, sizeof(cpus), &cpus) != 0) return false;
+  if ((CPU_ISSET(cpu_index, &cpus) != 0) == is_allowed) return false;
+  CPU_CLR(cpu_index, &cpus);
+  if (is_allowed) CPU_SET(cpu_index, &cpus);
+  return ::sched_setaffinity(0, sizeof(cpus), &cpus) == 0;
 }
 
 }  // namespace
@@ -88,6 +100,23 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
   }
   read_quotas();
   return idle_time;
+}
+
+ScopedDiskCpuExclusion::ScopedDiskCpuExclusion(const std::string& root_directory) {
+  const std::string text = read_optional_file(root_directory + "/proc/softirqs");
+  constexpr std::string_view kKey = "BLOCK:";
+  const std::size_t offset = text.find(kKey);
+  if (offset == std::string::npos) return;
+  std::istringstream fields(text.substr(offset + kKey.size()));
+  const std::vector<std::uint64_t> counts(std::istream_iterator<std::uint64_t>(fields), {});
+  const auto largest = std::ranges::max_element(counts);
+  if (counts.empty() || 2 * *largest <= std::reduce(counts.begin(), counts.end())) return;
+  const std::size_t cpu_index = largest - counts.begin();
+  if (change_affinity(cpu_index, /*is_allowed=*/false)) excluded_cpu_index_ = cpu_index;
+}
+
+ScopedDiskCpuExclusion::~ScopedDiskCpuExclusion() {
+  if (excluded_cpu_index_) change_affinity(*excluded_cpu_index_, /*is_allowed=*/true);
 }
 
 Duration read_cpu_stall_time(const std::string& root_directory) {

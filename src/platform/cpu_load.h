@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -52,5 +53,19 @@ class IdleCpuMeter {
 // Returns how long runnable threads have waited for a CPU since the host started, as a mean over
 // the busy CPUs. It is zero if the kernel has no pressure stall information.
 [[nodiscard]] Duration read_cpu_stall_time(const std::string& root_directory = "");
+
+// A disk with one queue completes all requests on one CPU, where the kernel's threads would wait
+// behind a long system call. If one CPU has completed most of the host's disk requests, the
+// calling thread does not run on it while this object exists, unless it may use no other CPU.
+class ScopedDiskCpuExclusion {
+ public:
+  explicit ScopedDiskCpuExclusion(const std::string& root_directory = "");
+  ScopedDiskCpuExclusion(const ScopedDiskCpuExclusion&) = delete;
+  ScopedDiskCpuExclusion& operator=(const ScopedDiskCpuExclusion&) = delete;
+  ~ScopedDiskCpuExclusion();
+
+ private:
+  std::optional<std::size_t> excluded_cpu_index_;
+};
 
 }  // namespace pagepool

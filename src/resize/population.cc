@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "platform/cpu_load.h"
 #include "registry/pool_chunks.h"
 
 namespace pagepool {
@@ -91,6 +92,7 @@ struct Population::Work {
     const auto should_stop = [this] {
       return is_cancelled.load() || get_extent(claimed_bytes.load()) >= extents.end;
     };
+    const ScopedDiskCpuExclusion exclusion;
     Attachment chunk;
     for (Duration busy_time{}; !should_stop();) {
       if (is_paced) budget.wait_for_slice(thread_index, busy_time, should_stop);

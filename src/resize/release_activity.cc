@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "pacing/delay_budget.h"
+#include "platform/cpu_load.h"
 #include "resize/population.h"
 #include "resize/retained_memory.h"
 
@@ -118,6 +119,7 @@ struct ReleaseActivity::Work {
   }
 
   Status run_thread(std::uint32_t thread_index) {
+    const ScopedDiskCpuExclusion exclusion;
     Status result;
     const auto should_stop = [&] { return count_unfinished_parts() <= thread_index; };
     for (budget.wait_for_slice(thread_index, Duration::zero(), should_stop); !should_stop();) {

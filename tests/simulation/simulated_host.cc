@@ -37,6 +37,10 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
   return now - std::exchange(sample_time_, now);
 }
 
+ScopedDiskCpuExclusion::ScopedDiskCpuExclusion(const std::string& /*root_directory*/) {}
+
+ScopedDiskCpuExclusion::~ScopedDiskCpuExclusion() = default;
+
 Duration read_cpu_stall_time(const std::string& /*root_directory*/) { return {}; }
 
 std::uint32_t count_possible_workers(std::uint64_t /*client_descriptor_count*/) { return 1000; }

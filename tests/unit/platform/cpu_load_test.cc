@@ -34,6 +34,25 @@ TEST_F(IdleCpuMeterTest, StallTimeIsThatOfSomeThreadsOrZeroWithoutKernelSupport)
   EXPECT_EQ(read_cpu_stall_time(root_.get_path()), milliseconds(7));
 }
 
+using DiskCompletionCpuTest = KernelFilesFixture;
+
+TEST_F(DiskCompletionCpuTest, ThreadLeavesOnlyACpuWithMostCompletions) {
+  const int cpu_index = ::sched_getcpu();
+  const std::uint32_t cpu_count = count_usable_cpus();
+  const auto count_remaining_cpus = [&](int completion_count) {
+    std::vector<int> counts(cpu_index + 3);
+    counts[cpu_index] = completion_count;
+    counts[cpu_index + 1] = counts[cpu_index + 2] = 5;
+    write_file("proc/softirqs",
+               fmt::format(" CPU0\n BLOCK: {}\n IRQ_POLL: 99\n", fmt::join(counts, " ")));
+    const ScopedDiskCpuExclusion exclusion(root_.get_path());
+    return count_usable_cpus();
+  };
+  EXPECT_EQ(count_remaining_cpus(10), cpu_count);
+  EXPECT_EQ(count_remaining_cpus(11), std::max(cpu_count - 1, 1U));
+  EXPECT_EQ(count_usable_cpus(), cpu_count);
+}
+
 TEST_F(IdleCpuMeterTest, ThrottledPartOfAnAncestorsPeriodIsNotIdle) {
   write_file("proc/self/cgroup", "0::/parent/child\n");
   write_file("proc/self/mountinfo", "30 1 0:2 / /cgroup rw - cgroup2 cgroup2 rw\n");
