@@ -131,3 +131,18 @@ At the full workstation rates without steal time, such hurried grows had ratios 
 The shrinks had 2.1, 1.5 and 1.2, with 1.4 to 2.2 between the controls. In nearly every second the read p99.9 is just below the write p99.9, because a
 process's reads queue behind its write. The slow log names `log_write` for 97 of 132 entries, while the disk's mean write takes 0.1 to 0.2 ms and
 two CPUs are idle. So the tail is probably the wal_writer's wait for a CPU, which any further running thread lengthens.
+
+## The CPU that completes disk requests
+
+On an almost idle host, `pagepool bench --transport library --resizes 6` had grows with 2 to 3 times the controls' read p99.9, in samples with
+a normal send delay. `resize_floor 8 5000 0.0625 0.32 0.2`, which uses no disk, had 1.0 to 1.25 on the same VM. Its virtio disk has one queue, and
+`/proc/softirqs` shows every completion on CPU 7, where the block layer's kernel threads then run. The kernel does not preempt a collapse, which
+takes 11 ms on cold memory. With `--resize-cpu-percent 100` and the coordinator bound by `taskset`, on another VM:
+
+| CPUs | Grows: worst second's read p99.9, ms | Controls |
+|---|---|---|
+| All | 3.5, 2.2, 1.8 | 2.8 to 4.6 |
+| 0 to 6 | 0.9, 5.2, 2.0 | 0.7 to 1.6 |
+| 7 | 9.4, 12, 17 | 1.0 to 1.2 |
+
+So a grow causes such a peak whenever the scheduler puts it there. Population and release threads now leave the CPU that has completed most disk requests.
