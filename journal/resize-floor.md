@@ -125,6 +125,19 @@ With grows hurried to 35 s by `--resize-timeout 70s`, at 70% of the rates, one r
 | A scan | 2.8, 0.56 | 1.3, 0.51 | 0.16 to 1.0 | 283 ms | 0.8 |
 | The moving hot set | 0.90, 0.71 | 0.94, 2.1 | 0.46 to 5.7 | 312 ms | 0.5 |
 
+## Workstation scale at fed1d55
+
+Three runs of the workstation command, alternating with 0.2.0 on one VM; the third was ended after four resizes. Read ratios:
+
+| Run | Grows | Shrinks | Between controls, grows | 0.2.0: grow; shrink |
+|---|---|---|---|---|
+| 1 | 0.77, 1.75, 0.79 | 0.72, 2.4, 1.17 | 0.48, 0.80, 0.98 | 0.29; 7.6 |
+| 2, with the overloads above | 47, 0.29, 0.45 | 2.7, 0.54, 0.89 | 0.02, 0.35, 2.1 | 0.02; 0.28 |
+| 3 | 0.50, 0.68 | 1.5, 0.62 | 7.3 | 5.1; 0.93 |
+
+The medians are 0.72 and 1.03, but only run 1 is conclusive. Grows took 99 to 190 s, had their first frames after 0.57 s (0.40 to 1.5), and a tenth
+fewer misses after 15 s (10 to 21). In the 5 s after a shrink the hit ratio was 80.0 to 80.3%, against 80.4 to 80.6% in the warm pool.
+
 ## What the slow requests wait for
 
 At the full workstation rates without steal time, such hurried grows had ratios of 1.4, 1.9 and 1.7, and a tenth fewer misses after 5.0 to 7.2 s.
