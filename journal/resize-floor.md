@@ -158,4 +158,33 @@ takes 11 ms on cold memory. With `--resize-cpu-percent 100` and the coordinator 
 | 0 to 6 | 0.9, 5.2, 2.0 | 0.7 to 1.6 |
 | 7 | 9.4, 12, 17 | 1.0 to 1.2 |
 
-So a grow causes such a peak whenever the scheduler puts it there. Population and release threads now leave the CPU that has completed most disk requests.
+Two more alternating pairs had ratios of 0.16 to 2.1 on all CPUs and 0.46 to 1.5 on CPUs 0 to 6, so the gain in the median is below the noise.
+But a grow causes such a peak whenever the scheduler puts it there. Population and release threads now leave the CPU that has completed most disk requests.
+
+## Single runs at production scale
+
+One 32-vCPU VM, with that change, but before checkpoints became urgent with a full spare file. No run of 0.2.0 alternated with these.
+All but the last have `--preset production --zipf-exponent 1.1 --no-read-back --ramp-up`.
+
+- **`--transport library --warmup 20 --control 8 --resizes 6`.** Reads, in ms over the controls: grows 18/13, 25/17, 14/17; shrinks 18/18, 20/17, 4.3/17.
+  Inconclusive, with 0.69, 0.97 and 0.22 between the controls. Four of the six worst samples had 5 to 8 CPUs stolen. The second grow's had 0.7: it was the grow's
+  first 100 ms, mostly send delay, and is not traced. Grows took 8.6 to 12.6 s, with their first frames after 0.21 to 0.30 s.
+- **`--reserve-cpus --threads 13 --warmup 20 --control 6 --resizes 2`,** ended after 110 s. The send delay's p99.9 was 2.4 ms, under 1% of the latency. But a
+  backlog began in the first control, with 3 to 4 CPUs idle and a disk latency of 0.3 to 0.6 ms, reached 4.3 s in the grow, and vanished at 94.5% hits.
+  The slow log names `log_write`. The next attempt should use lower rates, or a generator on another machine.
+- **The hurried shrink** of the run that had 2.9 s: memory back after 1.67 s with 36% dirty, and a slowest request of **23.7 s**.
+
+  | Second | Phase | Reads per second | Read p99.9, s | Disk: MiB/s; mean read and write, ms |
+  |---|---|---|---|---|
+  | 8 | `--dirty-ratio` writes beside the load | 250,000 | 0.014 | 1,604; 0.8, 1.1 |
+  | 32 | The same | 177,000 | 5.6 | 655; 1.0, 1.1 |
+  | 48 | After the shrink | 26,000 | 8.1 | 390; 11, 11 |
+  | 68 | | 83,000 | 23.6 | 893; 5.1, 5.6 |
+
+  No CPU was stolen, and 27 to 30 were idle. 380 of 384 slow log entries waited for `log_space`, and reads queued behind their process's write.
+  So the delay begins before the shrink, with a full log and a disk that is the bottleneck. We did not check whether
+  checkpoints could do that work with fewer bytes: the disk read and wrote about 420 MiB/s each, for a third of the load.
+- **The `cached` variant,** ended in its third shrink: grows 235, 9.7 and 0.77 ms; shrinks 1.9 and 0.67 ms; controls 5.4 and 0.57 ms. The 235 ms were all send delay, at the
+  end of the first grow, whose last memory may have been cold. The report counted **one failed request or violation**, whose message we did not keep.
+
+At 5% of the workstation rates, 1,584 of 1,584 resizes with `--resize-timeout 10s` committed in ten minutes, beside 50 pins and 50 forks per second.
