@@ -102,3 +102,5 @@ the log peaked at 55%. One run of the twelve settings gave `auto` 0.89 to 1.18 o
 | `sequential` | 512 MiB | 1,040 | 1,208 | 0.90 |
 
 The first run ended before its sweep began, because the disk below had 23 GB. The ratios exclude what was still in the log.
+
+Forced to `sequential` with spare space of 1/64 of the data, checkpoints moved 5.2, 5.9 and 6.9 bytes per client byte in three runs. `auto` moved 3.1 in one.

@@ -85,4 +85,4 @@ fixed spare size, the server's processes still had 21 MiB more with 16 GiB of da
 and the coordinator's buffers. The 120 steps to 2 TB made 1.6% of that.
 
 We therefore measured them on a sparse volume of 2,000 GiB, after 650,000 uniform writes. The three had 171 MiB with the default spare limit of
-250 GiB and a 1 GiB log, and 58 MiB in place. T14 now takes their largest value and adds the limit of the sort buffers, 0.77%. A full volume of that size was not measured.
+250 GiB and a 1 GiB log, and 58 MiB in place. T14 now takes their largest value and adds the limit of the sort buffers, 0.77%. One run then gave 3.54%. A full volume of that size was not measured.
