@@ -158,7 +158,12 @@ def test_connection_works_in_any_thread_and_ended_threads_detach(server):
             with ThreadPoolExecutor() as executor:
                 executor.submit(connection.execute, "UPDATE items SET revision = revision + 1")
         assert get_revisions(connection) == {20: 1}
-    wait_until(lambda: server.get_pids("attached") == [os.getpid()])
+
+    def get_slot_counts():
+        entries = [entry for entry in server.get_processes() if entry["role"] == "attached"]
+        return {entry["pid"]: entry["slot_count"] for entry in entries}
+
+    wait_until(lambda: get_slot_counts() == {os.getpid(): 1})
 
 
 def test_deleted_volume_is_an_error_and_not_an_empty_database(server, connection):
