@@ -39,7 +39,7 @@ Duration IdleCpuMeter::take_idle_time(TimePoint now) {
 
 ScopedDiskCpuExclusion::ScopedDiskCpuExclusion(const std::string& /*root_directory*/) {}
 
-ScopedDiskCpuExclusion::~ScopedDiskCpuExclusion() = default;
+ScopedDiskCpuExclusion::~ScopedDiskCpuExclusion() { excluded_cpu_index_.reset(); }
 
 Duration read_cpu_stall_time(const std::string& /*root_directory*/) { return {}; }
 
