@@ -1,5 +1,6 @@
 """The attachment of the SQLite VFS outlives its connections."""
 
+import gc
 import os
 import sqlite3
 import threading
@@ -42,6 +43,7 @@ def count_own_slots(server):
 
 def count_resources():
     """Returns the number of descriptors and of mapped System V segments."""
+    gc.collect()  # Closes the connections of earlier RESP clients.
     return len(os.listdir("/proc/self/fd")), Path("/proc/self/maps").read_text().count("/SYSV")
 
 
