@@ -46,3 +46,6 @@ Two changes followed. Each was measured by itself on 8 vCPUs with 1,500 clients,
 | Attached processes keep their chunks attached, also across a change of the implementation; a pool of 20 GiB | 1.17, 0.82, 1.17 | 0.92, 0.91, 0.72 |
 
 The second rests on a guess: that 72,000 calls of `shmat` and detaches queue for one kernel lock. A profile on 8 vCPUs did not show that.
+
+With both, a second run at the production load on another VM had a slowest request of 1.48, 1.01 and 1.34 s through the library, and of 1.78, 1.95
+and 1.98 s through RESP. The latter leaves no margin. Its pause is 1.5 to 1.6 s, against 0.5 to 0.9 s with few workers; that difference was not profiled.
