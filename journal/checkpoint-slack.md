@@ -135,4 +135,9 @@ file had no slack either. They now stop giving way once they are behind and less
 | After | 0, 0 | 0.42 s, 0.46 s | 966, 884 |
 
 The runs did not alternate, so a change of the disk's speed is not excluded, and the effect on the reads' percentiles was not measured.
-By calculation the slack covers a deficit of about 4 s, which is less than the first VM's. The whole run has not been repeated with this change.
+By calculation the slack covers a deficit of about 4 s, which is less than the first VM's.
+
+**The change does not suffice, and the goal is still missed.** On ed18c34, which has it, the next scattered phase on the second VM lasted 554 s. It had 147 seconds
+with a write over 1 s, and the slowest took 6.2 s. In the seconds that we examined, the log and the spare file were again full and the disk 90% busy. So the two passes may
+have been luck, or the other changes in that commit cost throughput; we did not separate these. This load needs about 1 GB/s with 2.8 GiB of spare space.
+Not tried: `in-place` on this disk, a larger file system, and keeping the cost model's measurements across a kill of the checkpointer.
