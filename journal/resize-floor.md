@@ -49,8 +49,11 @@ At 0.03 GiB/s its grows had 0.9 to 2.1 times their controls' p99.9.
 ## Fewer mapping changes
 
 In a traced grow with 1,500 processes, `mprotect` was the most frequent contended call and the slowest: 22,491 calls, with a p99 of
-341 µs and a maximum of 7.2 ms. The 11,998 `shmat` calls had 150 µs and 1.4 ms. Now the descriptors become accessible once per grow, and
-increments within a chunk wait until pages fill the earlier ones. Unit tests count the calls. We did not measure the gain in latency by itself.
+341 µs and a maximum of 7.2 ms. The 11,998 `shmat` calls had 150 µs and 1.4 ms. Now the descriptors become accessible once per grow.
+Unit tests count the calls. We did not measure the gain in latency by itself.
+
+Increments within a chunk also waited until pages had filled half of the earlier ones. A paced grow could then need over 30 s for its second increment, and
+`test_serving_grow.py` timed out. We first gave that test a fixed CPU limit, which was wrong. The test is restored, and the wait, whose gain was never measured, is removed.
 
 ## Workstation scale
 

@@ -62,7 +62,7 @@ Status PopulateActivity::check_remaining_memory() {
 }
 
 // Each increment costs every busy process one mapping change. So it ends at the end of its chunk,
-// unless pages have filled half of what the grow has added. It then at least doubles that.
+// or at least doubles what the grow has added.
 void PopulateActivity::start_increment() {
   const ExtentRange extents = operation_.get_changed_extents();
   const std::uint32_t added_count = increment_.first - extents.first;
@@ -70,10 +70,6 @@ void PopulateActivity::start_increment() {
       config_.get_chunk_extents(config_.get_chunk_index(increment_.first)).end, extents.end);
   const std::uint32_t end = std::min(operation_.get_unpopulated_extents().first, max_end);
   if (end == increment_.first || end < std::min(increment_.first + added_count, max_end)) return;
-  const bool is_filling = added_count == 0 || shared_.header->allocator.free_scan_index.load() >=
-                                                  config_.get_frame_count(extents.first) +
-                                                      config_.get_frame_count(added_count) / 2;
-  if (end < max_end && !is_filling) return;
   increment_.end = end;
   // Populated memory is of no use until it is mapped, so the mapping must not be the slower part.
   const bool is_urgent =

@@ -22,13 +22,7 @@ from library.sqlite_client import start_child
 
 OLD_BYTES, NEW_BYTES = 64 * MIB, 1152 * MIB
 PAGE_COUNT = 12288  # 96 MiB: more than the old pool holds.
-SERVER_OPTIONS = {
-    "failpoints": True,
-    "pool_size": OLD_BYTES,
-    "stall_timeout": "60s",
-    # The second increment needs a whole chunk, for which the delay budget may take minutes.
-    "resize_cpu_percent": 400,
-}
+SERVER_OPTIONS = {"failpoints": True, "pool_size": OLD_BYTES, "stall_timeout": "60s"}
 
 
 @pytest.fixture

@@ -180,7 +180,7 @@ TEST_F(CoordinatorTest, BusyProcessChangesOneChunkPerStepAndEachChunkOnce) {
   const MappingCallCounts counts = follow_resize(kLargeExtentCount);
   EXPECT_EQ(counts.attach_count, kAddedChunkCount);
   EXPECT_EQ(counts.detach_count, 0);
-  EXPECT_LE(counts.protect_count, 2);  // The first increment, and the rest of its chunk.
+  EXPECT_LE(counts.protect_count, 8);  // The doubling increments of the first chunk's 128 extents.
   EXPECT_EQ(follow_resize(kSmallExtentCount), (MappingCallCounts{0, kAddedChunkCount, 0}));
 }
 
