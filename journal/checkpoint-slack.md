@@ -127,7 +127,7 @@ With those, `--phases scattered --resizes=6` failed on a second VM, with the log
 and 480 MB/s of writes. That just matched the load, so a delay stayed, and each of two kills of the checkpointer added about 0.8 s to it.
 
 On the first VM the disk had at other times run at half of that rate while the log filled: checkpoints gave way until two margins were left, although the spare
-file had no slack either. They now stop giving way once they are behind and less than an eighth of the spare file is available.
+file had no slack either. In ed18c34 they stop giving way once they are behind and less than an eighth of the spare file is available.
 
 | Consecutive phases of 6 to 7 minutes, on the second VM | Seconds with a write over 1 s | Slowest write | Most log in use, MiB |
 |---|---|---|---|
@@ -140,4 +140,5 @@ By calculation the slack covers a deficit of about 4 s, which is less than the f
 **The change does not suffice, and the goal is still missed.** On ed18c34, which has it, the next scattered phase on the second VM lasted 554 s. It had 147 seconds
 with a write over 1 s, and the slowest took 6.2 s. In the seconds that we examined, the log and the spare file were again full and the disk 90% busy. So the two passes may
 have been luck, or the other changes in that commit cost throughput; we did not separate these. This load needs about 1 GB/s with 2.8 GiB of spare space.
+We reverted the change, because its gain is unproven and T25 was measured without it.
 Not tried: `in-place` on this disk, a larger file system, and keeping the cost model's measurements across a kill of the checkpointer.

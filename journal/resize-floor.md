@@ -166,7 +166,7 @@ But a grow causes such a peak whenever the scheduler puts it there. Population a
 
 ## Single runs at production scale
 
-One 32-vCPU VM, with that change, but before checkpoints became urgent with a full spare file. No run of 0.2.0 alternated with these.
+One 32-vCPU VM, with that change. No run of 0.2.0 alternated with these.
 All but the last have `--preset production --zipf-exponent 1.1 --no-read-back --ramp-up`.
 
 - **`--transport library --warmup 20 --control 8 --resizes 6`.** Reads, in ms over the controls: grows 18/13, 25/17, 14/17; shrinks 18/18, 20/17, 4.3/17.

@@ -135,9 +135,6 @@ bool CheckpointScheduler::is_behind() const {
 // From 0 while the log has slack, to 1 once somebody waits for checkpoints.
 double CheckpointScheduler::compute_urgency() const {
   if (is_forced() || goal_.is_pending() || spare_.is_reclaiming()) return 1;
-  // Rounds that also wait for the sweep catch up slowly. Once they have used half of its slack, the
-  // log's is kept for a slower disk or a new checkpointer.
-  if (is_behind() && spare_.count_available_segments() < spare_.get_limit() / 8) return 1;
   const Lsn progress_lsn = std::max(log_.tail_lsn.load(), progress_.get_lsn());
   const InstanceConfig& config = shared_.get_config();
   const auto round_count = static_cast<double>(config.get_round_block_count());
