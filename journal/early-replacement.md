@@ -66,3 +66,19 @@ nor did a shrink from 16 GiB. Reads per second in three alternating runs:
 |---|---|---|
 | RESP | 19,900, 19,500, 21,000 | 20,900, 18,900, 24,800 |
 | Library | 213,000, 213,000, 265,000 | 210,000, 229,000, 295,000 |
+
+## At production scale
+
+One run each on 037f682, with 32 vCPUs and `benchmarks/run T3 T4 --scale production --rounds 1`, shortened to 30 s and 8 s. Both resizes of each T3 run committed.
+The slowest RESP requests fell into the population and the release. docs/performance.md has the figures.
+
+**`block-wal_writer` broke P4:** 45 requests took over 2 s, the slowest 2,097 ms (seed 1232727153). None failed. The report and the server's log were not kept, and the VM's
+CPUs waited 14 s for the host's in the minute that contains the run. Two attempts to reproduce it on 8 vCPUs, on cf6739a, stayed below the bound:
+
+| Workers | Rates | Runs | Slowest request |
+|---|---|---|---|
+| 300 | Half of the workstation's | 10; the figures of the last 7 were read | 78 to 151 ms |
+| 1,500 | 15% of production's | 12 | 181 to 755 ms |
+
+In the two slowest of those, the median write waited 0.4 to 0.6 s, and the last ones 0.2 s longer. So the delay seems to grow with the number of workers. The next
+step is the same run on 32 vCPUs with the server's log, to separate the time until the kill, until the successor runs, and until the backlog is gone.
