@@ -354,3 +354,71 @@ Edits of tests that were added in between were reviewed only from ed3d5c5 on.
 | The fault file system fails a lookup of a lost entry while its power is off | Correct: no process outlives a real power loss |
 | One more MiB of spare space at a restart; a checkpoint before the stuck read; a larger disk for the default spare size | As strict. Each makes the tested case reachable, and keeps every assertion |
 | `check_conflict` also compares the volume; `resize.pml` has no deferred step; `test_write_pacing.py` fills the spare file | Stricter |
+
+## The check of 0.4.0, up to cf6739a
+
+### Method
+
+Another new recorder and checker, not part of the repository, ran up to three instances or groups at a time on an 8-vCPU VM, for up to
+four minutes each. RESP, durable and deferred library clients shared 128 MiB of pages, with pipelines, transactions, asynchronous writes,
+pins, threads and forks. Resizes between 64 MiB and 1 GiB ran continuously. A timer stopped or killed clients 2 to 40 µs after they began
+a call, and many stayed stopped through a crash or restart. Groups had three members on one host.
+
+| Promise | Check |
+|---|---|
+| P1, P3, also in a group | Every byte identifies one write. No read or write has a version below one that was acknowledged or read before it began |
+| Deferred commit | The same for all that precedes a successful flush or a surviving write, and for every write until the next crash |
+| Write outcomes | A failed write is never read. A write has one version, and a version one write. A conditional write skips none |
+| Restart, loader, takeover | No error or disconnect outside a crash or stop, and no unknown outcome of a durable library write in one. Pinned bytes stay, and truncated pages never return |
+| P2, P4, P5, without a group | One size per generation, which never decreases; 2 s outside outages; a refusal or rollback keeps the generation |
+| SQLite in WAL mode | A sum and a commit counter, with and without `commit=deferred` |
+| A directory of 0.3.0 opens | One record spans that release's crash and the next start. `verify` passes at the end |
+
+**The check can fail.** It reported four falsified records, and the mutants `takeover_ignores_pins`, `read_ignores_listed_writes`,
+`group_commits_without_standbys` and `lost_write_is_reported_as_recovered`. The last passed a first run of 60 s, so later runs
+stop the `wal_writer` outside a system call before a crash.
+
+### Counts
+
+| Item | fdffb71 to f97be21 | cf6739a |
+|---|---|---|
+| Durable writes; deferred writes | 3,118,739; 2,607,273 | 1,287,998; 1,024,504 |
+| Page reads; pins; SQLite commits | 20,364,276; 321,285; 271,158 | 8,370,333; 125,482; 103,748 |
+| Resizes committed, refused and rolled back | 1,866; 74; 417 | 837; 31; 148 |
+| Kills, stops and freezes of the supervisor's children | 117; 104; 51 | 44; 39; 30 |
+| Kills of the supervisor; further ones during a start | 221; 89 | 63; 34 |
+| `pagepool restart`; of those, into another layout | 126; 65 | 47; 25 |
+| Power losses, each of two instances; upgrades from 0.3.0 | 5; 3 | 3; 1 |
+| Kills and pauses of a primary; kills of a whole group | 35; 31; 14 | 16; 16; 7 |
+
+Five runs are not counted: three had a stale library, and in two `fleet up` ended its etcd once all of its own instances had been killed.
+
+### Findings
+
+No acknowledged page was lost, stale or torn, and no pinned page changed. On cf6739a the slowest request outside an outage took 0.93 s.
+
+| Finding | State in cf6739a |
+|---|---|
+| After a clean restart, a child of `fork` reports its parent's unflushed writes as possibly lost: writes fail with `PAGEPOOL_UNAVAILABLE`, and a flush with `PAGEPOOL_OUTCOME_UNKNOWN`. Nothing was lost, and the parent's calls succeed | Not fixed. The manual now says to flush before a `fork` |
+| One connection waited 3.0 s while its worker was frozen in `sendmmsg`. Two such waits in the uncounted runs have no record of the call | A stated limit of P4 |
+
+The other reports were the checker's own errors: disconnects that it did not attribute to a crash or power loss, kills by its own timers
+or by `pin_timeout`, and a client that was still waiting for its member's promotion at the end.
+
+**Not covered:** production scale, TLS, partitions, power loss or SQLite in a group, disk errors, stuck I/O, thread limits, backups, call timeouts,
+restarts with changed options, and the release of memory. The other layout was a build of the same sources. This VM's power loss cannot show a missing sync.
+
+### Edited tests
+
+Every edit between 668b88a and cf6739a of a test that 668b88a has was reviewed. No seed or latency bound was relaxed.
+
+| Edit | Verdict |
+|---|---|
+| f45288a turned adaptive pacing off in `test_serving_grow.py`, after grows had become slower | Was weaker. 30c4b77 fixes the grow and restores the test |
+| 55d9b67 compared pids, which cannot show the slots that SQLite's ended threads leave | Was weaker; c89fce8 counts the slots |
+| acaa403 deleted a new mutant that survives | A gap: no test is known to need the validation in `OrderingList::find_page` |
+| 6cd6e4d allows retained memory after any takeover, and fails no allocation during a restart | Slightly weaker; the end of each scenario still requires the release |
+| e53d8fc lets a stopped instance's mappings touch released frames | Weaker, as the takeover requires; that memory must be released again |
+| 677ed5f makes 30% of the simulated library threads deferred clients | The same checks, with fewer durable library requests per seed |
+| 17f7baf lets a lost write be logged again | As strict: only beyond the recovered log, and never a confirmed or rejected one |
+| Tests that need an empty pool discard it; the core dump test uses the checkpointer; owners of fields are types; a new format 3 fixture | As strict |
