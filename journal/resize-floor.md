@@ -191,3 +191,9 @@ All but the last have `--preset production --zipf-exponent 1.1 --no-read-back --
   end of the first grow, whose last memory may have been cold. The report counted **one failed request or violation**, whose message we did not keep.
 
 At 5% of the workstation rates, 1,584 of 1,584 resizes with `--resize-timeout 10s` committed in ten minutes, beside 50 pins and 50 forks per second.
+
+## The cached workload before release 0.4.0
+
+30c4b77 alternated three times with 2302c69 on one 32-vCPU VM, with two grows and two shrinks per run; docs/performance.md has the figures. Its grows had ratios of
+1.76, 1.03 and 1.16, and its shrinks 1.19, 0.98 and 1.30. All are inconclusive, because the generator's share was 82 to 91%, and both builds' controls were about ten times as slow as on earlier VMs.
+The slowest requests took 11 to 21 ms, against 315 to 338 ms. No run had a failed request or a violation, so the one of the interrupted run above did not recur, and stays unexplained.
