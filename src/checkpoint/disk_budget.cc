@@ -38,11 +38,20 @@ void DiskBudget::start_sample(std::uint64_t held_bytes, const std::function<void
       if (const VolumeId id = slot.status.load().id; id != 0) volume_ids.push_back(id);
     }
   }
+  std::uint64_t page_count = 0;
+  for (const VolumeSlot& slot : shared_.get_used_volumes()) {
+    if (const VolumeStatus volume = slot.status.load(); volume.id != 0)
+      page_count += volume.page_count;
+  }
+  const std::uint64_t written_page_count =
+      log.checkpointed_page_count.load() - checkpointed_page_count_;
+  checkpointed_page_count_ += written_page_count;
   task_.start(
-      [&paths = paths_, sample = next_sample_, ids = std::move(volume_ids),
-       has_freed_space = held_bytes < sample_.held_bytes]() -> Status {
+      [&paths = paths_, page_count, written_page_count, sample = next_sample_,
+       ids = std::move(volume_ids), has_freed_space = held_bytes < sample_.held_bytes]() -> Status {
         if (has_freed_space) commit_freed_space(paths.data_directory);
         std::ignore = fill_reserve(paths);  // The next sample repeats it.
+        std::ignore = adjust_extent_reserve(paths, page_count, written_page_count);
         for (const VolumeId id : ids)
           *sample->unreserved_bytes += count_unreserved_bytes(paths.get_pages_path(id)) +
                                        count_unreserved_bytes(paths.get_checksums_path(id));

@@ -12,8 +12,8 @@
 
 namespace pagepool {
 
-// Measures how much disk space and memory sorted runs can borrow. Each sample also refills the
-// reserve file. No call blocks.
+// Measures how much disk space and memory sorted runs can borrow. Each sample also adjusts the
+// reserve files. No call blocks.
 class DiskBudget {
  public:
   DiskBudget(const SharedState& shared, const DataPaths& paths);
@@ -46,6 +46,7 @@ class DiskBudget {
   BackgroundTask task_;
   std::shared_ptr<Sample> next_sample_;  // The task's result.
   Sample sample_;
+  std::uint64_t checkpointed_page_count_ = shared_.header->log.checkpointed_page_count.load();
   bool has_failed_ = false;
   TimePoint recount_time_;
   TimePoint resume_time_;  // Nothing is borrowed until then, because a write has lacked space.

@@ -86,6 +86,10 @@ void commit_freed_space(const std::string& directory_path) {
   }
 }
 
+bool needs_space_for_extents(const File& file) {
+  return has_file_system_type(file, XFS_SUPER_MAGIC);
+}
+
 bool is_copy_on_write(const File& file) {
   return (get_btrfs_flags(file).value_or(FS_NOCOW_FL) & FS_NOCOW_FL) == 0;
 }

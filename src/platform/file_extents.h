@@ -40,6 +40,8 @@ Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t
 // failure the free space is merely too low for a while.
 void commit_freed_space(const std::string& directory_path);
 
+// Whether the first write to an allocated page needs free space for its extent, as on XFS.
+[[nodiscard]] bool needs_space_for_extents(const File& file);
 // Whether every overwrite needs free disk space, as on btrfs by default.
 [[nodiscard]] bool is_copy_on_write(const File& file);
 // Has an effect only on an empty file.

@@ -21,6 +21,28 @@ Status fill_reserve(const DataPaths& paths, int extra_flags) {
   return allocate_divisible_range(file, {0, kReserveSizeBytes}, kReserveStepBytes);
 }
 
+Status adjust_extent_reserve(const DataPaths& paths, std::uint64_t page_count,
+                             std::uint64_t written_page_count) {
+  // A record of 16 bytes in a tree that is at least half full, and its share of the inner nodes.
+  constexpr std::uint64_t kBytesPerExtent = 36;
+  PAGEPOOL_ASSIGN(const File directory,
+                  File::open_path(paths.data_directory, O_RDONLY | O_DIRECTORY));
+  if (!needs_space_for_extents(directory)) return {};
+  const std::uint64_t target_bytes = round_down(page_count * kBytesPerExtent, kReserveStepBytes);
+  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.data_directory + "/extent_reserve",
+                                                   O_RDWR | (target_bytes != 0 ? O_CREAT : 0)));
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
+  const std::uint64_t size_bytes = std::min(attributes.size_bytes, attributes.allocated_bytes);
+  PAGEPOOL_ASSIGN(const DiskSpace space, file.get_disk_space());
+  if (size_bytes > target_bytes) return file.set_size(target_bytes);
+  if (space.free_bytes < kReserveSizeBytes && written_page_count != 0)
+    return file.set_size(size_bytes -
+                         std::min(size_bytes, 2 * written_page_count * kBytesPerExtent));
+  if (size_bytes == target_bytes || space.free_bytes <= 3 * kReserveSizeBytes) return {};
+  return file.allocate_range(
+      0, std::min(target_bytes, size_bytes + space.free_bytes - 3 * kReserveSizeBytes));
+}
+
 bool shrink_reserve(const DataPaths& paths, std::uint64_t freed_bytes) {
   const Result<File> file = File::open_path(paths.get_reserve_path(), O_RDWR);
   const std::uint64_t size_bytes = file ? file->get_size().value_or(0) : 0;

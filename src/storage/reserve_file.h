@@ -18,6 +18,12 @@ Status fill_reserve(const DataPaths& paths, int extra_flags = 0);
 // Returns false if nothing was left.
 bool shrink_reserve(const DataPaths& paths, std::uint64_t freed_bytes = kReserveStepBytes);
 
+// On XFS, the file `extent_reserve` holds space for the extents into which writes split the
+// `page_count` pages of all volumes. While the disk is full, this frees the space that
+// `written_page_count` pages may have taken from the file system's own small reserve.
+Status adjust_extent_reserve(const DataPaths& paths, std::uint64_t page_count,
+                             std::uint64_t written_page_count);
+
 // Repeats `operation` while it fails for lack of disk space and the reserve has some.
 template <typename Operation>
 auto run_with_reserve(const DataPaths& paths, const Operation& operation) {

@@ -140,6 +140,7 @@ ExtentCache::ExtentCache(const File& /*file*/) {}
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it implements extent_cache.h.
 bool ExtentCache::may_block(int /*descriptor*/, FileRange /*range*/) const { return false; }
 
+bool needs_space_for_extents(const File& /*file*/) { return false; }
 bool is_copy_on_write(const File& /*file*/) { return false; }
 
 void disable_copy_on_write(const File& /*file*/) {}

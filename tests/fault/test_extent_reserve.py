@@ -1,0 +1,34 @@
+"""On a full XFS, first writes to an allocated volume still get space for their extents."""
+
+from harness.loop_device import mount_image
+from harness.pages import MIB, write_pages
+from harness.small_disk import SmallDisk, get_allocated_bytes
+from harness.wait import wait_until
+
+VOLUME_PAGE_COUNT = 131072
+EXTENT_RECORD_SIZE_BYTES = 16
+
+
+def test_checkpoints_on_a_full_disk_free_space_for_their_extents(create_server, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("disk")
+    with mount_image(directory / "image", "1400M", directory / "mount", "xfs"):
+        disk = SmallDisk(directory / "mount")
+        server = create_server(data_dir=disk.path / "data", volume="main=1GiB", workers=1).start()
+        path = server.data_directory / "extent_reserve"
+        wait_until(
+            lambda: (
+                path.exists()
+                and get_allocated_bytes(path) >= 2 * VOLUME_PAGE_COUNT * EXTENT_RECORD_SIZE_BYTES
+            ),
+            "the reserve",
+            timeout_s=10,
+        )
+        disk.fill_space()
+        reserved_bytes = get_allocated_bytes(path)
+        page_numbers = range(0, 8192, 2)  # Each adds two extents, in tree nodes that are half full.
+        write_pages(server.connect(), page_numbers)
+        server.execute_command("POOL.CHECKPOINT")
+        needed_bytes = 4 * len(page_numbers) * EXTENT_RECORD_SIZE_BYTES
+        wait_until(lambda: get_allocated_bytes(path) <= reserved_bytes - needed_bytes, "free space")
+        assert get_allocated_bytes(path) > reserved_bytes - MIB
+        server.stop()
