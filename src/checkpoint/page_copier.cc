@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "pool/run_table.h"
 #include "pool/volume_table.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -49,7 +50,11 @@ Result<PageCopier::Outcome> PageCopier::copy_page(PageKey key, Lsn lsn,
   if (version.lsn != lsn || check_page_key(shared_, key) != ErrorCode::kOk) {
     return Outcome::kSuperseded;
   }
-  if (result.code == ErrorCode::kCorruption) return Outcome::kLost;
+  if (result.code == ErrorCode::kCorruption) {
+    return count_failed_read(mismatched_read_counts_, lsn) < kReadAttemptCount
+               ? copy_page(key, lsn, destination)
+               : Outcome::kLost;
+  }
   if (result.code != ErrorCode::kOk) return handle_read_error(key, lsn, result.system_errno);
   lost_images_.erase(lsn);
   if (matches_page_checksum(destination, version.checksum)) return Outcome::kCopied;
@@ -61,6 +66,12 @@ Result<PageCopier::Outcome> PageCopier::copy_page(PageKey key, Lsn lsn,
   }
   return make_system_error(EBADMSG, "the cached copy of volume_id={} page_number={} is damaged",
                            key.volume_id, key.page_number);
+}
+
+std::uint32_t PageCopier::count_failed_read(std::map<Lsn, std::uint32_t>& counts, Lsn lsn) const {
+  counts.erase(counts.begin(),
+               counts.lower_bound(std::min(lsn, RunTable(shared_).get_merged_lsn())));
+  return ++counts[lsn];
 }
 
 void PageCopier::report_lost_images() {
@@ -84,16 +95,12 @@ Result<PageCopier::Outcome> PageCopier::handle_read_error(PageKey key, Lsn lsn, 
   const Lsn tail_lsn = log.tail_lsn.load();
   const bool needs_space = log.published_lsn.load() - tail_lsn > block_count * 2 / 3 ||
                            log.requested_tail_lsn.load() > tail_lsn;
-  const bool is_media_error =
-      system_errno == EIO || system_errno == ENODATA || system_errno == EILSEQ;
-  if (!needs_space || !is_media_error) {
+  if (!needs_space || !is_media_errno(system_errno)) {
     return make_system_error(system_errno,
                              "cannot read the image of volume_id={} page_number={} at lsn={}",
                              key.volume_id, key.page_number, lsn);
   }
-  failed_read_counts_.erase(failed_read_counts_.begin(),
-                            failed_read_counts_.lower_bound(RunTable(shared_).get_merged_lsn()));
-  if (++failed_read_counts_[lsn] > kMaxFailedReadCount) {
+  if (count_failed_read(failed_read_counts_, lsn) > kMaxFailedReadCount) {
     lost_images_[lsn] = key;
     return Outcome::kLost;
   }

@@ -66,6 +66,8 @@ class PageCopier {
 
  private:
   Result<Outcome> handle_read_error(PageKey key, Lsn lsn, int system_errno);
+  // Increments and returns counts[lsn].
+  std::uint32_t count_failed_read(std::map<Lsn, std::uint32_t>& counts, Lsn lsn) const;
 
   Participant& participant_;
   const SharedState& shared_;
@@ -79,6 +81,7 @@ class PageCopier {
   std::map<Lsn, PageKey> lost_images_;  // A repeated round may still read them.
   // By image, while the rest of its disk was readable. A round and the sweep can each have one.
   std::map<Lsn, std::uint32_t> failed_read_counts_;
+  std::map<Lsn, std::uint32_t> mismatched_read_counts_;  // By image.
 };
 
 }  // namespace pagepool

@@ -1,6 +1,7 @@
 #include "storage/catalog.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "base/checksum.h"
@@ -8,6 +9,7 @@
 #include "platform/aligned_buffer.h"
 #include "storage/durable_file.h"
 #include "storage/encoding.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -42,11 +44,18 @@ std::optional<EncodedEntry> decode_entry(std::span<const std::byte> contents, st
   return record;
 }
 
-Result<AlignedBuffer> read_contents(const File& file) {
+// Unreadable blocks become zeros, and set `media_status`.
+Result<AlignedBuffer> read_contents(const File& file, Status& media_status) {
   if (file.get_descriptor() < 0) return AlignedBuffer();
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
   AlignedBuffer buffer(std::min(round_down(size_bytes, kBlockSizeBytes), kMaxFileSizeBytes));
-  PAGEPOOL_TRY(file.read_at(0, buffer.get_bytes()));
+  if (Status status = file.read_at(0, buffer.get_bytes()); !status) {
+    if (!is_media_errno(status.error().system_errno)) return Failure(status.error());
+    media_status = std::move(status);
+    for (std::size_t offset = 0; offset < buffer.get_bytes().size(); offset += kBlockSizeBytes)
+      PAGEPOOL_TRY(
+          read_or_zero_blocks(file, offset, buffer.get_bytes().subspan(offset, kBlockSizeBytes)));
+  }
   return buffer;
 }
 
@@ -124,8 +133,9 @@ Result<Catalog> Catalog::open_read_only(const DataPaths& paths, const InstanceId
 }
 
 Status Catalog::load_entries() {
-  PAGEPOOL_ASSIGN(const AlignedBuffer first_buffer, read_contents(files_[0]));
-  PAGEPOOL_ASSIGN(const AlignedBuffer second_buffer, read_contents(files_[1]));
+  Status media_status;
+  PAGEPOOL_ASSIGN(const AlignedBuffer first_buffer, read_contents(files_[0], media_status));
+  PAGEPOOL_ASSIGN(const AlignedBuffer second_buffer, read_contents(files_[1], media_status));
   std::span<const std::byte> first = first_buffer.get_bytes();
   const std::span<const std::byte> second = second_buffer.get_bytes();
 
@@ -141,7 +151,8 @@ Status Catalog::load_entries() {
   }
   const std::size_t size_bytes = std::max({first.size(), second.size(), kBlockSizeBytes});
   for (std::uint32_t block_index = 0; block_index < size_bytes / kBlockSizeBytes; ++block_index) {
-    PAGEPOOL_TRY(load_block(block_index, {first, second}));
+    if (Status status = load_block(block_index, {first, second}); !status)
+      return media_status ? status : media_status;
   }
   return {};
 }
@@ -232,6 +243,10 @@ bool Catalog::contains_image(PageKey key, Lsn lsn) const {
   const CatalogEntry* volume = find_volume(key.volume_id);
   return volume != nullptr && volume->contains_image(key, lsn) &&
          !replayed_truncations_.voids_image(key, lsn);
+}
+
+std::uint64_t Catalog::count_updates() const {
+  return std::accumulate(sequences_.begin(), sequences_.end(), std::uint64_t{0});
 }
 
 Status Catalog::write_blocks(BlockCopy first_block, std::uint32_t block_count) const {

@@ -75,6 +75,8 @@ class Catalog {
   // Whether the image of `key` at `lsn` belongs to a page that still exists.
   [[nodiscard]] bool contains_image(PageKey key, Lsn lsn) const;
 
+  // Returns the number of stored changes to all entries, which never decreases.
+  [[nodiscard]] std::uint64_t count_updates() const;
   // Whether a copy on disk is damaged or differs from the loaded entries.
   [[nodiscard]] bool needs_repair() const { return !stale_blocks_.empty(); }
   // Makes both copies durable and equal to the loaded entries.

@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "storage/encoding.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -107,6 +108,28 @@ ChecksumBlock decode_checksum_block(VolumeId volume_id, std::uint32_t block_inde
   return versions;
 }
 
+void reread_damaged_records(const File& file, VolumeId volume_id, std::uint32_t block_index,
+                            ChecksumBlock& versions) {
+  for (std::uint32_t count = 1; count < kReadAttemptCount; ++count) {
+    if (std::ranges::count(versions, kDamagedLsn, &PageVersion::lsn) == 0) return;
+    const AlignedBuffer block(kBlockSizeBytes);
+    if (!file.read_at(block_index * kBlockSizeBytes, block.get_bytes())) return;
+    const ChecksumBlock stored = decode_checksum_block(volume_id, block_index, block.get_bytes());
+    for (std::uint32_t index = 0; index < kChecksumsPerBlock; ++index) {
+      if (versions[index].lsn == kDamagedLsn) versions[index] = stored[index];
+    }
+  }
+}
+
+Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
+                                          std::uint32_t block_index) {
+  const AlignedBuffer block(kBlockSizeBytes);
+  PAGEPOOL_TRY(read_or_zero_blocks(file, block_index * kBlockSizeBytes, block.get_bytes()));
+  ChecksumBlock versions = decode_checksum_block(volume_id, block_index, block.get_bytes());
+  reread_damaged_records(file, volume_id, block_index, versions);
+  return versions;
+}
+
 std::optional<std::uint32_t> identify_checksum_block(VolumeId volume_id,
                                                      std::span<const std::byte> block) {
   constexpr std::uint32_t kLastIndex = kChecksumsPerBlock - 1;
@@ -147,7 +170,7 @@ std::optional<StoredFileVersion> decode_file_version(VolumeId volume_id,
 
 Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t first_block_index,
                              std::uint32_t page_count, std::span<const PageVersion> versions,
-                             std::uint64_t file_version) {
+                             std::uint64_t file_version, bool is_overwrite) {
   const std::uint64_t end_bytes = get_checksum_file_size(page_count);
   const AlignedBuffer buffer(std::min(kWriteSizeBytes, end_bytes));
   for (std::uint32_t block_index = first_block_index; block_index * kBlockSizeBytes < end_bytes;) {
@@ -165,8 +188,17 @@ Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t
       ++block_index;
     }
     PAGEPOOL_TRY(file.write_at(offset_bytes, bytes));
+    if (is_overwrite) PAGEPOOL_TRY(read_back_blocks(file, offset_bytes / kBlockSizeBytes, bytes));
   }
   return file.sync_data();
+}
+
+Status read_back_blocks(const File& file, std::uint32_t block_index,
+                        std::span<const std::byte> expected_blocks) {
+  const AlignedBuffer stored_blocks(expected_blocks.size());
+  PAGEPOOL_TRY(file.read_at(block_index * kBlockSizeBytes, stored_blocks.get_bytes()));
+  if (std::ranges::equal(expected_blocks, stored_blocks.get_bytes())) return {};
+  return make_system_error(EIO, "cannot read back block {} of '{}'", block_index, file.get_path());
 }
 
 }  // namespace pagepool

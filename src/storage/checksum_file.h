@@ -31,6 +31,14 @@ void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
 [[nodiscard]] ChecksumBlock decode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
                                                   std::span<const std::byte> block);
 
+// Replaces each kDamagedLsn in the decoded `versions` for which another read gives a version.
+void reread_damaged_records(const File& file, VolumeId volume_id, std::uint32_t block_index,
+                            ChecksumBlock& versions);
+
+// The records of an unreadable block are damaged.
+Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
+                                          std::uint32_t block_index);
+
 // Returns the index for which `block` was encoded, if its first and last records agree on one.
 [[nodiscard]] std::optional<std::uint32_t> identify_checksum_block(
     VolumeId volume_id, std::span<const std::byte> block);
@@ -54,8 +62,13 @@ void encode_file_version(VolumeId volume_id, std::uint64_t version, std::span<st
 
 // Writes and syncs the blocks from `first_block_index` to the end of a volume of `page_count`
 // pages. `versions` starts at the first page of that block; the pages after its end are unwritten.
+// An overwrite is read back, because a dropped one would leave valid records of older versions.
 Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t first_block_index,
                              std::uint32_t page_count, std::span<const PageVersion> versions,
-                             std::uint64_t file_version = 0);
+                             std::uint64_t file_version = 0, bool is_overwrite = false);
+
+// Fails unless the file has `expected_blocks` from `block_index` on.
+Status read_back_blocks(const File& file, std::uint32_t block_index,
+                        std::span<const std::byte> expected_blocks);
 
 }  // namespace pagepool

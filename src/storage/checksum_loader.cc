@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "storage/checksum_file.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -21,10 +22,14 @@ class ChecksumLoader {
     const std::uint64_t end_bytes = std::min(round_down(file_size_bytes, kBlockSizeBytes),
                                              get_checksum_file_size(volume.page_count));
     for (std::uint64_t offset = 0; offset < end_bytes; offset += kReadSizeBytes) {
-      pipeline.enqueue_read(file, offset, std::min(kReadSizeBytes, end_bytes - offset),
-                            [this, &volume, offset](std::span<const std::byte> blocks) {
-                              return load_blocks(volume, offset / kBlockSizeBytes, blocks);
-                            });
+      pipeline.enqueue_read(
+          file, offset, std::min(kReadSizeBytes, end_bytes - offset),
+          [this, &volume, file, offset](std::span<const std::byte> blocks) {
+            return load_blocks(volume, *file, offset / kBlockSizeBytes, blocks);
+          },
+          [file, offset](std::span<std::byte> blocks) {
+            return read_or_zero_blocks(*file, offset, blocks);
+          });
       PAGEPOOL_TRY(pipeline.wait_for_capacity());
     }
     for (std::uint64_t page_number = end_bytes / kBlockSizeBytes * kChecksumsPerBlock;
@@ -54,9 +59,9 @@ class ChecksumLoader {
  private:
   template <typename Visitor>
   static Status visit_written_pages(const CatalogEntry& volume, std::uint32_t block_index,
-                                    std::span<const std::byte> block, Visitor visit_page) {
+                                    const ChecksumBlock& versions, Visitor visit_page) {
     std::uint32_t page_number = block_index * kChecksumsPerBlock;
-    for (const PageVersion& version : decode_checksum_block(volume.id, block_index, block)) {
+    for (const PageVersion& version : versions) {
       if (page_number >= volume.page_count) break;
       if (version.lsn != kUnwrittenLsn) PAGEPOOL_TRY(visit_page({volume.id, page_number}, version));
       ++page_number;
@@ -64,24 +69,27 @@ class ChecksumLoader {
     return {};
   }
 
-  Status load_blocks(const CatalogEntry& volume, std::uint32_t block_index,
+  Status load_blocks(const CatalogEntry& volume, const File& file, std::uint32_t block_index,
                      std::span<const std::byte> blocks) {
     for (; !blocks.empty(); blocks = blocks.subspan(kBlockSizeBytes)) {
-      PAGEPOOL_TRY(load_block(volume, block_index++, blocks));
+      PAGEPOOL_TRY(load_block(volume, file, block_index++, blocks));
     }
     return {};
   }
 
-  Status load_block(const CatalogEntry& volume, std::uint32_t block_index,
+  Status load_block(const CatalogEntry& volume, const File& file, std::uint32_t block_index,
                     std::span<const std::byte> block) {
+    ChecksumBlock versions = decode_checksum_block(volume.id, block_index, block);
+    reread_damaged_records(file, volume.id, block_index, versions);
     PAGEPOOL_TRY(visit_written_pages(
-        volume, block_index, block,
+        volume, block_index, versions,
         [&](PageKey key, PageVersion version) { return store_version(key, version); }));
     // A write at the wrong offset also leaves valid but stale records at the intended offset.
     const std::uint32_t intended_index =
         identify_checksum_block(volume.id, block).value_or(block_index);
     if (intended_index == block_index) return {};
-    return visit_written_pages(volume, intended_index, block,
+    return visit_written_pages(volume, intended_index,
+                               decode_checksum_block(volume.id, intended_index, block),
                                [&](PageKey key, PageVersion version) {
                                  misplaced_pages_.push_back({key, version});
                                  return Status();

@@ -1,25 +1,13 @@
 #include "storage/file_version.h"
 
 #include <algorithm>
-#include <cerrno>
 
 #include "base/failpoint.h"
 #include "storage/durable_file.h"
 #include "storage/manifest.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
-namespace {
-
-Status read_back_block(const File& checksums, std::uint32_t block_index,
-                       std::span<const std::byte> expected_block) {
-  const AlignedBuffer stored_block(kBlockSizeBytes);
-  PAGEPOOL_TRY(checksums.read_at(block_index * kBlockSizeBytes, stored_block.get_bytes()));
-  if (std::ranges::equal(expected_block, stored_block.get_bytes())) return {};
-  return make_system_error(EIO, "cannot read back block {} of '{}'", block_index,
-                           checksums.get_path());
-}
-
-}  // namespace
 
 Result<std::uint64_t> check_file_version(const File& checksums, VolumeId volume_id,
                                          std::uint64_t min_version,
@@ -64,14 +52,14 @@ Result<std::uint64_t> raise_file_version(const File& checksums, VolumeId volume_
     encode_file_version(volume_id, min_version + 1, guard_block, kGuardBlockIndex);
     PAGEPOOL_TRY(checksums.write_at(kGuardBlockIndex * kBlockSizeBytes, guard_block));
     PAGEPOOL_TRY(checksums.sync_data());
-    PAGEPOOL_TRY(read_back_block(checksums, kGuardBlockIndex, guard_block));
+    PAGEPOOL_TRY(read_back_blocks(checksums, kGuardBlockIndex, guard_block));
   }
   PAGEPOOL_ASSIGN(std::uint64_t version, check_file_version(checksums, volume_id, min_version));
   PAGEPOOL_FAILPOINT("volume.before_version_write");
   encode_file_version(volume_id, ++version, first_block, /*block_index=*/0, is_guarded);
   PAGEPOOL_TRY(checksums.write_at(0, first_block));
-  PAGEPOOL_TRY(read_back_block(checksums, /*block_index=*/0, first_block));
-  if (is_guarded) PAGEPOOL_TRY(read_back_block(checksums, kGuardBlockIndex, guard_block));
+  PAGEPOOL_TRY(read_back_blocks(checksums, /*block_index=*/0, first_block));
+  if (is_guarded) PAGEPOOL_TRY(read_back_blocks(checksums, kGuardBlockIndex, guard_block));
   return version;
 }
 
@@ -80,7 +68,8 @@ Status rewrite_checksum_blocks(const DataPaths& paths, const File& checksums, Vo
                                std::span<const PageVersion> versions) {
   PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
   if (manifest.instance.get_format_version() < kFileVersionFormatVersion || page_count == 0)
-    return write_checksum_blocks(checksums, volume_id, first_block_index, page_count, versions);
+    return write_checksum_blocks(checksums, volume_id, first_block_index, page_count, versions,
+                                 /*file_version=*/0, /*is_overwrite=*/true);
 
   const AlignedBuffer first_block(kBlockSizeBytes);
   if (first_block_index == 0) {
@@ -90,7 +79,8 @@ Status rewrite_checksum_blocks(const DataPaths& paths, const File& checksums, Vo
     encode_checksum_block(volume_id, first_block_index++, first_versions, first_block.get_bytes());
     versions = versions.subspan(version_count);
   } else {
-    PAGEPOOL_TRY(checksums.read_at(0, first_block.get_bytes()));
+    PAGEPOOL_ASSIGN(const ChecksumBlock stored, read_checksum_block(checksums, volume_id, 0));
+    encode_checksum_block(volume_id, 0, stored, first_block.get_bytes());
   }
   const std::uint32_t index = get_volume_index(volume_id);
   PAGEPOOL_ASSIGN(const auto stored_versions, read_file_versions(paths, index, index + 1));
@@ -98,10 +88,11 @@ Status rewrite_checksum_blocks(const DataPaths& paths, const File& checksums, Vo
   version = std::max(version, stored_versions.front()) + 1;
   if (first_block_index * kBlockSizeBytes < get_checksum_file_size(page_count)) {
     PAGEPOOL_TRY(write_checksum_blocks(checksums, volume_id, first_block_index, page_count,
-                                       versions, version));
+                                       versions, version, /*is_overwrite=*/true));
   }
   encode_file_version(volume_id, version, first_block.get_bytes());
   PAGEPOOL_TRY(write_durably(checksums, 0, first_block.get_bytes()));
+  PAGEPOOL_TRY(read_back_blocks(checksums, /*block_index=*/0, first_block.get_bytes()));
   PAGEPOOL_TRY(persist_file_versions(paths, {{index, version}}));
   return {};
 }
@@ -132,7 +123,7 @@ Result<std::vector<CatalogEntry>> find_outdated_volumes(const DataPaths& paths,
     };
     const auto read_unless_empty = [file](std::span<std::byte> block) -> Status {
       std::ranges::fill(block, std::byte{0});
-      const Status status = file->read_at(0, block);
+      const Status status = read_or_zero_blocks(*file, 0, block);
       return status || status.error().code == ErrorCode::kCorruption ? Status() : status;
     };
     pipeline.enqueue_read(file, 0, kBlockSizeBytes, check_block, read_unless_empty);

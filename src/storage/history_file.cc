@@ -8,6 +8,7 @@
 #include "platform/file.h"
 #include "storage/durable_file.h"
 #include "storage/encoding.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -29,11 +30,14 @@ static_assert(sizeof(EncodedRecord) == kHistoryRecordBytes, "increment kFormatVe
 
 Result<std::vector<HistoryRecord>> load_history_file(const std::string& path,
                                                      std::uint32_t record_count) {
-  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_CREAT));
+  Result<File> opened = File::open_path(path, O_RDWR | O_CREAT);
+  if (!opened && is_full_disk_errno(opened.error().system_errno))
+    return std::vector<HistoryRecord>();
+  PAGEPOOL_ASSIGN(const File file, std::move(opened));
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
   std::vector<EncodedRecord> encoded_records(
       std::min<std::uint64_t>(record_count, size_bytes / kHistoryRecordBytes));
-  PAGEPOOL_TRY(file.read_at(0, std::as_writable_bytes(std::span(encoded_records))));
+  PAGEPOOL_TRY(read_or_zero_blocks(file, 0, std::as_writable_bytes(std::span(encoded_records))));
   if (encoded_records.size() < record_count) {
     PAGEPOOL_TRY(sync_directory(get_parent_directory(path)));
     // Resizes must work on a full disk. Each write then reports its own failure.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 
@@ -100,12 +101,18 @@ Status VolumeReader::copy_images_to_volume(VolumeId volume_id,
   for (std::uint32_t page_number = 0; page_number < versions.size(); ++page_number) {
     const auto image = find_image({volume_id, page_number}, versions[page_number].lsn);
     if (!image) continue;
-    pipeline.enqueue_read(image->file, image->offset_bytes, page_size_bytes,
-                          [&, page_number](std::span<const std::byte> bytes) {
-                            pipeline.enqueue_write(borrowed_pages, page_number * page_size_bytes,
-                                                   bytes);
-                            return Status();
-                          });
+    pipeline.enqueue_read(
+        image->file, image->offset_bytes, page_size_bytes,
+        [&, page_number, image](std::span<const std::byte> bytes) {
+          const std::uint32_t checksum = versions[page_number].checksum;
+          const std::span<std::byte> page = buffer_.get_bytes().first(page_size_bytes);
+          if (!matches_page_checksum(bytes, checksum) &&
+              reread_page(*image->file, image->offset_bytes, checksum, page)) {
+            bytes = page;
+          }
+          pipeline.enqueue_write(borrowed_pages, page_number * page_size_bytes, bytes);
+          return Status();
+        });
     PAGEPOOL_TRY(pipeline.wait_for_capacity());
   }
   return pipeline.wait_until_idle();
@@ -130,8 +137,16 @@ Status VolumeReader::read_chunk(const File* file, VolumeId volume_id,
   for (std::size_t index = 0; index < versions.size(); ++index) {
     const std::span<std::byte> page = bytes.subspan(index * page_size_bytes, page_size_bytes);
     const auto [lsn, checksum] = versions[index];
-    const bool is_damaged = lsn != kUnwrittenLsn && (lsn == kDamagedLsn || !is_readable[index] ||
-                                                     !matches_page_checksum(page, checksum));
+    const auto try_reread = [&, version = versions[index]] {
+      const std::uint64_t page_number = chunk.first_page_number + index;
+      const auto image =
+          find_image({volume_id, static_cast<std::uint32_t>(page_number)}, version.lsn);
+      return image ? reread_page(*image->file, image->offset_bytes, version.checksum, page)
+                   : reread_page(*file, page_number * page_size_bytes, version.checksum, page);
+    };
+    const bool is_damaged =
+        lsn != kUnwrittenLsn && (lsn == kDamagedLsn || !is_readable[index] ||
+                                 (!matches_page_checksum(page, checksum) && !try_reread()));
     if (is_damaged) chunk.damaged_page_numbers.push_back(chunk.first_page_number + index);
     if (is_damaged || lsn == kUnwrittenLsn) std::memset(page.data(), 0, page.size());
   }

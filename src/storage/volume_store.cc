@@ -19,13 +19,6 @@ Failure make_truncated_catalog_error(const DataPaths& paths, VolumeId volume_id)
                     paths.get_pages_path(volume_id));
 }
 
-Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
-                                          std::uint32_t block_index) {
-  const AlignedBuffer block(kBlockSizeBytes);
-  PAGEPOOL_TRY(file.read_at(block_index * kBlockSizeBytes, block.get_bytes()));
-  return decode_checksum_block(volume_id, block_index, block.get_bytes());
-}
-
 }  // namespace
 
 Status validate_volume_name(std::string_view name) {

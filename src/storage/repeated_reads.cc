@@ -1,0 +1,35 @@
+#include "storage/repeated_reads.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "platform/aligned_buffer.h"
+
+namespace pagepool {
+
+bool reread_page(const File& file, std::uint64_t offset_bytes, std::uint32_t checksum,
+                 std::span<std::byte> page) {
+  for (std::uint32_t count = 1; count < kReadAttemptCount; ++count) {
+    if (!file.read_at(offset_bytes, page)) return false;
+    if (matches_page_checksum(page, checksum)) return true;
+  }
+  return false;
+}
+
+Status read_or_zero_blocks(const File& file, std::uint64_t offset_bytes,
+                           std::span<std::byte> blocks) {
+  Status status = file.read_at(offset_bytes, blocks);
+  if (status || !is_media_errno(status.error().system_errno)) return status;
+  bool is_tolerated = blocks.size() <= kBlockSizeBytes;
+  for (std::size_t offset = 0; offset < blocks.size(); offset += kBlockSizeBytes) {
+    const auto block = blocks.subspan(offset, std::min(kBlockSizeBytes, blocks.size() - offset));
+    bool is_read = false;
+    for (std::uint32_t count = 0; count < kReadAttemptCount && !is_read; ++count)
+      is_read = file.read_at(offset_bytes + offset, block).has_value();
+    if (!is_read) std::ranges::fill(block, std::byte{0});
+    is_tolerated |= is_read;
+  }
+  return is_tolerated ? Status() : status;
+}
+
+}  // namespace pagepool
