@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/checksum.h"
 #include "storage/durable_file.h"
 #include "storage/volume_reader.h"
 
@@ -11,83 +12,160 @@ namespace {
 
 constexpr std::uint64_t kSearchBlockCount = 2048;
 
-// Calls `visit_header` for each header of the instance, of any pass over the ring and any epoch.
-void visit_all_headers(const LogRing& ring, const std::function<void(DecodedBatch)>& visit_header) {
-  const std::uint64_t ring_block_count = ring.instance.log_block_count;
-  const std::uint64_t window_block_count =
-      kSearchBlockCount + get_header_block_count(kMaxBatchPageCount);
-  const AlignedBuffer buffer(window_block_count * kBlockSizeBytes);
-  for (std::uint64_t first = 0; first < ring_block_count; first += kSearchBlockCount) {
-    const std::uint64_t block_count = std::min(window_block_count, ring_block_count - first);
-    const std::span<std::byte> window = buffer.get_bytes().first(block_count * kBlockSizeBytes);
-    const auto is_readable = read_stored_pages(*ring.file, kBlockSizeBytes, first, window);
-    for (std::uint64_t index = 0; index < std::min(block_count, kSearchBlockCount); ++index) {
-      if (!is_readable[index]) continue;
-      auto batch = ring.decode_header(first + index, window.subspan(index * kBlockSizeBytes));
-      if (batch) visit_header(std::move(*batch));
-    }
-  }
-}
-
 // The first batch after a start with an empty log names no predecessor.
 bool continues_chain(const DecodedBatch& previous, const BatchHeader& header) {
   return header.previous_checksum == previous.checksum ||
          (header.previous_checksum == 0 && header.epoch > previous.header.epoch);
 }
 
-bool is_complete_batch(const LogRing& ring, const BatchHeader& header) {
-  const AlignedBuffer blocks(
-      get_batch_block_count(header.pages.size(), ring.instance.page_size_bytes) * kBlockSizeBytes);
-  return ring.file->read_at(ring.get_offset_bytes(header.lsn), blocks.get_bytes()) &&
-         ring.has_intact_images(header, blocks.get_bytes());
+// Removes the batches that a recovery discarded: a later epoch has begun below their end.
+void remove_superseded_batches(const InstanceRecord& instance, std::vector<DecodedBatch>& batches) {
+  // By epoch, the lowest known LSN of that epoch or a later one.
+  std::map<std::uint64_t, Lsn> first_lsns{{instance.start_epoch, instance.epoch_start_lsn}};
+  for (const auto& [header, checksum] : batches) {
+    Lsn& lsn = first_lsns.try_emplace(header.epoch, header.lsn).first->second;
+    lsn = std::min(lsn, header.lsn);
+  }
+  Lsn lowest_lsn = UINT64_MAX;
+  for (auto entry = first_lsns.rbegin(); entry != first_lsns.rend(); ++entry)
+    entry->second = lowest_lsn = std::min(lowest_lsn, entry->second);
+  std::erase_if(batches, [&](const DecodedBatch& batch) {
+    const auto later = first_lsns.upper_bound(batch.header.epoch);
+    return later != first_lsns.end() && later->second < batch.header.next_lsn;
+  });
 }
 
-// Removes the batches that a crash left and that were never acknowledged.
-std::vector<DecodedBatch> select_batches(const LogRing& ring, std::vector<DecodedBatch> candidates,
-                                         Lsn durable_lsn) {
-  std::ranges::sort(candidates, {}, [](const DecodedBatch& batch) { return batch.header.lsn; });
-  std::vector<DecodedBatch> batches;
-  // The blocks that a batch without pages skips can have headers of an earlier pass.
-  Lsn end_lsn = durable_lsn - std::min(durable_lsn, ring.instance.log_block_count);
-  for (DecodedBatch& batch : candidates) {
-    const BatchHeader& header = batch.header;
-    if (header.lsn < end_lsn || (!batches.empty() && header.epoch < batches.back().header.epoch)) {
-      continue;
-    }
-    const bool breaks_chain =
-        !batches.empty() && header.lsn == end_lsn && !continues_chain(batches.back(), header);
-    if (header.lsn >= durable_lsn && (header.lsn != std::max(end_lsn, durable_lsn) ||
-                                      breaks_chain || !is_complete_batch(ring, header))) {
-      break;
-    }
-    if (breaks_chain) {  // The disk lost the write that replaced one of the two.
-      batches.pop_back();
-      continue;
-    }
-    end_lsn = header.next_lsn;
-    batches.push_back(std::move(batch));
-  }
-  return batches;
+// An adoption has an epoch of its own, with one empty batch.
+bool is_adoption_batch(std::span<const DecodedBatch> batches, std::size_t index) {
+  const BatchHeader& header = batches[index].header;
+  return header.pages.empty() && !header.volume_record && header.previous_checksum == 0 &&
+         header.next_lsn == header.lsn + 1 &&
+         (index == 0 || batches[index - 1].header.epoch != header.epoch) &&
+         (index + 1 == batches.size() || batches[index + 1].header.epoch != header.epoch);
 }
+
+class LogSearch {
+ public:
+  explicit LogSearch(const LogRing& ring)
+      : ring_(ring), block_count_(ring.instance.log_block_count), is_unreadable_(block_count_) {}
+
+  // Returns the headers of the instance, of any pass over the ring and any epoch.
+  std::vector<DecodedBatch> read_all_headers() {
+    const std::uint64_t window_block_count =
+        kSearchBlockCount + get_header_block_count(kMaxBatchPageCount);
+    const AlignedBuffer buffer(window_block_count * kBlockSizeBytes);
+    std::vector<DecodedBatch> batches;
+    for (std::uint64_t first = 0; ring_.file && first < block_count_; first += kSearchBlockCount) {
+      const std::uint64_t block_count = std::min(window_block_count, block_count_ - first);
+      const std::span<std::byte> window = buffer.get_bytes().first(block_count * kBlockSizeBytes);
+      const auto is_readable = read_stored_pages(*ring_.file, kBlockSizeBytes, first, window);
+      for (std::uint64_t index = 0; index < std::min(block_count, kSearchBlockCount); ++index) {
+        is_unreadable_[first + index] = !is_readable[index];
+        if (!is_readable[index]) continue;
+        auto batch = ring_.decode_header(first + index, window.subspan(index * kBlockSizeBytes));
+        if (!batch || is_in_page_image(first + index)) continue;
+        enclosing_headers_.push_back(batch->header);
+        batches.push_back(std::move(*batch));
+      }
+    }
+    return batches;
+  }
+
+  // Removes the batches that a crash left and that were never acknowledged.
+  std::vector<DecodedBatch> select_batches(std::vector<DecodedBatch> candidates, Lsn durable_lsn) {
+    std::ranges::sort(candidates, {}, [](const DecodedBatch& batch) { return batch.header.lsn; });
+    std::vector<DecodedBatch> batches;
+    Lsn end_lsn = 0;
+    for (DecodedBatch& batch : candidates) {
+      const BatchHeader& header = batch.header;
+      if (header.lsn < end_lsn) continue;
+      const bool breaks_chain =
+          !batches.empty() && header.lsn == end_lsn && !continues_chain(batches.back(), header);
+      if (header.lsn >= durable_lsn && (header.lsn != std::max(end_lsn, durable_lsn) ||
+                                        breaks_chain || !verify_images(header))) {
+        break;
+      }
+      if (breaks_chain) {  // The disk lost the write that replaced one of the two.
+        batches.pop_back();
+        continue;
+      }
+      end_lsn = header.next_lsn;
+      batches.push_back(std::move(batch));
+    }
+    return batches;
+  }
+
+  [[nodiscard]] bool has_unreadable_block(LsnRange range) const {
+    for (Lsn lsn = range.first_lsn; lsn < range.end_lsn; ++lsn) {
+      if (is_unreadable_[lsn % block_count_]) return true;
+    }
+    return false;
+  }
+
+ private:
+  // Whether the block is part of an intact image of an earlier header. Call it in ascending order.
+  bool is_in_page_image(std::uint64_t block_index) {
+    const std::uint32_t page_size_bytes = ring_.instance.page_size_bytes;
+    const auto get_lsn = [&](const BatchHeader& header) {
+      return round_down(header.lsn, block_count_) + block_index;
+    };
+    std::erase_if(enclosing_headers_, [&](const BatchHeader& header) {
+      return get_lsn(header) >= get_image_lsn(header, header.pages.size(), page_size_bytes);
+    });
+    return std::ranges::any_of(enclosing_headers_, [&](const BatchHeader& header) {
+      const Lsn first_image_lsn = get_image_lsn(header, 0, page_size_bytes);
+      if (get_lsn(header) < first_image_lsn) return false;
+      const std::size_t index =
+          (get_lsn(header) - first_image_lsn) * kBlockSizeBytes / page_size_bytes;
+      const AlignedBuffer image(page_size_bytes);
+      const Lsn image_lsn = get_image_lsn(header, index, page_size_bytes);
+      return ring_.file->read_at(ring_.get_offset_bytes(image_lsn), image.get_bytes()) &&
+             matches_page_checksum(image.get_bytes(), header.pages[index].checksum);
+    });
+  }
+
+  bool verify_images(const BatchHeader& header) {
+    const Result<bool> is_intact = ring_.verify_stored_images(header);
+    if (!is_intact) is_unreadable_[header.lsn % block_count_] = true;
+    return is_intact.value_or(false);
+  }
+
+  const LogRing& ring_;
+  const std::uint64_t block_count_;
+  std::vector<bool> is_unreadable_;             // By block index.
+  std::vector<BatchHeader> enclosing_headers_;  // Those whose images may include the next block.
+};
 
 }  // namespace
 
 LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
+  const std::uint64_t block_count = ring.instance.log_block_count;
   LogRemainder log{.end_lsn = first_lsn};
-  durable_lsn = std::max(durable_lsn, first_lsn);
-  std::vector<DecodedBatch> candidates;
-  const auto add_candidate = [&](DecodedBatch batch) {
-    durable_lsn = std::max(durable_lsn, batch.header.durable_lsn);
-    log.highest_next_lsn = std::max(log.highest_next_lsn, batch.header.next_lsn);
-    // The batch that ends at first_lsn validates its successor.
-    if (batch.header.next_lsn >= first_lsn) candidates.push_back(std::move(batch));
-  };
-  if (ring.file) visit_all_headers(ring, add_candidate);
-
-  for (const DecodedBatch& batch : select_batches(ring, std::move(candidates), durable_lsn)) {
+  LogSearch search(ring);
+  std::vector<DecodedBatch> batches = search.read_all_headers();
+  Lsn logged_durable_lsn = 0;
+  for (const auto& [header, checksum] : batches) {
+    logged_durable_lsn = std::max(logged_durable_lsn, header.durable_lsn);
+    log.highest_next_lsn = std::max(log.highest_next_lsn, header.next_lsn);
+  }
+  const bool has_first_batch = std::ranges::any_of(
+      batches, [&](const DecodedBatch& batch) { return batch.header.lsn == first_lsn; });
+  // The blocks that a batch without pages skips can have headers of an earlier pass. The batch that
+  // ends at first_lsn validates its successor.
+  std::erase_if(batches, [&](const DecodedBatch& batch) {
     const BatchHeader& header = batch.header;
+    return header.lsn + block_count < logged_durable_lsn || header.next_lsn < first_lsn ||
+           (has_first_batch && header.lsn < first_lsn && header.next_lsn > first_lsn);
+  });
+  remove_superseded_batches(ring.instance, batches);
+  durable_lsn = std::max({durable_lsn, first_lsn, logged_durable_lsn});
+  batches = search.select_batches(std::move(batches), durable_lsn);
+
+  for (std::size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
+    const BatchHeader& header = batches[batch_index].header;
     log.has_format_1_batches |= header.format_version == kFormatVersion;
     if (header.lsn < first_lsn) continue;
+    if (is_adoption_batch(batches, batch_index)) log.adoption_lsns.push_back(header.lsn);
     if (header.volume_record) log.volume_records.emplace(header.lsn, *header.volume_record);
     if (header.lsn > log.end_lsn) log.gaps.push_back({log.end_lsn, header.lsn});
     log.end_lsn = header.next_lsn;
@@ -98,6 +176,10 @@ LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
   }
   if (durable_lsn > log.end_lsn)
     log.gaps.push_back({std::exchange(log.end_lsn, durable_lsn), durable_lsn});
+  const Lsn lookahead_lsn = log.end_lsn + get_lookahead_block_count(ring.instance.page_size_bytes);
+  // The blocks from first_lsn + block_count on hold the batches above, unless there is a gap.
+  log.has_unreadable_end =
+      search.has_unreadable_block({log.end_lsn, std::min(lookahead_lsn, first_lsn + block_count)});
   return log;
 }
 

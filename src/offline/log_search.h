@@ -24,11 +24,14 @@ struct LogRemainder {
   std::map<Lsn, VolumeRecord> volume_records;
   // Whether a part was written by a release that did not log volume operations.
   bool has_format_1_batches = false;
+  bool has_unreadable_end = false;  // A read error may hide acknowledged batches after end_lsn.
+  std::vector<Lsn> adoption_lsns;   // Of the batches that allocate_unlogged_version() wrote.
 };
 
-// Reads the whole ring, so unlike scan_log() it needs no tail and no epoch, continues after a gap
-// and tolerates read errors. `first_lsn` is a batch boundary. The log was durable at least up to
-// `durable_lsn`. A torn tail is omitted, as in recovery. ring.file is null if the file is lost.
+// Reads the whole ring, so unlike scan_log() it needs no tail, continues after a gap and tolerates
+// read errors. `first_lsn` is a batch boundary. The log was durable at least up to `durable_lsn`. A
+// torn tail is omitted, as in recovery. ring.instance may be that of an earlier epoch, and
+// ring.file is null if the file is lost.
 [[nodiscard]] LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn);
 
 // Returns "from lsn=16 to lsn=48 (128 KiB of log)".

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "recovery/directory_copy.h"
+#include "recovery/replaced_files.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 
@@ -21,7 +22,10 @@ std::vector<std::string> list_missing_ranges(const SurvivingLog& log, const Back
   const bool reaches_backup = log.remainder.highest_next_lsn == 0
                                   ? epoch < backup.instance.start_epoch + 2
                                   : log.remainder.highest_next_lsn >= backup.lsn;
-  if (!reaches_backup || epoch < std::max(backup.instance.start_epoch, witness.epoch)) {
+  if (log.remainder.has_unreadable_end) {
+    ranges.push_back(fmt::format("from lsn={} on, if there were any, because of read errors",
+                                 log.remainder.end_lsn));
+  } else if (!reaches_backup || epoch < std::max(backup.instance.start_epoch, witness.epoch)) {
     ranges.push_back(fmt::format("from lsn={} on, if there were any", log.remainder.end_lsn));
   }
   return ranges;
@@ -40,6 +44,7 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
                       "backup alone",
                       path, reason);
   };
+  PAGEPOOL_TRY(check_file_is_not_saved(path));
   const Result<LogIdentity> identity = read_log_identity(path);
   if (!identity && identity.error().code == ErrorCode::kNotFound) return std::nullopt;
   if (!identity) return refuse_log(identity.error().message);
@@ -55,11 +60,12 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
   if (!wait_for_lock(file, 0, kSurvivingLogLockTimeout))
     return refuse_log("a server is writing it");
 
-  SurvivingLog log{{std::make_shared<const File>(std::move(file)), backup.instance}};
+  SurvivingLog log{
+      {std::make_shared<const File>(std::move(file)), backup.instance, identity->header_tag}};
   log.ring.instance.log_block_count = identity->block_count;
-  log.ring.instance.start_epoch = identity->epoch;
   PAGEPOOL_TRY(validate_manifest(path, {log.ring.instance}));
   log.remainder = search_log(log.ring, backup.lsn, witness.durable_lsn);
+  log.ring.instance.start_epoch = identity->epoch;
   log.missing_ranges = list_missing_ranges(log, backup, witness);
   return log;
 }

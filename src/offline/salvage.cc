@@ -22,6 +22,7 @@
 #include "recovery/directory_copy.h"
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
+#include "recovery/replaced_files.h"
 #include "recovery/version_recovery.h"
 #include "storage/file_version.h"
 #include "storage/log_file.h"
@@ -47,13 +48,13 @@ class VolumeSalvage {
   Result<Lsn> load_records(const StoredRuns& runs) {
     PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, manifest_, runs));
     PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
-    PAGEPOOL_ASSIGN(const auto outdated_volumes,
+    PAGEPOOL_ASSIGN(outdated_volumes_,
                     find_outdated_volumes(paths_, catalog_.list_stored_volumes(), pipeline));
     std::vector<CatalogEntry> recorded_volumes;
     for (const CatalogEntry& volume : catalog_.list_stored_volumes()) {
       const auto attributes = get_file_attributes(paths_.get_checksums_path(volume.id));
       const bool is_outdated =
-          std::ranges::count(outdated_volumes, volume.id, &CatalogEntry::id) != 0;
+          std::ranges::count(outdated_volumes_, volume.id, &CatalogEntry::id) != 0;
       if (!is_outdated && (attributes || attributes.error().code != ErrorCode::kNotFound)) {
         recorded_volumes.push_back(volume);
       } else {
@@ -66,7 +67,9 @@ class VolumeSalvage {
     PAGEPOOL_TRY(reader_.get_runs().apply_versions(catalog_, stored_versions_));
     Lsn durable_lsn = 0;
     for (const auto& [key, version] : logged_pages) {
-      durable_lsn = std::max(durable_lsn, version.lsn + page_size_bytes_ / kBlockSizeBytes);
+      // No log reaches that far beyond its tail, so an interrupted salvage assigned the version.
+      if (version.lsn < manifest_.tail_lsn + manifest_.instance.log_block_count)
+        durable_lsn = std::max(durable_lsn, version.lsn + page_size_bytes_ / kBlockSizeBytes);
       recorded_lsns_[key] = version.lsn;
       // Any LSN below the tail makes the reader use the pages file.
       PAGEPOOL_TRY(stored_versions_.set_version(key, {kAdoptedLsn, version.checksum}));
@@ -101,9 +104,21 @@ class VolumeSalvage {
         PAGEPOOL_TRY(logged_versions_.set_version(key, version));
       }
     }
-    for (const CatalogEntry& volume : volumes_)
+    for (const CatalogEntry& volume : volumes_) {
+      PAGEPOOL_TRY(discard_damaged_images(volume, mismatched_pages));
       summary.damaged_page_count += report_unverified_pages(volume, mismatched_pages);
+    }
     return summary;
+  }
+
+  // Any update raises the file version, after which an outdated file's records would be trusted.
+  Status erase_outdated_records() const {
+    for (const CatalogEntry& volume : outdated_volumes_) {
+      PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths_, volume.id));
+      PAGEPOOL_TRY(files.checksums.set_size(0));
+      PAGEPOOL_TRY(files.checksums.sync_data());
+    }
+    return {};
   }
 
   // Bytes whose version is uncertain get the unused version `new_lsn`. Returns the number of pages
@@ -134,6 +149,23 @@ class VolumeSalvage {
   [[nodiscard]] bool is_unverified(PageKey key) const {
     return stored_versions_.get_version(key).lsn == kDamagedLsn &&
            logged_versions_.get_version(key).lsn == kUnwrittenLsn;
+  }
+
+  // A page whose newest image is damaged is outdated, unless the volume has the same bytes.
+  Status discard_damaged_images(const CatalogEntry& volume, std::set<PageKey>& mismatched_pages) {
+    const std::span<PageVersion> stored = stored_versions_.get_versions(volume);
+    const std::span<PageVersion> logged = logged_versions_.get_versions(volume);
+    return reader_.read_logged_pages(logged, [&](const PageChunk& chunk) {
+      for (const std::uint32_t page_number : chunk.damaged_page_numbers) {
+        const PageVersion lost = std::exchange(logged[page_number], {});
+        PageVersion& version = stored[page_number];
+        recorded_lsns_[{volume.id, page_number}] = lost.lsn;
+        if (version.lsn == kUnwrittenLsn || version.checksum != lost.checksum)
+          version = {kDamagedLsn};
+        if (version.lsn == kDamagedLsn) mismatched_pages.insert({volume.id, page_number});
+      }
+      return Status();
+    });
   }
 
   // Consecutive pages without a record share one line. Returns the number of pages.
@@ -188,9 +220,10 @@ class VolumeSalvage {
         const auto page_number = static_cast<std::uint32_t>(chunk.first_page_number + index);
         if (logged[page_number].lsn == kUnwrittenLsn) continue;
         if (std::ranges::binary_search(chunk.damaged_page_numbers, page_number)) {
-          stored[page_number] = {kDamagedLsn};
-          observer_.report_damaged_page(volume.name.get_text(), page_number);
-          continue;
+          return make_error(
+              ErrorCode::kIo,
+              "cannot read the image of page {}:{} at lsn={} again; repeat the salvage",
+              volume.name.get_text(), page_number, logged[page_number].lsn);
         }
         stored[page_number] = logged[page_number];
         PAGEPOOL_TRY(
@@ -207,10 +240,12 @@ class VolumeSalvage {
   const VolumeObserver& observer_;
   const std::vector<CatalogEntry> volumes_;
   const std::uint64_t page_size_bytes_;
+  std::vector<CatalogEntry> outdated_volumes_;
   VolumeReader reader_;
   PrivateVersionTable stored_versions_;  // Of the pages files.
   PrivateVersionTable logged_versions_;  // The images of the old log that replace those.
-  // The records at or above the tail, whose checksums may belong to other versions.
+  // The versions at or above the tail that a checksum record or a damaged image has. The checksum
+  // of such a record may belong to another version.
   std::map<PageKey, Lsn> recorded_lsns_;
 };
 
@@ -245,10 +280,23 @@ Result<bool> check_salvage_is_needed(const SalvageOptions& options) {
   return false;
 }
 
+// Returns where a start would find the log if that were intact.
+std::string find_log_directory(const std::string& data_directory, const InstanceRecord& record) {
+  const DataPaths recorded{data_directory, get_log_directory(data_directory, record)};
+  const bool is_recorded_own = get_file_attributes(recorded.log_directory) &&
+                               find_enclosing_copy(recorded, record.instance_id).empty();
+  const std::string nested_directory =
+      find_nested_log_directory(data_directory, record, [&](const DataPaths& nested) {
+        return is_recorded_own ? check_log_file(nested.get_log_path(), record).has_value()
+                               : get_file_attributes(nested.log_directory + "/.").has_value();
+      });
+  return nested_directory.empty() ? recorded.log_directory : nested_directory;
+}
+
 // Returns the directory of what remains of the instance's current log, or an empty string.
 Result<std::string> find_old_log(const DataPaths& paths, const InstanceRecord& record) {
   for (const std::string& directory :
-       {paths.log_directory, get_log_directory(paths.data_directory, record)}) {
+       {paths.log_directory, find_log_directory(paths.data_directory, record)}) {
     const DataPaths candidate{paths.data_directory, directory};
     if (!File::open_path(candidate.get_log_path(), O_RDONLY | O_DIRECT)) continue;
     // Each batch header identifies the instance too.
@@ -303,7 +351,19 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
                                        const VolumeObserver& observer) {
   DataPaths paths = options.paths;
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(paths, /*allow_creation=*/false));
+  // Equal terms and LSNs must mean equal pages in all members.
+  const bool is_member = File::open_path(paths.data_directory + "/group", O_RDONLY).has_value();
+  if (is_member) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cannot salvage '{}': it belongs to a member of a group; empty it and its log "
+        "directory, and start the member, which then copies from the primary; if no "
+        "other member has the data, remove its files 'group' and 'terms' and salvage "
+        "it as a single instance",
+        paths.data_directory);
+  }
   PAGEPOOL_TRY(wait_for_manifest_writers(paths));
+  PAGEPOOL_TRY(check_file_is_not_saved(paths.get_manifest_path()));
   PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
   const InstanceRecord& record = manifest.instance;
   if (options.log_size_bytes)
@@ -317,21 +377,31 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
                       "(epoch={}); attach the current disk, or run 'pagepool restore'",
                       paths.data_directory, record.start_epoch, paths.witness_path, witness.epoch);
   }
+  PAGEPOOL_ASSIGN(const Catalog stored_catalog, Catalog::open_read_only(paths, record.instance_id));
+  PAGEPOOL_TRY(check_catalog_is_current(paths, manifest, stored_catalog));
   PAGEPOOL_ASSIGN(const bool is_recoverable, check_salvage_is_needed(options));
   if (paths.log_directory.empty())
-    paths.log_directory = get_log_directory(paths.data_directory, record);
+    paths.log_directory = find_log_directory(paths.data_directory, record);
+  PAGEPOOL_TRY(check_log_is_not_inherited(paths));
+  if (const std::string other = find_enclosing_copy(paths, record.instance_id); !other.empty()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the log '{}' is in the data directory '{}'; choose another --wal-dir",
+                      paths.get_log_path(), other);
+  }
 
   StoppedInstance instance{paths, manifest};
   PAGEPOOL_ASSIGN(instance.paths.log_directory, find_old_log(paths, record));
   LogRing ring{.instance = record};
   if (!instance.paths.log_directory.empty()) {
     PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(instance.paths.get_log_path()));
+    if (const auto identity = read_log_identity(instance.paths.get_log_path()))
+      ring.header_tag = identity->header_tag;
   }
   PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load_remainder(paths, manifest));
   // The log's volume records tell which checksum records are valid, and those can prove that the
   // log is longer.
   LogRemainder log;
-  for (Lsn durable_lsn = std::max(witness.durable_lsn, record.epoch_start_lsn);
+  for (Lsn durable_lsn = std::max(witness.durable_lsn, manifest.get_durable_lsn());
        durable_lsn > log.end_lsn;) {
     log = search_log(ring, manifest.tail_lsn, durable_lsn);
     PAGEPOOL_ASSIGN(const Catalog catalog, replay_catalog(options, record, log, {}));
@@ -349,6 +419,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
         runs.get_first_lsn(), paths.get_spare_path(), paths.get_spare_index_path()));
   }
   const bool lacks_only_checksum_files = has_all_runs && log.gaps.empty() &&
+                                         !log.has_unreadable_end &&
                                          check_log_file(instance.paths.get_log_path(), record) &&
                                          !check_volume_files_exist(paths, catalog);
   if (!is_recoverable && !lacks_only_checksum_files) report_missing_writes(log, observer);
@@ -375,18 +446,19 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
     PAGEPOOL_TRY(retain_log_file(paths.get_log_path(), record.start_epoch, observer));
   }
   PAGEPOOL_TRY(upgrade_format(instance));
+  PAGEPOOL_TRY(salvage.erase_outdated_records());
   for (const CatalogEntry& volume : catalog.list_stored_volumes())
     PAGEPOOL_TRY(extend_checksum_file(paths, volume));
   PAGEPOOL_TRY(VolumeStore::open(paths, catalog));
   summary.damaged_page_count = 0;
+  Lsn new_lsn = tick * kLsnsPerTick;  // One per volume, because a rename can swap volumes.
   for (const CatalogEntry& volume : catalog.list_volumes()) {
-    PAGEPOOL_ASSIGN(
-        const std::uint64_t page_count,
-        salvage.write_volume(volume, tick * kLsnsPerTick, options.keep_unverified_pages));
+    PAGEPOOL_ASSIGN(const std::uint64_t page_count,
+                    salvage.write_volume(volume, new_lsn++, options.keep_unverified_pages));
     summary.damaged_page_count += page_count;
   }
   PAGEPOOL_FAILPOINT("salvage.after_volumes");
-  instance.manifest.tail_lsn = tick * kLsnsPerTick + 1;
+  instance.manifest.tail_lsn = new_lsn;
   const std::uint64_t log_size_bytes =
       options.log_size_bytes.value_or(record.log_block_count * kBlockSizeBytes);
   PAGEPOOL_TRY(switch_to_empty_log(instance, paths.log_directory, log_size_bytes / kBlockSizeBytes,

@@ -1,5 +1,7 @@
 #include "recovery/directory_copy.h"
 
+#include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "recovery/instance_directory.h"
@@ -14,6 +16,18 @@ bool are_same_file(const std::string& first_path, const std::string& second_path
   const Result<FileAttributes> first = get_file_attributes(first_path);
   const Result<FileAttributes> second = get_file_attributes(second_path);
   return first && second && first->is_same_file(*second);
+}
+
+// Returns the directories that contain `path` once its links are resolved, the nearest first.
+std::vector<std::string> list_ancestors(const std::string& path) {
+  std::error_code error;
+  std::vector<std::string> ancestors;
+  for (auto resolved = std::filesystem::weakly_canonical(path, error);
+       resolved.has_relative_path();) {
+    resolved = resolved.parent_path();
+    ancestors.push_back(resolved);
+  }
+  return ancestors;
 }
 
 // Returns the recorded path, or the new one if the directory was renamed within its parent.
@@ -93,6 +107,38 @@ Status check_log_is_unshared(const DataPaths& paths) {
                       path, original->data_directory);
   }
   return {};
+}
+
+Status check_log_is_not_inherited(const DataPaths& paths) {
+  const Result<LogIdentity> log = read_log_identity(paths.get_log_path());
+  if (!log) return {};
+  const std::string original_path(log->data_directory.path.get_text());
+  if (original_path.empty() || is_recorded_directory(log->data_directory, paths.data_directory) ||
+      are_same_file(original_path, paths.data_directory)) {
+    return {};
+  }
+  PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
+  if (!are_same_file(get_log_directory(paths.data_directory, manifest.instance),
+                     paths.log_directory) ||
+      std::ranges::any_of(list_ancestors(paths.get_log_path()),
+                          std::bind_front(are_same_file, paths.data_directory))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      "the log '{0}' does not belong to '{1}', but to its original, which was in "
+      "'{2}'; copy that log into a new directory, or move it there if the original no "
+      "longer exists, and pass that directory as --wal-dir",
+      paths.get_log_path(), paths.data_directory, original_path);
+}
+
+std::string find_enclosing_copy(const DataPaths& paths, const InstanceId& instance_id) {
+  for (const std::string& ancestor : list_ancestors(paths.get_log_path())) {
+    if (are_same_file(ancestor, paths.data_directory)) break;
+    const Result<Manifest> manifest = read_manifest({ancestor});
+    if (manifest && manifest->instance.instance_id == instance_id) return ancestor;
+  }
+  return "";
 }
 
 Status check_witness_is_unshared(const DataPaths& paths) {

@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "platform/clock.h"
 #include "recovery/directory_copy.h"
+#include "recovery/replaced_files.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/log_scanner.h"
@@ -14,7 +15,7 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kServerLockIndex = 0;
-constexpr std::uint32_t kWriterLockIndex = 1;
+constexpr std::uint32_t kRestartLockIndex = 2;
 // A supervisor that was just killed needs a moment to exit and release its lock.
 constexpr Duration kServerLockTimeout = std::chrono::seconds(1);
 
@@ -127,33 +128,28 @@ Status resolve_staged_log(StoppedInstance& instance) {
 
 Result<Lsn> find_log_end(const DataPaths& paths, const Manifest& manifest) {
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
-  PAGEPOOL_ASSIGN(const SharedFile file, open_for_direct_reads(paths.get_log_path()));
-  PAGEPOOL_ASSIGN(const auto log, scan_log({file, manifest.instance}, manifest.tail_lsn, pipeline));
-  return log.end_lsn;
+  PAGEPOOL_ASSIGN(const LogRing ring, LogRing::open_file(paths.get_log_path(), manifest.instance));
+  PAGEPOOL_ASSIGN(const auto log, scan_log(ring, manifest.tail_lsn, pipeline));
+  return std::max(log.end_lsn, log.durable_lsn);
 }
 
 // Fails if the recorded log has writes that the one in requested.log_directory lacks.
 Status check_moved_log(const StoppedInstance& instance, const DataPaths& requested) {
   PAGEPOOL_ASSIGN(const Lsn end_lsn, find_log_end(requested, instance.manifest));
-  if (find_log_end(instance.paths, instance.manifest).value_or(0) > end_lsn) {
-    return make_error(ErrorCode::kCorruption,
+  const Result<Lsn> recorded_end_lsn = find_log_end(instance.paths, instance.manifest);
+  if (!recorded_end_lsn && recorded_end_lsn.error().code != ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot tell whether '{0}' is a current copy of the log: {1}; make '{2}' "
+                      "readable, or move it away if '{0}' was copied after the server stopped",
+                      requested.get_log_path(), recorded_end_lsn.error().message,
+                      instance.paths.get_log_path());
+  }
+  if (recorded_end_lsn.value_or(0) > end_lsn) {
+    return make_error(ErrorCode::kConflict,
                       "'{}' is an outdated copy of the log '{}'; remove the copy and start again",
                       requested.get_log_path(), instance.paths.get_log_path());
   }
   return {};
-}
-
-// A --wal-dir inside the data directory is moved or copied with it, but the manifest has its old
-// absolute path. Returns the new one, or an empty string.
-std::string find_nested_log_directory(const std::string& data_directory,
-                                      const InstanceRecord& record) {
-  const std::string recorded(record.log_directory.get_text());
-  for (std::size_t offset = recorded.find('/', 1); offset != std::string::npos;
-       offset = recorded.find('/', offset + 1)) {
-    const DataPaths nested{data_directory, data_directory + recorded.substr(offset)};
-    if (check_log_file(nested.get_log_path(), record)) return nested.log_directory;
-  }
-  return "";
 }
 
 // Waits for the I/O of dead processes to the log, and makes it durable.
@@ -176,7 +172,8 @@ Status wait_for_log_writers(const DataPaths& paths) {
 
 }  // namespace
 
-Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creation) {
+Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creation,
+                                       bool is_restart) {
   // The first inspection keeps a lock file out of a directory that is refused.
   PAGEPOOL_TRY(inspect_directory(paths, allow_creation));
   PAGEPOOL_TRY(create_owned_directory(paths.data_directory));
@@ -188,6 +185,8 @@ Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creati
     return locked.error().code == ErrorCode::kTimeout ? make_locked_error(paths)
                                                       : Failure(locked.error());
   }
+  PAGEPOOL_ASSIGN(const bool is_restarting, directory.lock.is_locked_by_others(kRestartLockIndex));
+  if (is_restarting && !is_restart) return make_locked_error(paths);
   PAGEPOOL_ASSIGN(directory.writer_lock, File::open_path(paths.get_lock_path(), O_RDWR));
   PAGEPOOL_TRY(wait_for_lock(directory.writer_lock, kWriterLockIndex));
   PAGEPOOL_TRY(lock_directory_inode(directory.pin.get_file(), paths));
@@ -195,6 +194,12 @@ Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creati
   PAGEPOOL_TRY(sync_directory(paths.data_directory));
   PAGEPOOL_ASSIGN(directory.has_instance, inspect_directory(paths, allow_creation));
   return directory;
+}
+
+Result<File> lock_directory_for_restart(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(File file, File::open_path(paths.get_lock_path(), O_RDWR | O_CREAT));
+  PAGEPOOL_TRY(file.try_lock(File::LockMode::kShared, kRestartLockIndex));
+  return file;
 }
 
 Status create_instance(DataPaths paths, Manifest manifest,
@@ -228,16 +233,23 @@ Status create_instance(DataPaths paths, Manifest manifest,
 
 Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
   PAGEPOOL_TRY(wait_for_manifest_writers(paths));
+  PAGEPOOL_TRY(check_file_is_not_saved(paths.get_manifest_path()));
   StoppedInstance instance{paths};
   PAGEPOOL_ASSIGN(instance.manifest, read_manifest(paths));
   const InstanceRecord& record = instance.manifest.instance;
   instance.paths.log_directory = get_log_directory(paths.data_directory, record);
   // A copy may use its own copy of the log, whatever has happened to that of its original since.
   const bool is_recorded_log_shared = !check_log_is_unshared(instance.paths);
-  if (!is_recorded_log_shared) PAGEPOOL_TRY(resolve_staged_log(instance));
+  if (!is_recorded_log_shared) {
+    PAGEPOOL_TRY(check_file_is_not_saved(instance.paths.get_log_path()));
+    PAGEPOOL_TRY(resolve_staged_log(instance));
+  }
   DataPaths requested = paths;
   if (requested.log_directory.empty() || !check_log_file(requested.get_log_path(), record)) {
-    requested.log_directory = find_nested_log_directory(paths.data_directory, record);
+    requested.log_directory =
+        find_nested_log_directory(paths.data_directory, record, [&](const DataPaths& nested) {
+          return check_log_file(nested.get_log_path(), record).has_value();
+        });
   }
   if (!requested.log_directory.empty() && requested.log_directory != instance.paths.log_directory) {
     if (!is_recorded_log_shared) PAGEPOOL_TRY(check_moved_log(instance, requested));
@@ -245,6 +257,7 @@ Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
     PAGEPOOL_TRY(set_log_directory(requested, instance.manifest.instance));
   }
   PAGEPOOL_TRY(check_log_is_unshared(instance.paths));
+  PAGEPOOL_TRY(check_no_file_is_saved(instance.paths));
   PAGEPOOL_TRY(check_log_file(instance.paths.get_log_path(), record));
   PAGEPOOL_TRY(wait_for_log_writers(instance.paths));
   return instance;
@@ -292,6 +305,18 @@ Status commit_staged_log(StoppedInstance& instance) {
   PAGEPOOL_TRY(persist_log_tail(instance.paths, manifest.tail_lsn, manifest.spare));
   PAGEPOOL_FAILPOINT("log_replacement.after_tail");
   return commit_staged_file(instance.paths.get_log_path());
+}
+
+std::string find_nested_log_directory(const std::string& data_directory,
+                                      const InstanceRecord& record,
+                                      const std::function<bool(const DataPaths&)>& is_accepted) {
+  const std::string recorded(record.log_directory.get_text());
+  for (std::size_t offset = recorded.find('/', 1); offset != std::string::npos;
+       offset = recorded.find('/', offset + 1)) {
+    const DataPaths nested{data_directory, data_directory + recorded.substr(offset)};
+    if (is_accepted(nested)) return nested.log_directory;
+  }
+  return "";
 }
 
 std::string get_log_directory(const std::string& data_directory, const InstanceRecord& record) {

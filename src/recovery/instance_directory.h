@@ -12,6 +12,9 @@
 
 namespace pagepool {
 
+// Of the lock file. Its holders may still write to the instance's files.
+inline constexpr std::uint32_t kWriterLockIndex = 1;
+
 // The locks are those of OpenInstance.
 struct LockedDirectory {
   File lock;
@@ -22,7 +25,12 @@ struct LockedDirectory {
 
 // Refuses a directory that is in use or holds unrelated files. One that is missing, empty or holds
 // an interrupted creation is accepted only with `allow_creation`.
-Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creation);
+Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creation,
+                                       bool is_restart = false);
+
+// For a server that is about to lose its locks in execve(2). While the result is open,
+// lock_directory() succeeds only with `is_restart`.
+Result<File> lock_directory_for_restart(const DataPaths& paths);
 
 // What to do if the log directory has a log that the instance does not use now. The current log of
 // another data directory is always refused.
@@ -60,6 +68,12 @@ Status stage_log(const DataPaths& paths, InstanceRecord& record,
 // Completes a replacement whose instance record is persisted: raises the tail to the start of the
 // staged log, and renames that. It can be repeated after a crash.
 Status commit_staged_log(StoppedInstance& instance);
+
+// A --wal-dir inside the data directory is moved or copied with it, but the manifest has its old
+// absolute path. Returns the first possible new one that `is_accepted`, or an empty string.
+[[nodiscard]] std::string find_nested_log_directory(
+    const std::string& data_directory, const InstanceRecord& record,
+    const std::function<bool(const DataPaths&)>& is_accepted);
 
 [[nodiscard]] std::string get_log_directory(const std::string& data_directory,
                                             const InstanceRecord& record);

@@ -1,5 +1,7 @@
 #include "recovery/recovery.h"
 
+#include <random>
+
 #include "base/check.h"
 #include "base/failpoint.h"
 #include "base/log.h"
@@ -215,8 +217,20 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
   }
 }
 
-Status begin_epoch(const DataPaths& paths, const InstanceRecord& record) {
-  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory));
+// Returns the log's tag, or a new one if it has none.
+Result<HeaderTag> choose_header_tag(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(paths.get_log_path()));
+  if (identity.header_tag.value != 0) return HeaderTag{identity.header_tag.value};
+  std::random_device random_device;
+  return HeaderTag{std::uniform_int_distribution<std::uint64_t>(1)(random_device)};
+}
+
+Status begin_epoch(const DataPaths& paths, const InstanceRecord& record, HeaderTag tag) {
+  PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(paths.get_log_path()));
+  tag.first_lsn = record.epoch_start_lsn;
+  if (identity.header_tag.value == tag.value)
+    tag.first_lsn = std::min(tag.first_lsn, identity.header_tag.first_lsn);
+  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory, tag));
   PAGEPOOL_FAILPOINT("recovery.before_epoch_commit");
   PAGEPOOL_TRY(persist_instance_record(paths, record));
   PAGEPOOL_FAILPOINT("recovery.after_epoch_commit");
@@ -234,13 +248,18 @@ std::vector<int> OpenInstance::list_writer_descriptors() const {
 }
 
 Result<OpenInstance> open_instance(const InstanceOptions& options) {
-  PAGEPOOL_ASSIGN(LockedDirectory directory, lock_directory(options.paths, options.allow_creation));
+  PAGEPOOL_ASSIGN(LockedDirectory directory,
+                  lock_directory(options.paths, options.allow_creation, options.is_restart));
   if (!directory.has_instance) PAGEPOOL_TRY(create_empty_instance(options));
 
   PAGEPOOL_ASSIGN(StoppedInstance instance, load_stopped_instance(options.paths));
   InstanceRecord& record = instance.manifest.instance;
   PAGEPOOL_TRY(validate_options(options, record.page_size_bytes));
   PAGEPOOL_TRY(check_witness_is_unshared(instance.paths));
+  const std::string log_directory = options.paths.log_directory.empty()
+                                        ? instance.paths.log_directory
+                                        : options.paths.log_directory;
+  PAGEPOOL_TRY(check_log_is_not_inherited({instance.paths.data_directory, log_directory}));
   // The segment file of a copy names the memory of its original.
   if (is_copied_directory(instance.paths))
     PAGEPOOL_TRY(remove_file(instance.paths.get_segment_path()));
@@ -252,15 +271,13 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
 
   const std::uint64_t block_count =
       options.log_size_bytes ? *options.log_size_bytes / kBlockSizeBytes : record.log_block_count;
-  const std::string log_directory = options.paths.log_directory.empty()
-                                        ? instance.paths.log_directory
-                                        : options.paths.log_directory;
   if (block_count != record.log_block_count || log_directory != instance.paths.log_directory) {
     PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
   }
   PAGEPOOL_TRY(prepare_spare_files(instance, options.volumes));
   convert_copy_on_write_files(instance.paths, has_new_volume_directory(instance.paths));
   ++record.start_epoch;
+  PAGEPOOL_ASSIGN(const HeaderTag header_tag, choose_header_tag(instance.paths));
   PAGEPOOL_ASSIGN(auto pins, pin_instance_files(std::move(directory.pin), instance.paths));
   return OpenInstance{std::move(directory.lock),
                       std::move(directory.writer_lock),
@@ -269,7 +286,8 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
                       instance.manifest.pool,
                       instance.manifest.spare,
                       std::move(pins),
-                      options.volumes};
+                      options.volumes,
+                      header_tag};
 }
 
 Status recover_instance(const OpenInstance& instance, const SharedState& shared) {
@@ -300,7 +318,8 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_CHECK(record.start_epoch == manifest.instance.start_epoch + 1,
                  "config.start_epoch={} must be OpenInstance::record.start_epoch={}",
                  record.start_epoch, instance.record.start_epoch);
-  PAGEPOOL_TRY(run_with_reserve(paths, [&] { return begin_epoch(paths, record); }));
+  PAGEPOOL_TRY(
+      run_with_reserve(paths, [&] { return begin_epoch(paths, record, instance.header_tag); }));
   if (record.get_format_version() >= kFileVersionFormatVersion)
     store_first_file_versions(paths, shared);
   log_info("recovered {} of log in {}: epoch={} tail_lsn={} durable_lsn={}",
@@ -317,9 +336,11 @@ Status complete_format_upgrade(const DataPaths& paths, const SharedState& shared
   const InstanceRecord& record = instance.manifest.instance;
   log_info("upgrading '{}' from format version {} to {}", paths.data_directory,
            record.get_format_version(), kNewestFormatVersion);
+  PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(paths.get_log_path()));
   PAGEPOOL_TRY(upgrade_format(instance));
   PAGEPOOL_TRY(run_with_reserve(paths, [&] {
-    return persist_log_identity(paths.get_log_path(), record, paths.data_directory);
+    return persist_log_identity(paths.get_log_path(), record, paths.data_directory,
+                                identity.header_tag);
   }));
   store_first_file_versions(paths, shared);
   shared.header->is_format_upgrade_pending.store(false);

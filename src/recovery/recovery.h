@@ -8,6 +8,7 @@
 #include "layout/shared_state.h"
 #include "platform/pinned_path.h"
 #include "storage/data_paths.h"
+#include "storage/log_format.h"
 #include "storage/manifest.h"
 
 namespace pagepool {
@@ -24,6 +25,7 @@ struct InstanceOptions {
   // instance keeps its log where it is, and a new one uses data_directory.
   DataPaths paths;
   bool allow_creation = false;  // --init
+  bool is_restart = false;      // This process has just served the instance.
   // Without a value, an existing instance keeps its own, and a new one uses 8 KiB and 1 GiB.
   std::optional<std::uint32_t> page_size_bytes;
   std::optional<std::uint64_t> log_size_bytes;
@@ -52,6 +54,7 @@ struct OpenInstance {
   SpareRecord spare;
   std::vector<PinnedPath> pins;  // Of pin_instance_files().
   std::vector<InitialVolume> initial_volumes;
+  HeaderTag header_tag;  // For the batches of this start.
 };
 
 // Locks and validates the data directory. Creates the instance if `options` allows it, and replaces

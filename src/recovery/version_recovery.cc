@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "recovery/replaced_files.h"
 #include "storage/file_version.h"
 #include "storage/log_summary.h"
 #include "storage/private_version_table.h"
@@ -14,12 +15,9 @@ namespace {
 // Returns the LSN of the first batch at or above log.durable_lsn that has a torn image, or the end.
 Result<Lsn> find_torn_tail(const LogRing& ring, const LogScan& log) {
   for (const auto& [header, checksum] : log.batches) {
-    if (header.lsn < log.durable_lsn || header.pages.empty()) continue;
-    const AlignedBuffer blocks(
-        get_batch_block_count(header.pages.size(), ring.instance.page_size_bytes) *
-        kBlockSizeBytes);
-    PAGEPOOL_TRY(ring.file->read_at(ring.get_offset_bytes(header.lsn), blocks.get_bytes()));
-    if (!ring.has_intact_images(header, blocks.get_bytes())) return header.lsn;
+    if (header.lsn < log.durable_lsn) continue;
+    PAGEPOOL_ASSIGN(const bool is_intact, ring.verify_stored_images(header));
+    if (!is_intact) return header.lsn;
   }
   return log.end_lsn;
 }
@@ -47,12 +45,12 @@ Result<Lsn> check_witness(const DataPaths& paths, const InstanceRecord& instance
 
 Status check_log_is_complete(const DataPaths& paths, const LogRing& ring, const LogScan& log) {
   if (log.end_lsn < log.durable_lsn) {
-    return make_error(ErrorCode::kCorruption,
-                      "the log '{}' is corrupt: it was durable up to lsn={}, but the batch header "
-                      "at lsn={} (offset {}) is lost, so any page could be stale; run 'pagepool "
-                      "salvage' or restore a backup",
-                      paths.get_log_path(), log.durable_lsn, log.end_lsn,
-                      ring.get_offset_bytes(log.end_lsn));
+    return make_error(
+        ErrorCode::kCorruption,
+        "the log '{}' is corrupt: it was durable up to lsn={}, but the batch header "
+        "at lsn={} (offset {}) is lost, so any page could be stale; if it is an older "
+        "copy, put the current log back; else run 'pagepool salvage' or restore a backup",
+        paths.get_log_path(), log.durable_lsn, log.end_lsn, ring.get_offset_bytes(log.end_lsn));
   }
   return {};
 }
@@ -69,7 +67,7 @@ Result<LogScan> read_log(const DataPaths& paths, const Manifest& manifest, const
                       paths.data_directory, manifest.instance.start_epoch, paths.get_log_path(),
                       log.epoch);
   }
-  log.durable_lsn = std::max({log.durable_lsn, witness_lsn, manifest.instance.epoch_start_lsn});
+  log.durable_lsn = std::max({log.durable_lsn, witness_lsn, manifest.get_durable_lsn()});
   PAGEPOOL_TRY(check_log_is_complete(paths, ring, log));
   return log;
 }
@@ -101,8 +99,8 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
                                  const StoredRuns& runs, VersionTable& table,
                                  IoBackend io_backend) {
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create(io_backend));
-  LogRing ring{.instance = manifest.instance};
-  PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(paths.get_log_path()));
+  PAGEPOOL_TRY(check_catalog_is_current(paths, manifest, catalog));
+  PAGEPOOL_ASSIGN(const LogRing ring, LogRing::open_file(paths.get_log_path(), manifest.instance));
   PAGEPOOL_ASSIGN(LogScan log, read_log(paths, manifest, ring, pipeline));
   PAGEPOOL_ASSIGN(const Lsn replayed_lsn, find_torn_tail(ring, log));
   for (const auto& [header, checksum] : log.batches) {

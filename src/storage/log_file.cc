@@ -1,6 +1,7 @@
 #include "storage/log_file.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "platform/file_extents.h"
 #include "storage/durable_file.h"
@@ -18,28 +19,47 @@ Status fill_ring(const File& file, std::uint64_t size_bytes) {
   return erase_log_range(file, block_count, 0, block_count);
 }
 
-}  // namespace
-
-Status erase_log_range(const File& file, std::uint64_t log_block_count, Lsn first_lsn,
-                       Lsn end_lsn) {
-  const AlignedBuffer zeros(std::min(kFillBlockCount, end_lsn - first_lsn) * kBlockSizeBytes);
-  std::memset(zeros.get_bytes().data(), 0, zeros.get_bytes().size());
+// Calls visit_part(offset_bytes, buffer) for each contiguous part. The buffer starts as zeros.
+template <typename Visitor>
+Status visit_log_range(std::uint64_t log_block_count, Lsn first_lsn, Lsn end_lsn,
+                       Visitor visit_part) {
+  const AlignedBuffer buffer(std::min(kFillBlockCount, end_lsn - first_lsn) * kBlockSizeBytes);
+  std::memset(buffer.get_bytes().data(), 0, buffer.get_bytes().size());
   for (Lsn lsn = first_lsn; lsn < end_lsn;) {
     const std::uint64_t block_index = lsn % log_block_count;
     const std::uint64_t block_count =
         std::min({kFillBlockCount, end_lsn - lsn, log_block_count - block_index});
-    PAGEPOOL_TRY(file.write_at(block_index * kBlockSizeBytes,
-                               zeros.get_bytes().first(block_count * kBlockSizeBytes)));
+    PAGEPOOL_TRY(visit_part(block_index * kBlockSizeBytes,
+                            buffer.get_bytes().first(block_count * kBlockSizeBytes)));
     lsn += block_count;
   }
+  return {};
+}
+
+}  // namespace
+
+Status erase_log_range(const File& file, std::uint64_t log_block_count, Lsn first_lsn,
+                       Lsn end_lsn) {
+  PAGEPOOL_TRY(visit_log_range(log_block_count, first_lsn, end_lsn,
+                               std::bind_front(&File::write_at, &file)));
   return file.sync_data();
+}
+
+Status check_log_range_is_erased(const File& file, std::uint64_t log_block_count, Lsn first_lsn,
+                                 Lsn end_lsn) {
+  const auto check_part = [&](std::uint64_t offset_bytes, std::span<std::byte> bytes) -> Status {
+    PAGEPOOL_TRY(file.read_at(offset_bytes, bytes));
+    if (std::ranges::count(bytes, std::byte{0}) == std::ssize(bytes)) return {};
+    return make_system_error(EIO, "cannot erase '{}' at offset {}", file.get_path(), offset_bytes);
+  };
+  return visit_log_range(log_block_count, first_lsn, end_lsn, check_part);
 }
 
 Status create_log_file(const std::string& path, const InstanceRecord& instance,
                        const std::string& data_directory) {
   PAGEPOOL_ASSIGN(const FileAttributes directory_attributes, get_file_attributes(data_directory));
   PAGEPOOL_TRY(remove_file(path));
-  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT));
+  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL));
   disable_copy_on_write(file);
   Status status = copy_file_owner(directory_attributes, file);
   if (status) status = fill_ring(file, instance.log_block_count * kBlockSizeBytes);
@@ -58,12 +78,12 @@ Result<LogIdentity> read_log_identity(const std::string& path) {
 }
 
 Status persist_log_identity(const std::string& path, const InstanceRecord& instance,
-                            const std::string& data_directory) {
+                            const std::string& data_directory, HeaderTag header_tag) {
   PAGEPOOL_ASSIGN(const DirectoryRecord directory, make_directory_record(data_directory));
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT));
   return MirroredRecord(file, RecordKind::kLogIdentity, instance.log_block_count * kBlockSizeBytes)
       .write_value(LogIdentity{instance.instance_id, instance.log_block_count, instance.start_epoch,
-                               directory},
+                               directory, header_tag},
                    instance.get_format_version());
 }
 

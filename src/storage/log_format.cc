@@ -71,16 +71,54 @@ bool is_valid_prefix(const EncodedPrefix& prefix) {
               : prefix.format_version == kImagesChecksumFormatVersion || prefix.content_word == 0);
 }
 
+// The tag is at the end of each copy's padding, which earlier releases ignore. If the padding is
+// too short, it is XORed into the end of each fragment of the second copy instead.
+constexpr std::size_t kTagOffsetBytes = kFragmentSizeBytes - sizeof(HeaderTag::value);
+
+bool has_padding_for_tag(std::size_t page_count) {
+  return get_encoded_size(page_count) + sizeof(HeaderTag::value) <=
+         get_header_block_count(page_count) * kFragmentSizeBytes;
+}
+
+std::uint64_t load_tag_word(std::span<const std::byte> fragment) {
+  return load_record<std::uint64_t>(fragment.subspan(kTagOffsetBytes));
+}
+
+void toggle_tag(std::uint64_t tag_value, std::span<std::byte> fragment) {
+  store_record(load_tag_word(fragment) ^ tag_value, fragment.subspan(kTagOffsetBytes));
+}
+
+bool has_tag(std::span<const std::byte> blocks, std::size_t page_count, std::uint64_t tag_value) {
+  if (has_padding_for_tag(page_count)) {
+    return load_tag_word(blocks.last(kBlockSizeBytes)) == tag_value ||
+           load_tag_word(blocks.last(kFragmentSizeBytes)) == tag_value;
+  }
+  for (; !blocks.empty(); blocks = blocks.subspan(kBlockSizeBytes)) {
+    if ((load_tag_word(blocks) ^ load_tag_word(blocks.subspan(kFragmentSizeBytes))) == tag_value)
+      return true;
+  }
+  return false;
+}
+
 std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
-                                        std::size_t copy_offset_bytes) {
+                                        std::size_t copy_offset_bytes, HeaderTag tag) {
   const auto prefix = load_record<EncodedPrefix>(blocks.subspan(copy_offset_bytes));
   if (!is_valid_prefix(prefix)) return std::nullopt;
   const std::size_t block_count = get_header_block_count(prefix.page_count);
   if (blocks.size() < block_count * kBlockSizeBytes) return std::nullopt;
+  const std::uint64_t tag_value = tag.get_value(prefix.lsn);
+  // The checksum of a masked copy verifies the tag too.
+  const bool is_masked = copy_offset_bytes != 0 && !has_padding_for_tag(prefix.page_count);
+  if (tag_value != 0 && !is_masked &&
+      !has_tag(blocks.first(block_count * kBlockSizeBytes), prefix.page_count, tag_value)) {
+    return std::nullopt;
+  }
   EncodedHeader encoded;
   for (std::size_t index = 0; index < block_count; ++index) {
-    std::memcpy(&encoded[index * kFragmentSizeBytes],
-                &blocks[index * kBlockSizeBytes + copy_offset_bytes], kFragmentSizeBytes);
+    const std::span<std::byte> fragment = std::span(encoded).subspan(index * kFragmentSizeBytes);
+    std::memcpy(fragment.data(), &blocks[index * kBlockSizeBytes + copy_offset_bytes],
+                kFragmentSizeBytes);
+    if (is_masked) toggle_tag(tag_value, fragment);
   }
   return decode_packed_header(encoded);
 }
@@ -164,7 +202,8 @@ std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> enco
   return batch;
 }
 
-std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks) {
+std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks,
+                                  HeaderTag tag) {
   const auto page_count = static_cast<std::uint32_t>(header.pages.size());
   const std::size_t block_count = get_header_block_count(page_count);
   PAGEPOOL_CHECK(page_count <= kMaxBatchPageCount && blocks.size() >= block_count * kBlockSizeBytes,
@@ -175,14 +214,16 @@ std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte
   for (std::size_t index = 0; index < 2 * block_count; ++index) {
     std::memcpy(&blocks[index * kFragmentSizeBytes], &encoded[index / 2 * kFragmentSizeBytes],
                 kFragmentSizeBytes);
+    if (has_padding_for_tag(page_count) ? index / 2 == block_count - 1 : index % 2 == 1)
+      toggle_tag(tag.get_value(header.lsn), blocks.subspan(index * kFragmentSizeBytes));
   }
   return checksum;
 }
 
-std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks) {
+std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks, HeaderTag tag) {
   if (blocks.size() < kBlockSizeBytes) return std::nullopt;
-  if (auto batch = decode_copy(blocks, 0)) return batch;
-  return decode_copy(blocks, kFragmentSizeBytes);
+  if (auto batch = decode_copy(blocks, 0, tag)) return batch;
+  return decode_copy(blocks, kFragmentSizeBytes, tag);
 }
 
 }  // namespace pagepool

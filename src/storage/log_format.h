@@ -47,6 +47,15 @@ struct BatchHeader {
   std::uint32_t images_checksum = 0;  // Only if has_images_checksum().
 };
 
+// A random value that each header of one log has from `first_lsn` on. No client can read it, so no
+// page image passes for such a header.
+struct HeaderTag {
+  [[nodiscard]] std::uint64_t get_value(Lsn lsn) const { return lsn >= first_lsn ? value : 0; }
+
+  std::uint64_t value = 0;  // 0 for no tag.
+  Lsn first_lsn = 0;
+};
+
 struct DecodedBatch {
   BatchHeader header;
   std::uint32_t checksum = 0;
@@ -63,6 +72,10 @@ struct DecodedBatch {
 // Returns the size of a batch of `page_count` pages, its header included.
 [[nodiscard]] std::uint64_t get_batch_block_count(std::size_t page_count,
                                                   std::uint32_t page_size_bytes);
+
+[[nodiscard]] inline std::uint64_t get_lookahead_block_count(std::uint32_t page_size_bytes) {
+  return kLookaheadBatchCount * get_batch_block_count(kMaxBatchPageCount, page_size_bytes);
+}
 
 // Returns how many blocks a batch without pages may skip, besides a remainder that is too short for
 // a batch. If its header is damaged, recovery then still finds the next one.
@@ -85,9 +98,11 @@ std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byt
 [[nodiscard]] std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> encoded);
 
 // Fills the first get_header_block_count() blocks of `blocks` and returns the header's checksum.
-std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks);
+std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks,
+                                  HeaderTag tag = {});
 
-// Returns nothing unless `blocks` starts with a complete header of which one copy is intact.
-[[nodiscard]] std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks);
+// Returns nothing unless `blocks` starts with a complete header that has `tag` and one intact copy.
+[[nodiscard]] std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks,
+                                                              HeaderTag tag = {});
 
 }  // namespace pagepool

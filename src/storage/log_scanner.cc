@@ -1,11 +1,14 @@
 #include "storage/log_scanner.h"
 
 #include <algorithm>
+#include <bitset>
 #include <deque>
 #include <map>
 
 #include "base/checksum.h"
+#include "storage/log_file.h"
 #include "storage/log_summary.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -17,27 +20,36 @@ constexpr std::uint64_t kMaxSmallBatchBlockCount = 8;
 
 // Each header locates the next one, so one chain allows only one read at a time. The scanner splits
 // the ring into segments, searches each for its first header, and follows all chains concurrently.
+// What a segment finds is only a hint: it may be a discarded batch or a page image, whose extent
+// hides current headers. Only the headers that link to `scan` are added to it.
 class LogScanner {
  public:
-  LogScanner(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline, const File* summary_file)
+  LogScanner(const LogRing& ring, Lsn limit_lsn, IoPipeline& pipeline, const File* summary_file,
+             LogScan& scan)
       : ring_(ring),
         pipeline_(pipeline),
         summary_file_(summary_file),
-        first_lsn_(first_lsn),
-        limit_lsn_(first_lsn + ring.instance.log_block_count),
-        lookahead_block_count_(
-            kLookaheadBatchCount *
-            get_batch_block_count(kMaxBatchPageCount, ring.instance.page_size_bytes)),
-        highest_next_lsn_(first_lsn) {}
+        first_lsn_(scan.end_lsn),
+        limit_lsn_(limit_lsn),
+        lookahead_block_count_(get_lookahead_block_count(ring.instance.page_size_bytes)),
+        highest_next_lsn_(first_lsn_),
+        scan_(scan) {}
 
-  Result<LogScan> scan_ring() {
+  // Returns false if the block at the new scan.end_lsn was skipped, so that the log may continue.
+  // Without `uses_first_summary`, it either returns true or adds a batch.
+  Result<bool> extend_scan(bool uses_first_summary) {
+    if (!uses_first_summary) enqueue_read(add_segment(first_lsn_), kWindowBlockCount);
     start_segments();
     PAGEPOOL_TRY(pipeline_.wait_until_idle());
     link_batches();
+    if (scan_.end_lsn < limit_lsn_ && !is_examined(scan_.end_lsn)) return false;
+    for (const HeaderCounters& counters : header_counters_) {
+      if (counters.position >= scan_.end_lsn) raise_counters(counters.durable_lsn, counters.epoch);
+    }
     // Every header below end_lsn is known. A later unreadable block may be an acknowledged header.
     const auto error = read_errors_.lower_bound(scan_.end_lsn);
     if (error != read_errors_.end()) PAGEPOOL_TRY(std::move(error->second));
-    return std::move(scan_);
+    return true;
   }
 
  private:
@@ -45,17 +57,36 @@ class LogScanner {
     Lsn position;
     Lsn end_lsn;
     std::vector<DecodedBatch> batches;
+    std::bitset<kScanSegmentBlockCount> is_examined;  // By LSN modulo its size.
   };
+  struct HeaderCounters {
+    Lsn position;  // The header's own LSN is higher if it belongs to a later pass over the ring.
+    Lsn durable_lsn;
+    std::uint64_t epoch;
+  };
+
+  Segment& add_segment(Lsn lsn) {
+    segments_.push_back({lsn, std::min(limit_lsn_, round_up(lsn + 1, kScanSegmentBlockCount))});
+    return segments_.back();
+  }
 
   void start_segments() {
     while (pipeline_.has_capacity()) {
       const Lsn lsn = segments_.empty() ? first_lsn_ : segments_.back().end_lsn;
       if (lsn >= std::min(limit_lsn_, highest_next_lsn_ + lookahead_block_count_)) return;
-      segments_.push_back({lsn, std::min(limit_lsn_, round_up(lsn + 1, kScanSegmentBlockCount))});
-      if (!enqueue_summary_check(segments_.back())) {
-        enqueue_read(segments_.back(), kWindowBlockCount);
-      }
+      Segment& segment = add_segment(lsn);
+      if (!enqueue_summary_check(segment)) enqueue_read(segment, kWindowBlockCount);
     }
+  }
+
+  [[nodiscard]] bool is_examined(Lsn lsn) const {
+    const std::size_t index = lsn / kScanSegmentBlockCount - first_lsn_ / kScanSegmentBlockCount;
+    return index < segments_.size() && segments_[index].is_examined[lsn % kScanSegmentBlockCount];
+  }
+
+  void raise_counters(Lsn durable_lsn, std::uint64_t epoch) {
+    scan_.durable_lsn = std::max(scan_.durable_lsn, durable_lsn);
+    scan_.epoch = std::max(scan_.epoch, epoch);
   }
 
   // Compares the last header of the segment's summary with the log, and then scans the rest of the
@@ -131,12 +162,11 @@ class LogScanner {
          lsn += step_block_count) {
       step_block_count = 1;
       auto batch = ring_.decode_header(lsn, window.subspan((lsn - window_lsn) * kBlockSizeBytes));
-      if (!batch) {
-        if (lsn + ring_.get_max_header_block_count(lsn) > window_end_lsn) return kWindowBlockCount;
-        continue;
-      }
-      scan_.durable_lsn = std::max(scan_.durable_lsn, batch->header.durable_lsn);
-      scan_.epoch = std::max(scan_.epoch, batch->header.epoch);
+      if (!batch && lsn + ring_.get_max_header_block_count(lsn) > window_end_lsn)
+        return kWindowBlockCount;
+      segment.is_examined.set(lsn % kScanSegmentBlockCount);
+      if (!batch || batch->header.lsn < lsn) continue;
+      header_counters_.push_back({lsn, batch->header.durable_lsn, batch->header.epoch});
       // The extent of a stale batch may contain current headers, so it is not skipped.
       if (!ring_.is_successor(batch->header, lsn, std::nullopt)) continue;
       step_block_count = batch->header.next_lsn - lsn;
@@ -147,14 +177,15 @@ class LogScanner {
   }
 
   void link_batches() {
-    scan_.end_lsn = first_lsn_;
     std::optional<std::uint32_t> previous_checksum;
+    if (!scan_.batches.empty()) previous_checksum = scan_.batches.back().checksum;
     for (Segment& segment : segments_) {
       for (DecodedBatch& batch : segment.batches) {
         if (ring_.is_successor(batch.header, scan_.end_lsn, previous_checksum) &&
             batch.header.next_lsn <= limit_lsn_) {
           scan_.end_lsn = batch.header.next_lsn;
           previous_checksum = batch.checksum;
+          raise_counters(batch.header.durable_lsn, batch.header.epoch);
           scan_.batches.push_back(std::move(batch));
         }
       }
@@ -170,14 +201,21 @@ class LogScanner {
   Lsn highest_next_lsn_;
   std::deque<Segment> segments_;
   std::map<Lsn, Status> read_errors_;
-  LogScan scan_;
+  std::vector<HeaderCounters> header_counters_;
+  LogScan& scan_;
 };
 
 }  // namespace
 
+Result<LogRing> LogRing::open_file(const std::string& path, const InstanceRecord& instance) {
+  PAGEPOOL_ASSIGN(const SharedFile file, open_for_direct_reads(path));
+  PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(path));
+  return LogRing{file, instance, identity.header_tag};
+}
+
 std::optional<DecodedBatch> LogRing::decode_header(Lsn lsn,
                                                    std::span<const std::byte> blocks) const {
-  auto batch = decode_batch_header(blocks);
+  auto batch = decode_batch_header(blocks, header_tag);
   if (!batch) return std::nullopt;
   const BatchHeader& header = batch->header;
   const std::uint64_t block_count = header.next_lsn - header.lsn;
@@ -218,10 +256,27 @@ bool LogRing::has_intact_images(const BatchHeader& header,
   return compute_images_checksum(images) == header.images_checksum;
 }
 
+Result<bool> LogRing::verify_stored_images(const BatchHeader& header) const {
+  if (header.pages.empty()) return true;
+  const AlignedBuffer blocks(get_batch_block_count(header.pages.size(), instance.page_size_bytes) *
+                             kBlockSizeBytes);
+  for (std::uint32_t count = 0; count < kReadAttemptCount; ++count) {
+    PAGEPOOL_TRY(file->read_at(get_offset_bytes(header.lsn), blocks.get_bytes()));
+    if (has_intact_images(header, blocks.get_bytes())) return true;
+  }
+  return false;
+}
+
 Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline,
                          const std::string& summary_path) {
   const Result<File> summary_file = File::open_path(summary_path, O_RDONLY);
-  return LogScanner(ring, first_lsn, pipeline, summary_file ? &*summary_file : nullptr).scan_ring();
+  LogScan scan{.end_lsn = first_lsn};
+  for (bool is_first_pass = true;; is_first_pass = false) {
+    LogScanner scanner(ring, first_lsn + ring.instance.log_block_count, pipeline,
+                       summary_file ? &*summary_file : nullptr, scan);
+    PAGEPOOL_ASSIGN(const bool is_complete, scanner.extend_scan(is_first_pass));
+    if (is_complete) return scan;
+  }
 }
 
 }  // namespace pagepool

@@ -14,6 +14,9 @@ namespace pagepool {
 
 // A log file with the values that are needed to interpret it.
 struct LogRing {
+  // Opens the log at `path` for reading, and reads its header tag.
+  static Result<LogRing> open_file(const std::string& path, const InstanceRecord& instance);
+
   [[nodiscard]] std::uint64_t get_offset_bytes(Lsn lsn) const {
     return lsn % instance.log_block_count * kBlockSizeBytes;
   }
@@ -41,15 +44,18 @@ struct LogRing {
                                                      std::span<const std::byte> blocks) const;
   [[nodiscard]] bool has_intact_images(const BatchHeader& header,
                                        std::span<const std::byte> blocks) const;
+  // The same for the blocks in the file. A mismatch counts only if repeated reads confirm it.
+  Result<bool> verify_stored_images(const BatchHeader& header) const;
 
   SharedFile file;
   InstanceRecord instance;
+  HeaderTag header_tag;
 };
 
 struct LogScan {
   std::vector<DecodedBatch> batches;  // Consecutive from the first LSN; images are not verified.
   Lsn end_lsn = 0;
-  // The highest values in any header that was seen, also past a gap after end_lsn.
+  // The highest values in `batches` and in the headers that were found from end_lsn on.
   Lsn durable_lsn = 0;
   std::uint64_t epoch = 0;
 };

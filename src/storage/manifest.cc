@@ -12,6 +12,11 @@ namespace {
 static_assert(sizeof(InstanceRecord) == 2096 && sizeof(PoolRecord) == 88,
               "increment kFormatVersion");
 
+struct InstanceSection {
+  InstanceRecord instance;
+  ProgressRecord progress;
+};
+
 struct TailRecord {
   [[nodiscard]] std::uint32_t get_format_version() const {
     return spare.run_count == 0 ? kFormatVersion : kRunFormatVersion;
@@ -100,6 +105,19 @@ Status persist_instance_record(const DataPaths& paths, const InstanceRecord& rec
                        record.get_format_version());
 }
 
+Status persist_progress_record(const DataPaths& paths, std::uint64_t epoch, ProgressRecord record) {
+  PAGEPOOL_ASSIGN(const Section section,
+                  Section::open(paths.get_manifest_path(), RecordKind::kInstance));
+  PAGEPOOL_ASSIGN(auto stored, section.get_record().read_value<InstanceSection>());
+  if (stored.instance.start_epoch != epoch) {
+    return make_error(ErrorCode::kConflict, "'{}' has start_epoch={} instead of {}",
+                      paths.get_manifest_path(), stored.instance.start_epoch, epoch);
+  }
+  stored.progress = {std::max(stored.progress.durable_lsn, record.durable_lsn),
+                     std::max(stored.progress.catalog_update_count, record.catalog_update_count)};
+  return section.get_record().write_value(stored, stored.instance.get_format_version());
+}
+
 Result<bool> persist_file_versions(const DataPaths& paths, const FileVersions& versions) {
   return write_file_versions(paths.get_manifest_path(), versions);
 }
@@ -173,7 +191,10 @@ Status validate_manifest(const std::string& path, const Manifest& manifest) {
 Result<Manifest> read_manifest(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_manifest_path(), O_RDONLY | O_DIRECT));
   Manifest manifest;
-  PAGEPOOL_TRY(read_section(file, RecordKind::kInstance, manifest.instance, manifest.needs_repair));
+  InstanceSection section;
+  PAGEPOOL_TRY(read_section(file, RecordKind::kInstance, section, manifest.needs_repair));
+  manifest.instance = section.instance;
+  manifest.progress = section.progress;
   TailRecord tail;
   PAGEPOOL_TRY(read_section(file, RecordKind::kLogTail, tail, manifest.needs_repair));
   manifest.tail_lsn = tail.tail_lsn;
@@ -184,7 +205,8 @@ Result<Manifest> read_manifest(const DataPaths& paths) {
 }
 
 Status write_manifest(const std::string& path, const Manifest& manifest) {
-  PAGEPOOL_TRY(write_section(path, RecordKind::kInstance, manifest.instance,
+  PAGEPOOL_TRY(write_section(path, RecordKind::kInstance,
+                             InstanceSection{manifest.instance, manifest.progress},
                              manifest.instance.get_format_version()));
   const TailRecord tail{manifest.tail_lsn, manifest.spare};
   PAGEPOOL_TRY(write_section(path, RecordKind::kLogTail, tail, tail.get_format_version()));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -55,12 +56,24 @@ struct SpareRecord {
   std::uint64_t segment_capacity = 0;  // Of the tables in which the runs fit.
 };
 
+// What the current epoch is known to have reached, so that older copies of files are detected.
+struct ProgressRecord {
+  Lsn durable_lsn = 0;
+  std::uint64_t catalog_update_count = 0;  // See Catalog::count_updates().
+};
+
 struct Manifest {
+  // The log was durable below this LSN.
+  [[nodiscard]] Lsn get_durable_lsn() const {
+    return std::max(instance.epoch_start_lsn, progress.durable_lsn);
+  }
+
   InstanceRecord instance;
   Lsn tail_lsn = kFirstLsn;
   PoolRecord pool;
   SpareRecord spare;
   bool needs_repair = false;  // One copy of a section is damaged or older than the other.
+  ProgressRecord progress;
 };
 
 // Each function blocks, opens the manifest and waits for the lock of each section that it uses,
@@ -70,7 +83,10 @@ struct Manifest {
 // Never lowers the stored tail.
 Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn, const SpareRecord& spare = {});
 Status persist_pool_record(const DataPaths& paths, const PoolRecord& record);
+// Resets the progress record.
 Status persist_instance_record(const DataPaths& paths, const InstanceRecord& record);
+// Lowers no stored value. Fails if the manifest has another start_epoch than `epoch`.
+Status persist_progress_record(const DataPaths& paths, std::uint64_t epoch, ProgressRecord record);
 
 // By volume index; see storage/file_version.h. A new volume continues the versions of its index.
 using FileVersions = std::map<std::uint32_t, std::uint64_t>;

@@ -87,7 +87,8 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
      [](Participant& participant, Waker& waker, const RunningInstance& instance) {
        raise_wal_writer_priority();
        request_short_time_slice();
-       return create_wal_writer(participant, waker, instance.storage.paths);
+       return create_wal_writer(participant, waker, instance.storage.paths,
+                                instance.storage.header_tag);
      },
      ProcessKind::kWalWriter,
      [](const SharedState& shared) {

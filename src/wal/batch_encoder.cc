@@ -6,9 +6,10 @@
 
 namespace pagepool {
 
-BatchEncoder::BatchEncoder(Participant& participant)
+BatchEncoder::BatchEncoder(Participant& participant, HeaderTag header_tag)
     : shared_(participant.get_shared_state()),
       participant_(participant),
+      header_tag_(header_tag),
       header_{.instance_id = shared_.get_config().instance_id,
               .epoch = shared_.get_config().start_epoch} {}
 
@@ -45,7 +46,7 @@ std::shared_ptr<const EncodedBatch> BatchEncoder::encode_batch(const BatchRecord
   summary_writer_.add_header(header_);
   encoded->lsn = batch.lsn;
   encoded->next_lsn = batch.next_lsn;
-  encoded->header_checksum = encode_batch_header(header_, encoded->bytes);
+  encoded->header_checksum = encode_batch_header(header_, encoded->bytes, header_tag_);
   return encoded;
 }
 

@@ -23,7 +23,7 @@ struct EncodedBatch {
 
 class BatchEncoder {
  public:
-  explicit BatchEncoder(Participant& participant);
+  BatchEncoder(Participant& participant, HeaderTag header_tag);
 
   // The result lacks its images until copy_images(). Its buffer is reused once it has no other
   // owner.
@@ -42,6 +42,7 @@ class BatchEncoder {
 
   const SharedState& shared_;
   Participant& participant_;
+  HeaderTag header_tag_;
   BatchHeader header_;
   LogSummaryWriter summary_writer_{shared_.get_config()};
   std::vector<std::shared_ptr<EncodedBatch>> batches_;

@@ -27,14 +27,15 @@ constexpr Duration kRateInterval = std::chrono::seconds(1);
 
 class WalWriter final : public Service {
  public:
-  WalWriter(Participant& participant, Waker& waker, File log_file, std::unique_ptr<IoEngine> engine)
+  WalWriter(Participant& participant, Waker& waker, File log_file, std::unique_ptr<IoEngine> engine,
+            HeaderTag header_tag)
       : shared_(participant.get_shared_state()),
         log_(shared_.header->log),
         log_block_count_(shared_.get_config().log_block_count),
         waker_(waker),
         builder_(shared_),
         publisher_(shared_, waker),
-        encoder_(participant),
+        encoder_(participant, header_tag),
         appender_(shared_, std::move(log_file), std::move(engine)) {}
 
   Duration run_step() override {
@@ -492,7 +493,7 @@ class WalWriter final : public Service {
 }  // namespace
 
 Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Waker& waker,
-                                                   const DataPaths& paths) {
+                                                   const DataPaths& paths, HeaderTag header_tag) {
   PAGEPOOL_ASSIGN(File log_file, File::open_path(paths.get_log_path(), O_RDWR | O_DIRECT));
   PAGEPOOL_ASSIGN(const bool is_locked, log_file.try_lock(File::LockMode::kShared));
   if (!is_locked) {
@@ -503,7 +504,8 @@ Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Wak
   PAGEPOOL_ASSIGN(
       auto engine,
       create_io_engine(participant.get_shared_state().get_config().io_backend, kQueueDepth));
-  return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine));
+  return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine),
+                                     header_tag);
 }
 
 }  // namespace pagepool

@@ -85,6 +85,18 @@ def test_copy_keeps_the_log_of_a_stopped_original_that_it_cannot_find(directory,
     check_pages(create_instance("hidden/original").start())
 
 
+@pytest.mark.parametrize("log_name", [None, "log"])
+def test_copy_is_refused_the_log_of_a_stopped_original_that_it_cannot_find(
+    directory, create_instance, log_name
+):
+    start_and_write(create_instance("visible/original", wal_dir=directory / "log")).stop()
+    copy_tree(directory / "visible/original", directory / "copy")
+    (directory / "visible").rename(directory / "hidden")
+    with pytest.raises(ServerExitedError, match="but to its original"):
+        create_instance("copy", wal_dir=log_name and directory / log_name).start()
+    check_pages(create_instance("hidden/original").start())
+
+
 @pytest.mark.parametrize("log_name", [None, "original/nested", "log"])
 def test_complete_copy_starts_beside_its_original(directory, create_instance, log_name):
     original = start_and_write(
@@ -159,7 +171,14 @@ def test_moved_directory_keeps_its_log_and_witness_file(
     else:
         copy_tree(directory / "original", directory / "moved")
         shutil.rmtree(directory / "original")
-    check_pages(create_instance("moved", witness_file=witness_path).start())
+    moved = create_instance("moved", witness_file=witness_path)
+    if log_name == "log" and not keeps_inode:  # Its original could still exist elsewhere.
+        with pytest.raises(
+            ServerExitedError, match="move it there if the original no longer exists"
+        ):
+            moved.start()
+        moved.options["wal_dir"] = (directory / "log").rename(directory / "moved_log")
+    check_pages(moved.start())
 
 
 def test_running_server_leaves_a_directory_restored_to_its_path_alone(directory, create_instance):

@@ -144,8 +144,9 @@ def test_running_server_reports_outdated_files_and_no_checkpoint_hides_them(serv
         write_pages(server.connect(), [0], write_id=4)
     wait_for_log(server, "saved the overwritten")
     server.stop()
-    check_start_is_refused(server)
     [saved_path] = server.data_directory.glob("volumes/*.saved")
+    saved_path = saved_path.rename(saved_path.with_suffix(".moved"))  # It refuses a start too.
+    check_start_is_refused(server)
     saved_path.rename(saved_path.with_suffix(""))
     server.start()
     logged_id, error = read_write_ids(server.connect(), PAGE_NUMBERS)

@@ -90,6 +90,7 @@ class StoredInstance {
     PAGEPOOL_TRY(complete_format_upgrade(instance.paths, shared));
     paths = instance.paths;
     pool = instance.pool;
+    header_tag = instance.header_tag;
     next_lsn = shared.header->log.published_lsn.load();
     previous_checksum_ = shared.header->log.published_header_checksum;
     return {};
@@ -180,6 +181,7 @@ class StoredInstance {
   InstanceOptions options;
   DataPaths paths;
   PoolRecord pool;
+  HeaderTag header_tag;
   SharedState shared;
   Lsn next_lsn = 0;
   std::uint32_t batch_format_version = kNewestFormatVersion;
@@ -202,7 +204,7 @@ class StoredInstance {
     }
     header.images_checksum = compute_images_checksum(
         std::span(blocks).subspan(get_header_block_count(pages.size()) * kBlockSizeBytes));
-    previous_checksum_ = encode_batch_header(header, blocks);
+    previous_checksum_ = encode_batch_header(header, blocks, header_tag);
     overwrite_file(paths.get_log_path(), get_log_offset(next_lsn), blocks);
     return std::exchange(next_lsn, end_lsn);
   }

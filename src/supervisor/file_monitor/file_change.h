@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "layout/file_status.h"
 #include "platform/file_attributes.h"
+#include "recovery/replaced_files.h"
 
 namespace pagepool {
 
@@ -34,9 +35,8 @@ enum class FileChange : std::uint8_t {
 // Returns a clause whose subject is `path`.
 [[nodiscard]] std::string describe_file_change(const std::string& path, FileChange change);
 
-// Where the instance's own contents go if another program has changed the file at `path`.
-[[nodiscard]] inline std::string get_saved_path(const std::string& path) { return path + ".saved"; }
-// Logs that they are saved, and returns the message that describes the file from now on.
+// Logs that the instance's own contents are at get_saved_path(path), and returns the message that
+// describes the file from now on.
 std::string report_saved_file(const std::string& path, FileChange change);
 
 struct FileFinding {

@@ -47,9 +47,13 @@ class FileMonitor {
   void check_files() {
     std::vector<FileFinding> findings;
     bool allows_repairs = true;
+    bool has_lost_log = false;
     for (std::size_t index = 0; index < pins_.size(); ++index) {
       if (auto finding =
               make_finding(pins_[index], check_pin(index), FileFault::kLostRequiredFile)) {
+        const std::string& path = pins_[index].get_path();
+        has_lost_log |= finding->fault == FileFault::kLostRequiredFile &&
+                        (path == paths_.get_log_path() || path == paths_.log_directory);
         findings.push_back(std::move(*finding));
         allows_repairs &= !S_ISDIR(pins_[index].get_attributes().mode);
       }
@@ -66,6 +70,7 @@ class FileMonitor {
       findings.push_back(std::move(*finding));
     }
     publish_findings(std::move(findings));
+    has_persisted_progress_ = has_lost_log && (has_persisted_progress_ || try_persist_progress());
     if (!allows_repairs || findings_.empty() || get_time() < repair_time_) return;
     if (has_lost_volume_file) {
       wait_for_started_writes();
@@ -139,6 +144,14 @@ class FileMonitor {
       log_info("every file of the instance is valid again");
     }
     findings_ = std::move(findings);
+  }
+
+  // Makes the next start refuse an older log, even if the server is killed before it saves its own.
+  [[nodiscard]] bool try_persist_progress() const {
+    const LogState& log = shared_.header->log;
+    const bool is_idle = log.published_batch_count.load() == log.recorded_batch_count.load() &&
+                         log.unpublished_page_count.load() == 0;
+    return persist_progress(paths_, shared_) && is_idle;
   }
 
   void repair_files() {
@@ -224,6 +237,7 @@ class FileMonitor {
   std::vector<FileFinding> findings_;
   std::map<std::string, Result<std::string>> save_results_;  // By path.
   TimePoint repair_time_;
+  bool has_persisted_progress_ = false;  // Since the log was lost.
 };
 
 }  // namespace

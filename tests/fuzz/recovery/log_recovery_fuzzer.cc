@@ -33,7 +33,7 @@ void forge_header(FuzzedDataProvider& input, const StoredInstance& instance) {
                                         consume_word()};
   }
   std::vector<std::byte> block(kBlockSizeBytes);
-  encode_batch_header(header, block);
+  encode_batch_header(header, block, instance.header_tag);
   overwrite_file(instance.paths.get_log_path(), instance.get_log_offset(header.lsn), block);
 }
 

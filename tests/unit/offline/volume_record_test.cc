@@ -113,7 +113,7 @@ TEST_F(VolumeRecordTest, SalvageAppliesARecordAfterACorruptBatchThatLookedTorn) 
   SalvageOptions salvage{paths};
   salvage.allow_damaged_pages = true;
   require_value(salvage_instance(salvage, {}));
-  EXPECT_EQ(restart_and_read(), (Pages{{2, kDamaged}, {3, 3}}));
+  EXPECT_EQ(restart_and_read(), (Pages{{2, 2}, {3, 3}}));  // The pages file has page 2.
   EXPECT_EQ(load_catalog().find_volume(kVolumeId)->page_count, 700U);
 }
 

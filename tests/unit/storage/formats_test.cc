@@ -52,6 +52,25 @@ TEST(LogFormatTest, HeaderSurvivesDamageToAnyByteOfOneCopy) {
   EXPECT_FALSE(decode_batch_header(blocks));
 }
 
+TEST(LogFormatTest, TagIsRequiredAndSurvivesTheLossOfAnySector) {
+  constexpr HeaderTag kTag{0x0123456789abcdef, 100};
+  for (const std::uint32_t page_count : {0U, 164U, 335U, 506U, 847U, 1018U, kMaxBatchPageCount}) {
+    SCOPED_TRACE(page_count);
+    const BatchHeader header = make_header(page_count);
+    std::vector<std::byte> blocks = encode_header(header);
+    EXPECT_FALSE(decode_batch_header(blocks, kTag));
+    EXPECT_TRUE(decode_batch_header(blocks, {kTag.value, header.lsn + 1}));
+    encode_batch_header(header, blocks, kTag);
+    EXPECT_FALSE(decode_batch_header(blocks, {kTag.value + 1}));
+    EXPECT_EQ(decode_batch_header(blocks).value().header, header);
+    for (std::size_t offset_bytes = 0; offset_bytes < blocks.size(); offset_bytes += 512) {
+      std::vector<std::byte> damaged = blocks;
+      std::fill_n(&damaged[offset_bytes], 512, std::byte{0xff});
+      EXPECT_EQ(decode_batch_header(damaged, kTag).value().header, header);
+    }
+  }
+}
+
 TEST(ChecksumFileTest, DamageToAnyByteAffectsExactlyOneRecord) {
   ChecksumBlock versions{};
   versions[1] = {(Lsn{1} << kLsnBitCount) - 1, 0x12345678};

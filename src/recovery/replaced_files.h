@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "layout/shared_state.h"
+#include "storage/catalog.h"
+#include "storage/manifest.h"
+
+// An older copy of the log or of the catalog is valid in itself. These functions record and check
+// what shows that it is not the instance's current file.
+namespace pagepool {
+
+// Where the instance's own contents go if another program has changed the file at `path`.
+[[nodiscard]] inline std::string get_saved_path(const std::string& path) { return path + ".saved"; }
+
+// Fails if get_saved_path(path) exists.
+Status check_file_is_not_saved(const std::string& path);
+// The same for every file of the instance. It takes no lock.
+Status check_no_file_is_saved(const DataPaths& paths);
+
+// Stores in the manifest how far the log and the catalog of the running instance have got. Blocks.
+Status persist_progress(const DataPaths& paths, const SharedState& shared);
+
+// Fails if `catalog`, which was read after `manifest`, is an older copy.
+Status check_catalog_is_current(const DataPaths& paths, const Manifest& manifest,
+                                const Catalog& catalog);
+
+}  // namespace pagepool

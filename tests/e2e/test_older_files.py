@@ -1,0 +1,64 @@
+"""No start or offline command accepts an older copy of a file, or ignores a saved one."""
+
+import shutil
+import struct
+
+import pytest
+
+from harness.binaries import run_cli
+from harness.log_file import SMALL_LOG_OPTIONS, log_page
+from harness.pages import read_write_ids
+from harness.server import ServerExitedError
+from harness.server_log import wait_for_log
+from harness.wait import wait_until
+
+
+@pytest.fixture
+def server(start_server):
+    server = start_server(**SMALL_LOG_OPTIONS)
+    log_page(server, 0, 1)
+    return server
+
+
+def copy_file(server, pattern):
+    """Returns the path of the instance's file and that of its copy."""
+    (path,) = server.data_directory.glob(pattern)
+    return path, shutil.copy2(path, server.data_directory.parent / path.name)
+
+
+def check_start_is_refused(server, pattern):
+    with pytest.raises(ServerExitedError, match=pattern):
+        server.start()
+
+
+@pytest.mark.parametrize(
+    "pattern", ["wal", "manifest", "catalog.1", "spare", "spare_index", "volumes/*.checksums"]
+)
+def test_saved_file_stops_every_command_until_it_is_renamed(server, pattern):
+    path, copy_path = copy_file(server, pattern)
+    log_page(server, 0, 2)
+    copy_path.rename(path)
+    wait_for_log(server, "saved the replaced")
+    server.kill_and_discard_pool()
+    check_start_is_refused(server, "while the server ran")
+    for command in ("verify", "salvage"):
+        result = run_cli(command, "--data-dir", server.data_directory, expected_exit_code=1)
+        assert f"rename '{path}.saved'" in result.stderr
+    path.with_name(f"{path.name}.saved").rename(path)
+    assert read_write_ids(server.start().connect(), [0]) == [2]
+
+
+def test_log_that_replaced_a_renamed_one_is_refused_after_a_kill(server):
+    path, copy_path = copy_file(server, "wal")
+    lsn = log_page(server, 0, 2)
+    current_path = path.with_name("current")
+    current_path.hardlink_to(path)  # The server saves no file that still has a name.
+    copy_path.rename(path)
+    manifest_path = server.data_directory / "manifest"
+    wait_until(
+        lambda: struct.unpack_from("<Q", manifest_path.read_bytes(), 2128)[0] > lsn, "durable_lsn"
+    )
+    server.kill_and_discard_pool()
+    check_start_is_refused(server, "put the current log back")
+    current_path.rename(path)
+    assert read_write_ids(server.start().connect(), [0]) == [2]

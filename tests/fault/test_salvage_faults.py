@@ -1,0 +1,171 @@
+"""salvage and restore keep all that the log still has, and report what it may lack."""
+
+import errno
+import os
+import shutil
+import subprocess
+
+import pytest
+import redis
+
+from harness.binaries import FAILPOINT_BUILD_DIRECTORY, run_cli
+from harness.failpoints import Action
+from harness.log_file import SMALL_LOG_OPTIONS, erase_log_blocks, get_log_offset, log_page
+from harness.pages import read_write_ids, write_pages
+from harness.server import ServerExitedError
+
+
+@pytest.fixture
+def server(start_server):
+    """The pages 0 to 9 have write_id 1 in the pages file."""
+    server = start_server(**SMALL_LOG_OPTIONS, failpoints=True)
+    write_pages(server.connect(), range(10))
+    server.execute_command("POOL.CHECKPOINT")
+    return server
+
+
+def run_salvage(server, *arguments, **options):
+    return run_cli("salvage", "--data-dir", server.data_directory, *arguments, **options)
+
+
+def interrupt_salvage(server, failpoint_name, *arguments):
+    rule = server.failpoints.arm(failpoint_name, Action.KILL)
+    command = [FAILPOINT_BUILD_DIRECTORY / "pagepool", "salvage", *arguments]
+    environment = os.environ | server.failpoints.environment
+    subprocess.run([*command, "--data-dir", server.data_directory], env=environment, check=False)
+    assert rule.fire_count == 1
+
+
+def test_repeated_salvage_applies_the_intact_log(server):
+    server.execute_command("VOLUME.CREATE", "second", "1MiB")
+    server.execute_command("POOL.CHECKPOINT")
+    write_pages(server.connect(), range(10), 2, "second")
+    server.stop()
+    main_path, second_path = sorted(server.data_directory.glob("volumes/*.checksums"))
+    main_path.unlink()
+    # The state after a kill between the two volumes.
+    unchanged_paths = (
+        second_path,
+        second_path.with_suffix(".pages"),
+        server.data_directory / "manifest",
+    )
+    contents = {path: path.read_bytes() for path in unchanged_paths}
+    interrupt_salvage(server, "salvage.after_volumes", "--keep-unverified-pages")
+    for path, data in contents.items():
+        path.write_bytes(data)
+
+    assert "lost:" not in run_salvage(server, "--keep-unverified-pages").stdout
+    assert read_write_ids(server.start().connect(), range(10)) == 10 * [1]
+    assert read_write_ids(server.connect(), range(10), "second") == 10 * [2]
+
+
+def test_interrupted_salvage_does_not_make_older_volume_files_current(server):
+    contents = {path: path.read_bytes() for path in server.data_directory.glob("volumes/*")}
+    write_pages(server.connect(), range(10), 2)
+    server.execute_command("POOL.CHECKPOINT")
+    server.failpoints.arm("volume.before_catalog_update", Action.SLEEP, sleep_duration_ms=60_000)
+    server.execute_command("VOLUME.RESIZE", "main", "9MiB")
+    server.kill_and_discard_pool()
+    for path, data in contents.items():
+        path.write_bytes(data)
+    interrupt_salvage(server, "volume_store.before_replayed_entries", "--allow-damaged-pages")
+    run_salvage(server, "--allow-damaged-pages", expected_exit_code=None)
+    with pytest.raises(redis.ResponseError, match="CORRUPT"):
+        server.start().execute_command("GET", "main:0")
+
+
+def test_damaged_image_is_reported_before_any_change(server):
+    lsns = [log_page(server, page_number, 2) for page_number in range(3)]
+    server.stop()
+    erase_log_blocks(server.data_directory / "wal", lsns[0] - 1)
+    erase_log_blocks(server.data_directory / "wal", lsns[1])
+    report = run_salvage(server, "--dry-run", expected_exit_code=None).stdout
+    assert "outdated page main:1\n" in report
+    assert "damaged_page_count=1" in report
+    assert "nothing was changed" in run_salvage(server, expected_exit_code=1).stderr
+    run_salvage(server, "--keep-unverified-pages")
+    assert read_write_ids(server.start().connect(), range(3)) == [1, 1, 2]
+
+
+def test_salvage_refuses_a_member_which_then_copies_from_the_primary(start_group):
+    group = start_group(**SMALL_LOG_OPTIONS)
+    primary, member, _ = group.wait_until_in_sync()
+    member.stop()
+    (member.data_directory / "wal").unlink()
+    assert "member of a group; empty it" in run_salvage(member, expected_exit_code=None).stderr
+    assert not (member.data_directory / "wal").exists()
+    shutil.rmtree(member.data_directory)
+    member.options["init"] = False
+    member.start()
+    write_pages(primary.connect(), range(10))
+    group.wait_until_in_sync()
+
+
+@pytest.fixture
+def fuse_log_server(file_system, start_server):
+    return start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory / "log")
+
+
+@pytest.mark.parametrize("block_index", [0, 1], ids=["header", "image"])
+def test_restore_reports_an_unreadable_end_of_the_log(
+    file_system, fuse_log_server, tmp_path, block_index
+):
+    server = fuse_log_server
+    log_page(server, 0, 1)
+    server.run_cli("backup", tmp_path / "backup")
+    lsn = log_page(server, 0, 2) - 1
+    server.stop()
+    shutil.rmtree(server.data_directory)
+    erase_log_blocks(server.options["wal_dir"] / "wal", lsn + 3)  # The idle log's empty batch.
+    paths = "--data-dir", server.data_directory, "--wal-dir", server.options["wal_dir"]
+    rule = file_system.add_rule(
+        "read", "*/wal", "fail_at", get_log_offset(lsn + block_index), count=None
+    )
+    result = run_cli("restore", tmp_path / "backup", *paths, expected_exit_code=1)
+    assert f"from lsn={lsn} on, if there were any, because of read errors" in result.stderr
+    rule.remove()
+    # The fault file system has no hard links, with which a restore keeps the old log.
+    server.options["wal_dir"] = shutil.move(server.options["wal_dir"], tmp_path / "log")
+    run_cli("restore", tmp_path / "backup", *paths[:-1], tmp_path / "log")
+    assert read_write_ids(server.start().connect(), [0]) == [2]
+
+
+def test_copy_of_the_log_is_refused_while_the_original_is_unreadable(
+    file_system, fuse_log_server, tmp_path
+):
+    server = fuse_log_server
+    log_page(server, 0, 1)
+    shutil.copytree(server.options["wal_dir"], tmp_path / "copy")
+    log_page(server, 0, 2)
+    server.kill_and_discard_pool()
+    server.options["wal_dir"] = tmp_path / "copy"
+    rule = file_system.add_rule("read", "*/wal", "fail", errno.EIO, count=None)
+    with pytest.raises(ServerExitedError, match="cannot tell whether"):
+        server.start()
+    rule.remove()
+    result = run_salvage(server, "--wal-dir", tmp_path / "copy", expected_exit_code=1)
+    assert "outdated copy" in result.stderr
+
+
+def test_salvaged_pages_of_two_volumes_have_different_versions(server):
+    server.execute_command("VOLUME.CREATE", "second", "1MiB")
+    server.execute_command("POOL.CHECKPOINT")
+    server.stop()
+    for path in server.data_directory.glob("volumes/*.checksums"):
+        path.unlink()
+    run_salvage(server, "--keep-unverified-pages")
+    _, version = server.start().execute_command("PAGE.GET", "main:0")
+    assert server.execute_command("PAGE.GET", "second:0")[1] != version
+
+
+@pytest.mark.parametrize("is_copied", [False, True], ids=["moved", "copied"])
+def test_salvage_uses_the_log_below_its_own_directory(create_server, is_copied):
+    original, other = create_server(**SMALL_LOG_OPTIONS), create_server(**SMALL_LOG_OPTIONS)
+    original.options["wal_dir"] = original.data_directory / "log"
+    log_page(original.start(), 0, 1)
+    original.stop()
+    os.truncate(original.data_directory / "log/wal", 32 << 20)  # Only the log identity is lost.
+    (shutil.copytree if is_copied else os.rename)(original.data_directory, other.data_directory)
+    for server in [other, original] if is_copied else [other]:
+        run_salvage(server)
+        assert read_write_ids(server.start().connect(), [0]) == [1]
