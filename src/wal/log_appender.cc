@@ -13,6 +13,8 @@ namespace {
 constexpr std::uint32_t kMaxConsecutiveFailureCount = 5;
 // Only the oldest batches are issued again, so that a slow disk does not get every write twice.
 constexpr std::uint32_t kMaxReissuedBatchCount = 4;
+// A wal_writer has at most this many writes of one batch in flight.
+constexpr std::uint32_t kMaxWritesPerBatch = 2;
 // A batch costs about 100 us of CPU time, so a second partial one is in flight only if writes take
 // twice this long. See journal/log-round-trips.md.
 constexpr Duration kMinBatchInterval = std::chrono::microseconds(400);
@@ -47,9 +49,7 @@ Lsn LogAppender::get_durable_lsn() const {
 // Whether a sync that started after `time` is in flight.
 bool LogAppender::has_sync_since(TimePoint time) const {
   return std::ranges::any_of(attempts_, [time](const auto& element) {
-    const Attempt& attempt = element.second;
-    return attempt.start_time > time && (attempt.operation == IoOperation::kSyncData ||
-                                         attempt.operation == IoOperation::kDurableWrite);
+    return element.second.start_time > time && element.second.is_sync();
   });
 }
 
@@ -83,10 +83,11 @@ void LogAppender::submit_writes(TimePoint now) {
   engine_->submit_requests();
 }
 
-void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now) {
+void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now,
+                                  std::uint64_t sync_tag) {
   BatchImage& image = images_.at(batch_lsn);
   ++image.in_flight_count;
-  Attempt attempt{operation, batch_lsn, failure_count_, now};
+  Attempt attempt{operation, batch_lsn, failure_count_, now, sync_tag};
   std::span<std::byte> buffer = image.batch->bytes;
   if (operation == IoOperation::kRead) {
     attempt.read_back_buffer = AlignedBuffer(buffer.size());
@@ -120,21 +121,22 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
   }
   if (system_errno != 0) return handle_failure(system_errno, attempt, now);
   if (attempt.failure_count != failure_count_) return;
-  if (attempt.operation == IoOperation::kWrite || attempt.operation == IoOperation::kDurableWrite)
+  if (attempt.is_write())
     average_write_latency_ += (now - attempt.start_time - average_write_latency_) / 8;
   switch (attempt.operation) {
     case IoOperation::kRead:
-      mark_durable(image, now);
+      handle_matching_read(image, attempt.sync_tag, now);
       break;
     case IoOperation::kWrite:
       image.first_sync_tag = image.first_sync_tag.value_or(next_tag_);
       break;
     case IoOperation::kDurableWrite:
-      handle_sync(attempt.batch_lsn, now);
+      handle_sync(attempt.batch_lsn, completion.tag, now);
       break;
     case IoOperation::kSyncData:
       for (const auto& [lsn, other] : images_) {
-        if (other.first_sync_tag && *other.first_sync_tag <= completion.tag) handle_sync(lsn, now);
+        if (other.first_sync_tag && *other.first_sync_tag <= completion.tag)
+          handle_sync(lsn, completion.tag, now);
       }
       break;
     default:
@@ -149,11 +151,37 @@ void LogAppender::mark_durable(BatchImage& image, TimePoint now) {
 }
 
 // Nobody learns the result of a predecessor's sync.
-void LogAppender::handle_sync(Lsn batch_lsn, TimePoint now) {
+void LogAppender::handle_sync(Lsn batch_lsn, std::uint64_t sync_tag, TimePoint now) {
   BatchImage& image = images_.at(batch_lsn);
-  image.first_sync_tag.reset();
   if (!image.has_predecessor_io && !has_sync_since(TimePoint::min())) mark_durable(image, now);
-  if (!image.is_durable) enqueue_request(IoOperation::kRead, batch_lsn, now);
+  if (!image.is_durable && sync_tag < image.first_counted_sync_tag) return;
+  image.first_sync_tag.reset();
+  if (image.is_durable) return;
+  image.late_write_count = std::max(image.late_write_count, count_late_writes(batch_lsn));
+  enqueue_request(IoOperation::kRead, batch_lsn, now, sync_tag);
+}
+
+// Counts the writes of the batch that can follow a failed sync whose result is still unknown.
+std::uint32_t LogAppender::count_late_writes(Lsn batch_lsn) const {
+  const bool has_predecessor_io = images_.at(batch_lsn).has_predecessor_io;
+  const auto sync_count = std::ranges::count_if(
+      attempts_, [](const auto& element) { return element.second.is_sync(); });
+  std::uint32_t count =
+      has_predecessor_io && batch_lsn < predecessor_end_lsn_ ? kMaxWritesPerBatch : 0;
+  for (const auto& [tag, attempt] : attempts_) {
+    // A durable write precedes its own sync.
+    if (attempt.batch_lsn == batch_lsn && attempt.is_write() &&
+        (has_predecessor_io || sync_count > (attempt.is_sync() ? 1 : 0))) {
+      ++count;
+    }
+  }
+  return count;
+}
+
+void LogAppender::handle_matching_read(BatchImage& image, std::uint64_t sync_tag, TimePoint now) {
+  if (image.is_durable || sync_tag < image.first_counted_sync_tag) return;
+  if (++image.matching_read_count > image.late_write_count) return mark_durable(image, now);
+  image.first_sync_tag = image.first_counted_sync_tag = next_tag_;
 }
 
 // A failed sync may have discarded the data of any write that was in flight beside it, even one
@@ -164,6 +192,7 @@ void LogAppender::handle_failure(int system_errno, const Attempt& attempt, TimeP
        ++image) {
     image->second.is_durable = false;
     image->second.first_sync_tag.reset();
+    image->second.matching_read_count = 0;
   }
   if (attempt.failure_count >= last_counted_failure_) {
     last_counted_failure_ = failure_count_;
@@ -200,7 +229,8 @@ void LogAppender::release_published_images(TimePoint now) {
       oldest == images_.end() ? published_lsn : std::min(published_lsn, oldest->first));
 }
 
-// The zeros differ from what a write in flight would store, so they wait until there is none.
+// A late write of an abandoned batch would replace the zeros, so they wait until there is none. One
+// of a published batch reaches only its own blocks, or blocks that an empty batch skips.
 bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
   if (const std::optional<Status> result = erase_task_.take_result(); result && *result) {
     stop_errno_ = 0;
@@ -208,13 +238,24 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
     retry_time_ = now;
     return true;
   }
-  if (erase_task_.is_pending() || now < erase_time_ || !attempts_.empty() || has_predecessor_io_)
+  if (erase_task_.is_pending() || now < erase_time_) return false;
+  const Lsn first_lsn = log_.published_lsn.load();
+  const auto abandoned = images_.lower_bound(first_lsn);
+  if ((has_predecessor_io_ && first_lsn < predecessor_end_lsn_) ||
+      std::any_of(abandoned, images_.end(),
+                  [](const auto& image) { return image.second.in_flight_count != 0; })) {
     return false;
-  images_.clear();
+  }
+  images_.erase(abandoned, images_.end());
   erase_time_ = now + kEraseRetryDelay;
   erase_task_.start(
-      [this, first_lsn = log_.published_lsn.load(), end_lsn = log_.ordered_lsn.load()] {
-        return erase_log_range(log_file_, shared_.get_config().log_block_count, first_lsn, end_lsn);
+      [this, first_lsn, end_lsn = log_.ordered_lsn.load(),
+       has_other_sync = has_predecessor_io_ || has_sync_since(TimePoint::min())]() -> Status {
+        const std::uint64_t block_count = shared_.get_config().log_block_count;
+        PAGEPOOL_TRY(erase_log_range(log_file_, block_count, first_lsn, end_lsn));
+        return has_other_sync
+                   ? check_log_range_is_erased(log_file_, block_count, first_lsn, end_lsn)
+                   : Status();
       },
       [] {});
   return false;

@@ -21,7 +21,9 @@ namespace pagepool {
 //
 // A failed sync can discard the data of any write, after which another sync succeeds without it. So
 // a sync proves a write durable only if no other sync's result is outstanding; otherwise the write
-// is also read back. To keep that rare, many writes but only one sync are in flight.
+// is also read back. To keep that rare, many writes but only one sync are in flight. Each other
+// write of the same batch can supply its bytes once between the sync and the read, and so requires
+// one more sync and read.
 class LogAppender {
  public:
   // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
@@ -58,23 +60,37 @@ class LogAppender {
     std::uint32_t in_flight_count = 0;
     // Set once a write has ended: a sync with at least this tag covers it.
     std::optional<std::uint64_t> first_sync_tag;
-    bool has_predecessor_io = false;  // When any of its writes started.
+    bool has_predecessor_io = false;           // When any of its writes started.
+    std::uint32_t late_write_count = 0;        // Other writes that may make a read-back match.
+    std::uint32_t matching_read_count = 0;     // Since the last failure.
+    std::uint64_t first_counted_sync_tag = 0;  // Earlier syncs preceded the last matching read.
     bool is_durable = false;
     bool is_excluded = false;  // Published, with stuck I/O that `excluded_ranges_` covers.
   };
   struct Attempt {
+    [[nodiscard]] bool is_write() const {
+      return operation == IoOperation::kWrite || operation == IoOperation::kDurableWrite;
+    }
+    [[nodiscard]] bool is_sync() const {
+      return operation == IoOperation::kSyncData || operation == IoOperation::kDurableWrite;
+    }
+
     IoOperation operation;
     Lsn batch_lsn;                // For a sync, the oldest batch that it covers.
     std::uint64_t failure_count;  // When it started.
     TimePoint start_time;
+    std::uint64_t sync_tag;  // For a read, of the sync that it verifies.
     AlignedBuffer read_back_buffer;
   };
 
   [[nodiscard]] bool has_sync_since(TimePoint time) const;
   [[nodiscard]] bool has_overdue_attempt(Lsn batch_lsn, TimePoint now) const;
-  void enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now);
+  [[nodiscard]] std::uint32_t count_late_writes(Lsn batch_lsn) const;
+  void enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now,
+                       std::uint64_t sync_tag = 0);
   void mark_durable(BatchImage& image, TimePoint now);
-  void handle_sync(Lsn batch_lsn, TimePoint now);
+  void handle_sync(Lsn batch_lsn, std::uint64_t sync_tag, TimePoint now);
+  void handle_matching_read(BatchImage& image, std::uint64_t sync_tag, TimePoint now);
   void handle_completion(const IoCompletion& completion, TimePoint now);
   void handle_failure(int system_errno, const Attempt& attempt, TimePoint now);
   void release_published_images(TimePoint now);
@@ -87,6 +103,7 @@ class LogAppender {
   std::uint64_t next_tag_ = 0;
   std::vector<IoCompletion> completions_;
   bool has_predecessor_io_ = true;
+  const Lsn predecessor_end_lsn_ = log_.ordered_lsn.load();  // That I/O is below it.
   ExcludedRanges excluded_ranges_;
   bool is_predecessor_io_excluded_;
   std::uint64_t failure_count_ = 0;
