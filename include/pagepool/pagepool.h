@@ -17,6 +17,8 @@ extern "C" {
 #define PAGEPOOL_MAX_BATCH_PAGE_COUNT 1024
 #define PAGEPOOL_MAX_PIN_COUNT 256              /* Per handle. */
 #define PAGEPOOL_MAX_PENDING_REQUEST_COUNT 4096 /* Per handle. */
+#define PAGEPOOL_ANY_LOCK_EPOCH 0
+#define PAGEPOOL_STANDALONE_LOCK_EPOCH 1 /* Of every server without a group. */
 
 enum pagepool_error {
   PAGEPOOL_OK = 0,
@@ -170,6 +172,15 @@ int pagepool_wait_for_orphaned_writes(pagepool_handle* handle);
 /* Returns a new read-only, close-on-exec descriptor for F_OFD_SETLK, which the caller closes. It
  * refers to the same inode in every process of the instance, also across server restarts. */
 int pagepool_open_lock_descriptor(pagepool_handle* handle, int* descriptor);
+
+/* Locks and caches are local to a host, so they are void once another member of a group has been
+ * the primary. The lock epoch changes then, and never returns to an earlier value. A restart of the
+ * primary keeps it. This is a call about pages: it waits until the member serves. */
+int pagepool_get_lock_epoch(pagepool_handle* handle, uint64_t* lock_epoch);
+
+/* Makes later calls about pages or volumes fail with PAGEPOOL_PROTOCOL_ERROR, and have no effect,
+ * unless the server has `lock_epoch`. The default is PAGEPOOL_ANY_LOCK_EPOCH. */
+int pagepool_set_lock_epoch(pagepool_handle* handle, uint64_t lock_epoch);
 
 /* Asynchronous requests */
 

@@ -61,11 +61,15 @@ struct WriteResult {
   std::int32_t log_errno;         // If the log cannot be written.
 };
 
+inline constexpr std::uint64_t kAnyLockEpoch = 0;
+inline constexpr std::uint64_t kStandaloneLockEpoch = 1;
+
 struct WriteDeferral {
   bool is_deferred = false;
   // The write fails if this version, the oldest uncommitted one that it depends on, or a later one
   // may have been discarded.
   Lsn dependency_lsn = kAnyVersion;
+  std::uint64_t lock_epoch = kAnyLockEpoch;  // In any other, the write fails with kReadOnly.
 };
 
 // The state of the OrderingList, with its newest write unless `page_count` is 0.
@@ -126,7 +130,7 @@ struct Mailbox {
   // The tag of request n is in tags[n % 2], so an unfinished submission keeps the last one intact.
   std::array<std::uint64_t, 2> tags;
   Atomic<ServiceId> service;
-  alignas(8) std::array<std::byte, 288> request;
+  alignas(8) std::array<std::byte, 296> request;
   ControlReply reply;
 };
 

@@ -31,6 +31,14 @@ struct alignas(8) LogMode {
 // How the replicator of a group's member directs the wal_writer and the checkpointer. The
 // replicator writes a field unless its comment names another process.
 struct alignas(64) StreamState {
+  // In a group, both are valid only after GroupState::serving_term was loaded as nonzero.
+  [[nodiscard]] std::uint64_t load_lock_epoch() const {
+    return kStandaloneLockEpoch + first_primary_lsn.load();
+  }
+  [[nodiscard]] bool has_lock_epoch(std::uint64_t lock_epoch) const {
+    return lock_epoch == kAnyLockEpoch || lock_epoch == load_lock_epoch();
+  }
+
   [[nodiscard]] bool has_abandoned_batches(LogMode current) const {
     return current.source != LogSource::kStream && abandoned_sequence.load() == current.sequence;
   }
@@ -56,6 +64,9 @@ struct alignas(64) StreamState {
   // which DataPath::is_synchronized() was true.
   Atomic<std::uint64_t> primary_term;
   Atomic<std::uint64_t> synchronized_term;
+  // From here on, the log has only terms of this member. It is stored before `primary_term`, and is
+  // 0 without a group.
+  alignas(64) Atomic<Lsn> first_primary_lsn;
 
   // Once everything is checkpointed, the checkpointer moves the log's tail here, beyond its head.
   // The wal_writer then moves all LogPositions there too.

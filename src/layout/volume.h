@@ -72,7 +72,8 @@ struct VolumeRequest {
   // For kReplicate, which logs exactly the record that the request describes.
   VolumeState state;
   std::uint32_t sequence;
-  bool is_minimum;  // For kResize: a volume with more pages keeps them.
+  bool is_minimum;           // For kResize: a volume with more pages keeps them.
+  std::uint64_t lock_epoch;  // As in WriteDeferral.
 };
 
 // The volume operation in progress. A replacement checkpointer continues it.

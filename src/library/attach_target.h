@@ -45,6 +45,7 @@ struct AttachTarget {
   DirectoryId root_directory_id = get_root_directory_id();  // Where `socket_path` starts.
   Duration restart_timeout = kDefaultRestartTimeout;
   CallLimit call_limit;
+  std::uint64_t lock_epoch = kAnyLockEpoch;
   bool defers_commits = false;
   CommitDependencies dependencies;  // On the start that `progress` describes.
   // Set by the first session. The caller's volume ids mean nothing to another instance.

@@ -45,6 +45,12 @@ Result<Session*> Attachment::get_serving_session() {
   for (TimePoint deadline = TimePoint::max();; sleep_for(kPromotionCheckInterval)) {
     PAGEPOOL_ASSIGN(Session* const session, get_live_session());
     if (session->renew_term()) return session;
+    if (session->has_lost_lock_epoch()) {
+      return make_error(ErrorCode::kProtocol,
+                        "lock_epoch={} has ended, because another member may have been the group's "
+                        "primary; release the locks and read the pages again",
+                        target_.lock_epoch);
+    }
     if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
     deadline = std::min(deadline, get_time() + target_.restart_timeout);
     if (get_time() < deadline) continue;
@@ -145,6 +151,7 @@ Status Attachment::adopt_session(std::unique_ptr<Session> session) {
   target_.progress = ServerProgress::load(session->get_shared_state());
   target_.call_limit.set_futex_word(session->get_waiter().wake_count);
   session->set_dependencies(target_.defers_commits ? &target_.dependencies : nullptr);
+  session->set_lock_epoch(target_.lock_epoch);
   spare_list_node_.resize(1);
   session_ = std::move(session);
   return {};

@@ -98,6 +98,27 @@ int api::wait_for_orphaned_writes(pagepool_handle* handle) {
   });
 }
 
+int api::get_lock_epoch(pagepool_handle* handle, uint64_t* lock_epoch) {
+  return call_attachment(handle, [=](Attachment& attachment) -> Status {
+    PAGEPOOL_REQUIRE_POINTER(lock_epoch);
+    return query_serving_session(attachment, [=](const Session& session) {
+      *lock_epoch = session.get_shared_state().header->stream.load_lock_epoch();
+      return Status();
+    });
+  });
+}
+
+int api::set_lock_epoch(pagepool_handle* handle, uint64_t lock_epoch) {
+  static_assert(PAGEPOOL_ANY_LOCK_EPOCH == kAnyLockEpoch &&
+                PAGEPOOL_STANDALONE_LOCK_EPOCH == kStandaloneLockEpoch);
+  return call_attachment(handle, [=](Attachment& attachment) {
+    handle->get_target().lock_epoch = lock_epoch;
+    if (Session* const session = attachment.get_current_session())
+      session->set_lock_epoch(lock_epoch);
+    return Status();
+  });
+}
+
 int api::open_lock_descriptor(pagepool_handle* handle, int* descriptor) {
   return call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_REQUIRE_POINTER(descriptor);

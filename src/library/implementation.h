@@ -51,7 +51,9 @@
   F(extend_volume, (, uint32_t volume_id, uint64_t page_count), (, volume_id, page_count)) \
   F(rename_volume, (, uint32_t volume_id, const char* new_name), (, volume_id, new_name)) \
   F(delete_volume, (, uint32_t volume_id), (, volume_id)) \
-  F(delete_volume_by_name, (, const char* name), (, name))
+  F(delete_volume_by_name, (, const char* name), (, name)) \
+  F(get_lock_epoch, (, uint64_t* lock_epoch), (, lock_epoch)) \
+  F(set_lock_epoch, (, uint64_t lock_epoch), (, lock_epoch))
 // clang-format on
 
 #define PAGEPOOL_EXPAND_LIST(...) __VA_ARGS__
@@ -97,6 +99,7 @@ struct TransferredHandle {
   std::uint64_t pool_range_bytes;
   const TransferredChunk* chunks;
   std::uint64_t chunk_count;
+  std::uint64_t lock_epoch;  // Release 0.4.0 does not send it.
 };
 
 struct Implementation {

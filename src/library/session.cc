@@ -85,6 +85,7 @@ bool Session::has_lost_dependencies() {
 SubmitStatus Session::submit_write(std::span<const PageWrite> pages) {
   WriteDeferral deferral;
   if (dependencies_ != nullptr) deferral = {true, dependencies_->get_oldest_lsn()};
+  deferral.lock_epoch = lock_epoch_;
   return writer_.submit_write(channel_index_, consumed_write_count_, pages, /*tag=*/0,
                               /*condition_count=*/0, deferral);
 }
@@ -134,7 +135,8 @@ void Session::drain_wake_pipe() const {
   if (wake_pipe_.is_valid()) drain_wake_descriptor(wake_pipe_.get());
 }
 
-void Session::submit_volume_request(const VolumeRequest& request) {
+void Session::submit_volume_request(VolumeRequest request) {
+  request.lock_epoch = lock_epoch_;
   submit_control_request(instance_->shared, instance_->waker, channel_index_,
                          ServiceId::kCheckpointer, /*tag=*/0, request);
 }

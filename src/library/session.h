@@ -57,12 +57,22 @@ class Session {
   // The same for pages and volumes, which a member of a group may show only with its lease.
   [[nodiscard]] bool is_serving() const { return is_server_alive() && holds_lease(term_); }
   [[nodiscard]] bool holds_lease(std::uint64_t term) const {
-    return group_ == nullptr || group_->holds_lease(term);
+    return group_ == nullptr ? term != 0 : group_->holds_lease(term);
   }
   // Makes is_serving() refer to the current term, and returns whether that has its lease.
   bool renew_term() {
-    if (group_ != nullptr) term_ = group_->serving_term.load();
+    term_ = load_serving_term();
+    if (!instance_->shared.header->stream.has_lock_epoch(lock_epoch_)) term_ = 0;
     return holds_lease(term_);
+  }
+  // Makes is_serving() false in the terms of any other lock epoch.
+  void set_lock_epoch(std::uint64_t lock_epoch) {
+    lock_epoch_ = lock_epoch;
+    renew_term();
+  }
+  [[nodiscard]] bool has_lost_lock_epoch() const {
+    return load_serving_term() != 0 &&
+           !instance_->shared.header->stream.has_lock_epoch(lock_epoch_) && is_server_alive();
   }
   [[nodiscard]] std::uint64_t get_term() const { return term_; }
 
@@ -148,7 +158,7 @@ class Session {
   // Replaces those once the server has stopped. See find_write_outcome().
   [[nodiscard]] std::optional<WriteResult> take_write_outcome();
 
-  void submit_volume_request(const VolumeRequest& request);
+  void submit_volume_request(VolumeRequest request);
   [[nodiscard]] const Mailbox& get_mailbox() const { return channel_.mailbox; }
 
  private:
@@ -163,6 +173,10 @@ class Session {
     ProcessIdentity process;
   };
 
+  // A server without a group has one endless term.
+  [[nodiscard]] std::uint64_t load_serving_term() const {
+    return group_ == nullptr ? 1 : group_->serving_term.load();
+  }
   // Returns 0 unless the next result is that of a deferred write, which is visible.
   [[nodiscard]] Lsn load_early_version() const;
   [[nodiscard]] bool time_read_hit(PageKey key, std::byte* destination);
@@ -173,6 +187,7 @@ class Session {
   const GroupState* group_ =
       instance_->shared.get_config().is_group_member ? &instance_->shared.header->group : nullptr;
   std::uint64_t term_ = 0;
+  std::uint64_t lock_epoch_ = kAnyLockEpoch;
   ScopedParticipant participant_;
   std::uint32_t pin_count_ = 0;
   HitSampler hit_sampler_;

@@ -17,7 +17,8 @@ TransferredHandle describe_target(const AttachTarget& target) {
           .start_epoch = target.progress.start_epoch,
           .durable_lsn = target.progress.durable_lsn,
           .commit_mode = target.defers_commits ? PAGEPOOL_COMMIT_DEFERRED : PAGEPOOL_COMMIT_DURABLE,
-          .has_lost_dependencies = dependencies.is_lost || !dependencies.is_empty() ? 1 : 0};
+          .has_lost_dependencies = dependencies.is_lost || !dependencies.is_empty() ? 1 : 0,
+          .lock_epoch = target.lock_epoch};
 }
 
 void restore_target(const TransferredHandle& state, AttachTarget& target) {
@@ -31,6 +32,8 @@ void restore_target(const TransferredHandle& state, AttachTarget& target) {
   target.progress = {.start_epoch = state.start_epoch, .durable_lsn = state.durable_lsn};
   target.defers_commits = state.commit_mode == PAGEPOOL_COMMIT_DEFERRED;
   target.dependencies.is_lost = state.has_lost_dependencies != 0;
+  if (state.size_bytes > offsetof(TransferredHandle, lock_epoch))
+    target.lock_epoch = state.lock_epoch;
 }
 
 }  // namespace

@@ -116,6 +116,8 @@ Lsn BatchBuilder::get_newest_version(PageKey key) const {
 }
 
 WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& request) {
+  if (!shared_.header->stream.has_lock_epoch(request.deferral.lock_epoch))
+    return {ErrorCode::kReadOnly};
   if (request.deferral.dependency_lsn < shared_.header->deferred.discarded_lsn.load())
     return {ErrorCode::kUnavailable};
   for (std::uint32_t index = 0; index < request.condition_count; ++index) {
