@@ -53,6 +53,11 @@ typedef struct pagepool_info {
   uint64_t start_epoch; /* Increases at each start of the server. */
 } pagepool_info;
 
+/* A point in the history of a data directory. All zeros precede every other point. */
+typedef struct pagepool_progress {
+  uint64_t opaque[6];
+} pagepool_progress;
+
 /* One page of a batch. */
 typedef struct pagepool_page {
   uint32_t volume_id;
@@ -102,6 +107,12 @@ int pagepool_set_call_timeout(pagepool_handle* handle, uint32_t timeout_ms);
 int pagepool_interrupt_call(pagepool_handle* handle);
 
 int pagepool_get_info(pagepool_handle* handle, pagepool_info* info);
+
+/* For state that moves between handles, such as volume ids. The first returns how far the handle
+ * has seen the server get, and never waits. The second fails with PAGEPOOL_PROTOCOL_ERROR if the
+ * data directory has been rolled back to before `progress`; the handle stays usable. */
+int pagepool_get_progress(pagepool_handle* handle, pagepool_progress* progress);
+int pagepool_check_progress(pagepool_handle* handle, const pagepool_progress* progress);
 
 /* Errors */
 
@@ -161,7 +172,8 @@ int pagepool_flush_writes(pagepool_handle* handle);
 
 /* Waits for every write and volume operation that any process, dead or alive, submitted before this
  * call. Both take effect even if their process is killed, so call this after taking over the lock
- * of a dead process, as on EOWNERDEAD. */
+ * of a dead process, as on EOWNERDEAD. Both fences fail with PAGEPOOL_IO_ERROR while a failing log
+ * leaves the outcome of such a request undecided. */
 int pagepool_wait_for_writes(pagepool_handle* handle);
 
 /* For file locks, which do not report a holder's death: call this after each acquisition. It waits
@@ -189,7 +201,8 @@ int pagepool_set_lock_epoch(pagepool_handle* handle, uint64_t lock_epoch);
  *
  * A write is passed to the server before this returns, so it waits while the handle has 128 writes
  * or 1,024 pages in progress. The writes of one handle take effect in submission order; a read is
- * ordered only after the writes that have completed. */
+ * ordered only after the writes that have completed. A write fails with PAGEPOOL_BUSY after the
+ * completion of a lost write has been returned, until those of all lost writes have been. */
 int pagepool_submit_request(pagepool_handle* handle, int operation, pagepool_page* pages,
                             size_t page_count, uint64_t tag);
 

@@ -83,6 +83,7 @@ struct DiskRead {
   std::uint64_t sequence = 0;  // In the order of arrival.
   ImageLocation location;
   bool needs_ticket = false;
+  int submission_errno = 0;  // If not 0, the next poll fails the read.
   std::optional<ReadTicket> ticket;
   TimePoint state_time;          // When it took its ticket, was started, or finished.
   std::uint64_t poll_count = 0;  // The poll in which it finished.

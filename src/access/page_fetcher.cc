@@ -35,6 +35,10 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kOverduePollInterval = std::chrono::milliseconds(20);
 constexpr Duration kEngineRetryInterval = std::chrono::seconds(1);
 
+int get_read_errno(const Error& error) {
+  return error.system_errno != 0 ? error.system_errno : EIO;
+}
+
 }  // namespace
 
 PageFetcher::PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files)
@@ -60,6 +64,15 @@ PageFetcher::~PageFetcher() {
   engines_.destroy_engines();  // Waits for the reads in flight, before their buffers are freed.
   default_client_.reads_.clear();
   orphan_client_.reads_.clear();
+}
+
+void PageFetcher::detach_reads(std::list<DetachedReads>& destination) {
+  DetachedReads& detached = destination.emplace_back(
+      DetachedReads{std::vector<AlignedBuffer>(started_reads_.size()),
+                    ReadEngines(shared_.get_config().io_backend, engine_owner_)});
+  for (std::size_t index = 0; index < started_reads_.size(); ++index)
+    detached.buffers[index] = std::move(started_reads_[index]->buffer);
+  std::swap(detached.engines, engines_);
 }
 
 Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_cache) {
@@ -315,6 +328,7 @@ void PageFetcher::reserve_reads(std::size_t read_count) {
   finished_fetches_.reserve(read_count * kMaxMergedPageCount);
   completions_.reserve(read_count);
   started_reads_.reserve(read_count);
+  unused_files_.reserve(read_count);
 }
 
 // Any number of the queued reads may get stuck too, so none of them may have to wait for another.
@@ -388,10 +402,14 @@ void PageFetcher::start_read(DiskRead& read) {
   read.state = DiskRead::State::kStarted;
   read.state_time = get_time();
   started_reads_.push_back(&read);
-  const Status status = prepare_read(read);
-  if (status) return;
+  if (engine_owner_ == EngineOwner::kApplication) return;  // It opens files outside its step.
+  if (const Status status = prepare_read(read); !status)
+    fail_read(read, get_read_errno(status.error()));
+}
+
+void PageFetcher::fail_read(DiskRead& read, int system_errno) {
   const bool is_demanded = read.client->awaited_key_ == read.first_key;
-  finish_read(read, status.error().system_errno != 0 ? status.error().system_errno : EIO);
+  finish_read(read, system_errno);
   // The cause of an immediate failure may be gone when the page is demanded.
   if (!is_demanded) release_read(read);
 }
@@ -404,7 +422,7 @@ Status PageFetcher::prepare_read(DiskRead& read) try {
   };
   // First, because an application can do without the descriptor of an engine.
   if (engine_owner_ == EngineOwner::kApplication) PAGEPOOL_TRY(open_volume_file());
-  if (read.state_time >= engine_retry_time_ && started_reads_.size() == 1) {
+  if (read.state_time >= engine_retry_time_ && engines_.is_idle()) {
     if (engine_owner_ == EngineOwner::kServer) {
       for (const File* file : {&files_.log, &files_.spare}) disable_access_time_updates(*file);
     }
@@ -474,9 +492,17 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
 void PageFetcher::submit_reads() {
   const File* previous_file = nullptr;
   int descriptor = -1;
+  unused_files_.clear();
   for (DiskRead* read : started_reads_) {
     if (read->is_submitted()) continue;
     read->state = DiskRead::State::kInFlight;
+    if (engine_owner_ == EngineOwner::kApplication) {
+      if (const Status status = prepare_read(*read); !status) {
+        read->submission_errno = get_read_errno(status.error());
+        has_scheduled_retry_ = true;
+        continue;
+      }
+    }
     if (read->awaits_volume_file()) continue;
     const File* file = read->volume_file ? read->volume_file.get() : &files_.log;
     if (read->location.source == ImageSource::kSpare) file = &files_.spare;
@@ -506,6 +532,8 @@ void PageFetcher::finish_read(DiskRead& read, int system_errno) {
   release_ticket(read);
   std::erase(started_reads_, &read);
   if (read.state == DiskRead::State::kOverdue) slot_.overdue_read_count.store(--overdue_count_);
+  if (engine_owner_ == EngineOwner::kApplication && read.volume_file.use_count() == 1)
+    unused_files_.push_back(read.volume_file);
   volume_files_.release_file(read.first_key.volume_id, std::move(read.volume_file));
   set_read_state(read, DiskRead::State::kFinished);
   read.state_time = get_time();
@@ -577,6 +605,10 @@ bool PageFetcher::poll_fetches() {
                                             get_time() - read.state_time);
     }
     report_read(read, completion.get_errno(read.page_count * page_size_bytes));
+  }
+  for (std::size_t index = started_reads_.size(); index-- != 0;) {
+    DiskRead& read = *started_reads_[index];
+    if (read.submission_errno != 0) fail_read(read, std::exchange(read.submission_errno, 0));
   }
   bool has_progress = !completions_.empty();
   const TimePoint now = started_reads_.empty() ? TimePoint() : get_time();

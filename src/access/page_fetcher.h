@@ -27,6 +27,12 @@ inline constexpr Duration kIoReissueDelay = std::chrono::milliseconds(500);
 
 class PageFetcher;
 
+// Disk reads that have outlived their PageFetcher. Destruction waits for them.
+struct DetachedReads {
+  std::vector<AlignedBuffer> buffers;
+  ReadEngines engines;
+};
+
 // One of the requesters that share a PageFetcher, which must outlive its reads: a connection, or an
 // asynchronous request of the library. It owns the reads that are requested during its ReadTurn.
 class ReadClient {
@@ -83,7 +89,11 @@ class PageFetcher {
   // Returns the fetches that the last poll finished.
   [[nodiscard]] std::span<Fetch* const> get_finished_fetches() const { return finished_fetches_; }
 
+  // In an attached process it can wait for the disk, so call it outside a step there.
   void submit_reads();
+  // Call it directly before the destruction, which then does not wait. If it throws, it has no
+  // effect.
+  void detach_reads(std::list<DetachedReads>& destination);
   [[nodiscard]] int get_io_descriptor() const { return engines_.get_descriptor(); }
   [[nodiscard]] Duration get_sleep_limit() const;
   // Whether a read waits in the DiskQueue, which wakes the slot and not the I/O descriptor.
@@ -125,6 +135,7 @@ class PageFetcher {
   void release_ticket(DiskRead& read);
   void start_queued_reads();
   void start_read(DiskRead& read);
+  void fail_read(DiskRead& read, int system_errno);
   Status prepare_read(DiskRead& read);
   void resume_reads(const VolumeFileCache::FinishedOpen& open);
   [[nodiscard]] bool is_device_busy() const;
@@ -158,7 +169,8 @@ class PageFetcher {
   std::vector<Fetch*> finished_fetches_;
   Fetch allocation_failure_{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM};
   VolumeFileCache volume_files_;
-  std::array<ExtentCache, 3> extent_caches_;  // By ImageSource. Only a worker has them.
+  std::vector<std::shared_ptr<File>> unused_files_;  // Of an application, until submit_reads().
+  std::array<ExtentCache, 3> extent_caches_;         // By ImageSource. Only a worker has them.
   std::vector<IoCompletion> completions_;
   std::uint64_t last_sequence_ = 0;
   std::uint64_t poll_count_ = 0;

@@ -92,7 +92,7 @@ bool PageWriter::is_next_write_valid(Channel& channel, std::span<const PageWrite
   }
   const WriteRequest& request = channel.get_write(position);
   if (!shared_.header->stream.has_lock_epoch(request.deferral.lock_epoch)) return false;
-  return request.condition_count == 0 &&
+  return request.condition_count == 0 && !channel.follows_lost_write(request) &&
          request.deferral.dependency_lsn >= shared_.header->deferred.discarded_lsn.load() &&
          std::ranges::all_of(pages, [this](const PageWrite& page) {
            return page.expected_version == kAnyVersion &&

@@ -60,6 +60,18 @@ void ReadEngines::reap_completions(std::vector<IoCompletion>& completions) {
   }
 }
 
+bool ReadEngines::drain_requests() {
+  for (Entry& entry : engines_) {
+    entry.engine->reap_completions(entry.completions);
+    entry.request_count -= entry.completions.size();
+  }
+  return is_idle();
+}
+
+bool ReadEngines::is_idle() const {
+  return std::ranges::all_of(engines_, [](const Entry& entry) { return entry.request_count == 0; });
+}
+
 bool ReadEngines::has_local_completions() const {
   return std::ranges::any_of(
       engines_, [](const Entry& entry) { return entry.engine->has_local_completions(); });

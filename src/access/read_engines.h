@@ -31,6 +31,9 @@ class ReadEngines {
   [[nodiscard]] int get_descriptor() const {
     return engines_.empty() ? -1 : engines_.front().engine->get_descriptor();
   }
+  // Discards the requests that have ended, and returns whether none is left.
+  [[nodiscard]] bool drain_requests();
+  [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool has_local_completions() const;
   // Whether a request can end without making get_descriptor() readable.
   [[nodiscard]] bool needs_polling() const;

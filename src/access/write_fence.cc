@@ -4,6 +4,21 @@
 #include "registry/slots.h"
 
 namespace pagepool {
+namespace {
+
+bool may_have_orphaned_requests(const SharedState& shared, const ProcessSlot& slot) {
+  if (slot.role.load() != Role::kAttached) return false;
+  if (slot.state.load() == SlotState::kLeft || has_owner_ended(slot)) return true;
+  if (slot.liveness.get_holder_thread_id() == slot.pid.load()) return false;
+  const Channel& channel = shared.channels[slot.channel_index.load()];
+  const bool has_requests = channel.completed_count.load() != channel.submitted_count.load() ||
+                            is_control_request_pending(channel.mailbox) ||
+                            has_undecided_request(shared, channel);
+  // The supervisor may have released a stale lock since the first check.
+  return has_requests && (has_stale_liveness_lock(slot) || has_owner_ended(slot));
+}
+
+}  // namespace
 
 WriteFence::WriteFence(const SharedState& shared, const Waker& waker) {
   const std::uint32_t channel_count = shared.header->used_channel_count.load();
@@ -37,11 +52,20 @@ bool WriteFence::is_complete() {
 }
 
 bool may_have_orphaned_writes(const SharedState& shared) {
-  for (const ProcessSlot& slot : shared.get_used_slots()) {
-    if (slot.role.load() != Role::kAttached) continue;
-    if (slot.state.load() == SlotState::kLeft || has_owner_ended(slot)) return true;
+  return std::ranges::any_of(shared.get_used_slots(), [&](const ProcessSlot& slot) {
+    return may_have_orphaned_requests(shared, slot);
+  });
+}
+
+Status check_requests_are_decided(const SharedState& shared, FenceScope scope) {
+  for (const Channel& channel : shared.channels.first(shared.header->used_channel_count.load())) {
+    if (has_undecided_request(shared, channel) &&
+        (scope == FenceScope::kAllRequests ||
+         may_have_orphaned_requests(shared, shared.slots[channel.owner_slot_index.load()]))) {
+      return make_undecided_request_error();
+    }
   }
-  return false;
+  return {};
 }
 
 Lsn request_checkpoint(const SharedState& shared, const Waker& waker) {

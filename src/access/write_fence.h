@@ -31,9 +31,14 @@ class WriteFence {
 };
 
 // False if every attached process, thread or handle that has ended has no incomplete write or
-// volume operation. It only reads the slots: the supervisor frees an attached slot once the
-// requests of its channel are done.
+// volume operation. The supervisor frees an attached slot once the requests of its channel are
+// done.
 [[nodiscard]] bool may_have_orphaned_writes(const SharedState& shared);
+
+enum class FenceScope : std::uint8_t { kAllRequests, kOrphanedRequests };
+
+// Call it once a client's fence is complete. Fails if a request can still take effect.
+Status check_requests_are_decided(const SharedState& shared, FenceScope scope);
 
 // Forces a checkpoint of every write completed so far. It is done once
 // LogState::checkpointed_lsn reaches the returned LSN, and has failed if

@@ -17,7 +17,7 @@
 // owner is that slot. The channel has no pending request, and its counts are arbitrary. The handle
 // keeps the socket open at least until it has joined: closing it earlier cancels the reservation.
 // After the join only the slot's liveness lock counts. A later request on the same socket gets the
-// same reply, with the wake pipe if it asks for one.
+// same reply. If a request asks for the wake pipe, that is the reply's only descriptor.
 
 namespace pagepool {
 
@@ -50,8 +50,7 @@ inline constexpr std::size_t kVolumeDirectoryDescriptorIndex = kServiceCount + 1
 inline constexpr std::size_t kSpareDescriptorIndex = kServiceCount + 2;
 // The files of the growing tables, by GrowingTable. The library closes them once they are mapped.
 inline constexpr std::size_t kFirstTableDescriptorIndex = kServiceCount + 3;
-// If requested.
-inline constexpr std::size_t kWakePipeDescriptorIndex =
+inline constexpr std::size_t kAttachDescriptorCount =
     kFirstTableDescriptorIndex + kGrowingTableCount;
 
 }  // namespace pagepool

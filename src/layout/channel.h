@@ -49,8 +49,8 @@ struct PageCondition {
 };
 
 struct WriteResult {
-  // kOk, kConflict, kNotFound (volume), kOutOfRange, kResourceExhausted, kIo, kOutcomeUnknown, or
-  // kUnavailable (WriteDeferral::dependency_lsn).
+  // kOk, kConflict, kNotFound (volume), kOutOfRange, kResourceExhausted, kIo, kOutcomeUnknown,
+  // kReadOnly, kUnavailable (WriteDeferral::dependency_lsn), or kBusy (its consumed_count).
   ErrorCode code;
   // For kConflict, kNotFound and kOutOfRange. Condition i has the index page_count + i.
   std::uint16_t failed_page_index;
@@ -61,6 +61,12 @@ struct WriteResult {
   std::int32_t log_errno;         // If the log cannot be written.
 };
 
+// Whether a write failed for another reason than its own keys and expected versions.
+[[nodiscard]] constexpr bool is_write_loss(ErrorCode code) {
+  return code != ErrorCode::kOk && code != ErrorCode::kConflict && code != ErrorCode::kNotFound &&
+         code != ErrorCode::kOutOfRange;
+}
+
 inline constexpr std::uint64_t kAnyLockEpoch = 0;
 inline constexpr std::uint64_t kStandaloneLockEpoch = 1;
 
@@ -70,6 +76,8 @@ struct WriteDeferral {
   // may have been discarded.
   Lsn dependency_lsn = kAnyVersion;
   std::uint64_t lock_epoch = kAnyLockEpoch;  // In any other, the write fails with kReadOnly.
+  // The write fails if one of its channel at this position or a later one was lost.
+  std::uint64_t consumed_count = std::numeric_limits<std::uint64_t>::max();
 };
 
 // The state of the OrderingList, with its newest write unless `page_count` is 0.
@@ -148,6 +156,9 @@ struct alignas(64) Channel {
   [[nodiscard]] StagedPage& get_page(const WriteRequest& write, std::uint32_t page_index) {
     return pages[(write.first_page_position + page_index) % pages.size()];
   }
+  [[nodiscard]] bool follows_lost_write(const WriteRequest& write) const {
+    return write.deferral.consumed_count < lost_end_position.load();
+  }
 
   // The store that submits a write, after its elements of `writes` and `pages` are filled.
   Atomic<std::uint64_t> submitted_count;
@@ -156,6 +167,11 @@ struct alignas(64) Channel {
   // Stored by the wal_writer after the result. Writes complete in order.
   Atomic<std::uint64_t> completed_count;
   Atomic<WriteAdmission> admission;
+  // The wal_writer raises these two before the request completes. The first is 1 plus the position
+  // of the last write with is_write_loss(). The second is the end of the last abandoned batch that
+  // has a write or a volume operation of this channel.
+  Atomic<std::uint64_t> lost_end_position;
+  Atomic<Lsn> abandoned_end_lsn;
   alignas(64) std::array<WriteRequest, kChannelWriteCapacity> writes;
   // Of each deferred write: 0 at its submission, and WriteResult::lsn once it is visible.
   std::array<Atomic<Lsn>, kChannelWriteCapacity> early_versions;

@@ -103,6 +103,8 @@ struct LogState : LogPositions {
   Atomic<std::int64_t> unpublished_bulk_page_count;
   // By WriteClass. Set by the wal_writer while the remaining budget belongs to earlier writes.
   std::array<Atomic<bool, Owner::kWalWriter>, kWriteClassCount> requires_grant;
+  // Set while an admitted write repeatedly finds too few frames.
+  Atomic<bool, Owner::kWalWriter> has_starved_write;
 
   // The wal_writer writes the rest.
   // No write to the log below this LSN is in flight, except in `excluded_ranges`.

@@ -7,6 +7,7 @@
 #include "layout/frame.h"
 #include "layout/instance_config.h"
 #include "platform/atomic.h"
+#include "platform/clock.h"
 #include "platform/liveness_lock.h"
 
 namespace pagepool {
@@ -85,6 +86,9 @@ struct alignas(64) ProcessSlot {
   Atomic<std::uint32_t> mapping_sequence;
   // Written by the coordinator: a resize cannot continue until the owner advances or ends.
   Atomic<bool> blocks_resize;
+  // For Role::kAttached, the supervisor stores these before its reply.
+  Atomic<std::uint32_t, Owner::kSupervisor> channel_index;
+  Atomic<BootTime, Owner::kSupervisor> attach_time;
 };
 
 // The frames that a slot's owner holds or is about to claim, so that reclaiming them takes no scan

@@ -42,6 +42,8 @@ struct alignas(64) VolumeSlot {
   // Of the last VolumeRecord with this index.
   Atomic<VolumeId, Owner::kWalWriter> last_id;
   Atomic<std::uint32_t, Owner::kWalWriter> sequence;
+  // Increases before each creation's store to `status`. A member's copy can create an id again.
+  Atomic<std::uint32_t, Owner::kWalWriter> creation_count;
   // Truncation n left truncated_sizes[n % size] pages. It is counted after its store to `status`.
   Atomic<std::uint64_t, Owner::kWalWriter> truncation_count;
   std::array<Atomic<std::uint32_t, Owner::kWalWriter>, 8> truncated_sizes;

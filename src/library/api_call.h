@@ -41,7 +41,7 @@ int call_attachment(pagepool_handle* handle, Function function) {
     Status status = function(*attachment);
     // The call had no effect, and its repetition waits for this member's promotion.
     while (!status && status.error().code == ErrorCode::kReadOnly) status = function(*attachment);
-    attachment->update_poll_descriptor();
+    attachment->finish_call();
     return status;
   };
   return catch_exceptions([&] { return report_status(call_function()); });

@@ -9,18 +9,30 @@
 
 namespace pagepool::library {
 
-Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, TimePoint deadline,
-                                             const CallLimit& limit) {
-  const AttachRequest request{.needs_wake_pipe = needs_wake_pipe ? 1U : 0U};
-  PAGEPOOL_TRY(send_descriptors(socket, std::as_bytes(std::span(&request, 1)), {}));
+namespace {
+
+// Repeats wait_until(time) while that times out, so that an interrupt of `limit` ends the wait.
+template <typename Function>
+auto wait_interruptibly(TimePoint deadline, const CallLimit& limit, Function wait_until) {
   while (true) {
     const TimePoint end_time = std::min(deadline, limit.get_deadline());
-    const Status status = wait_for_descriptor(
-        socket, POLLIN, std::min(end_time, get_time() + kLivenessCheckInterval));
-    if (status) break;
-    if (status.error().code != ErrorCode::kTimeout || get_time() >= end_time)
-      return Failure(status.error());
+    auto result = wait_until(std::min(end_time, get_time() + kLivenessCheckInterval));
+    if (result || result.error().code != ErrorCode::kTimeout || get_time() >= end_time)
+      return result;
   }
+}
+
+}  // namespace
+
+Status send_attach_request(int socket, bool needs_wake_pipe) {
+  const AttachRequest request{.needs_wake_pipe = needs_wake_pipe ? 1U : 0U};
+  return send_descriptors(socket, std::as_bytes(std::span(&request, 1)), {});
+}
+
+Result<AttachGrant> receive_attach_reply(int socket, bool needs_wake_pipe, TimePoint deadline,
+                                         const CallLimit& limit) {
+  PAGEPOOL_TRY(wait_interruptibly(
+      deadline, limit, [=](TimePoint time) { return wait_for_descriptor(socket, POLLIN, time); }));
   AttachReply reply;
   PAGEPOOL_ASSIGN(ReceivedMessage message,
                   receive_descriptors(socket, std::as_writable_bytes(std::span(&reply, 1))));
@@ -35,7 +47,7 @@ Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, T
                       reply.error_text.get_text());
   }
   if (message.size_bytes != sizeof(reply) ||
-      message.descriptors.size() < kWakePipeDescriptorIndex + request.needs_wake_pipe) {
+      message.descriptors.size() < (needs_wake_pipe ? 1 : kAttachDescriptorCount)) {
     return make_error(ErrorCode::kProtocol,
                       "a reply of {} bytes with {} descriptors is not from a pagepool server",
                       message.size_bytes, message.descriptors.size());
@@ -45,14 +57,18 @@ Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, T
 
 Result<AttachConnection> request_attach(const std::string& socket_path, Duration timeout,
                                         const CallLimit& limit) {
-  const TimePoint deadline = get_time() + std::max(timeout, kReplyTimeout);
-  timeout = std::max(std::min(deadline, limit.get_deadline()) - get_time(),
-                     Duration(std::chrono::milliseconds(1)));
+  const TimePoint deadline = get_time() + timeout;
+  const auto connect_until = [&](TimePoint time) {
+    return connect_to_address({.path = socket_path},
+                              std::max<Duration>(time - get_time(), std::chrono::milliseconds(1)));
+  };
   // Afterwards, the received duplicate of a closed descriptor could have taken its number.
   DescriptorGuard::verify_all_descriptors();
-  PAGEPOOL_ASSIGN(FileDescriptor socket, connect_to_address({.path = socket_path}, timeout));
+  PAGEPOOL_ASSIGN(FileDescriptor socket, wait_interruptibly(deadline, limit, connect_until));
   PAGEPOOL_TRY(socket.enable_guard());
-  auto grant = exchange_attach_messages(socket.get(), /*needs_wake_pipe=*/false, deadline, limit);
+  if (const Status status = send_attach_request(socket.get(), /*needs_wake_pipe=*/false); !status)
+    return make_attach_failure(socket_path, status.error());
+  auto grant = receive_attach_reply(socket.get(), /*needs_wake_pipe=*/false, deadline, limit);
   if (!grant) return make_attach_failure(socket_path, grant.error());
   for (FileDescriptor& descriptor : grant->descriptors) PAGEPOOL_TRY(descriptor.enable_guard());
   return AttachConnection{std::move(socket), std::move(*grant)};

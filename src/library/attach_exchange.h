@@ -18,17 +18,19 @@ struct AttachGrant {
   std::vector<FileDescriptor> descriptors;
 };
 
-// Sends one AttachRequest on `socket` and receives its reply. Fails with kUnavailable if the
-// server closes the socket, and with kTimeout at `deadline` or the end of `limit`.
-Result<AttachGrant> exchange_attach_messages(int socket, bool needs_wake_pipe, TimePoint deadline,
-                                             const CallLimit& limit);
+Status send_attach_request(int socket, bool needs_wake_pipe);
+
+// Fails with kUnavailable if the server closes the socket, and with kTimeout at `deadline` or the
+// end of `limit`.
+Result<AttachGrant> receive_attach_reply(int socket, bool needs_wake_pipe, TimePoint deadline,
+                                         const CallLimit& limit);
 
 struct AttachConnection {
   FileDescriptor socket;
   AttachGrant grant;
 };
 
-// The least time that a listening supervisor gets for a reply.
+// The least time that a listening supervisor gets for a reply, unless it is restarting.
 inline constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 
 // Fails with kUnavailable if the server is not running or stops meanwhile.

@@ -23,7 +23,29 @@ ServerProgress ServerProgress::load(const SharedState& shared) {
 bool ServerProgress::is_continued_by(const SharedState& shared) const {
   const InstanceConfig& config = shared.get_config();
   if (config.start_epoch == start_epoch) return config.control_segment == control_segment;
-  return config.start_epoch > start_epoch && shared.header->log.recovered_lsn >= durable_lsn;
+  if (config.start_epoch < start_epoch || shared.header->log.recovered_lsn < durable_lsn)
+    return false;
+  const StartRecord* start = find_start_record(shared);
+  if (start == nullptr) return true;
+  if (control_segment != SegmentIdentity() && control_segment != start->control_segment)
+    return false;
+  return start->start_epoch != start_epoch ||
+         start->recovered_lsn >= std::max(durable_lsn, start->published_lsn);
+}
+
+const StartRecord* ServerProgress::find_start_record(const SharedState& shared) const {
+  const StartRecord* record = nullptr;
+  for (const StartRecord& start : shared.header->takeover.start_history) {
+    if (start.start_epoch != 0 && start.start_epoch <= start_epoch) record = &start;
+  }
+  return record;
+}
+
+Failure AttachTarget::make_other_instance_error() const {
+  return make_error(ErrorCode::kProtocol,
+                    "{} now belongs to another instance or to a restored copy, in which this "
+                    "handle's volume ids and locks are invalid; detach and attach again",
+                    socket_path);
 }
 
 Error AttachTarget::classify_attach_error(Error error) const {

@@ -23,14 +23,16 @@ using DirectoryId = std::pair<dev_t, ino_t>;
 
 [[nodiscard]] DirectoryId get_root_directory_id();
 
-// How far one start of a server was seen to get.
+// How far one start of a server was seen to get. Other releases read it as a pagepool_progress.
 struct ServerProgress {
   [[nodiscard]] static ServerProgress load(const SharedState& shared);
 
   // False if `shared` belongs to a start from an older state of the data directory.
   [[nodiscard]] bool is_continued_by(const SharedState& shared) const;
+  // Returns the last start up to `start_epoch` that `shared` descends from, if it is known.
+  [[nodiscard]] const StartRecord* find_start_record(const SharedState& shared) const;
 
-  SegmentIdentity control_segment{};
+  SegmentIdentity control_segment{};  // Zeros if the handle comes from release 0.4.0.
   std::uint64_t start_epoch = 0;
   Lsn durable_lsn = 0;
 };
@@ -40,6 +42,7 @@ struct AttachTarget {
   // Returns the error of a failed attach, with another code than kUnavailable if the cause is in
   // this process, so that waiting for the server would not help.
   [[nodiscard]] Error classify_attach_error(Error error) const;
+  [[nodiscard]] Failure make_other_instance_error() const;
 
   std::string socket_path;                                  // Absolute.
   DirectoryId root_directory_id = get_root_directory_id();  // Where `socket_path` starts.

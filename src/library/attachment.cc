@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "access/write_fence.h"
 #include "library/failures.h"
 #include "library/server_library.h"
 #include "library/write_outcome.h"
@@ -15,6 +14,7 @@ namespace {
 
 constexpr Duration kMinAttachInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxAttachInterval = std::chrono::milliseconds(100);
+constexpr Duration kRestartReplyTimeout = std::chrono::milliseconds(20);
 constexpr Duration kPromotionCheckInterval = std::chrono::milliseconds(20);
 // For events that produce no wake-up: a fence, or any event once descriptors are exhausted.
 constexpr Duration kPollingInterval = std::chrono::microseconds(500);
@@ -106,9 +106,12 @@ Result<Session*> Attachment::replace_session() try {
 
 Status Attachment::open_session(Duration timeout) {
   target_.server_implementation = nullptr;
+  timeout = std::max(timeout, is_server_restarting_ ? kRestartReplyTimeout : kReplyTimeout);
   auto connection = request_attach(target_.socket_path, timeout, target_.call_limit);
+  is_server_restarting_ &= !connection && connection.error().code == ErrorCode::kTimeout;
   if (!connection) return Failure(target_.classify_attach_error(std::move(connection.error())));
   retire_session();
+  release_previous_instance();
   if (connection->grant.reply.code != ErrorCode::kOk) return select_server_library(*connection);
   auto session =
       Session::open(target_.socket_path, std::move(*connection), std::move(retained_pool_));
@@ -138,20 +141,27 @@ Status Attachment::adopt_session(std::unique_ptr<Session> session) {
     target_.instance_id = instance_id;
     target_.volume_directory_creation_time = creation_time;
   }
+  release_previous_instance();
   if (target_.instance_id != instance_id ||
       target_.volume_directory_creation_time != creation_time ||
       !target_.progress.is_continued_by(session->get_shared_state())) {
-    return make_error(ErrorCode::kProtocol,
-                      "{} now belongs to another instance or to a restored copy, in which this "
-                      "handle's volume ids and locks are invalid; detach and attach again",
-                      target_.socket_path);
+    return target_.make_other_instance_error();
   }
-  if (target_.progress.start_epoch != session->get_shared_state().get_config().start_epoch)
+  if (target_.progress.start_epoch != session->get_shared_state().get_config().start_epoch) {
+    // A child of fork() has no mapping of the start whose versions it has inherited.
+    if (const StartRecord* start = target_.progress.find_start_record(session->get_shared_state()))
+      target_.dependencies.update_versions(start->published_lsn, start->discarded_lsn);
     target_.dependencies.discard_versions();
+    revoke_lost_results();
+  }
   target_.progress = ServerProgress::load(session->get_shared_state());
   target_.call_limit.set_futex_word(session->get_waiter().wake_count);
   session->set_dependencies(target_.defers_commits ? &target_.dependencies : nullptr);
   session->set_lock_epoch(target_.lock_epoch);
+  session->get_participant().set_pause_deadline(
+      [&limit = target_.call_limit](TimePoint start_time) {
+        return limit.get_pause_deadline(start_time);
+      });
   spare_list_node_.resize(1);
   session_ = std::move(session);
   return {};
@@ -162,9 +172,25 @@ void Attachment::move_session_to_list() {
   pinning_sessions_.splice(pinning_sessions_.end(), spare_list_node_);
 }
 
-void Attachment::record_server_progress() {
-  target_.progress = ServerProgress::load(session_->get_shared_state());
-  target_.dependencies.update_versions(session_->get_shared_state());
+void Attachment::record_server_progress(const SharedState& shared) {
+  const std::optional<Lsn> recovered_lsn = find_recovered_lsn(shared);
+  target_.progress = ServerProgress::load(shared);
+  target_.dependencies.update_versions(shared);
+  revoke_lost_results();
+  if (!recovered_lsn) return;
+  target_.dependencies.confirm_versions(*recovered_lsn);
+  requests_.revoke_results(*recovered_lsn, ErrorCode::kUnavailable);
+}
+
+void Attachment::release_previous_instance() {
+  if (const auto instance = std::exchange(previous_instance_, nullptr))
+    record_server_progress(instance->shared);
+}
+
+// A flush reports a loss only once, so it cannot cover a completion that is taken later.
+void Attachment::revoke_lost_results() {
+  if (const Lsn lsn = target_.dependencies.take_oldest_lost_lsn(); lsn != kAnyVersion)
+    requests_.revoke_results(lsn, ErrorCode::kOutcomeUnknown);
 }
 
 bool Attachment::awaits_next_start() const {
@@ -177,10 +203,11 @@ bool Attachment::awaits_next_start() const {
 
 void Attachment::retire_session() {
   if (!session_) return;
-  const std::optional<Lsn> recovered_lsn = find_recovered_lsn(session_->get_shared_state());
+  const SharedState& shared = session_->get_shared_state();
+  is_server_restarting_ =
+      has_drained_requests(shared) && shared.header->stable.recovered_lsn.load() == 0;
   if (!session_->is_server_alive()) requests_.resolve_submitted_writes(*session_);
-  record_server_progress();
-  if (recovered_lsn) target_.dependencies.confirm_versions(*recovered_lsn);
+  record_server_progress(shared);
   requests_.fail_submitted_writes();
   if (poll_descriptor_) poll_descriptor_->remove_sources();
   if (session_->has_pins()) {
@@ -196,20 +223,21 @@ bool Attachment::has_channel_requests() const {
 }
 
 SessionList Attachment::take_sessions() {
-  has_orphaned_writes_ |= requests_.has_submitted_writes();
+  if (session_) {
+    has_orphaned_writes_ |= has_channel_requests();
+    record_server_progress(session_->get_shared_state());
+    if (!target_.dependencies.is_empty()) previous_instance_ = session_->share_instance();
+  }
   requests_.fail_submitted_writes();
   requests_.fail_unsubmitted_requests(ErrorCode::kUnavailable,
                                       "the submitting thread exited; the request had no effect");
   if (poll_descriptor_) poll_descriptor_->remove_sources();
-  if (session_) {
-    record_server_progress();
-    move_session_to_list();
-  }
+  if (session_) move_session_to_list();
   return std::exchange(pinning_sessions_, {});
 }
 
 bool Attachment::is_in_use() const {
-  return requests_.get_request_count() != 0 || !pinning_sessions_.empty() ||
+  return requests_.has_awaited_requests() || !pinning_sessions_.empty() ||
          (session_ && session_->has_pins());
 }
 
@@ -295,6 +323,9 @@ Status Attachment::submit_request(Request request) {
                       "the handle has {} pending requests; call pagepool_poll_completions first",
                       requests_.get_request_count());
   }
+  // Its completion would be another loss, so repeating each failed write at once would never end.
+  if (request.is_write() && requests_.is_reporting_loss())
+    return copy_failure(ErrorCode::kBusy, kLostWriteText);
   PAGEPOOL_TRY(prepare_session(request.timer));
   requests_.start_request(*session_, request);
   // The supervisor stores the stage and then loads the submitted counts. So it finishes this write,
@@ -313,6 +344,7 @@ Status Attachment::submit_request(Request request) {
 
 void Attachment::wait_for_completion(TimePoint deadline) {
   if (poll_descriptor_ && session_) session_->drain_wake_pipe();
+  revoke_lost_results();
   wait_for_requests(
       [this] { return requests_.has_completions() || requests_.get_request_count() == 0; },
       deadline);
@@ -365,11 +397,11 @@ Status Attachment::prefetch_pages(PageKey first_key, std::size_t page_count) {
   return {};
 }
 
-Status Attachment::wait_for_writes() {
+Status Attachment::wait_for_writes(FenceScope scope) {
   PAGEPOOL_TRY(get_live_session());
   PAGEPOOL_TRY(wait_for_fence(*session_, target_.call_limit));
   PAGEPOOL_TRY(get_live_session());
-  return {};
+  return check_requests_are_decided(session_->get_shared_state(), scope);
 }
 
 Status Attachment::wait_for_commits() {
@@ -399,6 +431,7 @@ Status Attachment::wait_for_commits() {
 
 Status Attachment::flush_writes() {
   PAGEPOOL_TRY(wait_for_commits());
+  revoke_lost_results();
   if (!std::exchange(target_.dependencies.is_lost, false) && !requests_.has_lost_write()) return {};
   return copy_failure(
       ErrorCode::kOutcomeUnknown,
@@ -417,7 +450,9 @@ Status Attachment::set_commit_mode(bool defers_commits) {
 // NOLINTNEXTLINE(misc-no-recursion): once per restart.
 Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
   const auto is_answered = [this] { return !is_control_request_pending(session_->get_mailbox()); };
-  if (target_.defers_commits) PAGEPOOL_TRY(wait_for_commits());
+  // Afterwards every earlier write of the handle has its final outcome.
+  if (target_.defers_commits || requests_.has_awaited_writes()) PAGEPOOL_TRY(wait_for_commits());
+  if (requests_.has_lost_write()) return copy_failure(ErrorCode::kUnavailable, kLostWriteText);
   if (target_.dependencies.is_lost)
     return copy_failure(ErrorCode::kUnavailable, kLostDependencyText);
   // An earlier call may have ended before its reply.
@@ -455,6 +490,8 @@ Result<int> Attachment::get_poll_descriptor() {
 
 Status Attachment::export_requests(TransferredHandle state, const Implementation& successor,
                                    pagepool_handle** new_handle) {
+  target_.dependencies.discard_versions();
+  revoke_lost_results();
   const std::vector<TransferredRequest> requests = requests_.export_requests();
   state.requests = requests.data();
   state.request_count = requests.size();
@@ -480,6 +517,10 @@ Status Attachment::export_requests(TransferredHandle state, const Implementation
 
 Status Attachment::import_requests(const TransferredHandle& state) {
   requests_.import_requests({state.requests, state.request_count});
+  // Release 0.4.0 does not revoke results.
+  if (state.has_lost_dependencies != 0 &&
+      state.size_bytes <= offsetof(TransferredHandle, lock_epoch))
+    requests_.revoke_results(/*first_lost_lsn=*/0, ErrorCode::kOutcomeUnknown);
   // It gets its addresses once nothing else can fail.
   auto pool = std::make_unique<RetainedPool>();
   for (const TransferredChunk& chunk : std::span(state.chunks, state.chunk_count))
@@ -491,6 +532,13 @@ Status Attachment::import_requests(const TransferredHandle& state) {
   pool->addresses.emplace(AddressRange::adopt_range({state.pool_address, state.pool_range_bytes}));
   retained_pool_ = std::move(pool);
   return {};
+}
+
+void Attachment::finish_call() {
+  // A child of fork() needs this LSN to tell whether the results of the call were rolled back.
+  if (session_)
+    target_.progress.durable_lsn = session_->get_shared_state().header->log.published_lsn.load();
+  update_poll_descriptor();
 }
 
 void Attachment::update_poll_descriptor() {

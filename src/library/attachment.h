@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "access/write_fence.h"
 #include "library/attach_target.h"
 #include "library/poll_descriptor.h"
 #include "library/request_queue.h"
@@ -52,7 +53,7 @@ class Attachment {
   Status prefetch_pages(PageKey first_key, std::size_t page_count);
 
   // Waits for the writes that any process has submitted.
-  Status wait_for_writes();
+  Status wait_for_writes(FenceScope scope);
 
   Status set_commit_mode(bool defers_commits);
   // Waits until everything that the handle has written or read is committed.
@@ -61,9 +62,8 @@ class Attachment {
   Result<VolumeId> run_volume_request(const VolumeRequest& request);
 
   Result<int> get_poll_descriptor();
-  // Makes the poll descriptor, if there is one, readable when wait_for_completion() has work.
   // Call it after every other operation.
-  void update_poll_descriptor();
+  void finish_call();
 
   // Adds the requests, the poll descriptor and the retained pool to `state`, and moves them to a
   // handle of `successor`.
@@ -86,7 +86,11 @@ class Attachment {
   // For a call that wait_for_requests() has left unfinished and without an effect.
   [[nodiscard]] Failure make_wait_failure() const;
   void move_session_to_list();
-  void record_server_progress();
+  void record_server_progress(const SharedState& shared);
+  void release_previous_instance();
+  void revoke_lost_results();
+  // Makes the poll descriptor, if there is one, readable when wait_for_completion() has work.
+  void update_poll_descriptor();
   Status wait_for_commits();
   // Whether the channel has a request whose result is outstanding.
   [[nodiscard]] bool has_channel_requests() const;
@@ -103,12 +107,16 @@ class Attachment {
 
   std::unique_ptr<Session> session_;
   std::unique_ptr<RetainedPool> retained_pool_;  // Of the previous session, until the next one.
+  // Of a session that take_sessions() removed, while the outcome of its deferred writes is open.
+  std::shared_ptr<const MappedInstance> previous_instance_;
   AttachTarget& target_;
   TimePoint attach_time_;         // When replace_session() last succeeded.
   SessionList pinning_sessions_;  // Replaced ones. Each stays mapped until its last unpin.
   SessionList spare_list_node_;   // So that a detach or a thread exit need not allocate.
   // The last owner exited with writes in its channel, which a new channel could overtake.
   bool has_orphaned_writes_ = false;
+  // The listener accepts connections during `pagepool restart`, but nobody answers them.
+  bool is_server_restarting_ = false;
   RequestQueue requests_;
   std::optional<PollDescriptor> poll_descriptor_;
 };

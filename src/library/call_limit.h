@@ -32,6 +32,11 @@ class CallLimit {
   [[nodiscard]] TimePoint get_deadline() const {
     return is_interrupted_.load() ? TimePoint() : deadline_;
   }
+  // The same for a wait from `start_time`, which may be in a hit. A hit calls no begin_call().
+  [[nodiscard]] TimePoint get_pause_deadline(TimePoint start_time) const {
+    if (is_interrupted_.load()) return TimePoint();
+    return timeout == Duration::zero() ? TimePoint::max() : start_time + timeout;
+  }
   [[nodiscard]] bool has_ended() const { return get_deadline() <= get_time(); }
 
   // For a call that has ended without an effect. It allocates no message.

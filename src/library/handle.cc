@@ -8,6 +8,8 @@
 #include <set>
 #include <tuple>
 
+#include "library/server_library.h"
+
 namespace pagepool::library {
 namespace {
 
@@ -30,9 +32,11 @@ Status register_thread() {
   static constinit int key_errno = 0;
   ::pthread_once(&once, [] {
     key_errno = ::pthread_key_create(&key, [](void*) { Handle::release_thread_sessions(); });
+    if (key_errno == 0) key_errno = register_fork_handlers();
   });
   const int system_errno = key_errno != 0 ? key_errno : ::pthread_setspecific(key, &key);
-  if (system_errno != 0) return make_system_error(system_errno, "cannot set a pthread key");
+  if (system_errno != 0)
+    return make_system_error(system_errno, "cannot register the pthread key and fork handlers");
   // After dlopen, the C++ runtime allocates a thread's exception state at its first use, and aborts
   // if that fails. So the first use must not be the throw of std::bad_alloc.
   [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
@@ -94,7 +98,8 @@ Result<Attachment*> Handle::claim_attachment() {
   for (auto next = own_sessions.begin(); next != own_sessions.end();) {
     const auto position = next++;
     std::unique_ptr<Session>& session = *position;
-    const bool is_usable = !session->is_revoked() && session->is_server_alive();
+    const bool is_usable =
+        !session->is_revoked() && session->is_server_alive() && !session->has_unconsumed_writes();
     if (is_usable &&
         (!attachment_->can_adopt_session() || session->get_socket_path() != target_.socket_path)) {
       continue;

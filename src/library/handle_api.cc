@@ -1,5 +1,6 @@
 #include <pagepool/pagepool.h>
 
+#include <cstring>
 #include <filesystem>
 
 #include "access/write_fence.h"
@@ -85,16 +86,41 @@ int api::get_info(pagepool_handle* handle, pagepool_info* info) {
   });
 }
 
+int api::get_progress(pagepool_handle* handle, pagepool_progress* progress) {
+  static_assert(sizeof(ServerProgress) <= sizeof(pagepool_progress));
+  return call_attachment(handle, [=](Attachment& attachment) -> Status {
+    PAGEPOOL_REQUIRE_POINTER(progress);
+    const Session* const session = attachment.get_current_session();
+    const ServerProgress current = session != nullptr
+                                       ? ServerProgress::load(session->get_shared_state())
+                                       : handle->get_target().progress;
+    *progress = {};
+    std::memcpy(progress, &current, sizeof(current));
+    return {};
+  });
+}
+
+int api::check_progress(pagepool_handle* handle, const pagepool_progress* progress) {
+  return call_session(handle, [=](const Session& session) -> Status {
+    PAGEPOOL_REQUIRE_POINTER(progress);
+    ServerProgress earlier;
+    std::memcpy(static_cast<void*>(&earlier), progress, sizeof(earlier));
+    if (earlier.is_continued_by(session.get_shared_state())) return {};
+    return handle->get_target().make_other_instance_error();
+  });
+}
+
 int api::wait_for_writes(pagepool_handle* handle) {
-  return call_attachment(handle,
-                         [](Attachment& attachment) { return attachment.wait_for_writes(); });
+  return call_attachment(handle, [](Attachment& attachment) {
+    return attachment.wait_for_writes(FenceScope::kAllRequests);
+  });
 }
 
 int api::wait_for_orphaned_writes(pagepool_handle* handle) {
   return call_attachment(handle, [](Attachment& attachment) -> Status {
     PAGEPOOL_ASSIGN(const Session* const session, attachment.get_live_session());
     if (!may_have_orphaned_writes(session->get_shared_state())) return {};
-    return attachment.wait_for_writes();
+    return attachment.wait_for_writes(FenceScope::kOrphanedRequests);
   });
 }
 

@@ -53,7 +53,9 @@
   F(delete_volume, (, uint32_t volume_id), (, volume_id)) \
   F(delete_volume_by_name, (, const char* name), (, name)) \
   F(get_lock_epoch, (, uint64_t* lock_epoch), (, lock_epoch)) \
-  F(set_lock_epoch, (, uint64_t lock_epoch), (, lock_epoch))
+  F(set_lock_epoch, (, uint64_t lock_epoch), (, lock_epoch)) \
+  F(get_progress, (, pagepool_progress* progress), (, progress)) \
+  F(check_progress, (, const pagepool_progress* progress), (, progress))
 // clang-format on
 
 #define PAGEPOOL_EXPAND_LIST(...) __VA_ARGS__
@@ -99,7 +101,9 @@ struct TransferredHandle {
   std::uint64_t pool_range_bytes;
   const TransferredChunk* chunks;
   std::uint64_t chunk_count;
-  std::uint64_t lock_epoch;  // Release 0.4.0 does not send it.
+  std::uint64_t lock_epoch;         // Release 0.4.0 sends neither this field nor a later one.
+  std::int32_t control_segment_id;  // These two identify the start with `start_epoch`.
+  std::int32_t control_segment_creator_pid;
 };
 
 struct Implementation {

@@ -188,17 +188,19 @@ int api::poll_completions(pagepool_handle* handle, pagepool_completion* completi
   const int error_code = call_attachment(handle, [&](Attachment& attachment) -> Status {
     PAGEPOOL_REQUIRE_POINTER(completions);
     if (capacity == 0) return make_error(ErrorCode::kInvalidArgument, "capacity is 0");
-    attachment.wait_for_completion(get_time() +
-                                   (timeout_us < 0 ? kMaxTimeout : std::min(timeout, kMaxTimeout)));
+    const TimePoint deadline =
+        get_time() + (timeout_us < 0 ? kMaxTimeout : std::min(timeout, kMaxTimeout));
+    attachment.wait_for_completion(deadline);
     while (completion_count < capacity) {
       const std::optional<Request> request = attachment.take_completion();
       if (!request) break;
       completions[completion_count++] = {request->tag, report_status(*request->result)};
     }
-    if (completion_count == 0 && attachment.has_requests() &&
-        handle->get_target().server_implementation != nullptr) {
+    if (completion_count != 0 || !attachment.has_requests()) return {};
+    if (handle->get_target().server_implementation != nullptr)
       return Failure(Error{ErrorCode::kUnsupportedVersion});
-    }
+    const CallLimit& limit = attachment.get_call_limit();
+    if (limit.get_deadline() < deadline) return limit.make_failure();
     return {};
   });
   return completion_count != 0 ? static_cast<int>(completion_count) : error_code;

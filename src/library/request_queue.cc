@@ -1,5 +1,7 @@
 #include "library/request_queue.h"
 
+#include <algorithm>
+
 #include "library/failures.h"
 
 namespace pagepool::library {
@@ -7,22 +9,6 @@ namespace {
 
 PageKey get_key(const pagepool_page& page) {
   return make_page_key(page.volume_id, page.page_number);
-}
-
-Status apply_write_result(const SharedState& shared, const WriteResult& result,
-                          std::span<pagepool_page> pages) {
-  if (result.code != ErrorCode::kOk) {
-    const pagepool_page& page =
-        pages[result.failed_page_index < pages.size() ? result.failed_page_index : 0];
-    return describe_failure(result.code, [&] {
-      return make_error(result.code, "cannot write volume_id={} page_number={}: {}", page.volume_id,
-                        page.page_number, describe_write_error(shared, result));
-    });
-  }
-  for (std::size_t index = 0; index < pages.size(); ++index) {
-    pages[index].version = result.lsn + index * shared.get_config().get_blocks_per_page();
-  }
-  return {};
 }
 
 WaitCause get_read_wait_cause(const Request& request) {
@@ -54,6 +40,7 @@ void RequestQueue::run_step(Session& session, Function function) {
 }
 
 void RequestQueue::start_request(Session& session, const Request& request) {
+  if (request.is_write()) collect_write_results(session);
   RequestList& list = request.is_write() ? unsubmitted_write_ : reads_;
   const auto position = list.emplace(list.end(), request);
   run_step(session,
@@ -110,19 +97,46 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
                             make_read_error(page.volume_id, page.page_number, result));
     }
     page.version = result.version;
+    request->newest_version = std::max(request->newest_version, result.version);
   }
   record_latency(session, *request, get_read_wait_cause(*request));
   finish_request(reads_, request, {});
+}
+
+Status RequestQueue::apply_write_result(const SharedState& shared, const WriteResult& result,
+                                        Request& request) const {
+  const std::span<pagepool_page> pages = request.pages;
+  if (result.code == ErrorCode::kBusy) return make_lost_write_error(request);
+  if (result.code != ErrorCode::kOk) {
+    const pagepool_page& page =
+        pages[result.failed_page_index < pages.size() ? result.failed_page_index : 0];
+    return describe_failure(result.code, [&] {
+      return make_error(result.code, "cannot write volume_id={} page_number={}: {}", page.volume_id,
+                        page.page_number, describe_write_error(shared, result));
+    });
+  }
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    pages[index].version = result.lsn + index * shared.get_config().get_blocks_per_page();
+  }
+  request.newest_version = result.lsn;
+  return {};
+}
+
+Failure RequestQueue::make_lost_write_error(const Request& request) const {
+  const bool must_poll = request.is_synchronous && has_lost_write();
+  return copy_failure(must_poll ? ErrorCode::kBusy : ErrorCode::kUnavailable, kLostWriteText);
 }
 
 void RequestQueue::collect_write_results(Session& session) {
   while (has_submitted_writes() && session.has_write_result()) {
     WriteResult result = session.get_write_result();
     if (!session.is_server_alive()) return;
-    // A rejection describes the pages, so it is a read.
+    // A rejection describes the pages, so it is a read. A later commit proves it like the lease.
     if (result.code != ErrorCode::kOk && result.code != ErrorCode::kOutcomeUnknown &&
         !session.holds_lease(submitted_writes_.front().term)) {
-      result.code = ErrorCode::kReadOnly;
+      const std::optional<bool> has_later_commit = session.has_later_commit();
+      if (!has_later_commit) return;
+      if (!*has_later_commit) result.code = ErrorCode::kReadOnly;
     }
     const auto request = submitted_writes_.begin();
     if (request->pages.empty()) {
@@ -130,7 +144,8 @@ void RequestQueue::collect_write_results(Session& session) {
     } else {
       record_latency(session, *request, WaitCause::kLogWrite);
       finish_request(submitted_writes_, request,
-                     apply_write_result(session.get_shared_state(), result, request->pages));
+                     apply_write_result(session.get_shared_state(), result, *request));
+      has_channel_loss_ |= is_write_loss(result.code);
     }
     session.consume_write_result();
   }
@@ -145,7 +160,7 @@ void RequestQueue::resolve_submitted_writes(Session& session) {
     if (write.front().pages.empty()) continue;
     if (result) {
       finish_request(write, write.begin(),
-                     apply_write_result(session.get_shared_state(), *result, write.front().pages));
+                     apply_write_result(session.get_shared_state(), *result, write.front()));
     } else if (write.front().has_call_returned) {
       fail_requests(write, ErrorCode::kUnavailable,
                     "the server stopped before it had logged the write, which had no effect");
@@ -160,13 +175,9 @@ void RequestQueue::submit_write(Session& session) {
   if (!session.is_serving()) return;
   unsubmitted_write_.front().term = session.get_term();
   const auto request = unsubmitted_write_.begin();
-  if (first_lost_write_ != nullptr) {
-    return finish_request(
-        unsubmitted_write_, request,
-        copy_failure(request->is_synchronous ? ErrorCode::kBusy : ErrorCode::kUnavailable,
-                     "nothing was written, because an earlier write of this handle may be "
-                     "lost; get its result from pagepool_poll_completions first"));
-  }
+  if (has_lost_write())
+    return finish_request(unsubmitted_write_, request, make_lost_write_error(*request));
+  has_channel_loss_ = has_reported_loss_ = false;
   if (session.has_lost_dependencies()) {
     return finish_request(unsubmitted_write_, request,
                           copy_failure(ErrorCode::kUnavailable, kLostDependencyText));
@@ -196,18 +207,40 @@ void RequestQueue::finish_request(RequestList& source, RequestList::iterator req
                                   Status result) {
   request->result = std::move(result);
   if (request->read_client) request->read_client->release_reads();
+  if (!request->is_synchronous && request->is_lost_write()) ++lost_write_count_;
   RequestList& target = request->is_synchronous ? synchronous_result_ : completions_;
   target.splice(target.end(), source, request);
 }
 
 void RequestQueue::fail_requests(RequestList& list, ErrorCode code, std::string_view message) {
-  while (!list.empty()) {
-    const Request& request = list.front();
-    if (first_lost_write_ == nullptr && request.is_write() && !request.is_synchronous) {
-      first_lost_write_ = &request;
+  while (!list.empty()) finish_request(list, list.begin(), copy_failure(code, message));
+}
+
+void RequestQueue::revoke_results(Lsn first_lost_lsn, ErrorCode code) {
+  for (auto next = completions_.begin(); next != completions_.end();) {
+    const auto request = next++;
+    if (!*request->result || request->newest_version < first_lost_lsn) continue;
+    if (request->is_write()) {
+      request->result = copy_failure(
+          code, "the server stopped or could not write its log before the write was acknowledged");
+      ++lost_write_count_;
+    } else {
+      request->result.reset();
+      request->read_client.reset();
+      reads_.splice(reads_.begin(), completions_, request);
     }
-    finish_request(list, list.begin(), copy_failure(code, message));
   }
+  for (Request& request : reads_) {
+    if (request.newest_version < first_lost_lsn) continue;
+    request.read_page_count = request.prefetched_page_count = 0;
+    request.newest_version = 0;
+    has_new_session_ = true;
+  }
+}
+
+bool RequestQueue::has_awaited_writes() const {
+  return std::ranges::any_of(submitted_writes_,
+                             [](const Request& request) { return !request.pages.empty(); });
 }
 
 bool RequestQueue::cancel_newest_request() {
@@ -233,7 +266,7 @@ std::vector<TransferredRequest> RequestQueue::export_requests() const {
                           has_failed ? -static_cast<int>(request.result->error().code) : 0,
                           has_failed ? request.result->error().message.c_str() : success_text,
                           request.pages.data(), request.pages.size(), request.tag,
-                          &request == first_lost_write_ ? 1U : 0U});
+                          request.is_lost_write() ? 1U : 0U});
     }
   }
   return requests;
@@ -250,7 +283,7 @@ void RequestQueue::import_requests(std::span<const TransferredRequest> requests)
         source.error_code == 0
             ? Status()
             : copy_failure(static_cast<ErrorCode>(-source.error_code), source.error_text);
-    if (source.is_lost_write != 0) first_lost_write_ = &request;
+    if (request.is_lost_write()) ++lost_write_count_;
   }
   has_new_session_ = true;
 }
@@ -287,9 +320,12 @@ Status RequestQueue::take_synchronous_result() {
 
 std::optional<Request> RequestQueue::take_completion() {
   if (completions_.empty()) return std::nullopt;
-  if (first_lost_write_ == &completions_.front()) first_lost_write_ = nullptr;
   Request request = std::move(completions_.front());
   completions_.pop_front();
+  if (request.is_lost_write()) {
+    --lost_write_count_;
+    has_reported_loss_ = has_lost_write();
+  }
   return request;
 }
 

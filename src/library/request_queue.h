@@ -12,9 +12,16 @@
 
 namespace pagepool::library {
 
+inline constexpr const char* kLostWriteText =
+    "nothing was written, because an earlier write of this handle may be lost; get its result from "
+    "pagepool_poll_completions first";
+
 struct Request {
   [[nodiscard]] bool is_write() const {
     return operation == PAGEPOOL_WRITE || operation == PAGEPOOL_WRITE_IF_UNCHANGED;
+  }
+  [[nodiscard]] bool is_lost_write() const {
+    return is_write() && result && !*result && is_write_loss(result->error().code);
   }
 
   pagepool_operation operation;
@@ -27,6 +34,7 @@ struct Request {
   std::size_t read_page_count = 0;
   std::size_t prefetched_page_count = 0;
   Lsn deferred_end_lsn = 0;  // For PageReader::read_page().
+  Lsn newest_version = 0;    // Of the pages that it has read or written.
   std::optional<Status> result;
   RequestTimer timer = RequestTimer();
 };
@@ -50,6 +58,9 @@ class RequestQueue {
   // are known. One without an effect becomes unsubmitted again, or fails if its call has returned.
   void resolve_submitted_writes(Session& session);
   void fail_unsubmitted_requests(ErrorCode code, std::string_view message);
+  // For the requests that have used a version from `first_lost_lsn` on, and whose completions were
+  // not taken: a write fails with `code`, and a read starts again.
+  void revoke_results(Lsn first_lost_lsn, ErrorCode code);
   // Tells the timers of those requests that getting a new session took from `start_time` until now.
   void add_attach_wait(TimePoint start_time);
 
@@ -78,7 +89,18 @@ class RequestQueue {
   [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
   [[nodiscard]] bool has_submitted_writes() const { return !submitted_writes_.empty(); }
   [[nodiscard]] bool has_unsubmitted_write() const { return !unsubmitted_write_.empty(); }
-  [[nodiscard]] bool has_lost_write() const { return first_lost_write_ != nullptr; }
+  // Whether the application has yet to take the completion of a lost write. Until then no write,
+  // volume operation or flush may succeed.
+  [[nodiscard]] bool has_lost_write() const {
+    return lost_write_count_ != 0 || (has_channel_loss_ && has_submitted_writes());
+  }
+  // Whether it has taken some of those, but not all.
+  [[nodiscard]] bool is_reporting_loss() const { return has_reported_loss_ && has_lost_write(); }
+  // Both ignore the writes whose synchronous calls have ended.
+  [[nodiscard]] bool has_awaited_writes() const;
+  [[nodiscard]] bool has_awaited_requests() const {
+    return get_request_count() != submitted_writes_.size() || has_awaited_writes();
+  }
   [[nodiscard]] bool has_synchronous_result() const { return !synchronous_result_.empty(); }
   // Counts the completions that were not taken too.
   [[nodiscard]] std::size_t get_request_count() const {
@@ -100,6 +122,9 @@ class RequestQueue {
   void run_step(Session& session, Function function);
   void advance_read(Session& session, RequestList::iterator request);
   void collect_write_results(Session& session);
+  [[nodiscard]] Status apply_write_result(const SharedState& shared, const WriteResult& result,
+                                          Request& request) const;
+  [[nodiscard]] Failure make_lost_write_error(const Request& request) const;
   void submit_write(Session& session);
   void fail_requests(RequestList& list, ErrorCode code, std::string_view message);
   void finish_request(RequestList& source, RequestList::iterator request, Status result);
@@ -109,9 +134,10 @@ class RequestQueue {
   RequestList submitted_writes_;
   RequestList completions_;
   RequestList synchronous_result_;
-  // The first write in `completions_` that the server did not answer. Until the application has
-  // taken it, later writes fail, because they could survive although it was lost.
-  const Request* first_lost_write_ = nullptr;
+  std::size_t lost_write_count_ = 0;  // In `completions_`.
+  // A submission clears these two. With the first, the wal_writer refuses `submitted_writes_`.
+  bool has_channel_loss_ = false;
+  bool has_reported_loss_ = false;
   bool has_new_session_ = false;  // Its reader has not started the disk reads of `reads_`.
   std::vector<PageWrite> page_writes_;
 };

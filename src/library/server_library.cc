@@ -1,6 +1,7 @@
 #include "library/server_library.h"
 
 #include <dlfcn.h>
+#include <pthread.h>
 #include <sys/auxv.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -9,6 +10,7 @@
 
 #include <cerrno>
 #include <filesystem>
+#include <mutex>
 
 #include "base/units.h"
 
@@ -16,6 +18,8 @@ namespace pagepool::library {
 namespace {
 
 constexpr const char* kEntryPointName = "pagepool_get_implementation";
+
+constinit std::mutex load_mutex;
 
 // Such a server could control this process with ptrace(2) too.
 bool is_server_trusted(int socket) {
@@ -41,17 +45,22 @@ bool is_installed_by_root(int descriptor, const struct stat& status) {
 }
 
 // dlopen() returns a loaded library that has the same name, and descriptor numbers recur. So
-// redundant separators spell the file's identity. A debugger could not resolve /proc/self.
+// redundant separators spell the file's identity. A debugger could not resolve the link.
 Result<std::string> make_unique_path(int descriptor, const struct stat& status) {
   std::error_code error;
-  std::string path = std::filesystem::canonical("/proc/self/fd", error);
-  if (error) return make_system_error(error.value(), "cannot resolve /proc/self/fd");
+  std::string path = std::filesystem::canonical("/proc/thread-self/fd", error);
+  if (error) return make_system_error(error.value(), "cannot resolve /proc/thread-self/fd");
   for (const char bit : fmt::format("{:064b}{:b}", status.st_dev, status.st_ino))
     path += bit == '1' ? "/." : "//";
   return fmt::format("{}/{}", path, descriptor);
 }
 
 }  // namespace
+
+int register_fork_handlers() {
+  const auto unlock_mutex = [] { load_mutex.unlock(); };
+  return ::pthread_atfork([] { load_mutex.lock(); }, unlock_mutex, unlock_mutex);
+}
 
 Result<const Implementation*> load_server_library(int socket, int descriptor) {
   struct stat status {};
@@ -62,6 +71,7 @@ Result<const Implementation*> load_server_library(int socket, int descriptor) {
                       "can write, on a file system without nosuid");
   }
   PAGEPOOL_ASSIGN(const std::string path, make_unique_path(descriptor, status));
+  const std::lock_guard lock(load_mutex);
   void* library = ::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   void* entry_point = library != nullptr ? ::dlsym(library, kEntryPointName) : nullptr;
   if (entry_point == nullptr) {

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "library/detached_reads.h"
 #include "library/write_outcome.h"
 #include "platform/wait.h"
 #include "pool/pins.h"
@@ -11,6 +12,7 @@ namespace pagepool::library {
 namespace {
 
 constexpr Duration kWakePipeRetryInterval = std::chrono::seconds(1);
+constexpr Duration kWakePipeReplyTimeout = std::chrono::milliseconds(1);
 
 // Returns the listening process as this PID namespace numbers it, or 0.
 int get_peer_pid(int socket) {
@@ -38,6 +40,13 @@ Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path,
     return make_attach_failure(socket_path, {ErrorCode::kPermissionDenied,
                                              "the process is not in the server's PID namespace"});
   }
+  // A clock that is behind the server's would extend the primary's lease.
+  if (const SharedState& shared = (*instance)->shared;
+      shared.get_config().is_group_member &&
+      get_boot_time() < shared.slots[reply.slot_index].attach_time.load()) {
+    return make_attach_failure(socket_path, {ErrorCode::kPermissionDenied,
+                                             "the process is not in the server's time namespace"});
+  }
   if (const Status status = (*instance)->mapping.check_access(); !status)
     return make_attach_failure(socket_path, status.error());
   return std::make_unique<Session>(socket_path, std::move(connection.socket), std::move(*instance),
@@ -57,6 +66,10 @@ Session::Session(std::string socket_path, FileDescriptor socket,
       consumed_write_count_(channel_.submitted_count.load()),
       socket_path_(std::move(socket_path)),
       socket_(std::move(socket)) {}
+
+Session::~Session() {
+  if (instance_->process.is_current()) detach_slow_reads(reader_.get_fetcher());
+}
 
 bool Session::time_read_hit(PageKey key, std::byte* destination) {
   RequestTimer timer;
@@ -86,6 +99,7 @@ SubmitStatus Session::submit_write(std::span<const PageWrite> pages) {
   WriteDeferral deferral;
   if (dependencies_ != nullptr) deferral = {true, dependencies_->get_oldest_lsn()};
   deferral.lock_epoch = lock_epoch_;
+  deferral.consumed_count = consumed_write_count_;
   return writer_.submit_write(channel_index_, consumed_write_count_, pages, /*tag=*/0,
                               /*condition_count=*/0, deferral);
 }
@@ -100,6 +114,15 @@ WriteResult Session::get_write_result() const {
   if (channel_.completed_count.load() > consumed_write_count_)
     return channel_.get_write(consumed_write_count_).result;
   return {.code = ErrorCode::kOk, .lsn = load_early_version()};
+}
+
+std::optional<bool> Session::has_later_commit() const {
+  for (std::uint64_t position = consumed_write_count_ + 1;
+       position < channel_.submitted_count.load(); ++position) {
+    if (position >= channel_.completed_count.load()) return std::nullopt;
+    if (channel_.get_write(position).result.code == ErrorCode::kOk) return true;
+  }
+  return false;
 }
 
 void Session::consume_write_result() {
@@ -120,12 +143,18 @@ void Session::revoke_slot() {
 bool Session::request_wake_pipe() try {
   if (wake_pipe_.is_valid()) return !wake_pipe_.is_lost();
   const TimePoint now = get_time();
-  if (now < wake_pipe_retry_time_) return false;
-  wake_pipe_retry_time_ = now + kWakePipeRetryInterval;
-  auto grant = exchange_attach_messages(socket_.get(), /*needs_wake_pipe=*/true,
-                                        now + kReplyTimeout, CallLimit());
-  if (!grant || !grant->descriptors[kWakePipeDescriptorIndex].enable_guard()) return false;
-  wake_pipe_ = std::move(grant->descriptors[kWakePipeDescriptorIndex]);
+  TimePoint deadline = now;
+  if (!awaits_wake_pipe_) {
+    if (now < wake_pipe_retry_time_) return false;
+    wake_pipe_retry_time_ = now + kWakePipeRetryInterval;
+    if (!send_attach_request(socket_.get(), /*needs_wake_pipe=*/true)) return false;
+    awaits_wake_pipe_ = true;
+    deadline += kWakePipeReplyTimeout;
+  }
+  auto grant = receive_attach_reply(socket_.get(), /*needs_wake_pipe=*/true, deadline, CallLimit());
+  awaits_wake_pipe_ = !grant && grant.error().code == ErrorCode::kTimeout;
+  if (!grant || !grant->descriptors.front().enable_guard()) return false;
+  wake_pipe_ = std::move(grant->descriptors.front());
   return true;
 } catch (const std::bad_alloc&) {
   return false;

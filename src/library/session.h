@@ -36,6 +36,7 @@ class Session {
 
   Session(std::string socket_path, FileDescriptor socket, std::shared_ptr<MappedInstance> instance,
           const AttachReply& reply);
+  ~Session();
 
   // Call it just before the destruction. See MappedInstance::retain_pool().
   [[nodiscard]] std::unique_ptr<RetainedPool> retain_pool() {
@@ -126,7 +127,7 @@ class Session {
   [[nodiscard]] bool has_pins() const { return pin_count_ != 0; }
 
   // Gets the slot's wake pipe from the supervisor, unless the session has it. Returns false if that
-  // fails or has failed recently.
+  // has failed recently, or the reply has not arrived.
   [[nodiscard]] bool request_wake_pipe();
   // Returns -1 until request_wake_pipe() has succeeded. Only for waiting.
   [[nodiscard]] int get_wake_pipe() const { return wake_pipe_.get_unverified(); }
@@ -134,6 +135,7 @@ class Session {
 
   [[nodiscard]] const std::string& get_socket_path() const { return socket_path_; }
   [[nodiscard]] const MappedInstance& get_instance() const { return *instance_; }
+  [[nodiscard]] std::shared_ptr<const MappedInstance> share_instance() const { return instance_; }
   [[nodiscard]] const SharedState& get_shared_state() const { return instance_->shared; }
   [[nodiscard]] Participant& get_participant() { return participant_; }
   [[nodiscard]] Waiter& get_waiter() const { return participant_.get_slot().waiter; }
@@ -154,7 +156,12 @@ class Session {
     return channel_.completed_count.load() > consumed_write_count_ || load_early_version() != 0;
   }
   [[nodiscard]] WriteResult get_write_result() const;
+  // Whether a write after that one is committed. Returns nothing while one still can be.
+  [[nodiscard]] std::optional<bool> has_later_commit() const;
   void consume_write_result();
+  [[nodiscard]] bool has_unconsumed_writes() const {
+    return consumed_write_count_ != channel_.submitted_count.load();
+  }
   // Replaces those once the server has stopped. See find_write_outcome().
   [[nodiscard]] std::optional<WriteResult> take_write_outcome();
 
@@ -204,6 +211,7 @@ class Session {
   FileDescriptor socket_;
   FileDescriptor wake_pipe_;
   TimePoint wake_pipe_retry_time_;
+  bool awaits_wake_pipe_ = false;
   bool is_revoked_ = false;
 };
 

@@ -18,7 +18,9 @@ TransferredHandle describe_target(const AttachTarget& target) {
           .durable_lsn = target.progress.durable_lsn,
           .commit_mode = target.defers_commits ? PAGEPOOL_COMMIT_DEFERRED : PAGEPOOL_COMMIT_DURABLE,
           .has_lost_dependencies = dependencies.is_lost || !dependencies.is_empty() ? 1 : 0,
-          .lock_epoch = target.lock_epoch};
+          .lock_epoch = target.lock_epoch,
+          .control_segment_id = target.progress.control_segment.id,
+          .control_segment_creator_pid = target.progress.control_segment.creator_pid};
 }
 
 void restore_target(const TransferredHandle& state, AttachTarget& target) {
@@ -32,8 +34,9 @@ void restore_target(const TransferredHandle& state, AttachTarget& target) {
   target.progress = {.start_epoch = state.start_epoch, .durable_lsn = state.durable_lsn};
   target.defers_commits = state.commit_mode == PAGEPOOL_COMMIT_DEFERRED;
   target.dependencies.is_lost = state.has_lost_dependencies != 0;
-  if (state.size_bytes > offsetof(TransferredHandle, lock_epoch))
-    target.lock_epoch = state.lock_epoch;
+  if (state.size_bytes <= offsetof(TransferredHandle, lock_epoch)) return;
+  target.lock_epoch = state.lock_epoch;
+  target.progress.control_segment = {state.control_segment_id, state.control_segment_creator_pid};
 }
 
 }  // namespace

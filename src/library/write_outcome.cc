@@ -27,7 +27,7 @@ std::optional<Lsn> find_recovered_lsn(const SharedState& shared) {
   if (recovered_lsn == log.published_lsn.load()) return recovered_lsn;
   const std::uint32_t checksum = shared.header->stable.recovered_checksum.load();
   const auto is_last = [&](const BatchRecord& batch) {
-    return batch.next_lsn == recovered_lsn && (checksum == 0 || checksum == batch.header_checksum);
+    return batch.next_lsn == recovered_lsn && batch.header_checksum == checksum;
   };
   if (find_unpublished_batch(log, is_last) == nullptr) return std::nullopt;
   return recovered_lsn;

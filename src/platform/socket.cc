@@ -37,7 +37,7 @@ struct Endpoint {
     sockaddr_un local;
   };
   socklen_t size_bytes = sizeof(sockaddr_storage);
-  FileDescriptor directory;  // Keeps a /proc/self/fd path in `local` valid.
+  FileDescriptor directory;  // Keeps a /proc/thread-self/fd path in `local` valid.
 };
 
 union ControlBuffer {
@@ -57,8 +57,8 @@ Result<Endpoint> resolve_unix_path(const std::string& path) {
     if (!endpoint.directory.is_valid()) {
       return make_system_error(errno, "cannot open the directory of socket {}", path);
     }
-    short_path =
-        fmt::format("/proc/self/fd/{}/{}", endpoint.directory.get(), path.substr(name_offset));
+    short_path = fmt::format("/proc/thread-self/fd/{}/{}", endpoint.directory.get(),
+                             path.substr(name_offset));
   }
   if (short_path.size() > kMaxPathBytes) {
     return make_error(ErrorCode::kInvalidArgument,

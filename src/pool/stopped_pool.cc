@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "layout/shared_state.h"
+#include "layout/fingerprint.h"
 #include "platform/process_exit.h"
 
 namespace pagepool {
@@ -77,6 +77,13 @@ bool StoppedPool::is_supervisor_running() const {
          (liveness.load() & FUTEX_TID_MASK) != 0;
 }
 
+const ControlHeader* StoppedPool::find_control_header() const {
+  const auto* header = reinterpret_cast<const ControlHeader*>(segment_.get_range().data());
+  const bool has_same_layout = info_.size_bytes >= sizeof(ControlHeader) &&
+                               header->layout_fingerprint == get_layout_fingerprint();
+  return has_same_layout ? header : nullptr;
+}
+
 ExtentRange StoppedPool::get_chunk_extents(std::uint32_t chunk_index) const {
   return {chunk_index == 0 ? 0 : get_element(header_->chunk_end_extents, chunk_index - 1),
           get_element(header_->chunk_end_extents, chunk_index)};
@@ -109,9 +116,10 @@ StableArray<Atomic<std::uint32_t>> StoppedPool::get_slot_pins(std::uint32_t slot
 }
 
 bool StoppedPool::is_slot_live(std::uint32_t slot_index) const {
-  return (get_element(header_->slot_liveness, slot_index).load() & FUTEX_TID_MASK) != 0 &&
+  const int thread_id = get_element(header_->slot_liveness, slot_index).load() & FUTEX_TID_MASK;
+  return thread_id != 0 &&
          (header_->supervisor_pid != info_.identity.creator_pid ||
-          !has_process_exited(get_element(header_->slot_pids, slot_index).load()));
+          !has_thread_exited(get_element(header_->slot_pids, slot_index).load(), thread_id));
 }
 
 bool StoppedPool::is_slot_in_step(std::uint32_t slot_index) const {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "layout/stable_header.h"
+#include "layout/shared_state.h"
 
 namespace pagepool {
 
@@ -19,6 +19,8 @@ class StoppedPool {
   [[nodiscard]] StableHeader& get_header() const { return *header_; }
   [[nodiscard]] const SegmentInfo& get_segment() const { return info_; }
   [[nodiscard]] bool is_supervisor_running() const;
+  // Returns null unless the start had this build's layout.
+  [[nodiscard]] const ControlHeader* find_control_header() const;
 
   // Its identity is all zeros if the chunk never existed.
   [[nodiscard]] SegmentInfo get_chunk_segment(std::uint32_t chunk_index) const;

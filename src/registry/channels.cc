@@ -22,6 +22,21 @@ bool notify_pending_requests(const SharedState& shared, const Waker& waker,
   return has_writes || has_control;
 }
 
+bool has_undecided_request(const SharedState& shared, const Channel& channel) {
+  const LogState& log = shared.header->log;
+  const StreamState& stream = shared.header->stream;
+  return (log.write_errno.load() != 0 ||
+          stream.has_abandoned_batches(stream.applied_mode.load())) &&
+         channel.abandoned_end_lsn.load() > log.published_lsn.load();
+}
+
+Failure make_undecided_request_error() {
+  return make_error(
+      ErrorCode::kIo,
+      "the log cannot be written, so a request with an unknown outcome can still take "
+      "effect at the next start; repeat the fence once writes resume");
+}
+
 std::span<const ChannelIndex> ReadyChannels::take_channels() {
   const std::uint32_t channel_count = shared_.header->used_channel_count.load();
   if (std::exchange(is_first_call_, false)) {

@@ -20,6 +20,13 @@ void notify_service(const SharedState& shared, const Waker& waker, ServiceId ser
 bool notify_pending_requests(const SharedState& shared, const Waker& waker,
                              ChannelIndex channel_index);
 
+// Whether a request of the channel has completed with kOutcomeUnknown and can still take effect:
+// the next start or primary may find its abandoned batch. Call it after loading the counts.
+[[nodiscard]] bool has_undecided_request(const SharedState& shared, const Channel& channel);
+
+// The error of a client's fence that covers such a request.
+[[nodiscard]] Failure make_undecided_request_error();
+
 // A service's source of channels that may have a new request.
 class ReadyChannels {
  public:

@@ -86,17 +86,20 @@ void Participant::pause_during_barriers() {
       applied_barrier_.epoch - (applied_barrier_.kind == BarrierKind::kSwitch ? 1 : 0);
   if (std::exchange(paused_start_epoch_, start_epoch) == start_epoch) return;
 
+  constexpr Duration kDeadlineCheckInterval = std::chrono::milliseconds(50);
   const Atomic<std::uint32_t>& change_count = shared_.header->barrier.change_count;
-  const TimePoint deadline = get_time() + kMaxBarrierPause;
+  const TimePoint start_time = get_time();
   while (true) {
     const std::uint32_t observed_change_count = change_count.load();
     arrive_at_current_barrier();
-    const Duration remaining_time = deadline - get_time();
+    const Duration remaining_time =
+        std::min(start_time + kMaxBarrierPause, get_pause_deadline_(start_time)) - get_time();
     if (applied_barrier_.kind == BarrierKind::kNone || remaining_time <= Duration::zero()) return;
     // The wait is a safe point, in slices short enough for the watchdog to see progress.
     end_step();
-    wait_on_futex(change_count, observed_change_count,
-                  std::min(remaining_time, shared_.get_config().stall_timeout / 8));
+    wait_on_futex(
+        change_count, observed_change_count,
+        std::min({remaining_time, kDeadlineCheckInterval, shared_.get_config().stall_timeout / 8}));
     slot_.step_count.store(++step_count_);
   }
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <utility>
 
 #include "latency/latency_recorder.h"
 #include "layout/shared_state.h"
@@ -40,6 +42,11 @@ class Participant {
   }
   void end_step() { slot_.step_count.store_release(++step_count_); }
 
+  // Makes a pause in begin_step() end at get_deadline(start_time), which may change.
+  void set_pause_deadline(std::function<TimePoint(TimePoint)> get_deadline) {
+    get_pause_deadline_ = std::move(get_deadline);
+  }
+
   // Tells the watchdog that a long step is advancing.
   void report_progress() { slot_.progress_count.add_as_owner(1); }
 
@@ -68,6 +75,9 @@ class Participant {
   Barrier applied_barrier_{};
   std::uint32_t mapping_sequence_ = 0;
   std::uint64_t paused_start_epoch_ = 0;  // The start barrier of the last resize that paused it.
+  std::function<TimePoint(TimePoint)> get_pause_deadline_ = [](TimePoint) {
+    return TimePoint::max();
+  };
 };
 
 // Runs the enclosing scope as one step.

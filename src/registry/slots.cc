@@ -1,6 +1,7 @@
 #include "registry/slots.h"
 
 #include "base/log.h"
+#include "platform/process_exit.h"
 
 namespace pagepool {
 
@@ -29,6 +30,12 @@ std::optional<SlotIndex> reserve_slot(const SharedState& shared, Role role, int 
 bool has_owner_ended(const ProcessSlot& slot) {
   const SlotState state = slot.state.load();
   return state != SlotState::kFree && state != SlotState::kReserved && !slot.liveness.is_held();
+}
+
+bool has_stale_liveness_lock(const ProcessSlot& slot) {
+  const int thread_id = slot.liveness.get_holder_thread_id();
+  const int pid = slot.pid.load();
+  return thread_id != 0 && thread_id != pid && has_thread_exited(pid, thread_id);
 }
 
 void free_slot(ProcessSlot& slot, SupervisorView view) {

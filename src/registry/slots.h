@@ -17,6 +17,10 @@ namespace pagepool {
 // whose owner's death the supervisor learns from waitpid or from its socket.
 [[nodiscard]] bool has_owner_ended(const ProcessSlot& slot);
 
+// Whether the liveness lock names a thread that no longer exists. The kernel does not release it if
+// a thread other than the main one calls execve(2). For such a holder this makes a system call.
+[[nodiscard]] bool has_stale_liveness_lock(const ProcessSlot& slot);
+
 // Makes has_owner_ended() true for a slot that is still reserved, and leaves any other unchanged.
 inline void cancel_reservation(ProcessSlot& slot) {
   slot.state.compare_and_swap(SlotState::kReserved, SlotState::kFenced);

@@ -20,6 +20,7 @@ enum class RecordKind : std::uint32_t {
   kFileVersions,
   kTermHistory = 16,
   kMemberIdentity = 17,
+  kStartHistory = 24,
 };
 
 // A small record stored in two consecutive blocks of a file. An update makes one copy durable

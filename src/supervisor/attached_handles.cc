@@ -107,6 +107,8 @@ Status AttachedHandles::register_handle(FileDescriptor& socket) {
                       shared.slots.size());
   }
   shared.channels[*channel_index].owner_slot_index.store(*slot_index);
+  shared.slots[*slot_index].channel_index.store(*channel_index);
+  shared.slots[*slot_index].attach_time.store(get_boot_time());
   handles_.emplace(*slot_index, Handle{*channel_index, std::move(socket), std::move(process)});
   check_huge_page_use(pid);
   PAGEPOOL_FAILPOINT("supervisor.before_attach_reply");
@@ -158,7 +160,7 @@ void AttachedHandles::answer_request(SlotIndex slot_index, const Result<AttachRe
       handle.wake_pipe = std::move(*wake_pipe);
       instance_.shared.slots[slot_index].wake_pipe_descriptor.store(handle.wake_pipe.get());
     }
-    descriptors.push_back(handle.wake_pipe.get());
+    descriptors = {handle.wake_pipe.get()};
   }
   send_reply(handle.socket,
              {.control_segment_id = instance_.memory.control.get_segment_id(),
@@ -178,7 +180,9 @@ void AttachedHandles::handle_socket_input(SlotIndex slot_index) {
 
 void AttachedHandles::handle_hangup(SlotIndex slot_index, EventLoop::Watch& watch) {
   watch.cancel();
-  cancel_reservation(instance_.shared.slots[slot_index]);
+  ProcessSlot& slot = instance_.shared.slots[slot_index];
+  cancel_reservation(slot);
+  if (has_stale_liveness_lock(slot)) record_owner_exit(slot);
   on_hangup_(slot_index);
 }
 

@@ -37,9 +37,10 @@ class ChannelAllocator {
     if (!try_free_channel(index)) draining_indexes_.push_back(index);
   }
 
-  // Frees the channel unless it has pending requests.
+  // Frees the channel unless it has pending requests, or one that fences must still find.
   [[nodiscard]] bool try_free_channel(ChannelIndex index) {
     if (notify_pending_requests(shared_, waker_, index)) return false;
+    if (has_undecided_request(shared_, get_channel(index))) return false;
     free_indexes_.push_back(index);
     return true;
   }

@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "pool/frame_adoption.h"
+#include "recovery/start_history.h"
 #include "resize/initial_pool.h"
 #include "resize/stopped_pool_release.h"
 #include "supervisor/segment_file.h"
@@ -103,8 +104,11 @@ bool PreviousMemory::release_incompatible_chunks(const InstanceConfig& config) {
   log_warning("cannot take over the cached pages: {}", *reason);
   log_pool_release_failure(release_stopped_pools(pools_));
   chunks_.clear();
-  while (pools_.size() > kMaxPredecessorCount / 2) pools_.pop_back();
-  owner_ids_.resize(pools_.size());
+  if (pools_.size() > kMaxPredecessorCount) {
+    // All of them: a remaining one would name their chunks, and a later release ignore their pins.
+    dropped_pools_.swap(pools_);
+    owner_ids_.clear();
+  }
   return true;
 }
 
@@ -168,17 +172,34 @@ void PreviousMemory::inherit_extents(const SharedState& shared, std::uint32_t ex
   record_inherited_extents(shared, pool, adopted_extent_count_, {extent_count, end_extent});
 }
 
+void PreviousMemory::record_start(const SharedState& shared) const {
+  const std::vector<StoppedPool>& pools = pools_.empty() ? dropped_pools_ : pools_;
+  std::vector<const ControlHeader*> headers;
+  for (const StoppedPool& pool : pools) {
+    if (const ControlHeader* header = pool.find_control_header()) headers.push_back(header);
+  }
+  persist_start(paths_, shared, headers);
+  for (const StoppedPool& pool : pools) {
+    StableHeader& header = pool.get_header();
+    if (header.recovered_lsn.load() != 0) continue;
+    // An adoption or a change of the log may have moved its end since the first recovery.
+    StartRecord record{.recovered_lsn = shared.header->log.recovered_lsn,
+                       .recovered_checksum = shared.header->log.published_header_checksum};
+    for (const StartRecord& start : shared.header->takeover.start_history) {
+      if (start.control_segment == pool.get_segment().identity) record = start;
+    }
+    header.recovered_checksum.store(record.recovered_checksum);
+    header.recovered_lsn.store(record.recovered_lsn);
+  }
+}
+
 void PreviousMemory::finish_takeover(const SharedState& shared) {
   const TimePoint start_time = get_time();
   if (!chunks_.empty()) adopt_frames(shared, pools_.front(), adopted_extent_count_);
+  record_start(shared);
   for (const StoppedPool& pool : pools_) {
-    StableHeader& header = pool.get_header();
-    if (header.recovered_lsn.load() == 0) {
-      header.recovered_checksum.store(shared.header->log.published_header_checksum);
-      header.recovered_lsn.store(shared.header->log.recovered_lsn);
-    }
     PAGEPOOL_FAILPOINT("takeover.before_commit");
-    header.pool_state.store_maximum(PoolState::kStale);
+    pool.get_header().pool_state.store_maximum(PoolState::kStale);
   }
   shared.header->stable.pool_state.store(PoolState::kCurrent);
   if (chunks_.empty()) return;

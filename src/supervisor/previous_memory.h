@@ -39,12 +39,14 @@ class PreviousMemory {
   void attach_chunks();
   [[nodiscard]] std::optional<std::string> find_incompatibility(const InstanceConfig& config) const;
   Status record_owner(int segment_id) const;
+  void record_start(const SharedState& shared) const;
   void inherit_extents(const SharedState& shared, std::uint32_t extent_count,
                        std::uint32_t committed_count);
 
   DataPaths paths_;
-  std::vector<StoppedPool> pools_;  // Newest first.
-  std::vector<int> owner_ids_;      // The StableHeader::owner_segment_id of each.
+  std::vector<StoppedPool> pools_;          // Newest first.
+  std::vector<int> owner_ids_;              // The StableHeader::owner_segment_id of each.
+  std::vector<StoppedPool> dropped_pools_;  // No later start will know of them.
   // Those of the newest pool, by index. Empty unless its pages can be adopted.
   std::vector<std::optional<SharedSegment>> chunks_;
   std::uint32_t adopted_extent_count_ = 0;

@@ -81,10 +81,13 @@ std::vector<SlotIndex> StallMonitor::observe_slots() {
 
   std::vector<SlotIndex> ended_slots;
   for (SlotIndex index = 0; index < has_input.size(); ++index) {
-    const ProcessSlot& slot = shared_.slots[index];
+    ProcessSlot& slot = shared_.slots[index];
+    const Role role = slot.role.load();
+    // A child of fork() can keep the handle's socket open, so an execve(2) causes no hang-up.
+    if (role == Role::kAttached && checks_timers && has_stale_liveness_lock(slot))
+      record_owner_exit(slot);
     if (has_owner_ended(slot)) ended_slots.push_back(index);
     const SlotState state = slot.state.load();
-    const Role role = slot.role.load();
     if (state == SlotState::kFree || state == SlotState::kFenced) continue;
     ProcessObservation process{kFirstSlotIndex + index, slot.incarnation.load(),
                                get_progress_count(slot)};
@@ -92,7 +95,9 @@ std::vector<SlotIndex> StallMonitor::observe_slots() {
     const bool is_in_step = slot.step_count.load() % 2 == 1;
     if (role == Role::kAttached) {
       process.kind = ProcessKind::kAttached;
-      process.has_work = is_in_step && slot.blocks_resize.load();
+      const bool blocks_write = shared_.header->log.has_starved_write.load() &&
+                                shared_.held_frames[index].count.load() != 0;
+      process.has_work = is_in_step && (slot.blocks_resize.load() || blocks_write);
     } else if (role == Role::kWorker) {
       // A worker that has not joined yet, or that pauses at a blocking barrier, is awake too.
       const bool is_awake = slot.waiter.mode.load() == WaitMode::kAwake;
@@ -154,7 +159,8 @@ void StallMonitor::kill_stalled_process(const Stall& stall) {
 void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
                                    std::string_view explanation) {
   const ProcessSlot& slot = shared_.slots[slot_index];
-  if (has_owner_ended(slot) || killed_slots_.contains(slot_index)) return;
+  if (has_owner_ended(slot) || has_stale_liveness_lock(slot) || killed_slots_.contains(slot_index))
+    return;
   if (sample_thread(get_thread_id(kFirstSlotIndex + slot_index)).state ==
       ThreadState::kDumpingCore) {
     return release_dumping_owner(slot_index);

@@ -9,6 +9,13 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kRecountInterval = std::chrono::milliseconds(100);
+// A write that has retried for this long is starved: other writes hold the frames that it needs.
+constexpr Duration kStarvationDelay = std::chrono::milliseconds(50);
+// It then gets the only grants, but in alternate intervals, because a stopped process may hold
+// them.
+constexpr Duration kExclusiveInterval = std::chrono::milliseconds(250);
+// Without a retry in this time, its client has stopped or cancelled it.
+constexpr Duration kRetryTimeout = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -27,9 +34,48 @@ void AdmissionQueue::add_waiters(std::span<const ChannelIndex> channel_indexes) 
 
 std::span<const ChannelIndex> AdmissionQueue::grant_admissions(TimePoint now) {
   granted_channels_.clear();
+  track_retried_write(now);
   grant_class_admissions(WriteClass::kSmall, now);
   grant_class_admissions(WriteClass::kBulk, now);
   return granted_channels_;
+}
+
+void AdmissionQueue::track_retried_write(TimePoint now) {
+  if (retried_write_) {
+    const Channel& channel = shared_.channels[retried_write_->channel_index];
+    const std::uint32_t sequence = channel.admission.load().sequence;
+    if (std::exchange(retried_write_->sequence, sequence) != sequence)
+      retried_write_->last_retry_time = now;
+    if (channel.submitted_count.load() != retried_write_->position ||
+        now - retried_write_->last_retry_time >= kRetryTimeout) {
+      retried_write_.reset();
+    }
+  }
+  for (auto queue = queues_.rbegin(); queue != queues_.rend() && !retried_write_; ++queue) {
+    if (queue->waiters.empty()) continue;
+    const Entry& waiter = queue->waiters.front();
+    if (waiter.admission.state != AdmissionState::kWaitingAgain) continue;
+    retried_write_ = {waiter.channel_index,
+                      shared_.channels[waiter.channel_index].submitted_count.load(),
+                      waiter.admission.sequence, now, now};
+  }
+  auto& has_starved_write = shared_.header->log.has_starved_write;
+  if (has_starved_write.load() != is_write_starved()) has_starved_write.store(is_write_starved());
+}
+
+bool AdmissionQueue::is_write_starved() const {
+  return retried_write_ &&
+         retried_write_->last_retry_time - retried_write_->first_retry_time >= kStarvationDelay;
+}
+
+bool AdmissionQueue::try_grant_admission(ClassQueue& queue, const Entry& waiter, TimePoint now) {
+  WriteAdmission granted = waiter.admission;
+  granted.state = AdmissionState::kGranted;
+  if (!shared_.channels[waiter.channel_index].admission.compare_and_swap(waiter.admission, granted))
+    return false;
+  queue.grants.push_back({waiter.channel_index, granted, now + kGrantTimeout});
+  granted_channels_.push_back(waiter.channel_index);
+  return true;
 }
 
 void AdmissionQueue::grant_class_admissions(WriteClass write_class, TimePoint now) {
@@ -48,15 +94,17 @@ void AdmissionQueue::grant_class_admissions(WriteClass write_class, TimePoint no
     budget = get_remaining_page_budget(shared_, write_class);
     for (const Entry& grant : queue.grants) budget -= grant.admission.page_count;
   }
+  if (is_write_starved() &&
+      (now - retried_write_->first_retry_time) / kExclusiveInterval % 2 == 0) {
+    std::erase_if(queue.waiters, [&](const Entry& waiter) {
+      return budget >= 0 && waiter.channel_index == retried_write_->channel_index &&
+             try_grant_admission(queue, waiter, now);
+    });
+    budget = -1;
+  }
   for (; budget >= 0 && !queue.waiters.empty(); queue.waiters.pop_front()) {
     const Entry& waiter = queue.waiters.front();
-    WriteAdmission granted = waiter.admission;
-    granted.state = AdmissionState::kGranted;
-    Channel& channel = shared_.channels[waiter.channel_index];
-    if (!channel.admission.compare_and_swap(waiter.admission, granted)) continue;
-    queue.grants.push_back({waiter.channel_index, granted, now + kGrantTimeout});
-    granted_channels_.push_back(waiter.channel_index);
-    budget -= granted.page_count;
+    if (try_grant_admission(queue, waiter, now)) budget -= waiter.admission.page_count;
   }
   auto& requires_grant = shared_.header->log.requires_grant[class_index];
   if (requires_grant.load() != (budget < 0)) requires_grant.store(budget < 0);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -39,7 +40,18 @@ class AdmissionQueue {
     std::deque<Entry> waiters;
     std::vector<Entry> grants;
   };
+  // A write that has found too few frames after its grant.
+  struct RetriedWrite {
+    ChannelIndex channel_index;
+    std::uint64_t position;
+    std::uint32_t sequence;  // Of its last WriteAdmission.
+    TimePoint first_retry_time;
+    TimePoint last_retry_time;
+  };
 
+  void track_retried_write(TimePoint now);
+  [[nodiscard]] bool is_write_starved() const;
+  [[nodiscard]] bool try_grant_admission(ClassQueue& queue, const Entry& waiter, TimePoint now);
   void grant_class_admissions(WriteClass write_class, TimePoint now);
   void recount_unpublished_pages();
 
@@ -48,6 +60,7 @@ class AdmissionQueue {
   std::vector<WriteAdmission> known_admissions_;  // By channel index.
   std::vector<ChannelIndex> granted_channels_;
   TimePoint recount_time_;
+  std::optional<RetriedWrite> retried_write_;
 };
 
 }  // namespace pagepool

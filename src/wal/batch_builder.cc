@@ -120,6 +120,7 @@ WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& r
     return {ErrorCode::kReadOnly};
   if (request.deferral.dependency_lsn < shared_.header->deferred.discarded_lsn.load())
     return {ErrorCode::kUnavailable};
+  if (channel.follows_lost_write(request)) return {ErrorCode::kBusy};
   for (std::uint32_t index = 0; index < request.condition_count; ++index) {
     const PageCondition& condition = channel.conditions[index];
     if (condition.key.volume_id == 0) continue;
@@ -170,6 +171,8 @@ bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
       add_unpublished_versions(write);
       page_count = new_page_count;
       batch.next_lsn = new_next_lsn;
+    } else if (is_write_loss(write.result.code)) {
+      shared_.channels[channel_index].lost_end_position.store_maximum(write.position + 1);
     }
     // One write per turn, so that a deep pipeline does not delay the other channels.
     channel_queue_.pop_front();

@@ -97,9 +97,15 @@ void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
 void BatchPublisher::abandon_batch(const BatchRecord& batch) {
   deferred_.discard_pages();
   deferred_.take_waiters(owner_slot_indexes_);
-  if (has_incomplete_volume_record(batch)) complete_volume_record(ErrorCode::kOutcomeUnknown);
+  if (has_incomplete_volume_record(batch)) {
+    const ChannelIndex channel_index = shared_.header->volume_operation.channel_index;
+    shared_.channels[channel_index].abandoned_end_lsn.store(batch.next_lsn);
+    complete_volume_record(ErrorCode::kOutcomeUnknown);
+  }
   for (const BatchedWrite& write : get_writes(batch)) {
     const bool may_be_logged = write.result.code == ErrorCode::kOk;
+    if (may_be_logged)
+      shared_.channels[write.channel_index].abandoned_end_lsn.store(batch.next_lsn);
     complete_write(write, {.code = may_be_logged ? ErrorCode::kOutcomeUnknown : ErrorCode::kIo,
                            .log_errno = shared_.header->log.write_errno.load()});
   }
@@ -115,6 +121,7 @@ void BatchPublisher::complete_write(const BatchedWrite& write, const WriteResult
     });
     WriteRequest& request = channel.get_write(write.position);
     request.result = result;
+    if (is_write_loss(result.code)) channel.lost_end_position.store_maximum(write.position + 1);
     count_unpublished_pages(shared_.header->log, request.page_count, /*sign=*/-1);
     channel.completed_count.store(write.position + 1);
   }

@@ -32,6 +32,8 @@ void DeferredPublisher::answer_writes(std::vector<SlotIndex>& slot_indexes) {
     state_.end_lsn.store_maximum(end_lsn - blocks_per_page + 1);
     Atomic<Lsn>& early_version = channel.get_early_version(write.position);
     if (early_version.load() != 0) continue;  // The client has ordered the write itself.
+    // A stop could end the wal_writer right after the answer.
+    if (shared_.header->restart.has_reached(RestartStage::kDraining)) continue;
     early_version.store(write.result.lsn);
     slot_indexes.push_back(channel.owner_slot_index.load());
   }

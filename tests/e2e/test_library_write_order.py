@@ -96,7 +96,8 @@ def test_write_does_not_overtake_those_of_the_handles_exited_thread(server):
             batches.extend(submit_writes(handle, [[0]] * 100))
 
         def write_new_page():
-            assert handle.poll_completions(0) == {0: Code.OUTCOME_UNKNOWN}
+            for _ in range(0, len(batches), 16):
+                assert handle.poll_completions(0) == {0: Code.OUTCOME_UNKNOWN}
             handle.write_pages([0], sequence=2)
             handle.call_function("wait_for_writes")
             assert handle.read_pages([0]).has_sequence(2)

@@ -133,6 +133,10 @@ class Handle:
             self.call_function("write_pages", *batch.arguments)
         return batch
 
+    def try_write(self, page_number, sequence):
+        batch = Batch(self.volume_id, [page_number], sequence)
+        return self.try_call("write_pages", *batch.arguments)
+
     def submit_request(self, operation, page_numbers, sequence=0, tag=0):
         """The caller keeps the returned batch until the request has completed."""
         batch = Batch(self.volume_id, page_numbers, sequence)

@@ -82,6 +82,8 @@ bool HistoryChecker::overlaps_removal(const PageOperation& operation) const {
 }
 
 void HistoryChecker::check_error(std::span<const PageOperation> pages, const Error& error) const {
+  const bool follows_lost_write =
+      error.message.starts_with("nothing was written, because an earlier write");
   const auto has_reason = [&](const PageOperation& operation) {
     switch (error.code) {
       case ErrorCode::kNotFound:
@@ -94,7 +96,8 @@ void HistoryChecker::check_error(std::span<const PageOperation> pages, const Err
       case ErrorCode::kBusy:
       case ErrorCode::kUnavailable:
         if (allows_failover) return true;
-        return (error.message.starts_with("nothing was written, because an earlier write") ||
+        if (allows_io_errors && follows_lost_write) return true;
+        return (follows_lost_write ||
                 error.message.starts_with("the server stopped before it had logged")) &&
                overlaps_event(operation.outage_count, outage_count_);
       case ErrorCode::kOutcomeUnknown:

@@ -43,6 +43,7 @@ class LibraryClient {
     WriteId write_id = 0;
     std::vector<Page> buffers;
     std::vector<pagepool_page> pages;
+    bool follows_lost_write = false;
   };
 
   struct PinnedCopy {
@@ -102,8 +103,10 @@ class LibraryClient {
                                  PAGEPOOL_WRITE, PAGEPOOL_WRITE_IF_UNCHANGED});
     Batch batch = start_batch(operation, workload_.draw_pages(3));
     if (operation == PAGEPOOL_SCAN || scheduler_.draw_boolean(0.6)) {
-      require_success(pagepool_submit_request(handle_, operation, batch.pages.data(),
-                                              batch.pages.size(), next_tag_));
+      const int result = pagepool_submit_request(handle_, operation, batch.pages.data(),
+                                                 batch.pages.size(), next_tag_);
+      if (result == PAGEPOOL_BUSY) return finish_batch(batch, result, /*has_versions=*/false);
+      require_success(result);
       pending_batches_.emplace(next_tag_++, std::move(batch));
       return;
     }
@@ -177,6 +180,15 @@ class LibraryClient {
     });
   }
 
+  void check_write_order(const pagepool_completion& completion, const Batch& batch) {
+    if (!batch.is_write()) return;
+    SIMULATION_REQUIRE(completion.error_code != PAGEPOOL_OK || !batch.follows_lost_write,
+                       "write {} has survived a lost earlier one", batch.write_id);
+    if (!is_write_loss(static_cast<ErrorCode>(-completion.error_code))) return;
+    for (auto& [tag, pending] : pending_batches_)
+      pending.follows_lost_write |= tag > completion.tag;
+  }
+
   void collect_completions(std::size_t max_pending_count) {
     while (pending_batches_.size() > max_pending_count) {
       const bool has_descriptor = poll_descriptor_ >= 0;
@@ -191,6 +203,7 @@ class LibraryClient {
       }
       const auto entry = pending_batches_.extract(completion.tag);
       SIMULATION_REQUIRE(entry, "request {} completed twice", completion.tag);
+      check_write_order(completion, entry.mapped());
       finish_batch(entry.mapped(), completion.error_code, /*has_versions=*/true);
     }
   }

@@ -24,6 +24,8 @@ std::unique_ptr<IoEngine> create_application_io_engine(IoBackend backend, QueueD
 // Every simulated process has the same layout.
 FileDescriptor open_installed_library() { return {}; }
 
+int library::register_fork_handlers() { return 0; }
+
 Result<const library::Implementation*> library::load_server_library(int /*socket*/,
                                                                     int /*descriptor*/) {
   std::abort();

@@ -47,6 +47,7 @@ std::uint32_t count_possible_workers(std::uint64_t /*client_descriptor_count*/) 
 
 // The simulated kernel releases every liveness lock of a process that exits.
 bool has_process_exited(int /*pid*/) { return false; }
+bool has_thread_exited(int /*pid*/, int /*thread_id*/) { return false; }
 
 void lower_worker_priority() {}
 
