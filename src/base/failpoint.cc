@@ -69,7 +69,7 @@ FailpointTable* map_table() noexcept {
 
 // Initialized before main(), so every server process inherits both from the supervisor.
 FailpointTable* const kTable = map_table();
-const pid_t kSupervisorPid = ::getpid();
+const pid_t kSupervisorPid = kTable != nullptr ? ::getpid() : 0;
 
 bool matches_process(const FailpointRule& rule) {
   if (rule.process_name[0] == '\0') return true;
