@@ -12,11 +12,15 @@
 #include "storage/file_version.h"
 #include "storage/log_file.h"
 #include "storage/private_version_table.h"
+#include "storage/term_history.h"
 #include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
 namespace pagepool {
 namespace {
+
+// An interrupted start may have left the old log one epoch ahead.
+constexpr std::uint64_t kReplacementEpochIncrement = 2;
 
 Status checkpoint_volume(const DataPaths& paths, VolumeReader& reader, VolumeId volume_id,
                          std::span<const PageVersion> versions) {
@@ -49,6 +53,25 @@ Status discard_runs(StoppedInstance& instance) {
   PAGEPOOL_TRY(persist_log_tail(instance.paths, instance.manifest.tail_lsn));
   instance.manifest.spare = {};
   return reset_spare_files(instance.paths);
+}
+
+// Begins the epoch of `record` with batches without pages that cover `block_count` blocks.
+Status write_empty_batches(const std::string& log_path, const InstanceRecord& record,
+                           std::uint64_t block_count) {
+  PAGEPOOL_ASSIGN(const File log, File::open_path(log_path, O_RDWR | O_DIRECT));
+  const LogRing ring{.instance = record};
+  const AlignedBuffer block(kBlockSizeBytes);
+  BatchHeader header{.instance_id = record.instance_id,
+                     .epoch = record.start_epoch,
+                     .next_lsn = record.epoch_start_lsn};
+  for (const Lsn end_lsn = header.next_lsn + block_count; header.next_lsn < end_lsn;) {
+    header.lsn = header.durable_lsn = header.next_lsn;
+    header.next_lsn += std::min({end_lsn - header.lsn, ring.count_blocks_until_wrap(header.lsn),
+                                 get_max_skipped_block_count(record.page_size_bytes)});
+    header.previous_checksum = encode_batch_header(header, block.get_bytes());
+    PAGEPOOL_TRY(write_durably(log, ring.get_offset_bytes(header.lsn), block.get_bytes()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -85,35 +108,24 @@ Result<Lsn> allocate_unlogged_version(StoppedInstance& instance) {
   if (is_copied_directory(paths)) PAGEPOOL_TRY(remove_file(paths.get_segment_path()));
   PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory));
   PAGEPOOL_TRY(persist_instance_record(paths, record));
-
-  const AlignedBuffer block(kBlockSizeBytes);
-  encode_batch_header({.instance_id = record.instance_id,
-                       .epoch = record.start_epoch,
-                       .lsn = lsn,
-                       .next_lsn = lsn + 1,
-                       .durable_lsn = lsn},
-                      block.get_bytes());
-  PAGEPOOL_ASSIGN(const File log, File::open_path(paths.get_log_path(), O_RDWR | O_DIRECT));
-  PAGEPOOL_TRY(
-      write_durably(log, lsn % record.log_block_count * kBlockSizeBytes, block.get_bytes()));
+  PAGEPOOL_TRY(write_empty_batches(paths.get_log_path(), record, /*block_count=*/1));
   PAGEPOOL_TRY(persist_log_tail(paths, ++manifest.tail_lsn));
   return lsn;
 }
 
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
-                           std::uint64_t block_count, ExistingLog existing_log) {
+                           std::uint64_t block_count, ExistingLog existing_log,
+                           std::uint64_t skipped_block_count) {
   PAGEPOOL_TRY(discard_runs(instance));
 
   InstanceRecord& record = instance.manifest.instance;
-  // The next start skips only the new log's share of the versions that lost writes may have had.
-  const Lsn old_skip_count = count_deferred_blocks(record.log_block_count);
-  instance.manifest.tail_lsn +=
-      old_skip_count - std::min(old_skip_count, count_deferred_blocks(block_count));
   record.log_block_count = block_count;
-  record.start_epoch += 2;  // An interrupted start may have left the old log one epoch ahead.
+  record.start_epoch += kReplacementEpochIncrement;
   record.epoch_start_lsn = instance.manifest.tail_lsn;
   instance.paths.log_directory = log_directory;
   PAGEPOOL_TRY(stage_log(instance.paths, record, existing_log));
+  PAGEPOOL_TRY(write_empty_batches(get_staging_path(instance.paths.get_log_path()), record,
+                                   skipped_block_count));
   PAGEPOOL_FAILPOINT("log_replacement.before_commit");
   PAGEPOOL_TRY(persist_instance_record(instance.paths, record));
   PAGEPOOL_FAILPOINT("log_replacement.after_commit");
@@ -127,11 +139,21 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
            format_size(block_count * kBlockSizeBytes), log_directory);
   PAGEPOOL_ASSIGN(instance.manifest.tail_lsn, checkpoint_log(instance));
   PAGEPOOL_FAILPOINT("log_replacement.after_checkpoint");
-  PAGEPOOL_TRY(switch_to_empty_log(instance, log_directory, block_count, ExistingLog::kRefuse));
+  const InstanceRecord& record = instance.manifest.instance;
+  if (block_count == record.log_block_count) {  // A member cannot change the size.
+    PAGEPOOL_TRY(preserve_term_history(instance.paths, record,
+                                       record.start_epoch + kReplacementEpochIncrement,
+                                       instance.manifest.tail_lsn));
+  }
+  // The next start skips only the new log's share of the versions that lost writes may have had.
+  const Lsn old_skip_count = count_deferred_blocks(record.log_block_count);
+  PAGEPOOL_TRY(switch_to_empty_log(
+      instance, log_directory, block_count, ExistingLog::kRefuse,
+      count_deferred_blocks(block_count) < old_skip_count ? old_skip_count : 0));
 
   // The old path can name the new file, also through a symbolic link.
   const Result<LogIdentity> old_log = read_log_identity(old_path);
-  if (!old_log || old_log->epoch >= instance.manifest.instance.start_epoch) return {};
+  if (!old_log || old_log->epoch >= record.start_epoch) return {};
   const std::string& data_directory = instance.paths.data_directory;
   if (old_path.starts_with(data_directory + "/") ||
       is_recorded_directory(old_log->data_directory, data_directory)) {

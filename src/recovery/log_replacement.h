@@ -9,8 +9,10 @@ namespace pagepool {
 
 // Persists instance.manifest.tail_lsn, switches to an empty log of `block_count` blocks in
 // `log_directory`, and updates `instance`. After a crash, either the old or the new log is current.
+// The new log begins with batches without pages that cover `skipped_block_count` blocks.
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
-                           std::uint64_t block_count, ExistingLog existing_log);
+                           std::uint64_t block_count, ExistingLog existing_log,
+                           std::uint64_t skipped_block_count = 0);
 
 // Copies every logged page to its volume file, calls switch_to_empty_log(), and removes the old log
 // unless it may belong to another data directory.

@@ -22,6 +22,14 @@ Status create_terms_file(const std::string& path, const TermHistory& history) {
   return commit_staged_file(path);
 }
 
+// Whether only starts in the group and log replacements have led to the manifest's `stored_epoch`.
+// The history is ahead by 1 after an interrupted start, and by 2 after an interrupted replacement.
+bool is_history_current(const TermHistory& history, const InstanceId& instance_id,
+                        std::uint64_t stored_epoch) {
+  return history.instance_id == instance_id && history.start_epoch >= stored_epoch &&
+         history.start_epoch <= stored_epoch + 2;
+}
+
 }  // namespace
 
 TermStart TermList::find_term(Lsn end_lsn) const {
@@ -44,14 +52,23 @@ Status prepare_term_history(const DataPaths& paths, const InstanceRecord& instan
   if (!stored && stored.error().code == ErrorCode::kNotFound)
     return create_terms_file(paths.get_terms_path(), {instance.instance_id, instance.start_epoch});
   PAGEPOOL_ASSIGN(TermHistory history, std::move(stored));
-  // The epochs are equal after an interrupted start.
-  if (history.instance_id != instance.instance_id ||
-      instance.start_epoch - history.start_epoch > 1) {
+  if (!is_history_current(history, instance.instance_id, instance.start_epoch - 1)) {
     log_warning("'{}' was changed outside its group, so its pages are compared with the primary's",
                 paths.data_directory);
     history = {.instance_id = instance.instance_id, .is_copying = history.is_copying};
   }
   history.start_epoch = instance.start_epoch;
+  return persist_term_history(paths, history);
+}
+
+Status preserve_term_history(const DataPaths& paths, const InstanceRecord& instance,
+                             std::uint64_t new_epoch, Lsn end_lsn) {
+  Result<TermHistory> stored = load_term_history(paths);
+  if (!stored && stored.error().code == ErrorCode::kNotFound) return {};
+  PAGEPOOL_ASSIGN(TermHistory history, std::move(stored));
+  if (!is_history_current(history, instance.instance_id, instance.start_epoch)) return {};
+  history.start_epoch = new_epoch;
+  history.first_lsn = std::max(history.first_lsn, end_lsn);
   return persist_term_history(paths, history);
 }
 

@@ -38,10 +38,10 @@ struct TermHistory {
   bool operator==(const TermHistory&) const = default;
 
   InstanceId instance_id{};
-  std::uint64_t start_epoch = 0;  // Of the last start in the group.
+  std::uint64_t start_epoch = 0;  // Of the last start in the group, or log replacement.
   // 1 from before a copy changes anything until the disk again equals a prefix of the group's log.
   std::uint64_t is_copying = 0;
-  // The last copy has the versions below this, and the local log has only the later batches.
+  // The local log has no batch below this, because a copy or a new log file began there.
   Lsn first_lsn = 0;
   TermList terms;
 };
@@ -49,6 +49,12 @@ struct TermHistory {
 // For a start in a group, before its epoch is stored. Creates the file, and forgets the terms if
 // anything but such a start has changed the data directory.
 Status prepare_term_history(const DataPaths& paths, const InstanceRecord& instance);
+
+// Keeps the terms valid across a replacement of the log, which changes no page and no LSN. Call it
+// before `new_epoch` replaces instance.start_epoch in the manifest. The new log begins at
+// `end_lsn`.
+Status preserve_term_history(const DataPaths& paths, const InstanceRecord& instance,
+                             std::uint64_t new_epoch, Lsn end_lsn);
 
 // Both block, and wait for the writes of a dead process. What the first returns is durable.
 Result<TermHistory> load_term_history(const DataPaths& paths);

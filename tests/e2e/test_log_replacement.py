@@ -1,0 +1,71 @@
+"""A new --wal-dir or --wal-size keeps a member's terms, and leaves no gap for a restore."""
+
+import shutil
+
+import pytest
+
+from harness.binaries import run_cli
+from harness.failpoints import Action
+from harness.pages import read_write_ids, write_pages
+from harness.server import ServerExitedError
+
+OPTIONS = {"volume": "main=8MiB", "wal_size": "40MiB", "pool_size": "64MiB", "workers": 1}
+
+
+@pytest.fixture(autouse=True)
+def remove_logs(tmp_path):
+    yield
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("failpoint", [None, "before_commit", "after_commit"])
+def test_members_keep_their_terms_with_a_new_log_directory(start_group, tmp_path, failpoint):
+    group = start_group(copies=2, failpoints=failpoint is not None, **OPTIONS)
+    write_pages(group.wait_for_primary().connect(), range(10), 2)
+    for member in group.members:
+        member.stop()
+    for index, member in enumerate(group.members):
+        member.options["wal_dir"] = tmp_path / f"log{index}"
+        if failpoint:
+            member.failpoints.arm(f"log_replacement.{failpoint}", Action.KILL)
+            with pytest.raises(ServerExitedError):
+                member.start()
+            if index == 0:  # After a crash, either directory starts.
+                member.options["wal_dir"] = member.data_directory
+        member.start()
+        assert "changed outside its group" not in member.read_log()
+    client = group.wait_until_in_sync()[0].connect()
+    write_pages(client, [10], 3)
+    assert read_write_ids(client, range(11)) == [2] * 10 + [3]
+
+
+def test_member_behind_a_replaced_log_catches_up(start_group, tmp_path):
+    group = start_group(copies=2, min_copies=1, **OPTIONS)
+    primary, standby = group.wait_until_in_sync()
+    standby.stop()
+    write_pages(primary.connect(), range(10), 2)
+    primary.options["wal_dir"] = tmp_path / "log"
+    primary.restart()
+    assert "changed outside its group" not in primary.read_log()
+    standby.start()
+    assert group.wait_until_in_sync()[0] is primary
+    standby.run_cli("promote")
+    assert read_write_ids(standby.connect(), range(10)) == [2] * 10
+
+
+def test_smaller_log_continues_a_backup(start_server, tmp_path):
+    server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
+    directory = ("--data-dir", server.data_directory)
+    server.run_cli("backup", tmp_path / "outdated")
+    write_pages(server.connect(), [0], 1)
+    server.stop()
+    run_cli("backup", tmp_path / "backup", *directory)
+    server.options["wal_size"] = "33MiB"
+    write_pages(server.start().connect(), [1], 2)
+    server.stop()
+    shutil.rmtree(server.data_directory)
+    arguments = (*directory, "--wal-dir", tmp_path / "log")
+    result = run_cli("restore", tmp_path / "outdated", *arguments, expected_exit_code=1)
+    assert "both lack the writes" in result.stderr
+    run_cli("restore", tmp_path / "backup", *arguments)
+    assert read_write_ids(server.start().connect(), [0, 1]) == [1, 2]
