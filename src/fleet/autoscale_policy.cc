@@ -40,11 +40,26 @@ std::size_t AutoscalePolicy::add_host() {
   return next_host_index_++;
 }
 
+std::optional<std::string> AutoscalePolicy::record_primary(const Host& host,
+                                                           const HostStatus& status,
+                                                           TimePoint now) {
+  Primary& primary = primaries_.try_emplace(status.group, Primary{status, now}).first->second;
+  // Hosts are polled concurrently, so this reply may be from before that term.
+  if (status.term < primary.status.term && host.status_time < primary.term_time)
+    return std::nullopt;
+  if (status.term != primary.status.term) primary.term_time = now;
+  return detect_group_regression(std::exchange(primary.status, status), status);
+}
+
 std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index,
                                                           const HostStatus& status, TimePoint now) {
   Host& host = hosts_.at(host_index);
   std::optional<std::string> regression;
   if (host.status) regression = detect_regression(*host.status, status);
+  if (status.role == "primary") {
+    if (auto group_regression = record_primary(host, status, now))
+      regression = std::move(group_regression);
+  }
   if (regression) host = {.is_held = host.is_held};
 
   const auto clamp_to_host_limits = [&status](std::uint64_t size_bytes) {

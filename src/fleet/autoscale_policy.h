@@ -47,7 +47,7 @@ class AutoscalePolicy {
   // A held host keeps its size, which counts against the budget.
   void set_held(std::size_t host_index, bool is_held) { hosts_.at(host_index).is_held = is_held; }
 
-  // Returns the result of detect_regression().
+  // Returns the result of detect_regression() or detect_group_regression().
   std::optional<std::string> record_status(std::size_t host_index, const HostStatus& status,
                                            TimePoint now);
   void record_unreachable(std::size_t host_index);
@@ -83,6 +83,13 @@ class AutoscalePolicy {
     TimePoint pressure_hold_end;
   };
 
+  struct Primary {
+    HostStatus status;
+    TimePoint term_time;  // When its term was first seen.
+  };
+
+  std::optional<std::string> record_primary(const Host& host, const HostStatus& status,
+                                            TimePoint now);
   // A standby has no reads, but needs its primary's pool from the moment of a failover.
   [[nodiscard]] PoolDemand get_standby_demand(const Host& host, const HostStatus& status) const;
   [[nodiscard]] bool is_under_pressure(const HostStatus& status) const;
@@ -102,6 +109,7 @@ class AutoscalePolicy {
 
   AutoscaleSettings settings_;
   std::map<std::size_t, Host> hosts_;
+  std::map<std::string, Primary> primaries_;  // The latest one of each group, by group name.
   std::size_t next_host_index_ = 0;
 };
 

@@ -4,6 +4,16 @@
 #include <nlohmann/json.hpp>
 
 namespace pagepool {
+namespace {
+
+std::optional<std::string> detect_lsn_regression(const HostStatus& previous,
+                                                 const HostStatus& current) {
+  if (current.durable_lsn >= previous.durable_lsn) return std::nullopt;
+  return fmt::format("durable_lsn went backwards from {} to {}", previous.durable_lsn,
+                     current.durable_lsn);
+}
+
+}  // namespace
 
 Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status) try {
   HostStatus host{.instance_id = status.at("instance_id"),
@@ -48,11 +58,8 @@ Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status) try {
 
 std::optional<std::string> detect_regression(const HostStatus& previous,
                                              const HostStatus& current) {
-  if (!current.group.empty() && current.group == previous.group) {
-    // A member gets its pages back from the others, so only the group as a whole can lose any.
-    if (current.role != "primary" || current.term >= previous.term) return std::nullopt;
-    return fmt::format("the term went backwards from {} to {}", previous.term, current.term);
-  }
+  // A member gets its pages back from the others, so only the group as a whole can lose any.
+  if (!current.group.empty() && current.group == previous.group) return std::nullopt;
   if (current.instance_id != previous.instance_id) {
     return fmt::format("instance_id changed from {} to {}", previous.instance_id,
                        current.instance_id);
@@ -61,11 +68,18 @@ std::optional<std::string> detect_regression(const HostStatus& previous,
     return fmt::format("generation went backwards from {} to {}", previous.generation,
                        current.generation);
   }
-  if (current.durable_lsn < previous.durable_lsn) {
-    return fmt::format("durable_lsn went backwards from {} to {}", previous.durable_lsn,
-                       current.durable_lsn);
+  return detect_lsn_regression(previous, current);
+}
+
+std::optional<std::string> detect_group_regression(const HostStatus& previous,
+                                                   const HostStatus& current) {
+  if (current.term < previous.term)
+    return fmt::format("the term went backwards from {} to {}", previous.term, current.term);
+  if (current.term == previous.term && current.instance_id != previous.instance_id) {
+    return fmt::format("the primary of term {} changed from instance_id {} to {}", current.term,
+                       previous.instance_id, current.instance_id);
   }
-  return std::nullopt;
+  return detect_lsn_regression(previous, current);
 }
 
 }  // namespace pagepool

@@ -49,4 +49,8 @@ Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status);
 [[nodiscard]] std::optional<std::string> detect_regression(const HostStatus& previous,
                                                            const HostStatus& current);
 
+// The same for the replies of two primaries of one group, of which `current` was requested later.
+[[nodiscard]] std::optional<std::string> detect_group_regression(const HostStatus& previous,
+                                                                 const HostStatus& current);
+
 }  // namespace pagepool

@@ -31,12 +31,38 @@ struct Instance : ReservedAddress {
   bool is_ready = false;
 };
 
+// A member is known by its address, so a file keeps its port. With `port` 0, any port is accepted.
+Result<ReservedAddress> reserve_member_address(const std::string& data_directory,
+                                               std::uint16_t port) {
+  const std::string port_path = data_directory + ".port";
+  if (std::error_code error; std::filesystem::exists(data_directory, error)) {
+    std::uint16_t stored_port = 0;
+    if (std::ifstream(port_path) >> stored_port) {
+      if (port == 0 || port == stored_port)
+        return ReservedAddress::reserve_loopback_port(stored_port);
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the member in {} must keep port {}; omit --first-port", data_directory,
+                        stored_port);
+    }
+    if (port == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the member in {0} must keep its port; write the one in {0}.log to {1}, or "
+                        "choose another --data-dir",
+                        data_directory, port_path);
+    }
+  }
+  PAGEPOOL_ASSIGN(ReservedAddress reserved, ReservedAddress::reserve_loopback_port(port));
+  if (!(std::ofstream(port_path) << reserved.address.port << std::endl))
+    return make_system_error(errno, "cannot write {}", port_path);
+  return reserved;
+}
+
 Status start_instance(const LocalFleetOptions& options, const std::optional<LocalEtcd>& etcd,
                       std::list<Instance>& instances) {
-  PAGEPOOL_ASSIGN(ReservedAddress reserved,
-                  ReservedAddress::reserve_loopback_port(
-                      options.first_port == 0 ? 0 : options.first_port + instances.size()));
   const std::string data_directory = fmt::format("{}/host-{}", options.directory, instances.size());
+  const std::uint16_t port = options.first_port == 0 ? 0 : options.first_port + instances.size();
+  PAGEPOOL_ASSIGN(ReservedAddress reserved, etcd ? reserve_member_address(data_directory, port)
+                                                 : ReservedAddress::reserve_loopback_port(port));
   const std::string log_path = data_directory + ".log";
   std::vector<std::string> arguments{"serve",
                                      "--init",

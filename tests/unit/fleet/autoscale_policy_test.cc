@@ -319,6 +319,27 @@ TEST_F(AutoscalePolicyTest, ReportsEachKindOfRegressionOnceAlsoAcrossAnOutage) {
   EXPECT_EQ(record_after_outage(), std::nullopt);
 }
 
+TEST_F(AutoscalePolicyTest, ComparesTheSuccessivePrimariesOfAGroup) {
+  add_host(kGiB, kGiB);
+  add_host(kGiB, kGiB);
+  const auto record_primary = [&](std::size_t host_index, std::uint64_t term, std::uint64_t lsn) {
+    HostStatus status = hosts_[host_index];
+    status.instance_id = std::to_string(host_index);
+    status.group = "orders";
+    status.role = "primary";
+    status.term = term;
+    status.durable_lsn = lsn;
+    return policy_.record_status(host_index, status, now_ += 1s);
+  };
+  EXPECT_EQ(record_primary(0, 1, 100), std::nullopt);
+  EXPECT_EQ(record_primary(1, 2, 200), std::nullopt);
+  EXPECT_EQ(record_primary(0, 1, 150), std::nullopt);  // A delayed reply.
+  EXPECT_THAT(record_primary(0, 1, 150), Optional(HasSubstr("term went backwards")));
+  EXPECT_THAT(record_primary(1, 1, 300), Optional(HasSubstr("primary of term 1 changed")));
+  EXPECT_THAT(record_primary(0, 2, 250), Optional(HasSubstr("durable_lsn went backwards")));
+  EXPECT_EQ(record_primary(0, 2, 250), std::nullopt);
+}
+
 TEST_F(AutoscalePolicyTest, PressureCancelsOnlyAGrowAndPreventsTheNextOne) {
   add_host(kGiB, 8 * kGiB);
   HostStatus status = hosts_[0];
