@@ -72,34 +72,49 @@ void add_directory_options(CLI::App& command, DataPaths& paths, const std::strin
                   "Directory of the log, if it was moved after the last start");
 }
 
+void add_stale_member_flag(CLI::App& command, bool& allow_stale_pages) {
+  add_flag(command, "--allow-stale-pages", allow_stale_pages,
+           "Accept a member of a group that may lack acknowledged writes, such as a stopped one");
+}
+
 void normalize_directories(DataPaths& paths) {
   paths.data_directory = normalize_directory(paths.data_directory);
   paths.log_directory = normalize_directory(paths.log_directory);
 }
 
+Result<ServerStatus> query_server_status(const ClientOptions& client) {
+  PAGEPOOL_ASSIGN(const auto reply, run_control_command(client, {"POOL.STATUS"}));
+  const auto get_text = [](const nlohmann::ordered_json& object, const char* key) {
+    const auto value = object.find(key);
+    return value == object.end() || value->is_null() ? "" : value->get<std::string>();
+  };
+  ServerStatus status{.identity = {reply.at("instance_id"), reply.at("start_epoch")},
+                      .data_directory = reply.at("data_directory"),
+                      .durable_lsn = reply.at("durable_lsn"),
+                      .file_error = get_text(reply, "file_error"),
+                      .write_error = get_text(reply, "write_error")};
+  if (reply.contains("start_token"))
+    status.identity.start_token = reply.at("start_token").get<StartToken>();
+  const auto group = reply.find("replication");
+  if (group == reply.end() || group->is_null()) return status;
+  status.waiting_for = get_text(*group, "waiting_for");
+  if (group->at("role") == "primary") {
+    status.confirmed_age = Duration::zero();
+  } else if (const auto age = group->find("confirmed_age_ms");
+             age != group->end() && !age->is_null()) {
+    status.confirmed_age = std::chrono::milliseconds(age->get<std::int64_t>());
+  }
+  return status;
+}
+
 // Makes the server that `client` addresses the source of the backup.
 Status select_server(const ClientOptions& client, BackupOptions& options) {
-  auto reply = run_control_command(client, {"POOL.STATUS"});
+  Result<ServerStatus> reply = query_server_status(client);
   if (!reply) reply.error().message += "; to back up a stopped server, pass --data-dir";
-  PAGEPOOL_ASSIGN(const auto status, std::move(reply));
-  // A file that has stopped the writes can be an older copy.
-  if (const auto error = status.find("file_error");
-      error != status.end() && !error->is_null() && *error == status.at("write_error")) {
-    return make_error(ErrorCode::kIo, "cannot back up the server: {}", error->get<std::string>());
-  }
-  if (const auto group = status.find("replication");
-      group != status.end() && !group->is_null() && !group->at("waiting_for").is_null()) {
-    return make_error(
-        ErrorCode::kBusy,
-        "cannot back up a member that may lack acknowledged writes: it is waiting for {}",
-        group->at("waiting_for").get<std::string>());
-  }
-  options.data_directory = status.at("data_directory").get<std::string>();
-  ServerIdentity& server = options.server.emplace();
-  server.instance_id = status.at("instance_id").get<std::string>();
-  server.start_epoch = status.at("start_epoch").get<std::uint64_t>();
-  if (status.contains("start_token"))
-    server.start_token = status.at("start_token").get<StartToken>();
+  PAGEPOOL_ASSIGN(const ServerStatus status, std::move(reply));
+  PAGEPOOL_TRY(status.check_files());
+  options.data_directory = status.data_directory;
+  options.server = status.identity;
   if (const Result<Manifest> manifest = read_manifest({options.data_directory}); !manifest) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot read the server's data directory '{}': {}; run the backup on the "
@@ -114,7 +129,10 @@ Status select_server(const ClientOptions& client, BackupOptions& options) {
 CommandAction define_verify_command(CLI::App& command) {
   auto paths = std::make_shared<DataPaths>();
   add_directory_options(command, *paths, "Data directory of a stopped server, or a backup");
-  return [=] { return run_volume_operation(verify_pages, *paths, "verified"); };
+  return [=] {
+    normalize_directories(*paths);
+    return run_volume_operation(verify_pages, *paths, "verified");
+  };
 }
 
 CommandAction define_backup_command(CLI::App& command) {
@@ -128,11 +146,13 @@ CommandAction define_backup_command(CLI::App& command) {
                   "Bytes per second to read from the volume files; 0 for no limit");
   add_flag(command, "--for-downgrade", options->uses_format_1,
            "Write format version 1, which every release can restore");
+  add_stale_member_flag(command, options->allow_stale_pages);
   add_client_options(command, *client);
   return [=]() -> Result<ExitCode> {
     if (options->data_directory.empty()) PAGEPOOL_TRY(select_server(*client, *options));
     if (!options->server)
       client->address = {.path = DataPaths{options->data_directory}.get_socket_path()};
+    options->query_status = std::bind_front(query_server_status, *client);
     options->request_pause = [pacer = std::make_shared<BackupPacer>(*client)](Duration busy_time) {
       return pacer->request_pause(busy_time);
     };
@@ -198,6 +218,7 @@ CommandAction define_volume_adopt_command(CLI::App& command) {
   add_directory_options(command, options->paths, "Data directory of a stopped server");
   add_flag(command, "--pad", options->allow_padding, "Fill a partial last page with zeros");
   return [=]() -> Result<ExitCode> {
+    normalize_directories(options->paths);
     PAGEPOOL_TRY(run_with_progress(std::bind_front(adopt_volume, *options)));
     PAGEPOOL_TRY(print_text(fmt::format("adopted volume {}\n", options->volume_name)));
     return ExitCode::kSuccess;
@@ -213,7 +234,11 @@ CommandAction define_volume_export_command(CLI::App& command) {
                   "Size of the file, to omit the zeros that 'volume adopt --pad' appended");
   add_flag(command, "--allow-damaged-pages", options->allow_damaged_pages,
            "Continue if a page is damaged, and write zeros for it");
+  add_stale_member_flag(command, options->allow_stale_pages);
   return [=] {
+    normalize_directories(options->paths);
+    bench::install_interrupt_handler();
+    options->check_interrupt = bench::check_interrupt;
     return run_volume_operation(export_volume, *options, "exported", options->allow_damaged_pages);
   };
 }

@@ -15,6 +15,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "offline/backup_completeness.h"
 #include "offline/backup_writer.h"
 #include "offline/log_follower.h"
 #include "platform/clock.h"
@@ -27,14 +28,18 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kLogPollInterval = std::chrono::milliseconds(5);
+// An idle server logs that its last batch is published after 20 ms.
+constexpr Duration kPublicationPollInterval = std::chrono::milliseconds(30);
+constexpr Duration kPublicationTimeout = std::chrono::seconds(60);
 constexpr std::uint32_t kMaxOverrunCount = 100;
 
 class Backup {
  public:
-  Backup(const BackupOptions& options, const DataPaths& source, LogFollower follower,
+  Backup(const BackupOptions& options, const BackupSource& source, LogFollower follower,
          BackupWriter& writer, const VolumeObserver& observer)
       : options_(options),
-        source_(source),
+        backup_source_(source),
+        source_(source.paths),
         follower_(std::move(follower)),
         writer_(writer),
         observer_(observer),
@@ -48,10 +53,12 @@ class Backup {
     while (true) {
       PAGEPOOL_ASSIGN(catalog_, read_catalog());
       is_overrun_ = false;
+      logged_pages_.clear();
       PAGEPOOL_TRY(follow_log());
       if (!is_overrun_) PAGEPOOL_TRY(copy_volumes());
       if (!is_overrun_) PAGEPOOL_TRY(follower_.find_durable_lsn());
       if (!is_overrun_) PAGEPOOL_TRY(follow_log());
+      if (!is_overrun_) PAGEPOOL_TRY(confirm_last_batches());
       if (!is_overrun_) return commit_backup();
     }
   }
@@ -94,6 +101,55 @@ class Backup {
     }
     log_warning("the server overwrote an unread part of the log; comparing the volumes again");
     return {};
+  }
+
+  // Waits until the server has published or abandoned each batch that the follower has visited.
+  Status wait_for_batch_outcomes() {
+    const TimePoint deadline = get_time() + kPublicationTimeout;
+    while (follower_.has_undecided_batches()) {
+      // The next start recovers each batch that is still in the log.
+      PAGEPOOL_ASSIGN(const auto start_token, find_start_token(backup_source_.pins.front()));
+      if (!start_token) return {};
+      if (start_token != backup_source_.start_token) return make_restarted_source_error(source_);
+      const Result<ServerStatus> status = query_source_status(options_, backup_source_);
+      if (status) {
+        follower_.raise_durable_lsn(status->durable_lsn);
+      } else {
+        PAGEPOOL_TRY(follower_.find_durable_lsn());
+      }
+      if (!follower_.has_undecided_batches()) break;
+      const bool has_write_error = status && !status->write_error.empty();
+      if (has_write_error || get_time() >= deadline) {
+        return make_unpublished_batch_error(
+            has_write_error ? status->write_error
+                            : "it is incomplete after " + format_duration(kPublicationTimeout));
+      }
+      PAGEPOOL_TRY(options_.check_interrupt());
+      sleep_for(status ? kLogPollInterval : kPublicationPollInterval);
+    }
+    return {};
+  }
+
+  // Fails if the copy has a batch that the server has abandoned. It can end with an overrun.
+  Status confirm_last_batches() {
+    while (!is_overrun_) {
+      PAGEPOOL_TRY(wait_for_batch_outcomes());
+      PAGEPOOL_ASSIGN(const bool is_unchanged, follower_.verify_last_batches());
+      if (is_unchanged) break;
+      // If the ring has wrapped instead, the follower finds a successor or an overrun.
+      const Lsn end_lsn = follower_.get_next_lsn();
+      PAGEPOOL_TRY(follow_log());
+      if (follower_.get_next_lsn() == end_lsn)
+        return make_unpublished_batch_error("the server erased it");
+    }
+    return {};
+  }
+
+  [[nodiscard]] Failure make_unpublished_batch_error(const std::string& reason) const {
+    return make_error(ErrorCode::kIo,
+                      "the backup has read a write below lsn={} that may never take effect: {}; "
+                      "repeat the backup once writes succeed or the server has stopped",
+                      follower_.get_next_lsn(), reason);
   }
 
   // Follows the log until the rate limit and the server allow the next read.
@@ -160,12 +216,50 @@ class Backup {
         observer_.report_progress(completed_bytes, total_bytes);
         PAGEPOOL_TRY(wait_for_next_read(*read_bytes));
       }
+      PAGEPOOL_TRY(copy_misplaced_pages(tail_lsn));
     }
     return check_file_versions(source_, catalog_->list_stored_volumes(), pipeline_);
   }
 
-  Result<std::vector<PageVersion>> read_versions(PageKey first_key,
-                                                 std::uint32_t page_count) const {
+  // A checksum block at the wrong offset leaves valid but stale records at its intended offset.
+  void find_misplaced_pages(VolumeId volume_id, std::uint32_t block_index,
+                            std::span<const std::byte> block) {
+    const std::uint32_t intended_index =
+        identify_checksum_block(volume_id, block).value_or(block_index);
+    if (intended_index == block_index) return;
+    for (PageKey key{volume_id, intended_index * kChecksumsPerBlock};
+         const PageVersion& version : decode_checksum_block(volume_id, intended_index, block)) {
+      misplaced_pages_.push_back({key, version});
+      ++key.page_number;
+    }
+  }
+
+  Status copy_misplaced_pages(Lsn tail_lsn) {
+    for (const VersionedPage& page : std::exchange(misplaced_pages_, {})) {
+      if (is_overrun_ || page.key.page_number >= catalog_->count_stored_pages(page.key.volume_id) ||
+          !lacks_version(page) || writer_.get_version(page.key).lsn == kDamagedLsn)
+        continue;
+      if (page.version.lsn < tail_lsn) {
+        PAGEPOOL_TRY(copy_pages({&page, 1}));
+      } else {
+        expect_logged_page(page);
+      }
+    }
+    return {};
+  }
+
+  // A checksum file names only published versions, so it proves that their batches were durable.
+  void expect_logged_page(const VersionedPage& page) {
+    follower_.raise_durable_lsn(page.version.lsn + 1);
+    if (lacks_version(page)) logged_pages_.push_back(page);
+  }
+
+  [[nodiscard]] bool lacks_version(const VersionedPage& page) const {
+    return writer_.get_version(page.key).lsn < page.version.lsn &&
+           catalog_->contains_image(page.key, page.version.lsn);
+  }
+
+  Result<std::vector<PageVersion>> read_versions(PageKey first_key, std::uint32_t page_count) {
     PAGEPOOL_ASSIGN(const auto file,
                     open_for_direct_reads(source_.get_checksums_path(first_key.volume_id)));
     std::uint32_t block_index = first_key.page_number / kChecksumsPerBlock;
@@ -173,6 +267,7 @@ class Backup {
     PAGEPOOL_TRY(file->read_at(block_index * kBlockSizeBytes, blocks));
     std::vector<PageVersion> versions;
     for (; !blocks.empty(); blocks = blocks.subspan(kBlockSizeBytes)) {
+      find_misplaced_pages(first_key.volume_id, block_index, blocks);
       std::ranges::copy(decode_checksum_block(first_key.volume_id, block_index++, blocks),
                         std::back_inserter(versions));
     }
@@ -186,6 +281,7 @@ class Backup {
     runs_.apply_versions(*catalog_, first_key, versions);
     std::vector<VersionedPage> pages;
     for (PageKey key = first_key; const PageVersion& version : versions) {
+      if (version.lsn >= tail_lsn) expect_logged_page({key, version});
       const Lsn copied_lsn = writer_.get_version(key).lsn;
       if (version.lsn != copied_lsn && std::max(version.lsn, copied_lsn) < tail_lsn) {
         pages.push_back({key, version});
@@ -253,6 +349,10 @@ class Backup {
           ErrorCode::kBusy,
           "this member has copied pages from its primary during the backup; repeat it");
     }
+    for (const VersionedPage& page : logged_pages_) {
+      if (lacks_version(page))
+        PAGEPOOL_TRY(writer_.set_version(page.key, {kDamagedLsn}, /*is_intact=*/false));
+    }
     const Manifest& manifest = follower_.get_manifest();
     const auto age =
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
@@ -264,6 +364,7 @@ class Backup {
   }
 
   const BackupOptions& options_;
+  const BackupSource& backup_source_;
   const DataPaths& source_;
   LogFollower follower_;
   BackupWriter& writer_;
@@ -274,6 +375,8 @@ class Backup {
   StoredRuns runs_;
   IoPipeline pipeline_;
   std::optional<Catalog> catalog_;
+  std::vector<VersionedPage> logged_pages_;     // Versions that the follower must deliver.
+  std::vector<VersionedPage> misplaced_pages_;  // Of the volume that is being copied.
   Lsn copy_lsn_ = 0;
   bool is_overrun_ = false;
   std::uint32_t overrun_count_ = 0;
@@ -286,11 +389,12 @@ class Backup {
 Result<VolumeSummary> create_backup(const BackupOptions& options, const VolumeObserver& observer) {
   PAGEPOOL_ASSIGN(const auto source, open_backup_source(options.data_directory, options.server));
   PAGEPOOL_ASSIGN(LogFollower follower, LogFollower::create(source.paths, source.manifest));
+  PAGEPOOL_ASSIGN(const Lsn required_lsn, find_required_lsn(options, source));
+  follower.raise_durable_lsn(required_lsn);
   PAGEPOOL_ASSIGN(
       BackupWriter writer,
       BackupWriter::create(options.backup_directory, source.manifest.instance.page_size_bytes));
-  auto summary =
-      Backup(options, source.paths, std::move(follower), writer, observer).copy_instance();
+  auto summary = Backup(options, source, std::move(follower), writer, observer).copy_instance();
   if (!summary) writer.remove_files();
   return summary;
 }

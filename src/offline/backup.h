@@ -20,6 +20,11 @@ struct BackupOptions {
   // pages that end in their own CRC32C; see journal/page-checksum.md.
   bool uses_format_1 = false;
   std::optional<ServerIdentity> server;  // If set, `data_directory` must be that server's.
+  bool allow_stale_pages = false;        // Accepts a member that may lack acknowledged writes.
+  // Requests the status of the server that runs in `data_directory`.
+  std::function<Result<ServerStatus>()> query_status = []() -> Result<ServerStatus> {
+    return make_error(ErrorCode::kUnavailable, "the server's address is unknown");
+  };
   // Called every few milliseconds. An error ends the backup.
   std::function<Status()> check_interrupt = [] { return Status(); };
   // Returns how long to pause after volume reads that took `busy_time`.

@@ -27,6 +27,11 @@ Status check_server_identity(const BackupSource& source, const ServerIdentity& s
 
 }  // namespace
 
+Status ServerStatus::check_files() const {
+  if (file_error.empty() || file_error != write_error) return {};
+  return make_error(ErrorCode::kIo, "cannot back up the server: {}", file_error);
+}
+
 Result<BackupSource> open_backup_source(const std::string& data_directory,
                                         const std::optional<ServerIdentity>& server) {
   BackupSource source{.paths = {data_directory}};
@@ -37,11 +42,11 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
   paths.log_directory = get_log_directory(data_directory, source.manifest.instance);
   PAGEPOOL_TRY(check_log_file(paths.get_log_path(), source.manifest.instance));
 
-  PAGEPOOL_ASSIGN(std::optional<StartToken> token, find_start_token(data_pin));
-  if (server && server->start_token) token = server->start_token;
-  if (token) {
+  PAGEPOOL_ASSIGN(source.start_token, find_start_token(data_pin));
+  if (server && server->start_token) source.start_token = server->start_token;
+  if (source.start_token) {
     PAGEPOOL_ASSIGN(source.pins, pin_instance_files(data_pin, paths));
-    PAGEPOOL_TRY(check_start_token(source.pins, *token));
+    PAGEPOOL_TRY(check_start_token(source.pins, *source.start_token));
   } else if (source.manifest.instance.get_format_version() == kFormatVersion && is_in_use(paths)) {
     return make_error(
         ErrorCode::kBusy,
@@ -53,6 +58,12 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
   }
   PAGEPOOL_TRY(check_log_is_unshared(paths));
   return source;
+}
+
+Failure make_restarted_source_error(const DataPaths& paths) {
+  return make_error(ErrorCode::kUnavailable,
+                    "the instance in '{}' was started during the backup; repeat the backup",
+                    paths.data_directory);
 }
 
 }  // namespace pagepool

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "offline/backup_source.h"
 
 namespace pagepool {
 namespace {
@@ -42,6 +43,7 @@ Result<LogFollower::Outcome> LogFollower::read_batches(const Visitor& visitor) {
     if (was_below_tail) {
       next_lsn_ = manifest_.tail_lsn;
       previous_checksum_.reset();
+      last_batches_.clear();
       return Outcome::kOverrun;
     }
     if (next_lsn_ < manifest_.tail_lsn) continue;
@@ -49,10 +51,13 @@ Result<LogFollower::Outcome> LogFollower::read_batches(const Visitor& visitor) {
     const Lsn corrupt_lsn = next_lsn_;
     PAGEPOOL_TRY(visit_window(window, durable_lsn_, visitor));
     if (next_lsn_ == corrupt_lsn) {
-      return make_error(ErrorCode::kCorruption,
-                        "the batch header at lsn={} in '{}' is corrupt; run 'pagepool checkpoint' "
-                        "before the server stops, and then repeat the backup",
-                        next_lsn_, paths_.get_log_path());
+      return make_error(
+          ErrorCode::kCorruption,
+          "the batch header at lsn={} in '{}' is corrupt or missing, although the log was durable "
+          "up to lsn={}; if the server runs, run 'pagepool checkpoint' "
+          "before it stops, and then repeat the backup; otherwise see \"Lost log\" in "
+          "docs/backup.md",
+          next_lsn_, paths_.get_log_path(), durable_lsn_);
     }
   }
 }
@@ -62,6 +67,23 @@ Status LogFollower::find_durable_lsn() {
   PAGEPOOL_ASSIGN(const LogScan log, scan_log(ring_, next_lsn_, pipeline));
   durable_lsn_ = std::max(durable_lsn_, log.durable_lsn);
   return {};
+}
+
+bool LogFollower::has_undecided_batches() const {
+  return !last_batches_.empty() &&
+         last_batches_.back().lsn >= std::max(durable_lsn_, manifest_.tail_lsn);
+}
+
+// A durable LSN alone proves nothing, because batches without pages replace the abandoned ones.
+Result<bool> LogFollower::verify_last_batches() {
+  for (const auto& [lsn, checksum] : last_batches_) {
+    const auto blocks =
+        buffer_.get_bytes().first(ring_.get_max_header_block_count(lsn) * kBlockSizeBytes);
+    PAGEPOOL_TRY(ring_.file->read_at(ring_.get_offset_bytes(lsn), blocks));
+    const std::optional<DecodedBatch> batch = ring_.decode_header(lsn, blocks);
+    if (!batch || batch->checksum != checksum) return false;
+  }
+  return true;
 }
 
 // Reads more than `block_count` blocks if the next batch is larger.
@@ -96,6 +118,10 @@ Result<bool> LogFollower::visit_window(std::span<const std::byte>& window, Lsn d
         window.subspan(std::min((header.next_lsn - header.lsn) * kBlockSizeBytes, window.size()));
     next_lsn_ = header.next_lsn;
     previous_checksum_ = batch->checksum;
+    while (!last_batches_.empty() && last_batches_.front().lsn < header.durable_lsn)
+      last_batches_.pop_front();
+    if (header.volume_record || !header.pages.empty())
+      last_batches_.push_back({header.lsn, batch->checksum});
   }
   return window.size() < ring_.get_max_header_block_count(next_lsn_) * kBlockSizeBytes;
 }
@@ -114,9 +140,7 @@ std::uint64_t LogFollower::count_blocks(const BatchHeader& header) const {
 Status LogFollower::reload_manifest() {
   PAGEPOOL_ASSIGN(manifest_, read_manifest(paths_));
   if (manifest_.instance.start_epoch != ring_.instance.start_epoch) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the instance in '{}' was started during the backup; repeat the backup",
-                      paths_.data_directory);
+    return make_restarted_source_error(paths_);
   }
   return {};
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <span>
@@ -35,12 +37,25 @@ class LogFollower {
   // Searches past the current position for proof that the next batch is durable. read_batches()
   // then treats damage to that batch as corruption, and not as the end of the log.
   Status find_durable_lsn();
+  // The same for other proof that the server has published the log below `lsn`.
+  void raise_durable_lsn(Lsn lsn) { durable_lsn_ = std::max(durable_lsn_, lsn); }
+
+  // A batch is readable before the server publishes it, and is erased if its write then fails.
+  // Returns whether a visited batch with pages or a volume record can still have either outcome.
+  [[nodiscard]] bool has_undecided_batches() const;
+  // Returns whether the log still has those visited batches that no successor proves published.
+  Result<bool> verify_last_batches();
 
   [[nodiscard]] Lsn get_next_lsn() const { return next_lsn_; }
   // As read by the last read_batches(); its tail is at most get_next_lsn().
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
 
  private:
+  struct VisitedBatch {
+    Lsn lsn;
+    std::uint32_t checksum;
+  };
+
   Result<std::span<const std::byte>> read_window(std::uint64_t block_count);
   // Removes the visited batches from `window`, and returns false if the next one is invalid rather
   // than beyond it. Batches below `durable_lsn` are visited even if their images are corrupt.
@@ -58,6 +73,8 @@ class LogFollower {
   Lsn next_lsn_ = 0;
   Lsn durable_lsn_ = 0;
   std::optional<std::uint32_t> previous_checksum_;
+  // Those with pages or a volume record at or above the durable_lsn of the last visited header.
+  std::deque<VisitedBatch> last_batches_;
 };
 
 }  // namespace pagepool

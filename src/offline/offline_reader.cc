@@ -28,8 +28,13 @@ Result<OfflineReader> OfflineReader::open(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(LockedDirectory directory, lock_directory(paths, /*allow_creation=*/false));
   PAGEPOOL_TRY(read_copy_lsn(paths));
   PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
-  PAGEPOOL_ASSIGN(OfflineReader reader, create(instance.paths, instance.manifest));
+  PAGEPOOL_ASSIGN(OfflineReader reader, open_locked_instance(instance));
   reader.directory_ = std::move(directory);
+  return reader;
+}
+
+Result<OfflineReader> OfflineReader::open_locked_instance(const StoppedInstance& instance) {
+  PAGEPOOL_ASSIGN(OfflineReader reader, create(instance.paths, instance.manifest));
   PAGEPOOL_ASSIGN(const LogScan log,
                   recover_versions(instance.paths, instance.manifest, reader.catalog_,
                                    reader.reader_.get_runs(), reader.versions_));
@@ -122,14 +127,18 @@ Status OfflineReader::read_bytes(const CatalogEntry& volume, std::uint64_t offse
   return {};
 }
 
+Result<VolumeSummary> OfflineReader::verify_volumes(const VolumeObserver& observer) {
+  const std::vector<CatalogEntry> volumes = catalog_.list_volumes();
+  begin_pass(volumes, observer);
+  for (const CatalogEntry& volume : volumes) {
+    PAGEPOOL_TRY(read_volume(volume, [](const PageChunk&) { return Status(); }));
+  }
+  return summary_;
+}
+
 Result<VolumeSummary> verify_pages(const DataPaths& paths, const VolumeObserver& observer) {
   PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open(paths));
-  const std::vector<CatalogEntry> volumes = reader.get_catalog().list_volumes();
-  reader.begin_pass(volumes, observer);
-  for (const CatalogEntry& volume : volumes) {
-    PAGEPOOL_TRY(reader.read_volume(volume, [](const PageChunk&) { return Status(); }));
-  }
-  return reader.get_summary();
+  return reader.verify_volumes(observer);
 }
 
 }  // namespace pagepool

@@ -20,6 +20,8 @@ class OfflineReader {
   // paths.data_directory is a data directory or a backup.
   static Result<OfflineReader> open(const DataPaths& paths);
   static Result<OfflineReader> open_backup(const std::string& backup_directory);
+  // The caller keeps the data directory locked.
+  static Result<OfflineReader> open_locked_instance(const StoppedInstance& instance);
 
   // Applies `log`, whose file `log_directory` and `instance` describe, to a backup, and reports the
   // volume operations that it had to infer. Without `is_complete`, the log may lack any operation.
@@ -37,6 +39,8 @@ class OfflineReader {
   // Declares the volumes that will be read, which determine the total of the progress reports.
   void begin_pass(std::span<const CatalogEntry> volumes, const VolumeObserver& observer);
   Status read_volume(const CatalogEntry& volume, const ChunkVisitor& visit_chunk);
+  // Makes a pass over all volumes.
+  Result<VolumeSummary> verify_volumes(const VolumeObserver& observer);
   // Reads a short range within `volume`, outside any pass. A damaged page is kCorruption.
   Status read_bytes(const CatalogEntry& volume, std::uint64_t offset_bytes,
                     std::span<std::byte> destination);

@@ -6,6 +6,7 @@
 #include "offline/counter_bound.h"
 #include "offline/offline_reader.h"
 #include "offline/roll_forward.h"
+#include "platform/text_file.h"
 #include "recovery/instance_id.h"
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
@@ -86,6 +87,60 @@ Status restore_volume(const RestoreOptions& options, OfflineReader& reader,
   return create_checksum_file(options.paths, volume.id, reader.get_versions(volume), file_version);
 }
 
+// The file exists from before a restore commits its instance until its last step.
+std::string get_restore_request_path(const DataPaths& paths) {
+  return paths.data_directory + "/restore_request";
+}
+
+// Equal texts mean the same command, and no start since it created the instance with `start_epoch`.
+std::string format_restore_request(const RestoreOptions& options, const BackupRecord& backup,
+                                   std::uint64_t start_epoch) {
+  return fmt::format(
+      "instance_id={} backup_lsn={} start_epoch={} log_size_bytes={} log_directory={}\n",
+      format_instance_id(backup.instance.instance_id), backup.lsn, start_epoch,
+      options.log_size_bytes.value_or(0), options.paths.log_directory);
+}
+
+Status persist_restore_request(const DataPaths& paths, const std::string& text) {
+  PAGEPOOL_ASSIGN(const File file,
+                  File::open_path(get_restore_request_path(paths), O_WRONLY | O_CREAT | O_TRUNC));
+  return write_durably(file, 0, std::as_bytes(std::span(text)));
+}
+
+// The witness comes last, because a repetition would take its new epoch for that of a later log.
+Status finish_restore(const DataPaths& paths, const Manifest& manifest) {
+  PAGEPOOL_ASSIGN(const auto directory_record, make_directory_record(paths.data_directory));
+  if (const Status stored = persist_witness(
+          paths.witness_path, {manifest.instance.instance_id, manifest.instance.start_epoch,
+                               manifest.tail_lsn, directory_record});
+      !stored) {
+    return make_error(stored.error().code,
+                      "{}; '{}' has the restored pages, so keep it and repeat the command",
+                      stored.error().message, paths.data_directory);
+  }
+  return remove_file(get_restore_request_path(paths));
+}
+
+// Completes a restore that failed after it had committed its instance, and refuses any other one.
+Result<VolumeSummary> resume_restore(const RestoreOptions& options, const BackupRecord& backup,
+                                     const VolumeObserver& observer) {
+  const Result<Manifest> manifest = read_manifest(options.paths);
+  if (!manifest || read_text_file(get_restore_request_path(options.paths)).value_or("") !=
+                       format_restore_request(options, backup, manifest->instance.start_epoch)) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "cannot restore into '{}': it contains an instance; start it if an earlier "
+                      "restore created it; otherwise move it away, or choose "
+                      "an empty directory",
+                      options.paths.data_directory);
+  }
+  observer.report_note("completing an earlier restore of this backup, whose output still applies");
+  PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(options.paths));
+  PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open_locked_instance(instance));
+  PAGEPOOL_ASSIGN(const VolumeSummary summary, reader.verify_volumes(observer));
+  PAGEPOOL_TRY(finish_restore(options.paths, instance.manifest));
+  return summary;
+}
+
 }  // namespace
 
 Result<VolumeSummary> restore_backup(const RestoreOptions& options,
@@ -95,12 +150,7 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& options,
                   read_own_witness(options.paths.witness_path, backup.instance.instance_id));
   PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open_backup(options.backup_directory));
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(options.paths, /*allow_creation=*/true));
-  if (directory.has_instance) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "cannot restore into '{}': it contains an instance; move it away, or choose "
-                      "an empty directory",
-                      options.paths.data_directory);
-  }
+  if (directory.has_instance) return resume_restore(options, backup, observer);
   PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness));
   PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness, log));
   if (log) PAGEPOOL_TRY(roll_forward(options, *log, reader, observer));
@@ -117,15 +167,14 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& options,
     const std::string path = get_staging_path(options.paths.get_manifest_path());
     PAGEPOOL_ASSIGN(const bool is_stored, write_file_versions(path, file_versions));
     if (!is_stored) return make_system_error(ENOSPC, "cannot write '{}'", path);
+    PAGEPOOL_TRY(persist_restore_request(
+        options.paths, format_restore_request(options, backup, manifest.instance.start_epoch)));
     if (!log) return {};
     return retain_log_file(options.paths.get_log_path(), log->ring.instance.start_epoch, observer);
   };
   PAGEPOOL_TRY(create_instance(options.paths, manifest, entries, restore_volumes,
                                log ? ExistingLog::kReplace : ExistingLog::kRefuse));
-  PAGEPOOL_ASSIGN(const auto directory_record, make_directory_record(options.paths.data_directory));
-  PAGEPOOL_TRY(persist_witness(options.paths.witness_path,
-                               {manifest.instance.instance_id, manifest.instance.start_epoch,
-                                manifest.tail_lsn, directory_record}));
+  PAGEPOOL_TRY(finish_restore(options.paths, manifest));
   return reader.get_summary();
 }
 

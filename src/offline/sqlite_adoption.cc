@@ -112,18 +112,20 @@ Status copy_sqlite_database(const std::string& input_path, const std::string& pa
   return visit_volume_bytes(input_path, page_size_bytes, std::bind_front(&File::write_at, &pages));
 }
 
-bool is_sqlite_database_copy(const std::string& input_path, const std::string& pages_path,
-                             std::uint32_t page_size_bytes) {
-  const Result<File> pages = File::open_path(pages_path, O_RDONLY);
+bool is_sqlite_database_copy(const std::string& input_path, OfflineReader& reader,
+                             const CatalogEntry& volume) {
   std::vector<std::byte> stored;
   const auto compare_bytes = [&](std::uint64_t offset_bytes,
                                  std::span<const std::byte> bytes) -> Status {
-    stored.resize(bytes.size());
-    PAGEPOOL_TRY(pages->read_at(offset_bytes, stored));
-    if (std::ranges::equal(stored, bytes)) return {};
+    if (offset_bytes + bytes.size() <= volume.page_count * reader.get_page_size()) {
+      stored.resize(bytes.size());
+      PAGEPOOL_TRY(reader.read_bytes(volume, offset_bytes, stored));
+      if (std::ranges::equal(stored, bytes)) return {};
+    }
     return make_error(ErrorCode::kConflict, "the files differ after offset {}", offset_bytes);
   };
-  return pages && visit_volume_bytes(input_path, page_size_bytes, compare_bytes);
+  return check_sqlite_volume_name(std::string(volume.name.get_text()), reader.get_catalog()) &&
+         visit_volume_bytes(input_path, reader.get_page_size(), compare_bytes);
 }
 
 }  // namespace pagepool

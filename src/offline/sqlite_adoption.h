@@ -1,5 +1,6 @@
 #pragma once
 
+#include "offline/offline_reader.h"
 #include "offline/volume_adoption.h"
 
 // The parts of an adoption that concern a volume of the SQLite VFS.
@@ -18,9 +19,9 @@ Status check_sqlite_volume_name(const std::string& volume_name, const Catalog& c
 Status copy_sqlite_database(const std::string& input_path, const std::string& pages_path,
                             std::uint32_t page_size_bytes);
 
-// Whether `pages_path` has the bytes that copy_sqlite_database() writes.
-[[nodiscard]] bool is_sqlite_database_copy(const std::string& input_path,
-                                           const std::string& pages_path,
-                                           std::uint32_t page_size_bytes);
+// Whether the current pages of `volume` are what copy_sqlite_database() writes, and no journal or
+// WAL volume can have further transactions.
+[[nodiscard]] bool is_sqlite_database_copy(const std::string& input_path, OfflineReader& reader,
+                                           const CatalogEntry& volume);
 
 }  // namespace pagepool

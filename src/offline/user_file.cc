@@ -1,6 +1,7 @@
 #include "offline/user_file.h"
 
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
+#include "storage/group_file.h"
 #include "storage/instance_files.h"
 #include "storage/log_file.h"
 
@@ -46,7 +48,8 @@ bool is_reserved_path(const std::string& path) {
   };
   return std::ranges::any_of(list_required_files(paths), matches_path) ||
          std::ranges::any_of(list_optional_files(paths), matches_path) ||
-         matches_path(get_backup_record_path(directory));
+         matches_path(get_backup_record_path(directory)) ||
+         matches_path(get_group_file_path(directory)) || matches_path(paths.get_terms_path());
 }
 
 Result<bool> is_file_in_use(const std::string& path) {
@@ -54,6 +57,7 @@ Result<bool> is_file_in_use(const std::string& path) {
   const int descriptor = file.get_descriptor();
   struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
   if (::fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) return true;
+  if (::flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return true;
   // The lease ends with the descriptor. Unlike SIGIO, SIGURG is ignored if it is broken first.
   return !is_on_network_file_system(file) && ::fcntl(descriptor, F_SETSIG, SIGURG) == 0 &&
          ::fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;

@@ -9,9 +9,9 @@
 #include "offline/user_file.h"
 #include "recovery/instance_directory.h"
 #include "recovery/log_replacement.h"
-#include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
+#include "storage/group_file.h"
 #include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
@@ -30,9 +30,23 @@ struct AdoptionInput {
   bool is_vfs_database = false;
 };
 
+// Counts the hard links to `path` that interrupted adoptions have left in the volume directory.
+// VolumeStore::open() removes them.
+Result<std::uint64_t> count_orphan_links(const std::string& path, const DataPaths& paths,
+                                         const Catalog& catalog) {
+  PAGEPOOL_ASSIGN(const auto names, list_directory(paths.get_volume_directory()));
+  return std::ranges::count_if(names, [&](const std::string& name) {
+    const auto id =
+        static_cast<VolumeId>(parse_unsigned(fs::path(name).stem().string()).value_or(0));
+    return name == get_pages_file_name(id) && catalog.find_volume(id) == nullptr &&
+           is_same_file(path, paths.get_pages_path(id));
+  });
+}
+
 // Fails unless the input file can become a volume.
 Result<AdoptionInput> inspect_input(const AdoptionOptions& options, const DataPaths& paths,
-                                    std::uint32_t page_size_bytes, const VolumeObserver& observer) {
+                                    const OfflineReader& reader, const VolumeObserver& observer) {
+  const std::uint32_t page_size_bytes = reader.get_page_size();
   const std::string& path = options.input_path;
   const auto refuse_input = [&](const std::string& reason) {
     return make_error(ErrorCode::kInvalidArgument, "cannot adopt '{}': {}", path, reason);
@@ -41,7 +55,8 @@ Result<AdoptionInput> inspect_input(const AdoptionOptions& options, const DataPa
   const fs::file_status status = fs::symlink_status(path, error);
   if (error) return make_system_error(error.value(), "cannot adopt '{}'", path);
   if (!fs::is_regular_file(status)) return refuse_input("it is not a regular file");
-  if (fs::hard_link_count(path, error) != 1) {
+  PAGEPOOL_ASSIGN(const auto orphan_count, count_orphan_links(path, paths, reader.get_catalog()));
+  if (fs::hard_link_count(path, error) > 1 + orphan_count) {
     return refuse_input("it has other hard links, which would see every write; adopt a copy");
   }
   if (is_same_file(get_parent_directory(path), paths.get_volume_directory()) ||
@@ -101,13 +116,11 @@ Result<std::vector<PageVersion>> compute_versions(const File& file, std::uint32_
 }
 
 // Whether an interrupted adoption has copied the input, which has not changed since, to `volume`.
-bool is_unchanged_copy(const AdoptionOptions& options, const StoppedInstance& instance,
-                       const CatalogEntry& volume) {
-  const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;
-  const Result<AdoptionInput> input = inspect_input(options, instance.paths, page_size_bytes, {});
+bool is_unchanged_copy(const AdoptionOptions& options, const DataPaths& paths,
+                       OfflineReader& reader, const CatalogEntry& volume) {
+  const Result<AdoptionInput> input = inspect_input(options, paths, reader, {});
   return input && input->is_vfs_database &&
-         is_sqlite_database_copy(options.input_path, instance.paths.get_pages_path(volume.id),
-                                 page_size_bytes);
+         is_sqlite_database_copy(options.input_path, reader, volume);
 }
 
 // The mode changes last: until then, the file is still reachable outside the volume directory.
@@ -128,26 +141,36 @@ Status finish_move(const std::string& input_path, const std::string& pages_path)
 Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observer) {
   PAGEPOOL_TRY(validate_volume_name(options.volume_name));
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(options.paths, /*allow_creation=*/false));
+  PAGEPOOL_ASSIGN(const bool is_member, is_member_directory(options.paths));
+  if (is_member) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cannot adopt '{}': '{}' belongs to a group, which would delete the volume because its "
+        "pages are not in the log; write them to the primary, or see \"Leaving a group\" in "
+        "docs/replication.md",
+        options.input_path, options.paths.data_directory);
+  }
   PAGEPOOL_ASSIGN(StoppedInstance instance, load_stopped_instance(options.paths));
   const DataPaths& paths = instance.paths;
   const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;
-  PAGEPOOL_ASSIGN(const Catalog catalog, recover_catalog(paths, instance.manifest));
+  PAGEPOOL_ASSIGN(std::optional<OfflineReader> reader,
+                  OfflineReader::open_locked_instance(instance));
 
-  if (const CatalogEntry* existing = catalog.find_volume(options.volume_name)) {
+  if (const CatalogEntry* existing = reader->get_catalog().find_volume(options.volume_name)) {
     const std::string pages_path = paths.get_pages_path(existing->id);
     if ((is_same_file(options.input_path, pages_path) ||
-         is_unchanged_copy(options, instance, *existing)) &&
+         is_unchanged_copy(options, paths, *reader, *existing)) &&
         !is_same_file(get_parent_directory(options.input_path), paths.get_volume_directory())) {
       return finish_move(options.input_path, pages_path);
     }
     return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", options.volume_name);
   }
 
-  PAGEPOOL_ASSIGN(const AdoptionInput input,
-                  inspect_input(options, paths, page_size_bytes, observer));
+  PAGEPOOL_ASSIGN(const AdoptionInput input, inspect_input(options, paths, *reader, observer));
   if (input.is_vfs_database) {
-    PAGEPOOL_TRY(check_sqlite_volume_name(options.volume_name, catalog));
+    PAGEPOOL_TRY(check_sqlite_volume_name(options.volume_name, reader->get_catalog()));
   }
+  reader.reset();  // The checkpoint allocates its own table of page versions.
   PAGEPOOL_ASSIGN(const std::uint32_t page_count,
                   count_volume_pages(input.volume_size_bytes, page_size_bytes));
   PAGEPOOL_TRY(upgrade_format(instance));

@@ -3,9 +3,12 @@
 #include <endian.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <cstdio>
 #include <filesystem>
 
 #include "base/log.h"
+#include "offline/backup_completeness.h"
 #include "offline/offline_reader.h"
 #include "offline/user_file.h"
 #include "storage/durable_file.h"
@@ -28,6 +31,16 @@ Status check_path_is_unused(const std::string& path) {
   return make_error(ErrorCode::kAlreadyExists,
                     "cannot export to '{}': the file exists; remove it or choose another path",
                     path);
+}
+
+// Another program may have created `path` since the export began.
+Status rename_to_unused_path(const std::string& old_path, const std::string& path) {
+  if (::renameat2(AT_FDCWD, old_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0)
+    return {};
+  const int system_errno = errno;
+  PAGEPOOL_TRY(check_path_is_unused(path));
+  if (system_errno == EINVAL) return rename_file(old_path, path);  // NFS lacks RENAME_NOREPLACE.
+  return make_system_error(system_errno, "cannot rename '{}' to '{}'", old_path, path);
 }
 
 // Returns nothing for a volume that the VFS did not write.
@@ -123,6 +136,7 @@ Result<std::vector<OutputFile>> plan_export(const ExportOptions& options, Offlin
 
 Status write_chunk(const ExportOptions& options, const OutputFile& file, const PageChunk& chunk,
                    std::uint64_t page_size_bytes, const File& output) {
+  PAGEPOOL_TRY(options.check_interrupt());
   if (!chunk.damaged_page_numbers.empty() && !options.allow_damaged_pages) {
     return make_error(ErrorCode::kCorruption,
                       "cannot export volume '{}': page {} is damaged; rewrite it, or pass "
@@ -160,8 +174,9 @@ Status write_files(const ExportOptions& options, OfflineReader& reader,
       return write_chunk(options, file, chunk, reader.get_page_size(), output);
     }));
     PAGEPOOL_TRY(output.sync_data());
-    PAGEPOOL_TRY(commit_staged_file(file.path));
+    PAGEPOOL_TRY(rename_to_unused_path(output.get_path(), file.path));
     created_paths.back() = file.path;
+    PAGEPOOL_TRY(sync_directory(get_parent_directory(file.path)));
   }
   return {};
 }
@@ -177,6 +192,7 @@ Result<VolumeSummary> export_volume(const ExportOptions& options, const VolumeOb
                       options.output_path);
   }
   PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open(options.paths));
+  if (!options.allow_stale_pages) PAGEPOOL_TRY(check_stopped_instance_is_current(options.paths));
   const CatalogEntry* volume = reader.get_catalog().find_volume(options.volume_name);
   if (volume == nullptr) {
     return make_error(ErrorCode::kNotFound, "'{}' has no volume '{}'", options.paths.data_directory,

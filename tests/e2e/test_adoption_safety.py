@@ -1,0 +1,117 @@
+"""volume adopt removes a file only if the instance keeps its contents; export replaces none."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import sqlite3
+import subprocess
+
+import pytest
+
+from harness.binaries import run_cli
+from harness.failpoints import Action
+from harness.pages import make_page, write_pages
+from library.sqlite_client import open_database
+
+OPTIONS = {"volume": "main=1MiB", "wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
+
+
+@pytest.fixture
+def input_path(tmp_path):
+    path = tmp_path / "input"
+    path.write_bytes(make_page(0))
+    return path
+
+
+def run_adopt(server, name, path, *arguments, **options):
+    directory = ("--data-dir", server.data_directory)
+    return run_cli("volume", "adopt", name, path, *directory, *arguments, **options)
+
+
+@pytest.mark.parametrize("change", ["logged pages", "wal volume"])
+def test_database_is_kept_if_its_volume_has_changed(start_server, tmp_path, change):
+    server = start_server(**OPTIONS)
+    server.stop()
+    path = tmp_path / "database"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript("CREATE TABLE orders(id); INSERT INTO orders VALUES (1)")
+    contents = path.read_bytes()
+    run_adopt(server, "sqlite.test", path)
+    server.start()
+    if change == "logged pages":
+        with open_database(server) as database:
+            database.executescript("DELETE FROM orders")
+    else:
+        server.execute_command("VOLUME.CREATE", "sqlite.test-wal", "1MiB")
+    server.stop()
+    path.write_bytes(contents)
+    assert "already exists" in run_adopt(server, "sqlite.test", path, expected_exit_code=1).stderr
+    assert path.read_bytes() == contents
+
+
+def test_member_of_a_group_adopts_nothing(start_group, input_path):
+    group = start_group(copies=2, **OPTIONS)
+    for member in group.members:
+        member.stop()
+    result = run_adopt(group.members[0], "heap", input_path, expected_exit_code=1)
+    assert "belongs to a group" in result.stderr
+    assert input_path.read_bytes() == make_page(0)
+    for member in group.members:
+        member.start()
+    group.wait_until_in_sync()
+    assert "changed outside its group" not in group.members[0].read_log()
+
+
+def test_killed_adoption_is_repeated_without_a_start(start_server, input_path):
+    server = start_server(failpoints=True, **OPTIONS)
+    server.stop()
+    server.failpoints.arm("volume_store.after_file_creation", Action.KILL)
+    command = [server.binary, "volume", "adopt", "heap", input_path]
+    environment = os.environ | server.failpoints.environment
+    killed = subprocess.run([*command, "--data-dir", server.data_directory], env=environment)
+    assert killed.returncode == -signal.SIGKILL
+    other_path = input_path.with_name("other")
+    other_path.hardlink_to(input_path)
+    assert "hard links" in run_adopt(server, "heap", input_path, expected_exit_code=1).stderr
+    other_path.unlink()
+    run_adopt(server, "heap", input_path)
+    assert server.start().execute_command("GET", "heap:0") == make_page(0)
+
+
+def test_relative_log_directory_is_not_stored(start_server, input_path, tmp_path):
+    server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
+    server.stop()
+    run_adopt(server, "heap", input_path, "--wal-dir", "log", cwd=tmp_path)
+    run_cli("verify", "--data-dir", server.data_directory, cwd="/")
+
+
+@pytest.mark.parametrize("mode", [fcntl.LOCK_SH, fcntl.LOCK_EX], ids=["shared", "exclusive"])
+def test_file_with_an_flock_is_refused(start_server, input_path, mode):
+    server = start_server(**OPTIONS)
+    server.stop()
+    with input_path.open("rb") as file:
+        fcntl.flock(file, mode)
+        assert "locks it" in run_adopt(server, "heap", input_path, expected_exit_code=1).stderr
+    run_adopt(server, "heap", input_path)
+
+
+@pytest.mark.parametrize("event", ["file creation", "signal"])
+def test_failed_export_leaves_only_the_files_of_others(start_server, file_system, tmp_path, event):
+    server = start_server(data_dir=file_system.mount_directory / "data", **OPTIONS)
+    write_pages(server.connect(), range(8))
+    server.execute_command("POOL.CHECKPOINT")
+    server.stop()
+    path = tmp_path / "output"
+    rule = file_system.add_rule("read", "*.pages", "delay", 60_000)
+    command = [server.binary, "volume", "export", "main", path, "--data-dir", server.data_directory]
+    with subprocess.Popen(command) as export:
+        rule.wait_until_fired()
+        if event == "signal":
+            export.terminate()
+        else:
+            path.write_bytes(b"other")
+        rule.remove()
+    assert export.returncode == 1
+    expected = [] if event == "signal" else [b"other"]
+    assert [entry.read_bytes() for entry in tmp_path.iterdir()] == expected

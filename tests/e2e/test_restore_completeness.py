@@ -1,0 +1,53 @@
+"""restore --wal-dir can be repeated after any failure, and reports what the log lacks."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness.binaries import run_cli
+from harness.failpoints import Action
+from harness.pages import read_write_ids, write_pages
+
+OPTIONS = {"volume": "main=8MiB", "wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
+
+
+@pytest.fixture(autouse=True)
+def remove_logs(tmp_path):
+    yield
+    shutil.rmtree(tmp_path)
+
+
+def lose_data_directory(server):
+    """Returns the options that restore into it."""
+    server.stop()
+    shutil.rmtree(server.data_directory)
+    return "--data-dir", server.data_directory, "--wal-dir", server.options["wal_dir"]
+
+
+@pytest.mark.parametrize("failure", ["witness", "kill"])
+def test_restore_is_repeated_after_its_commit(start_server, tmp_path, failure):
+    server = start_server(failpoints=failure == "kill", wal_dir=tmp_path / "log", **OPTIONS)
+    for page_number, name in enumerate(["older", "backup"]):
+        server.run_cli("backup", tmp_path / name)
+        write_pages(server.connect(), [page_number])
+    witness_path = tmp_path / "state/witness"
+    options = (*lose_data_directory(server), "--witness-file", witness_path)
+    arguments = ("restore", tmp_path / "backup", *options)
+    if failure == "kill":
+        server.failpoints.arm("creation.after_commit", Action.KILL)
+        environment = os.environ | server.failpoints.environment
+        killed = subprocess.run([server.binary, *arguments], env=environment)
+        assert killed.returncode == -signal.SIGKILL
+    else:
+        assert "witness file" in run_cli(*arguments, expected_exit_code=1).stderr
+    witness_path.parent.mkdir()
+    result = run_cli("restore", tmp_path / "older", *options, expected_exit_code=1)
+    assert "contains an instance" in result.stderr
+    run_cli(*arguments)
+    assert witness_path.exists()
+    assert "contains an instance" in run_cli(*arguments, expected_exit_code=1).stderr
+    server.options["witness_file"] = witness_path
+    assert read_write_ids(server.start().connect(), [0, 1]) == [1, 1]
