@@ -20,6 +20,7 @@
 #include "offline/log_follower.h"
 #include "platform/clock.h"
 #include "recovery/instance_id.h"
+#include "recovery/replaced_files.h"
 #include "storage/file_version.h"
 #include "storage/term_history.h"
 #include "storage/volume_reader.h"
@@ -65,7 +66,11 @@ class Backup {
 
  private:
   Result<Catalog> read_catalog() const {
-    return Catalog::open_read_only(source_, follower_.get_manifest().instance.instance_id);
+    const Manifest& manifest = follower_.get_manifest();
+    PAGEPOOL_ASSIGN(Catalog catalog,
+                    Catalog::open_read_only(source_, manifest.instance.instance_id));
+    PAGEPOOL_TRY(check_catalog_is_current(source_, manifest, catalog));
+    return catalog;
   }
 
   // Returns `version` with the checksum of the backup's format.

@@ -2,6 +2,7 @@
 
 #include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
+#include "recovery/replaced_files.h"
 #include "storage/log_file.h"
 
 namespace pagepool {
@@ -25,6 +26,17 @@ Status check_server_identity(const BackupSource& source, const ServerIdentity& s
                     source.paths.data_directory);
 }
 
+std::string find_source_log_directory(const std::string& data_directory,
+                                      const InstanceRecord& record) {
+  const auto is_own_log = [&](const DataPaths& paths) {
+    return check_log_file(paths.get_log_path(), record) && check_log_is_unshared(paths);
+  };
+  const DataPaths recorded{data_directory, get_log_directory(data_directory, record)};
+  const std::string nested =
+      is_own_log(recorded) ? "" : find_nested_log_directory(data_directory, record, is_own_log);
+  return nested.empty() ? recorded.log_directory : nested;
+}
+
 }  // namespace
 
 Status ServerStatus::check_files() const {
@@ -39,7 +51,7 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
   PAGEPOOL_ASSIGN(const PinnedPath data_pin, PinnedPath::pin_directory(data_directory));
   PAGEPOOL_ASSIGN(source.manifest, read_manifest(paths));
   if (server) PAGEPOOL_TRY(check_server_identity(source, *server));
-  paths.log_directory = get_log_directory(data_directory, source.manifest.instance);
+  paths.log_directory = find_source_log_directory(data_directory, source.manifest.instance);
   PAGEPOOL_TRY(check_log_file(paths.get_log_path(), source.manifest.instance));
 
   PAGEPOOL_ASSIGN(source.start_token, find_start_token(data_pin));
@@ -57,6 +69,7 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
     source.pins = {data_pin, log_pin};
   }
   PAGEPOOL_TRY(check_log_is_unshared(paths));
+  PAGEPOOL_TRY(check_no_file_is_saved(paths));
   return source;
 }
 

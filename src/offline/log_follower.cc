@@ -18,14 +18,13 @@ Result<LogFollower> LogFollower::create(const DataPaths& paths, const Manifest& 
   LogFollower follower;
   follower.paths_ = paths;
   follower.manifest_ = manifest;
-  follower.ring_.instance = manifest.instance;
-  PAGEPOOL_ASSIGN(follower.ring_.file, open_for_direct_reads(paths.get_log_path()));
+  PAGEPOOL_ASSIGN(follower.ring_, LogRing::open_file(paths.get_log_path(), manifest.instance));
   const std::uint64_t max_batch_block_count =
       get_batch_block_count(kMaxBatchPageCount, manifest.instance.page_size_bytes);
   follower.buffer_ =
       AlignedBuffer(std::max(kMaxWindowBlockCount, max_batch_block_count) * kBlockSizeBytes);
   follower.next_lsn_ = manifest.tail_lsn;
-  follower.durable_lsn_ = manifest.instance.epoch_start_lsn;
+  follower.durable_lsn_ = manifest.get_durable_lsn();
   return follower;
 }
 

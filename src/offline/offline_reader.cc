@@ -1,5 +1,7 @@
 #include "offline/offline_reader.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "offline/volume_replay.h"
 #include "recovery/version_recovery.h"
@@ -63,15 +65,28 @@ Status OfflineReader::apply_log(const std::string& log_directory, const Instance
                                 const VolumeObserver& observer) {
   paths_.log_directory = log_directory;
   PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, {instance, summary_.lsn}));
+  std::set<VolumeId> backup_ids;
+  for (const CatalogEntry& volume : catalog_.list_volumes()) backup_ids.insert(volume.id);
   roll_catalog_forward(catalog_, log, is_complete, observer);
-  for (const CatalogEntry& entry : catalog_.list_replayed_entries())
+  for (const CatalogEntry& entry : catalog_.list_replayed_entries()) {
     versions_.truncate_volume(entry.id, catalog_.count_stored_pages(entry.id));
+    if (!log.adoption_lsns.empty() && !backup_ids.contains(entry.id) &&
+        lacks_creation_record(log, entry.id))
+      mark_adopted_pages(entry, log.adoption_lsns.back());
+  }
   for (const auto& [key, version] : log.images) {
     if (catalog_.contains_image(key, version.lsn))
       PAGEPOOL_TRY(versions_.set_version(key, version));
   }
   summary_.lsn = log.end_lsn;
   return {};
+}
+
+void OfflineReader::mark_adopted_pages(const CatalogEntry& volume, Lsn lsn) {
+  for (PageKey key{volume.id, 0}; PageVersion & version : versions_.get_versions(volume)) {
+    if (catalog_.contains_image(key, lsn)) version = {kDamagedLsn};
+    ++key.page_number;
+  }
 }
 
 void OfflineReader::begin_pass(std::span<const CatalogEntry> volumes,

@@ -48,6 +48,8 @@ class OfflineReader {
  private:
   explicit OfflineReader(Catalog catalog) : catalog_(std::move(catalog)) {}
   static Result<OfflineReader> create(const DataPaths& paths, const Manifest& manifest);
+  // Marks the pages of `volume` as damaged that an adoption at `lsn` may have given their contents.
+  void mark_adopted_pages(const CatalogEntry& volume, Lsn lsn);
   Status read_pages(VolumeId volume_id, std::span<const PageVersion> versions,
                     const ChunkVisitor& visit_chunk, std::uint64_t first_page_number);
 

@@ -55,12 +55,27 @@ Status roll_forward(const RestoreOptions& options, const SurvivingLog& log, Offl
         options.backup_directory, options.paths.get_log_path(),
         fmt::join(log.missing_ranges, " and "));
   }
+  const std::vector<Lsn>& adoption_lsns = log.remainder.adoption_lsns;
+  if (!adoption_lsns.empty() && !options.allow_damaged_pages) {
+    return make_error(ErrorCode::kCorruption,
+                      "cannot roll forward completely: '{}' and the log '{}' both lack the file "
+                      "that 'volume adopt' took at lsn={}; no instance was created; use a newer "
+                      "backup, or pass --allow-damaged-pages",
+                      options.backup_directory, options.paths.get_log_path(),
+                      adoption_lsns.front());
+  }
   observer.report_note(fmt::format("rolling forward from lsn={} to lsn={}: page_write_count={}",
                                    reader.get_summary().lsn, log.remainder.end_lsn,
                                    log.remainder.images.size()));
   for (const std::string& range : log.missing_ranges) {
     observer.report_note(fmt::format(
         "missing: the writes {}; their pages are stale unless they were written later", range));
+  }
+  for (const Lsn lsn : adoption_lsns) {
+    observer.report_note(
+        fmt::format("missing: the file adopted at lsn={}; its volume is absent, or its pages are "
+                    "damaged unless they were written later",
+                    lsn));
   }
   const bool is_complete = log.missing_ranges.empty() && !log.remainder.has_format_1_batches;
   return reader.apply_log(options.paths.log_directory, log.ring.instance, log.remainder,

@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "offline/sqlite_adoption.h"
 #include "offline/user_file.h"
+#include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
 #include "recovery/log_replacement.h"
 #include "storage/durable_file.h"
@@ -152,6 +153,7 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
   }
   PAGEPOOL_ASSIGN(StoppedInstance instance, load_stopped_instance(options.paths));
   const DataPaths& paths = instance.paths;
+  PAGEPOOL_TRY(check_log_is_not_inherited(paths));
   const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;
   PAGEPOOL_ASSIGN(std::optional<OfflineReader> reader,
                   OfflineReader::open_locked_instance(instance));

@@ -130,6 +130,12 @@ void roll_catalog_forward(Catalog& catalog, const LogRemainder& log, bool is_com
       "since the backup; pages that such an operation discarded are present again");
 }
 
+bool lacks_creation_record(const LogRemainder& log, VolumeId volume_id) {
+  return std::ranges::none_of(log.volume_records, [&](const auto& entry) {
+    return entry.second.id == volume_id && entry.second.sequence == 0;
+  });
+}
+
 Status infer_deletions(Catalog& catalog, const DataPaths& paths, const LogRemainder& log,
                        bool allow_all, const VolumeObserver& observer) {
   PAGEPOOL_ASSIGN(const auto listed_names, list_directory(paths.get_volume_directory()));

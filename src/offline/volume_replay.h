@@ -15,6 +15,9 @@ void replay_volume_records(Catalog& catalog, const LogRemainder& log,
 void roll_catalog_forward(Catalog& catalog, const LogRemainder& log, bool is_complete,
                           const VolumeObserver& observer);
 
+// Whether `log` has no record of the creation of `volume_id`.
+[[nodiscard]] bool lacks_creation_record(const LogRemainder& log, VolumeId volume_id);
+
 // Deletes the volumes that have no files, because a deletion removes those before the catalog is
 // updated. Without `allow_all`, it does nothing if no volume has files.
 Status infer_deletions(Catalog& catalog, const DataPaths& paths, const LogRemainder& log,

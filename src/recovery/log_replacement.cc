@@ -7,6 +7,7 @@
 #include "layout/instance_config.h"
 #include "platform/file_extents.h"
 #include "recovery/directory_copy.h"
+#include "recovery/start_history.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
@@ -42,6 +43,7 @@ Result<Lsn> checkpoint_log(const StoppedInstance& instance) {
   PAGEPOOL_ASSIGN(VolumeReader reader, VolumeReader::create(paths, manifest));
   PAGEPOOL_ASSIGN(const LogScan log,
                   recover_versions(paths, manifest, catalog, reader.get_runs(), table));
+  persist_log_end(paths, manifest.instance.start_epoch, log);
   PAGEPOOL_TRY(VolumeStore::open(paths, catalog));
   for (const CatalogEntry& volume : catalog.list_volumes()) {
     PAGEPOOL_TRY(checkpoint_volume(paths, reader, volume.id, table.get_versions(volume)));
@@ -59,7 +61,7 @@ Status discard_runs(StoppedInstance& instance) {
 Status write_empty_batches(const std::string& log_path, const InstanceRecord& record,
                            std::uint64_t block_count) {
   PAGEPOOL_ASSIGN(const File log, File::open_path(log_path, O_RDWR | O_DIRECT));
-  const LogRing ring{.instance = record};
+  PAGEPOOL_ASSIGN(const LogRing ring, LogRing::open_file(log_path, record));
   const AlignedBuffer block(kBlockSizeBytes);
   BatchHeader header{.instance_id = record.instance_id,
                      .epoch = record.start_epoch,
@@ -68,7 +70,7 @@ Status write_empty_batches(const std::string& log_path, const InstanceRecord& re
     header.lsn = header.durable_lsn = header.next_lsn;
     header.next_lsn += std::min({end_lsn - header.lsn, ring.count_blocks_until_wrap(header.lsn),
                                  get_max_skipped_block_count(record.page_size_bytes)});
-    header.previous_checksum = encode_batch_header(header, block.get_bytes());
+    header.previous_checksum = encode_batch_header(header, block.get_bytes(), ring.header_tag);
     PAGEPOOL_TRY(write_durably(log, ring.get_offset_bytes(header.lsn), block.get_bytes()));
   }
   return {};
@@ -106,7 +108,9 @@ Result<Lsn> allocate_unlogged_version(StoppedInstance& instance) {
   record.epoch_start_lsn = lsn;
   // The next start can no longer tell that this file belongs to the original.
   if (is_copied_directory(paths)) PAGEPOOL_TRY(remove_file(paths.get_segment_path()));
-  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory));
+  PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(paths.get_log_path()));
+  PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory,
+                                    identity.header_tag));
   PAGEPOOL_TRY(persist_instance_record(paths, record));
   PAGEPOOL_TRY(write_empty_batches(paths.get_log_path(), record, /*block_count=*/1));
   PAGEPOOL_TRY(persist_log_tail(paths, ++manifest.tail_lsn));

@@ -9,7 +9,7 @@ import pytest
 
 from harness.binaries import run_cli
 from harness.failpoints import Action
-from harness.pages import read_write_ids, write_pages
+from harness.pages import make_page, read_write_ids, write_pages
 
 OPTIONS = {"volume": "main=8MiB", "wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
 
@@ -51,3 +51,20 @@ def test_restore_is_repeated_after_its_commit(start_server, tmp_path, failure):
     assert "contains an instance" in run_cli(*arguments, expected_exit_code=1).stderr
     server.options["witness_file"] = witness_path
     assert read_write_ids(server.start().connect(), [0, 1]) == [1, 1]
+
+
+def test_pages_adopted_after_the_backup_are_damaged(start_server, tmp_path):
+    server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
+    server.run_cli("backup", tmp_path / "backup")
+    server.stop()
+    (tmp_path / "input").write_bytes(b"".join(map(make_page, range(3))))
+    run_cli("volume", "adopt", "heap", tmp_path / "input", "--data-dir", server.data_directory)
+    write_pages(server.start().connect(), [1], 2, "heap")
+    server.execute_command("VOLUME.RESIZE", "heap", "32KiB")
+    server.execute_command("VOLUME.CREATE", "created", "8KiB")
+    arguments = ("restore", tmp_path / "backup", *lose_data_directory(server))
+    assert "volume adopt" in run_cli(*arguments, expected_exit_code=1).stderr
+    assert "damaged_page_count=2" in run_cli(*arguments, "--allow-damaged-pages").stdout
+    client = server.start().connect()
+    replies = read_write_ids(client, range(4), "heap") + read_write_ids(client, [0], "created")
+    assert [str(reply)[:7] for reply in replies] == ["CORRUPT", "2", "CORRUPT", "0", "0"]
