@@ -42,6 +42,7 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset_bytes, std::span<std::
   refresh_unless_locked();
   const std::size_t stored_bytes = OpenFile::read_bytes(offset_bytes, destination);
   commits_.require_intact_snapshot();
+  commits_.record_schema_cookie(destination);
   return stored_bytes;
 }
 

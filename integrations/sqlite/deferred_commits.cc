@@ -1,5 +1,7 @@
 #include "sqlite/deferred_commits.h"
 
+#include <cstring>
+
 #include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
 
@@ -17,6 +19,19 @@ std::uint64_t read_page_version(const Handle& handle, std::uint32_t volume_id,
   throw_on_error(result);
   pagepool_unpin_page(handle.get(), page);
   return version;
+}
+
+// Returns nothing unless `page` starts with the header of SQLite's "Database File Format".
+std::optional<std::uint32_t> find_schema_cookie(std::span<const std::byte> page) {
+  constexpr std::array<char, 16> kMagic = {"SQLite format 3"};
+  constexpr std::size_t kCookieOffset = 40;
+  if (page.size() < kDatabaseHeaderBytes ||
+      std::memcmp(page.data(), kMagic.data(), kMagic.size()) != 0) {
+    return std::nullopt;
+  }
+  std::uint32_t cookie = 0;
+  std::memcpy(&cookie, &page[kCookieOffset], sizeof(cookie));
+  return cookie;
 }
 
 }  // namespace
@@ -80,6 +95,14 @@ void DeferredCommits::require_snapshot(ThreadHandle& handle) {
 void DeferredCommits::require_durable_writes() {
   Snapshot snapshot = load_snapshot();
   require_intact(snapshot, durable_handle_);
+}
+
+void DeferredCommits::record_schema_cookie(std::span<const std::byte> page) {
+  if (const auto cookie = find_schema_cookie(page)) schema_cookie_ = cookie;
+}
+
+bool DeferredCommits::has_other_schema_cookie(std::span<const std::byte> first_page) const {
+  return !schema_cookie_ || find_schema_cookie(first_page) != schema_cookie_;
 }
 
 // Once the handle has read the previous write, the library refuses this one if that is lost. The

@@ -16,6 +16,8 @@
 
 namespace pagepool::sqlite {
 
+inline constexpr std::size_t kDatabaseHeaderBytes = 100;
+
 // Shared by the connections of one WAL index. All-zero bytes represent no deferred write.
 struct DeferredCommitTable {
   struct Write {
@@ -59,6 +61,12 @@ class DeferredCommits {
   // Waits until the deferred writes of all connections are durable.
   void require_durable_writes();
 
+  // SQLite validates a parsed schema only by the schema cookie in page 1, which would recur after a
+  // loss. So a commit that changes it is not deferred. Pass each read and each committed page 1 to
+  // the first function, which ignores other pages.
+  void record_schema_cookie(std::span<const std::byte> page);
+  [[nodiscard]] bool has_other_schema_cookie(std::span<const std::byte> first_page) const;
+
   // Returns once the pages are visible. The caller holds the write lock.
   void write_pages(std::span<pagepool_page> pages);
 
@@ -90,6 +98,7 @@ class DeferredCommits {
   DeferredCommitTable private_table_{};
   DeferredCommitTable* table_ = &private_table_;
   std::optional<Snapshot> snapshot_;
+  std::optional<std::uint32_t> schema_cookie_;
   std::optional<std::uint64_t> intact_start_epoch_;  // Of the last poll that found no loss.
 };
 

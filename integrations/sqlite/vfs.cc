@@ -77,8 +77,11 @@ int check_access(sqlite3_vfs* /*vfs*/, const char* path, int flags, int* is_acce
   if (!is_full_path(path)) return system_vfs->xAccess(system_vfs, path, flags, is_accessible);
   return convert_exceptions(SQLITE_IOERR_ACCESS, [&] {
     const FilePath file_path = locate_file(path);
-    *is_accessible =
-        ThreadHandle(file_path.socket_path)->find_volume(file_path.volume_name) ? 1 : 0;
+    ThreadHandle handle(file_path.socket_path);
+    // A recovery tests for the super-journal and for each journal before it reads them. They can be
+    // in another instance than the lock, where the killed writer still has a request in flight.
+    throw_on_error(pagepool_wait_for_orphaned_writes(handle->get()));
+    *is_accessible = handle->find_volume(file_path.volume_name) ? 1 : 0;
     return SQLITE_OK;
   });
 }
@@ -86,8 +89,11 @@ int check_access(sqlite3_vfs* /*vfs*/, const char* path, int flags, int* is_acce
 // SQLite passes the database name as it parsed it from the URI, followed by the parameters.
 int get_full_path(sqlite3_vfs* /*vfs*/, const char* name, int capacity_bytes, char* output) {
   return convert_exceptions(SQLITE_CANTOPEN, [&] {
+    const pagepool_commit_mode mode = parse_commit_mode(name);
     const std::string full_path =
-        is_full_path(name) ? name : make_full_path(sqlite3_uri_parameter(name, "socket"), name);
+        is_full_path(name) ? make_full_path(parse_full_path(name).socket_path.c_str(),
+                                            std::strrchr(name, '/') + 1, mode)
+                           : make_full_path(sqlite3_uri_parameter(name, "socket"), name, mode);
     if (std::ssize(full_path) >= capacity_bytes) {
       throw SqliteError(SQLITE_CANTOPEN, "the socket path is too long: " + full_path);
     }

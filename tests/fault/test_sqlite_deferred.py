@@ -135,6 +135,50 @@ def test_only_deferred_commits_and_their_readers_skip_the_wait(
         future.result()
 
 
+def assert_only_last_script_waits(file_system, *steps):
+    """Runs each (connection, script) of `steps` while the log is stalled."""
+    *first_steps, (last_connection, last_script) = steps
+    with ThreadPoolExecutor() as executor:
+        rule = stall_log(file_system)
+        try:
+            for connection, script in first_steps:
+                executor.submit(connection.executescript, script).result(timeout=20)
+            future = executor.submit(last_connection.executescript, last_script)
+            assert not wait([future], timeout=0.3).done
+        finally:
+            rule.remove()
+        future.result()
+
+
+def test_shared_cache_keeps_the_commit_mode_of_each_connection(file_system, connect):
+    deferred, durable = connect(f"{DEFERRED}&cache=shared"), connect("&cache=shared")
+    create_table(deferred)
+    statement = "UPDATE items SET revision = revision + 1"
+    assert_only_last_script_waits(file_system, (deferred, statement), (durable, statement))
+    assert get_revisions(deferred) == {3: 40}
+
+
+def test_only_a_schema_change_makes_a_commit_of_the_first_page_wait(file_system, writer):
+    assert_only_last_script_waits(
+        file_system,
+        (writer, "PRAGMA user_version = 7; INSERT INTO items VALUES (1, zeroblob(9000))"),
+        (writer, "CREATE TABLE scratch (revision, payload)"),
+    )
+
+
+def test_no_connection_keeps_a_lost_schema(file_system, server, connect, writer):
+    with (
+        lose_writes(file_system, server, "log failure"),
+        contextlib.suppress(sqlite3.OperationalError),
+    ):
+        create_rows(writer, 1, "scratch")
+    other = connect("")
+    create_rows(other, 2, "payments")  # It gets the same schema cookie and root page.
+    with pytest.raises(sqlite3.OperationalError, match="no such table"):
+        writer.execute("DELETE FROM scratch")
+    assert get_revisions(other, "payments") == {0: 2}
+
+
 @pytest.mark.parametrize("keeps_index", [False, True])
 def test_killed_application_loses_no_commit(file_system, server, connect, writer, keeps_index):
     def commit_and_exit():
