@@ -18,12 +18,14 @@ constexpr int kFirstWalReadLockIndex = 3;
 }  // namespace
 
 DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name,
-                           const char* wal_path, bool may_create, pagepool_commit_mode commit_mode)
+                           const char* full_path, bool may_create, pagepool_commit_mode commit_mode)
     : OpenFile(std::move(handle), volume_name),
       lock_descriptor_(get_handle(), open_volume(volume_name, may_create)),
       journal_name_(volume_name + kSqliteJournalSuffix),
       commits_(get_handle(), commit_mode),
-      wal_path_(wal_path) {}
+      wal_path_(sqlite3_filename_wal(full_path)),
+      owned_journal_path_(sqlite3_filename_journal(full_path), *this),
+      owned_wal_path_(sqlite3_filename_wal(full_path), *this) {}
 
 std::uint32_t DatabaseFile::open_volume(const std::string& volume_name, bool may_create) {
   if (!may_create && !get_contents().has_volume()) {
@@ -198,7 +200,7 @@ void DatabaseFile::set_wal(VolumeFile* wal) {
 void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
   require_usable_connection();
   if (!wal_index_) {
-    wal_index_.emplace(lock_descriptor_);
+    wal_index_.emplace(lock_descriptor_, get_handle().get_lock_epoch());
     commits_.set_table(&wal_index_->get_deferred_commit_table());
   }
   return wal_index_->get_region(region_index, region_bytes);
@@ -207,11 +209,18 @@ void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
 void DatabaseFile::unmap_wal_index() {
   commits_.set_table(nullptr);
   wal_index_.reset();
-  has_wal_write_lock_ = has_wal_checkpoint_lock_ = false;
+  has_wal_write_lock_ = has_wal_checkpoint_lock_ = has_verified_wal_index_ = false;
+}
+
+// A connection of an earlier lock epoch cannot use the index any more, but keeps it in existence.
+bool DatabaseFile::has_outdated_wal_index() {
+  has_verified_wal_index_ |= wal_index_->get_lock_epoch() == get_handle().get_lock_epoch();
+  return !has_verified_wal_index_;
 }
 
 bool DatabaseFile::reset_wal_index_after_loss() {
-  if (has_wal_write_lock_ || has_wal_checkpoint_lock_ || !commits_.poll_for_loss()) return true;
+  if (has_wal_write_lock_ || has_wal_checkpoint_lock_) return true;
+  if (!has_outdated_wal_index() && !commits_.poll_for_loss()) return true;
   constexpr int kLockCount = kWalCheckpointLockIndex + 1;
   WalLocks& locks = wal_index_->get_locks();
   if (!locks.change_locks(kWalWriteLockIndex, kLockCount, SQLITE_SHM_EXCLUSIVE)) return false;
@@ -219,10 +228,14 @@ bool DatabaseFile::reset_wal_index_after_loss() {
     std::ignore = locks.change_locks(kWalWriteLockIndex, kLockCount, SQLITE_SHM_UNLOCK);
   };
   try {
-    if (commits_.has_lost_write()) {
+    if (const bool is_outdated = has_outdated_wal_index();
+        is_outdated || commits_.has_lost_write()) {
       wal_index_->reset_header();
       commits_.forget_lost_writes();
-      sqlite3_log(SQLITE_NOTICE, "pagepool: deferred commits were lost; rebuilding the WAL index");
+      wal_index_->set_lock_epoch(get_handle().get_lock_epoch());
+      sqlite3_log(
+          SQLITE_NOTICE, "pagepool: %s; rebuilding the WAL index",
+          is_outdated ? "another member may have been the primary" : "deferred commits were lost");
     }
   } catch (const std::exception&) {
     release_locks();

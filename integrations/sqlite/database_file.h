@@ -4,6 +4,7 @@
 
 #include "sqlite/database_lock.h"
 #include "sqlite/open_file.h"
+#include "sqlite/owned_path.h"
 #include "sqlite/retained_file.h"
 #include "sqlite/wal_index.h"
 
@@ -12,13 +13,16 @@
 // only before a part of its transaction is stored, and loses it when the transaction ends.
 //
 // Invariant: the stored database is a committed state, or the stored journal or WAL restores one.
+//
+// A connection belongs to one lock epoch, because its locks exclude no writer of another host, and
+// SQLite cannot be made to discard its parsed schema.
 
 namespace pagepool::sqlite {
 
 class DatabaseFile final : public OpenFile {
  public:
-  // `wal_path` is SQLite's own copy, which outlives the object.
-  DatabaseFile(ThreadHandle handle, const std::string& volume_name, const char* wal_path,
+  // `full_path` is SQLite's own copy, which outlives the object.
+  DatabaseFile(ThreadHandle handle, const std::string& volume_name, const char* full_path,
                bool may_create, pagepool_commit_mode commit_mode);
 
   void require_usable_connection() const override;
@@ -60,7 +64,8 @@ class DatabaseFile final : public OpenFile {
     return wal_ != nullptr && !wal_->has_lost_name();
   }
   void finish_checkpoint();
-  // Returns false if commits are lost, and another connection's lock prevents the reset.
+  [[nodiscard]] bool has_outdated_wal_index();
+  // Returns false if the index needs a reset, which another connection's lock prevents.
   [[nodiscard]] bool reset_wal_index_after_loss();
   void record_wal_lock(int index, int flags);
 
@@ -73,10 +78,13 @@ class DatabaseFile final : public OpenFile {
   VolumeFile* wal_ = nullptr;
   std::optional<WalIndex> wal_index_;
   DeferredCommits commits_;
+  bool has_verified_wal_index_ = false;
   bool has_wal_write_lock_ = false;
   bool has_wal_checkpoint_lock_ = false;
   const char* wal_path_;
   std::optional<RetainedFile> wal_of_failed_checkpoint_;
+  OwnedPath owned_journal_path_;
+  OwnedPath owned_wal_path_;
 };
 
 }  // namespace pagepool::sqlite

@@ -20,6 +20,14 @@ struct Recovery {
 
 constinit thread_local Recovery last_recovery;
 
+// SQLite closes a super-journal directly before it deletes it.
+struct ClosedFile {
+  FixedString<kMaxVolumeNameLength> volume_name;
+  std::uint64_t lock_epoch = PAGEPOOL_ANY_LOCK_EPOCH;
+};
+
+constinit thread_local ClosedFile last_closed_file;
+
 FilePath locate_stored_path(ThreadHandle& handle, VolumeFile& contents,
                             const std::string& stored_path) {
   FilePath path = parse_full_path(stored_path);
@@ -66,8 +74,17 @@ FilePath locate_file(const std::string& full_path) {
   return path;
 }
 
+ThreadHandle get_super_journal_handle(const FilePath& location) {
+  ThreadHandle handle(location.socket_path);
+  if (location.volume_name == last_closed_file.volume_name.get_text()) {
+    handle.set_lock_epoch(last_closed_file.lock_epoch);
+  }
+  return handle;
+}
+
 SuperJournalFile::SuperJournalFile(const FilePath& location, std::string_view full_path)
-    : OpenFile(ThreadHandle(location.socket_path), location.volume_name) {
+    : OpenFile(ThreadHandle::bind_lock_epoch(location.socket_path), location.volume_name),
+      volume_name_(location.volume_name) {
   if (full_path == last_recovery.super_journal_path.get_text()) {
     journal_list_ = read_journal_list();
     last_recovery.open_super_journal = this;
@@ -75,6 +92,8 @@ SuperJournalFile::SuperJournalFile(const FilePath& location, std::string_view fu
 }
 
 SuperJournalFile::~SuperJournalFile() {
+  last_closed_file = {FixedString<kMaxVolumeNameLength>(volume_name_),
+                      get_handle().get_lock_epoch()};
   if (last_recovery.open_super_journal == this) last_recovery.open_super_journal = nullptr;
 }
 

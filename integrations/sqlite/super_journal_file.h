@@ -29,6 +29,10 @@ void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view 
 // Returns the server and the volume that `full_path` names on this thread.
 [[nodiscard]] FilePath locate_file(const std::string& full_path);
 
+// Returns a handle for deleting a super-journal, in the lock epoch in which this thread has used
+// it.
+[[nodiscard]] ThreadHandle get_super_journal_handle(const FilePath& location);
+
 // The list of the journals of a transaction that changes several databases. While SQLite reads the
 // list, it opens each journal as such a file too.
 class SuperJournalFile final : public OpenFile {
@@ -46,6 +50,7 @@ class SuperJournalFile final : public OpenFile {
  private:
   [[nodiscard]] std::string read_journal_list();
 
+  std::string volume_name_;
   std::optional<std::string> journal_list_;  // What SQLite reads during a recovery.
 };
 

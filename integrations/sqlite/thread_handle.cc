@@ -19,7 +19,7 @@ using SocketIdentity = std::tuple<dev_t, ino_t, time_t, long>;
 struct ServerHandles {
   std::string socket_path;
   SocketIdentity socket_identity;  // Before the first attach.
-  std::map<std::pair<std::thread::id, pagepool_commit_mode>, std::shared_ptr<const Handle>> handles;
+  std::map<std::pair<std::thread::id, pagepool_commit_mode>, std::shared_ptr<SharedHandle>> handles;
   // Set by the first attach, and the same for all of `handles`.
   std::optional<CreationTime> directory_creation_time;
 };
@@ -77,6 +77,12 @@ std::pair<dev_t, ino_t> get_directory_inode(const Handle& handle) {
   return {status.st_dev, status.st_ino};
 }
 
+// Returns false if the server's release lacks the function that has returned `result`, as 0.4.0
+// does.
+bool check_optional_call(int result) {
+  return result != PAGEPOOL_UNSUPPORTED_VERSION && throw_on_error(result) == PAGEPOOL_OK;
+}
+
 }  // namespace
 
 FileDescriptor open_volume_directory(const Handle& handle) {
@@ -112,6 +118,21 @@ bool ThreadHandle::is_same_instance(const std::string& socket_path) {
          get_directory_inode(*ThreadHandle(socket_path)) == get_directory_inode(**this);
 }
 
+ThreadHandle ThreadHandle::bind_lock_epoch(const std::string& socket_path) {
+  ThreadHandle handle(socket_path);
+  std::ignore = handle->get_info();  // After an upgrade, this moves the handle to the new release.
+  std::uint64_t lock_epoch = PAGEPOOL_STANDALONE_LOCK_EPOCH;
+  check_optional_call(pagepool_get_lock_epoch(handle->get(), &lock_epoch));
+  handle.set_lock_epoch(lock_epoch);
+  return handle;
+}
+
+void ThreadHandle::apply_lock_epoch() {
+  if (check_optional_call(pagepool_set_lock_epoch(handle_->handle.get(), lock_epoch_))) {
+    handle_->lock_epoch = lock_epoch_;
+  }
+}
+
 void ThreadHandle::select_handle() {
   std::unique_lock lock(table_mutex);
   const std::pair key(std::this_thread::get_id(), commit_mode_);
@@ -136,7 +157,9 @@ void ThreadHandle::select_handle() {
     }
     if (::pthread_setspecific(server_table->thread_exit_key, server_table) != 0)
       throw std::bad_alloc();
-    entry = server_->handles.emplace(key, std::make_shared<Handle>(std::move(handle))).first;
+    entry = server_->handles
+                .emplace(key, std::make_shared<SharedHandle>(SharedHandle{std::move(handle)}))
+                .first;
   }
   thread_id_ = key.first;
   handle_ = entry->second;

@@ -17,6 +17,12 @@ inline constinit std::mutex table_mutex;
 
 struct ServerHandles;
 
+// A library handle with the settings that its last user has left.
+struct SharedHandle {
+  Handle handle;
+  std::uint64_t lock_epoch = PAGEPOOL_ANY_LOCK_EPOCH;
+};
+
 // Points to the calling thread's library handle for one server. SQLite uses a connection from any
 // thread, and names no connection in xAccess and xDelete, so handles belong to threads. They are
 // detached when their thread exits, or with the last ThreadHandle of their server. Those of the
@@ -26,14 +32,21 @@ class ThreadHandle {
   explicit ThreadHandle(const std::string& socket_path);
   // Points to another handle of the same thread and server, unless the mode is that of `other`.
   ThreadHandle(const ThreadHandle& other, pagepool_commit_mode mode)
-      : server_(other.server_), commit_mode_(mode) {}
+      : server_(other.server_), commit_mode_(mode), lock_epoch_(other.lock_epoch_) {}
 
   // Attaches if the thread has no handle, and throws if that fails.
   const Handle& operator*() {
     if (thread_id_ != std::this_thread::get_id()) select_handle();
-    return *handle_;
+    if (handle_->lock_epoch != lock_epoch_) apply_lock_epoch();
+    return handle_->handle;
   }
   const Handle* operator->() { return &**this; }
+
+  // Waits until the server is its group's primary. Calls through the result and its copies fail
+  // once another member has been.
+  [[nodiscard]] static ThreadHandle bind_lock_epoch(const std::string& socket_path);
+  [[nodiscard]] std::uint64_t get_lock_epoch() const { return lock_epoch_; }
+  void set_lock_epoch(std::uint64_t lock_epoch) { lock_epoch_ = lock_epoch; }
 
   [[nodiscard]] const std::string& get_socket_path() const;
   // Whether `socket_path` leads to the same data directory. A restored copy is another instance.
@@ -41,11 +54,13 @@ class ThreadHandle {
 
  private:
   void select_handle();
+  void apply_lock_epoch();
 
   std::shared_ptr<ServerHandles> server_;
   pagepool_commit_mode commit_mode_ = PAGEPOOL_COMMIT_DURABLE;
+  std::uint64_t lock_epoch_ = PAGEPOOL_ANY_LOCK_EPOCH;
   std::thread::id thread_id_;
-  std::shared_ptr<const Handle> handle_;
+  std::shared_ptr<SharedHandle> handle_;
 };
 
 }  // namespace pagepool::sqlite

@@ -30,7 +30,7 @@ std::unique_ptr<OpenFile> create_file(const char* full_path, int flags) {
   const FilePath path = locate_file(full_path);
   if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
     return std::make_unique<DatabaseFile>(
-        ThreadHandle(path.socket_path), path.volume_name, sqlite3_filename_wal(full_path),
+        ThreadHandle::bind_lock_epoch(path.socket_path), path.volume_name, full_path,
         (flags & SQLITE_OPEN_CREATE) != 0, parse_commit_mode(full_path));
   }
   if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
@@ -67,7 +67,11 @@ int delete_file(sqlite3_vfs* /*vfs*/, const char* full_path, int /*should_sync*/
                         "a checkpoint of this connection has failed, so its WAL is kept");
     }
     const FilePath path = locate_file(full_path);
-    VolumeFile(ThreadHandle(path.socket_path), path.volume_name).delete_volume();
+    OpenFile* const database = OwnedPath::find_database(full_path);
+    if (database != nullptr) database->require_usable_connection();
+    VolumeFile(database != nullptr ? database->get_handle() : get_super_journal_handle(path),
+               path.volume_name)
+        .delete_volume();
     return SQLITE_OK;
   });
 }

@@ -14,13 +14,16 @@
 namespace pagepool::sqlite {
 namespace {
 
-// The start of the segment. SQLite's regions follow.
+// The start of the segment. SQLite's regions follow. Processes of other releases share it, so a new
+// field goes last, and must tolerate that they leave it 0.
 struct SharedTables {
   DeferredCommitTable deferred_commits;
   WalLockTable locks;
+  Atomic<std::uint64_t> lock_epoch;
 };
 
 constexpr std::uint64_t kTableBytes = round_up(sizeof(SharedTables), kHugePageSizeBytes);
+static_assert(kTableBytes == 6 * kMiB, "release 0.4.0 expects SQLite's regions at this offset");
 constexpr std::uint64_t kAllRegionsBytes = 256 * kMiB;  // For 33 million frames.
 
 constexpr off_t kSegmentIdCount = off_t{1} << 31;
@@ -63,10 +66,10 @@ void require_success(int return_code, const char* operation) {
 
 }  // namespace
 
-WalIndex::WalIndex(LockDescriptor& descriptor)
+WalIndex::WalIndex(LockDescriptor& descriptor, std::uint64_t lock_epoch)
     : descriptor_(descriptor),
       lock_owner_(&descriptor, release_index_locks),
-      segment_(open_segment()),
+      segment_(open_segment(lock_epoch)),
       locks_(get_tables(segment_).locks, descriptor_) {
   // A rollback, which closing a connection includes, erases the transaction's frames from the index
   // without calling the VFS. In a child those are the frames that the parent commits.
@@ -75,12 +78,13 @@ WalIndex::WalIndex(LockDescriptor& descriptor)
 
 WalIndex::~WalIndex() { descriptor_.set_child_handler({}); }
 
-SharedSegment WalIndex::open_segment() {
+SharedSegment WalIndex::open_segment(std::uint64_t lock_epoch) {
   if (!descriptor_.try_lock_byte(kWalIndexOpeningOffset, kWalIndexOpeningOffset)) {
     throw SqliteError(SQLITE_BUSY, "another connection is opening the WAL index");
   }
   const std::optional<int> segment_id = find_segment_id(descriptor_);
   SharedSegment segment = segment_id ? attach_segment(*segment_id) : create_segment();
+  if (!segment_id) get_tables(segment).lock_epoch.store(lock_epoch);
   // The kernel can reuse the id of a segment whose last user has left.
   if (segment_id && !find_segment_id(descriptor_)) {
     throw SqliteError(SQLITE_BUSY, "the last user of the WAL index has closed it");
@@ -113,6 +117,15 @@ std::span<std::byte> WalIndex::get_regions() const {
 
 DeferredCommitTable& WalIndex::get_deferred_commit_table() const {
   return get_tables(segment_).deferred_commits;
+}
+
+std::uint64_t WalIndex::get_lock_epoch() const {
+  return std::max<std::uint64_t>(get_tables(segment_).lock_epoch.load(),
+                                 PAGEPOOL_STANDALONE_LOCK_EPOCH);
+}
+
+void WalIndex::set_lock_epoch(std::uint64_t lock_epoch) {
+  get_tables(segment_).lock_epoch.store(lock_epoch);
 }
 
 // SQLite's "WAL-mode File Format" defines the words: two copies of the header, nBackfill and five

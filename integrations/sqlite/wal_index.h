@@ -16,8 +16,8 @@ namespace pagepool::sqlite {
 class WalIndex {
  public:
   // Throws SQLITE_BUSY, which SQLite answers by trying again, if another connection interferes.
-  // `descriptor` outlives the object.
-  explicit WalIndex(LockDescriptor& descriptor);
+  // `descriptor` outlives the object. A new index gets `lock_epoch`.
+  WalIndex(LockDescriptor& descriptor, std::uint64_t lock_epoch);
   WalIndex(const WalIndex&) = delete;
   WalIndex& operator=(const WalIndex&) = delete;
   ~WalIndex();
@@ -29,6 +29,9 @@ class WalIndex {
 
   // Makes SQLite rebuild the index from the WAL. The caller holds the write and checkpoint locks.
   void reset_header();
+  // The index describes the WAL only in this lock epoch. Change it after reset_header().
+  [[nodiscard]] std::uint64_t get_lock_epoch() const;
+  void set_lock_epoch(std::uint64_t lock_epoch);
 
   // Replaces the regions returned so far with private zero pages, so that later stores reach no
   // other connection. Do not call get_region() afterwards.
@@ -41,7 +44,7 @@ class WalIndex {
   [[nodiscard]] bool is_inherited() const { return !descriptor_.is_open(); }
 
  private:
-  [[nodiscard]] SharedSegment open_segment();
+  [[nodiscard]] SharedSegment open_segment(std::uint64_t lock_epoch);
   [[nodiscard]] SharedSegment create_segment();
   [[nodiscard]] std::span<std::byte> get_regions() const;
 
