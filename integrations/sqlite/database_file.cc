@@ -44,7 +44,7 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset_bytes, std::span<std::
   refresh_unless_locked();
   const std::size_t stored_bytes = OpenFile::read_bytes(offset_bytes, destination);
   commits_.require_intact_snapshot();
-  commits_.record_schema_cookie(destination);
+  commits_.record_read_page(destination);
   return stored_bytes;
 }
 
@@ -104,6 +104,7 @@ int DatabaseFile::control_file(int opcode, void* argument) {
     case SQLITE_FCNTL_COMMIT_PHASETWO:  // A commit truncates the file after its last sync.
       is_in_atomic_write_ = false;
       sync_file();
+      if (wal_ != nullptr) commits_.finish_commit();
       return SQLITE_OK;
     case SQLITE_FCNTL_ROLLBACK_ATOMIC_WRITE:
       is_in_atomic_write_ = false;

@@ -24,6 +24,7 @@ std::uint64_t read_page_version(const Handle& handle, std::uint32_t volume_id,
 // Returns nothing unless `page` starts with the header of SQLite's "Database File Format".
 std::optional<std::uint32_t> find_schema_cookie(std::span<const std::byte> page) {
   constexpr std::array<char, 16> kMagic = {"SQLite format 3"};
+  constexpr std::size_t kDatabaseHeaderBytes = 100;
   constexpr std::size_t kCookieOffset = 40;
   if (page.size() < kDatabaseHeaderBytes ||
       std::memcmp(page.data(), kMagic.data(), kMagic.size()) != 0) {
@@ -97,13 +98,17 @@ void DeferredCommits::require_durable_writes() {
   require_intact(snapshot, durable_handle_);
 }
 
-void DeferredCommits::record_schema_cookie(std::span<const std::byte> page) {
+void DeferredCommits::record_read_page(std::span<const std::byte> page) {
   if (const auto cookie = find_schema_cookie(page)) schema_cookie_ = cookie;
 }
 
-bool DeferredCommits::has_other_schema_cookie(std::span<const std::byte> first_page) const {
-  return !schema_cookie_ || find_schema_cookie(first_page) != schema_cookie_;
+void DeferredCommits::record_written_page(std::span<const std::byte> page) {
+  const std::optional<std::uint32_t> old_cookie = schema_cookie_;
+  record_read_page(page);
+  has_changed_schema_ |= schema_cookie_ != old_cookie;
 }
+
+void DeferredCommits::finish_commit() { has_changed_schema_ = false; }
 
 // Once the handle has read the previous write, the library refuses this one if that is lost. The
 // connections of a thread share the handle, so the refusal may also concern another database.

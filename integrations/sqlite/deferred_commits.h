@@ -16,8 +16,6 @@
 
 namespace pagepool::sqlite {
 
-inline constexpr std::size_t kDatabaseHeaderBytes = 100;
-
 // Shared by the connections of one WAL index. All-zero bytes represent no deferred write.
 struct DeferredCommitTable {
   struct Write {
@@ -42,7 +40,6 @@ class DeferredCommits {
  public:
   DeferredCommits(const ThreadHandle& handle, pagepool_commit_mode mode);
 
-  [[nodiscard]] bool is_enabled() const { return is_enabled_; }
   // Null selects a private table, for a connection that shares no index.
   void set_table(DeferredCommitTable* table);
 
@@ -62,10 +59,12 @@ class DeferredCommits {
   void require_durable_writes();
 
   // SQLite validates a parsed schema only by the schema cookie in page 1, which would recur after a
-  // loss. So a commit that changes it is not deferred. Pass each read and each committed page 1 to
-  // the first function, which ignores other pages.
-  void record_schema_cookie(std::span<const std::byte> page);
-  [[nodiscard]] bool has_other_schema_cookie(std::span<const std::byte> first_page) const;
+  // loss. So a commit that changes it is not deferred. The first two ignore other pages.
+  void record_read_page(std::span<const std::byte> page);
+  void record_written_page(std::span<const std::byte> page);
+  [[nodiscard]] bool may_defer_commit() const { return is_enabled_ && !has_changed_schema_; }
+  // Call it once SQLite has completed a commit in WAL mode.
+  void finish_commit();
 
   // Returns once the pages are visible. The caller holds the write lock.
   void write_pages(std::span<pagepool_page> pages);
@@ -99,6 +98,7 @@ class DeferredCommits {
   DeferredCommitTable* table_ = &private_table_;
   std::optional<Snapshot> snapshot_;
   std::optional<std::uint32_t> schema_cookie_;
+  bool has_changed_schema_ = false;                  // Since finish_commit().
   std::optional<std::uint64_t> intact_start_epoch_;  // Of the last poll that found no loss.
 };
 

@@ -14,12 +14,6 @@ bool is_commit_frame_header(std::span<const std::byte> bytes) {
          std::ranges::count(bytes.subspan(4, 4), std::byte{0}) != 4;
 }
 
-// The first word is the page number.
-bool is_first_page_frame_header(std::span<const std::byte> bytes) {
-  constexpr std::array<std::byte, 4> kPageNumber = {{{}, {}, {}, std::byte{1}}};
-  return bytes.size() == kFrameHeaderBytes && std::ranges::equal(bytes.first(4), kPageNumber);
-}
-
 }  // namespace
 
 WalFile::WalFile(DatabaseFile& database, std::string volume_name)
@@ -43,7 +37,7 @@ VolumeFile& WalFile::get_current_contents() {
 std::size_t WalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
   const std::size_t stored_bytes = get_current_contents().read_bytes(offset_bytes, destination);
   commits_.require_intact_snapshot();
-  commits_.record_schema_cookie(destination);
+  commits_.record_read_page(destination);
   return stored_bytes;
 }
 
@@ -59,7 +53,7 @@ std::uint64_t WalFile::get_size() {
 void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
   VolumeFile& contents = get_current_contents();
   contents.write_bytes(offset_bytes, source);
-  if (is_first_page_frame_header(source)) first_page_offset_ = offset_bytes + kFrameHeaderBytes;
+  commits_.record_written_page(source);
   if (offset_bytes == 0) {
     is_first_commit_ = true;
     commit_frame_offset_.reset();
@@ -80,16 +74,8 @@ void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte>
 // the WAL, a connection could therefore keep an outdated page cache. So the first commit is
 // durable.
 void WalFile::store_commit() {
-  if (!commits_.is_enabled()) return sync_file();
-  std::array<std::byte, kDatabaseHeaderBytes> header{};
-  const std::optional<std::uint64_t> header_offset = std::exchange(first_page_offset_, {});
-  if (header_offset) get_contents().read_bytes(*header_offset, header);
-  if (is_first_commit_ || (header_offset && commits_.has_other_schema_cookie(header))) {
-    sync_file();
-  } else {
-    get_contents().flush_changes([this](auto pages) { commits_.write_pages(pages); });
-  }
-  commits_.record_schema_cookie(header);
+  if (!commits_.may_defer_commit() || is_first_commit_) return sync_file();
+  get_contents().flush_changes([this](auto pages) { commits_.write_pages(pages); });
 }
 
 void WalFile::set_size(std::uint64_t size_bytes) {

@@ -33,8 +33,6 @@ class WalFile final : public OpenFile {
   bool is_first_commit_ = false;  // Since this connection wrote the WAL header.
   bool has_bound_volume_ = false;
   std::optional<std::uint64_t> commit_frame_offset_;  // Of the last commit frame written.
-  std::optional<std::uint64_t>
-      first_page_offset_;  // Of page 1, if this transaction has written it.
   std::uint64_t last_write_offset_ = 0;
 };
 
