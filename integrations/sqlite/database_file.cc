@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "sqlite/sync_level.h"
 #include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
@@ -23,7 +24,6 @@ DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name,
       lock_descriptor_(get_handle(), open_volume(volume_name, may_create)),
       journal_name_(volume_name + kSqliteJournalSuffix),
       commits_(get_handle(), commit_mode),
-      wal_path_(sqlite3_filename_wal(full_path)),
       owned_journal_path_(sqlite3_filename_journal(full_path), *this),
       owned_wal_path_(sqlite3_filename_wal(full_path), *this) {}
 
@@ -41,6 +41,7 @@ void DatabaseFile::refresh_unless_locked() {
 }
 
 std::size_t DatabaseFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
+  require_recovered_database();
   refresh_unless_locked();
   const std::size_t stored_bytes = OpenFile::read_bytes(offset_bytes, destination);
   commits_.require_intact_snapshot();
@@ -54,6 +55,7 @@ std::uint64_t DatabaseFile::get_size() {
 }
 
 void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+  require_recovered_database();
   if (wal_ == nullptr) return get_contents().write_bytes(offset_bytes, source);
   commits_.require_durable_snapshot();  // With synchronous=OFF, no sync precedes a checkpoint.
   refresh_unless_locked();
@@ -64,6 +66,7 @@ void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::
 
 void DatabaseFile::set_size(std::uint64_t size_bytes) {
   if (wal_ == nullptr) return OpenFile::set_size(size_bytes);
+  if (checkpoint_failure_) std::rethrow_exception(checkpoint_failure_);
   commits_.require_durable_snapshot();
   refresh_unless_locked();
   OpenFile::set_size(size_bytes);
@@ -75,18 +78,43 @@ void DatabaseFile::prepare_spill() {
     // SQLite reacts to an I/O error by repeating the commit with a journal.
     throw SqliteError(SQLITE_IOERR_WRITE, "the transaction does not fit in one atomic write");
   }
-  if (journal_ != nullptr) journal_->flush_changes();
+  if (journal_ != nullptr) return journal_->flush_changes();
+  if (wal_ != nullptr) return;
+  if (!spill_journal_) spill_journal_.emplace(get_handle(), journal_name_, get_contents());
+  spill_journal_->save_original_pages();
+}
+
+void DatabaseFile::abandon_changes() noexcept {
+  get_contents().discard_changes();
+  may_have_hot_journal_ |= spill_journal_.has_value();
+  spill_journal_.reset();
+}
+
+// With journal_mode=OFF, SQLite ignores a hot journal.
+void DatabaseFile::require_recovered_database() {
+  if (may_have_hot_journal_ && VolumeFile(get_handle(), journal_name_).get_size() != 0) {
+    throw SqliteError(
+        SQLITE_IOERR,
+        "a part of an unfinished transaction is stored; the next transaction rolls it back, unless "
+        "it has journal_mode=OFF; in that case open a new connection");
+  }
+  may_have_hot_journal_ = false;
 }
 
 void DatabaseFile::sync_file() {
-  if (!get_contents().has_changes()) return;
+  require_recovered_database();
+  if (!get_contents().has_changes() && !spill_journal_) return;
   if (journal_ != nullptr && journal_->has_volume()) journal_->flush_changes();
+  if (spill_journal_) spill_journal_->save_original_pages();
   get_contents().flush_changes();
+  if (spill_journal_) spill_journal_->commit_transaction();
+  spill_journal_.reset();
 }
 
 void DatabaseFile::sync_transaction(bool has_super_journal) {
   const std::function<void()> action = std::exchange(after_commit_sync_, {});
-  if (has_super_journal) prepare_spill();
+  commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
+  if (has_super_journal && journal_ != nullptr) journal_->flush_changes();
   sync_file();
   if (has_super_journal && action) action();
 }
@@ -94,16 +122,17 @@ void DatabaseFile::sync_transaction(bool has_super_journal) {
 int DatabaseFile::control_file(int opcode, void* argument) {
   switch (opcode) {
     case SQLITE_FCNTL_SYNC:  // Sent with synchronous=OFF too.
-      sync_transaction(/*has_super_journal=*/argument != nullptr);
+      run_change([&] { sync_transaction(/*has_super_journal=*/argument != nullptr); });
       return SQLITE_OK;
     case SQLITE_FCNTL_BEGIN_ATOMIC_WRITE:
       if (get_contents().has_changes()) return SQLITE_IOERR_BEGIN_ATOMIC;
+      commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
       is_in_atomic_write_ = true;
       return SQLITE_OK;
     case SQLITE_FCNTL_COMMIT_ATOMIC_WRITE:
     case SQLITE_FCNTL_COMMIT_PHASETWO:  // A commit truncates the file after its last sync.
       is_in_atomic_write_ = false;
-      sync_file();
+      run_change([this] { sync_file(); });
       if (wal_ != nullptr) commits_.finish_commit();
       return SQLITE_OK;
     case SQLITE_FCNTL_ROLLBACK_ATOMIC_WRITE:
@@ -111,6 +140,7 @@ int DatabaseFile::control_file(int opcode, void* argument) {
       get_contents().discard_changes();
       return SQLITE_OK;
     case SQLITE_FCNTL_CKPT_START:
+      checkpoint_failure_ = nullptr;
       commits_.take_snapshot();
       return SQLITE_OK;
     case SQLITE_FCNTL_CKPT_DONE:
@@ -120,12 +150,29 @@ int DatabaseFile::control_file(int opcode, void* argument) {
       *static_cast<int*>(argument) =
           get_contents().has_lost_name() && !has_wal_under_its_name() ? 1 : 0;
       return SQLITE_OK;
+    case SQLITE_FCNTL_PDB:
+      current_connection_ = static_cast<sqlite3**>(argument);
+      commits_.add_connection(current_connection_);
+      return SQLITE_OK;
+    case SQLITE_FCNTL_PRAGMA:
+      prepare_pragma(static_cast<char**>(argument)[1], static_cast<char**>(argument)[2]);
+      return SQLITE_NOTFOUND;  // SQLite then executes it.
     case SQLITE_FCNTL_VFSNAME:
       *static_cast<char**>(argument) = sqlite3_mprintf("pagepool");
       return SQLITE_OK;
     default:
       return SQLITE_NOTFOUND;
   }
+}
+
+// With synchronous=OFF, SQLite would write no super-journal. This VFS stores commits the same way
+// with NORMAL, so it changes the value in SQLite's buffer.
+void DatabaseFile::prepare_pragma(const char* name, char* value) {
+  if (value == nullptr || sqlite3_stricmp(name, "synchronous") != 0) return;
+  if (sqlite3_get_autocommit(*current_connection_) == 0) return;  // SQLite refuses the change.
+  const SyncLevel level = parse_sync_level(value);
+  commits_.set_full_sync(level == SyncLevel::kFull);
+  if (level == SyncLevel::kOff) std::ranges::copy("1", value);
 }
 
 // SQLite finds the journal and the WAL by name, so they may now be those of another database.
@@ -137,10 +184,16 @@ void DatabaseFile::require_original_name() {
 
 bool DatabaseFile::raise_lock(int level) {
   require_usable_connection();
+  require_recovered_database();
   // The last connection to a database that was renamed without its WAL still checkpoints it.
   if (!has_wal_under_its_name()) require_original_name();
   const int old_level = lock_.get_level();
   if (!lock_.raise_level(level, /*is_wal_mode=*/wal_ != nullptr)) return false;
+  // With locking_mode=EXCLUSIVE no lock call follows, and the next transaction sees every commit.
+  if (level == SQLITE_LOCK_EXCLUSIVE && commits_.has_snapshot()) commits_.extend_snapshot();
+  // Only a recovery and WAL mode omit RESERVED.
+  may_have_hot_journal_ =
+      wal_ == nullptr && old_level == SQLITE_LOCK_SHARED && level == SQLITE_LOCK_EXCLUSIVE;
   if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
   // The previous writer may have been killed with a request in flight: for the database before a
   // SHARED lock, and for its journal before a higher one.
@@ -159,7 +212,8 @@ bool DatabaseFile::raise_lock(int level) {
 
 void DatabaseFile::lower_lock(int level) {
   // Changes that remain belong to a transaction that failed, and must not reach other connections.
-  if (get_contents().has_changes()) get_contents().discard_changes();
+  if (get_contents().has_changes() || spill_journal_) abandon_changes();
+  if (level == SQLITE_LOCK_NONE) may_have_hot_journal_ = false;
   // SQLite keeps SHARED while the WAL index is mapped, and NONE would release the index's locks.
   lock_.lower_level(wal_index_ ? std::max(level, SQLITE_LOCK_SHARED) : level);
 }
@@ -170,9 +224,6 @@ bool DatabaseFile::is_reserved() {
 }
 
 void DatabaseFile::require_usable_connection() const {
-  if (wal_of_failed_checkpoint_) {
-    throw SqliteError(SQLITE_IOERR, "a checkpoint of this connection has failed; open a new one");
-  }
   if (lock_.is_inherited()) {
     throw SqliteError(
         SQLITE_IOERR,
@@ -180,15 +231,15 @@ void DatabaseFile::require_usable_connection() const {
   }
 }
 
-// SQLite ignores the result, and then records in the WAL index that the pages are in the database.
-// After a failure no connection may act on that record. The pages are still in the WAL.
+// SQLite ignores the result, and records in the WAL index that the pages are in the database,
+// unless its following xTruncate fails. It makes that call only if it has copied the index's last
+// frame, which is certain only without other connections.
 void DatabaseFile::finish_checkpoint() {
   try {
-    get_contents().flush_changes();
+    run_change([this] { get_contents().flush_changes(); });
   } catch (const std::exception&) {
-    wal_of_failed_checkpoint_.emplace(wal_path_);
-    get_contents().discard_changes();
-    if (wal_index_) wal_index_->isolate_regions();
+    checkpoint_failure_ = std::current_exception();
+    if (wal_index_ && lock_.get_level() != SQLITE_LOCK_EXCLUSIVE) wal_index_->mask_header();
     throw;
   }
 }
@@ -267,12 +318,15 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
     require_original_name();
   }
   if (wal_index_.value().is_inherited()) return true;
+  wal_index_->unmask_header();  // A checkpoint ends by releasing locks.
   if (is_release) record_wal_lock(first_index, flags);
   // Changes that remain belong to a checkpoint or a transaction that did not complete.
   get_contents().discard_changes();
   if (!has_wal_write_lock_ && wal_ != nullptr) wal_->discard_changes();
 
   if (!is_release && !reset_wal_index_after_loss()) return false;
+  // SQLite syncs nothing if readers keep a checkpoint from copying a frame.
+  if (!is_release && first_index == kWalCheckpointLockIndex) commits_.require_durable_writes();
   WalLocks& locks = wal_index_->get_locks();
   if (!locks.change_locks(first_index, lock_count, flags)) return false;
   if (is_release) return true;

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <exception>
 #include <optional>
 
 #include "sqlite/database_lock.h"
 #include "sqlite/open_file.h"
 #include "sqlite/owned_path.h"
-#include "sqlite/retained_file.h"
+#include "sqlite/spill_journal.h"
 #include "sqlite/wal_index.h"
 
 // A transaction that fits in one write of the pool is atomic by itself, so its rollback journal
@@ -39,6 +40,7 @@ class DatabaseFile final : public OpenFile {
 
   void set_journal(VolumeFile* journal) {
     journal_ = journal;
+    may_have_hot_journal_ = false;
     after_commit_sync_ = {};
   }
   // Calls `action` once all pages of the current commit, which has a super-journal, are stored. A
@@ -57,6 +59,9 @@ class DatabaseFile final : public OpenFile {
  private:
   [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
   void prepare_spill() override;
+  void abandon_changes() noexcept override;
+  void require_recovered_database();
+  void prepare_pragma(const char* name, char* value);
   void sync_transaction(bool has_super_journal);
   void refresh_unless_locked();
   void require_original_name();
@@ -73,6 +78,8 @@ class DatabaseFile final : public OpenFile {
   DatabaseLock lock_{lock_descriptor_};
   std::string journal_name_;
   VolumeFile* journal_ = nullptr;
+  std::optional<SpillJournal> spill_journal_;
+  bool may_have_hot_journal_ = false;  // Which SQLite has not opened.
   std::function<void()> after_commit_sync_;
   bool is_in_atomic_write_ = false;
   VolumeFile* wal_ = nullptr;
@@ -81,8 +88,8 @@ class DatabaseFile final : public OpenFile {
   bool has_verified_wal_index_ = false;
   bool has_wal_write_lock_ = false;
   bool has_wal_checkpoint_lock_ = false;
-  const char* wal_path_;
-  std::optional<RetainedFile> wal_of_failed_checkpoint_;
+  std::exception_ptr checkpoint_failure_;
+  sqlite3** current_connection_ = nullptr;
   OwnedPath owned_journal_path_;
   OwnedPath owned_wal_path_;
 };

@@ -1,6 +1,9 @@
 #include "sqlite/deferred_commits.h"
 
+#include <algorithm>
 #include <cstring>
+#include <utility>
+#include <vector>
 
 #include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
@@ -35,17 +38,78 @@ std::optional<std::uint32_t> find_schema_cookie(std::span<const std::byte> page)
   return cookie;
 }
 
+[[noreturn]] void throw_loss_error() {
+  throw SqliteError(SQLITE_IOERR,
+                    "this transaction depends on deferred commits that may be lost, because the "
+                    "instance crashed or could not write its log; roll it back and repeat it");
+}
+
 }  // namespace
+
+struct DeferredCommits::PublishedSnapshot {
+  explicit PublishedSnapshot(ThreadHandle database_handle) : handle(std::move(database_handle)) {}
+
+  const ThreadHandle handle;
+  std::mutex mutex;
+  DeferredCommitTable* table =
+      nullptr;  // Null unless `snapshot` may have writes that are not durable.
+  Snapshot snapshot;
+};
+
+// The table is never destroyed: connections may close in atexit.
+DeferredCommits::SnapshotTable& DeferredCommits::get_snapshot_table() {
+  static auto* const kTable = new SnapshotTable;
+  return *kTable;
+}
 
 DeferredCommits::DeferredCommits(const ThreadHandle& handle, pagepool_commit_mode mode)
     : is_enabled_(mode == PAGEPOOL_COMMIT_DEFERRED),
       durable_handle_(handle),
-      deferred_handle_(handle, PAGEPOOL_COMMIT_DEFERRED) {}
+      deferred_handle_(handle, PAGEPOOL_COMMIT_DEFERRED),
+      published_snapshot_(is_enabled_ ? std::make_shared<PublishedSnapshot>(handle) : nullptr) {}
+
+DeferredCommits::~DeferredCommits() {
+  release_snapshot();
+  const std::lock_guard guard(table_mutex);
+  for (sqlite3* const connection : connections_) {
+    const auto entry = get_snapshot_table().find(connection);
+    entry->second.erase(published_snapshot_);
+    if (entry->second.empty()) get_snapshot_table().erase(entry);
+  }
+}
+
+void DeferredCommits::add_connection(sqlite3* const* current_connection) {
+  current_connection_ = current_connection;
+  sqlite3* const connection = *current_connection;
+  if (!is_enabled_ || connections_.contains(connection)) return;
+  const std::lock_guard guard(table_mutex);
+  get_snapshot_table()[connection].insert(published_snapshot_);
+  connections_.insert(connection);
+}
+
+// In a shared cache, SQLITE_FCNTL_PDB can name the connection of another thread.
+void DeferredCommits::take_snapshot() {
+  add_connection(current_connection_);
+  set_snapshot(load_snapshot());
+}
+
+void DeferredCommits::extend_snapshot() {
+  if (snapshot_->write_number == 0 || snapshot_->generation == table_->generation.load())
+    take_snapshot();
+}
+
+void DeferredCommits::set_snapshot(const std::optional<Snapshot>& snapshot) {
+  snapshot_ = snapshot;
+  if (!is_enabled_) return;
+  const std::lock_guard guard(published_snapshot_->mutex);
+  published_snapshot_->snapshot = snapshot.value_or(Snapshot{});
+  published_snapshot_->table = published_snapshot_->snapshot.write_number != 0 ? table_ : nullptr;
+}
 
 void DeferredCommits::set_table(DeferredCommitTable* table) {
   private_table_.durable_count.store(private_table_.write_count.load());
   table_ = table != nullptr ? table : &private_table_;
-  snapshot_.reset();
+  release_snapshot();
   intact_start_epoch_.reset();
 }
 
@@ -61,30 +125,50 @@ DeferredCommits::Snapshot DeferredCommits::load_snapshot() const {
   }
 }
 
-bool DeferredCommits::is_intact(Snapshot& snapshot, ThreadHandle& handle) {
+bool DeferredCommits::verify_snapshot(DeferredCommitTable& table, Snapshot& snapshot,
+                                      ThreadHandle& handle) {
   if (snapshot.write_number == 0) return true;
-  const auto is_durable = [&] { return snapshot.write_number <= table_->durable_count.load(); };
+  const auto is_durable = [&] { return snapshot.write_number <= table.durable_count.load(); };
   // A later write of the page implies this one. The page is truncated only once it is durable.
   const bool is_stored =
       !is_durable() &&
       read_page_version(*handle, snapshot.volume_id, snapshot.page_number) >= snapshot.version;
   const bool was_durable = is_durable();
-  if (!(is_stored || was_durable) || table_->generation.load() != snapshot.generation) {
-    intact_start_epoch_.reset();
-    return false;
-  }
-  if (was_durable || &handle == &durable_handle_) {
-    table_->durable_count.store_maximum(snapshot.write_number);
+  if (!(is_stored || was_durable) || table.generation.load() != snapshot.generation) return false;
+  if (was_durable || handle.get_commit_mode() == PAGEPOOL_COMMIT_DURABLE) {
+    table.durable_count.store_maximum(snapshot.write_number);
     snapshot = {};
   }
   return true;
 }
 
+bool DeferredCommits::is_intact(Snapshot& snapshot, ThreadHandle& handle) {
+  if (verify_snapshot(*table_, snapshot, handle)) return true;
+  intact_start_epoch_.reset();
+  return false;
+}
+
+// In one instance, a deferred write depends on what its handle has read, and so need not wait.
+void DeferredCommits::require_attached_snapshots(pagepool_commit_mode mode) {
+  std::vector<std::shared_ptr<PublishedSnapshot>> others;
+  {
+    const std::lock_guard guard(table_mutex);
+    const auto entry = get_snapshot_table().find(*current_connection_);
+    if (entry == get_snapshot_table().end()) return;
+    std::ranges::remove_copy(entry->second, std::back_inserter(others), published_snapshot_);
+  }
+  for (const std::shared_ptr<PublishedSnapshot>& other : others) {
+    const std::lock_guard guard(other->mutex);
+    if (other->table == nullptr) continue;
+    const bool is_same_server =
+        other->handle.get_socket_path() == durable_handle_.get_socket_path();
+    ThreadHandle handle(other->handle, is_same_server ? mode : PAGEPOOL_COMMIT_DURABLE);
+    if (!verify_snapshot(*other->table, other->snapshot, handle)) throw_loss_error();
+  }
+}
+
 void DeferredCommits::require_intact(Snapshot& snapshot, ThreadHandle& handle) {
-  if (is_intact(snapshot, handle)) return;
-  throw SqliteError(SQLITE_IOERR,
-                    "this transaction depends on deferred commits that may be lost, because the "
-                    "instance crashed or could not write its log; roll it back and repeat it");
+  if (!is_intact(snapshot, handle)) throw_loss_error();
 }
 
 // Without a snapshot, SQLite rebuilds the index or holds a lock that excludes its reset.
@@ -108,7 +192,11 @@ void DeferredCommits::record_written_page(std::span<const std::byte> page) {
   has_changed_schema_ |= schema_cookie_ != old_cookie;
 }
 
-void DeferredCommits::finish_commit() { has_changed_schema_ = false; }
+void DeferredCommits::finish_commit() {
+  has_changed_schema_ = false;
+  if (std::exchange(has_commit_frame_, false)) return;
+  has_full_sync_ ? require_durable_snapshot() : require_intact_snapshot();
+}
 
 // Once the handle has read the previous write, the library refuses this one if that is lost. The
 // connections of a thread share the handle, so the refusal may also concern another database.
@@ -116,6 +204,7 @@ void DeferredCommits::write_pages(std::span<pagepool_page> pages) {
   for (int attempt_count = 1;; ++attempt_count) {
     Snapshot previous = load_snapshot();
     require_intact(previous, deferred_handle_);
+    require_attached_snapshots(PAGEPOOL_COMMIT_DEFERRED);
     const int result = pagepool_write_pages(deferred_handle_->get(), pages.data(), pages.size());
     if (result == PAGEPOOL_OK) break;
     if (attempt_count == kMaxAttemptCount ||

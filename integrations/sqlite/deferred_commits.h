@@ -1,8 +1,13 @@
 #pragma once
 
+#include <sqlite3ext.h>
+
 #include <array>
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "platform/atomic.h"
@@ -39,13 +44,21 @@ struct DeferredCommitTable {
 class DeferredCommits {
  public:
   DeferredCommits(const ThreadHandle& handle, pagepool_commit_mode mode);
+  DeferredCommits(const DeferredCommits&) = delete;
+  DeferredCommits& operator=(const DeferredCommits&) = delete;
+  ~DeferredCommits();
 
   // Null selects a private table, for a connection that shares no index.
   void set_table(DeferredCommitTable* table);
 
   // A snapshot covers the writes until now. Take it after SQLite has read the index header.
-  void take_snapshot() { snapshot_ = load_snapshot(); }
-  void release_snapshot() { snapshot_.reset(); }
+  void take_snapshot();
+  // Adds the writes until now, unless the index was reset since the snapshot was taken.
+  void extend_snapshot();
+  void release_snapshot() {
+    set_snapshot({});
+    has_commit_frame_ = false;
+  }
   [[nodiscard]] bool has_snapshot() const { return snapshot_.has_value(); }
 
   // Only a snapshot of a connection with commit=deferred may contain writes that are not durable.
@@ -63,8 +76,18 @@ class DeferredCommits {
   void record_read_page(std::span<const std::byte> page);
   void record_written_page(std::span<const std::byte> page);
   [[nodiscard]] bool may_defer_commit() const { return is_enabled_ && !has_changed_schema_; }
-  // Call it once SQLite has completed a commit in WAL mode.
+
+  void set_full_sync(bool has_full_sync) { has_full_sync_ = has_full_sync; }
+  void set_has_commit_frame(bool has_commit_frame) { has_commit_frame_ = has_commit_frame; }
+  // Call it once SQLite has completed a commit in WAL mode. If that changed no page, SQLite has
+  // neither written nor synced, so this makes the commit's checks.
   void finish_commit();
+
+  // Takes the argument of SQLITE_FCNTL_PDB, which each connection of a shared cache sends.
+  void add_connection(sqlite3* const* current_connection);
+  // Call it before storing a commit: the transaction may have read deferred commits in the other
+  // databases of its connection. A write in `mode` then cannot outlive them.
+  void require_attached_snapshots(pagepool_commit_mode mode);
 
   // Returns once the pages are visible. The caller holds the write lock.
   void write_pages(std::span<pagepool_page> pages);
@@ -85,8 +108,17 @@ class DeferredCommits {
     std::uint64_t version = 0;
   };
 
+  // A copy of the snapshot for the other databases of a connection. With a shared cache, those can
+  // be in use by other threads.
+  struct PublishedSnapshot;
+  using SnapshotTable = std::map<sqlite3*, std::set<std::shared_ptr<PublishedSnapshot>>>;
+
+  [[nodiscard]] static SnapshotTable& get_snapshot_table();  // The caller holds table_mutex.
+  void set_snapshot(const std::optional<Snapshot>& snapshot);
   [[nodiscard]] Snapshot load_snapshot() const;
-  // With the durable handle, this waits until `snapshot` is durable.
+  // With a durable handle, these two wait until `snapshot` is durable.
+  [[nodiscard]] static bool verify_snapshot(DeferredCommitTable& table, Snapshot& snapshot,
+                                            ThreadHandle& handle);
   [[nodiscard]] bool is_intact(Snapshot& snapshot, ThreadHandle& handle);
   void require_intact(Snapshot& snapshot, ThreadHandle& handle);
   void require_snapshot(ThreadHandle& handle);
@@ -98,8 +130,13 @@ class DeferredCommits {
   DeferredCommitTable* table_ = &private_table_;
   std::optional<Snapshot> snapshot_;
   std::optional<std::uint32_t> schema_cookie_;
-  bool has_changed_schema_ = false;                  // Since finish_commit().
-  std::optional<std::uint64_t> intact_start_epoch_;  // Of the last poll that found no loss.
+  bool has_changed_schema_ = false;  // Since finish_commit().
+  bool has_commit_frame_ = false;
+  bool has_full_sync_ = true;
+  sqlite3* const* current_connection_ = nullptr;
+  std::set<sqlite3*> connections_;                         // Its keys in the SnapshotTable.
+  std::shared_ptr<PublishedSnapshot> published_snapshot_;  // Null without commit=deferred.
+  std::optional<std::uint64_t> intact_start_epoch_;        // Of the last poll that found no loss.
 };
 
 }  // namespace pagepool::sqlite

@@ -12,6 +12,14 @@ OpenFile& get_usable_file(sqlite3_file* slot) {
   return get_file(slot);
 }
 
+template <typename Function>
+int change_file(sqlite3_file* slot, int failure_code, Function change) {
+  return convert_exceptions(failure_code, [&] {
+    get_file(slot).run_change([&] { change(get_file(slot)); });
+    return SQLITE_OK;
+  });
+}
+
 int close_file(sqlite3_file* slot) {
   delete &get_file(slot);
   return SQLITE_OK;
@@ -26,25 +34,18 @@ int read_file(sqlite3_file* slot, void* buffer, int size_bytes, sqlite3_int64 of
 }
 
 int write_file(sqlite3_file* slot, const void* buffer, int size_bytes, sqlite3_int64 offset_bytes) {
-  return convert_exceptions(SQLITE_IOERR_WRITE, [&] {
-    get_usable_file(slot).write_bytes(offset_bytes,
-                                      std::span(static_cast<const std::byte*>(buffer), size_bytes));
-    return SQLITE_OK;
+  return change_file(slot, SQLITE_IOERR_WRITE, [&](OpenFile& file) {
+    file.write_bytes(offset_bytes, std::span(static_cast<const std::byte*>(buffer), size_bytes));
   });
 }
 
 int truncate_file(sqlite3_file* slot, sqlite3_int64 size_bytes) {
-  return convert_exceptions(SQLITE_IOERR_TRUNCATE, [&] {
-    get_usable_file(slot).set_size(size_bytes);
-    return SQLITE_OK;
-  });
+  return change_file(slot, SQLITE_IOERR_TRUNCATE,
+                     [&](OpenFile& file) { file.set_size(size_bytes); });
 }
 
 int sync_file(sqlite3_file* slot, int /*flags*/) {
-  return convert_exceptions(SQLITE_IOERR_FSYNC, [&] {
-    get_usable_file(slot).sync_file();
-    return SQLITE_OK;
-  });
+  return change_file(slot, SQLITE_IOERR_FSYNC, [](OpenFile& file) { file.sync_file(); });
 }
 
 int get_file_size(sqlite3_file* slot, sqlite3_int64* size_bytes) {

@@ -21,6 +21,19 @@ class OpenFile {
   // Throws if the connection may no longer access its files. It precedes each read and change.
   virtual void require_usable_connection() const {}
 
+  // Calls `change`. If that fails, SQLite gives up the transaction or the checkpoint, but with
+  // locking_mode=EXCLUSIVE it makes no call that says so.
+  template <typename Function>
+  void run_change(Function change) {
+    try {
+      require_usable_connection();
+      change();
+    } catch (const std::exception&) {
+      abandon_changes();
+      throw;
+    }
+  }
+
   // Returns how many bytes precede the end of the file, and zeroes the rest of `destination`.
   virtual std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
     return contents_.read_bytes(offset_bytes, destination);
@@ -39,6 +52,8 @@ class OpenFile {
  private:
   // Called before the changes are flushed because they have outgrown one write.
   virtual void prepare_spill() {}
+  // Keeps a later flush from storing the changes of a failed transaction.
+  virtual void abandon_changes() noexcept {}
 
   ThreadHandle handle_;
   VolumeFile contents_;

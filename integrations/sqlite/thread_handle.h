@@ -48,6 +48,7 @@ class ThreadHandle {
   [[nodiscard]] std::uint64_t get_lock_epoch() const { return lock_epoch_; }
   void set_lock_epoch(std::uint64_t lock_epoch) { lock_epoch_ = lock_epoch; }
 
+  [[nodiscard]] pagepool_commit_mode get_commit_mode() const { return commit_mode_; }
   [[nodiscard]] const std::string& get_socket_path() const;
   // Whether `socket_path` leads to the same data directory. A restored copy is another instance.
   [[nodiscard]] bool is_same_instance(const std::string& socket_path);

@@ -62,10 +62,6 @@ int open_file(sqlite3_vfs* /*vfs*/, const char* full_path, sqlite3_file* slot, i
 
 int delete_file(sqlite3_vfs* /*vfs*/, const char* full_path, int /*should_sync*/) {
   return convert_exceptions(SQLITE_IOERR_DELETE, [&] {
-    if (RetainedFile::is_retained(full_path)) {
-      throw SqliteError(SQLITE_IOERR_DELETE,
-                        "a checkpoint of this connection has failed, so its WAL is kept");
-    }
     const FilePath path = locate_file(full_path);
     OpenFile* const database = OwnedPath::find_database(full_path);
     if (database != nullptr) database->require_usable_connection();

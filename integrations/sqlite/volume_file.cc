@@ -40,6 +40,20 @@ VolumeFile::VolumeFile(ThreadHandle handle, std::string volume_name,
       before_spill_(std::move(before_spill)),
       page_size_bytes_(handle_->get_info().page_size_bytes) {}
 
+VolumeFile::VolumeFile(const VolumeFile& other, std::optional<std::uint32_t> bound_volume_id)
+    : VolumeFile(other.handle_, other.volume_name_) {
+  bound_volume_id_ = bound_volume_id;
+}
+
+std::vector<VolumeFile::ByteRange> VolumeFile::list_changed_ranges() const {
+  std::vector<ByteRange> ranges;
+  ranges.reserve(changed_pages_.size());
+  for (const auto& [page_number, page] : changed_pages_) {
+    ranges.push_back({(page_number - 1) * page_size_bytes_, page_number * page_size_bytes_});
+  }
+  return ranges;
+}
+
 VolumeFile::Metadata& VolumeFile::get_metadata() {
   if (metadata_) return *metadata_;
   const std::optional<std::uint32_t> volume_id =
@@ -177,7 +191,7 @@ void VolumeFile::reserve_pages(std::uint64_t page_count) {
   std::uint64_t old_capacity = 0;
   throw_on_error(pagepool_get_volume_size(handle_->get(), *volume_id, &old_capacity));
   if (old_capacity >= page_count) return;
-  repeat_until_known([&] { return pagepool_resize_volume(handle_->get(), *volume_id, capacity); });
+  repeat_until_known([&] { return pagepool_extend_volume(handle_->get(), *volume_id, capacity); });
 }
 
 std::uint32_t VolumeFile::bind_volume() {

@@ -21,6 +21,11 @@ inline constexpr int kMaxAttemptCount = 8;
 // A missing volume is an empty file. The caller excludes other writers. Failures throw.
 class VolumeFile {
  public:
+  struct ByteRange {
+    std::uint64_t first_offset;
+    std::uint64_t end_offset;
+  };
+
   // When the changes outgrow one write, `before_spill` is called and then they are flushed.
   VolumeFile(
       ThreadHandle handle, std::string volume_name, std::function<void()> before_spill = [] {});
@@ -30,6 +35,10 @@ class VolumeFile {
   [[nodiscard]] bool has_volume() { return get_metadata().volume_id.has_value(); }
   [[nodiscard]] bool has_changes() const { return has_new_size_ || !changed_pages_.empty(); }
   [[nodiscard]] std::uint64_t get_size() { return get_metadata().size_bytes; }
+
+  // Returns the same file without the changes.
+  [[nodiscard]] VolumeFile open_stored_file() const { return {*this, bound_volume_id_}; }
+  [[nodiscard]] std::vector<ByteRange> list_changed_ranges() const;
 
   // The field of SqliteFileHeader, which is stored with the next change of the size.
   [[nodiscard]] bool names_other_instance() { return get_metadata().names_other_instance; }
@@ -68,6 +77,8 @@ class VolumeFile {
     std::uint64_t size_bytes = 0;
     bool names_other_instance = false;
   };
+
+  VolumeFile(const VolumeFile& other, std::optional<std::uint32_t> bound_volume_id);
 
   Metadata& get_metadata();
   // Returns the private copy of a page, which has the page's contents if `needs_contents`.

@@ -54,6 +54,7 @@ void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte>
   VolumeFile& contents = get_current_contents();
   contents.write_bytes(offset_bytes, source);
   commits_.record_written_page(source);
+  if (is_commit_frame_header(source)) commits_.set_has_commit_frame(true);
   if (offset_bytes == 0) {
     is_first_commit_ = true;
     commit_frame_offset_.reset();
@@ -74,8 +75,16 @@ void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte>
 // the WAL, a connection could therefore keep an outdated page cache. So the first commit is
 // durable.
 void WalFile::store_commit() {
-  if (!commits_.may_defer_commit() || is_first_commit_) return sync_file();
+  if (!commits_.may_defer_commit() || is_first_commit_) {
+    commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
+    return sync_file();
+  }
   get_contents().flush_changes([this](auto pages) { commits_.write_pages(pages); });
+}
+
+void WalFile::abandon_changes() noexcept {
+  get_contents().discard_changes();
+  commits_.set_has_commit_frame(false);
 }
 
 void WalFile::set_size(std::uint64_t size_bytes) {

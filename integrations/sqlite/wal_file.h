@@ -26,6 +26,7 @@ class WalFile final : public OpenFile {
   // Returns the contents with the size that other connections have given them.
   [[nodiscard]] VolumeFile& get_current_contents();
   void prepare_spill() override { commits_.require_durable_writes(); }
+  void abandon_changes() noexcept override;
   void store_commit();
 
   DatabaseFile& database_;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <system_error>
+#include <utility>
 
 #include "base/check.h"
 #include "sqlite/sqlite_error.h"
@@ -25,6 +26,9 @@ struct SharedTables {
 constexpr std::uint64_t kTableBytes = round_up(sizeof(SharedTables), kHugePageSizeBytes);
 static_assert(kTableBytes == 6 * kMiB, "release 0.4.0 expects SQLite's regions at this offset");
 constexpr std::uint64_t kAllRegionsBytes = 256 * kMiB;  // For 33 million frames.
+
+// The kernel rounds this up to a page.
+constexpr std::size_t kIndexHeaderBytes = 136;
 
 constexpr off_t kSegmentIdCount = off_t{1} << 31;
 
@@ -62,6 +66,12 @@ void release_index_locks(LockDescriptor* descriptor) {
 
 void require_success(int return_code, const char* operation) {
   if (return_code != 0) throw std::system_error(errno, std::generic_category(), operation);
+}
+
+void map_private_zeros(std::span<std::byte> range) {
+  const void* address = ::mmap(range.data(), range.size(), PROT_READ | PROT_WRITE,
+                               MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  PAGEPOOL_CHECK(address == range.data(), "cannot isolate the WAL index: errno={}", errno);
 }
 
 }  // namespace
@@ -148,12 +158,29 @@ void* WalIndex::get_region(int region_index, int region_bytes) {
   return &get_regions()[offset_bytes];
 }
 
+void WalIndex::mask_header() {
+  constexpr std::size_t kLastFrameWordIndex = 4;         // mxFrame.
+  constexpr std::size_t kLastCopiedFrameWordIndex = 32;  // nBackfillAttempted.
+  const std::span<std::byte> header = get_regions().first(kIndexHeaderBytes);
+  masked_page_ = ::mremap(header.data(), /*old_len=*/0, header.size(), MREMAP_MAYMOVE);
+  PAGEPOOL_CHECK(masked_page_ != MAP_FAILED, "cannot map the WAL index again: errno={}", errno);
+  map_private_zeros(header);
+  reinterpret_cast<std::uint32_t*>(header.data())[kLastFrameWordIndex] =
+      static_cast<Atomic<std::uint32_t>*>(masked_page_)[kLastCopiedFrameWordIndex].load();
+}
+
+void WalIndex::unmask_header() {
+  if (masked_page_ == nullptr) return;
+  const void* address =
+      ::mremap(std::exchange(masked_page_, nullptr), kIndexHeaderBytes, kIndexHeaderBytes,
+               MREMAP_MAYMOVE | MREMAP_FIXED, get_regions().data());
+  PAGEPOOL_CHECK(address != MAP_FAILED, "cannot restore the WAL index: errno={}", errno);
+}
+
 void WalIndex::isolate_regions() {
   const std::span<std::byte> regions = get_regions().first(used_region_bytes_);
   if (regions.empty()) return;
-  const void* address = ::mmap(regions.data(), regions.size(), PROT_READ | PROT_WRITE,
-                               MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  PAGEPOOL_CHECK(address == regions.data(), "cannot isolate the WAL index: errno={}", errno);
+  map_private_zeros(regions);
 }
 
 }  // namespace pagepool::sqlite

@@ -33,6 +33,11 @@ class WalIndex {
   [[nodiscard]] std::uint64_t get_lock_epoch() const;
   void set_lock_epoch(std::uint64_t lock_epoch);
 
+  // Until unmask_header(), this connection has a private header, whose last frame is the last one
+  // that its checkpoint has copied. Call it only between the copying and the next lock call.
+  void mask_header();
+  void unmask_header();
+
   // Replaces the regions returned so far with private zero pages, so that later stores reach no
   // other connection. Do not call get_region() afterwards.
   void isolate_regions();
@@ -54,6 +59,7 @@ class WalIndex {
   SharedSegment segment_;
   WalLocks locks_;
   std::uint64_t used_region_bytes_ = 0;
+  void* masked_page_ = nullptr;  // A second mapping of the shared header.
 };
 
 }  // namespace pagepool::sqlite

@@ -1,15 +1,23 @@
 """A killed writer's transaction is present completely or not at all, in every configuration."""
 
+import os
+import signal
+import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+import pytest
 
 from harness.processes import pause_processes
 from harness.wait import wait_until
-from library.scenario import SERVER_OPTIONS
+from library.scenario import SERVER_OPTIONS, pause_wal_writer
 from library.sqlite_client import (
     advance_commit_until,
+    assert_integrity,
     create_rows,
     get_revisions,
+    get_volume_sizes,
     kill_child,
     make_uri,
     open_database,
@@ -47,3 +55,57 @@ def test_recovery_waits_for_the_super_journal_deletion_in_another_instance(start
             query = executor.submit(get_revisions, second_reader)
             wait([query], timeout=0.3)
         assert query.result() == get_revisions(first_reader)
+
+
+@pytest.mark.parametrize("level", ["OFF", "0"])
+def test_commit_over_two_databases_is_atomic_without_syncs(start_server, level):
+    server = start_server(**SERVER_OPTIONS, stall_timeout="60s")
+    attach_statement = f"ATTACH '{make_uri(server, 'other')}' AS other"
+
+    def commit_after_stop():
+        with open_database(server) as connection:
+            connection.executescript(
+                f"""{attach_statement};
+                    PRAGMA main.synchronous = {level}; PRAGMA other.synchronous = {level}; BEGIN;
+                    UPDATE main.items SET revision = 1; UPDATE other.items SET revision = 1"""
+            )
+            signal.raise_signal(signal.SIGSTOP)
+            connection.commit()
+
+    with open_database(server) as reader:
+        reader.execute(attach_statement)
+        for table in "main.items", "other.items":
+            create_rows(reader, 10, table)
+        writer = start_child(commit_after_stop)
+        os.waitid(os.P_PID, writer.pid, os.WSTOPPED)
+        with pause_wal_writer(server):
+            os.kill(writer.pid, signal.SIGCONT)
+            wait_until(lambda: "futex" in Path(f"/proc/{writer.pid}/wchan").read_text())
+            kill_child(writer)
+        assert get_revisions(reader) == get_revisions(reader, "other.items")
+
+
+@pytest.mark.parametrize(("journal_mode", "page_size"), [("memory", 1024), ("off", 65536)])
+def test_large_transaction_is_atomic_without_a_journal_file(start_server, journal_mode, page_size):
+    server = start_server(**SERVER_OPTIONS)
+
+    def update_and_die():
+        with open_database(server) as connection:
+            connection.executescript(
+                f"""PRAGMA journal_mode = {journal_mode}; UPDATE items SET revision = 1; BEGIN;
+                    UPDATE items SET revision = 2; INSERT INTO items SELECT * FROM items LIMIT 3000;
+                    UPDATE items SET revision = 3"""
+            )
+            signal.raise_signal(signal.SIGKILL)
+
+    with open_database(server) as reader, open_database(server) as reader_without_journal:
+        reader.execute(f"PRAGMA page_size = {page_size}")
+        create_rows(reader, 14_000)
+        reader_without_journal.execute("PRAGMA journal_mode = off")
+        start_child(update_and_die).join()
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            get_revisions(reader_without_journal)
+        for connection in reader, reader_without_journal:
+            assert get_revisions(connection) == {1: 14_000}
+        assert_integrity(reader)
+        assert list(get_volume_sizes(server)) == ["test"]

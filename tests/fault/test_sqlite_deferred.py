@@ -166,6 +166,54 @@ def test_only_a_schema_change_makes_a_commit_of_the_first_page_wait(file_system,
     )
 
 
+@pytest.mark.parametrize(
+    "script",
+    ["PRAGMA wal_checkpoint", "PRAGMA synchronous = FULL; UPDATE items SET revision = 2"],
+    ids=["checkpoint", "full_commit"],
+)
+def test_barrier_that_stores_no_page_waits_for_earlier_commits(
+    file_system, connect, writer, script
+):
+    connect("").executescript("BEGIN; SELECT * FROM items")
+    writer.executescript("PRAGMA wal_checkpoint")
+    update = writer, "UPDATE items SET revision = 2"
+    assert_only_last_script_waits(file_system, update, update, (writer, script))
+
+
+@pytest.mark.parametrize(
+    ("parameters", "journal_mode"), [(DEFERRED, "wal"), ("", "wal"), ("", "delete")]
+)
+def test_commit_fails_if_it_has_read_a_lost_commit_of_another_database(
+    file_system, server, writer, parameters, journal_mode
+):
+    writer.executescript(
+        f"""ATTACH '{make_uri(server, "other")}{parameters}' AS other;
+            PRAGMA other.journal_mode = {journal_mode}; PRAGMA other.synchronous = NORMAL;
+            CREATE TABLE other.copies (revision)"""
+    )
+    statement = "INSERT INTO copies SELECT revision FROM items"
+    with lose_writes(file_system, server, "log failure"):
+        writer.executescript(f"UPDATE items SET revision = 2; BEGIN; {statement}")
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        writer.commit()
+    writer.execute(statement)
+    assert get_revisions(writer, "copies") == {1: 40}
+
+
+def test_exclusive_lock_extends_an_old_snapshot(file_system, server, connect, writer):
+    connection = connect("")
+    connection.executescript("BEGIN; SELECT * FROM items")
+    with lose_writes(file_system, server, "log failure"):
+        set_revision(writer, 2)
+    writer.close()
+    connection.execute("PRAGMA locking_mode = exclusive")
+    with pytest.raises(sqlite3.OperationalError, match="locked"):
+        set_revision(connection, 3)
+    connection.rollback()
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        get_revisions(connection)
+
+
 def test_no_connection_keeps_a_lost_schema(file_system, server, connect, writer):
     with (
         lose_writes(file_system, server, "log failure"),

@@ -6,6 +6,7 @@ import sqlite3
 
 import pytest
 
+from harness.wait import wait_until
 from library.sqlite_client import assert_integrity, create_rows, get_revisions, open_database
 
 
@@ -40,4 +41,47 @@ def test_failed_checkpoint_keeps_the_wal(
     server.restart(kill=True)
     with open_database(server) as connection:
         assert get_revisions(connection) == {1: 100}
+        assert_integrity(connection)
+
+
+@pytest.mark.parametrize("is_partial", [False, True])
+def test_failed_checkpoint_is_reported_and_can_be_repeated(file_system, start_server, is_partial):
+    server = start_server(data_dir=file_system.mount_directory / "data")
+    with open_database(server) as writer, open_database(server) as reader:
+        writer.execute("PRAGMA journal_mode = wal")
+        create_rows(writer, 100)
+        if is_partial:
+            reader.executescript("BEGIN; SELECT * FROM items")
+        writer.execute("UPDATE items SET revision = 1 WHERE rowid = 1")
+        rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            writer.executescript("PRAGMA wal_checkpoint")
+        rule.remove()
+        wait_until(lambda: not server.get_status()["write_error"], "writes to resume")
+        reader.rollback()
+        for connection in writer, reader:
+            connection.execute("PRAGMA shrink_memory")
+            assert get_revisions(connection) == {0: 99, 1: 1}
+        assert writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall() == [(0, 0, 0)]
+        assert get_revisions(reader) == {0: 99, 1: 1}
+
+
+@pytest.mark.parametrize("small_disk", ["ext4"], indirect=True)
+@pytest.mark.parametrize("journal_mode", ["wal", "delete", "memory", "off"])
+def test_exclusive_connection_discards_a_commit_that_found_the_disk_full(
+    small_disk, start_server, journal_mode
+):
+    server = start_server(data_dir=small_disk.path / "data", volume="main=1MiB", wal_size="33MiB")
+    with open_database(server) as connection:
+        connection.executescript(
+            f"PRAGMA locking_mode = exclusive; PRAGMA journal_mode = {journal_mode}"
+        )
+        create_rows(connection, 1)
+        small_disk.fill_space()
+        with pytest.raises(sqlite3.OperationalError, match="disk is full"):
+            connection.execute("INSERT INTO items VALUES (1, zeroblob(1000000))")
+        connection.execute("INSERT INTO items VALUES (2, 0)")
+        small_disk.free_space()
+    with open_database(server) as connection:
+        assert get_revisions(connection) == {0: 1, 2: 1}
         assert_integrity(connection)

@@ -312,8 +312,10 @@ TEST(VfsTest, ConnectionCannotRecordACheckpointThatFailedAtItsEnd) {
   backfill_count = 2;
 
   EXPECT_EQ(+reader.map_wal_index(), 1);
-  EXPECT_EQ(checkpointer.lock_wal(0, 1, SQLITE_SHM_EXCLUSIVE), SQLITE_IOERR);
-  EXPECT_EQ(checkpointer.acquire_lock(SQLITE_LOCK_EXCLUSIVE), SQLITE_IOERR);  // Keeps the WAL.
+  checkpointer.unlock_wal(3, SQLITE_SHM_EXCLUSIVE);
+  EXPECT_EQ(+backfill_count, 1);
+  reader.map_wal_index() = 3;
+  EXPECT_EQ(+backfill_count, 3);
   EXPECT_EQ(reader.lock_wal(0, 1, SQLITE_SHM_EXCLUSIVE), SQLITE_OK);
 }
 
