@@ -31,6 +31,13 @@ std::uint32_t DatabaseFile::open_volume(const std::string& volume_name, bool may
   if (!may_create && !get_contents().has_volume()) {
     throw SqliteError(SQLITE_CANTOPEN, "volume '" + volume_name + "' does not exist");
   }
+  // An earlier release may have created such a database.
+  if ((volume_name.ends_with(kSqliteJournalSuffix) || volume_name.ends_with(kSqliteWalSuffix)) &&
+      !get_contents().is_database()) {
+    throw SqliteError(
+        SQLITE_CANTOPEN,
+        "the name of a new database must not end with '-journal' or '-wal': '" + volume_name + "'");
+  }
   return get_contents().bind_volume();
 }
 
@@ -182,6 +189,18 @@ void DatabaseFile::require_original_name() {
                     "the database's volume was renamed or replaced; open a new connection");
 }
 
+bool DatabaseFile::has_file(const std::string& volume_name) {
+  VolumeFile file(get_handle(), volume_name);
+  file.set_database(get_contents());
+  file.set_read_handle(commits_.get_commit_handle());
+  return file.verify_owner();
+}
+
+void DatabaseFile::delete_file(const std::string& volume_name) {
+  require_usable_connection();
+  if (has_file(volume_name)) VolumeFile(get_handle(), volume_name).delete_volume();
+}
+
 bool DatabaseFile::raise_lock(int level) {
   require_usable_connection();
   require_recovered_database();
@@ -201,7 +220,7 @@ bool DatabaseFile::raise_lock(int level) {
     throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
     // A writer that was killed during this SHARED lock has not changed the database. Its journal
     // would later undo a commit that opens no journal.
-    if (level == SQLITE_LOCK_RESERVED) VolumeFile(get_handle(), journal_name_).delete_volume();
+    if (level == SQLITE_LOCK_RESERVED) delete_file(journal_name_);
   } catch (const std::exception&) {
     lock_.lower_level(old_level);
     throw;
@@ -223,12 +242,13 @@ bool DatabaseFile::is_reserved() {
   return lock_.is_reserved();
 }
 
-void DatabaseFile::require_usable_connection() const {
+void DatabaseFile::require_usable_connection() {
   if (lock_.is_inherited()) {
     throw SqliteError(
         SQLITE_IOERR,
         "this connection held a lock at fork(), and the child does not; open a new one");
   }
+  lock_descriptor_.require_current_file();
 }
 
 // SQLite ignores the result, and records in the WAL index that the pages are in the database,

@@ -26,7 +26,7 @@ class DatabaseFile final : public OpenFile {
   DatabaseFile(ThreadHandle handle, const std::string& volume_name, const char* full_path,
                bool may_create, pagepool_commit_mode commit_mode);
 
-  void require_usable_connection() const override;
+  void require_usable_connection() override;
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
   std::uint64_t get_size() override;
@@ -37,6 +37,10 @@ class DatabaseFile final : public OpenFile {
   [[nodiscard]] bool raise_lock(int level);
   void lower_lock(int level);
   [[nodiscard]] bool is_reserved();
+
+  // xAccess and xDelete for the journal and the WAL.
+  [[nodiscard]] bool has_file(const std::string& volume_name);
+  void delete_file(const std::string& volume_name);
 
   void set_journal(VolumeFile* journal) {
     journal_ = journal;

@@ -7,30 +7,31 @@
 
 #include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
+#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
 
 // Returns 0 if the page does not exist.
-std::uint64_t read_page_version(const Handle& handle, std::uint32_t volume_id,
+std::uint64_t read_page_version(const ThreadHandle::Call& handle, std::uint32_t volume_id,
                                 std::uint64_t page_number) {
   const void* page = nullptr;
   std::uint64_t version = 0;
   const int result =
-      pagepool_pin_page_with_version(handle.get(), volume_id, page_number, &page, &version);
+      pagepool_pin_page_with_version(handle->get(), volume_id, page_number, &page, &version);
   if (result == PAGEPOOL_OUT_OF_RANGE) return 0;
   throw_on_error(result);
-  pagepool_unpin_page(handle.get(), page);
+  pagepool_unpin_page(handle->get(), page);
   return version;
 }
 
 // Returns nothing unless `page` starts with the header of SQLite's "Database File Format".
 std::optional<std::uint32_t> find_schema_cookie(std::span<const std::byte> page) {
-  constexpr std::array<char, 16> kMagic = {"SQLite format 3"};
   constexpr std::size_t kDatabaseHeaderBytes = 100;
   constexpr std::size_t kCookieOffset = 40;
   if (page.size() < kDatabaseHeaderBytes ||
-      std::memcmp(page.data(), kMagic.data(), kMagic.size()) != 0) {
+      std::memcmp(page.data(), kSqliteDatabaseHeaderMagic.data(),
+                  kSqliteDatabaseHeaderMagic.size()) != 0) {
     return std::nullopt;
   }
   std::uint32_t cookie = 0;

@@ -65,6 +65,9 @@ class DeferredCommits {
   [[nodiscard]] ThreadHandle& get_read_handle() {
     return is_enabled_ && snapshot_ ? deferred_handle_ : durable_handle_;
   }
+  [[nodiscard]] ThreadHandle& get_commit_handle() {
+    return is_enabled_ ? deferred_handle_ : durable_handle_;
+  }
   // Call it after each read: the result is valid only if this returns.
   void require_intact_snapshot() { require_snapshot(get_read_handle()); }
   void require_durable_snapshot() { require_snapshot(durable_handle_); }

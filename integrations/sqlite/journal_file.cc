@@ -16,6 +16,7 @@ JournalFile::JournalFile(DatabaseFile& database, const char* full_path, int open
       full_path_(full_path),
       is_read_only_((open_flags & SQLITE_OPEN_READONLY) != 0) {
   database_.require_usable_connection();
+  get_contents().set_database(database_.get_contents());
   database_.set_journal(&get_contents());
 }
 

@@ -60,7 +60,8 @@ void LockDescriptor::close_descriptor() {
 }
 
 void LockDescriptor::open_descriptor() {
-  const Handle& handle = *handle_;
+  const ThreadHandle::Call handle = *handle_;
+  verified_start_epoch_ = handle->get_info().start_epoch;
   const std::lock_guard guard(table_mutex);
   close_descriptor();
   const auto require_success = [this](bool is_successful, const char* operation) {
@@ -69,10 +70,11 @@ void LockDescriptor::open_descriptor() {
     close_descriptor();
     throw std::system_error(system_errno, std::generic_category(), operation);
   };
-  const FileDescriptor volume_directory = open_volume_directory(handle);
+  const FileDescriptor volume_directory = open_volume_directory(handle->get());
   const std::string name = get_pages_file_name(volume_id_);
   descriptor_.reset(::openat(volume_directory.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
-  require_success(is_open() && ::fstat(volume_directory.get(), &directory_status_) == 0,
+  require_success(is_open() && ::fstat(volume_directory.get(), &directory_status_) == 0 &&
+                      ::fstat(descriptor_.get_unverified(), &file_status_) == 0,
                   "cannot open the database's volume");
   if (const Status guarded = descriptor_.enable_guard(); !guarded) {
     close_descriptor();
@@ -98,6 +100,21 @@ void LockDescriptor::verify_descriptor() {
         "connection");
   }
   open_descriptor();
+}
+
+void LockDescriptor::require_current_file() {
+  if (!is_open()) return;
+  const std::uint64_t start_epoch = handle_->get_info().start_epoch;
+  if (start_epoch == verified_start_epoch_) return;
+  const std::string name = get_pages_file_name(volume_id_);
+  struct stat status {};
+  if (::fstatat(open_volume_directory(handle_->get()).get(), name.c_str(), &status, 0) != 0 ||
+      status.st_dev != file_status_.st_dev || status.st_ino != file_status_.st_ino) {
+    throw std::runtime_error(
+        "the volume file '" + name +
+        "', which holds this connection's locks, was deleted or replaced; open a new connection");
+  }
+  verified_start_epoch_ = start_epoch;
 }
 
 struct flock LockDescriptor::control_lock(int command, short type, off_t offset, off_t byte_count) {

@@ -46,6 +46,10 @@ class LockDescriptor {
   // Opens the descriptor if it is not open, and throws if it was closed with locks.
   void verify_descriptor();
 
+  // Throws if the server has since started with a copy of the file, which new connections would
+  // lock.
+  void require_current_file();
+
   // False before the first use in this process.
   [[nodiscard]] bool is_open() const { return descriptor_.is_valid(); }
   // Returns the owner and mode of the volume directory, once the descriptor is open.
@@ -70,6 +74,8 @@ class LockDescriptor {
   off_t marker_offset_ = 0;  // The file offset of that description, which nothing else uses.
   bool may_have_locks_ = false;
   struct stat directory_status_ {};
+  struct stat file_status_ {};
+  std::uint64_t verified_start_epoch_ = 0;  // That start of the server has this file.
   std::function<void()> child_handler_;
   bool has_conflict_ = false;  // The last try_lock_byte() failed.
 };

@@ -19,7 +19,7 @@ class OpenFile {
   virtual ~OpenFile() = default;
 
   // Throws if the connection may no longer access its files. It precedes each read and change.
-  virtual void require_usable_connection() const {}
+  virtual void require_usable_connection() {}
 
   // Calls `change`. If that fails, SQLite gives up the transaction or the checkpoint, but with
   // locking_mode=EXCLUSIVE it makes no call that says so.
@@ -45,8 +45,6 @@ class OpenFile {
   virtual int control_file(int /*opcode*/, void* /*argument*/) { return SQLITE_NOTFOUND; }
 
   [[nodiscard]] ThreadHandle& get_handle() { return handle_; }
-
- protected:
   [[nodiscard]] VolumeFile& get_contents() { return contents_; }
 
  private:

@@ -38,6 +38,7 @@ SpillJournal::SpillJournal(ThreadHandle handle, std::string volume_name, VolumeF
       journal_(std::move(handle), std::move(volume_name)),
       page_(read_page_size(stored_database_)),
       is_saved_(divide_rounding_up(stored_database_.get_size(), page_.size())) {
+  journal_.set_database(database);
   journal_.delete_volume();
   journal_.write_bytes(0, std::as_bytes(std::span(kSqliteJournalMagic)));
   append_word(kRecordsUntilEndOfFile);

@@ -74,12 +74,16 @@ FilePath locate_file(const std::string& full_path) {
   return path;
 }
 
-ThreadHandle get_super_journal_handle(const FilePath& location) {
+void delete_super_journal(const FilePath& location, std::string_view full_path) {
   ThreadHandle handle(location.socket_path);
   if (location.volume_name == last_closed_file.volume_name.get_text()) {
     handle.set_lock_epoch(last_closed_file.lock_epoch);
   }
-  return handle;
+  if (full_path == last_recovery.super_journal_path.get_text() &&
+      !SuperJournalFile(location, full_path).has_original_databases()) {
+    return;
+  }
+  VolumeFile(handle, location.volume_name).delete_volume();
 }
 
 SuperJournalFile::SuperJournalFile(const FilePath& location, std::string_view full_path)
@@ -97,16 +101,22 @@ SuperJournalFile::~SuperJournalFile() {
   if (last_recovery.open_super_journal == this) last_recovery.open_super_journal = nullptr;
 }
 
+std::vector<std::string> SuperJournalFile::read_stored_paths() {
+  std::string stored_list(get_contents().get_size(), '\0');
+  get_contents().read_bytes(0, std::as_writable_bytes(std::span(stored_list)));
+  std::istringstream entries(stored_list);
+  std::vector<std::string> paths;
+  for (std::string path; std::getline(entries, path, '\0');) paths.push_back(path);
+  return paths;
+}
+
 // Recent versions of SQLite, such as 3.53, delete a super-journal only if it lists the recovered
 // journal under the path that the recovering connection uses, so that entry is replaced.
 std::string SuperJournalFile::read_journal_list() {
-  std::string stored_list(get_contents().get_size(), '\0');
-  get_contents().read_bytes(0, std::as_writable_bytes(std::span(stored_list)));
   const std::string recovered_path(last_recovery.journal_path.get_text());
   const FilePath recovered = parse_full_path(recovered_path);
-  std::istringstream entries(stored_list);
   std::string list;
-  for (std::string path; std::getline(entries, path, '\0');) {
+  for (const std::string& path : read_stored_paths()) {
     const bool is_recovered =
         get_sqlite_volume_name(path) == recovered.volume_name &&
         ThreadHandle(recovered.socket_path).is_same_instance(locate_journal(path).socket_path);
@@ -129,9 +139,25 @@ std::uint64_t SuperJournalFile::get_size() {
 
 // Each write is the path of one journal and a NUL byte.
 void SuperJournalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
-  prepare_stored_path(get_handle(), get_contents(),
-                      {reinterpret_cast<const char*>(source.data()), source.size()});
+  const std::string path(reinterpret_cast<const char*>(source.data()), source.size());
+  prepare_stored_path(get_handle(), get_contents(), path);
+  get_contents().set_owner_id(
+      hash_database_id(get_contents().get_owner_id(), parse_full_path(path)));
   get_contents().write_bytes(offset_bytes, source);
+}
+
+std::uint64_t SuperJournalFile::hash_database_id(std::uint64_t hash, const FilePath& journal) {
+  constexpr std::uint64_t kMultiplier = 0x100000001b3;
+  const std::string name = journal.volume_name.substr(0, journal.volume_name.rfind('-'));
+  return hash * kMultiplier + ThreadHandle(journal.socket_path)->find_volume(name).value_or(0);
+}
+
+bool SuperJournalFile::has_original_databases() {
+  if (get_contents().get_owner_id() == 0) return true;
+  std::uint64_t hash = 0;
+  for (const std::string& path : read_stored_paths())
+    hash = hash_database_id(hash, locate_journal(path));
+  return hash == get_contents().get_owner_id();
 }
 
 FilePath SuperJournalFile::locate_journal(const std::string& stored_path) {

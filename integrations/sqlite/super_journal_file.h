@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "sqlite/file_path.h"
 #include "sqlite/open_file.h"
@@ -29,9 +30,9 @@ void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view 
 // Returns the server and the volume that `full_path` names on this thread.
 [[nodiscard]] FilePath locate_file(const std::string& full_path);
 
-// Returns a handle for deleting a super-journal, in the lock epoch in which this thread has used
-// it.
-[[nodiscard]] ThreadHandle get_super_journal_handle(const FilePath& location);
+// Deletes it in the lock epoch in which this thread has used it. A recovery keeps it if one of its
+// databases was renamed or deleted, because SQLite cannot find the journal that may still need it.
+void delete_super_journal(const FilePath& location, std::string_view full_path);
 
 // The list of the journals of a transaction that changes several databases. While SQLite reads the
 // list, it opens each journal as such a file too.
@@ -46,8 +47,12 @@ class SuperJournalFile final : public OpenFile {
   void sync_file() override { get_contents().flush_changes(); }
 
   [[nodiscard]] FilePath locate_journal(const std::string& stored_path);
+  [[nodiscard]] bool has_original_databases();
 
  private:
+  // Continues `hash` with the volume id of the database of `journal`.
+  [[nodiscard]] static std::uint64_t hash_database_id(std::uint64_t hash, const FilePath& journal);
+  [[nodiscard]] std::vector<std::string> read_stored_paths();
   [[nodiscard]] std::string read_journal_list();
 
   std::string volume_name_;

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -22,9 +23,14 @@ struct ServerHandles {
   std::map<std::pair<std::thread::id, pagepool_commit_mode>, std::shared_ptr<SharedHandle>> handles;
   // Set by the first attach, and the same for all of `handles`.
   std::optional<CreationTime> directory_creation_time;
+  std::atomic<TimePoint> next_wait_time;  // Until then, a call does not wait for a stopped server.
 };
 
 namespace {
+
+// After a call has waited for the whole restart timeout, its retries and SQLite's rollbacks have
+// this long to fail without waiting again.
+constexpr Duration kCleanupDuration = std::chrono::seconds(1);
 
 struct ServerTable {
   std::map<std::string, std::weak_ptr<ServerHandles>> servers;
@@ -62,13 +68,13 @@ SocketIdentity get_socket_identity(const std::string& socket_path) {
   return {status.st_dev, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
-CreationTime get_directory_creation_time(const Handle& handle) {
+CreationTime get_directory_creation_time(pagepool_handle* handle) {
   const Result<CreationTime> time = get_creation_time(open_volume_directory(handle).get());
   if (!time) throw std::runtime_error(time.error().message);
   return *time;
 }
 
-std::pair<dev_t, ino_t> get_directory_inode(const Handle& handle) {
+std::pair<dev_t, ino_t> get_directory_inode(pagepool_handle* handle) {
   const FileDescriptor directory = open_volume_directory(handle);
   struct stat status {};
   if (::fstat(directory.get(), &status) != 0) {
@@ -85,9 +91,9 @@ bool check_optional_call(int result) {
 
 }  // namespace
 
-FileDescriptor open_volume_directory(const Handle& handle) {
+FileDescriptor open_volume_directory(pagepool_handle* handle) {
   int descriptor = -1;
-  throw_on_error(pagepool_open_lock_descriptor(handle.get(), &descriptor));
+  throw_on_error(pagepool_open_lock_descriptor(handle, &descriptor));
   return FileDescriptor(descriptor);
 }
 
@@ -104,8 +110,10 @@ ThreadHandle::ThreadHandle(const std::string& socket_path) {
   }
   server_ = entry.lock();
   if (server_) return;
-  entry = server_ =
-      std::make_shared<ServerHandles>(ServerHandles{socket_path, get_socket_identity(socket_path)});
+  const auto new_server = std::make_shared<ServerHandles>();
+  new_server->socket_path = socket_path;
+  new_server->socket_identity = get_socket_identity(socket_path);
+  entry = server_ = new_server;
   std::erase_if(table.servers, [](const auto& server) { return server.second.expired(); });
   if (table.retained_server) released_server = std::move(table.retained_server);
   table.retained_server = server_;
@@ -115,7 +123,8 @@ const std::string& ThreadHandle::get_socket_path() const { return server_->socke
 
 bool ThreadHandle::is_same_instance(const std::string& socket_path) {
   return socket_path == get_socket_path() ||
-         get_directory_inode(*ThreadHandle(socket_path)) == get_directory_inode(**this);
+         get_directory_inode(ThreadHandle(socket_path)->get()) ==
+             get_directory_inode((*this)->get());
 }
 
 ThreadHandle ThreadHandle::bind_lock_epoch(const std::string& socket_path) {
@@ -127,13 +136,29 @@ ThreadHandle ThreadHandle::bind_lock_epoch(const std::string& socket_path) {
   return handle;
 }
 
-void ThreadHandle::apply_lock_epoch() {
-  if (check_optional_call(pagepool_set_lock_epoch(handle_->handle.get(), lock_epoch_))) {
+void ThreadHandle::begin_call(TimePoint start_time) {
+  const std::uint32_t timeout_ms =
+      start_time < server_->next_wait_time.load() ? 0 : PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS;
+  if (thread_id_ != std::this_thread::get_id()) select_handle(timeout_ms);
+  pagepool_handle* const handle = handle_->handle.get();
+  if (handle_->restart_timeout_ms != timeout_ms) {
+    throw_on_error(pagepool_set_restart_timeout(handle, timeout_ms));
+    handle_->restart_timeout_ms = timeout_ms;
+  }
+  if (handle_->lock_epoch != lock_epoch_ &&
+      check_optional_call(pagepool_set_lock_epoch(handle, lock_epoch_))) {
     handle_->lock_epoch = lock_epoch_;
   }
 }
 
-void ThreadHandle::select_handle() {
+void ThreadHandle::finish_call(TimePoint start_time) noexcept {
+  const TimePoint now = get_time();
+  if (now - start_time >= std::chrono::milliseconds(PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS)) {
+    server_->next_wait_time.store(now + kCleanupDuration);
+  }
+}
+
+void ThreadHandle::select_handle(std::uint32_t timeout_ms) {
   std::unique_lock lock(table_mutex);
   const std::pair key(std::this_thread::get_id(), commit_mode_);
   auto entry = server_->handles.find(key);
@@ -142,11 +167,10 @@ void ThreadHandle::select_handle() {
     lock.unlock();
     // A server that has crashed may be restarting, but a mistyped path should fail at once.
     const std::string& path = server_->socket_path;
-    Handle handle = has_attached || std::filesystem::is_socket(path)
-                        ? Handle(path, PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS)
-                        : Handle(path);
+    Handle handle =
+        has_attached || std::filesystem::is_socket(path) ? Handle(path, timeout_ms) : Handle(path);
     handle.set_commit_mode(commit_mode_);
-    const CreationTime creation_time = get_directory_creation_time(handle);
+    const CreationTime creation_time = get_directory_creation_time(handle.get());
     lock.lock();
     if (!server_->directory_creation_time) server_->directory_creation_time = creation_time;
     // The library makes this check for each handle, but a connection uses those of several threads.

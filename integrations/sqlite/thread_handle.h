@@ -2,10 +2,12 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <pagepool/pagepool.hpp>
 #include <string>
 #include <thread>
 
+#include "platform/clock.h"
 #include "platform/file_descriptor.h"
 
 namespace pagepool::sqlite {
@@ -13,13 +15,14 @@ namespace pagepool::sqlite {
 // Guards the extension's process-wide tables. The fork handlers hold it across fork().
 inline constinit std::mutex table_mutex;
 
-[[nodiscard]] FileDescriptor open_volume_directory(const Handle& handle);
+[[nodiscard]] FileDescriptor open_volume_directory(pagepool_handle* handle);
 
 struct ServerHandles;
 
 // A library handle with the settings that its last user has left.
 struct SharedHandle {
   Handle handle;
+  std::optional<std::uint32_t> restart_timeout_ms;
   std::uint64_t lock_epoch = PAGEPOOL_ANY_LOCK_EPOCH;
 };
 
@@ -29,18 +32,32 @@ struct SharedHandle {
 // server that was opened last stay for the next connection. One thread at a time uses an object.
 class ThreadHandle {
  public:
+  // The use of the library handle during one expression.
+  class Call {
+   public:
+    explicit Call(ThreadHandle& owner) : Call(owner, get_time()) { owner.begin_call(start_time_); }
+    Call(const Call&) = delete;
+    Call& operator=(const Call&) = delete;
+    ~Call() { owner_.finish_call(start_time_); }
+
+    const Handle* operator->() const { return &owner_.handle_->handle; }
+
+   private:
+    // After this one, the destructor runs even if the other constructor throws.
+    Call(ThreadHandle& owner, TimePoint start_time) : owner_(owner), start_time_(start_time) {}
+
+    ThreadHandle& owner_;
+    TimePoint start_time_;
+  };
+
   explicit ThreadHandle(const std::string& socket_path);
   // Points to another handle of the same thread and server, unless the mode is that of `other`.
   ThreadHandle(const ThreadHandle& other, pagepool_commit_mode mode)
       : server_(other.server_), commit_mode_(mode), lock_epoch_(other.lock_epoch_) {}
 
   // Attaches if the thread has no handle, and throws if that fails.
-  const Handle& operator*() {
-    if (thread_id_ != std::this_thread::get_id()) select_handle();
-    if (handle_->lock_epoch != lock_epoch_) apply_lock_epoch();
-    return handle_->handle;
-  }
-  const Handle* operator->() { return &**this; }
+  Call operator*() { return Call(*this); }
+  Call operator->() { return Call(*this); }
 
   // Waits until the server is its group's primary. Calls through the result and its copies fail
   // once another member has been.
@@ -54,8 +71,9 @@ class ThreadHandle {
   [[nodiscard]] bool is_same_instance(const std::string& socket_path);
 
  private:
-  void select_handle();
-  void apply_lock_epoch();
+  void select_handle(std::uint32_t timeout_ms);
+  void begin_call(TimePoint start_time);
+  void finish_call(TimePoint start_time) noexcept;
 
   std::shared_ptr<ServerHandles> server_;
   pagepool_commit_mode commit_mode_ = PAGEPOOL_COMMIT_DURABLE;

@@ -63,11 +63,11 @@ int open_file(sqlite3_vfs* /*vfs*/, const char* full_path, sqlite3_file* slot, i
 int delete_file(sqlite3_vfs* /*vfs*/, const char* full_path, int /*should_sync*/) {
   return convert_exceptions(SQLITE_IOERR_DELETE, [&] {
     const FilePath path = locate_file(full_path);
-    OpenFile* const database = OwnedPath::find_database(full_path);
-    if (database != nullptr) database->require_usable_connection();
-    VolumeFile(database != nullptr ? database->get_handle() : get_super_journal_handle(path),
-               path.volume_name)
-        .delete_volume();
+    if (DatabaseFile* const database = OwnedPath::find_database(full_path)) {
+      database->delete_file(path.volume_name);
+    } else {
+      delete_super_journal(path, full_path);
+    }
     return SQLITE_OK;
   });
 }
@@ -77,6 +77,10 @@ int check_access(sqlite3_vfs* /*vfs*/, const char* path, int flags, int* is_acce
   if (!is_full_path(path)) return system_vfs->xAccess(system_vfs, path, flags, is_accessible);
   return convert_exceptions(SQLITE_IOERR_ACCESS, [&] {
     const FilePath file_path = locate_file(path);
+    if (DatabaseFile* const database = OwnedPath::find_database(path)) {
+      *is_accessible = database->has_file(file_path.volume_name) ? 1 : 0;
+      return SQLITE_OK;
+    }
     ThreadHandle handle(file_path.socket_path);
     // A recovery tests for the super-journal and for each journal before it reads them. They can be
     // in another instance than the lock, where the killed writer still has a request in flight.

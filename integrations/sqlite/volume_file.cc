@@ -43,6 +43,7 @@ VolumeFile::VolumeFile(ThreadHandle handle, std::string volume_name,
 VolumeFile::VolumeFile(const VolumeFile& other, std::optional<std::uint32_t> bound_volume_id)
     : VolumeFile(other.handle_, other.volume_name_) {
   bound_volume_id_ = bound_volume_id;
+  database_ = other.database_;
 }
 
 std::vector<VolumeFile::ByteRange> VolumeFile::list_changed_ranges() const {
@@ -56,16 +57,57 @@ std::vector<VolumeFile::ByteRange> VolumeFile::list_changed_ranges() const {
 
 VolumeFile::Metadata& VolumeFile::get_metadata() {
   if (metadata_) return *metadata_;
-  const std::optional<std::uint32_t> volume_id =
+  std::optional<std::uint32_t> volume_id =
       bound_volume_id_ ? bound_volume_id_ : handle_->find_volume(volume_name_);
   SqliteFileHeader header{};
-  if (volume_id)
-    std::memcpy(&header, (*read_handle_)->pin_page(*volume_id, 0).get(), sizeof(header));
+  try {
+    if (volume_id)
+      std::memcpy(&header, (*read_handle_)->pin_page(*volume_id, 0).get(), sizeof(header));
+  } catch (const Exception& error) {
+    if (bound_volume_id_ || error.get_error_code() != PAGEPOOL_NOT_FOUND) throw;
+    volume_id.reset();  // It was deleted after the lookup.
+  }
   if (header != SqliteFileHeader{} && header.magic != kSqliteFileMagic) {
     throw SqliteError(SQLITE_NOTADB, "volume '" + volume_name_ + "' was not written by this VFS");
   }
+  if (database_ != nullptr && !bound_volume_id_ && header.owner_id != database_->bound_volume_id_) {
+    require_database_name();
+  }
   return metadata_.emplace(
-      Metadata{volume_id, header.size_bytes, header.names_other_instance != 0});
+      Metadata{volume_id, header.size_bytes, header.names_other_instance != 0, header.owner_id});
+}
+
+void VolumeFile::require_database_name() {
+  if (database_ == nullptr ||
+      handle_->find_volume(database_->volume_name_) == database_->bound_volume_id_)
+    return;
+  throw SqliteError(SQLITE_IOERR, "volume '" + database_->volume_name_ +
+                                      "' was deleted, renamed or replaced; open a new connection");
+}
+
+bool VolumeFile::is_database() {
+  std::array<char, kSqliteDatabaseHeaderMagic.size()> magic{};
+  read_bytes(0, std::as_writable_bytes(std::span(magic)));
+  return magic == kSqliteDatabaseHeaderMagic;
+}
+
+bool VolumeFile::verify_owner() try {
+  if (!has_volume()) return false;
+  const auto owner_id = static_cast<std::uint32_t>(get_owner_id());
+  if (owner_id == 0 ? !is_database() : owner_id == database_->bound_volume_id_) return true;
+  std::uint64_t page_count = 0;
+  if (owner_id == 0 ||
+      pagepool_get_volume_size(handle_->get(), owner_id, &page_count) != PAGEPOOL_NOT_FOUND) {
+    throw SqliteError(SQLITE_IOERR_ACCESS, "volume '" + volume_name_ +
+                                               "' belongs to another database than '" +
+                                               database_->volume_name_ + "'; rename it");
+  }
+  repeat_until_known(
+      [this] { return pagepool_delete_volume(handle_->get(), metadata_->volume_id.value()); });
+  return false;
+} catch (const Exception& error) {
+  if (error.get_error_code() != PAGEPOOL_NOT_FOUND) throw;
+  return false;  // Another connection has deleted it.
 }
 
 std::size_t VolumeFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
@@ -146,7 +188,9 @@ void VolumeFile::flush_changes(const std::function<void(std::span<pagepool_page>
   std::vector<pagepool_page> pages;
   std::vector<std::byte> header_page;
   if (has_new_size_) {
-    const SqliteFileHeader header{kSqliteFileMagic, get_size(), names_other_instance()};
+    const SqliteFileHeader header{
+        kSqliteFileMagic, get_size(), names_other_instance(),
+        database_ != nullptr ? database_->bound_volume_id_.value() : get_owner_id()};
     header_page.resize(page_size_bytes_);
     std::memcpy(header_page.data(), &header, sizeof(header));
     pages.push_back({volume_id, 0, header_page.data()});
@@ -179,6 +223,7 @@ void VolumeFile::reserve_pages(std::uint64_t page_count) {
   std::optional<std::uint32_t>& volume_id = get_metadata().volume_id;
   const std::uint64_t capacity = choose_capacity(page_count);
   if (!volume_id) {
+    require_database_name();
     std::uint32_t new_id = 0;
     repeat_until_known(
         [&] {
@@ -186,6 +231,7 @@ void VolumeFile::reserve_pages(std::uint64_t page_count) {
         },
         PAGEPOOL_ALREADY_EXISTS);
     throw_on_error(pagepool_open_volume(handle_->get(), volume_name_.c_str(), &new_id));
+    require_database_name();
     volume_id = new_id;
   }
   std::uint64_t old_capacity = 0;
@@ -208,7 +254,7 @@ bool VolumeFile::has_lost_name() {
 }
 
 void VolumeFile::delete_volume() {
-  if (handle_->find_volume(volume_name_)) {
+  if (open_stored_file().has_volume()) {
     repeat_until_known(
         [&] { return pagepool_delete_volume_by_name(handle_->get(), volume_name_.c_str()); },
         PAGEPOOL_NOT_FOUND);

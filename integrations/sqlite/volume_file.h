@@ -40,9 +40,19 @@ class VolumeFile {
   [[nodiscard]] VolumeFile open_stored_file() const { return {*this, bound_volume_id_}; }
   [[nodiscard]] std::vector<ByteRange> list_changed_ranges() const;
 
-  // The field of SqliteFileHeader, which is stored with the next change of the size.
+  // Makes this the journal or the WAL of `database`, which is bound and outlives the object. It
+  // then refuses to use, create or delete a volume whose name may now belong to another database.
+  void set_database(VolumeFile& database) { database_ = &database; }
+  // Like has_volume(), but deletes a volume that a deleted database has left, and throws for one
+  // that is a database or belongs to another.
+  [[nodiscard]] bool verify_owner();
+  [[nodiscard]] bool is_database();
+
+  // The fields of SqliteFileHeader, which are stored with the next change of the size.
   [[nodiscard]] bool names_other_instance() { return get_metadata().names_other_instance; }
   void set_names_other_instance() { get_metadata().names_other_instance = true; }
+  [[nodiscard]] std::uint64_t get_owner_id() { return get_metadata().owner_id; }
+  void set_owner_id(std::uint64_t owner_id) { get_metadata().owner_id = owner_id; }
 
   // Returns how many bytes precede the end of the file, and zeroes the rest of `destination`.
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination);
@@ -76,11 +86,13 @@ class VolumeFile {
     std::optional<std::uint32_t> volume_id;
     std::uint64_t size_bytes = 0;
     bool names_other_instance = false;
+    std::uint64_t owner_id = 0;
   };
 
   VolumeFile(const VolumeFile& other, std::optional<std::uint32_t> bound_volume_id);
 
   Metadata& get_metadata();
+  void require_database_name();
   // Returns the private copy of a page, which has the page's contents if `needs_contents`.
   std::byte* get_changed_page(std::uint64_t page_number, bool needs_contents);
   [[nodiscard]] std::uint64_t count_pages(std::uint64_t size_bytes) const;
@@ -90,6 +102,7 @@ class VolumeFile {
   ThreadHandle handle_;
   ThreadHandle* read_handle_ = &handle_;
   std::string volume_name_;
+  VolumeFile* database_ = nullptr;
   std::function<void()> before_spill_;
   std::size_t page_size_bytes_;
   std::optional<std::uint32_t> bound_volume_id_;

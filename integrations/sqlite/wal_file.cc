@@ -20,6 +20,7 @@ WalFile::WalFile(DatabaseFile& database, std::string volume_name)
     : OpenFile(database.get_handle(), std::move(volume_name)),
       database_(database),
       commits_(database.get_deferred_commits()) {
+  get_contents().set_database(database_.get_contents());
   database_.set_wal(&get_contents());
 }
 

@@ -30,7 +30,12 @@ struct SqliteFileHeader {
   std::uint64_t size_bytes = 0;
   // 1 in a journal or super-journal that contains the path of a file in another instance.
   std::uint64_t names_other_instance = 0;
+  // In a journal or a WAL, the volume id of its database. In a super-journal, a hash of those of
+  // all its databases. Releases before 0.5.0 store 0.
+  std::uint64_t owner_id = 0;
 };
+
+inline constexpr std::array<char, 16> kSqliteDatabaseHeaderMagic = {"SQLite format 3"};
 
 // A rollback journal starts with these bytes, and so does the end of its super-journal record.
 inline constexpr std::array<std::uint8_t, 8> kSqliteJournalMagic = {0xd9, 0xd5, 0x05, 0xf9,

@@ -109,3 +109,25 @@ def test_large_transaction_is_atomic_without_a_journal_file(start_server, journa
             assert get_revisions(connection) == {1: 14_000}
         assert_integrity(reader)
         assert list(get_volume_sizes(server)) == ["test"]
+
+
+def test_recovery_keeps_the_super_journal_for_a_renamed_database(start_server):
+    server = start_server(**SERVER_OPTIONS, stall_timeout="60s")
+    script = f"""ATTACH '{make_uri(server, "second")}' AS second;
+                 ATTACH '{make_uri(server, "third")}' AS third; BEGIN;
+                 UPDATE main.items SET revision = 1; UPDATE second.items SET revision = 1;
+                 UPDATE third.items SET revision = 1; COMMIT"""
+    for name in "test", "second", "third":
+        with open_database(server, name) as connection:
+            create_rows(connection, 10)
+    is_second_stored = make_change_detector(server, "sqlite.second:1")
+    [checkpointer_pid] = server.get_pids("checkpointer")
+    with pause_processes([checkpointer_pid]):
+        writer = start_child(run_script_and_pause, server, script)
+        advance_commit_until(is_second_stored, server, checkpointer_pid)
+        kill_child(writer)
+    for suffix in "", "-journal":
+        server.execute_command("VOLUME.RENAME", f"sqlite.second{suffix}", f"sqlite.renamed{suffix}")
+    for name in "test", "third", "renamed":
+        with open_database(server, name) as connection:
+            assert get_revisions(connection) == {0: 10}

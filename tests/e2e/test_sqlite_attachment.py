@@ -3,6 +3,7 @@
 import gc
 import os
 import sqlite3
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -15,6 +16,7 @@ from library.scenario import SERVER_OPTIONS, restore_server
 from library.sqlite_client import (
     create_rows,
     get_revisions,
+    make_uri,
     open_database,
     open_uri,
     start_child,
@@ -107,3 +109,30 @@ def test_next_connection_follows_a_changed_link_and_detaches(server, start_serve
                 connection.execute("SELECT name FROM sqlite_master").fetchall() == expected_tables
             )
     wait_until(lambda: count_own_slots(server) == 0, "the detach")
+
+
+def test_connection_fails_after_its_locked_file_is_replaced(server, tmp_path):
+    with open_database(server) as old_connection:
+        assert get_revisions(old_connection) == {0: 3}
+        server.stop()
+        for operation in "--create", "--extract":
+            command = ["tar", operation, "--file", tmp_path / "volumes.tar", "volumes"]
+            subprocess.run(command, cwd=server.data_directory, check=True)
+        server.start()
+        assert increment_revision(server) == 1
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            old_connection.execute("UPDATE items SET revision = 9")
+    assert increment_revision(server) == 2
+
+
+def test_failed_commit_and_close_wait_for_one_restart_timeout(start_server):
+    server = start_server(**SERVER_OPTIONS)
+    with open_database(server) as connection:
+        connection.executescript(f"ATTACH '{make_uri(server, 'other')}' AS other; BEGIN")
+        for table in "main.items", "other.items":
+            create_rows(connection, 3, table)
+        server.kill()
+        start_time = time.monotonic()
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.commit()
+    assert 30 <= time.monotonic() - start_time < 50
