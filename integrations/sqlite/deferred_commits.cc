@@ -67,7 +67,9 @@ DeferredCommits::DeferredCommits(const ThreadHandle& handle, pagepool_commit_mod
     : is_enabled_(mode == PAGEPOOL_COMMIT_DEFERRED),
       durable_handle_(handle),
       deferred_handle_(handle, PAGEPOOL_COMMIT_DEFERRED),
-      published_snapshot_(is_enabled_ ? std::make_shared<PublishedSnapshot>(handle) : nullptr) {}
+      published_snapshot_(is_enabled_
+                              ? std::make_shared<PublishedSnapshot>(handle.make_independent_copy())
+                              : nullptr) {}
 
 DeferredCommits::~DeferredCommits() {
   release_snapshot();

@@ -129,11 +129,18 @@ bool ThreadHandle::is_same_instance(const std::string& socket_path) {
 
 ThreadHandle ThreadHandle::bind_lock_epoch(const std::string& socket_path) {
   ThreadHandle handle(socket_path);
+  handle.last_call_ = std::make_shared<LastCall>();
   std::ignore = handle->get_info();  // After an upgrade, this moves the handle to the new release.
   std::uint64_t lock_epoch = PAGEPOOL_STANDALONE_LOCK_EPOCH;
   check_optional_call(pagepool_get_lock_epoch(handle->get(), &lock_epoch));
   handle.set_lock_epoch(lock_epoch);
   return handle;
+}
+
+ThreadHandle ThreadHandle::make_independent_copy() const {
+  ThreadHandle copy = *this;
+  copy.last_call_.reset();
+  return copy;
 }
 
 void ThreadHandle::begin_call(TimePoint start_time) {
@@ -149,9 +156,17 @@ void ThreadHandle::begin_call(TimePoint start_time) {
       check_optional_call(pagepool_set_lock_epoch(handle, lock_epoch_))) {
     handle_->lock_epoch = lock_epoch_;
   }
+  if (last_call_ && last_call_->handle != handle_) {
+    check_optional_call(pagepool_check_progress(handle, &last_call_->progress));
+    last_call_->handle = handle_;
+  }
 }
 
 void ThreadHandle::finish_call(TimePoint start_time) noexcept {
+  if (last_call_ && handle_ && last_call_->handle == handle_ &&
+      thread_id_ == std::this_thread::get_id()) {
+    pagepool_get_progress(handle_->handle.get(), &last_call_->progress);
+  }
   const TimePoint now = get_time();
   if (now - start_time >= std::chrono::milliseconds(PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS)) {
     server_->next_wait_time.store(now + kCleanupDuration);

@@ -53,17 +53,23 @@ class ThreadHandle {
   explicit ThreadHandle(const std::string& socket_path);
   // Points to another handle of the same thread and server, unless the mode is that of `other`.
   ThreadHandle(const ThreadHandle& other, pagepool_commit_mode mode)
-      : server_(other.server_), commit_mode_(mode), lock_epoch_(other.lock_epoch_) {}
+      : server_(other.server_),
+        commit_mode_(mode),
+        lock_epoch_(other.lock_epoch_),
+        last_call_(other.last_call_) {}
 
   // Attaches if the thread has no handle, and throws if that fails.
   Call operator*() { return Call(*this); }
   Call operator->() { return Call(*this); }
 
   // Waits until the server is its group's primary. Calls through the result and its copies fail
-  // once another member has been.
+  // once another member has been, or the data directory has lost what any of them has seen.
   [[nodiscard]] static ThreadHandle bind_lock_epoch(const std::string& socket_path);
   [[nodiscard]] std::uint64_t get_lock_epoch() const { return lock_epoch_; }
   void set_lock_epoch(std::uint64_t lock_epoch) { lock_epoch_ = lock_epoch; }
+
+  // Returns a copy that shares no state with this object, so that another thread may use it.
+  [[nodiscard]] ThreadHandle make_independent_copy() const;
 
   [[nodiscard]] pagepool_commit_mode get_commit_mode() const { return commit_mode_; }
   [[nodiscard]] const std::string& get_socket_path() const;
@@ -71,6 +77,13 @@ class ThreadHandle {
   [[nodiscard]] bool is_same_instance(const std::string& socket_path);
 
  private:
+  // The library detects a rolled-back data directory for each handle, but a connection uses
+  // several.
+  struct LastCall {
+    std::shared_ptr<SharedHandle> handle;
+    pagepool_progress progress{};
+  };
+
   void select_handle(std::uint32_t timeout_ms);
   void begin_call(TimePoint start_time);
   void finish_call(TimePoint start_time) noexcept;
@@ -78,6 +91,7 @@ class ThreadHandle {
   std::shared_ptr<ServerHandles> server_;
   pagepool_commit_mode commit_mode_ = PAGEPOOL_COMMIT_DURABLE;
   std::uint64_t lock_epoch_ = PAGEPOOL_ANY_LOCK_EPOCH;
+  std::shared_ptr<LastCall> last_call_;  // Null without bind_lock_epoch().
   std::thread::id thread_id_;
   std::shared_ptr<SharedHandle> handle_;
 };

@@ -6,6 +6,7 @@ import sqlite3
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -136,3 +137,19 @@ def test_failed_commit_and_close_wait_for_one_restart_timeout(start_server):
         with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
             connection.commit()
     assert 30 <= time.monotonic() - start_time < 50
+
+
+def test_connection_detects_a_rollback_in_place_in_a_new_thread(server, tmp_path):
+    def copy_directory(source, target):
+        server.stop()
+        subprocess.run(["cp", "--archive", "--no-target-directory", source, target], check=True)
+        server.start()
+
+    with open_database(server) as connection, ThreadPoolExecutor() as executor:
+        connection.execute("UPDATE items SET revision = 1")
+        copy_directory(server.data_directory, tmp_path / "copy")
+        connection.execute("UPDATE items SET revision = 2")
+        copy_directory(tmp_path / "copy", server.data_directory)
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            executor.submit(connection.execute, "UPDATE items SET revision = 3").result()
+    assert increment_revision(server) == 2
