@@ -124,6 +124,24 @@ def test_old_transaction_keeps_the_journal_of_a_successor(server, remove_databas
         assert get_revisions(connection) == {0: 12_000}
 
 
+def test_old_reader_neither_reads_nor_deletes_the_wal_of_a_successor(server):
+    with open_database(server) as reader:
+        with open_database(server) as writer:
+            create_rows(writer, 1)
+            writer.executescript("PRAGMA journal_mode = wal; UPDATE items SET revision = 1")
+            reader.executescript("BEGIN; SELECT * FROM sqlite_master")
+        rename_database(server)
+        with open_database(server) as writer:
+            create_rows(writer, 1)
+            writer.executescript("PRAGMA journal_mode = wal; UPDATE items SET revision = 2")
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                get_revisions(reader)
+            reader.close()
+    for name, revision in [("old", 1), ("test", 2)]:
+        with open_database(server, name) as connection:
+            assert get_revisions(connection) == {revision: 1}
+
+
 def run_script_and_die(server, script):
     with open_database(server) as connection:
         create_rows(connection, 12_000)
