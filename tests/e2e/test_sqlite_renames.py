@@ -92,10 +92,12 @@ def delete_database(server):
 @pytest.mark.parametrize("remove_database", [delete_database, rename_database])
 def test_old_transaction_does_not_write_the_wal_of_a_successor(server, remove_database):
     with open_database(server) as old_connection:
-        create_rows(old_connection, 1)
-        old_connection.executescript(
-            "PRAGMA journal_mode = wal; BEGIN; UPDATE items SET revision = 9"
-        )
+        with open_database(server) as creator:
+            for table in "items", "visits":
+                create_rows(creator, 1, table)
+            creator.executescript("PRAGMA journal_mode = wal; UPDATE visits SET revision = 1")
+            # It reads no page from the WAL.
+            old_connection.executescript("BEGIN; UPDATE items SET revision = 9")
         remove_database(server)
         with open_database(server) as new_connection:
             new_connection.execute("PRAGMA journal_mode = wal")
@@ -154,11 +156,13 @@ def test_files_of_a_deleted_database_are_not_applied_to_its_replacement(server, 
     start_child(run_script_and_die, server, f"{statement}; UPDATE items SET revision = 1").join()
     assert len(get_volume_sizes(server)) == 2
     with open_database(server, "staging") as connection:
-        create_rows(connection, 2)
+        create_rows(connection, 100)
+        connection.execute("UPDATE items SET revision = 5")
+        expected_rows = connection.execute("SELECT * FROM items").fetchall()
     server.execute_command("VOLUME.DELETE", "sqlite.test")
     server.execute_command("VOLUME.RENAME", "sqlite.staging", "sqlite.test")
     with open_database(server) as connection:
-        assert get_revisions(connection) == {0: 2}
+        assert connection.execute("SELECT * FROM items").fetchall() == expected_rows
     assert list(get_volume_sizes(server)) == ["test"]
 
 

@@ -201,6 +201,8 @@ def test_commit_fails_if_it_has_read_a_lost_commit_of_another_database(
 
 
 def test_exclusive_lock_extends_an_old_snapshot(file_system, server, connect, writer):
+    set_revision(writer, 7)  # Its frames stay at the positions of the lost ones.
+    writer.executescript("PRAGMA wal_checkpoint(RESTART); UPDATE items SET revision = 1")
     connection = connect("")
     connection.executescript("BEGIN; SELECT * FROM items")
     with lose_writes(file_system, server, "log failure"):
