@@ -284,9 +284,14 @@ void DatabaseFile::unmap_wal_index() {
   has_wal_write_lock_ = has_wal_checkpoint_lock_ = has_verified_wal_index_ = false;
 }
 
-// A connection of an earlier lock epoch cannot use the index any more, but keeps it in existence.
+// A connection from before a failover or a rollback of the data directory cannot use the index any
+// more, but keeps it in existence.
 bool DatabaseFile::has_outdated_wal_index() {
-  has_verified_wal_index_ |= wal_index_->get_lock_epoch() == get_handle().get_lock_epoch();
+  has_verified_wal_index_ =
+      has_verified_wal_index_ ||
+      (wal_index_->get_lock_epoch() == get_handle().get_lock_epoch() &&
+       get_handle().has_reached(wal_index_->load_progress(kWalWriteLockIndex)) &&
+       get_handle().has_reached(wal_index_->load_progress(kWalCheckpointLockIndex)));
   return !has_verified_wal_index_;
 }
 
@@ -305,9 +310,12 @@ bool DatabaseFile::reset_wal_index_after_loss() {
       wal_index_->reset_header();
       commits_.forget_lost_writes();
       wal_index_->set_lock_epoch(get_handle().get_lock_epoch());
-      sqlite3_log(
-          SQLITE_NOTICE, "pagepool: %s; rebuilding the WAL index",
-          is_outdated ? "another member may have been the primary" : "deferred commits were lost");
+      for (int index = 0; index < kLockCount; ++index) {
+        wal_index_->store_progress(index, get_handle().get_progress());
+      }
+      sqlite3_log(SQLITE_NOTICE, "pagepool: %s; rebuilding the WAL index",
+                  is_outdated ? "the pages were changed on another host or restored"
+                              : "deferred commits were lost");
     }
   } catch (const std::exception&) {
     release_locks();
@@ -322,6 +330,9 @@ bool DatabaseFile::reset_wal_index_after_loss() {
 void DatabaseFile::record_wal_lock(int index, int flags) {
   const bool is_held = (flags & SQLITE_SHM_UNLOCK) == 0;
   const bool is_read_lock = index >= kFirstWalReadLockIndex && (flags & SQLITE_SHM_SHARED) != 0;
+  if (!is_held && index <= kWalCheckpointLockIndex) {
+    wal_index_->store_progress(index, get_handle().get_progress());
+  }
   if (index == kWalWriteLockIndex) has_wal_write_lock_ = is_held;
   if (index == kWalCheckpointLockIndex) has_wal_checkpoint_lock_ = is_held;
   if (is_held) {

@@ -137,6 +137,16 @@ ThreadHandle ThreadHandle::bind_lock_epoch(const std::string& socket_path) {
   return handle;
 }
 
+bool ThreadHandle::has_reached(const pagepool_progress& progress) {
+  const int result = pagepool_check_progress((*this)->get(), &progress);
+  if (result != PAGEPOOL_PROTOCOL_ERROR) {
+    check_optional_call(result);
+    return true;
+  }
+  std::ignore = (*this)->get_info();  // Throws if the handle itself is from before the rollback.
+  return false;
+}
+
 ThreadHandle ThreadHandle::make_independent_copy() const {
   ThreadHandle copy = *this;
   copy.last_call_.reset();

@@ -68,6 +68,11 @@ class ThreadHandle {
   [[nodiscard]] std::uint64_t get_lock_epoch() const { return lock_epoch_; }
   void set_lock_epoch(std::uint64_t lock_epoch) { lock_epoch_ = lock_epoch; }
 
+  // After bind_lock_epoch(): the server's progress at the last call.
+  [[nodiscard]] const pagepool_progress& get_progress() const { return last_call_->progress; }
+  // False if the data directory was rolled back to before `progress`.
+  [[nodiscard]] bool has_reached(const pagepool_progress& progress);
+
   // Returns a copy that shares no state with this object, so that another thread may use it.
   [[nodiscard]] ThreadHandle make_independent_copy() const;
 

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -15,12 +16,22 @@
 namespace pagepool::sqlite {
 namespace {
 
+constexpr std::size_t kProgressWordCount = sizeof(pagepool_progress) / sizeof(std::uint64_t);
+
+// The server's progress when the holder of one lock last released it. That connection fills the
+// other element and then increments the count, so a kill leaves nothing to repair.
+struct ProgressRecord {
+  Atomic<std::uint64_t> store_count;
+  std::array<std::array<Atomic<std::uint64_t>, kProgressWordCount>, 2> values;
+};
+
 // The start of the segment. SQLite's regions follow. Processes of other releases share it, so a new
 // field goes last, and must tolerate that they leave it 0.
 struct SharedTables {
   DeferredCommitTable deferred_commits;
   WalLockTable locks;
   Atomic<std::uint64_t> lock_epoch;
+  std::array<ProgressRecord, 2> progress_records;  // For the write and the checkpoint lock.
 };
 
 constexpr std::uint64_t kTableBytes = round_up(sizeof(SharedTables), kHugePageSizeBytes);
@@ -132,6 +143,27 @@ DeferredCommitTable& WalIndex::get_deferred_commit_table() const {
 std::uint64_t WalIndex::get_lock_epoch() const {
   return std::max<std::uint64_t>(get_tables(segment_).lock_epoch.load(),
                                  PAGEPOOL_STANDALONE_LOCK_EPOCH);
+}
+
+pagepool_progress WalIndex::load_progress(int lock_index) const {
+  const ProgressRecord& record = get_tables(segment_).progress_records[lock_index];
+  while (true) {
+    const std::uint64_t count = record.store_count.load();
+    pagepool_progress progress{};
+    for (std::size_t index = 0; index < kProgressWordCount; ++index) {
+      progress.opaque[index] = record.values[count % 2][index].load();
+    }
+    if (record.store_count.load() == count) return progress;
+  }
+}
+
+void WalIndex::store_progress(int lock_index, const pagepool_progress& progress) {
+  ProgressRecord& record = get_tables(segment_).progress_records[lock_index];
+  const std::uint64_t count = record.store_count.load() + 1;
+  for (std::size_t index = 0; index < kProgressWordCount; ++index) {
+    record.values[count % 2][index].store_release(progress.opaque[index]);
+  }
+  record.store_count.store(count);
 }
 
 void WalIndex::set_lock_epoch(std::uint64_t lock_epoch) {

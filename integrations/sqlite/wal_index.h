@@ -32,6 +32,10 @@ class WalIndex {
   // The index describes the WAL only in this lock epoch. Change it after reset_header().
   [[nodiscard]] std::uint64_t get_lock_epoch() const;
   void set_lock_epoch(std::uint64_t lock_epoch);
+  // It also needs a data directory that has reached the progress of both the write and the
+  // checkpoint lock. Only the holder of that lock stores it.
+  [[nodiscard]] pagepool_progress load_progress(int lock_index) const;
+  void store_progress(int lock_index, const pagepool_progress& progress);
 
   // Until unmask_header(), this connection has a private header, whose last frame is the last one
   // that its checkpoint has copied. Call it only between the copying and the next lock call.

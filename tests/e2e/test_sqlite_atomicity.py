@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.processes import pause_processes
 from harness.wait import wait_until
 from library.scenario import SERVER_OPTIONS, pause_wal_writer
@@ -57,15 +58,29 @@ def test_recovery_waits_for_the_super_journal_deletion_in_another_instance(start
         assert query.result() == get_revisions(first_reader)
 
 
-@pytest.mark.parametrize("level", ["OFF", "0"])
-def test_commit_over_two_databases_is_atomic_without_syncs(start_server, level):
+NO_SUPER_JOURNAL = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="SQLite writes no super-journal in this mode"
+)
+
+
+@pytest.mark.parametrize(
+    ("level", "journal_mode"),
+    [
+        ("OFF", "delete"),
+        ("0", "persist"),
+        pytest.param("OFF", "wal", marks=NO_SUPER_JOURNAL),
+        pytest.param("OFF", "memory", marks=NO_SUPER_JOURNAL),
+    ],
+)
+def test_commit_over_two_databases_is_atomic_without_syncs(start_server, level, journal_mode):
     server = start_server(**SERVER_OPTIONS, stall_timeout="60s")
     attach_statement = f"ATTACH '{make_uri(server, 'other')}' AS other"
 
     def commit_after_stop():
         with open_database(server) as connection:
             connection.executescript(
-                f"""{attach_statement};
+                f"""{attach_statement}; PRAGMA journal_mode = {journal_mode};
+                    PRAGMA main.user_version = 1;
                     PRAGMA main.synchronous = {level}; PRAGMA other.synchronous = {level}; BEGIN;
                     UPDATE main.items SET revision = 1; UPDATE other.items SET revision = 1"""
             )
@@ -82,7 +97,9 @@ def test_commit_over_two_databases_is_atomic_without_syncs(start_server, level):
             os.kill(writer.pid, signal.SIGCONT)
             wait_until(lambda: "futex" in Path(f"/proc/{writer.pid}/wchan").read_text())
             kill_child(writer)
-        assert get_revisions(reader) == get_revisions(reader, "other.items")
+        revisions = [get_revisions(reader, table) for table in ("main.items", "other.items")]
+        with mark_bug_assertion():
+            assert revisions[0] == revisions[1]
 
 
 @pytest.mark.parametrize(("journal_mode", "page_size"), [("memory", 1024), ("off", 65536)])

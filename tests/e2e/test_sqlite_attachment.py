@@ -139,17 +139,29 @@ def test_failed_commit_and_close_wait_for_one_restart_timeout(start_server):
     assert 30 <= time.monotonic() - start_time < 50
 
 
-def test_connection_detects_a_rollback_in_place_in_a_new_thread(server, tmp_path):
-    def copy_directory(source, target):
+def roll_back_in_place(server, connection, copy_directory):
+    """Commits revisions 1 and 2, and then restores the files that had revision 1."""
+    directories = server.data_directory, copy_directory
+    for revision, (source, target) in (1, directories), (2, reversed(directories)):
+        connection.execute(f"UPDATE items SET revision = {revision}")
         server.stop()
         subprocess.run(["cp", "--archive", "--no-target-directory", source, target], check=True)
         server.start()
 
+
+def test_connection_detects_a_rollback_in_place_in_a_new_thread(server, tmp_path):
     with open_database(server) as connection, ThreadPoolExecutor() as executor:
-        connection.execute("UPDATE items SET revision = 1")
-        copy_directory(server.data_directory, tmp_path / "copy")
-        connection.execute("UPDATE items SET revision = 2")
-        copy_directory(tmp_path / "copy", server.data_directory)
+        roll_back_in_place(server, connection, tmp_path / "copy")
         with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
             executor.submit(connection.execute, "UPDATE items SET revision = 3").result()
     assert increment_revision(server) == 2
+
+
+def test_new_connection_uses_no_wal_index_from_before_a_rollback_in_place(server, tmp_path):
+    link = tmp_path / "link"  # Like another process, it shares no handle.
+    link.symlink_to(server.socket_path)
+    with open_database(server) as idle_connection:
+        roll_back_in_place(server, idle_connection, tmp_path / "copy")
+        with open_uri(f"file:test?vfs=pagepool&socket={link}") as connection:
+            connection.execute("UPDATE items SET revision = revision + 10")
+    assert increment_revision(server) == 12

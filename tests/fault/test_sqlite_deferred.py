@@ -20,6 +20,7 @@ from fault.sqlite_chain import (
     create_chain,
     run_chain_client,
 )
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.wait import wait_until
 from library.sqlite_client import (
     assert_integrity,
@@ -198,6 +199,16 @@ def test_commit_fails_if_it_has_read_a_lost_commit_of_another_database(
         writer.commit()
     writer.execute(statement)
     assert get_revisions(writer, "copies") == {1: 40}
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="SQLite calls no VFS method that can fail"
+)
+def test_read_only_commit_fails_if_it_has_read_a_lost_commit(file_system, server, writer):
+    with lose_writes(file_system, server, "log failure"):
+        writer.executescript("UPDATE items SET revision = 2; BEGIN; SELECT * FROM items")
+    with mark_bug_assertion(pytest.fail.Exception), pytest.raises(sqlite3.OperationalError):
+        writer.commit()
 
 
 def test_exclusive_lock_extends_an_old_snapshot(file_system, server, connect, writer):
