@@ -1,5 +1,6 @@
 """A killed writer's transaction is present completely or not at all, in every configuration."""
 
+import contextlib
 import os
 import signal
 import sqlite3
@@ -148,3 +149,24 @@ def test_recovery_keeps_the_super_journal_for_a_renamed_database(start_server):
     for name in "test", "third", "renamed":
         with open_database(server, name) as connection:
             assert get_revisions(connection) == {0: 10}
+
+
+def test_child_with_an_inherited_exclusive_connection_keeps_the_journal(start_server):
+    server = start_server(**SERVER_OPTIONS)
+
+    def leave_exclusive_mode():
+        signal.raise_signal(signal.SIGSTOP)
+        with contextlib.suppress(sqlite3.OperationalError):
+            connection.executescript("PRAGMA locking_mode = normal; SELECT * FROM items")
+
+    with open_database(server) as connection:
+        connection.execute("PRAGMA locking_mode = exclusive")
+        create_rows(connection, 14_000)
+        child = start_child(leave_exclusive_mode)
+        os.waitid(os.P_PID, child.pid, os.WSTOPPED)
+        connection.executescript("BEGIN; UPDATE items SET revision = 1")
+        os.kill(child.pid, signal.SIGCONT)
+        child.join()
+        assert child.exitcode == 0
+    with open_database(server) as connection:
+        assert get_revisions(connection) == {0: 14_000}
