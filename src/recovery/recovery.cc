@@ -10,6 +10,7 @@
 #include "pool/page_table.h"
 #include "pool/run_table.h"
 #include "pool/volume_table.h"
+#include "recovery/checksum_upgrade.h"
 #include "recovery/directory_copy.h"
 #include "recovery/first_file_versions.h"
 #include "recovery/instance_directory.h"
@@ -45,12 +46,21 @@ class SharedVersionTable final : public VersionTable {
   }
   Status set_version(PageKey key, PageVersion version) override {
     PAGEPOOL_TRY(reserve_volume_slot(shared_, key.volume_id));
+    if (version.checksum == kCrc32cResidue) old_checksum_volume_ids_.insert(key.volume_id);
+    // All adopted volumes shared one version. No other page has had one of those below kFirstLsn.
+    if (version.lsn == kAdoptedLsn)
+      version.lsn =
+          kDamagedLsn + 1 + get_volume_index(key.volume_id) % (kFirstLsn - kDamagedLsn - 1);
     return page_table_.restore_version(key, version);
+  }
+  [[nodiscard]] const std::set<VolumeId>& get_old_checksum_volume_ids() const {
+    return old_checksum_volume_ids_;
   }
 
  private:
   const SharedState& shared_;
   PageTable page_table_;
+  std::set<VolumeId> old_checksum_volume_ids_;  // Each has a page with kCrc32cResidue.
 };
 
 Status validate_options(const InstanceOptions& options, std::uint32_t page_size_bytes) {
@@ -320,8 +330,10 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
                  record.start_epoch, instance.record.start_epoch);
   PAGEPOOL_TRY(
       run_with_reserve(paths, [&] { return begin_epoch(paths, record, instance.header_tag); }));
-  if (record.get_format_version() >= kFileVersionFormatVersion)
+  if (record.get_format_version() >= kFileVersionFormatVersion) {
     store_first_file_versions(paths, shared);
+    upgrade_page_checksums(paths, shared, versions.get_old_checksum_volume_ids());
+  }
   log_info("recovered {} of log in {}: epoch={} tail_lsn={} durable_lsn={}",
            format_size((log.end_lsn - manifest.tail_lsn) * kBlockSizeBytes),
            format_duration(get_time() - start_time), record.start_epoch, manifest.tail_lsn,
@@ -343,6 +355,10 @@ Status complete_format_upgrade(const DataPaths& paths, const SharedState& shared
                                 identity.header_tag);
   }));
   store_first_file_versions(paths, shared);
+  std::set<VolumeId> volume_ids;
+  for (const VolumeSlot& slot : shared.get_used_volumes()) volume_ids.insert(slot.status.load().id);
+  volume_ids.erase(0);
+  upgrade_page_checksums(paths, shared, volume_ids);
   shared.header->is_format_upgrade_pending.store(false);
   return {};
 }

@@ -130,6 +130,16 @@ Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
   return versions;
 }
 
+void replace_page_checksum(PageKey key, PageVersion version, std::uint32_t checksum,
+                           std::span<std::byte> block) {
+  const EncodedVersion record = load_version_record(block, key.page_number % kChecksumsPerBlock);
+  if (decode_page_number(key.volume_id, record) == key.page_number &&
+      PageVersion{record.get_lsn(), record.page_checksum} == version) {
+    store_version_record(key.volume_id, key.page_number, {version.lsn, checksum},
+                         record.tagged_lsn >> kDigitShift, block);
+  }
+}
+
 std::optional<std::uint32_t> identify_checksum_block(VolumeId volume_id,
                                                      std::span<const std::byte> block) {
   constexpr std::uint32_t kLastIndex = kChecksumsPerBlock - 1;

@@ -39,6 +39,11 @@ void reread_damaged_records(const File& file, VolumeId volume_id, std::uint32_t 
 Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
                                           std::uint32_t block_index);
 
+// Gives the record of `key` in its encoded `block` the page checksum `checksum`, if it has
+// `version`.
+void replace_page_checksum(PageKey key, PageVersion version, std::uint32_t checksum,
+                           std::span<std::byte> block);
+
 // Returns the index for which `block` was encoded, if its first and last records agree on one.
 [[nodiscard]] std::optional<std::uint32_t> identify_checksum_block(
     VolumeId volume_id, std::span<const std::byte> block);
