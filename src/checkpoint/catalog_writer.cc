@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "checkpoint/checksum_snapshot.h"
+#include "pool/log_index.h"
 #include "pool/volume_table.h"
 #include "registry/service.h"
 #include "storage/durable_file.h"
@@ -26,6 +27,24 @@ ChecksumBlockRange merge_ranges(ChecksumBlockRange left, ChecksumBlockRange righ
   if (left.end_index == 0) return right;
   if (right.end_index == 0) return left;
   return {std::min(left.first_index, right.first_index), std::max(left.end_index, right.end_index)};
+}
+
+// Returns the truncations in the log from `first_lsn` to `end_lsn`, if they can affect a sorted
+// run.
+std::vector<Truncation> list_run_truncations(const SharedState& shared, Lsn first_lsn,
+                                             Lsn end_lsn) {
+  // Bounds the duration of a step while the catalog cannot be written.
+  constexpr Lsn kMaxScannedBlockCount = 1 << 20;
+  std::vector<Truncation> truncations;
+  // A member's copy can undo a truncation, after which its mark would void current pages.
+  if (shared.get_config().is_group_member || shared.header->spare.allocated_bytes.load() == 0)
+    return truncations;
+  const LogIndex log_index(shared);
+  first_lsn = std::max(first_lsn, shared.header->log.tail_lsn.load());
+  for (Lsn lsn = first_lsn; lsn < std::min(end_lsn, first_lsn + kMaxScannedBlockCount); ++lsn) {
+    if (const auto truncation = log_index.find_truncation(lsn)) truncations.push_back(*truncation);
+  }
+  return truncations;
 }
 
 }  // namespace
@@ -134,10 +153,12 @@ void CatalogWriter::start_catalog_update() {
     versions[index] = shared_.volumes[index].file_version.load();
   }
   file_updates_.clear();
-  start_task([this, versions = std::move(versions)]() -> Status {
+  start_task([this, versions = std::move(versions),
+              truncations = list_run_truncations(shared_, backlog_.begin()->first,
+                                                 collected_lsn_)]() -> Status {
     PAGEPOOL_TRY(persist_file_versions(paths_, versions));
     PAGEPOOL_FAILPOINT("volume.before_catalog_update");
-    return catalog_->store_records(records_);
+    return catalog_->store_records(records_, truncations);
   });
 }
 

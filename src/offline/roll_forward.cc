@@ -64,7 +64,9 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
       {std::make_shared<const File>(std::move(file)), backup.instance, identity->header_tag}};
   log.ring.instance.log_block_count = identity->block_count;
   PAGEPOOL_TRY(validate_manifest(path, {log.ring.instance}));
-  log.remainder = search_log(log.ring, backup.lsn, witness.durable_lsn);
+  // The LSN of a later epoch, such as that of an earlier restore, belongs to another log.
+  log.remainder =
+      search_log(log.ring, backup.lsn, witness.epoch <= identity->epoch ? witness.durable_lsn : 0);
   log.ring.instance.start_epoch = identity->epoch;
   log.missing_ranges = list_missing_ranges(log, backup, witness);
   return log;

@@ -83,6 +83,13 @@ void CatalogEntry::assign_record(const VolumeRecord& record) {
   name = record.name;
 }
 
+void CatalogEntry::add_mark(TruncationMark mark) {
+  for (TruncationMark& other : marks) {
+    if (other.lsn <= mark.lsn && other.page_count >= mark.page_count) other = {};
+  }
+  *std::ranges::min_element(marks, {}, &TruncationMark::lsn) = mark;
+}
+
 Catalog::Catalog(const InstanceId& instance_id)
     : checksum_seed_(compute_crc32c(get_record_bytes(instance_id))) {}
 
@@ -308,7 +315,8 @@ Status Catalog::store_entry(const CatalogEntry& entry) {
   return {};
 }
 
-Status Catalog::store_records(std::span<const VolumeRecord> records) {
+Status Catalog::store_records(std::span<const VolumeRecord> records,
+                              std::span<const Truncation> truncations) {
   PAGEPOOL_TRY(repair_copies());
   std::set<std::uint32_t> block_indexes;
   for (const VolumeRecord& record : records) {
@@ -317,6 +325,10 @@ Status Catalog::store_records(std::span<const VolumeRecord> records) {
     const VolumeRecord old_record = entries_.at(index).make_record();
     entries_[index].assign_record(record);
     if (entries_[index].make_record() == old_record) continue;
+    for (const Truncation& truncation : truncations) {
+      if (truncation.volume_index == index && record.is_live())
+        entries_[index].add_mark({truncation.lsn, truncation.page_count});
+    }
     ++sequences_[index];
     block_indexes.insert(index / kEntriesPerBlock);
   }

@@ -15,7 +15,7 @@
 namespace pagepool {
 
 // Log records below `lsn` for pages at or above `page_count` are void. Unused if `lsn` is 0.
-// Only a release that did not log volume operations has added such marks.
+// It voids the images in sorted runs even if the log with the truncation's record is lost.
 struct TruncationMark {
   Lsn lsn = 0;
   std::uint64_t page_count = 0;
@@ -32,6 +32,8 @@ struct CatalogEntry {
     return {id, state, page_count, sequence, name, page_count};
   }
   void assign_record(const VolumeRecord& record);
+  // Call it in LSN order. It replaces the marks that `mark` implies, or else the oldest one.
+  void add_mark(TruncationMark mark);
 
   VolumeId id = 0;  // In a free entry, the last id that this index had, or 0.
   VolumeState state = VolumeState::kFree;
@@ -88,8 +90,9 @@ class Catalog {
   // object has the old entry, and restores it on disk before its next update.
   Status store_entry(const CatalogEntry& entry);
   // Stores the results of operations that are durable in the log. After an error each entry on disk
-  // is the old or the new one.
-  Status store_records(std::span<const VolumeRecord> records);
+  // is the old or the new one. Each changed entry gets marks for its `truncations`.
+  Status store_records(std::span<const VolumeRecord> records,
+                       std::span<const Truncation> truncations = {});
 
  private:
   struct BlockCopy {

@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import struct
 import subprocess
 
 import pytest
@@ -13,6 +14,8 @@ from harness.failpoints import Action
 from harness.log_file import SMALL_LOG_OPTIONS, erase_log_blocks, get_log_offset, log_page
 from harness.pages import read_write_ids, write_pages
 from harness.server import ServerExitedError
+from harness.spills import SPILLING_OPTIONS, wait_for_runs
+from harness.wait import wait_until
 
 
 @pytest.fixture
@@ -169,3 +172,49 @@ def test_salvage_uses_the_log_below_its_own_directory(create_server, is_copied):
     for server in [other, original] if is_copied else [other]:
         run_salvage(server)
         assert read_write_ids(server.start().connect(), [0]) == [1]
+
+
+def test_salvage_keeps_a_truncation_of_pages_in_a_sorted_run(start_server):
+    server = start_server(**SMALL_LOG_OPTIONS, **SPILLING_OPTIONS)
+    write_pages(server.connect(), range(0, 1000, 10))
+    wait_for_runs(server)
+    server.options["checkpoint_start_percent"] = 30
+    server.restart()
+    for size in ("4MiB", "9MiB"):
+        server.execute_command("VOLUME.RESIZE", "main", size)
+    catalog_path = server.data_directory / "catalog.0"
+    wait_until(
+        lambda: struct.unpack_from("<I", catalog_path.read_bytes(), 24) == (1152,), "the catalog"
+    )
+    assert server.get_status()["spare_used_bytes"] > 0
+    server.stop()
+    (server.data_directory / "wal").unlink()
+    run_salvage(server)
+    assert read_write_ids(server.start().connect(), [510, 520]) == [1, 0]
+
+
+def test_restore_applies_the_log_although_the_witness_is_of_an_earlier_restore(
+    start_server, tmp_path
+):
+    server = start_server(
+        **SMALL_LOG_OPTIONS, wal_dir=tmp_path / "log", witness_file=tmp_path / "witness"
+    )
+    server.run_cli("backup", tmp_path / "backup")
+    log_page(server, 0, 1)
+    server.stop()
+    command = (
+        "restore",
+        tmp_path / "backup",
+        "--data-dir",
+        server.data_directory,
+        "--witness-file",
+        tmp_path / "witness",
+    )
+    shutil.rmtree(server.data_directory)
+    run_cli(*command)
+    shutil.rmtree(server.data_directory)
+    # The instance of the first restore may have had later writes.
+    error = run_cli(*command, "--wal-dir", tmp_path / "log", expected_exit_code=1).stderr
+    assert "TiB" not in error
+    run_cli(*command, "--wal-dir", tmp_path / "log", "--allow-stale-pages")
+    assert read_write_ids(server.start().connect(), [0]) == [1]
