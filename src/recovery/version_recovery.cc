@@ -79,6 +79,12 @@ Status discard_torn_tail(const LogRing& ring, Lsn replayed_lsn, LogScan& log) {
   if (log.durable_lsn > replayed_lsn) {
     PAGEPOOL_ASSIGN(end_lsn, find_torn_tail(ring, log));
   }
+  if (end_lsn < log.end_lsn) {
+    log_warning(
+        "discarding the batches from lsn={} to lsn={}: the first has an invalid image, as "
+        "after an interrupted write",
+        end_lsn, log.end_lsn);
+  }
   std::erase_if(log.batches,
                 [&](const DecodedBatch& batch) { return batch.header.lsn >= end_lsn; });
   log.end_lsn = end_lsn;

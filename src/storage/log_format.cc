@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <utility>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -123,7 +125,77 @@ std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
   return decode_packed_header(encoded);
 }
 
+// A repair tries each part, so smaller parts would make a wrong match of the checksum too likely.
+constexpr std::size_t kMinParitySizeBytes = 256;
+
+// Returns 0 if the padding is too short.
+std::size_t get_parity_size(std::size_t page_count) {
+  if (page_count == 0 || !has_padding_for_tag(page_count)) return 0;
+  const std::size_t size_bytes =
+      std::bit_floor(kTagOffsetBytes - get_encoded_size(page_count) % kFragmentSizeBytes);
+  return size_bytes >= kMinParitySizeBytes ? size_bytes : 0;
+}
+
+// The size of `destination` is a multiple of kMinParitySizeBytes.
+void xor_bytes(const std::byte* source, std::span<std::byte> destination) {
+  using Vector [[gnu::vector_size(16)]] = std::uint64_t;
+  for (std::size_t offset = 0; offset < destination.size(); offset += sizeof(Vector)) {
+    Vector left;
+    Vector right;
+    std::memcpy(&left, &destination[offset], sizeof(left));
+    std::memcpy(&right, source + offset, sizeof(right));
+    left ^= right;
+    std::memcpy(&destination[offset], &left, sizeof(left));
+  }
+}
+
+void add_parts_to_parity(std::span<const std::byte> images, std::span<std::byte> parity) {
+  for (std::size_t offset = 0; offset < images.size(); offset += parity.size())
+    xor_bytes(&images[offset], parity);
+}
+
+// The parity precedes the tag of the header's second copy.
+std::span<std::byte> get_stored_parity(std::size_t page_count, std::span<std::byte> blocks) {
+  return blocks
+      .first(get_header_block_count(page_count) * kBlockSizeBytes - sizeof(HeaderTag::value))
+      .last(get_parity_size(page_count));
+}
+
 }  // namespace
+
+void encode_image_parity(std::size_t page_count, std::span<std::byte> blocks) {
+  const std::span<std::byte> parity = get_stored_parity(page_count, blocks);
+  if (!parity.empty())
+    add_parts_to_parity(blocks.subspan(get_header_block_count(page_count) * kBlockSizeBytes),
+                        parity);
+}
+
+std::optional<std::size_t> repair_image(const BatchHeader& header, std::span<std::byte> blocks) {
+  const std::size_t page_count = header.pages.size();
+  const std::span<const std::byte> parity = get_stored_parity(page_count, blocks);
+  if (parity.empty()) return std::nullopt;
+  const auto images = blocks.subspan(get_header_block_count(page_count) * kBlockSizeBytes);
+  const std::size_t page_size_bytes = images.size() / page_count;
+  const auto get_image = [&](std::size_t index) {
+    return images.subspan(index * page_size_bytes, page_size_bytes);
+  };
+  const auto is_intact = [&](std::size_t index) {
+    return compute_page_checksum(get_image(index)) == header.pages[index].checksum;
+  };
+  std::optional<std::size_t> damaged_index;
+  for (std::size_t index = 0; index < page_count; ++index) {
+    if (!is_intact(index) && std::exchange(damaged_index, index)) return std::nullopt;
+  }
+  if (!damaged_index) return std::nullopt;
+  std::vector<std::byte> difference(parity.begin(), parity.end());
+  add_parts_to_parity(images, difference);
+  for (auto rest = get_image(*damaged_index); !rest.empty(); rest = rest.subspan(parity.size())) {
+    xor_bytes(difference.data(), rest.first(parity.size()));
+    if (is_intact(*damaged_index)) return damaged_index;
+    xor_bytes(difference.data(), rest.first(parity.size()));
+  }
+  return std::nullopt;
+}
 
 std::uint32_t compute_images_checksum(std::span<const std::byte> images) {
   return crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(images.data()), images.size());

@@ -101,6 +101,14 @@ std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byt
 std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks,
                                   HeaderTag tag = {});
 
+// `blocks` are a whole encoded batch of `page_count` pages. Stores the XOR of all equal parts of
+// its images in the padding of its header.
+void encode_image_parity(std::size_t page_count, std::span<std::byte> blocks);
+
+// Restores the only damaged image in `blocks` if one part of it is wrong, and returns its index.
+[[nodiscard]] std::optional<std::size_t> repair_image(const BatchHeader& header,
+                                                      std::span<std::byte> blocks);
+
 // Returns nothing unless `blocks` starts with a complete header that has `tag` and one intact copy.
 [[nodiscard]] std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks,
                                                               HeaderTag tag = {});

@@ -6,6 +6,8 @@
 #include <map>
 
 #include "base/checksum.h"
+#include "base/log.h"
+#include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/log_summary.h"
 #include "storage/repeated_reads.h"
@@ -264,7 +266,16 @@ Result<bool> LogRing::verify_stored_images(const BatchHeader& header) const {
     PAGEPOOL_TRY(file->read_at(get_offset_bytes(header.lsn), blocks.get_bytes()));
     if (has_intact_images(header, blocks.get_bytes())) return true;
   }
-  return false;
+  // The releases that wrote no tag wrote no parity either.
+  if (header_tag.get_value(header.lsn) == 0) return false;
+  const std::optional<std::size_t> page_index = repair_image(header, blocks.get_bytes());
+  if (!page_index) return false;
+  const Lsn lsn = get_image_lsn(header, *page_index, instance.page_size_bytes);
+  PAGEPOOL_ASSIGN(const File writable, File::open_path(file->get_path(), O_RDWR | O_DIRECT));
+  PAGEPOOL_TRY(write_durably(writable, get_offset_bytes(lsn),
+                             get_image(header, *page_index, blocks.get_bytes())));
+  log_warning("repaired the torn or damaged image at lsn={} in '{}'", lsn, file->get_path());
+  return true;
 }
 
 Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipeline,

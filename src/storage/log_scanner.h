@@ -45,6 +45,7 @@ struct LogRing {
   [[nodiscard]] bool has_intact_images(const BatchHeader& header,
                                        std::span<const std::byte> blocks) const;
   // The same for the blocks in the file. A mismatch counts only if repeated reads confirm it.
+  // An image that the batch's parity restores is written back, so no server may be using the log.
   Result<bool> verify_stored_images(const BatchHeader& header) const;
 
   SharedFile file;

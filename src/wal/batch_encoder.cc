@@ -47,6 +47,8 @@ std::shared_ptr<const EncodedBatch> BatchEncoder::encode_batch(const BatchRecord
   encoded->lsn = batch.lsn;
   encoded->next_lsn = batch.next_lsn;
   encoded->header_checksum = encode_batch_header(header_, encoded->bytes, header_tag_);
+  encoded->page_count = header_.pages.size();
+  pending_batches_.push_back(encoded);
   return encoded;
 }
 
@@ -57,6 +59,8 @@ void BatchEncoder::copy_images() {
     participant_.report_progress();
   }
   pending_images_.clear();
+  for (const auto& batch : pending_batches_) encode_image_parity(batch->page_count, batch->bytes);
+  pending_batches_.clear();
 }
 
 }  // namespace pagepool

@@ -17,6 +17,7 @@ struct EncodedBatch {
   Lsn lsn = 0;
   Lsn next_lsn = 0;
   std::uint32_t header_checksum = 0;
+  std::size_t page_count = 0;
   std::span<std::byte> bytes;  // The start of `buffer`.
   AlignedBuffer buffer;
 };
@@ -47,6 +48,7 @@ class BatchEncoder {
   LogSummaryWriter summary_writer_{shared_.get_config()};
   std::vector<std::shared_ptr<EncodedBatch>> batches_;
   std::vector<PendingImage> pending_images_;
+  std::vector<std::shared_ptr<EncodedBatch>> pending_batches_;  // Those of `pending_images_`.
 };
 
 }  // namespace pagepool

@@ -1,12 +1,11 @@
 """No start or offline command accepts an older copy of a file, or ignores a saved one."""
 
 import shutil
-import struct
 
 import pytest
 
 from harness.binaries import run_cli
-from harness.log_file import SMALL_LOG_OPTIONS, log_page
+from harness.log_file import SMALL_LOG_OPTIONS, log_page, read_progress_lsn
 from harness.pages import read_write_ids
 from harness.server import ServerExitedError
 from harness.server_log import wait_for_log
@@ -54,10 +53,7 @@ def test_log_that_replaced_a_renamed_one_is_refused_after_a_kill(server):
     current_path = path.with_name("current")
     current_path.hardlink_to(path)  # The server saves no file that still has a name.
     copy_path.rename(path)
-    manifest_path = server.data_directory / "manifest"
-    wait_until(
-        lambda: struct.unpack_from("<Q", manifest_path.read_bytes(), 2128)[0] > lsn, "durable_lsn"
-    )
+    wait_until(lambda: read_progress_lsn(server.data_directory) > lsn, "the progress record")
     server.kill_and_discard_pool()
     check_start_is_refused(server, "put the current log back")
     current_path.rename(path)

@@ -1,5 +1,6 @@
 """Reads and writes the log of a small instance, as docs/formats.md specifies it."""
 
+import fcntl
 import struct
 
 from harness.checksum import compute_crc32c
@@ -17,6 +18,7 @@ def get_log_offset(lsn):
 
 def erase_log_blocks(log_path, lsn, block_count=1):
     with log_path.open("r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX, 1)  # Waits for the writes of a killed wal_writer.
         file.seek(get_log_offset(lsn))
         file.write(bytes(block_count * BLOCK_SIZE_BYTES))
 
@@ -49,3 +51,7 @@ def set_header_durable_lsn(log_path, lsn, durable_lsn):
         struct.pack_into("<I", header, 4, compute_crc32c(bytes(header[8 : 72 + 12 * page_count])))
         file.seek(get_log_offset(lsn))
         file.write(2 * header)
+
+
+def read_progress_lsn(data_directory):
+    return struct.unpack_from("<Q", (data_directory / "manifest").read_bytes(), 32 + 2096)[0]

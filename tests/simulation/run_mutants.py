@@ -143,8 +143,8 @@ MUTANTS = {
     ),
     "log_syncs_overlap": (
         "wal/log_appender.cc",
-        "attempt.start_time > time &&",
-        "attempt.start_time > time && false &&",
+        "element.second.start_time > time &&",
+        "element.second.start_time > time && false &&",
     ),
     "log_sync_covers_later_writes": (
         "wal/log_appender.cc",

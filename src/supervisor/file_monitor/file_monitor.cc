@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "platform/background_task.h"
 #include "platform/clock.h"
 #include "pool/run_table.h"
 #include "storage/durable_file.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr Duration kFileCheckInterval = std::chrono::milliseconds(100);
 // Repairs wait until nothing more has changed for this long, so that they do not make `rm -r` fail.
 constexpr Duration kRepairDelay = std::chrono::milliseconds(500);
+constexpr Duration kLogLengthInterval = std::chrono::seconds(1);
 
 // What can still change after the writes have stopped: a commit that had begun, and the pool size.
 struct ManifestState {
@@ -71,6 +73,7 @@ class FileMonitor {
     }
     publish_findings(std::move(findings));
     has_persisted_progress_ = has_lost_log && (has_persisted_progress_ || try_persist_progress());
+    if (!status_.stops_writes()) record_log_length();
     if (!allows_repairs || findings_.empty() || get_time() < repair_time_) return;
     if (has_lost_volume_file) {
       wait_for_started_writes();
@@ -152,6 +155,27 @@ class FileMonitor {
     const bool is_idle = log.published_batch_count.load() == log.recorded_batch_count.load() &&
                          log.unpublished_page_count.load() == 0;
     return persist_progress(paths_, shared_) && is_idle;
+  }
+
+  // Recovery would take damage that is longer than its lookahead for the end of the log.
+  void record_log_length() {
+    const InstanceConfig& config = shared_.get_config();
+    const LogState& log = shared_.header->log;
+    const Lsn lookahead_count = get_lookahead_block_count(config.page_size_bytes);
+    const Lsn published_lsn = log.published_lsn.load();
+    if (const std::optional<Status> result = length_task_.take_result(); result && !*result)
+      recorded_lsn_ = 0;
+    if (length_task_.is_pending() || get_time() < length_time_ ||
+        published_lsn < std::max(log.tail_lsn.load(), recorded_lsn_) + lookahead_count) {
+      return;
+    }
+    length_time_ = get_time() + kLogLengthInterval;
+    recorded_lsn_ = published_lsn - lookahead_count / 2;
+    length_task_.start(
+        [this, epoch = config.start_epoch, lsn = recorded_lsn_] {
+          return persist_progress_record(paths_, epoch, {lsn});
+        },
+        [] {});
   }
 
   void repair_files() {
@@ -237,6 +261,9 @@ class FileMonitor {
   std::vector<FileFinding> findings_;
   std::map<std::string, Result<std::string>> save_results_;  // By path.
   TimePoint repair_time_;
+  BackgroundTask length_task_;
+  TimePoint length_time_;  // The earliest start of the next `length_task_`.
+  Lsn recorded_lsn_ = 0;
   bool has_persisted_progress_ = false;  // Since the log was lost.
 };
 
