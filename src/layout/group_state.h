@@ -60,7 +60,7 @@ struct MembershipRecord {
   std::uint64_t claim_id = 0;        // The member is the primary while the configuration has it.
   std::uint64_t resigned_term = 0;
   bool has_read_store = false;
-  bool is_trusted = false;  // It has had every committed batch since the instance started.
+  bool is_trusted = false;  // It has every committed batch, and has seen each change since.
 };
 
 enum class GroupRole : std::uint8_t { kCatchingUp, kStandby, kPrimary };
@@ -84,6 +84,8 @@ struct GroupStatus {
   std::uint64_t term = 0;
   MemberAddressText primary_address;
   BootTime primary_deadline;  // Until then, that member is taken to serve.
+  // The local log has every write that the group acknowledged before this time. 0 if unknown.
+  BootTime confirmation_time;
   std::uint32_t member_count = 0;
   std::array<MemberStatus, kMaxMemberCount + 1> members;  // Also one that is joining.
   GroupMessageText waiting_for;  // Empty while the member serves or follows a serving primary.
@@ -93,6 +95,13 @@ struct GroupStatus {
 struct PromotionNotice {
   bool is_refusal = false;
   GroupMessageText text;
+};
+
+// The disk space for volumes on the fullest standby that a primary needs.
+struct StandbySpace {
+  MemberAddressText address;  // Empty if there is no such limit.
+  std::uint64_t available_bytes = 0;
+  BootTime measurement_time;  // It includes the volume operations that had committed by then.
 };
 
 // How long the standbys leave the next term to a primary that has announced `pagepool restart`.
@@ -118,8 +127,8 @@ struct GroupState {
   alignas(64) FixedString<kMaxGroupNameLength> name;
   MemberAddressText own_address;
   std::uint32_t min_copy_count;
-  // After a primary's `pagepool restart`, requests wait until then for its next term. The
-  // replicator clears it once any member serves.
+  // Requests wait until then for the end of `pagepool restart`, of this primary or of a standby
+  // whose lease it needs. The replicator clears it once any member serves.
   Atomic<BootTime> resumption_deadline;
 
   // A worker requests a promotion by raising one of these; the replicator clears both.
@@ -129,6 +138,7 @@ struct GroupState {
 
   PublishedValue<MembershipRecord> record;
   PublishedValue<GroupStatus> status;
+  PublishedValue<StandbySpace> standby_space;
 };
 
 }  // namespace pagepool

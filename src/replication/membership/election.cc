@@ -44,6 +44,16 @@ void Membership::update_following() {
   }
 }
 
+// The address alone proves nothing, because another host may have had it for a while.
+bool Membership::is_confirmed_by_primary() const {
+  const Peer* primary = find_primary_peer();
+  if (primary == nullptr || !data_path_.is_synchronized()) return false;
+  const Heartbeat& heartbeat = primary->heartbeat;
+  return heartbeat.report.is_primary && heartbeat.report.configuration == get_configuration() &&
+         is_in_sync(get_configuration(), own_address_) && heartbeat.log_rank &&
+         data_path_.get_log_rank() >= heartbeat.log_rank;
+}
+
 bool Membership::has_grace_period_ended() const {
   // The only holder of this term's leases was an earlier start of this instance. Being named as the
   // primary is not enough: a claim can apply late, after its sender has restarted and granted one.

@@ -298,6 +298,11 @@ void Membership::apply_decisions() {
     state_.serving_term.store(get_configuration().term);
     is_serving_ = inputs_.now < deadline;
   }
+  if (is_serving_) {
+    confirmation_time_ = inputs_.now;
+  } else if (is_confirmed_by_primary() && find_primary_peer()->heartbeat.report.is_serving) {
+    confirmation_time_ = std::max(confirmation_time_, find_primary_peer()->echoed_time);
+  }
   if (is_serving_ || is_following_) state_.resumption_deadline.store({});
   send_store_request();
   send_heartbeats();

@@ -108,6 +108,9 @@ class Membership {
   [[nodiscard]] const Peer* find_primary_peer() const;
   [[nodiscard]] bool can_any_standby_claim() const;
   void update_following();
+  // Whether the primary's last heartbeat lists this member as in sync, and the local log has what
+  // had committed by then.
+  [[nodiscard]] bool is_confirmed_by_primary() const;
   // Returns what keeps this member from claiming the next term, or "".
   [[nodiscard]] std::string find_claim_obstacle() const;
   [[nodiscard]] std::string find_log_obstacle() const;
@@ -161,6 +164,7 @@ class Membership {
   BootTime report_time_;  // When it changed.
   BootTime resume_time_;  // When this process started, or continued after a pause.
   bool is_serving_ = false;
+  BootTime confirmation_time_;  // See GroupStatus.
 
   bool is_following_ = false;
   // No lease that this member has granted began later.

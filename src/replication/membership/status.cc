@@ -73,6 +73,7 @@ void Membership::publish_status() {
            count_in_sync_members(get_configuration()) <= state_.min_copy_count),
       .term = get_configuration().term,
       .primary_address = MemberAddressText(get_configuration().get_primary()),
+      .confirmation_time = confirmation_time_,
       .waiting_for = GroupMessageText(wait_description_)};
   if (const Peer* primary = find_primary_peer();
       primary != nullptr && primary->heartbeat.report.is_serving) {

@@ -27,6 +27,12 @@ nlohmann::ordered_json build_replication_status(const SharedState& shared) {
   const GroupState& group = shared.header->group;
   const GroupSnapshot snapshot = take_group_snapshot(shared);
   const std::string_view waiting_for = snapshot.waiting_for.get_text();
+  ordered_json confirmed_age_ms;
+  if (snapshot.role == GroupRole::kPrimary) {
+    confirmed_age_ms = 0;
+  } else if (snapshot.confirmation_time != BootTime()) {
+    confirmed_age_ms = to_milliseconds(get_boot_time() - snapshot.confirmation_time) + 1;
+  }
   ordered_json members = ordered_json::array();
   for (const MemberStatus& status : snapshot.get_members()) {
     const bool is_known =
@@ -49,6 +55,7 @@ nlohmann::ordered_json build_replication_status(const SharedState& shared) {
           {"min_copies", group.min_copy_count},
           {"etcd_reachable", snapshot.is_store_available},
           {"waiting_for", waiting_for.empty() ? ordered_json() : ordered_json(waiting_for)},
+          {"confirmed_age_ms", confirmed_age_ms},
           {"members", members}};
 }
 
