@@ -45,6 +45,20 @@ void free_space_for_record(const DataPaths& paths, const LogState& log) {
   }
 }
 
+// A logged record cannot be withdrawn, and every later write waits until the standbys apply it.
+Status check_standby_space(const SharedState& shared, std::string_view name,
+                           std::uint64_t added_page_count) {
+  const StandbySpace space = shared.header->group.standby_space.load();
+  if (space.address.get_text().empty() ||
+      count_volume_pages(shared) * shared.get_config().page_size_bytes +
+              estimate_volume_space(added_page_count * shared.get_config().page_size_bytes) <=
+          space.capacity_bytes) {
+    return {};
+  }
+  return make_system_error(ENOSPC, "cannot extend volume '{}' on member {}", name,
+                           space.address.get_text());
+}
+
 }  // namespace
 
 VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
@@ -159,6 +173,8 @@ Duration VolumeManager::start_next_request() {
     finish_operation(Failure(record.error()));
     return Duration::zero();
   }
+  // A WATCH can outlast a failover and a failback, and a copy's records hide what happened between.
+  if (request.operation == VolumeOperation::kReplicate) operation_.rename_count.fetch_add(1);
   operation_.kind = request.operation;
   operation_.was_live = shared_.volumes[get_volume_index(record->id)].status.load().id != 0;
   operation_.record = *record;
@@ -220,7 +236,8 @@ Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
   if (files.stops_volume_operation(kind == kDelete)) return Failure(files.get_error());
   if (kind == kReplicate) return make_replicated_record(request);
   if (shared_.get_config().is_group_member &&
-      shared_.header->stream.mode.load().source != LogSource::kClients) {
+      (shared_.header->stream.mode.load().source != LogSource::kClients ||
+       !shared_.header->stream.has_lock_epoch(request.lock_epoch))) {
     return Failure(Error{ErrorCode::kReadOnly, kNotPrimaryMessage});
   }
   PAGEPOOL_ASSIGN(const VolumeRecord current, load_current_record(request));
@@ -243,6 +260,8 @@ Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
                       "volume '{}' cannot have page_count={}; the limit is {}", name, page_count,
                       kMaxPageCount);
   }
+  if (shared_.get_config().is_group_member && page_count > current.page_count)
+    PAGEPOOL_TRY(check_standby_space(shared_, name, page_count - current.page_count));
   return record;
 }
 

@@ -99,9 +99,8 @@ struct PromotionNotice {
 
 // The disk space for volumes on the fullest standby that a primary needs.
 struct StandbySpace {
-  MemberAddressText address;  // Empty if there is no such limit.
-  std::uint64_t available_bytes = 0;
-  BootTime measurement_time;  // It includes the volume operations that had committed by then.
+  MemberAddressText address;         // Empty if there is no such limit.
+  std::uint64_t capacity_bytes = 0;  // Its volumes' pages and the space that it can add to them.
 };
 
 // How long the standbys leave the next term to a primary that has announced `pagepool restart`.

@@ -18,6 +18,8 @@ namespace pagepool {
 using MemberAddress = std::string;
 // From 1. In each, at most one primary serves, in one start of its instance.
 using Term = std::uint64_t;
+// A forced claim raises the term and the configuration number by at least this, and no other does.
+inline constexpr std::uint64_t kMinForcedIncrement = 1'000'000;
 
 // The higher of two logs has every committed batch of the lower. A disk whose copy is incomplete
 // has {0, 0}. Data that no primary has streamed has term 0.
@@ -47,6 +49,7 @@ struct StreamOrders {
   std::vector<MemberAddress> members;  // It streams to these, after a copy where necessary.
   std::vector<MemberAddress> awaited;  // Of `members`. A batch commits once all have it on disk.
   bool accepts_writes = true;          // Otherwise new writes fail with kReadOnly.
+  bool may_begin_term = true;  // Otherwise it only fetches a longer log from an awaited member.
 };
 
 // What a primary knows of one of StreamOrders::members.
@@ -78,6 +81,9 @@ class DataPath {
   // on it is constant. No member has one before the term history is loaded.
   [[nodiscard]] virtual std::optional<LogRank> get_log_rank() const = 0;
 
+  // The newest term in which the local log can have acknowledged writes, or 0.
+  [[nodiscard]] virtual Term get_served_term() const = 0;
+
   // A primary: it has taken over the longest log of the awaited members, all of them have its term,
   // and it may serve. A standby: the primary of its term awaits it and has found that it has every
   // committed batch. Both last until `role` or `term` changes or a copy begins, also across a
@@ -87,8 +93,16 @@ class DataPath {
   // The local log cannot be written. A primary has lost its term by that, and must step down.
   [[nodiscard]] virtual bool has_failed() const = 0;
 
+  // Writes wait for log space that a stuck write to the local disk occupies.
+  [[nodiscard]] virtual bool is_log_stuck() const = 0;
+
+  // Returns why this standby refuses to copy the pages of its primary, or "".
+  [[nodiscard]] virtual std::string get_copy_obstacle() const = 0;
+
   // For a primary. Without accepts_writes, true means that each awaited member has its whole log.
   [[nodiscard]] virtual bool is_log_committed() const = 0;
+  // For a synchronized primary. A member's copy waits for the commit of skipped LSNs.
+  [[nodiscard]] virtual bool is_skip_pending() const = 0;
   [[nodiscard]] virtual MemberProgress get_progress(const MemberAddress& member) const = 0;
 };
 

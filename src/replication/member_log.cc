@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "registry/channels.h"
+#include "registry/service.h"
 
 namespace pagepool {
 
@@ -63,10 +64,38 @@ bool MemberLog::has_failed() const {
          stream_.has_abandoned_batches(stream_.mode.load());
 }
 
+bool MemberLog::is_stuck(TimePoint now) const {
+  const Lsn end_lsn = get_end_lsn();
+  const Lsn in_flight_lsn = std::min(end_lsn, shared_.header->log.oldest_in_flight_lsn.load());
+  return end_lsn - in_flight_lsn > shared_.get_config().log_block_count / 2 &&
+         shared_.header->latency.log_space_wait_time.load() > now - 2 * kMaxServiceSleep;
+}
+
 LogRank MemberLog::get_rank() const {
   if (history_->is_copying != 0) return {};
   const Lsn end_lsn = get_end_lsn();
   return {history_->terms.find_term(end_lsn).term, end_lsn};
+}
+
+TermStart MemberLog::find_served_term() const {
+  if (!history_ || history_->is_copying != 0) return {};
+  for (Lsn end_lsn = get_end_lsn();;) {
+    const TermStart start = history_->terms.find_term(end_lsn);
+    if (start.term == 0 || end_lsn > start.lsn + get_term_gap(shared_.get_config())) return start;
+    end_lsn = start.lsn;
+  }
+}
+
+bool supersedes_term(const TermList& terms, const TermStart& served) {
+  // A full list has dropped the older terms.
+  if (served.term == 0 || served.term < terms.terms.front().term) return true;
+  Term previous_term = terms.terms.front().term;
+  for (const TermStart& start : terms.terms) {
+    const bool is_forced = start.term >= previous_term + kMinForcedIncrement;
+    if (start == served || (is_forced && start.term > served.term)) return true;
+    previous_term = start.term;
+  }
+  return false;
 }
 
 bool is_log_prefix(const MemberPosition& position, const MemberPosition& other) {

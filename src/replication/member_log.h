@@ -30,10 +30,14 @@ class MemberLog {
   // Whether the source is LogSource::kStream, and nothing is pending that would change the log.
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] bool has_failed() const;
+  // See DataPath::is_log_stuck().
+  [[nodiscard]] bool is_stuck(TimePoint now) const;
 
   [[nodiscard]] Lsn get_end_lsn() const { return shared_.header->log.published_lsn.load(); }
   [[nodiscard]] MemberPosition get_position() const { return {get_end_lsn(), *history_}; }
   [[nodiscard]] LogRank get_rank() const;
+  // Returns the newest term that has blocks after its gap, or one with term 0.
+  [[nodiscard]] TermStart find_served_term() const;
 
  private:
   void start_task();
@@ -53,6 +57,16 @@ class MemberLog {
 [[nodiscard]] inline Lsn get_term_gap(const InstanceConfig& config) {
   return config.get_deferred_block_count() + 1;
 }
+
+// The most LSNs that a primary skips for a member's copy: enough for its uncommitted batches and
+// its volume changes. Skipping takes the log's space from the clients.
+[[nodiscard]] inline Lsn get_max_skip_block_count(const SharedState& shared) {
+  return 2 * (shared.get_config().log_block_count + shared.volumes.size());
+}
+
+// Whether a primary with `terms` may replace a log that has the writes of `served`. Every unforced
+// successor has that term.
+[[nodiscard]] bool supersedes_term(const TermList& terms, const TermStart& served);
 
 // Whether the log of `other` starts with the whole log of `position`.
 [[nodiscard]] bool is_log_prefix(const MemberPosition& position, const MemberPosition& other);

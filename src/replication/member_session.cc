@@ -43,7 +43,12 @@ Result<bool> MemberSession::handle_message(PeerMessage message) {
     return applier_->submit_batch(batch);
   } else if (message.type == PeerMessageType::kSkipRequest && first_lsn_ != 0) {
     PAGEPOOL_ASSIGN(const Lsn lsn, take_fixed_part<Lsn>(message));
-    if (lsn >> kLsnBitCount != 0) return make_message_error(message);
+    if (lsn > first_lsn_ + get_max_skip_block_count(context_.shared)) {
+      return make_error(ErrorCode::kProtocol,
+                        "its log ends near lsn={}, far beyond this member's; start it with an "
+                        "empty directory",
+                        lsn);
+    }
     context_.shared.header->stream.skip_lsn.store_maximum(lsn);
     context_.waker.wake_service(ServiceId::kWalWriter);
     first_lsn_ = 0;

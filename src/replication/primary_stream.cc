@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "storage/counter_bound.h"
 
 namespace pagepool {
 namespace {
@@ -10,6 +11,18 @@ constexpr Duration kReconnectDelay = std::chrono::milliseconds(20);
 // A new primary has every committed batch. It waits this long for a longer log only because that
 // log's owner would otherwise need a copy.
 constexpr Duration kPositionTimeout = std::chrono::milliseconds(500);
+
+// Returns an LSN in the first of the newest consecutive terms of one member, which the low half of
+// primary_id identifies. A member's log end never decreases, so its later sequences have higher
+// ones.
+Lsn find_first_primary_lsn(const TermList& list) {
+  const auto other_term =
+      std::find_if(list.terms.rbegin() + 1, list.terms.rend(), [&](const TermStart& start) {
+        return start.term == 0 ||
+               static_cast<std::uint32_t>(start.primary_id ^ list.terms.back().primary_id) != 0;
+      });
+  return std::prev(other_term)->lsn + 1;
+}
 
 }  // namespace
 
@@ -96,19 +109,49 @@ void PrimaryStream::begin_term() {
   if (!log.is_settled()) return;
   const InstanceConfig& config = context_.shared.get_config();
   if (has_appended_term_) {
+    // The term is stored first, or a crash would leave an old term's log with the highest rank.
+    if (const Lsn first_lsn = log.get_history().first_lsn; log.get_end_lsn() < first_lsn)
+      return move_log_end(first_lsn);
     stream_.skip_lsn.store(log.get_end_lsn() + get_term_gap(config));
+    stream_.first_primary_lsn.store(find_first_primary_lsn(log.get_history().terms));
     log.set_source(LogSource::kPausedClients);
     stream_.primary_term.store(orders_.term);
   } else if (fetch_longest_log()) {
     TermHistory history = log.get_history();
     // Only a forced promotion makes an incomplete copy the primary. No other log is its prefix.
     if (std::exchange(history.is_copying, 0) != 0) history.terms = {};
+    // Members whose directories are copies of each other have the same instance id, and a restored
+    // directory repeats its start epochs.
     const std::uint64_t primary_id =
-        config.start_epoch << 32 | compute_crc32c(get_record_bytes(config.instance_id));
+        std::uint64_t{config.start_token} << 32 |
+        compute_crc32c(std::as_bytes(std::span(context_.identity.address)),
+                       compute_crc32c(get_record_bytes(config.instance_id)));
+    if (orders_.term >= log.get_rank().term + kMinForcedIncrement)
+      history.first_lsn = choose_forced_lsn();
     history.terms.append_term({orders_.term, primary_id, log.get_end_lsn()});
     log.store_history(history);
     has_appended_term_ = true;
   }
+}
+
+// Returns an LSN above every version that the members lost in a forced promotion can have assigned.
+Lsn PrimaryStream::choose_forced_lsn() const {
+  const Lsn end_lsn = context_.log.get_end_lsn();
+  const Result<std::uint64_t> tick = choose_counter_bound(
+      {.lsn = end_lsn}, std::chrono::duration_cast<std::chrono::milliseconds>(get_unix_time()));
+  if (!tick) log_error("page versions may repeat: {}", tick.error().message);
+  return tick ? *tick * kLsnsPerTick : end_lsn;
+}
+
+// Empty batches would need one checkpoint for each lap of the ring.
+void PrimaryStream::move_log_end(Lsn lsn) {
+  LogState& log = context_.shared.header->log;
+  if (const Lsn end_lsn = context_.log.get_end_lsn(); log.checkpointed_lsn.load() < end_lsn) {
+    log.requested_checkpoint_lsn.store_maximum(end_lsn);
+  } else {
+    stream_.restart_lsn.store(lsn);
+  }
+  context_.waker.wake_service(ServiceId::kCheckpointer);
 }
 
 // Returns true once no member is known to have a continuation of the local log.
@@ -116,7 +159,7 @@ bool PrimaryStream::fetch_longest_log() {
   for (const auto& [address, member] : members_) {
     if (member.session && member.session->is_fetching()) return false;
   }
-  if (context_.now - start_time_ >= kPositionTimeout) return true;
+  if (orders_.may_begin_term && context_.now - start_time_ >= kPositionTimeout) return true;
   const MemberPosition own = context_.log.get_position();
   bool has_all_positions = true;
   for (auto& [address, member] : members_) {
@@ -129,7 +172,7 @@ bool PrimaryStream::fetch_longest_log() {
       return false;
     }
   }
-  return has_all_positions;
+  return orders_.may_begin_term && has_all_positions;
 }
 
 void PrimaryStream::commit_batches() {

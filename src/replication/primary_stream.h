@@ -37,6 +37,8 @@ class PrimaryStream {
   void check_session(const MemberAddress& address, Member& member, const Status& status);
   void begin_term();
   [[nodiscard]] bool fetch_longest_log();
+  [[nodiscard]] Lsn choose_forced_lsn() const;
+  void move_log_end(Lsn lsn);
   void commit_batches();
   void update_source();
 

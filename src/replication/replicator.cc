@@ -75,6 +75,8 @@ class Replicator final : public Service, public DataPath {
     return log_.get_rank();
   }
 
+  [[nodiscard]] Term get_served_term() const override { return log_.find_served_term().term; }
+
   [[nodiscard]] bool is_synchronized() const override {
     return orders_.role != StreamRole::kDetached &&
            stream_.synchronized_term.load() == orders_.term;
@@ -82,8 +84,18 @@ class Replicator final : public Service, public DataPath {
 
   [[nodiscard]] bool has_failed() const override { return log_.has_failed(); }
 
+  [[nodiscard]] bool is_log_stuck() const override { return log_.is_stuck(context_.now); }
+
+  [[nodiscard]] std::string get_copy_obstacle() const override {
+    return standby_ ? context_.copy_obstacle : "";
+  }
+
   [[nodiscard]] bool is_log_committed() const override {
     return primary_ && primary_->is_log_committed();
+  }
+
+  [[nodiscard]] bool is_skip_pending() const override {
+    return is_synchronized() && log_.get_end_lsn() < stream_.skip_lsn.load();
   }
 
   [[nodiscard]] MemberProgress get_progress(const MemberAddress& member) const override {
@@ -132,6 +144,7 @@ class Replicator final : public Service, public DataPath {
     if (hello.term == 0) {
       control_.add_incoming(MemberAddress(hello.sender.get_text()), std::move(connection));
     } else {
+      context_.copy_obstacle.clear();
       standby_.emplace(context_, hello.term, std::move(connection));
     }
     context_.limit_sleep(Duration::zero());

@@ -65,7 +65,20 @@ Status StandbySession::begin_reset(PeerMessage message) {
   if (order.first_lsn >> kLsnBitCount != 0) return make_message_error(message);
   PAGEPOOL_ASSIGN(const auto volumes, decode_array<VolumeRecord>(message));
   PAGEPOOL_ASSIGN(auto changes, plan_volume_changes(context_.shared, volumes));
-  if (const Lsn min_lsn = context_.log.get_end_lsn() + changes.size(); order.first_lsn < min_lsn) {
+  if (const TermStart served = context_.log.find_served_term();
+      !supersedes_term(order.terms, served)) {
+    context_.copy_obstacle =
+        fmt::format("this member has the writes of term {}, which the primary lacks", served.term);
+    return {};
+  }
+  const Lsn min_lsn = context_.log.get_end_lsn() + changes.size();
+  if (min_lsn > order.first_lsn + get_max_skip_block_count(context_.shared)) {
+    context_.copy_obstacle =
+        fmt::format("this member's log ends at LSN {}, far beyond the primary's LSN {}",
+                    context_.log.get_end_lsn(), order.first_lsn);
+    return {};
+  }
+  if (order.first_lsn < min_lsn) {
     connection_.queue_message(PeerMessageType::kSkipRequest, min_lsn);
     return {};
   }

@@ -64,6 +64,7 @@ struct StreamContext {
   MemberLog& log;
   TimePoint now{};  // When the step began.
   Duration sleep_limit{};
+  std::string copy_obstacle{};  // See DataPath::get_copy_obstacle().
   std::vector<MemberAddress>
       silent_members{};  // Whose control connection has timed out in this step.
 };

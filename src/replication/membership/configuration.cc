@@ -57,6 +57,11 @@ bool have_same_claim(const GroupConfiguration& first, const GroupConfiguration& 
          first.claim_id == second.claim_id;
 }
 
+bool is_sole_claim(const GroupConfiguration& configuration) {
+  return count_in_sync_members(configuration) == 1 &&
+         configuration.number == configuration.term_start_number;
+}
+
 std::string describe_configuration(const GroupConfiguration& configuration) {
   std::vector<std::string_view> addresses;
   for (const GroupMember& member : configuration.get_members()) {

@@ -31,6 +31,10 @@ std::size_t set_member(GroupConfiguration& configuration, std::string_view addre
 [[nodiscard]] bool have_same_claim(const GroupConfiguration& first,
                                    const GroupConfiguration& second);
 
+// The only in-sync member changes the number once more before it serves. A copy of its disk from
+// before the claim then differs from a crash during the claim; see DiskState::kOutdated.
+[[nodiscard]] bool is_sole_claim(const GroupConfiguration& configuration);
+
 // For the log.
 [[nodiscard]] std::string describe_configuration(const GroupConfiguration& configuration);
 

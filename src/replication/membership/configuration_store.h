@@ -5,12 +5,15 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace pagepool {
 
 struct StoredValue {
   std::uint64_t revision = 0;  // 0 if the key does not exist.
   std::string text;
+  // The server that answered has run for at least this long. A restore restarts every server.
+  Duration server_uptime{};
 };
 
 // One linearizable key: that of the group in etcd. No call blocks.

@@ -4,12 +4,6 @@
 #include "replication/membership/membership.h"
 
 namespace pagepool {
-namespace {
-
-// Without the newest configuration, a forced claim skips every number and term that it may have.
-constexpr std::uint64_t kSkippedNumberCount = 1'000'000;
-
-}  // namespace
 
 // Returns null unless the primary has sent a heartbeat in its term.
 const Membership::Peer* Membership::find_primary_peer() const {
@@ -31,8 +25,9 @@ void Membership::update_following() {
   const Peer* primary = find_primary_peer();
   if (primary != nullptr && primary->heartbeat.report.is_primary) {
     const MemberReport& report = primary->heartbeat.report;
-    const bool should_replace = (report.is_blocked && can_any_standby_claim()) ||
-                                (!report.is_serving && is_promotion_forced());
+    const bool should_replace =
+        (report.is_blocked && can_any_standby_claim()) ||
+        (!report.is_serving && is_promotion_forced() && report.successor != own_address_);
     if (!should_replace && !has_elapsed(primary->receive_time, kGracePeriod)) {
       grace_start_time_ = std::max(grace_start_time_, primary->receive_time);
       is_following_ = record_.has_read_store && !has_proposal() && is_term_durable() &&
@@ -47,7 +42,7 @@ void Membership::update_following() {
 // The address alone proves nothing, because another host may have had it for a while.
 bool Membership::is_confirmed_by_primary() const {
   const Peer* primary = find_primary_peer();
-  if (primary == nullptr || !data_path_.is_synchronized()) return false;
+  if (primary == nullptr || !is_reachable(*primary) || !data_path_.is_synchronized()) return false;
   const Heartbeat& heartbeat = primary->heartbeat;
   return heartbeat.report.is_primary && heartbeat.report.configuration == get_configuration() &&
          is_in_sync(get_configuration(), own_address_) && heartbeat.log_rank &&
@@ -98,18 +93,40 @@ std::string Membership::find_log_obstacle() const {
 
 std::string Membership::find_comparison_obstacle() const {
   for (const auto& [address, peer] : peers_) {
-    if (!is_in_sync(get_configuration(), address)) continue;
-    if (peer.echoed_time <= comparison_start_time_ || !peer.heartbeat.log_rank) {
+    if (is_report_required(address) &&
+        (peer.echoed_time <= comparison_start_time_ || !peer.heartbeat.log_rank)) {
       return fmt::format(
-          "this member has restarted and must compare its log with that of {}; if that member is "
-          "lost, run pagepool promote --force",
+          "{}, so this member must compare its log with that of {}; if that member is lost, run "
+          "pagepool promote --force",
+          record_.is_trusted ? "etcd may have been restored" : "no primary has confirmed this disk",
           address);
     }
-    if (peer.heartbeat.log_rank > data_path_.get_log_rank()) {
+    const bool is_longer = peer.heartbeat.log_rank > data_path_.get_log_rank();
+    if (is_longer && is_in_sync(get_configuration(), address))
       return fmt::format("{} has a newer log", address);
+    // Beside a confirmed disk, the longer log of a removed member ends with uncommitted batches.
+    if (has_newer_writes(peer) ||
+        (is_longer && is_reachable(peer) && count_in_sync_witnesses() == 0)) {
+      return fmt::format(
+          "{} has a newer log, but is not in sync; run pagepool promote --force on that member",
+          address);
     }
   }
-  return "";
+  if (get_disk_state() != DiskState::kOutdated) return "";
+  return "this data directory is older than the one with which this address last served alone; "
+         "start with that directory, or run pagepool promote --force";
+}
+
+// A restored key lists a member that has missed its removal. Either etcd has run since the member
+// was last confirmed, or the members that could know of a removal are too few to have served.
+bool Membership::is_log_complete() const {
+  if (!record_.is_trusted || !is_store_current()) return false;
+  if (confirmation_time_ != BootTime() && store_.get_restore_time() < confirmation_time_)
+    return true;
+  const std::uint32_t unknown_count = std::ranges::count_if(
+      get_configuration().get_members(),
+      [&](const GroupMember& member) { return !is_witness(member.address.get_text()); });
+  return unknown_count < get_lowest_min_copy_count();
 }
 
 std::string Membership::find_claim_obstacle() const {
@@ -117,7 +134,8 @@ std::string Membership::find_claim_obstacle() const {
   if (!is_in_sync(get_configuration(), own_address_)) return "this member is not in sync";
   if (std::string obstacle = find_log_obstacle(); !obstacle.empty()) return obstacle;
   if (!has_grace_period_ended()) return "the last primary's lease may not have ended";
-  if (!record_.is_trusted) {
+  if (!is_configuration_durable()) return "the disk has not stored the group's configuration";
+  if (!is_log_complete()) {
     if (std::string obstacle = find_comparison_obstacle(); !obstacle.empty()) return obstacle;
   }
   if (has_enough_voters()) return "";
@@ -136,13 +154,24 @@ void Membership::claim_term(const GroupConfiguration& base) {
   claim.primary_index = set_member(claim, own_address_, /*is_member_in_sync=*/true);
 }
 
+MemberAddress Membership::find_unranked_peer() const {
+  for (const auto& [address, peer] : peers_) {
+    if (is_reachable(peer) && !peer.heartbeat.log_rank) return address;
+  }
+  return "";
+}
+
 void Membership::force_promotion() {
-  const bool is_complete = record_.is_trusted && is_in_sync(get_configuration(), own_address_);
+  const bool is_complete = is_log_complete();
   const std::optional<LogRank> rank = data_path_.get_log_rank();
   if (!rank) return;
   if (const std::string obstacle = find_log_obstacle(); !obstacle.empty()) {
     return end_promotion(/*is_refusal=*/true, obstacle);
   }
+  // With a serving primary this is an ordinary switchover.
+  if (record_.is_trusted && (is_following_ || !has_grace_period_ended())) return;
+  needs_store_reply_ = !has_recent_store_reply();
+  if (record_.is_trusted && needs_store_reply_) return;
   for (const auto& [address, peer] : peers_) {
     if (is_complete || !is_reachable(peer)) continue;
     if (peer.heartbeat.report.is_serving || peer.heartbeat.log_rank > rank) {
@@ -152,11 +181,10 @@ void Membership::force_promotion() {
                       address));
     }
   }
-  // With a serving primary this is an ordinary switchover.
   if (is_following_ || !has_grace_period_ended() || !has_elapsed(start_time_, kGracePeriod)) return;
-  needs_store_reply_ = !has_recent_store_reply();
+  if (!is_configuration_durable() || (!is_complete && !find_unranked_peer().empty())) return;
   const GroupConfiguration& stored = store_.get_configuration();
-  if (needs_store_reply_ || (stored.number != 0 && !find_conflict(stored).empty())) return;
+  if (needs_store_reply_ || (!is_store_outdated() && !find_conflict(stored).empty())) return;
 
   const Peer* primary = find_primary_peer();
   if (primary != nullptr && primary->heartbeat.report.successor == own_address_ &&
@@ -166,14 +194,17 @@ void Membership::force_promotion() {
   GroupConfiguration base = get_configuration();
   for (GroupMember& member : base.members) member.is_in_sync = false;
   base.is_forced = true;
-  if (!is_store_current()) {
-    base.number += kSkippedNumberCount;
-    base.term += kSkippedNumberCount;
-  }
+  // The key may have been restored, so the claim skips every number and term that a lost member can
+  // have, also from an earlier forced claim.
+  const std::uint64_t unix_time_us =
+      std::max<std::int64_t>(inputs_.unix_time / std::chrono::microseconds(1), 0);
+  base.number = std::max(std::max(base.number, stored.number) + kMinForcedIncrement, unix_time_us);
+  base.term =
+      std::max(std::max({base.term, stored.term, rank->term}) + kMinForcedIncrement, unix_time_us);
   claim_term(base);
   promotion_warning_ = fmt::format(
       "{}; writes have one copy until another member has caught up",
-      is_complete && is_store_current()
+      is_complete
           ? "no acknowledged write is lost"
           : fmt::format("any write that the group acknowledged after LSN {} of term {} is lost",
                         rank->end_lsn, rank->term));

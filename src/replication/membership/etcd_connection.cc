@@ -6,6 +6,7 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -17,7 +18,7 @@ namespace {
 namespace http = boost::beast::http;
 using Json = nlohmann::json;
 
-constexpr std::size_t kMaxEtcdReplyBytes = 64 * kKiB;
+constexpr std::size_t kMaxEtcdReplyBytes = 4 * kMiB;  // The metrics have over 100 KiB.
 
 // `convert` is EVP_EncodeBlock or EVP_DecodeBlock.
 std::string convert_base64(std::string_view input, decltype(EVP_EncodeBlock)* convert) {
@@ -52,7 +53,11 @@ Result<StoredValue> EtcdConnection::run_request(const std::optional<StoredValue>
   while (true) {
     const bool was_open = stream_.has_value();
     Result<StoredValue> value = run_transaction(replacement);
-    if (value) return value;
+    if (value) {
+      if (!std::exchange(has_requested_metrics_, true)) read_server_start_time();
+      value->server_uptime = std::chrono::steady_clock::now() - server_start_time_;
+      return value;
+    }
     stream_.reset();
     // The server may have closed an idle connection, or its token may have expired.
     if (was_open && value.error().code != ErrorCode::kTimeout) continue;
@@ -68,6 +73,7 @@ Status EtcdConnection::open_stream() {
       FileDescriptor socket,
       connect_to_address(endpoint_.address, deadline_ - std::chrono::steady_clock::now()));
   stream_.emplace(std::move(socket));
+  has_requested_metrics_ = false;
   if (endpoint_.uses_tls) {
     PAGEPOOL_ASSIGN(const TlsContext context, load_etcd_tls_context(options_));
     PAGEPOOL_TRY(stream_->start_tls(context, endpoint_.address.host, deadline_));
@@ -79,6 +85,24 @@ Status EtcdConnection::open_stream() {
                             {{"name", options_.user}, {"password", options_.password}}));
   token_ = reply.at("token");
   return {};
+}
+
+// Without the metric, only this connection shows for how long the server has run.
+void EtcdConnection::read_server_start_time() {
+  constexpr std::string_view kMetricPrefix = "\nprocess_start_time_seconds ";
+  constexpr double kRoundingErrorSeconds = 1;  // The metric is based on a boot time in seconds.
+  const Result<HttpReply> reply = exchange_messages("/metrics", /*body=*/"");
+  server_start_time_ = std::chrono::steady_clock::now();
+  const std::size_t offset = reply ? reply->body.find(kMetricPrefix) : std::string::npos;
+  std::tm date{};
+  if (offset == std::string::npos ||
+      ::strptime(reply->date.c_str(), "%a, %d %b %Y %T GMT", &date) == nullptr) {
+    return;
+  }
+  const double start_s = std::strtod(&reply->body[offset + kMetricPrefix.size()], nullptr);
+  const double uptime_s = static_cast<double>(::timegm(&date)) - start_s - kRoundingErrorSeconds;
+  if (start_s > 0 && uptime_s > 0)
+    server_start_time_ -= std::chrono::seconds(static_cast<std::int64_t>(uptime_s));
 }
 
 Result<StoredValue> EtcdConnection::run_transaction(
@@ -110,19 +134,27 @@ Result<StoredValue> EtcdConnection::run_transaction(
 }
 
 Result<Json> EtcdConnection::post_json(const char* path, const Json& body) {
+  PAGEPOOL_ASSIGN(const HttpReply reply, exchange_messages(path, body.dump()));
+  return Json::parse(reply.body);
+}
+
+Result<EtcdConnection::HttpReply> EtcdConnection::exchange_messages(const char* path,
+                                                                    const std::string& body) {
   constexpr int kHttpVersion = 11;
-  http::request<http::string_body> request(http::verb::post, path, kHttpVersion, body.dump());
+  Stream stream = *std::exchange(stream_, std::nullopt);
+  http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post, path,
+                                           kHttpVersion, body);
   request.set(http::field::host, format_socket_address(endpoint_.address));
   if (!token_.empty()) request.set(http::field::authorization, token_);
   request.prepare_payload();
-  PAGEPOOL_TRY(stream_->send_bytes((std::ostringstream() << request).str(), deadline_));
+  PAGEPOOL_TRY(stream.send_bytes((std::ostringstream() << request).str(), deadline_));
 
   http::response_parser<http::string_body> parser;
   parser.eager(true);
   parser.body_limit(kMaxEtcdReplyBytes);
   for (std::string input; !parser.is_done();) {
     std::array<char, 4 * kKiB> buffer;
-    PAGEPOOL_ASSIGN(const std::size_t size_bytes, stream_->receive_bytes(buffer, deadline_));
+    PAGEPOOL_ASSIGN(const std::size_t size_bytes, stream.receive_bytes(buffer, deadline_));
     input.append(buffer.data(), size_bytes);
     boost::beast::error_code error;
     input.erase(0, parser.put(boost::asio::buffer(input), error));
@@ -130,12 +162,13 @@ Result<Json> EtcdConnection::post_json(const char* path, const Json& body) {
       return make_error(ErrorCode::kProtocol, "invalid HTTP reply: {}", error.message());
     }
   }
+  stream_.emplace(std::move(stream));
   const http::response<http::string_body>& response = parser.get();
   if (response.result() != http::status::ok) {
     return make_error(ErrorCode::kUnavailable, "HTTP status {}: {}", response.result_int(),
                       response.body().substr(0, 200));
   }
-  return Json::parse(response.body());
+  return HttpReply{std::string(response[http::field::date]), response.body()};
 }
 
 }  // namespace pagepool

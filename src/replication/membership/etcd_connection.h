@@ -23,9 +23,17 @@ class EtcdConnection {
   Result<StoredValue> run_request(const std::optional<StoredValue>& replacement, Duration timeout);
 
  private:
+  struct HttpReply {
+    std::string date;
+    std::string body;
+  };
+
   Status open_stream();
+  void read_server_start_time();
   Result<StoredValue> run_transaction(const std::optional<StoredValue>& replacement);
   Result<nlohmann::json> post_json(const char* path, const nlohmann::json& body);
+  // Sends GET if `body` is empty, and otherwise POST. The stream is closed unless a reply arrives.
+  Result<HttpReply> exchange_messages(const char* path, const std::string& body);
 
   EtcdOptions options_;
   EtcdEndpoint endpoint_;
@@ -33,6 +41,8 @@ class EtcdConnection {
   std::optional<Stream> stream_;
   std::string token_;
   Stream::TimePoint deadline_;
+  Stream::TimePoint server_start_time_;  // The server of `stream_` did not start later.
+  bool has_requested_metrics_ = false;
 };
 
 }  // namespace pagepool

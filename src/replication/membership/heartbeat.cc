@@ -30,12 +30,20 @@ std::string encode_heartbeat(const Heartbeat& heartbeat) {
   json["timestamp"] = encode_timestamp(heartbeat.timestamp);
   json["echo"] = encode_timestamp(heartbeat.echo);
   if (heartbeat.log_rank) json["log_rank"] = *heartbeat.log_rank;
+  json["served_term"] = heartbeat.served_term;
+  json["is_unconfirmed"] = heartbeat.is_unconfirmed;
+  json["capacity_bytes"] = heartbeat.capacity_bytes;
+  json["min_copy_count"] = heartbeat.min_copy_count;
   return json.dump();
 }
 
 Result<Heartbeat> decode_heartbeat(std::string_view text) try {
   const auto json = nlohmann::json::parse(text);
   Heartbeat heartbeat{.report = json.get<MemberReport>(),
+                      .served_term = json.value("served_term", Term{0}),
+                      .is_unconfirmed = json.value("is_unconfirmed", false),
+                      .capacity_bytes = json.value("capacity_bytes", UINT64_MAX),
+                      .min_copy_count = json.value("min_copy_count", UINT32_MAX),
                       .timestamp = decode_timestamp(json.at("timestamp")),
                       .echo = decode_timestamp(json.at("echo"))};
   if (json.contains("log_rank")) heartbeat.log_rank = json["log_rank"].get<LogRank>();

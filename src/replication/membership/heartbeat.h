@@ -37,6 +37,11 @@ struct MemberReport {
 struct Heartbeat {
   MemberReport report;
   std::optional<LogRank> log_rank;
+  // Release 0.4.0 does not send these four.
+  Term served_term = 0;                       // See DataPath::get_served_term().
+  bool is_unconfirmed = false;                // Its state is not DiskState::kConfirmed.
+  std::uint64_t capacity_bytes = UINT64_MAX;  // See StandbySpace.
+  std::uint32_t min_copy_count = UINT32_MAX;
   Timestamp timestamp;
   Timestamp echo;  // That of the last heartbeat from the receiver.
 };

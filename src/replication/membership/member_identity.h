@@ -9,6 +9,13 @@
 
 namespace pagepool {
 
+// What a member's disk proves about the configuration that it stores.
+enum class DiskState : std::uint8_t {
+  kConfirmed,    // It had every committed batch at some time in that configuration.
+  kUnconfirmed,  // The member has only been told of that configuration.
+  kOutdated,     // The only in-sync member has made changes that are not on this disk.
+};
+
 // The record in the file `group` of a member's data directory.
 struct StoredIdentity {
   bool operator==(const StoredIdentity&) const = default;
@@ -19,7 +26,8 @@ struct StoredIdentity {
   // The directory had volumes before it had this file, and a copy would overwrite them.
   bool has_own_volumes = false;
   bool has_been_primary = false;  // In the term of `configuration`.
-  std::array<std::uint8_t, 6> reserved{};
+  DiskState disk_state = DiskState::kConfirmed;
+  std::array<std::uint8_t, 5> reserved{};
 };
 
 [[nodiscard]] inline std::string get_identity_path(const std::string& data_directory) {

@@ -26,6 +26,7 @@ Membership::Membership(const MembershipOptions& options, const StoredIdentity& i
       record_(state.record.load()),
       durable_identity_(identity),
       founded_group_id_(identity.founded_group_id),
+      confirmation_time_(state.status.load().confirmation_time),
       grace_start_time_(now),
       comparison_start_time_(now),
       term_start_time_(now) {
@@ -61,14 +62,14 @@ Duration Membership::run_step(const MembershipInputs& inputs) {
 }
 
 std::optional<StoredIdentity> Membership::get_unsaved_identity() const {
-  const GroupConfiguration& saved = durable_identity_.configuration;
-  if (saved.number == get_configuration().number && have_same_claim(saved, get_configuration())) {
+  if (is_configuration_durable() && durable_identity_.disk_state == get_disk_state()) {
     return std::nullopt;
   }
   StoredIdentity identity = durable_identity_;
   identity.configuration = get_configuration();
   identity.founded_group_id = founded_group_id_;
-  identity.has_been_primary = is_primary();
+  identity.has_been_primary = is_primary() || (is_term_durable() && identity.has_been_primary);
+  identity.disk_state = get_disk_state();
   return identity;
 }
 
@@ -144,6 +145,8 @@ void Membership::consider_configuration(const GroupConfiguration& configuration)
 void Membership::adopt_configuration(const GroupConfiguration& configuration) {
   log_info("group configuration: {}", describe_configuration(configuration));
   const bool is_new_term = !have_same_claim(configuration, get_configuration());
+  // In the changes between them, another host may have taken this member's address.
+  if (configuration.number != get_configuration().number + 1) record_.is_trusted = false;
   record_.configuration = configuration;
   record_.proposal = {};  // It was based on an older number, so it has applied or never will.
   comparison_start_time_ = inputs_.now;
@@ -194,6 +197,67 @@ void Membership::restart_timeouts() {
   for (auto& [address, peer] : peers_) peer.grant_time = peer.streaming_time = inputs_.now;
 }
 
+void Membership::update_trust() {
+  if (data_path_.get_log_rank() == LogRank{} || !is_in_sync(get_configuration(), own_address_)) {
+    record_.is_trusted = false;
+  } else if (is_primary() ? data_path_.is_synchronized() : is_confirmed_by_primary()) {
+    record_.is_trusted = true;
+  } else if (std::ranges::any_of(
+                 peers_, [&](const auto& entry) { return has_newer_writes(entry.second); })) {
+    record_.is_trusted = false;
+  }
+}
+
+bool Membership::has_newer_writes(const Peer& peer) const {
+  const std::optional<LogRank> rank = data_path_.get_log_rank();
+  return rank && is_reachable(peer) && peer.heartbeat.served_term > rank->term;
+}
+
+DiskState Membership::get_disk_state() const {
+  if (record_.is_trusted) return DiskState::kConfirmed;
+  if (is_configuration_durable()) return durable_identity_.disk_state;
+  // A member stores each configuration before it proposes the next.
+  const bool has_missed_change =
+      durable_identity_.disk_state == DiskState::kOutdated ||
+      get_configuration().number > durable_identity_.configuration.number + 1;
+  return has_missed_change && !is_primary() && get_configuration().get_primary() == own_address_ &&
+                 count_in_sync_members(get_configuration()) == 1
+             ? DiskState::kOutdated
+             : DiskState::kUnconfirmed;
+}
+
+bool Membership::is_witness(std::string_view address) const {
+  std::optional<LogRank> rank = data_path_.get_log_rank();
+  bool is_unconfirmed = get_disk_state() != DiskState::kConfirmed;
+  if (const auto peer = peers_.find(address); peer != peers_.end()) {
+    const Heartbeat& heartbeat = peer->second.heartbeat;
+    if (!is_reachable(peer->second) || heartbeat.report.configuration != get_configuration())
+      return false;
+    rank = heartbeat.log_rank;
+    is_unconfirmed = heartbeat.is_unconfirmed;
+  }
+  return rank && rank->term != 0 && !(is_unconfirmed && is_in_sync(get_configuration(), address));
+}
+
+std::uint32_t Membership::count_in_sync_witnesses() const {
+  return std::ranges::count_if(get_configuration().get_members(), [&](const GroupMember& member) {
+    return member.is_in_sync && is_witness(member.address.get_text());
+  });
+}
+
+// An empty or old disk repeats any configuration that it is told. The members that it has added
+// since may then be the only ones with the newest writes.
+bool Membership::is_report_required(const MemberAddress& address) const {
+  const GroupMember* member = find_member(get_configuration(), address);
+  return member != nullptr &&
+         (member->is_in_sync ||
+          count_in_sync_witnesses() < count_in_sync_members(get_configuration()));
+}
+
+bool Membership::is_configuration_durable() const {
+  return is_term_durable() && durable_identity_.configuration.number == get_configuration().number;
+}
+
 bool Membership::is_term_durable() const {
   return have_same_claim(durable_identity_.configuration, get_configuration());
 }
@@ -205,8 +269,10 @@ bool Membership::is_store_current() const {
 
 bool Membership::is_store_outdated() const {
   const GroupConfiguration& stored = store_.get_configuration();
+  // An empty member with --init can create a group where the key is lost. That has no writes yet.
+  const bool is_unused = stored.claim_id == 0 && get_configuration().claim_id != 0;
   return has_configuration() && store_.is_available() &&
-         (stored.number == 0 || is_successor(get_configuration(), stored));
+         (stored.number == 0 || is_unused || is_successor(get_configuration(), stored));
 }
 
 // Only an in-sync member can have changed the configuration, so it is the newest if none of them
@@ -221,10 +287,16 @@ bool Membership::may_rewrite_store() const {
   }
   return std::ranges::all_of(peers_, [&](const auto& entry) {
     const MemberReport& report = entry.second.heartbeat.report;
-    return !is_in_sync(get_configuration(), entry.first) ||
+    return !is_report_required(entry.first) ||
            (entry.second.echoed_time > report_time_ && is_reachable(entry.second) &&
             report.has_outdated_store && report.configuration == get_configuration());
   });
+}
+
+std::uint32_t Membership::get_lowest_min_copy_count() const {
+  std::uint32_t count = state_.min_copy_count;
+  for (const auto& [address, peer] : peers_) count = std::min(count, peer.heartbeat.min_copy_count);
+  return count;
 }
 
 // A primary serves only once --min-copies members have its claim on disk, and they give that up
@@ -240,7 +312,7 @@ bool Membership::is_outvoted(const GroupConfiguration& loser,
         const MemberReport& report = peer->second.heartbeat.report;
         return report.configuration != winner || report.durable_number != winner.number;
       });
-  return !loser.is_forced && remaining_count < state_.min_copy_count;
+  return !loser.is_forced && remaining_count < get_lowest_min_copy_count();
 }
 
 bool Membership::has_lost_to_store() const {
@@ -258,12 +330,14 @@ void Membership::make_decisions() {
     adopt_configuration(store_.get_configuration());
   }
   update_peers();
-  if (data_path_.get_log_rank() == LogRank{}) {
-    record_.is_trusted = false;
-  } else if (data_path_.is_synchronized()) {
-    record_.is_trusted = true;
-  }
+  update_trust();
   if (is_primary()) return run_primary();
+  // The operator may have started the other members since. A restart forgets a claim in this way.
+  if (has_forced_proposal() && !is_promotion_forced()) {
+    record_.proposal = {};
+    record_.claim_id = 0;
+    promotion_warning_.clear();
+  }
   update_following();
   if (has_proposal()) return;
   if (is_promotion_forced()) return force_promotion();
@@ -282,6 +356,7 @@ void Membership::apply_decisions() {
   if (record_ != state_.record.load()) state_.record.store(record_);
 
   if (is_primary()) {
+    state_.standby_space.store(find_standby_space());
     data_path_.set_orders(make_primary_orders());
   } else if (is_following_) {
     data_path_.set_orders({.role = StreamRole::kStandby,
@@ -303,7 +378,7 @@ void Membership::apply_decisions() {
   } else if (is_confirmed_by_primary() && find_primary_peer()->heartbeat.report.is_serving) {
     confirmation_time_ = std::max(confirmation_time_, find_primary_peer()->echoed_time);
   }
-  if (is_serving_ || is_following_) state_.resumption_deadline.store({});
+  update_resumption_deadline();
   send_store_request();
   send_heartbeats();
   publish_status();
@@ -312,9 +387,24 @@ void Membership::apply_decisions() {
   }
 }
 
+bool Membership::is_resuming() const {
+  return !is_primary() && get_configuration().get_primary() == own_address_ &&
+         inputs_.now < state_.resumption_deadline.load();
+}
+
+// Requests begin to wait for a restarting standby before its lease ends, so that none fails.
+void Membership::update_resumption_deadline() {
+  if (is_following_ || (is_serving_ && inputs_.now + kMemberTimeout < compute_lease_deadline()))
+    return state_.resumption_deadline.store({});
+  for (const auto& [address, peer] : peers_) {
+    if (is_primary() && peer.heartbeat.report.is_restarting &&
+        is_in_sync(get_configuration(), address))
+      state_.resumption_deadline.store_maximum(peer.receive_time + kPrimaryRestartTimeout);
+  }
+}
+
 void Membership::send_store_request() {
-  const bool skips_numbers = record_.proposal.number > get_configuration().number + 1;
-  if (has_proposal() && (is_store_current() || (skips_numbers && store_.is_available()))) {
+  if (has_proposal() && (is_store_current() || (has_forced_proposal() && store_.is_available()))) {
     return store_.replace_value(inputs_.now, record_.proposal);
   }
   if (may_rewrite_store()) return store_.replace_value(inputs_.now, get_configuration());
@@ -329,12 +419,15 @@ void Membership::send_store_request() {
 
 void Membership::send_heartbeats() {
   if (!has_configuration()) return;
+  // The standbys wait for a primary that restarts, but not for one that stops.
+  const bool is_restarting = inputs_.is_stopping ? get_configuration().get_primary() != own_address_
+                                                 : inputs_.is_restarting || is_resuming();
   const MemberReport report{
       .configuration = get_configuration(),
       .durable_number = is_term_durable() ? durable_identity_.configuration.number : 0,
       .has_outdated_store = is_store_outdated(),
       .has_current_store = is_store_current(),
-      .is_restarting = inputs_.is_restarting,
+      .is_restarting = is_restarting,
       .is_following = is_following_,
       .requests_promotion =
           is_following_ && record_.is_trusted && is_store_current() && is_promotion_requested(),
@@ -349,10 +442,15 @@ void Membership::send_heartbeats() {
   report_ = report;
   for (auto& [address, peer] : peers_) {
     if (!std::exchange(peer.needs_reply, false) && !is_due) continue;
-    link_.send_message(address, encode_heartbeat({.report = report,
-                                                  .log_rank = data_path_.get_log_rank(),
-                                                  .timestamp = {process_id_, inputs_.now},
-                                                  .echo = peer.heartbeat.timestamp}));
+    link_.send_message(
+        address, encode_heartbeat({.report = report,
+                                   .log_rank = data_path_.get_log_rank(),
+                                   .served_term = data_path_.get_served_term(),
+                                   .is_unconfirmed = get_disk_state() != DiskState::kConfirmed,
+                                   .capacity_bytes = inputs_.capacity_bytes.value_or(UINT64_MAX),
+                                   .min_copy_count = state_.min_copy_count,
+                                   .timestamp = {process_id_, inputs_.now},
+                                   .echo = peer.heartbeat.timestamp}));
   }
 }
 

@@ -24,7 +24,10 @@ struct MembershipOptions {
 struct MembershipInputs {
   BootTime now;
   TimePoint monotonic_time;    // For MemberProgress::wait_start_time.
-  bool is_restarting = false;  // `pagepool restart` is about to stop this process.
+  Duration unix_time{};        // It orders forced claims that do not know of each other.
+  bool is_restarting = false;  // A restart or a stop is about to end this process.
+  bool is_stopping = false;    // It is a stop.
+  std::optional<std::uint64_t> capacity_bytes;  // See StandbySpace.
 };
 
 // Decides which member is the primary and whom it awaits, by the rules of spec/group.pml. It does
@@ -55,6 +58,7 @@ class Membership {
     BootTime grant_time = BootTime::min();  // Both count towards kMemberTimeout.
     BootTime streaming_time = BootTime::min();
     BootTime min_rejoin_time = BootTime::min();
+    std::uint64_t replacement_process_id = 0;  // See propose_replacement().
   };
 
   [[nodiscard]] const GroupConfiguration& get_configuration() const {
@@ -62,6 +66,9 @@ class Membership {
   }
   [[nodiscard]] bool has_configuration() const { return get_configuration().number != 0; }
   [[nodiscard]] bool has_proposal() const { return record_.proposal.number != 0; }
+  [[nodiscard]] bool has_forced_proposal() const {
+    return record_.proposal.number >= get_configuration().number + kMinForcedIncrement;
+  }
   [[nodiscard]] bool is_primary() const {
     return record_.claim_id != 0 && record_.claim_id == get_configuration().claim_id;
   }
@@ -92,15 +99,29 @@ class Membership {
   void create_group();
   void update_peers();
   void restart_timeouts();
+  void update_trust();
+  [[nodiscard]] bool has_newer_writes(const Peer& peer) const;
+  [[nodiscard]] DiskState get_disk_state() const;
+  // Whether that member's disk would have any later configuration in which it took part.
+  [[nodiscard]] bool is_witness(std::string_view address) const;
+  [[nodiscard]] std::uint32_t count_in_sync_witnesses() const;
+  // Whether a rewrite of the key, or a claim without trust, needs that member's report.
+  [[nodiscard]] bool is_report_required(const MemberAddress& address) const;
   [[nodiscard]] bool is_term_durable() const;
+  [[nodiscard]] bool is_configuration_durable() const;
   [[nodiscard]] bool is_store_current() const;
   [[nodiscard]] bool is_store_outdated() const;
   [[nodiscard]] bool may_rewrite_store() const;
+  // The lowest --min-copies that a member is known to have.
+  [[nodiscard]] std::uint32_t get_lowest_min_copy_count() const;
   [[nodiscard]] bool is_outvoted(const GroupConfiguration& loser,
                                  const GroupConfiguration& winner) const;
   [[nodiscard]] bool has_lost_to_store() const;
   void make_decisions();
   void apply_decisions();
+  // Whether this primary has restarted and not yet claimed its next term.
+  [[nodiscard]] bool is_resuming() const;
+  void update_resumption_deadline();
   void send_store_request();
   void send_heartbeats();
 
@@ -116,9 +137,13 @@ class Membership {
   [[nodiscard]] std::string find_log_obstacle() const;
   [[nodiscard]] std::string find_comparison_obstacle() const;
   [[nodiscard]] bool has_grace_period_ended() const;
+  // Whether the local log provably has every acknowledged write.
+  [[nodiscard]] bool is_log_complete() const;
   [[nodiscard]] bool has_enough_voters() const;
   [[nodiscard]] bool has_recent_store_reply() const;
   void claim_term(const GroupConfiguration& base);
+  // Returns a reachable member that has not reported its log, or "".
+  [[nodiscard]] MemberAddress find_unranked_peer() const;
   void force_promotion();
   void end_promotion(bool is_refusal, const std::string& text);
 
@@ -126,15 +151,28 @@ class Membership {
   void begin_term();
   void resign_term();
   void run_primary();
+  [[nodiscard]] bool is_follower(const Peer& peer) const;
+  [[nodiscard]] std::uint32_t count_followers() const;
+  // Whether the followers could serve without this member.
+  [[nodiscard]] bool is_replaceable() const;
+  [[nodiscard]] bool has_begun_term() const;
+  // Returns an in-sync follower whose log this member needs before its term begins, or "".
+  [[nodiscard]] MemberAddress find_longer_log() const;
+  // Returns false if this member must resign.
+  [[nodiscard]] bool check_term_start();
   void confirm_configuration();
   void hand_over_term();
   [[nodiscard]] bool is_lagging(const MemberAddress& address, Duration timeout) const;
+  [[nodiscard]] bool may_propose() const;
+  void propose_number(std::uint64_t increment);
+  void propose_replacement();
   void propose_removal();
   void propose_addition();
   void propose_change(const MemberAddress& address, bool is_member_in_sync);
   [[nodiscard]] bool may_serve() const;
   [[nodiscard]] BootTime compute_lease_deadline() const;
   [[nodiscard]] bool is_blocked() const;
+  [[nodiscard]] StandbySpace find_standby_space() const;
   [[nodiscard]] StreamOrders make_primary_orders() const;
 
   // status.cc
@@ -178,6 +216,10 @@ class Membership {
   MemberAddress joining_member_;  // Awaited, so that its addition can be proposed.
   MemberAddress successor_;       // Set from the start of a planned switchover.
   BootTime handover_start_time_;
+  std::uint64_t handover_number_ = 0;     // Of the change that tests etcd before a switchover.
+  std::optional<LogRank> progress_rank_;  // Before the term has begun.
+  BootTime progress_time_;
+  BootTime writable_time_;  // When the log was last not stuck.
 
   std::string wait_description_;
   BootTime wait_log_time_ = BootTime::max();

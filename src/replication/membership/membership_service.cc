@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "platform/background_task.h"
+#include "replication/membership/capacity_sampler.h"
 #include "replication/membership/etcd_store.h"
 #include "replication/membership/membership.h"
 
@@ -31,18 +32,27 @@ class MembershipService final : public Service {
   Duration run_step() override {
     const TimePoint now = get_time();
     if (const std::optional<Status> status = file_task_.take_result()) finish_file_task(*status);
+    capacity_sampler_.run_step(now);
     const Duration sleep_limit =
-        !membership_
-            ? kMaxServiceSleep
-            : membership_->run_step(
-                  {.now = get_boot_time(),
-                   .monotonic_time = now,
-                   .is_restarting = shared_.header->restart.has_reached(RestartStage::kAnnounced)});
+        membership_ ? membership_->run_step(read_inputs(now)) : kMaxServiceSleep;
     if (!file_task_.is_pending() && now >= retry_time_) start_file_task();
     return sleep_limit;
   }
 
  private:
+  MembershipInputs read_inputs(TimePoint now) {
+    // A stop begins with kDraining.
+    const RestartStage stage = shared_.header->restart.stage.load();
+    if (stage < RestartStage::kDraining) is_restart_announced_ = stage == RestartStage::kAnnounced;
+    const bool is_ending = stage >= RestartStage::kAnnounced;
+    return {.now = get_boot_time(),
+            .monotonic_time = now,
+            .unix_time = get_unix_time(),
+            .is_restarting = is_ending,
+            .is_stopping = is_ending && !is_restart_announced_,
+            .capacity_bytes = capacity_sampler_.get_capacity_bytes()};
+  }
+
   void start_file_task() {
     if (!membership_) return file_task_.start([this] { return read_identity(); }, wake_replicator_);
     if (const std::optional<StoredIdentity> identity = membership_->get_unsaved_identity()) {
@@ -80,9 +90,11 @@ class MembershipService final : public Service {
   std::function<void()> wake_replicator_;
   std::unique_ptr<ConfigurationStore> store_;
   MembershipOptions options_;
+  CapacitySampler capacity_sampler_{shared_, data_directory_};
   BackgroundTask file_task_;
   StoredIdentity identity_;  // The task uses it while it is pending.
   TimePoint retry_time_;
+  bool is_restart_announced_ = shared_.header->group.status.load().is_restart_acknowledged;
   std::optional<Membership> membership_;
 };
 

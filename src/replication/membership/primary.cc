@@ -13,7 +13,7 @@ constexpr Duration kSlowMemberRejoinDelay = std::chrono::seconds(5);
 
 void Membership::begin_term() {
   record_.confirmed = get_configuration();
-  term_start_time_ = inputs_.now;
+  term_start_time_ = progress_time_ = writable_time_ = inputs_.now;
   joining_member_.clear();
   for (auto& [address, peer] : peers_) {
     peer.lease_deadline = peer.min_rejoin_time = BootTime::min();
@@ -35,19 +35,78 @@ void Membership::run_primary() {
   }
   const bool is_alone_by_force =
       get_configuration().is_forced && count_in_sync_members(get_configuration()) == 1;
-  if (is_promotion_forced() && !is_serving_ && !is_alone_by_force &&
+  // The copy that would replace a lost standby must not wait for it. A new term skips LSNs alone.
+  const bool needs_new_term =
+      data_path_.is_skip_pending() && is_log_complete() &&
+      has_elapsed(std::max(compute_lease_deadline(), resume_time_), kGracePeriod);
+  if ((needs_new_term || (is_promotion_forced() && !is_alone_by_force)) && !is_serving_ &&
       has_elapsed(term_start_time_, kGracePeriod)) {
-    return resign_term();
+    needs_store_reply_ = !has_recent_store_reply();
+    if (!needs_store_reply_) return resign_term();
   }
+  if (!check_term_start()) return resign_term();
   for (auto& [address, peer] : peers_) {
-    if (data_path_.get_progress(address).state == MemberProgress::State::kStreaming) {
+    if (!has_begun_term() ||
+        data_path_.get_progress(address).state == MemberProgress::State::kStreaming) {
       peer.streaming_time = inputs_.now;
     }
   }
   confirm_configuration();
-  if (!has_proposal() && is_store_current()) propose_removal();
+  if (may_propose()) propose_removal();
+  if (may_propose()) propose_replacement();
+  if (may_propose() && is_sole_claim(get_configuration())) propose_number(1);
   propose_addition();
   hand_over_term();
+}
+
+bool Membership::is_follower(const Peer& peer) const {
+  const MemberReport& report = peer.heartbeat.report;
+  return report.is_following && have_same_claim(report.configuration, get_configuration()) &&
+         !has_elapsed(peer.receive_time, kGracePeriod);
+}
+
+std::uint32_t Membership::count_followers() const {
+  return std::ranges::count_if(peers_,
+                               [&](const auto& entry) { return is_follower(entry.second); });
+}
+
+bool Membership::is_replaceable() const {
+  return count_followers() >= state_.min_copy_count &&
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           return is_follower(entry.second) && is_in_sync(get_configuration(), entry.first);
+         });
+}
+
+bool Membership::has_begun_term() const {
+  return data_path_.is_synchronized() ||
+         data_path_.get_log_rank().value_or(LogRank{}).term == get_configuration().term;
+}
+
+MemberAddress Membership::find_longer_log() const {
+  if (has_begun_term()) return "";
+  for (const auto& [address, peer] : peers_) {
+    const std::optional<LogRank>& rank = peer.heartbeat.log_rank;
+    if (is_follower(peer) && is_in_sync(get_configuration(), address) &&
+        rank > data_path_.get_log_rank() && rank->term != get_configuration().term) {
+      return address;
+    }
+  }
+  return "";
+}
+
+bool Membership::check_term_start() {
+  const std::optional<LogRank> rank = data_path_.get_log_rank();
+  const MemberAddress address = find_longer_log();
+  if (std::exchange(progress_rank_, rank) != rank || has_begun_term() ||
+      (address.empty() && !is_replaceable())) {
+    progress_time_ = inputs_.now;
+  }
+  if (!has_elapsed(std::max(progress_time_, resume_time_), kTermStartTimeout)) return true;
+  log_error("resigning term {}, because {}", get_configuration().term,
+            address.empty() ? "the disk has not stored it"
+                            : fmt::format("the longer log of {} cannot be fetched", address));
+  if (!address.empty()) record_.is_trusted = false;
+  return false;
 }
 
 // A removed member is awaited until every remaining one has the removal on disk. Then no majority
@@ -59,7 +118,7 @@ void Membership::confirm_configuration() {
            (have_same_claim(report.configuration, get_configuration()) &&
             report.durable_number == get_configuration().number);
   });
-  if (is_known && !get_unsaved_identity()) record_.confirmed = get_configuration();
+  if (is_known && is_configuration_durable()) record_.confirmed = get_configuration();
 }
 
 void Membership::hand_over_term() {
@@ -69,10 +128,21 @@ void Membership::hand_over_term() {
     }
     return;
   }
+  if (!data_path_.is_log_stuck()) writable_time_ = inputs_.now;
+  const bool needs_successor = has_elapsed(writable_time_, kMemberTimeout) && is_replaceable();
   for (const auto& [address, peer] : peers_) {
     const MemberReport& report = peer.heartbeat.report;
-    if (is_serving_ && report.requests_promotion && report.configuration == get_configuration() &&
-        is_reachable(peer) && is_in_sync(get_configuration(), address) && !has_proposal()) {
+    const bool is_candidate = report.requests_promotion ||
+                              (needs_successor && report.is_following && report.has_current_store);
+    if (is_serving_ && is_candidate && report.configuration == get_configuration() &&
+        report.durable_number == get_configuration().number && is_reachable(peer) &&
+        is_in_sync(get_configuration(), address) && may_propose()) {
+      // A resignation is final, so etcd must have just accepted a change.
+      if (handover_number_ != get_configuration().number ||
+          has_elapsed(comparison_start_time_, kGracePeriod)) {
+        handover_number_ = get_configuration().number + 1;
+        return propose_number(1);
+      }
       log_info("handing the group over to {}", address);
       successor_ = address;
       handover_start_time_ = inputs_.now;
@@ -85,6 +155,30 @@ bool Membership::is_lagging(const MemberAddress& address, Duration timeout) cons
   return has_elapsed(peers_.at(address).streaming_time, timeout) ||
          (data_path_.get_progress(address).wait_start_time <= inputs_.monotonic_time - timeout &&
           has_elapsed(resume_time_, timeout));
+}
+
+bool Membership::may_propose() const {
+  return !has_proposal() && successor_.empty() && is_store_current() && is_configuration_durable();
+}
+
+void Membership::propose_number(std::uint64_t increment) {
+  record_.proposal = get_configuration();
+  record_.proposal.number += increment;
+}
+
+// An in-sync address without a log may belong to a new host, while the previous one is paused or
+// cut off. A skipped number ends that one's trust.
+void Membership::propose_replacement() {
+  for (auto& [address, peer] : peers_) {
+    const Heartbeat& heartbeat = peer.heartbeat;
+    if (is_in_sync(get_configuration(), address) && data_path_.is_synchronized() &&
+        heartbeat.report.configuration == get_configuration() && heartbeat.log_rank &&
+        heartbeat.log_rank->term == 0 &&
+        peer.replacement_process_id != heartbeat.timestamp.process_id) {
+      peer.replacement_process_id = heartbeat.timestamp.process_id;
+      return propose_number(2);
+    }
+  }
 }
 
 // The members that stay must be clearly better. If all fail together, the fault is probably here,
@@ -128,7 +222,7 @@ void Membership::propose_addition() {
            (address == joining_member_ || data_path_.get_progress(address).is_current);
   };
   const auto candidate = std::ranges::find_if(peers_, may_join);
-  if (candidate == peers_.end() || has_proposal() || !is_store_current() ||
+  if (candidate == peers_.end() || !may_propose() ||
       count_in_sync_members(get_configuration()) == kMaxMemberCount) {
     joining_member_.clear();
   } else if (std::exchange(joining_member_, candidate->first) == candidate->first &&
@@ -138,15 +232,14 @@ void Membership::propose_addition() {
 }
 
 void Membership::propose_change(const MemberAddress& address, bool is_member_in_sync) {
+  propose_number(1);
   GroupConfiguration& proposal = record_.proposal;
-  proposal = get_configuration();
-  ++proposal.number;
   set_member(proposal, address, is_member_in_sync);
   if (count_in_sync_members(proposal) >= state_.min_copy_count) proposal.is_forced = false;
 }
 
 bool Membership::may_serve() const {
-  return is_term_durable() && successor_.empty() &&
+  return is_term_durable() && successor_.empty() && !is_sole_claim(get_configuration()) &&
          (count_in_sync_members(get_configuration()) >= state_.min_copy_count ||
           get_configuration().is_forced);
 }
@@ -170,10 +263,25 @@ bool Membership::is_blocked() const {
          (!store_.is_available() || 1 + reachable_count < state_.min_copy_count);
 }
 
+// The standbys with less space than that one can be removed.
+StandbySpace Membership::find_standby_space() const {
+  std::vector<StandbySpace> spaces;
+  for (const auto& [address, peer] : peers_) {
+    if (is_in_sync(get_configuration(), address))
+      spaces.push_back({MemberAddressText(address), peer.heartbeat.capacity_bytes});
+  }
+  std::ranges::sort(spaces, std::greater(), &StandbySpace::capacity_bytes);
+  spaces.resize(std::min<std::size_t>(spaces.size(), state_.min_copy_count - 1));
+  return spaces.empty() ? StandbySpace() : spaces.back();
+}
+
 StreamOrders Membership::make_primary_orders() const {
   StreamOrders orders{.role = StreamRole::kPrimary,
                       .term = get_configuration().term,
-                      .accepts_writes = may_serve()};
+                      .accepts_writes = may_serve(),
+                      .may_begin_term = is_term_durable() && find_longer_log().empty() &&
+                                        (1 + count_followers() >= state_.min_copy_count ||
+                                         get_configuration().is_forced)};
   for (const auto& [address, peer] : peers_) {
     if (is_in_sync(get_configuration(), address) || is_in_sync(record_.proposal, address) ||
         is_in_sync(record_.confirmed, address) || address == joining_member_) {

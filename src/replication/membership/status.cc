@@ -8,7 +8,8 @@ namespace pagepool {
 std::string Membership::describe_store_obstacle() const {
   if (!store_.is_available()) return store_.get_error();
   if (is_store_outdated()) {
-    return "the etcd key is missing or outdated, and restoring it needs every in-sync member; if "
+    return "the etcd key is missing or outdated, and restoring it needs every in-sync member, or "
+           "every member if one has an empty or old disk; if "
            "one is lost, run pagepool promote --force";
   }
   const GroupConfiguration& stored = store_.get_configuration();
@@ -32,6 +33,9 @@ std::string Membership::describe_primary_wait() const {
     }
   }
   if (!is_term_durable()) return "the disk to store the new term";
+  if (const MemberAddress address = find_longer_log(); !address.empty())
+    return fmt::format("the longer log of {}", address);
+  if (is_sole_claim(get_configuration())) return "etcd to confirm the new term";
   if (may_serve()) return "the in-sync members to receive this member's log";
   return fmt::format("--min-copies {} in-sync members: {}", state_.min_copy_count, remedy);
 }
@@ -41,7 +45,15 @@ std::string Membership::describe_wait() const {
   if (is_primary()) return describe_primary_wait();
   if (!record_.has_read_store) return "the group's configuration: " + describe_store_obstacle();
   if (has_proposal()) return "etcd to answer this member's claim";
+  if (const MemberAddress address = find_unranked_peer(); is_promotion_forced() && !address.empty())
+    return fmt::format("{} to report its log, which may be newer; stop that member first", address);
   if (!is_following_) return "a primary: " + find_claim_obstacle();
+  if (const std::string obstacle = data_path_.get_copy_obstacle(); !obstacle.empty()) {
+    return fmt::format(
+        "an operator: {}; to keep this member's pages, stop the others and run pagepool promote "
+        "--force on it; to discard them, start it with an empty directory",
+        obstacle);
+  }
   if (record_.is_trusted && is_in_sync(get_configuration(), own_address_)) {
     return find_primary_peer()->heartbeat.report.is_serving ? "" : "the primary to serve";
   }
@@ -68,7 +80,8 @@ void Membership::publish_status() {
       .is_store_available = store_.is_available(),
       // A standby waits for its removal, so that it delays no write.
       .is_restart_acknowledged =
-          inputs_.is_restarting &&
+          inputs_.is_restarting && !inputs_.is_stopping &&
+          inputs_.now >= state_.resumption_deadline.load() &&
           (!is_following_ || !is_in_sync(get_configuration(), own_address_) ||
            count_in_sync_members(get_configuration()) <= state_.min_copy_count),
       .term = get_configuration().term,

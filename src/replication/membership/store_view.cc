@@ -24,11 +24,15 @@ bool StoreView::receive_reply(BootTime now) {
 }
 
 Status StoreView::accept_value(const StoredValue& value) {
+  const std::uint64_t previous_number = configuration_.number;
   if (value.revision == 0) {
     configuration_ = {};
   } else {
     PAGEPOOL_ASSIGN(configuration_, decode_configuration(value.text));
   }
+  if (value.revision != revision_ && configuration_.number <= previous_number)
+    rewrite_time_ = reply_time_;
+  server_start_time_ = reply_time_ - value.server_uptime;
   revision_ = value.revision;
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 
@@ -25,6 +26,10 @@ class StoreView {
   [[nodiscard]] bool is_available() const { return error_.empty(); }
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] BootTime get_reply_time() const { return reply_time_; }
+  // The key has not been restored or rewritten after this time.
+  [[nodiscard]] BootTime get_restore_time() const {
+    return std::max(server_start_time_, rewrite_time_);
+  }
   // Its number is 0 if the key was missing.
   [[nodiscard]] const GroupConfiguration& get_configuration() const { return configuration_; }
 
@@ -37,6 +42,8 @@ class StoreView {
   bool has_logged_error_ = false;
   BootTime reply_time_ = BootTime::min();
   std::string error_ = "etcd has not answered yet";
+  BootTime server_start_time_ = BootTime::max();
+  BootTime rewrite_time_ = BootTime::min();
   std::uint64_t revision_ = 0;
   GroupConfiguration configuration_;
 };

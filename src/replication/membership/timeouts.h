@@ -13,6 +13,8 @@ inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(800);
 // From the receipt of that heartbeat, on the standby's clock. It outlasts the lease unless that
 // clock runs over 25% faster.
 inline constexpr Duration kGracePeriod = std::chrono::milliseconds(1000);
+// A new primary resigns if its log makes no progress towards its term for this long.
+inline constexpr Duration kTermStartTimeout = std::chrono::seconds(2);
 inline constexpr Duration kStorePollInterval = std::chrono::milliseconds(500);
 
 }  // namespace pagepool

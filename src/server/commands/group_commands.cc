@@ -56,9 +56,10 @@ CommandStatus write_host_and_port(Request& request, const MemberAddressText& tex
 }  // namespace
 
 bool announce_role(Request& request) {
-  request.state.expects_primary =
+  const bool is_primary =
       take_group_snapshot(request.environment.shared).role == GroupRole::kPrimary;
-  return request.state.expects_primary;
+  request.state.expects_primary |= is_primary;
+  return is_primary;
 }
 
 CommandResult run_role(Request& request) {
@@ -129,8 +130,8 @@ CommandResult run_sentinel(Request& request) {
   return CommandStatus::kComplete;
 }
 
-// RequestState::step_index is 1 plus the version of the previous notice, and `operand` the
-// deadline.
+// RequestState::step_index has the start epoch in its upper half and 1 plus the version of the
+// previous notice in its lower half. `operand` is the deadline.
 CommandResult run_pool_promote(Request& request) {
   const SharedState& shared = request.environment.shared;
   GroupState& group = shared.header->group;
@@ -143,15 +144,17 @@ CommandResult run_pool_promote(Request& request) {
   if (!shared.get_config().is_group_member) {
     return make_error(ErrorCode::kInvalidArgument, "this server was started without --group");
   }
-  if (state.step_index == 0) {
+  const std::uint64_t first_step_index = shared.get_config().start_epoch << 32;
+  // A restart has forgotten the request.
+  if (state.step_index == 0 || state.step_index >> 32 != first_step_index >> 32) {
     PAGEPOOL_TRY(request.check_connection());
     const BootTime deadline = get_boot_time() + kPromotionTimeout;
-    state.step_index = 1 + group.promotion_notice.get_version();
+    state.step_index = first_step_index + 1 + group.promotion_notice.get_version();
     state.operand = deadline.time_since_epoch().count();
     (is_forced ? group.forced_promotion_deadline : group.promotion_deadline)
         .store_maximum(deadline);
   }
-  if (group.promotion_notice.get_version() >= state.step_index) {
+  if (first_step_index + group.promotion_notice.get_version() >= state.step_index) {
     const PromotionNotice notice = group.promotion_notice.load();
     const std::string_view text = notice.text.get_text();
     if (notice.is_refusal) return request.write_error_line(fmt::format("REFUSED {}", text));

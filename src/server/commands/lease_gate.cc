@@ -20,7 +20,7 @@ CommandResult reject_request(Request& request) {
   request.context.volume_list = {};
   // Such a client looks for the primary, and repeats its requests, only when it loses its
   // connection.
-  if (request.state.expects_primary && !has_submitted_update(request)) {
+  if (request.state.expects_primary) {
     request.state.is_closing = true;
     return CommandStatus::kComplete;
   }
@@ -45,10 +45,13 @@ CommandResult run_with_lease(const ServerCommand& command, Request& request, boo
   const GroupState& group = request.environment.shared.header->group;
   ConnectionState& state = request.state;
   const bool is_read = command.prefetch != nullptr;
-  if (!has_submitted_update(request)) {
-    if (const BootTime deadline = group.resumption_deadline.load();
-        deadline != BootTime() && get_boot_time() < deadline)
-      return CommandStatus::kPolling;
+  if (const BootTime deadline = group.resumption_deadline.load();
+      deadline != BootTime() && get_boot_time() < deadline)
+    return CommandStatus::kPolling;
+  if (has_submitted_update(request)) {
+    // A restart has handed its result over, and has checked the lease for it.
+    if (state.lease_term == 0) state.lease_term = group.serving_term.load();
+  } else {
     state.lease_term = group.serving_term.load();
     const bool may_start = is_read ? state.lease_term != 0 : group.holds_lease(state.lease_term);
     if (!may_start && !(is_read && state.request.step_index != 0)) return reject_request(request);

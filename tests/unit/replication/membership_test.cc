@@ -7,21 +7,6 @@ namespace {
 
 using std::chrono::seconds;
 
-void isolate_member(SimulatedGroup& group, int index) {
-  for (int other = 0; other <= kStoreIndex; ++other) {
-    group.is_cut[index][other] = group.is_cut[other][index] = true;
-  }
-}
-
-bool wait_until_healthy(SimulatedGroup& group) {
-  return group.run_until([&] { return group.is_healthy(); }) != Duration::max();
-}
-
-Duration measure_write_gap(SimulatedGroup& group) {
-  const std::size_t size = group.observed_log.size();
-  return group.run_until([&] { return group.observed_log.size() > size + 1; });
-}
-
 // As in spec/group.pml, one disk returns to an earlier state. Otherwise etcd does.
 void inject_random_faults(SimulatedGroup& group) {
   const bool restores_store = group.random() % 2 == 0;
@@ -51,7 +36,7 @@ void inject_random_faults(SimulatedGroup& group) {
         },
         [&] {
           if (restores_store) {
-            group.stored_value = std::get<StoredValue>(snapshot);
+            group.restore_store(std::get<StoredValue>(snapshot));
             return;
           }
           std::tie(std::ignore, restored_member.log, restored_member.identity) = snapshot;
@@ -183,7 +168,7 @@ TEST_F(MembershipTest, RemovedMemberDoesNotTakeOverWithARestoredKeyThatListsIt) 
   isolate_member(group_, standby_);
   group_.run_for(seconds(2));
   group_.stop_instance(primary_);
-  group_.stored_value = snapshot;
+  group_.restore_store(snapshot);
   group_.is_cut[standby_][kStoreIndex] = group_.is_cut[kStoreIndex][standby_] = false;
   group_.run_for(seconds(3));
   group_.is_cut = {};
@@ -194,6 +179,65 @@ TEST_F(MembershipTest, RemovedMemberDoesNotTakeOverWithARestoredKeyThatListsIt) 
   EXPECT_FALSE(promote_member(other_standby_, /*is_forced=*/true).is_refusal);
   group_.start_instance(primary_);
   EXPECT_TRUE(wait_until_healthy(group_)) << group_.describe_members();
+  EXPECT_FALSE(group_.has_stale_answer);
+}
+
+TEST_F(MembershipTest, PromotionWithoutEtcdLeavesThePrimaryServing) {
+  isolate_member(group_, kStoreIndex);
+  const SimulatedGroup::Member& standby = group_.members[standby_];
+  standby.state->promotion_deadline.store(standby.get_clock() + seconds(8));
+  EXPECT_EQ(group_.run_until([&] { return group_.find_primary() != primary_; }), Duration::max());
+}
+
+TEST_F(MembershipTest, ClaimantWithAFailedDiskResigns) {
+  SimulatedGroup::Member& claimant = group_.members[standby_];
+  group_.run_for(seconds(1));
+  claimant.has_failed_disk = true;
+  group_.is_cut[other_standby_][kStoreIndex] = true;
+  group_.stop_instance(primary_);
+  ASSERT_NE(group_.run_until([&] { return claimant.orders.role == StreamRole::kPrimary; }),
+            Duration::max());
+  group_.is_cut = {};
+  group_.start_instance(primary_);
+  EXPECT_LT(measure_write_gap(group_), seconds(4)) << group_.describe_members();
+  EXPECT_FALSE(group_.has_stale_answer);
+}
+
+TEST_F(MembershipTest, PrimaryWithAStuckLogHandsTheGroupOver) {
+  group_.members[primary_].has_stuck_log = true;
+  group_.run_for(seconds(1));
+  EXPECT_THAT(group_.find_primary(), testing::AnyOf(standby_, other_standby_));
+  EXPECT_FALSE(group_.has_stale_answer);
+}
+
+TEST_F(MembershipTest, ForcedClaimIsNotRepeatedAfterItsTimeout) {
+  group_.stop_instance(standby_);
+  group_.run_for(seconds(1));
+  group_.stop_instance(primary_);
+  group_.stop_instance(other_standby_);
+  group_.start_instance(standby_);
+  const SimulatedGroup::Member& standby = group_.members[standby_];
+  standby.state->forced_promotion_deadline.store(standby.get_clock() + seconds(2));
+  group_.is_store_full = true;
+  group_.run_for(seconds(3));
+  group_.is_store_full = false;
+  group_.start_instance(primary_);
+  group_.start_instance(other_standby_);
+  EXPECT_TRUE(wait_until_healthy(group_)) << group_.describe_members();
+  EXPECT_FALSE(group_.has_stale_answer);
+}
+
+TEST_F(MembershipTest, StandbysDistrustARestoredKeyIfThePrimaryHasALowerMinCopies) {
+  group_.members[primary_].state->min_copy_count = 1;
+  group_.run_for(seconds(1));
+  const StoredValue snapshot = group_.stored_value;
+  isolate_member(group_, standby_);
+  isolate_member(group_, other_standby_);
+  group_.run_for(seconds(2));
+  group_.stop_instance(primary_);
+  group_.restore_store(snapshot);
+  group_.is_cut = {};
+  group_.run_for(seconds(3));
   EXPECT_FALSE(group_.has_stale_answer);
 }
 

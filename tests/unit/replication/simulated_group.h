@@ -34,7 +34,7 @@ class SimulatedGroup {
         has_synchronized = false;
         committed_size = 0;
         acknowledged_sizes = {};
-        if (new_orders.role == StreamRole::kPrimary) log.push_back(new_orders.term);
+        has_begun_term = is_refusing_copy = false;
       }
       orders = new_orders;
     }
@@ -42,12 +42,24 @@ class SimulatedGroup {
       if (group->bug_ == PlantedBug::kEqualRanks) return LogRank{1, 1};
       return LogRank{log.empty() ? 0 : log.back(), log.size() + 1};
     }
+    // The first entry of a term stands for its gap.
+    [[nodiscard]] Term get_served_term() const override {
+      const auto entry = std::adjacent_find(log.rbegin(), log.rend());
+      return entry == log.rend() || group->bug_ == PlantedBug::kEqualRanks ? 0 : *entry;
+    }
+    [[nodiscard]] bool is_log_stuck() const override { return has_stuck_log; }
+    [[nodiscard]] std::string get_copy_obstacle() const override {
+      return is_refusing_copy ? "newer writes" : "";
+    }
     [[nodiscard]] bool is_synchronized() const override { return has_synchronized; }
     [[nodiscard]] bool has_failed() const override { return false; }
     [[nodiscard]] bool is_log_committed() const override { return committed_size == log.size(); }
+    [[nodiscard]] bool is_skip_pending() const override { return false; }
     [[nodiscard]] MemberProgress get_progress(const MemberAddress& address) const override {
       const int other = std::stoi(address);
-      if (!group->is_streaming(index, other)) return {};
+      if (!has_begun_term || !group->is_streaming(index, other) ||
+          group->members[other].is_refusing_copy)
+        return {};
       return {.state = MemberProgress::State::kStreaming,
               .is_current = true,
               .has_committed_log = acknowledged_sizes[other] >= std::max(committed_size, 1UL)};
@@ -67,14 +79,15 @@ class SimulatedGroup {
     void start_request(const std::optional<StoredValue>& replacement) override {
       store_result = make_error(ErrorCode::kTimeout, "timeout");
       store_result_time = group->now + milliseconds(1000);
-      if (group->is_cut[index][kStoreIndex]) return;
+      if (group->is_cut[index][kStoreIndex] || (replacement && group->is_store_full)) return;
       group->events_.emplace(group->draw_arrival_time(), [=, this, id = ++request_id] {
         StoredValue& value = group->stored_value;
         if (replacement && replacement->revision == value.revision) {
           value = {++group->revision_, replacement->text};
         }
         if (id != request_id || group->is_cut[kStoreIndex][index]) return;
-        store_result = value;
+        store_result =
+            StoredValue{value.revision, value.text, group->now - group->store_start_time};
         store_result_time = group->draw_arrival_time();
       });
     }
@@ -100,7 +113,11 @@ class SimulatedGroup {
     std::optional<Membership> membership;
     Duration resume_time{};
     StreamOrders orders;
+    bool has_begun_term = false;
     bool has_synchronized = false;
+    bool is_refusing_copy = false;
+    bool has_stuck_log = false;
+    bool has_failed_disk = false;  // It stores no identity.
     std::size_t committed_size = 0;
     std::array<std::size_t, 3> acknowledged_sizes{};
     std::multimap<Duration, ControlMessage> inbox;
@@ -109,8 +126,9 @@ class SimulatedGroup {
     Duration store_result_time{};
   };
 
-  explicit SimulatedGroup(std::uint64_t seed, PlantedBug bug = PlantedBug::kNone)
-      : random(seed), bug_(bug) {
+  explicit SimulatedGroup(std::uint64_t seed, PlantedBug bug = PlantedBug::kNone,
+                          std::uint32_t min_copy_count = 2)
+      : random(seed), bug_(bug), min_copy_count_(min_copy_count) {
     for (int index = 0; index < 3; ++index) {
       members[index].group = this;
       members[index].index = index;
@@ -125,7 +143,7 @@ class SimulatedGroup {
     Member& member = members[index];
     member.state = std::make_unique<GroupState>();
     member.state->own_address = MemberAddressText(std::to_string(index));
-    member.state->min_copy_count = 2;
+    member.state->min_copy_count = min_copy_count_;
     replace_replicator(index);
   }
 
@@ -141,9 +159,42 @@ class SimulatedGroup {
     if (!member.state) return;
     member.inbox.clear();
     ++member.request_id;
-    member.membership.emplace(MembershipOptions{.may_create_group = true, .random_seed = random()},
-                              member.identity, *member.state, member, member, member,
-                              member.get_clock());
+    member.membership.emplace(
+        MembershipOptions{.may_create_group = may_create_group, .random_seed = random()},
+        member.identity, *member.state, member, member, member, member.get_clock());
+  }
+
+  void restore_store(const StoredValue& snapshot) {
+    stored_value = snapshot;
+    store_start_time = now;
+  }
+
+  // A host that has lost its address while its processes are paused.
+  struct PausedHost {
+    Log log;
+    StoredIdentity identity;
+    std::unique_ptr<GroupState> state;
+    StreamOrders orders;
+  };
+
+  // Starts an empty host under the address of that standby.
+  PausedHost replace_host(int index) {
+    Member& member = members[index];
+    PausedHost host{std::exchange(member.log, {}), std::exchange(member.identity, {}),
+                    std::move(member.state), member.orders};
+    start_instance(index);
+    return host;
+  }
+
+  void resume_host(int index, PausedHost host) {
+    stop_instance(index);
+    Member& member = members[index];
+    member.log = host.log;
+    member.identity = host.identity;
+    member.state = std::move(host.state);
+    member.orders = host.orders;
+    member.has_synchronized = true;
+    replace_replicator(index);
   }
 
   void run_for(Duration duration) {
@@ -188,8 +239,11 @@ class SimulatedGroup {
   std::array<Member, 3> members;
   std::array<std::array<bool, 4>, 4> is_cut{};  // By sender and receiver.
   bool has_long_delays = false;
+  bool may_create_group = true;
   StoredValue stored_value;
-  Log observed_log;  // What clients have seen.
+  Duration store_start_time{};
+  bool is_store_full = false;  // It answers only reads.
+  Log observed_log;            // What clients have seen.
   bool has_stale_answer = false;
 
  private:
@@ -206,12 +260,31 @@ class SimulatedGroup {
            now >= other.resume_time && !is_cut[primary][standby] && !is_cut[standby][primary];
   }
 
+  void begin_term(Member& primary) {
+    for (const MemberAddress& address : primary.orders.awaited) {
+      const Member& other = members[std::stoi(address)];
+      if (is_streaming(primary.index, other.index) && starts_with(other.log, primary.log))
+        primary.log = other.log;
+    }
+    primary.has_begun_term = primary.orders.may_begin_term && !primary.has_failed_disk;
+    if (primary.has_begun_term) primary.log.push_back(primary.orders.term);
+  }
+
+  // As supersedes_term().
+  static bool may_replace_log(const Log& log, Term served_term) {
+    return served_term == 0 || std::ranges::binary_search(log, served_term) ||
+           log.back() >= served_term + kMinForcedIncrement;
+  }
+
   void stream_log(Member& primary) {
+    if (!primary.has_begun_term) return begin_term(primary);
     if (primary.is_serving() && primary.orders.accepts_writes && random() % 4 == 0) {
       primary.log.push_back(primary.orders.term);
     }
     for (Member& other : members) {
       if (!is_streaming(primary.index, other.index) || random() % 2 == 0) continue;
+      other.is_refusing_copy = !may_replace_log(primary.log, other.get_served_term());
+      if (other.is_refusing_copy) continue;
       other.log = primary.log;
       primary.acknowledged_sizes[other.index] = primary.log.size();
     }
@@ -245,17 +318,35 @@ class SimulatedGroup {
       // Workers and attached processes answer while the replicator is paused.
       if (member.is_serving()) answer_client(member);
       if (!member.state || now < member.resume_time) continue;
-      if (const auto identity = member.membership->get_unsaved_identity()) {
+      if (const auto identity = member.membership->get_unsaved_identity();
+          identity && !member.has_failed_disk) {
         member.membership->confirm_identity(member.identity = *identity);
       }
-      member.membership->run_step({.now = member.get_clock(), .monotonic_time = TimePoint(now)});
+      member.membership->run_step(
+          {.now = member.get_clock(), .monotonic_time = TimePoint(now), .unix_time = now});
       if (member.orders.role == StreamRole::kPrimary) stream_log(member);
     }
   }
 
   PlantedBug bug_;
+  std::uint32_t min_copy_count_;
   std::uint64_t revision_ = 0;
   std::multimap<Duration, std::function<void()>> events_;
 };
+
+inline void isolate_member(SimulatedGroup& group, int index) {
+  for (int other = 0; other <= kStoreIndex; ++other) {
+    group.is_cut[index][other] = group.is_cut[other][index] = true;
+  }
+}
+
+inline bool wait_until_healthy(SimulatedGroup& group) {
+  return group.run_until([&] { return group.is_healthy(); }) != Duration::max();
+}
+
+inline Duration measure_write_gap(SimulatedGroup& group) {
+  const std::size_t size = group.observed_log.size();
+  return group.run_until([&] { return group.observed_log.size() > size + 1; });
+}
 
 }  // namespace pagepool::membership_test

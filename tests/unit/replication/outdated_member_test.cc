@@ -1,0 +1,148 @@
+// Combinations of empty and old disks, a restored etcd, replaced hosts and forced promotions.
+
+#include <gmock/gmock.h>
+
+#include "unit/replication/simulated_group.h"
+
+namespace pagepool::membership_test {
+namespace {
+
+using std::chrono::seconds;
+
+// The parameter is --min-copies.
+class OutdatedMemberTest : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  // --gtest_repeat continues with further seeds.
+  static void run_seeds(const std::function<void(SimulatedGroup&)>& run_scenario) {
+    static std::map<std::string, std::uint64_t> seeds;
+    std::uint64_t& seed = seeds[testing::UnitTest::GetInstance()->current_test_info()->name()];
+    for (int run_index = 0; run_index < 8 && !HasFailure(); ++run_index) {
+      SimulatedGroup group(++seed, PlantedBug::kNone, GetParam());
+      SCOPED_TRACE(fmt::format("seed {}", seed));
+      ASSERT_TRUE(wait_until_healthy(group)) << group.describe_members();
+      group.may_create_group = false;
+      group.run_for(milliseconds(200));
+      run_scenario(group);
+      EXPECT_FALSE(group.has_stale_answer) << group.describe_members();
+    }
+  }
+
+  static int draw_standby(SimulatedGroup& group) {
+    return (group.find_primary() + 1 + static_cast<int>(group.random() % 2)) % 3;
+  }
+
+  static std::string force_promotion(SimulatedGroup& group, int index) {
+    GroupState& state = *group.members[index].state;
+    const std::uint64_t version = state.promotion_notice.get_version();
+    state.forced_promotion_deadline.store(group.members[index].get_clock() + seconds(8));
+    EXPECT_NE(group.run_until([&] { return state.promotion_notice.get_version() != version; }),
+              Duration::max())
+        << group.describe_members();
+    return std::string(state.promotion_notice.load().text.get_text());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(MinCopies, OutdatedMemberTest, testing::Values(1, 2));
+
+TEST_P(OutdatedMemberTest, LossOfThePrimaryFailsOver) {
+  run_seeds([](SimulatedGroup& group) {
+    group.stop_instance(group.find_primary());
+    isolate_member(group, kStoreIndex);  // etcd elects a leader.
+    group.run_for(milliseconds(group.random() % 3000));
+    group.is_cut = {};
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  });
+}
+
+TEST_P(OutdatedMemberTest, EmptyOrOldDiskConfirmsNoOutdatedKey) {
+  run_seeds([](SimulatedGroup& group) {
+    const int first = group.find_primary();
+    const int third = draw_standby(group);
+    SimulatedGroup::Member& second = group.members[3 - first - third];
+    const auto disk = group.random() % 2 == 0 ? std::pair(second.log, second.identity)
+                                              : std::pair<Log, StoredIdentity>();
+    group.stop_instance(third);
+    group.run_for(seconds(1));
+    const StoredValue key = group.random() % 2 == 0 ? group.stored_value : StoredValue();
+    group.stop_instance(first);
+    group.start_instance(third);
+    ASSERT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+
+    group.stop_instance(third);
+    std::tie(second.log, second.identity) = disk;
+    group.restore_store(key);
+    group.start_instance(first);
+    group.start_instance(second.index);
+    group.run_for(seconds(3));
+    EXPECT_EQ(group.find_primary(), -1);
+  });
+}
+
+TEST_P(OutdatedMemberTest, OldDiskOfTheLastPrimaryDoesNotServe) {
+  run_seeds([](SimulatedGroup& group) {
+    SimulatedGroup::Member& primary = group.members[group.find_primary()];
+    const std::pair disk(primary.log, primary.identity);
+    for (const int offset : {1, 2, 3}) {
+      group.stop_instance((primary.index + offset) % 3);
+      group.run_for(seconds(1));
+    }
+    std::tie(primary.log, primary.identity) = disk;
+    std::array indexes = {0, 1, 2};
+    std::ranges::shuffle(indexes, group.random);
+    for (const int index : indexes) {
+      group.start_instance(index);
+      group.run_for(milliseconds(1500));
+    }
+  });
+}
+
+TEST_P(OutdatedMemberTest, ReplacedHostDoesNotTakeOver) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    const int standby = draw_standby(group);
+    const int other = 3 - primary - standby;
+    if (group.random() % 2 == 0) group.stop_instance(other);
+    group.run_for(seconds(1));
+    SimulatedGroup::PausedHost host = group.replace_host(standby);
+    group.run_for(seconds(1));
+    group.stop_instance(primary);
+    group.resume_host(standby, std::move(host));
+    group.start_instance(other);
+    group.run_for(seconds(3));
+    group.start_instance(primary);
+    EXPECT_TRUE(wait_until_healthy(group)) << group.describe_members();
+  });
+}
+
+TEST_P(OutdatedMemberTest, ForcedPromotionAfterARestoreOfEtcdReportsTheLossAndLasts) {
+  run_seeds([](SimulatedGroup& group) {
+    const int survivor = draw_standby(group);
+    const StoredValue key = group.stored_value;
+    isolate_member(group, survivor);
+    group.run_for(seconds(1));
+    for (std::uint64_t count = group.random() % 4; count != 0; --count) {
+      group.start_instance(group.find_primary());
+      ASSERT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+    }
+    for (const int offset : {1, 2}) group.stop_instance((survivor + offset) % 3);
+    group.restore_store(key);
+    group.is_cut = {};
+    group.run_for(seconds(3));
+    ASSERT_EQ(group.find_primary(), -1);
+    group.observed_log.clear();
+    EXPECT_THAT(force_promotion(group, survivor), testing::StartsWith("any write"));
+    group.run_for(seconds(1));
+    for (const int offset : {1, 2}) group.start_instance((survivor + offset) % 3);
+    EXPECT_TRUE(wait_until_healthy(group)) << group.describe_members();
+  });
+}
+
+TEST_P(OutdatedMemberTest, ForcedPromotionBesideTheServingPrimaryIsASwitchover) {
+  run_seeds([](SimulatedGroup& group) {
+    group.run_for(seconds(1));
+    EXPECT_EQ(force_promotion(group, draw_standby(group)), "");
+  });
+}
+
+}  // namespace
+}  // namespace pagepool::membership_test
