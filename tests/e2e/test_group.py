@@ -16,7 +16,13 @@ from e2e.local_fleet import start_fleet
 from e2e.test_fleet_tls import create_certificate
 from harness.binaries import query_json
 from harness.etcd import Etcd
-from harness.group import GROUP_NAME, Group, get_replication
+from harness.group import (
+    GROUP_NAME,
+    Group,
+    get_confirmation_time,
+    get_replication,
+    wait_until_confirmed,
+)
 from harness.pages import PAGE_SIZE_BYTES, make_page
 from harness.processes import pause_processes
 from harness.server import ServerExitedError, reserve_port
@@ -36,18 +42,12 @@ def test_standby_answers_nothing_about_pages_or_volumes(start_group):
 
 def test_standby_is_confirmed_only_while_its_primary_serves(start_group):
     primary, standby = start_group(copies=2).wait_until_in_sync()
-
-    def get_confirmation_time():
-        return time.monotonic() - get_replication(standby)["confirmed_age_ms"] / 1000
-
-    start_time = time.monotonic()
-    wait_until(lambda: get_replication(primary)["confirmed_age_ms"] == 0)
-    wait_until(lambda: get_replication(standby)["confirmed_age_ms"])
-    wait_until(lambda: get_confirmation_time() > start_time)
+    for member in primary, standby:
+        wait_until_confirmed(member, time.monotonic())
     primary.stop()
     stop_time = time.monotonic()
     wait_until(lambda: get_replication(standby)["waiting_for"])
-    assert get_confirmation_time() < stop_time
+    assert get_confirmation_time(standby) < stop_time
 
 
 def test_redis_py_follows_a_promotion_and_a_failover(start_group):

@@ -5,10 +5,9 @@ import shutil
 import signal
 
 import pytest
-import redis
 
 from harness.background import BackgroundLoop
-from harness.group import GroupLoad, get_replication
+from harness.group import GroupLoad, get_replication, wait_until_blocked
 from harness.processes import pause_processes
 from harness.wait import wait_until
 from library.binding import Batch, Code, Handle, make_page
@@ -22,12 +21,6 @@ def group(start_group):
 @pytest.fixture
 def load(group):
     return GroupLoad(group.addresses)
-
-
-def wait_until_blocked(member, text):
-    wait_until(lambda: text in (get_replication(member)["waiting_for"] or ""), text)
-    with pytest.raises(redis.ReadOnlyError):
-        member.execute_command("GET", "main:0")
 
 
 @pytest.mark.parametrize("indexes", [[0], [1], [0, 1], [1, 2], [0, 1, 2]], ids=str)

@@ -1,6 +1,7 @@
 """Starts and stops a private etcd server."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 
@@ -14,19 +15,24 @@ class Etcd:
     def __init__(self, directory, scheme="http", arguments=()):
         self._reservations = [reserve_port(), reserve_port()]
         client_port, peer_port = (entry.getsockname()[1] for entry in self._reservations)
+        self.port = client_port
         self.url = f"{scheme}://127.0.0.1:{client_port}"
         self.data_directory = directory / "etcd"
         self.log_path = directory / "etcd.log"
         self.process = None
         peer_url = f"http://127.0.0.1:{peer_port}"
+        self._snapshot_path = directory / "etcd.snapshot"
+        self._cluster_arguments = [
+            f"--data-dir={self.data_directory}",
+            f"--initial-advertise-peer-urls={peer_url}",
+            f"--initial-cluster=default={peer_url}",
+        ]
         self._command = [
             "etcd",
-            f"--data-dir={self.data_directory}",
+            *self._cluster_arguments,
             f"--listen-client-urls={self.url}",
             f"--advertise-client-urls={self.url}",
             f"--listen-peer-urls={peer_url}",
-            f"--initial-advertise-peer-urls={peer_url}",
-            f"--initial-cluster=default={peer_url}",
             "--heartbeat-interval=10",
             "--election-timeout=100",
             *map(str, arguments),
@@ -51,6 +57,19 @@ class Etcd:
         self.kill()
         with contextlib.suppress(FileNotFoundError):
             shutil.rmtree(self.data_directory)
+
+    def run_etcdctl(self, *arguments):
+        command = ["etcdctl", f"--endpoints={self.url}", *arguments]
+        environment = {"PATH": os.environ["PATH"]}
+        return subprocess.run(command, check=True, capture_output=True, env=environment).stdout
+
+    def save_snapshot(self):
+        self.run_etcdctl("snapshot", "save", self._snapshot_path)
+
+    def restore_snapshot(self):
+        self.erase_data()
+        self.run_etcdctl("snapshot", "restore", self._snapshot_path, *self._cluster_arguments)
+        self.start()
 
     def close(self):
         if self.process:

@@ -6,11 +6,13 @@ import math
 import random
 import time
 
+import pytest
 import redis
 
 from harness.background import BackgroundLoop
 from harness.history import Operation, find_violations
 from harness.pages import make_key, make_page, parse_write_id
+from harness.processes import pause_processes
 from harness.wait import wait_until
 
 GROUP_NAME = "orders"
@@ -18,6 +20,27 @@ GROUP_NAME = "orders"
 
 def get_replication(member):
     return member.get_status()["replication"]
+
+
+def wait_until_blocked(member, text):
+    wait_until(lambda: text in (get_replication(member)["waiting_for"] or ""), text)
+    with pytest.raises(redis.ReadOnlyError):
+        member.execute_command("GET", "main:0")
+
+
+def get_confirmation_time(member):
+    """The member has every write that was acknowledged before that time.monotonic()."""
+    request_time = time.monotonic()
+    age_ms = get_replication(member)["confirmed_age_ms"]
+    return -math.inf if age_ms is None else request_time - age_ms / 1000
+
+
+def wait_until_confirmed(member, min_time):
+    wait_until(lambda: get_confirmation_time(member) > min_time, "the primary's confirmation")
+
+
+def pause_member(member):
+    return pause_processes([process.pid for process in member.list_process_tree()])
 
 
 class Group:

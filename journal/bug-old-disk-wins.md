@@ -1,0 +1,16 @@
+# An old disk won against members with every write
+
+**Found by** an independent test of failover. With `--min-copies 1`, the only in-sync member returned with an old directory, or two members exchanged addresses.
+The old pages were served and copied to the others.
+
+**Cause.** The log comparison covered only in-sync members, and a directory inherited that state from its address.
+
+**Fix.** An unconfirmed disk needs every listed member (see `bug-empty-member-confirms-old-key.md`). Any reachable member with the writes of a later term blocks a
+claim, and so does any longer log if no in-sync disk is confirmed. `waiting_for` names the member to force. Blocking on every longer log was rejected: a removed member can hold an
+uncommitted batch, but cannot claim.
+
+A member now stores each configuration before it proposes the next, and the only in-sync member changes the number once more before it serves. A key that is
+over one number ahead of its disk then proves that the disk is old, even if no other member has the writes. This adds one etcd request to such a start. A copy of the only
+in-sync disk from its last or last but one configuration is not detected if no other member has a longer log.
+
+**Test.** `test_only_in_sync_address_does_not_win_against_a_newer_log` in `tests/fault/test_group_outdated_members.py`; `OutdatedMemberTest.OldDiskOfTheLastPrimaryDoesNotServe`.

@@ -1,0 +1,16 @@
+# A restored etcd gave two primaries
+
+**Found by** an independent test of failover. With `--min-copies 1`, a cut-off standby was removed, and then reached a restored etcd. It served beside the primary.
+
+**Cause.** Only voters kept a removed member from claiming with a restored key, and `--min-copies 1` needs none. An empty directory also counted as one.
+
+**Fix.** A restore restarts every etcd server. So a standby may rely on the key if the server that answered has run since a serving primary last confirmed the standby.
+It knows that from the age of its connection, or from `process_start_time_seconds` and the `Date` header of that server's `/metrics`. Otherwise, fewer than
+`--min-copies` listed members may lack an intact disk with the same configuration.
+
+With `--min-copies 1`, a standby therefore needs the other members or `promote --force` if etcd restarts while the primary is lost. Distrusting every gap in
+etcd's answers was rejected: etcd often shares the lost host, and then elects a leader. Still undetected are a second etcd cluster that was restored before the
+cut, and an old value that somebody writes while the member has not yet seen that value.
+
+**Test.** `test_member_that_has_missed_its_removal_distrusts_a_restored_key` and, for the failover that must remain,
+`test_standby_with_min_copies_1_takes_over_after_a_gap_in_its_connection_to_etcd` in `tests/fault/test_group_outdated_members.py`.

@@ -1,0 +1,295 @@
+"""No member serves, or erases another's writes, because an old key or its address lists it."""
+
+import contextlib
+import json
+import shutil
+import time
+
+import pytest
+import redis
+
+from harness.forwarder import Forwarder
+from harness.group import (
+    GROUP_NAME,
+    Group,
+    GroupLoad,
+    get_replication,
+    pause_member,
+    wait_until_blocked,
+    wait_until_confirmed,
+)
+from harness.pages import make_page, read_write_ids, write_pages
+from harness.wait import wait_until
+
+
+def write_page(member, write_id):
+    """Returns the page's version."""
+    return member.execute_command("PAGE.SET", "main:1", make_page(1, write_id))
+
+
+def read_write_id(member):
+    return read_write_ids(member.connect(), [1])[0]
+
+
+def write_to_primary(members, write_id):
+    def try_write(member):
+        with contextlib.suppress(redis.ResponseError):
+            return write_page(member, write_id)
+
+    wait_until(lambda: any(map(try_write, members)), "an acknowledged write")
+
+
+def collect_write_ids(members, duration_s=2.5):
+    """Returns what the members answer during more than two grace periods."""
+    write_ids = set()
+    deadline = time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        for member in members:
+            with contextlib.suppress(redis.ReadOnlyError):
+                write_ids.add(read_write_id(member))
+        time.sleep(0.02)
+    return write_ids
+
+
+def read_key(etcd):
+    text = etcd.run_etcdctl("get", "--print-value-only", f"/pagepool/groups/{GROUP_NAME}")
+    return json.loads(text.strip() or "null")
+
+
+def save_current_key(etcd):
+    def try_save():
+        key = read_key(etcd)
+        etcd.save_snapshot()
+        return key == read_key(etcd) and all(row["in_sync"] for row in key["members"])
+
+    wait_until(try_save, "a snapshot in which all members are in sync")
+
+
+def save_disk(member):
+    with pause_member(member):
+        shutil.copytree(
+            member.data_directory,
+            member.data_directory.with_name("snapshot"),
+            ignore=shutil.ignore_patterns("*.sock", "segment"),
+        )
+
+
+def restore_disk(member):
+    shutil.rmtree(member.data_directory)
+    member.data_directory.with_name("snapshot").rename(member.data_directory)
+
+
+def test_empty_member_confirms_no_outdated_configuration(start_group, etcd):
+    group = start_group()
+    first, second, third = group.wait_until_in_sync()
+    third.kill()
+    write_to_primary([first, second], 1)
+    first.kill()
+    write_to_primary([second, third.start()], 2)
+    etcd.erase_data()
+    second.kill()
+    third.kill()
+    shutil.rmtree(second.data_directory)
+    etcd.start()
+    assert collect_write_ids([first.start(), second.start()]) == set()
+    wait_until_blocked(first, "empty or old disk")
+    third.start()
+    assert read_write_id(group.wait_until_in_sync()[0]) == 2
+
+
+def test_member_keeps_the_writes_that_its_primary_lacks(start_group, etcd):
+    group = start_group()
+    first, second, third = group.wait_until_in_sync()
+    third.kill()
+    write_to_primary([first, second], 1)
+    start_time = time.monotonic()
+    for member in group.wait_until_in_sync():
+        wait_until_confirmed(member, start_time + 0.5)
+    for member in first, second:
+        member.kill()
+    for member in first, second:
+        save_disk(member)
+    etcd.save_snapshot()
+    for member in group.members:
+        member.start()
+    write_to_primary(group.wait_until_in_sync(), 2)
+    group.wait_until_in_sync()
+    for member in group.members:
+        member.kill()
+
+    # Without the third member, nothing shows that all of this has returned to an earlier state.
+    etcd.restore_snapshot()
+    for member in first, second:
+        restore_disk(member)
+        member.start()
+    while get_replication(group.wait_until_in_sync()[0])["term"] < 6:
+        group.wait_until_in_sync()[1].run_cli("promote")
+    wait_until_blocked(third.start(), "promote --force")
+    assert collect_write_ids([third]) == set()
+    first.kill()
+    second.kill()
+    wait_until(lambda: sum(row["reachable"] for row in get_replication(third)["members"]) == 1)
+    third.run_cli("promote", "--force")
+    assert read_write_id(third) == 2
+
+
+@pytest.mark.parametrize("fault", ["old_disk", "swapped_addresses"])
+def test_only_in_sync_address_does_not_win_against_a_newer_log(start_group, fault):
+    group = start_group(copies=2, min_copies=1)
+    primary, standby = group.wait_until_in_sync()
+    write_page(primary, 1)
+    if fault == "old_disk":
+        save_disk(primary)
+        write_to_primary(group.wait_until_in_sync(), 2)
+        group.wait_until_in_sync()
+        primary.run_cli("promote")
+    standby.stop()
+    write_to_primary([primary], 2)
+    primary.stop()
+    if fault == "old_disk":
+        restore_disk(primary)
+    else:
+        primary.options["data_dir"] = standby.data_directory
+        standby.options["data_dir"] = primary.data_directory
+    assert collect_write_ids([primary.start()]) == set()
+    standby.start()
+    wait_until_blocked(primary, f"{standby.address} has a newer log")
+    standby.run_cli("promote", "--force")
+    assert read_write_id(group.wait_until_in_sync()[0]) == 2
+
+
+@pytest.mark.parametrize(("other_count", "min_copies"), [(1, 1), (1, 2), (2, 2)])
+def test_replaced_host_that_continues_does_not_win(create_member, other_count, min_copies):
+    others = [
+        create_member(init=index == 0, min_copies=min_copies).start()
+        for index in range(other_count)
+    ]
+    with Forwarder() as forwarder:
+        old_host, new_host = (
+            create_member(advertise=forwarder.address, min_copies=min_copies) for _ in range(2)
+        )
+
+        def join_group(host):
+            forwarder.target_port = host.start().port
+            wait_until(lambda: get_replication(host)["role"] == "standby", "the new standby")
+
+        join_group(old_host)
+        for member in others:
+            wait_until_confirmed(member, time.monotonic())
+        write_to_primary(others, 1)
+        with pause_member(old_host):
+            join_group(new_host)
+            write_to_primary(others, 2)
+            # More than --wal-size, so that the old host cannot fetch the rest of the log.
+            write_pages(Group(others).wait_for_primary().connect(), range(100, 9000))
+            for member in *others, new_host:
+                member.kill()
+            forwarder.target_port = old_host.port
+        members = [old_host]
+        for member in reversed(others):
+            assert collect_write_ids(members) <= {2}
+            members.append(member.start())
+        assert wait_until(lambda: collect_write_ids(members, duration_s=0.5)) == {2}
+
+
+def test_forced_promotion_beside_the_serving_primary_loses_no_write(start_group):
+    group = start_group(copies=2, min_copies=1)
+    with GroupLoad(group.addresses, client_count=4) as load:
+        for _ in range(6):
+            assert (
+                "acknowledged after"
+                not in group.wait_until_in_sync()[1].run_cli("promote", "--force").stdout
+            )
+            load.wait_for_writes()
+
+
+@pytest.mark.parametrize("missed_term_count", [0, 2])
+def test_members_return_to_a_primary_that_was_forced_with_a_restored_key(
+    start_group, etcd, missed_term_count
+):
+    group = start_group()
+    *others, survivor = group.wait_until_in_sync()
+    save_current_key(etcd)
+    survivor.kill()
+    write_to_primary(others, 1)
+    for _ in range(missed_term_count):
+        group.wait_until_in_sync()[1].run_cli("promote")
+    for member in others:
+        member.kill()
+    etcd.restore_snapshot()
+    survivor.start().run_cli("promote", "--force")
+    write_page(survivor, 2)
+    for member in others:
+        member.start()
+    group.wait_until_in_sync()
+    others[0].run_cli("promote")
+    assert read_write_id(others[0]) == 2
+
+
+def test_forced_promotion_repeats_no_version(start_group):
+    primary, standby, survivor = start_group().wait_until_in_sync()
+    survivor.kill()
+    write_pages(primary.connect(), range(1000))
+    lost_version = write_page(primary, 1)
+    primary.kill()
+    standby.kill()
+    survivor.start().run_cli("promote", "--force")
+    assert write_page(survivor, 2) > lost_version
+    survivor.restart(kill=True)
+    assert read_write_id(Group([survivor]).wait_for_primary()) == 2
+
+
+@pytest.mark.parametrize("min_copies", [1, 2])
+def test_member_that_has_missed_its_removal_distrusts_a_restored_key(
+    start_group, create_member, etcd, min_copies
+):
+    others = start_group(copies=min_copies, min_copies=min_copies).members
+    with Forwarder() as member_link, Forwarder(etcd.port) as etcd_link:
+        survivor = create_member(
+            min_copies=min_copies, advertise=member_link.address, etcd=f"http://{etcd_link.address}"
+        )
+        member_link.target_port = survivor.start().port
+        wait_until_confirmed(survivor, time.monotonic())
+        save_current_key(etcd)
+        member_link.target_port = etcd_link.target_port = None
+        write_to_primary(others, 1)
+        for member in others:
+            member.kill()
+        etcd.restore_snapshot()
+        etcd_link.target_port = etcd.port
+        assert collect_write_ids([survivor]) == set()
+        assert "acknowledged after LSN" in survivor.run_cli("promote", "--force").stdout
+
+
+def test_empty_member_with_init_does_not_block_a_lost_key(start_group, etcd):
+    group = start_group()
+    write_to_primary(group.members, 1)
+    group.wait_until_in_sync()
+    etcd.erase_data()
+    for member in group.members:
+        member.kill()
+    founder, *others = group.members
+    shutil.rmtree(founder.data_directory)
+    etcd.start()
+    founder.start()
+    wait_until(lambda: read_key(etcd), "the key of a new group")
+    for member in others:
+        member.start()
+    assert read_write_id(group.wait_until_in_sync()[0]) == 1
+
+
+def test_standby_with_min_copies_1_takes_over_after_a_gap_in_its_connection_to_etcd(
+    start_group, create_member, etcd
+):
+    (primary,) = start_group(copies=1, min_copies=1).members
+    # The start time of etcd is known to within 3 s.
+    min_confirmation_time = time.monotonic() + 3
+    with Forwarder(etcd.port) as etcd_link:
+        standby = create_member(min_copies=1, etcd=f"http://{etcd_link.address}").start()
+        write_to_primary(Group([primary, standby]).wait_until_in_sync(), 1)
+        wait_until_confirmed(standby, min_confirmation_time)
+        etcd_link.target_port = None
+        primary.kill()
+        wait_until(lambda: not get_replication(standby)["etcd_reachable"])
+        etcd_link.target_port = etcd.port
+        assert read_write_id(Group([standby]).wait_for_primary()) == 1
