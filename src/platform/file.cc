@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "platform/confined_path.h"
 #include "platform/file_extents.h"
 #include "platform/pinned_path.h"
 #include "platform/unreferenced_call.h"
@@ -42,13 +43,13 @@ Failure make_replaced_error(std::string_view operation, const std::string& path)
 
 // Returns false if `path` exists.
 Result<bool> create_missing_directory(const std::string& path, unsigned permissions) {
-  const ResolvedPath resolved = resolve_pinned_path(path);
-  if (resolved.pin != nullptr) return false;
+  if (resolve_pinned_path(path).pin != nullptr) return false;
   const std::string parent = std::filesystem::path(path).parent_path();
   if (!parent.empty() && parent != path && !get_file_attributes(parent)) {
     PAGEPOOL_TRY(create_missing_directory(parent, path.ends_with('/') ? permissions : 0777));
   }
-  if (::mkdirat(resolved.get_directory_descriptor(), resolved.name, permissions) == 0) return true;
+  PAGEPOOL_ASSIGN(const ConfinedPath entry, confine_entry(path));
+  if (::mkdirat(entry.directory_descriptor, entry.name.c_str(), permissions) == 0) return true;
   const int system_errno = errno;
   const Result<FileAttributes> existing = get_file_attributes(path);
   if (existing && S_ISDIR(existing->mode)) return false;
@@ -67,8 +68,13 @@ Result<File> File::open_path(const std::string& path, int flags, unsigned permis
     flags &= ~O_CREAT;
     if (S_ISDIR(resolved.pin->attributes.mode)) resolved = {.ancestor = resolved.pin, .name = "."};
   }
-  FileDescriptor descriptor(
-      ::openat(resolved.get_directory_descriptor(), resolved.name, flags | O_CLOEXEC, permissions));
+  PAGEPOOL_ASSIGN(const ConfinedPath confined, confine_file(resolved, path));
+  if (confined.is_missing) {
+    if ((flags & O_CREAT) == 0) return make_system_error(ENOENT, "cannot open '{}'", path);
+    flags |= O_EXCL;
+  }
+  FileDescriptor descriptor(::openat(confined.directory_descriptor, confined.name.c_str(),
+                                     flags | O_CLOEXEC, permissions));
   if (!descriptor.is_valid()) {
     return make_system_error(errno, "cannot open '{}'{}", path,
                              (flags & O_DIRECT) != 0 ? " with O_DIRECT" : "");
@@ -79,7 +85,7 @@ Result<File> File::open_path(const std::string& path, int flags, unsigned permis
     if (!attributes.is_same_file(resolved.pin->attributes))
       return make_replaced_error("open", path);
   }
-  if ((flags & O_CREAT) != 0) {
+  if ((flags & O_CREAT) != 0 && confined.may_change_owner) {
     if (::fchmod(file.get_descriptor(), permissions) != 0) {
       return make_system_error(errno, "cannot set the mode of '{}' to {:04o}", path, permissions);
     }
@@ -211,7 +217,9 @@ Status create_directory(const std::string& path) {
   PAGEPOOL_ASSIGN(const bool is_new, create_missing_directory(path, 0700));
   if (!is_new) return {};
   const ResolvedPath resolved = resolve_pinned_path(path);
-  if (::fchmodat(resolved.get_directory_descriptor(), resolved.name, 0700, /*flag=*/0) != 0) {
+  PAGEPOOL_ASSIGN(const ConfinedPath confined, confine_file(resolved, path));
+  if (confined.is_missing) return make_replaced_error("open", path);
+  if (::fchmodat(confined.directory_descriptor, confined.name.c_str(), 0700, /*flag=*/0) != 0) {
     return make_system_error(errno, "cannot set the mode of '{}' to 0700", path);
   }
   PAGEPOOL_ASSIGN(const File directory, File::open_path(path, O_RDONLY | O_DIRECTORY));
@@ -244,7 +252,9 @@ Status remove_file(const std::string& path) {
       return make_replaced_error("remove", path);
     }
   }
-  if (::unlinkat(resolved.get_directory_descriptor(), resolved.name, /*flag=*/0) != 0 &&
+  const Result<ConfinedPath> entry = confine_entry(path);
+  if (!entry) return entry.error().system_errno == ENOENT ? Status() : Failure(entry.error());
+  if (::unlinkat(entry->directory_descriptor, entry->name.c_str(), /*flag=*/0) != 0 &&
       errno != ENOENT) {
     return make_system_error(errno, "cannot remove '{}'", path);
   }
@@ -253,10 +263,10 @@ Status remove_file(const std::string& path) {
 
 Status rename_file(const std::string& old_path, const std::string& new_path) {
   const ScopedUnreferencedCall call;
-  const ResolvedPath source = resolve_pinned_path(old_path);
-  const ResolvedPath target = resolve_pinned_path(new_path);
-  if (::renameat(source.get_directory_descriptor(), source.name, target.get_directory_descriptor(),
-                 target.name) != 0) {
+  PAGEPOOL_ASSIGN(const ConfinedPath source, confine_entry(old_path));
+  PAGEPOOL_ASSIGN(const ConfinedPath target, confine_entry(new_path));
+  if (::renameat(source.directory_descriptor, source.name.c_str(), target.directory_descriptor,
+                 target.name.c_str()) != 0) {
     return make_system_error(errno, "cannot rename '{}' to '{}'", old_path, new_path);
   }
   return {};

@@ -1,5 +1,7 @@
 #include "platform/pinned_path.h"
 
+#include <sys/stat.h>
+
 #include <list>
 
 namespace pagepool {
@@ -37,6 +39,13 @@ ResolvedPath resolve_pinned_path(const std::string& path) {
     }
   }
   return resolved;
+}
+
+const PinnedPath::Target* find_first_pinned_directory() {
+  for (const PinnedPath::Target& target : get_pinned_targets()) {
+    if (S_ISDIR(target.attributes.mode)) return &target;
+  }
+  return nullptr;
 }
 
 }  // namespace pagepool

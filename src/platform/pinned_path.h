@@ -53,4 +53,7 @@ struct ResolvedPath {
 
 [[nodiscard]] ResolvedPath resolve_pinned_path(const std::string& path);
 
+// Returns nullptr if no directory is pinned.
+[[nodiscard]] const PinnedPath::Target* find_first_pinned_directory();
+
 }  // namespace pagepool

@@ -25,4 +25,7 @@ Result<std::optional<WitnessRecord>> read_witness(const std::string& path);
 // if it records another instance or a later epoch.
 Status persist_witness(const std::string& path, const WitnessRecord& record);
 
+// Fails if persist_witness() would, apart from an I/O error. It changes nothing.
+Status check_witness_is_writable(const std::string& path, const WitnessRecord& record);
+
 }  // namespace pagepool
