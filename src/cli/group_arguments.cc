@@ -17,6 +17,8 @@ void add_group_options(CLI::App& command, GroupOptions& options) {
   add_text_option(command, "--peer-ca-file", options.peer_ca_path,
                   "Reach the other members through TLS, and trust these PEM certificates")
       ->type_name("FILE");
+  add_flag(command, "--allow-plaintext-peers", options.allows_plaintext_peers,
+           "Reach the other members without TLS even at an address other than loopback");
   EtcdOptions& etcd = options.etcd;
   const auto store_endpoints = [&etcd](const std::string& text) {
     const auto endpoints = parse_etcd_endpoints(text);

@@ -96,6 +96,15 @@ Status validate_group_options(const GroupOptions& options) {
   return validate_etcd_options(options.etcd);
 }
 
+Status check_plaintext_peer(const SocketAddress& address) {
+  if (is_loopback_address(address).value_or(false)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is not a loopback address, so the members would exchange the password and "
+                    "all pages in plain text; use TLS with --peer-ca-file, or add "
+                    "--allow-plaintext-peers on a trusted network",
+                    format_socket_address(address));
+}
+
 void publish_group_options(const GroupOptions& options, GroupState& state) {
   state.name = decltype(state.name)(options.name);
   state.own_address = MemberAddressText(format_socket_address(options.advertised_address));

@@ -31,6 +31,7 @@ struct GroupOptions {
   bool may_create_group = false;
   std::string peer_password;  // The full password, which all members share.
   std::string peer_ca_path;   // If set, the advertised addresses are those of TLS listeners.
+  bool allows_plaintext_peers = false;  // Without TLS, also beyond loopback.
   EtcdOptions etcd;
 };
 
@@ -38,6 +39,9 @@ struct GroupOptions {
 Result<std::vector<EtcdEndpoint>> parse_etcd_endpoints(std::string_view text);
 
 Status validate_group_options(const GroupOptions& options);
+
+// For a member with neither --peer-ca-file nor --allow-plaintext-peers. Fails beyond loopback.
+Status check_plaintext_peer(const SocketAddress& address);
 
 void publish_group_options(const GroupOptions& options, GroupState& state);
 

@@ -25,9 +25,14 @@ Status check_member_options(const StoredIdentity& identity, const InstanceOption
                     format_size(*options.log_size_bytes), group.name, format_size(log_size_bytes));
 }
 
-}  // namespace
+struct MemberDirectory {
+  bool has_identity = false;
+  bool has_joined_group = false;
+  bool has_own_volumes = false;
+};
 
-Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOptions& group) {
+Result<MemberDirectory> inspect_member_directory(const InstanceOptions& options,
+                                                 const GroupOptions& group) {
   const std::string& directory = options.paths.data_directory;
   // open_instance() explains a directory that cannot be read.
   const Result<std::vector<std::string>> volume_files =
@@ -41,27 +46,40 @@ Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOp
   }
   if (identity && identity->group_name.get_text() == group.name &&
       identity->configuration.number != 0) {
-    options.volumes.clear();  // Their creation would bypass the log, and so the other members.
-    return open_instance(options);
+    return MemberDirectory{.has_identity = true, .has_joined_group = true};
   }
 
   const bool has_own_volumes =
       identity ? identity->has_own_volumes : volume_files && !volume_files->empty();
-  if (!group.name.empty() && !group.may_create_group) {
-    if (has_own_volumes) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "'{}' has volumes, which the pages of group {} would replace; join with an "
-                        "empty directory, or add --init to create the group from these volumes",
-                        directory, group.name);
-    }
-    options.volumes.clear();
+  if (!group.name.empty() && !group.may_create_group && has_own_volumes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' has volumes, which the pages of group {} would replace; join with an "
+                      "empty directory, or add --init to create the group from these volumes",
+                      directory, group.name);
   }
+  return MemberDirectory{.has_identity = identity.has_value(), .has_own_volumes = has_own_volumes};
+}
+
+}  // namespace
+
+Status check_member_directory(const InstanceOptions& options, const GroupOptions& group) {
+  PAGEPOOL_TRY(inspect_member_directory(options, group));
+  return {};
+}
+
+Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOptions& group) {
+  const std::string& directory = options.paths.data_directory;
+  PAGEPOOL_ASSIGN(const MemberDirectory member, inspect_member_directory(options, group));
+  // Their creation would bypass the log, and so the other members.
+  if (member.has_joined_group || (!group.name.empty() && !group.may_create_group))
+    options.volumes.clear();
   PAGEPOOL_ASSIGN(OpenInstance instance, open_instance(options));
+  if (member.has_joined_group) return instance;
   if (!group.name.empty()) {
     PAGEPOOL_TRY(
         create_identity(directory, {.group_name = FixedString<kMaxGroupNameLength>(group.name),
-                                    .has_own_volumes = has_own_volumes}));
-  } else if (identity) {
+                                    .has_own_volumes = member.has_own_volumes}));
+  } else if (member.has_identity) {
     PAGEPOOL_TRY(remove_file(get_identity_path(directory)));
     PAGEPOOL_TRY(sync_directory(directory));
   }

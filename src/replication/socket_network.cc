@@ -52,6 +52,9 @@ void enable_keepalive(int socket) {
 
 Result<Stream> connect_to_replicator(ClientOptions options, const MemberAddress& address) {
   PAGEPOOL_ASSIGN(options.address, parse_socket_address(address));
+  // The address comes from etcd. Unlike the client's own check, this one also protects the pages.
+  if (!options.tls_context && !options.allows_plaintext_password)
+    PAGEPOOL_TRY(check_plaintext_peer(options.address));
   options.timeout = kConnectTimeouts[0];
   Result<Client> client = Client::connect(options);
   if (!client && client.error().code == ErrorCode::kTimeout) {
@@ -173,7 +176,8 @@ class SocketNetwork final : public PeerNetwork {
 
 Result<std::unique_ptr<PeerNetwork>> create_socket_network(const GroupOptions& group,
                                                            int accept_socket) {
-  ClientOptions options{.password = group.peer_password, .allows_plaintext_password = true};
+  ClientOptions options{.password = group.peer_password,
+                        .allows_plaintext_password = group.allows_plaintext_peers};
   if (!group.peer_ca_path.empty()) {
     PAGEPOOL_ASSIGN(options.tls_context, load_tls_context(group.peer_ca_path));
   }

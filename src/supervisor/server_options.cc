@@ -1,5 +1,7 @@
 #include "supervisor/server_options.h"
 
+#include "client/client.h"
+
 namespace pagepool {
 namespace {
 
@@ -65,6 +67,20 @@ Status validate_tls(const ServerOptions& options) {
   return {};
 }
 
+Status validate_peer_transport(const ServerOptions& options) {
+  const GroupOptions& group = options.group;
+  if (group.name.empty()) return {};
+  if (!group.peer_ca_path.empty()) {
+    PAGEPOOL_TRY(load_tls_context(group.peer_ca_path));
+    return {};
+  }
+  if (group.allows_plaintext_peers) return {};
+  // A host's own name often resolves to loopback on that host alone.
+  if (!options.listen_address.host.empty())
+    PAGEPOOL_TRY(check_plaintext_peer(options.listen_address));
+  return check_plaintext_peer(group.advertised_address);
+}
+
 Status validate_access(const ServerOptions& options) {
   const Passwords& passwords = options.passwords;
   if (options.socket_group_id && options.socket_path.empty()) {
@@ -99,7 +115,8 @@ Status validate_server_options(const ServerOptions& options) {
   PAGEPOOL_TRY(validate_tls(options));
   PAGEPOOL_TRY(validate_ranges(options));
   PAGEPOOL_TRY(validate_group_options(options.group));
-  return validate_access(options);
+  PAGEPOOL_TRY(validate_access(options));
+  return validate_peer_transport(options);
 }
 
 }  // namespace pagepool
