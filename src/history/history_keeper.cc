@@ -46,6 +46,26 @@ std::uint64_t collect_entries(const Ring& ring, std::uint64_t first_position,
 
 }  // namespace
 
+Status record_last_commit(const DataPaths& paths, const PoolRecord& record) {
+  if (record.request_id.get_text().empty()) return {};
+  PAGEPOOL_ASSIGN(const auto stored_records,
+                  load_history_file(paths.get_history_path(), kRecordCount));
+  HistoryEntry last_entry;
+  std::uint64_t position = 0;
+  for (const HistoryRecord& stored : stored_records) {
+    if (stored.record_index >= kFirstKillRecordIndex) continue;
+    const HistoryEntry entry = parse_history_entry(stored.text);
+    if (entry.request_id.get_text() == record.request_id.get_text()) return {};
+    if (stored.sequence_number < position) continue;
+    position = stored.sequence_number + 1;
+    last_entry = entry;
+  }
+  const std::vector<HistoryRecord> records = {
+      {static_cast<std::uint32_t>(position % kFirstKillRecordIndex), position,
+       std::string(make_recovered_entry(record, last_entry).json.get_text())}};
+  return write_history_records(paths.get_history_path(), records);
+}
+
 struct HistoryKeeper::LoadedFiles {
   std::vector<HistoryRecord> records;
   PoolRecord pool_record;

@@ -7,8 +7,13 @@
 #include "layout/shared_state.h"
 #include "platform/retried_task.h"
 #include "storage/data_paths.h"
+#include "storage/manifest.h"
 
 namespace pagepool {
+
+// Adds the resize that committed `record` to the history file, if a crash prevented that. Call it
+// before replacing the record, while no coordinator runs.
+Status record_last_commit(const DataPaths& paths, const PoolRecord& record);
 
 // Keeps HistoryState and the history file equal, and adds the supervisor's kills to both.
 class HistoryKeeper {

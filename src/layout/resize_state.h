@@ -9,6 +9,7 @@
 #include "base/fixed_string.h"
 #include "base/units.h"
 #include "layout/barrier_state.h"
+#include "layout/instance_config.h"
 #include "layout/process_slot.h"
 #include "layout/single_writer.h"
 #include "platform/clock.h"
@@ -23,6 +24,7 @@ struct ResizeRequest {
   bool is_cancellation = false;     // Only `request_id` applies: it selects the resize to cancel.
   bool is_dry_run = false;          // Make the checks and reply with an estimate.
   bool is_asynchronous = false;     // Reply as soon as the resize has started.
+  bool is_resumed = false;          // The instance before a restart has accepted it.
   std::uint64_t size_bytes = 0;     // As requested; the coordinator rounds it down.
   std::optional<Duration> timeout;  // By default it follows from the estimated duration.
   std::optional<std::uint64_t> expected_generation;
@@ -201,14 +203,19 @@ inline constexpr std::uint32_t kMaxDrainThreadCount = 15;
 // Written by the coordinator unless a comment says otherwise. Its successor needs nothing else.
 struct alignas(64) ResizeState {
   PublishedValue<ResizeOperation, Owner::kCoordinator> operation;
+  // Written by the supervisor before any other process attaches; see resize/resumed_resize.h.
+  ResizeOperation resumed_operation;
+  Atomic<bool, Owner::kCoordinator> is_resumed_request_taken;
   PublishedValue<ResizeProgress, Owner::kCoordinator> progress;
   PublishedValue<ResizeStatistics, Owner::kCoordinator> statistics;
   PublishedValue<SizingSignals, Owner::kCoordinator> sizing_signals;
 
-  // See resize/kill_requests.h. The supervisor clears `kill_requests` and writes the two rings.
+  // See resize/kill_requests.h. The supervisor clears `kill_requests`.
   Atomic<bool, Owner::kCoordinator> is_barrier_due;
   std::array<Atomic<SlotOwner>, 64> kill_requests;
-  RecordRing<SlotOwner, 64, Owner::kSupervisor> denied_kills;
+  // By slot index: the last incarnation that the supervisor was not permitted to kill.
+  std::array<Atomic<std::uint32_t, Owner::kSupervisor>, InstanceConfig{}.slot_capacity>
+      denied_kills;
   RecordRing<KillRecord, 250, Owner::kSupervisor> kills;
 
   HistoryState history;

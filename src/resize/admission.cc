@@ -91,7 +91,8 @@ std::optional<ResizeFailure> admit_resize(const SharedState& shared, ResizeOpera
                     format_size(config.min_extent_count * config.extent_size_bytes),
                     format_size(config.max_extent_count * config.extent_size_bytes))};
   }
-  if (operation.is_grow()) {
+  // A resumed grow checks the memory after it has released what it had populated before.
+  if (operation.is_grow() && !operation.request.is_resumed) {
     const Status status = check_grow_memory(shared, operation.get_changed_extents().get_count());
     if (!status) return ResizeFailure{ReasonCode::kInsufficientMemory, status.error().message};
   }

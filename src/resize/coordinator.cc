@@ -13,6 +13,7 @@
 #include "resize/predecessor_monitor.h"
 #include "resize/resize_machine.h"
 #include "resize/restart_hold.h"
+#include "resize/resumed_resize.h"
 #include "resize/usage_aging.h"
 #include "sizing/sizing_monitor.h"
 
@@ -87,6 +88,8 @@ class Coordinator final : public Service {
       const std::optional<ControlReply> reply = request.is_cancellation
                                                     ? handle_cancellation(request)
                                                     : handle_resize(request, index, position);
+      if (request.is_resumed && (reply || operation_.request.is_resumed))
+        shared_.header->resize.is_resumed_request_taken.store(true);
       if (reply) complete_control_request(shared_, waker_, index, position, *reply);
       return reply.has_value();
     });
@@ -114,8 +117,8 @@ class Coordinator final : public Service {
       if (is_finishing || !request.is_asynchronous) return std::nullopt;
       return make_estimate_reply(shared_, operation_, "started");
     }
-    if (!history_.is_loaded()) return reject_while_starting();
-    if (is_finishing) return std::nullopt;
+    if (!history_.is_loaded()) return request.is_resumed ? std::nullopt : reject_while_starting();
+    if (is_finishing || (!request.is_resumed && find_resumed_resize(shared_))) return std::nullopt;
     if (!request.is_dry_run) {
       if (const auto entry = history_.find_request(request.request_id)) {
         return make_outcome_reply(*entry);
@@ -168,6 +171,7 @@ class Coordinator final : public Service {
   }
 
   std::optional<ControlReply> handle_cancellation(const ResizeRequest& request) {
+    if (find_resumed_resize(shared_)) return std::nullopt;
     const std::string_view id = request.request_id.get_text();
     const bool is_finishing = operation_.phase >= ResizePhase::kRecord;
     if (operation_.phase == ResizePhase::kIdle || (!id.empty() && !has_current_id(request)) ||

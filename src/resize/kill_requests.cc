@@ -18,9 +18,8 @@ std::vector<SlotIndex> take_kill_requests(const SharedState& shared) {
 }
 
 void report_kill_denied(const SharedState& shared, SlotIndex slot_index, SupervisorView view) {
-  if (is_kill_denied(shared, slot_index)) return;
-  shared.header->resize.denied_kills.append_element(
-      {slot_index, shared.slots[slot_index].incarnation.load()}, view);
+  shared.header->resize.denied_kills.at(slot_index)
+      .store(shared.slots[slot_index].incarnation.load(), view);
 }
 
 void record_kill(const SharedState& shared, int pid, Role role, std::string_view cause,
@@ -46,13 +45,8 @@ void mark_blocking_slots(const SharedState& shared, std::span<const SlotIndex> s
 }
 
 bool is_kill_denied(const SharedState& shared, SlotIndex slot_index) {
-  const auto& denied_kills = shared.header->resize.denied_kills;
-  const SlotOwner owner{slot_index, shared.slots[slot_index].incarnation.load()};
-  for (std::uint64_t position = denied_kills.get_first_position();
-       position < denied_kills.get_count(); ++position) {
-    if (denied_kills.load_element(position) == owner) return true;
-  }
-  return false;
+  const std::uint32_t incarnation = shared.header->resize.denied_kills.at(slot_index).load();
+  return incarnation != 0 && incarnation == shared.slots[slot_index].incarnation.load();
 }
 
 }  // namespace pagepool

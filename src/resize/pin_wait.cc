@@ -16,7 +16,7 @@ constexpr Duration kPinPollInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
-std::vector<SlotOwner> PinWait::find_blocking_owners() const {
+std::optional<std::vector<SlotOwner>> PinWait::find_blocking_owners() const {
   const InstanceConfig& config = shared_.get_config();
   std::vector<std::pair<SlotOwner, HugePageSet>> holders;
   for (const Pin& pin : list_pins(shared_, first_index_, end_index_)) {
@@ -29,6 +29,9 @@ std::vector<SlotOwner> PinWait::find_blocking_owners() const {
 
   const std::size_t max_page_count = get_huge_page_index(config, end_index_ - first_index_) / 4;
   HugePageSet retained_pages;
+  for (const FrameIndex index : list_inherited_pins(shared_, first_index_, end_index_))
+    retained_pages.insert(get_huge_page_index(config, index));
+  if (retained_pages.size() > max_page_count) return std::nullopt;
   std::vector<SlotOwner> owners;
   for (auto& [owner, pages] : holders) {
     std::erase_if(pages, [&](std::uint32_t page) { return retained_pages.contains(page); });
@@ -43,7 +46,9 @@ std::vector<SlotOwner> PinWait::find_blocking_owners() const {
 }
 
 ActivityState PinWait::run_step() {
-  const std::vector<SlotOwner> owners = find_blocking_owners();
+  const std::optional<std::vector<SlotOwner>> blocking_owners = find_blocking_owners();
+  if (!blocking_owners) return {.sleep_duration = kPinPollInterval, .waits_for_pins = true};
+  const std::vector<SlotOwner>& owners = *blocking_owners;
   if (owners.empty()) {
     request_kills(shared_, {});
     last_poll_time_.reset();

@@ -21,8 +21,9 @@ class PinWait : public Activity {
   ActivityState run_step() override;
 
  private:
-  // Returns owners without which the pins are within the limit, ordered by slot.
-  [[nodiscard]] std::vector<SlotOwner> find_blocking_owners() const;
+  // Returns owners without which the pins are within the limit, ordered by slot. Returns nothing if
+  // the pins of earlier starts, which have no owner, exceed it alone.
+  [[nodiscard]] std::optional<std::vector<SlotOwner>> find_blocking_owners() const;
 
   const SharedState& shared_;
   FrameIndex first_index_;

@@ -16,13 +16,14 @@ constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(20);
 }  // namespace
 
 PopulateActivity::PopulateActivity(const SharedState& shared, MappingPacer& pacer,
-                                   const ResizeOperation& operation)
+                                   const ResizeOperation& operation, bool is_continued)
     : shared_(shared),
       config_(shared.get_config()),
       pacer_(pacer),
       operation_(operation),
       initial_usable_count_(shared.header->mapping.usable_extent_count.load()),
       increment_{count_allocatable_extents(shared), count_allocatable_extents(shared)} {
+  if (is_continued) repeated_extent_index_ = operation.populated_extent_count;
   request_chunks(shared_,
                  std::max<std::uint32_t>(operation.target_extent_count, initial_usable_count_));
 }
@@ -119,7 +120,10 @@ ActivityState PopulateActivity::run_step() {
   const double completed_share = 1.0 * operation_.populated_extent_count / extents.get_count();
   // The pool gains nothing from the grow before its first extent.
   const bool is_urgent = operation_.populated_extent_count == 0 && !config_.resize_cpu_percent;
-  population_->get_budget().set_urgency(is_urgent ? 0.5 : 0);
+  const double urgency = is_urgent ? 0.5 : 0;
+  // With pacing, coordinators that are killed in quick succession would never complete that extent.
+  const bool is_repeating = repeated_extent_index_ == operation_.populated_extent_count;
+  population_->get_budget().set_urgency(is_repeating ? 1 : urgency);
   population_->get_budget().report_progress(completed_share,
                                             operation_.start_time + operation_.timeout);
   // Each wake-up costs CPU time too, so a long population is polled less often.

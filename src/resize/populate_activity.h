@@ -14,8 +14,8 @@ namespace pagepool {
 class PopulateActivity : public Activity {
  public:
   // The caller adds ActivityState::populated_extent_count to `operation` after each step.
-  PopulateActivity(const SharedState& shared, MappingPacer& pacer,
-                   const ResizeOperation& operation);
+  PopulateActivity(const SharedState& shared, MappingPacer& pacer, const ResizeOperation& operation,
+                   bool is_continued = false);
 
   ActivityState run_step() override;
   bool stop_threads() override;
@@ -32,7 +32,8 @@ class PopulateActivity : public Activity {
   const InstanceConfig& config_;
   MappingPacer& pacer_;
   const ResizeOperation& operation_;
-  std::optional<Population> population_;  // Empty until the supervisor has answered.
+  std::optional<std::uint32_t> repeated_extent_index_;  // That a predecessor left incomplete.
+  std::optional<Population> population_;                // Empty until the supervisor has answered.
   std::uint32_t initial_usable_count_;
   ExtentRange increment_;  // It starts at the allocation limit, and may be empty.
   std::optional<FrameSweep> initialization_;

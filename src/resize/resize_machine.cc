@@ -66,11 +66,7 @@ ResizeMachine::ResizeMachine(Participant& participant, Waker& waker, const DataP
       operation_(state_.operation.load()) {
   if (operation_.phase == kIdle) return;
   log_info("continuing a resize in phase {}", get_phase_name(operation_.phase));
-  // The memory checks cannot tell what a predecessor left incomplete, so that is released first.
-  if (operation_.phase == kPrepare && operation_.is_grow()) {
-    plan_release(exclude_usable_extents(shared_, operation_.get_unpopulated_extents()));
-  }
-  plan_phase();
+  plan_phase(/*is_continued=*/true);
 }
 
 void ResizeMachine::start_operation(const ResizeOperation& operation) {
@@ -150,6 +146,13 @@ Duration ResizeMachine::advance_operation() {
 }
 
 void ResizeMachine::handle_timeout() {
+  if (waits_for_pins_ && state_.progress.load().waiting_process_count == 0) {
+    return start_rollback(
+        {ReasonCode::kPinTimeout,
+         fmt::format("at timeout={}, pins from before the server's last start kept over a quarter "
+                     "of the removed memory; unpin those pages, or end their processes",
+                     format_duration(operation_.timeout))});
+  }
   if (waits_for_pins_ && shared_.get_config().pin_timeout_action == PinTimeoutAction::kRefuse) {
     return start_rollback(
         {ReasonCode::kPinTimeout,
@@ -206,7 +209,7 @@ ExtentRange ResizeMachine::get_removed_extents() const {
   return {extents.first, std::max(extents.end, mapped_count)};
 }
 
-void ResizeMachine::plan_phase() {
+void ResizeMachine::plan_phase(bool is_continued) {
   // What the previous phase or coordinator asked of the supervisor no longer applies.
   state_.is_barrier_due.store(false);
   request_kills(shared_, {});
@@ -219,7 +222,7 @@ void ResizeMachine::plan_phase() {
           publish_barrier(shared_, BarrierKind::kNone, operation_.target_extent_count);
         PAGEPOOL_FAILPOINT("coordinator.prepare");
       });
-      return operation_.is_grow() ? plan_grow() : plan_drain();
+      return operation_.is_grow() ? plan_grow(is_continued) : plan_drain();
     case kStartBarrier:
       return plan_barrier(BarrierKind::kStart, operation_.old_size.extent_count);
     case kSwitchBarrier:
@@ -241,10 +244,13 @@ void ResizeMachine::plan_phase() {
   }
 }
 
-void ResizeMachine::plan_grow() {
+void ResizeMachine::plan_grow(bool is_continued) {
+  // The memory checks cannot tell what a predecessor left incomplete, so that is released first.
+  if (is_continued || operation_.request.is_resumed)
+    plan_release(exclude_usable_extents(shared_, operation_.get_unpopulated_extents()));
   add_predecessor_wait();
   add_activity<PopulateActivity>("populate", std::ref(shared_), std::ref(mapping_pacer_),
-                                 std::ref(operation_));
+                                 std::ref(operation_), is_continued);
 }
 
 void ResizeMachine::plan_drain() {

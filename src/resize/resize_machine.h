@@ -47,8 +47,9 @@ class ResizeMachine {
 
   [[nodiscard]] Duration advance_operation();
   void enter_phase(ResizePhase phase);
-  void plan_phase();
-  void plan_grow();
+  // `is_continued` means that a predecessor has begun the phase.
+  void plan_phase(bool is_continued = false);
+  void plan_grow(bool is_continued);
   void plan_drain();
   void plan_barrier(BarrierKind kind, std::uint32_t extent_count);
   void plan_commit();

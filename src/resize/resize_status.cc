@@ -6,6 +6,7 @@
 
 #include "resize/admission.h"
 #include "resize/outcome.h"
+#include "resize/resumed_resize.h"
 #include "resize/retained_memory.h"
 #include "sizing/memory_budget.h"
 
@@ -29,8 +30,8 @@ Snapshot take_snapshot(const SharedState& shared) {
   const ResizeState& state = shared.header->resize;
   while (true) {
     const std::uint64_t version = state.operation.get_version();
-    Snapshot snapshot{state.operation.load(), state.progress.load(),
-                      shared.header->barrier.committed.load(),
+    Snapshot snapshot{find_resumed_resize(shared).value_or(state.operation.load()),
+                      state.progress.load(), shared.header->barrier.committed.load(),
                       shared.header->mapping.usable_extent_count.load()};
     const ResizeOperation& operation = snapshot.operation;
     if (!snapshot.progress.describes_phase(operation)) snapshot.progress = {};

@@ -8,6 +8,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "history/history_keeper.h"
 #include "platform/wait.h"
 #include "pool/volume_table.h"
 #include "recovery/instance_directory.h"
@@ -39,6 +40,22 @@ Status check_new_instance(const ServerOptions& options) {
   return {};
 }
 
+// Whoever can open the data directory can lock it, and so prevent every start.
+void restrict_directory_mode(const DataPaths& paths) {
+  const Result<File> directory = File::open_path(paths.data_directory, O_RDONLY | O_DIRECTORY);
+  if (!directory) return;
+  const std::uint32_t mode = get_file_attributes(*directory).value_or(FileAttributes()).mode;
+  if ((mode & (S_IRWXG | S_IRWXO)) == 0 ||
+      !read_manifest({fmt::format("/proc/self/fd/{}", directory->get_descriptor())})) {
+    return;
+  }
+  if (::fchmod(directory->get_descriptor(), mode & ~(S_IRWXG | S_IRWXO)) == 0) return;
+  log_warning("{}",
+              make_system_error(errno, "cannot close '{}' to other users", paths.data_directory)
+                  .value()
+                  .message);
+}
+
 Result<OpenInstance> open_storage(const ServerOptions& options) {
   InstanceOptions instance_options = options.instance;
   instance_options.pool_bytes = get_configured_pool_bytes(options);
@@ -46,7 +63,10 @@ Result<OpenInstance> open_storage(const ServerOptions& options) {
       ::access(instance_options.paths.get_manifest_path().c_str(), F_OK) != 0) {
     PAGEPOOL_TRY(check_new_instance(options));
   }
-  return open_member_instance(instance_options, options.group);
+  restrict_directory_mode(instance_options.paths);
+  PAGEPOOL_ASSIGN(OpenInstance instance, open_member_instance(instance_options, options.group));
+  restrict_directory_mode(instance.paths);  // Of a new instance.
+  return instance;
 }
 
 // Every request touches the header, a slot and the rings. Huge pages save TLB misses there.
@@ -63,6 +83,8 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
                                std::uint32_t adopted_extent_count) {
   const PoolRecord& previous = instance.storage.pool;
   if (record.pool_bytes != previous.pool_bytes) {
+    if (const Status status = record_last_commit(instance.storage.paths, previous); !status)
+      log_warning("{}; the last resize's request id may be forgotten", status.error().message);
     ++record.generation;
     record.request_id = {};
   }

@@ -105,7 +105,9 @@ std::vector<ProcessSnapshot> list_processes(const SharedState& shared,
     const int pid = slot.pid.load();
     const Role role = slot.role.load();
     const std::uint64_t arrived_generation = slot.arrived_generation.load();
-    const std::uint64_t mapped_generation = slot.mapped_generation.load();
+    // The next generation can still be rolled back, and then be committed with another size.
+    const std::uint64_t mapped_generation =
+        std::min<std::uint64_t>(slot.mapped_generation.load(), generation);
     if (slot.incarnation.load() != incarnation) continue;
     ProcessSnapshot& process = add_process(pid, get_role_name(role));
     process.generation = std::min(process.generation, arrived_generation);

@@ -1,13 +1,15 @@
 #include "supervisor/restart/saved_clients.h"
 
 #include "platform/memory_file.h"
+#include "resize/resumed_resize.h"
 #include "supervisor/restart/saved_connection.h"
 
 namespace pagepool {
 namespace {
 
 SavedResize save_resize(const RunningInstance& instance) {
-  const ResizeOperation operation = instance.shared.header->resize.operation.load();
+  const ResizeOperation operation = find_resumed_resize(instance.shared)
+                                        .value_or(instance.shared.header->resize.operation.load());
   if (operation.phase == ResizePhase::kIdle) return {};
   const ChannelIndex index = operation.channel_index;
   const bool is_awaited =
@@ -24,14 +26,24 @@ SavedResize save_resize(const RunningInstance& instance) {
 // The connection that waits on the channel, if any, sees this as its own submission.
 void submit_saved_resize(const SharedState& shared, const Waker& waker, ChannelIndex index,
                          const SavedResize& saved) {
-  submit_control_request(
-      shared, waker, index, ServiceId::kCoordinator, /*tag=*/0,
-      ResizeRequest{.is_asynchronous = saved.is_asynchronous,
-                    .size_bytes = saved.size_bytes,
-                    .timeout = std::max(TimePoint(Duration(saved.deadline_ns)) - get_time(),
-                                        Duration::zero()),
-                    .expected_generation = saved.generation,
-                    .request_id = RequestId(saved.request_id)});
+  const TimePoint now = get_time();
+  const Duration timeout = std::max(TimePoint(Duration(saved.deadline_ns)) - now, Duration::zero());
+  const ResizeRequest request{.is_asynchronous = saved.is_asynchronous,
+                              .is_resumed = true,
+                              .size_bytes = saved.size_bytes,
+                              .timeout = timeout,
+                              .expected_generation = saved.generation,
+                              .request_id = RequestId(saved.request_id)};
+  shared.header->resize.resumed_operation = {
+      .phase = ResizePhase::kPrepare,
+      .request = request,
+      .channel_index = index,
+      .request_position = shared.channels[index].mailbox.completed_count.load(),
+      .old_size = shared.header->barrier.committed.load(),
+      .target_extent_count = saved.size_bytes / shared.get_config().extent_size_bytes,
+      .start_time = now,
+      .timeout = timeout};
+  submit_control_request(shared, waker, index, ServiceId::kCoordinator, /*tag=*/0, request);
 }
 
 }  // namespace
