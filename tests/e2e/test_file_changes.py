@@ -64,7 +64,11 @@ def fetch_health(server):
 
 
 def wait_for_report(server, expected_text):
-    wait_until(lambda: expected_text in fetch_health(server)[1], expected_text, REPORT_TIMEOUT_S)
+    wait_until(
+        lambda: expected_text in (server.get_status()["file_error"] or ""),
+        expected_text,
+        REPORT_TIMEOUT_S,
+    )
     assert fetch_health(server)[0] == 503
     wait_until(lambda: expected_text in server.read_log(), expected_text, REPORT_TIMEOUT_S)
     assert expected_text in server.get_status()["file_error"]

@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "protocol/encoder.h"
+#include "registry/channels.h"
 #include "server/commands/arguments.h"
 #include "server/commands/commands.h"
 
@@ -65,8 +66,11 @@ std::string describe_connection(const ServerState& server, const ConnectionRecor
   if (sequence == 0 || record.is_closed.load()) return "";
   const ConnectionOrigin origin = record.origin.load();
   const std::string line = fmt::format(
-      "id={} addr={} name={} age={} flags=N db=0 tot-mem={}\n", make_client_id(server, sequence),
-      origin.peer.get_text(), escape_client_name(record.name.load().get_text()),
+      // redis-py requires the fields after tot-mem.
+      "id={} addr={} name={} age={} flags=N db=0 tot-mem={} idle=0 sub=0 psub=0 multi=-1 qbuf=0 "
+      "qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0\n",
+      make_client_id(server, sequence), origin.peer.get_text(),
+      escape_client_name(record.name.load().get_text()),
       (get_time() - origin.accept_time) / std::chrono::seconds(1), record.get_buffer_bytes());
   return record.accept_sequence.load() == sequence && !record.is_closed.load() ? line : "";
 }
@@ -131,6 +135,7 @@ CommandResult run_client_kill(Request& request) {
     has_incomplete_requests |=
         channel.completed_count.load() < record.final_write_count.load() ||
         channel.mailbox.completed_count.load() < record.final_control_count.load();
+    if (has_undecided_request(environment.shared, channel)) return make_undecided_request_error();
   }
   if (state.step_index == 0) {
     state.step_index = 1 + open_count;

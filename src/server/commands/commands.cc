@@ -86,7 +86,9 @@ bool check_command(const ServerCommand* command, Request& request) {
   if (command == nullptr) {
     request.write_error_line(fmt::format("ERR unknown command {}; COMMAND LIST names all",
                                          quote_argument(request.arguments[0])));
-  } else if (request.state.access_level < command->access_level) {
+  } else if (request.state.access_level < command->access_level &&
+             // A restart can revoke the access of its own caller.
+             (command->run != run_pool_restart || request.state.request.step_index == 0)) {
     request.write_error_line(
         request.state.access_level == kNone
             ? "NOAUTH Authentication required."

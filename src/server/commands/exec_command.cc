@@ -176,8 +176,14 @@ class TransactionRun {
   // Yields, so that the consumption of a rejected write is committed before the next submission.
   CommandResult schedule_retry() {
     const std::uint64_t now_ns = get_time().time_since_epoch().count();
-    if (progress_.operand == 0) progress_.operand = now_ns + kConflictTimeout.count();
-    if (now_ns < progress_.operand) return CommandStatus::kYielding;
+    // The operand is the deadline, and its lowest bits count the attempts: a restart or a slow disk
+    // can use up the time without any conflict.
+    constexpr std::uint64_t kMinAttemptCount = 64;
+    if (progress_.operand == 0)
+      progress_.operand = round_up(now_ns + kConflictTimeout.count(), kMinAttemptCount);
+    const bool has_attempts_left = (progress_.operand + 1) % kMinAttemptCount != 0;
+    if (has_attempts_left) ++progress_.operand;
+    if (has_attempts_left || now_ns < progress_.operand) return CommandStatus::kYielding;
     return make_error(ErrorCode::kConflict,
                       "the transaction had no effect: other clients kept changing the pages that "
                       "it reads for {}; repeat it, or read those pages outside it",

@@ -36,6 +36,12 @@ Status Request::check_connection() const {
   return {};
 }
 
+void Request::discard_output(std::uint32_t offset_bytes) {
+  get_record().allocated_output_bytes.store_maximum(
+      round_up(state.output_end, kRetainedBufferBytes));
+  state.output_end = offset_bytes;
+}
+
 CommandStatus Request::write_encoded(std::string_view bytes) {
   set_output_end(std::copy(bytes.begin(), bytes.end(), get_output_end()));
   return CommandStatus::kComplete;

@@ -88,6 +88,8 @@ struct Request {
   }
   [[nodiscard]] char* get_output_end() const { return output_buffer + state.output_end; }
   void set_output_end(const char* end) { state.output_end = end - output_buffer; }
+  // Removes the output from `offset_bytes` on, and records its memory so that a trim frees it.
+  void discard_output(std::uint32_t offset_bytes);
 
   // Fails if the client has closed the connection. It may since have sent a newer write on another
   // one, so call this directly before a command takes effect.

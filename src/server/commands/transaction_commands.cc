@@ -28,9 +28,9 @@ CommandResult count_command_pages(const ServerCommand& command, Request& request
   TransactionState& transaction = request.state.transaction;
   switch (command.kind) {
     case CommandKind::kQuery: {
-      const char* output_end = request.get_output_end();
+      const std::uint32_t output_end = request.state.output_end;
       CommandResult result = command.run(request);
-      request.set_output_end(output_end);
+      request.discard_output(output_end);
       return result;
     }
     case CommandKind::kWrite: {

@@ -54,8 +54,10 @@ std::optional<std::string> find_health_problem(const SharedState& shared,
     return fmt::format("writes have stopped: {}", std::strerror(write_errno));
   }
   const FileStatus& files = shared.header->log.files;
-  if (const std::string error = files.describe_current_error(); !error.empty()) {
-    return (files.stops_writes() ? "writes have stopped: " : "") + error;
+  // The listener needs no password, so it must not name the volume or the path.
+  if (!files.describe_current_error().empty()) {
+    return fmt::format("{}a file of the instance has changed; see file_error in 'pagepool status'",
+                       files.stops_writes() ? "writes have stopped: " : "");
   }
   if (const Duration delay = get_supervisor_delay(server); delay > kMaxSupervisorDelay) {
     return fmt::format("the supervisor, pid {}, has not run for {}, so no client can connect",

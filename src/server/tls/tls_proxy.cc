@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "platform/socket.h"
+#include "platform/socket_transfer.h"
 #include "server/peer_server.h"
 #include "server/socket_pair.h"
 
@@ -37,9 +38,11 @@ class TlsConnection final : public PeerConnection {
       has_advanced |= !is_finished_ && relay_replies();
     }
     if (is_finished_) return PeerState::kFinished;
-    // After the handshake, the worker enforces the timeout for authentication.
-    return plain_socket_.is_valid() && replies_.pending.empty() ? PeerState::kIdle
-                                                                : PeerState::kWaitingForPeer;
+    // From the handshake until it closes the connection, the worker enforces the timeouts.
+    const bool has_worker =
+        plain_socket_.is_valid() &&
+        (replies_.pending.empty() || !is_socket_disconnected(plain_socket_.get()));
+    return has_worker ? PeerState::kIdle : PeerState::kWaitingForPeer;
   }
 
  private:

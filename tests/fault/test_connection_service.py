@@ -1,0 +1,129 @@
+"""Connections whose client, worker or supervisor is slow or late."""
+
+import contextlib
+import socket
+import ssl
+import time
+from pathlib import Path
+
+import pytest
+import redis
+
+from e2e.test_tls import options  # noqa: F401
+from fault.raw_connection import RawConnection
+from fault.recorded_connection import encode_command, read_reply
+from harness.background import BackgroundLoop
+from harness.cgroups import create_cgroup
+from harness.group import get_replication
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.pages import MIB, ZERO_PAGE, make_page, read_write_ids, write_pages
+from harness.processes import get_segment_memory_bytes, pause_processes
+from harness.server import reserve_port
+from harness.server_log import get_logged_port
+from harness.wait import wait_until
+
+
+def test_redis_py_parses_client_info(client):
+    assert client.client_info()["id"] == client.client_id()
+
+
+def test_discarded_reply_frees_its_memory(server):
+    server.resize_pool("192MiB")  # The pool is then populated.
+    with RawConnection(server) as connection:
+        connection.execute_command("PING")
+        initial_bytes = get_segment_memory_bytes(server.process.pid)
+        connection.execute_pipeline(("MULTI",), ("ECHO", bytes(16 * MIB)), ("DISCARD",))
+        wait_until(lambda: get_segment_memory_bytes(server.process.pid) < initial_bytes + 12 * MIB)
+
+
+def test_tls_client_may_pause_within_a_reply(start_server, options):  # noqa: F811
+    server = start_server(password="full-secret", **options)
+    context = ssl.create_default_context(cafile=options["tls_certificate_file"])
+    plain_socket = socket.create_connection(("127.0.0.1", get_logged_port(server, "TLS")))
+    with context.wrap_socket(plain_socket, server_hostname="127.0.0.1") as connection:
+        for command in [("AUTH", "full-secret"), ("PAGE.SCAN", "main", 0, 4096)]:
+            connection.sendall(encode_command(command))
+        time.sleep(6.5)
+        stream = connection.makefile("rb")
+        assert [read_reply(stream), read_reply(stream)] == ["OK", [ZERO_PAGE] * 4096]
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError,
+    strict=True,
+    reason="the server cannot tell a TCP close from a half-close, and runs the late request",
+)
+def test_request_that_arrives_with_a_close_replaces_no_newer_write(start_server):
+    server = start_server(workers=1, stall_timeout="1h")
+    old_connection = RawConnection(server)
+    old_id = old_connection.execute_command("CLIENT", "ID")
+    client = server.connect()
+    write_pages(client, [0], 2)
+    with pause_processes(server.get_pids("worker")), old_connection:
+        old_connection.send_commands(("SET", "main:0", make_page(0, 1)))
+    wait_until(lambda: not client.client_list(client_id=[str(old_id)]), "the old connection's end")
+    with mark_bug_assertion():
+        assert read_write_ids(client, [0]) == [2]
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="nothing resumes a stopped supervisor"
+)
+def test_new_client_is_served_while_the_supervisor_is_stopped(server):
+    with pause_processes([server.process.pid]), mark_bug_assertion(redis.TimeoutError):
+        assert server.connect(socket_timeout=4).get("main:0") == ZERO_PAGE
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError,
+    strict=False,
+    reason="a connection stays with a worker that is frozen in sendmmsg; hitting that is a race",
+)
+def test_connection_leaves_a_worker_that_is_frozen_in_a_send(start_server):
+    sendmmsg_number = "307"
+    server = start_server(workers=1, stall_timeout="2s")
+    [pid] = server.get_pids("worker")
+    client = server.connect()
+    reader = BackgroundLoop(lambda: client.execute_command("PAGE.SCAN", "main", 0, 256), 0)
+    with create_cgroup("freezer") as cgroup:
+        state_path = cgroup.directory / "freezer.state"
+        (cgroup.directory / "cgroup.procs").write_text(str(pid))
+        try:
+            with reader:
+                deadline = time.monotonic() + 5
+                while time.monotonic() < deadline:
+                    state_path.write_text("THAWED")
+                    time.sleep(0.001)
+                    state_path.write_text("FROZEN")
+                    wait_until(lambda: state_path.read_text() == "FROZEN\n", interval_s=0)
+                    if Path(f"/proc/{pid}/syscall").read_text().split()[0] == sendmmsg_number:
+                        break
+                with mark_bug_assertion(TimeoutError):
+                    reader.wait_for_steps(2, timeout_s=6)
+        finally:
+            state_path.write_text("THAWED")
+            server.kill()
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="members and clients share 256 TLS connections"
+)
+def test_member_joins_while_clients_use_all_tls_connections(create_member, options):  # noqa: F811
+    context = ssl.create_default_context(cafile=options["tls_certificate_file"])
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(reserve_port()).getsockname()[1] for _ in range(2)]
+        options |= {"peer_ca_file": options["tls_certificate_file"], "password": "full-secret"}
+        primary, standby = (
+            create_member(
+                init=port == ports[0], min_copies=1, **options | {"tls_listen": f"127.0.0.1:{port}"}
+            )
+            for port in ports
+        )
+        primary.start()
+        for _ in range(256):
+            plain_socket = socket.create_connection(("127.0.0.1", ports[0]))
+            connection = context.wrap_socket(plain_socket, server_hostname="127.0.0.1")
+            stack.enter_context(connection).sendall(encode_command(("AUTH", "full-secret")))
+        standby.start()
+        with mark_bug_assertion(TimeoutError):
+            wait_until(lambda: get_replication(standby)["role"] == "standby", timeout_s=8)
