@@ -26,7 +26,7 @@ class Acceptor {
   [[nodiscard]] std::vector<int> list_silent_sockets() const;
   // Whether a connection waits for the lookup of its user's groups.
   [[nodiscard]] bool has_undecided_connections() const {
-    return authorizer_ && authorizer_->get_descriptor_count() != 0;
+    return authorizer_ && authorizer_->has_undecided_connections();
   }
 
   // Returns the largest worker count that the descriptor limit allows beside the current clients.

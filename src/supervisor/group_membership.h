@@ -22,6 +22,9 @@ class GroupMembership {
   void check_user(uid_t user_id, FileDescriptor socket);
 
   [[nodiscard]] std::size_t get_descriptor_count() const;
+  [[nodiscard]] bool has_waiting_sockets() const {
+    return get_descriptor_count() > lookups_.size();
+  }
 
  private:
   struct Lookup {

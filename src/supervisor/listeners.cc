@@ -74,8 +74,30 @@ std::vector<SocketAddress> list_addresses(const ServerOptions& options) {
                                           options.tls_address,
                                           {.path = options.socket_path},
                                           {.path = options.instance.paths.get_socket_path()}};
+  if (resolve_path(options.socket_path) == resolve_path(addresses.back().path))
+    addresses.pop_back();
   std::erase(addresses, SocketAddress());
   return addresses;
+}
+
+// Without `group_id`, revokes the access that the previous start granted to an inherited socket.
+Status set_socket_group(const std::string& path, std::optional<std::uint32_t> group_id) {
+  // Whoever owns the directory could have replaced the socket by a link.
+  const File file(FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)), path);
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
+  if (!group_id && (attributes.mode & S_IRWXG) == 0) return {};
+  if (!S_ISSOCK(attributes.mode) || attributes.link_count != 1)
+    return make_error(ErrorCode::kIo, "the socket {} was replaced or has another link", path);
+  const std::string opened_path = fmt::format("/proc/self/fd/{}", file.get_descriptor());
+  if (group_id && ::chown(opened_path.c_str(), -1, *group_id) != 0) {
+    return make_system_error(
+        errno,
+        "cannot give --socket-group {}, of which the server's user must be a member, access to {}",
+        *group_id, path);
+  }
+  if (::chmod(opened_path.c_str(), group_id ? 0660 : 0600) != 0)
+    return make_system_error(errno, "cannot set the mode of socket {}", path);
+  return {};
 }
 
 // A Unix socket whose file was removed is created again.
@@ -184,13 +206,7 @@ Status Listeners::open_unix_socket(const DataPaths& paths, const std::string& pa
                   }));
   PAGEPOOL_ASSIGN(PinnedPath file, PinnedPath::pin_file(path));
   socket_files.push_back(std::move(file));
-  if (group_id && (::chown(path.c_str(), -1, *group_id) != 0 || ::chmod(path.c_str(), 0660) != 0)) {
-    return make_system_error(
-        errno,
-        "cannot give --socket-group {}, of which the server's user must be a member, access to {}",
-        *group_id, path);
-  }
-  return {};
+  return set_socket_group(path, group_id);
 }
 
 void Listeners::close_sockets() {

@@ -19,6 +19,9 @@ class PeerAuthorizer {
 
   // Returns the number of descriptors that undecided connections occupy.
   [[nodiscard]] std::size_t get_descriptor_count() const;
+  [[nodiscard]] bool has_undecided_connections() const {
+    return membership_ && membership_->has_waiting_sockets();
+  }
 
  private:
   void apply_membership(FileDescriptor socket, uid_t user_id, const Result<bool>& is_member);

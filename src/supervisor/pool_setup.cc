@@ -117,8 +117,11 @@ Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& pre
   const bool may_reduce = options.huge_pages == HugePagePolicy::kHugetlb && !is_new_size;
   PAGEPOOL_TRY(configure_memory(options, limits, may_reduce ? 0 : record.pool_bytes, config));
   const auto check_size = [&]() -> Status {
-    PAGEPOOL_TRY(check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
-                                   options.worker_count + count_running_services(config)));
+    // A restart allocates nothing for a pool that has served until now.
+    if (!options.instance.is_restart || record.pool_bytes > chunks.resident_bytes) {
+      PAGEPOOL_TRY(check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
+                                     options.worker_count + count_running_services(config)));
+    }
     return check_commit_headroom(
         InstanceMemory::compute_commit_bytes(config, record.pool_bytes, chunks));
   };

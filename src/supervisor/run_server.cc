@@ -3,10 +3,13 @@
 #include "base/log.h"
 #include "platform/wait.h"
 #include "recovery/borrowed_log_space.h"
+#include "recovery/instance_directory.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/orphaned_processes.h"
 #include "supervisor/process_control.h"
 #include "supervisor/resource_limits.h"
+#include "supervisor/restart/access_revocation.h"
+#include "supervisor/restart/start_locks.h"
 #include "supervisor/restart/successor.h"
 #include "supervisor/roles.h"
 #include "supervisor/service_manager.h"
@@ -61,20 +64,25 @@ Status run_server(ServerOptions options) {
   if (predecessor) set_log_descriptor(previous_log.get());
   PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
   PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));
+  FileDescriptor restart_lock(predecessor ? predecessor->restart_lock_descriptor : -1);
+  const bool is_group_revoked = predecessor && is_socket_group_revoked(*predecessor, options);
   Listeners listeners;
   if (predecessor) {
     listeners.inherit_sockets(*predecessor, options);
     options.instance.allow_creation = false;
+    options.instance.is_restart = true;
   } else {
     kill_orphaned_processes(options.instance.paths);
   }
   PAGEPOOL_TRY(listeners.open_outside_data_directory(options));
   PAGEPOOL_ASSIGN(LogPipe log_pipe, LogPipe::create());
   PAGEPOOL_ASSIGN(const RunningInstance instance, start_instance(options));
+  restart_lock.reset();
   if (predecessor && predecessor->memory_holder_pid != 0)
     send_kill_signal(predecessor->memory_holder_pid);
   PAGEPOOL_TRY(run_with_log_space(instance.storage.paths, instance.shared,
                                   [&] { return listeners.open_inside_data_directory(options); }));
+  if (predecessor) revoke_connections(*predecessor, options, listeners, is_group_revoked);
   PAGEPOOL_ASSIGN(FileDescriptor signals, open_signal_descriptor());
 
   const auto report_readiness = [&] {
@@ -94,6 +102,7 @@ Status run_server(ServerOptions options) {
        .report_stop = [] { notify_service_manager("STOPPING=1"); },
        .close_log = close_log,
        .start_preflight = start_preflight,
+       .check_start_locks = [&] { return check_start_locks(instance); },
        .predecessor = std::move(predecessor)});
   set_log_descriptor(log_pipe.write_end.get());
   previous_log.reset();
@@ -103,6 +112,8 @@ Status run_server(ServerOptions options) {
   std::optional<Handover>& handover = supervisor.get_handover();
   if (!handover) return supervisor.get_result();
   handover->log_descriptor = log_pipe.write_end.get();
+  const Result<File> lock = lock_directory_for_restart(instance.storage.paths);
+  if (lock) handover->restart_lock_descriptor = lock->get_descriptor();
   return execute_successor(std::move(*handover), instance.shared);
 }
 

@@ -2,10 +2,13 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "pool/deferred_pages.h"
 #include "pool/frame_holder.h"
+#include "recovery/replaced_files.h"
 #include "registry/pool_chunks.h"
 #include "registry/service.h"
 #include "registry/slots.h"
+#include "resize/resumed_resize.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/previous_memory.h"
 #include "supervisor/restart/saved_clients.h"
@@ -21,6 +24,15 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(2);
 constexpr Duration kFlushTimeout = std::chrono::milliseconds(500);
 // A process in uninterruptible sleep can outlast this. The next start waits for its file locks.
 constexpr Duration kExitTimeout = std::chrono::seconds(10);
+// Outlasts a disk wait of 30 s. With kExitTimeout it stays below the 90 s that systemd allows.
+constexpr Duration kDeferredWriteTimeout = std::chrono::seconds(60);
+constexpr Duration kHistoryLoadTimeout = std::chrono::milliseconds(500);
+
+// These need the listeners, or would report the removal of their files.
+bool ends_with_listeners(std::string_view name) {
+  return name == get_role_name(Role::kWorker) || name == kFileMonitorName || name == kMetricsName ||
+         name == kTlsProxyName;
+}
 
 }  // namespace
 
@@ -47,6 +59,7 @@ Supervisor::Supervisor(const ServerOptions& options, const RunningInstance& inst
   } else {
     result_ = Failure(watch.error());
   }
+  phase_deadline_ = get_time() + kHistoryLoadTimeout;
   server_.client_id_epoch.store(shared_.get_config().start_epoch);
   if (environment_.predecessor && environment_.predecessor->was_primary)
     shared_.header->group.resumption_deadline.store(get_boot_time() + kPrimaryRestartTimeout);
@@ -58,6 +71,11 @@ std::optional<Duration> Supervisor::run_step() {
   if (phase_ <= Phase::kServing) return serve_clients();
   if (phase_ == Phase::kStopped) return std::nullopt;
   handle_signals();
+  if (phase_ < Phase::kEndingProcesses && get_time() < deferred_write_deadline_ &&
+      has_volatile_writes()) {
+    loop_.dispatch_events(get_time());
+    return supervise_processes(kRetryInterval);
+  }
   if (get_time() < phase_deadline_ && !is_stop_phase_complete()) return kRetryInterval;
   enter_stop_phase(static_cast<Phase>(static_cast<int>(phase_) + 1));
   return Duration::zero();
@@ -71,7 +89,9 @@ Duration Supervisor::serve_clients() {
     if (!environment_.predecessor || shared_.header->is_format_upgrade_pending.load())
       result_ = status;
     const std::uint32_t worker_count = environment_.predecessor ? kRestartWorkerCount : UINT32_MAX;
-    if (result_ && (!status || processes_.are_running(worker_count))) result_ = begin_serving();
+    const bool is_ready = processes_.are_running(worker_count) &&
+                          (get_time() >= phase_deadline_ || !is_resize_state_incomplete());
+    if (result_ && (!status || is_ready)) result_ = begin_serving();
   }
   if (is_stop_requested_ || !result_) {
     enter_stop_phase(Phase::kFlushingWrites);
@@ -97,7 +117,9 @@ Status Supervisor::begin_serving() {
   PAGEPOOL_TRY(complete_format_upgrade(instance_.storage.paths, shared_));
   for (const ServiceDefinition& service : kServiceDefinitions) waker_.wake_service(service.id);
   restart_controller_.emplace(options_, instance_, listeners_, waker_, processes_, router_,
-                              *acceptor_, environment_.start_preflight);
+                              *acceptor_, environment_.start_preflight,
+                              environment_.check_start_locks);
+  has_served_ = true;
   environment_.report_readiness();
   if (const std::optional<Handover> predecessor = std::exchange(environment_.predecessor, {})) {
     for (const int descriptor : predecessor->silent_descriptors)
@@ -172,13 +194,12 @@ void Supervisor::enter_stop_phase(Phase phase) {
       shared_.header->restart.stage.store(RestartStage::kDraining);
       restart_controller_.reset();
       acceptor_.reset();
-      // It would report the removal of the socket files.
-      processes_.kill_children([](std::string_view name) { return name == kFileMonitorName; });
-      listeners_.close_sockets();
       environment_.report_stop();
-      processes_.kill_children(
-          [](std::string_view name) { return name == get_role_name(Role::kWorker); });
+      processes_.suspend_roles(ends_with_listeners);
+      listeners_.close_sockets();
       final_writes_.emplace(shared_, waker_);
+      deferred_write_deadline_ = get_time() + kDeferredWriteTimeout;
+      initial_discarded_lsn_ = shared_.header->deferred.discarded_lsn.load();
       break;
     case Phase::kAwaitingIdleMarker:
       timeout = kMaxServiceSleep;
@@ -189,6 +210,7 @@ void Supervisor::enter_stop_phase(Phase phase) {
       timeout = kExitTimeout;
       break;
     case Phase::kFlushingLog:
+      if (has_served_) result_ = record_log_end();
       release_instance_memory(shared_);
       log_info("stopped");
       environment_.close_log();
@@ -202,6 +224,32 @@ void Supervisor::enter_stop_phase(Phase phase) {
   phase_deadline_ = get_time() + timeout;
 }
 
+Status Supervisor::record_log_end() {
+  const DataPaths& paths = instance_.storage.paths;
+  // A process that has not exited can hold the lock of the manifest.
+  if (have_processes_ended()) {
+    if (const Status status = persist_progress(paths, shared_); !status)
+      log_warning("cannot record the end of the log: {}", status.error().message);
+  }
+  if (!has_volatile_writes() &&
+      shared_.header->deferred.discarded_lsn.load() == initial_discarded_lsn_) {
+    return {};
+  }
+  return make_error(ErrorCode::kIo,
+                    "deferred writes may be lost: the log did not store them within {} of the "
+                    "stop; check the disk of '{}'",
+                    format_duration(kDeferredWriteTimeout), paths.get_log_path());
+}
+
+bool Supervisor::has_volatile_writes() const {
+  const DeferredPages pages(shared_);
+  return !pages.is_empty() && pages.get_end_lsn() > shared_.header->log.durable_lsn.load();
+}
+
+bool Supervisor::is_resize_state_incomplete() const {
+  return !shared_.header->resize.history.is_loaded.load() || find_resumed_resize(shared_);
+}
+
 bool Supervisor::is_stop_phase_complete() {
   const LogState& log = shared_.header->log;
   switch (phase_) {
@@ -210,7 +258,7 @@ bool Supervisor::is_stop_phase_complete() {
     case Phase::kFlushingIdleMarker:
       return log.durable_batch_count.load() == log.recorded_batch_count.load();
     case Phase::kEndingProcesses:
-      return processes_.get_child_count() == (get_logger_pid() != 0 ? 1 : 0);
+      return have_processes_ended();
     case Phase::kFlushingLog:
     case Phase::kEndingLogger:
       return get_logger_pid() == 0;

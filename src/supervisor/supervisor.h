@@ -21,6 +21,7 @@ struct SupervisorEnvironment {
   std::function<void()> report_stop;
   std::function<void()> close_log;  // Closes `log_descriptor`, which makes the logger exit.
   PreflightStarter start_preflight;
+  std::function<Status()> check_start_locks = [] { return Status(); };
   std::optional<Handover> predecessor;  // If this start completes a restart.
 };
 
@@ -40,7 +41,7 @@ class Supervisor {
     return phase_ <= Phase::kServing ? loop_.get_descriptor() : -1;
   }
 
-  // Returns the error that prevented the start, if there was one.
+  // Returns the error that prevented the start or made the stop lose writes, if there was one.
   [[nodiscard]] const Status& get_result() const { return result_; }
 
   // Returns the record for the next instance if a restart has ended this one. Its descriptors are
@@ -49,7 +50,7 @@ class Supervisor {
 
  private:
   // In this order; a failed start skips kServing. Every process can be killed at any instruction,
-  // so a stop needs no cooperation from them, and each of its phases also ends at a deadline.
+  // so each phase of a stop also ends at a deadline. Only deferred writes extend that.
   enum class Phase : std::uint8_t {
     kStarting,        // Until every service and worker has joined.
     kServing,         // Until a stop signal. A restart continues with kStopped.
@@ -71,6 +72,15 @@ class Supervisor {
   void release_liveness();
   void enter_stop_phase(Phase phase);
   [[nodiscard]] bool is_stop_phase_complete();
+  [[nodiscard]] bool have_processes_ended() const {
+    return processes_.get_child_count() == (get_logger_pid() != 0 ? 1 : 0);
+  }
+  // Lets the next start detect an older log. Fails if the stop loses deferred writes.
+  Status record_log_end();
+  // Whether a deferred write has returned, and the end of the wal_writer would lose it.
+  [[nodiscard]] bool has_volatile_writes() const;
+  // Whether the status would omit a resize or an outcome, because the history is being read.
+  [[nodiscard]] bool is_resize_state_incomplete() const;
   [[nodiscard]] int get_logger_pid() const {
     return server_.auxiliary_processes.front().pid.load();
   }
@@ -96,7 +106,10 @@ class Supervisor {
   std::vector<SlotIndex> hangup_slots_;  // Slots whose owners have probably ended.
   Phase phase_ = Phase::kStarting;
   TimePoint phase_deadline_;
+  TimePoint deferred_write_deadline_;  // Of a stop.
+  Lsn initial_discarded_lsn_ = 0;      // When the stop began.
   TimePoint next_check_time_;
+  bool has_served_ = false;
   bool is_stop_requested_ = false;
   Status result_;
 };

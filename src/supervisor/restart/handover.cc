@@ -33,18 +33,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedConnection, descriptor, acc
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResize, size_bytes, deadline_ns, generation,
                                                 request_id, is_asynchronous, accept_sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedListener, address, descriptor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Passwords, full, control)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     Handover, version, release, start_token, witness_path, uses_hugetlb, layout_fingerprint,
     has_attached_processes, listeners, tls_supervisor_descriptor, tls_proxy_descriptor,
     log_descriptor, memory_holder_pid, restart_number, requested_restart_number, start_time_ns,
     pause_time_ns, configured_worker_count, worker_count, client_id_epoch,
     accepted_connection_count, buffer_descriptor, buffer_file_size_bytes, connections,
-    silent_descriptors, resize, was_primary)
+    silent_descriptors, resize, was_primary, passwords, restart_lock_descriptor)
 
 std::vector<int> Handover::list_descriptors() const {
   std::vector<int> descriptors = silent_descriptors;
-  descriptors.insert(descriptors.end(), {tls_supervisor_descriptor, tls_proxy_descriptor,
-                                         log_descriptor, buffer_descriptor});
+  descriptors.insert(descriptors.end(),
+                     {tls_supervisor_descriptor, tls_proxy_descriptor, log_descriptor,
+                      buffer_descriptor, restart_lock_descriptor});
   for (const SavedListener& listener : listeners) descriptors.push_back(listener.descriptor);
   for (const SavedConnection& connection : connections)
     descriptors.push_back(connection.descriptor);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "layout/connection.h"
+#include "server/commands/passwords.h"
 
 // What a supervisor passes to the binary that it executes. docs/restart.md has the rules for
 // changing it. Times are nanoseconds of the monotonic clock, and descriptors are numbers in the
@@ -116,6 +117,7 @@ struct Handover {
   int tls_supervisor_descriptor = -1;
   int tls_proxy_descriptor = -1;
   int log_descriptor = -1;
+  int restart_lock_descriptor = -1;  // From lock_directory_for_restart().
   int memory_holder_pid = 0;
 
   std::uint64_t restart_number = 0;
@@ -130,6 +132,7 @@ struct Handover {
   std::uint64_t buffer_file_size_bytes = 0;
   std::vector<SavedConnection> connections;
   std::vector<int> silent_descriptors;  // Unix connections that have sent nothing yet.
+  Passwords passwords;                  // With which the connections have authenticated.
   SavedResize resize;
   bool was_primary = false;
 };

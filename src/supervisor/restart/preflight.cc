@@ -1,8 +1,11 @@
 #include "supervisor/restart/preflight.h"
 
 #include "layout/fingerprint.h"
+#include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
+#include "recovery/replaced_files.h"
 #include "recovery/start_token.h"
+#include "replication/member_directory.h"
 #include "sizing/memory_budget.h"
 #include "storage/space_reservation.h"
 #include "storage/volume_store.h"
@@ -70,7 +73,10 @@ Result<Manifest> check_storage(const InstanceOptions& options, const Handover& h
       "--wal-dir",
       options.paths.log_directory.empty() || options.paths.log_directory == paths.log_directory));
   PAGEPOOL_TRY(require_unchanged("--witness-file", paths.witness_path == handover.witness_path));
-  PAGEPOOL_TRY(read_witness(paths.witness_path));
+  PAGEPOOL_TRY(check_no_file_is_saved(paths));
+  PAGEPOOL_TRY(check_witness_is_unshared(paths));
+  PAGEPOOL_TRY(
+      check_witness_is_writable(paths.witness_path, {record.instance_id, record.start_epoch}));
   PAGEPOOL_TRY(check_volumes(paths, record, options.volumes));
   return manifest;
 }
@@ -109,6 +115,7 @@ Status check_successor_options(const ServerOptions& options, const Handover& han
   PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
   PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));
   PAGEPOOL_ASSIGN(const Manifest manifest, check_storage(options.instance, handover));
+  PAGEPOOL_TRY(check_member_directory(options.instance, options.group));
   PAGEPOOL_TRY(check_added_memory(options, manifest, handover.uses_hugetlb));
   return check_new_listeners(options, handover.listeners);
 }

@@ -81,7 +81,11 @@ std::optional<Handover> RestartController::run_step() {
   handover.start_time_ns = attempt_.start_time.time_since_epoch().count();
   handover.pause_time_ns = attempt_.wait_start_time.time_since_epoch().count();
   handover.configured_worker_count = options_.worker_count;
-  handover.was_primary = shared_.header->group.serving_term.load() != 0;
+  handover.passwords = options_.passwords;
+  const GroupState& group = shared_.header->group;
+  // The previous restart may not have led to a new term yet.
+  handover.was_primary =
+      group.serving_term.load() != 0 || get_boot_time() < group.resumption_deadline.load();
   handover.silent_descriptors = acceptor_.list_silent_sockets();
   save_clients(instance_, router_, handover);
   return handover;
@@ -228,6 +232,8 @@ Result<bool> RestartController::drain_requests() {
     processes_.suspend_roles(is_worker);
     return continue_waiting("writes_pending", "the attached processes have not stopped writing");
   }
+  if (const Status status = check_start_locks_(); !status)
+    return continue_waiting("process_blocked", status.error().message);
   // The next supervisor does not watch the remaining processes.
   for (const AuxiliaryProcess& process : server_.auxiliary_processes) {
     const ServerProcesses::Child* child = processes_.find_child(process.pid.load());

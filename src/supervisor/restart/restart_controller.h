@@ -22,7 +22,8 @@ class RestartController {
   RestartController(const ServerOptions& options, const RunningInstance& instance,
                     const Listeners& listeners, Waker& waker, ServerProcesses& processes,
                     const ConnectionRouter& router, Acceptor& acceptor,
-                    const PreflightStarter& start_preflight)
+                    const PreflightStarter& start_preflight,
+                    const std::function<Status()>& check_start_locks)
       : options_(options),
         instance_(instance),
         listeners_(listeners),
@@ -30,7 +31,8 @@ class RestartController {
         processes_(processes),
         router_(router),
         acceptor_(acceptor),
-        start_preflight_(start_preflight) {}
+        start_preflight_(start_preflight),
+        check_start_locks_(check_start_locks) {}
 
   // Returns the record once the stage is kDrained.
   [[nodiscard]] std::optional<Handover> run_step();
@@ -61,6 +63,7 @@ class RestartController {
   const ConnectionRouter& router_;
   Acceptor& acceptor_;
   const PreflightStarter& start_preflight_;
+  const std::function<Status()>& check_start_locks_;
 
   struct Attempt {
     TimePoint start_time;

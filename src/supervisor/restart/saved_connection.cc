@@ -151,6 +151,14 @@ SavedConnection save_connection(const RunningInstance& instance, ChannelIndex in
     saved.control_reply = {/*exists=*/true, reply.code, reply.value,
                            std::string(reply.text.get_text())};
   }
+  // A result without effect is a read, for which the next instance cannot check the lease.
+  if (state.lease_term != 0 && !instance.shared.header->group.holds_lease(state.lease_term)) {
+    const auto reject_read = [](ErrorCode& code) {
+      if (code != ErrorCode::kOk && code != ErrorCode::kOutcomeUnknown) code = ErrorCode::kReadOnly;
+    };
+    for (SavedWrite& write : saved.writes) reject_read(write.code);
+    reject_read(saved.control_reply.code);
+  }
   return saved;
 }
 

@@ -1,0 +1,142 @@
+"""A restart is refused exactly if the next start could not serve, and then changes nothing."""
+
+import json
+import time
+
+import psutil
+import pytest
+import redis
+
+from e2e.test_local_access import (  # noqa: F401
+    PASSWD_TEXT,
+    PRIMARY_MEMBER,
+    ping_as,
+    start_group_server,
+)
+from e2e.test_restart import assert_restart_is_refused, config_path  # noqa: F401
+from fault.process_faults import stop_by_freezer
+from fault.raw_connection import RawConnection
+from harness.binaries import run_cli
+from harness.cgroups import create_cgroup
+from harness.failpoints import Action
+from harness.pages import MIB, make_page, read_write_ids, write_pages
+from harness.processes import pause_processes
+from harness.restarts import restart_in_place
+
+# ruff: noqa: F811
+
+
+def assert_restart_is_blocked(server):
+    with pytest.raises(redis.ResponseError, match="REFUSED reason_code=process_blocked"):
+        server.connect(socket_timeout=15).execute_command("POOL.RESTART")
+    assert read_write_ids(server.connect(), [0]) == [1]
+
+
+@pytest.mark.parametrize(("operation", "pattern"), [("sync", "*.pages"), ("write", "*/wal")])
+def test_stuck_io_refuses_the_restart(file_system, start_server, operation, pattern):
+    server = start_server(data_dir=file_system.mount_directory / "data", io_backend="io_uring")
+    rule = file_system.add_rule(operation, pattern, "delay", 60_000)
+    write_pages(server.connect(), [0])
+    with RawConnection(server) as connection:
+        if operation == "sync":
+            connection.send_commands(("POOL.CHECKPOINT",))
+        rule.wait_until_fired()
+        assert_restart_is_blocked(server)
+    rule.remove()
+    write_pages(server.connect(), [0], 2)
+    server.execute_command("POOL.CHECKPOINT")
+    restart_in_place(server)
+    assert read_write_ids(server.connect(), [0]) == [2]
+
+
+def test_frozen_spare_refuses_the_restart(server):
+    write_pages(server.connect(), [0])
+    children = psutil.Process(server.process.pid).children()
+    with stop_by_freezer(next(child.pid for child in children if child.name() == "pp:spare")):
+        assert_restart_is_blocked(server)
+    restart_in_place(server)
+
+
+def test_option_that_joins_a_group_is_checked(start_server, etcd, config_path):
+    config_path.touch()
+    server = start_server(config=config_path)
+    server.options["init"] = False
+    server.restart()
+    config_path.write_text(f'group = orders\netcd = "{etcd.url}"\n')
+    assert_restart_is_refused(server, "has volumes, which the pages of group orders would replace")
+
+
+def test_peer_ca_file_is_checked(create_member, config_path, tmp_path):
+    config_path.touch()
+    server = create_member(config=config_path, init=True, min_copies=1)
+    server.options["advertise"] = server.address
+    server.start()
+    config_path.write_text(f"peer_ca_file = {tmp_path / 'absent.pem'}")
+    assert_restart_is_refused(server, "absent.pem")
+
+
+def test_witness_file_that_cannot_be_written_is_checked(start_server, tmp_path):
+    (tmp_path / "mount").mkdir()
+    server = start_server(witness_file=tmp_path / "mount/witness")
+    (tmp_path / "mount").rename(tmp_path / "moved")
+    assert_restart_is_refused(server, "cannot write the witness file")
+    (tmp_path / "moved").rename(tmp_path / "mount")
+    restart_in_place(server)
+
+
+def test_directory_stays_locked_during_the_restart(start_server):
+    server = start_server(failpoints=True)
+    rule = server.failpoints.arm("restart.after_exec", Action.SLEEP, sleep_duration_ms=1000)
+    with RawConnection(server) as connection:
+        connection.send_commands(("POOL.RESTART",))
+        with pause_processes([rule.wait_until_fired()]):
+            result = run_cli("verify", "--data-dir", server.data_directory, expected_exit_code=3)
+        assert "is locked" in result.stderr
+        assert json.loads(connection.read_reply())["outcome"] == "restarted"
+    server.stop()
+    run_cli("verify", "--data-dir", server.data_directory)
+
+
+def test_finished_group_lookup_does_not_refuse_the_restart(start_group_server, tmp_path):
+    (tmp_path / "passwd").write_text(PASSWD_TEXT)
+    server = start_group_server()
+    assert ping_as(PRIMARY_MEMBER, server.port) == "+PONG\r\n"
+    restart_in_place(server)
+
+
+def test_explicit_default_socket_path_does_not_refuse_the_restart(create_server):
+    server = create_server()
+    server.options["socket_path"] = server.socket_path
+    restart_in_place(server.start())
+    run_cli("status", "--server", server.socket_path)
+
+
+def test_resident_pool_keeps_its_size_without_the_memory_reserve(create_server):
+    with create_cgroup("memory") as cgroup:
+        server = create_server(command_prefix=cgroup.command_prefix, workers=1)
+        try:
+            server.start().resize_pool("384MiB")
+            cgroup.set_memory_limit(456 * MIB)
+            restart_in_place(server)
+            status = server.get_status()
+        finally:
+            server.kill()
+    assert (status["generation"], status["pool_bytes"]) == (2, 384 * MIB)
+
+
+def test_time_without_attempts_does_not_fail_a_transaction(start_server):
+    server = start_server(failpoints=True, workers=2, stall_timeout="1h")
+    with RawConnection(server) as transaction, RawConnection(server) as writer:
+        transaction.execute_pipeline(("MULTI",), ("GET", "main:0"), ("SET", "main:1", make_page(1)))
+        assert writer.execute_command("PING") == "PONG"
+        rule = server.failpoints.arm("worker.before_write_submit", Action.STOP)
+        transaction.send_commands(("EXEC",))
+        worker = psutil.Process(rule.wait_until_fired())
+        assert writer.execute_command("SET", "main:0", make_page(0, 1)) == "OK"
+        rule = server.failpoints.arm("worker.before_write_submit", Action.STOP)
+        worker.resume()
+        rule.wait_until_fired()
+        assert writer.execute_command("SET", "main:0", make_page(0, 2)) == "OK"
+        time.sleep(5.1)
+        worker.resume()
+        assert transaction.read_reply() == [make_page(0, 2), "OK"]
