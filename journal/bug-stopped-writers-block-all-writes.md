@@ -9,4 +9,4 @@
 **Fix.** A write that has retried for 50 ms gets the only grants, in every second interval of 250 ms, so that other writes go on if that does not help. Meanwhile the watchdog treats an attached
 process that holds frames in a step like one that blocks a shrink. Such a process can now be killed without a resize.
 
-**Test.** `test_blocked_writers_do_not_keep_the_frames_that_a_write_needs` and `test_small_writes_do_not_starve_a_large_one_in_a_pinned_pool`.
+**Test.** `test_blocked_writers_do_not_keep_the_frames_that_a_write_needs` and `AdmissionQueueTest.SmallWritesPauseForAStarvedWrite`.

@@ -26,8 +26,8 @@ constexpr std::uint32_t kMaxUnusedCount = 2 * kMaxFetchCount;
 // With the checkpointer's and the log's writes, this many reads fit a device queue of 128.
 constexpr std::uint32_t kMaxDirectReadCount = 52;
 // Each further read can block a kernel thread, and 1,500 processes would exhaust kernel.pid_max.
-// A worker limits those threads. In an attached process that would affect the application's own
-// I/O, so it limits its prefetches.
+// A worker limits those threads. In an attached process that affects the application's own I/O, so
+// it first limits its prefetches.
 constexpr std::uint32_t kMaxBusyPrefetchCount = 8;
 // After this time a failed fetch is repeated, and a page that its client has passed is released.
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <numeric>
+#include <optional>
 
 #include "base/log.h"
 #include "platform/background_task.h"
@@ -14,6 +15,8 @@ namespace pagepool {
 namespace {
 
 constexpr unsigned kMaxKernelThreadCount = 4;
+// With this many, 1,500 attached processes fit the default kernel.pid_max.
+constexpr unsigned kMaxApplicationThreadCount = 16;
 
 void prepare_entry(io_uring_sqe* entry, const IoRequest& request) {
   const auto size_bytes = static_cast<unsigned>(request.buffer.size());
@@ -80,10 +83,14 @@ class Ring {
 
   // Linux 6 gives a request with IOSQE_ASYNC to an unbounded worker. Their limit is RLIMIT_NPROC as
   // of the thread's first ring. If that is 0, the request neither runs nor is cancelled.
-  [[nodiscard]] bool has_zero_thread_limit() {
-    std::array<unsigned, 2> limits{};  // Bounded and unbounded. A value of 0 only queries.
-    return ::io_uring_register_iowq_max_workers(get_verified(), limits.data()) == 0 &&
-           limits[1] == 0;
+  [[nodiscard]] bool has_zero_thread_limit() { return exchange_thread_limit(0) == 0U; }
+
+  // Sets that limit unless `thread_count` is 0, and returns the previous one.
+  std::optional<unsigned> exchange_thread_limit(unsigned thread_count) {
+    std::array<unsigned, 2> limits = {0, thread_count};  // Bounded and unbounded.
+    if (::io_uring_register_iowq_max_workers(get_verified(), limits.data()) != 0)
+      return std::nullopt;
+    return limits[1];
   }
 
   // A kernel thread would look the descriptor up later, when its number may have been reused.
@@ -122,6 +129,7 @@ class IoUringEngine final : public IoEngine {
 
   ~IoUringEngine() override {
     if (!ring_.is_open() || ::getpid() != creator_pid_) return;
+    restore_thread_limit();
     // A read in flight would overwrite freed memory.
     // The mapping shows completions even if the descriptor is lost or the system call is refused.
     while (::io_uring_cq_ready(ring_.get_mapping()) < in_flight_count_) {
@@ -149,7 +157,10 @@ class IoUringEngine final : public IoEngine {
       io_uring_sqe* entry = ::io_uring_get_sqe(ring_.get_mapping());
       prepare_entry(entry, request);
       entry->user_data = index;
-      if (is_in_application_ && request.may_block) ring_.bind_file(*entry);
+      if (is_in_application_ && request.may_block) {
+        ring_.bind_file(*entry);
+        if (in_flight_count_ >= kMaxApplicationThreadCount) lower_thread_limit();
+      }
     }
     submit_entries();
   }
@@ -159,6 +170,7 @@ class IoUringEngine final : public IoEngine {
     take_local_completions(completions);
     // An idle ring is not touched, which saves a TLB miss in each step.
     if (in_flight_count_ != 0) reap_ring(completions);
+    if (in_flight_count_ < kMaxApplicationThreadCount) restore_thread_limit();
   }
 
   [[nodiscard]] int get_descriptor() const override {
@@ -174,6 +186,17 @@ class IoUringEngine final : public IoEngine {
 
  private:
   [[nodiscard]] bool has_switched() const { return successor_ && in_flight_count_ == 0; }
+
+  // The application's own rings in this thread share the limit, so it applies only while needed.
+  void lower_thread_limit() {
+    if (!original_thread_limit_ && ring_.exchange_thread_limit(0) > kMaxApplicationThreadCount)
+      original_thread_limit_ = ring_.exchange_thread_limit(kMaxApplicationThreadCount);
+  }
+
+  void restore_thread_limit() {
+    if (const auto limit = std::exchange(original_thread_limit_, std::nullopt))
+      ring_.exchange_thread_limit(*limit);
+  }
 
   // Linux AIO needs no thread of the process. Only engines that write switch, and their callers get
   // the descriptor anew for each sleep.
@@ -245,6 +268,7 @@ class IoUringEngine final : public IoEngine {
   bool is_in_application_;
   bool should_bypass_ring_ = false;  // For one submission, which repeats cancelled requests.
   bool has_thread_limit_ = false;
+  std::optional<unsigned> original_thread_limit_;  // While that of an application is lowered.
   bool can_use_kernel_threads_ = true;
   pid_t creator_pid_ = ::getpid();
 };

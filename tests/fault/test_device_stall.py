@@ -1,6 +1,7 @@
 """A block device that stops completing requests, so that its queue fills."""
 
 import contextlib
+import ctypes
 import os
 import subprocess
 import time
@@ -12,6 +13,8 @@ import redis
 from fault.disk_faults import restart_with_empty_pool
 from harness.loop_device import mount_image
 from harness.wait import wait_until
+from library.binding import Handle, Operation
+from library.forked_call import start_child
 
 PAGE_COUNT = 32768
 PAGE = b"p" * 8192
@@ -77,6 +80,39 @@ def test_device_stall_delays_no_hit_and_kills_nobody(tmp_path, stall_device, sta
     assert writer.read_response() == b"OK"
     assert all(reader.read_response() == PAGE for reader in readers for _ in range(24))
     assert server.get_pids() == pids
+
+
+def test_asynchronous_reads_take_a_bounded_number_of_threads(tmp_path, stall_device, start_server):
+    server = start_server(data_dir=tmp_path / "inner/data", io_backend="io_uring")
+    server.connect().mset({f"main:{number}": PAGE for number in range(65)})
+    server.execute_command("POOL.CHECKPOINT")
+    restart_with_empty_pool(server)
+
+    def read_pages(pipe):
+        handle = Handle(server.socket_path)
+        buffer = ctypes.create_string_buffer(len(PAGE))
+        handle.call_function("scan_pages", handle.volume_id, 64, 1, buffer)  # It opens the file.
+        pipe.send("ready")
+        pipe.recv()
+        batches = [handle.submit_request(Operation.READ, [tag], tag=tag) for tag in range(64)]
+        completions = handle.poll_completions(1_500_000)
+        pipe.send(len(os.listdir("/proc/self/task")))
+        while len(completions) < len(batches):
+            completions |= handle.poll_completions(-1)
+        pipe.send({batch.buffers[0].raw for batch in batches})
+
+    with contextlib.ExitStack() as stack:
+        pipes = [stack.enter_context(start_child(read_pages))[1] for _ in range(12)]
+        assert all(pipe.recv() == "ready" for pipe in pipes)
+        with stall_device():
+            writer = send_commands(server, [("SET", "main:100", PAGE)])
+            time.sleep(1)
+            for pipe in pipes:
+                pipe.send("read")
+            wait_until(lambda: all(pipe.poll() for pipe in pipes), "the thread counts")
+        assert max(pipe.recv() for pipe in pipes) <= 32768 // 1500
+        assert all(pipe.recv() == {PAGE} for pipe in pipes)
+        assert writer.read_response() == b"OK"
 
 
 def test_stalled_journal_commit_delays_no_hit(tmp_path, stall_device, start_server):

@@ -155,17 +155,6 @@ def test_execve_from_a_thread_ends_its_handle(server):
         assert child.is_alive()
 
 
-@pytest.fixture
-def large_page_server(start_server):
-    return start_server(page_size=len(LARGE_PAGE), pool_size="64MiB", wal_size="256MiB")
-
-
-def write_large_pages(handle, page_numbers):
-    address = ctypes.cast(LARGE_PAGE, ctypes.c_void_p)
-    pages = [Page(handle.volume_id, number, address) for number in page_numbers]
-    handle.call_function("write_pages", (Page * len(pages))(*pages), len(pages))
-
-
 def block_in_write(server, page_count, pipe):
     """Stages all but the last page, whose unmapped buffer leaves the thread in a signal handler."""
     handle = Handle(server.socket_path)
@@ -203,36 +192,8 @@ def test_call_timeout_ends_the_pause_at_a_blocking_barrier(start_server):
         assert time.monotonic() - start_time < 4
 
 
-def test_blocked_writers_do_not_keep_the_frames_that_a_write_needs(large_page_server):
-    server = large_page_server
-    with (
-        start_blocked_writer(server, 1024),
-        start_blocked_writer(server, 512),
-        Handle(server.socket_path) as handle,
-    ):
-        handle.call_function("set_call_timeout", 20_000)
-        write_large_pages(handle, range(1024))
-
-
-def test_small_writes_do_not_starve_a_large_one_in_a_pinned_pool(large_page_server):
-    server = large_page_server
-
-    def write_single_pages(pipe):
-        handle = Handle(server.socket_path)
-        page = Page(handle.volume_id, 4000, ctypes.cast(LARGE_PAGE, ctypes.c_void_p))
-        pipe.send("attached")
-        while True:  # Some writes are always in progress.
-            handle.call_function("submit_request", Operation.WRITE, ctypes.byref(page), 1, 0)
-            handle.poll_completions(0)
-
-    with contextlib.ExitStack() as stack:
-        for first_number in range(0, 2048, 256):
-            handle = stack.enter_context(Handle(server.socket_path))
-            write_large_pages(handle, range(first_number, first_number + 256))
-            for number in range(first_number, first_number + 256):
-                handle.pin_page(number)
-        for _ in range(2):
-            stack.enter_context(start_child(write_single_pages))[1].recv()
-        handle.call_function("set_call_timeout", 20_000)
-        for _ in range(3):
-            write_large_pages(handle, range(2048, 3072))
+def test_blocked_writers_do_not_keep_the_frames_that_a_write_needs(start_server):
+    server = start_server(page_size=len(LARGE_PAGE), pool_size="64MiB", wal_size="256MiB")
+    pages = {f"main:{number}": LARGE_PAGE for number in range(1024)}
+    with start_blocked_writer(server, 1024), start_blocked_writer(server, 512):
+        assert server.connect(socket_timeout=20).mset(pages)

@@ -105,6 +105,32 @@ TEST_F(AdmissionQueueTest, WriteThatFindsNoFramesKeepsItsTurn) {
   EXPECT_THAT(grant_admissions(), ElementsAre(2));
 }
 
+TEST_F(AdmissionQueueTest, SmallWritesPauseForAStarvedWrite) {
+  using namespace std::chrono_literals;
+  complete_write(0);
+  FrameHolder holder(*participant_);
+  for (FrameIndex index = 0; index < kExtentFrameCount; ++index) {
+    std::ignore = holder.claim_frame(index);
+  }
+  const auto retry_for = [this](Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
+      EXPECT_THAT(grant_admissions(), ElementsAre(2));
+      EXPECT_FALSE(try_write(2));
+    }
+  };
+  const auto& requires_grant =
+      shared_.header->log.requires_grant[static_cast<std::size_t>(WriteClass::kSmall)];
+  retry_for(100ms);
+  EXPECT_TRUE(requires_grant.load());
+  retry_for(250ms);
+  EXPECT_FALSE(requires_grant.load()) << "a write that never gets frames must not stop the others";
+  retry_for(250ms);
+  EXPECT_FALSE(try_write(3, 1));
+  EXPECT_THAT(grant_admissions(), ElementsAre(2));
+  now_ += 1s;
+  EXPECT_THAT(grant_admissions(), ElementsAre(3, 1));
+}
+
 TEST_F(AdmissionQueueTest, SuccessorFindsTheWaiters) {
   complete_write(0);
   start_wal_writer();
