@@ -143,7 +143,9 @@ class LibraryClient {
 
   // A write of this handle that is not logged when the fence returns must never take effect.
   void wait_for_writes() {
-    require_success(pagepool_wait_for_writes(handle_));
+    const int result = pagepool_wait_for_writes(handle_);
+    if (result == PAGEPOOL_IO_ERROR && history_.allows_io_errors) return;
+    require_success(result);
     for (const auto& [tag, batch] : pending_batches_) {
       if (batch.is_write()) history_.fence_write(batch.write_id);
     }
