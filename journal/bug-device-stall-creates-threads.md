@@ -6,7 +6,7 @@
 
 **Cause.** On a busy device, reads go to io_uring's workers, and only a server process limited their number.
 
-**Fix.** While a handle has more than 16 reads on a busy device, it lowers its thread's limit of unbounded workers to 16. The application's own rings in that
-thread share the limit meanwhile. A limit on the reads themselves would let stuck reads block other misses. A kernel that gives these reads to bounded workers is not covered.
+**Fix.** While a handle has more than 16 reads on a busy device, it lowers its thread's limit of workers to 16. The application's own rings in that
+thread share the limit meanwhile. A limit on the reads themselves would let stuck reads block other misses.
 
 **Test.** `test_asynchronous_reads_take_a_bounded_number_of_threads`.

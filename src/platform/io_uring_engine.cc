@@ -18,6 +18,8 @@ constexpr unsigned kMaxKernelThreadCount = 4;
 // With this many, 1,500 attached processes fit the default kernel.pid_max.
 constexpr unsigned kMaxApplicationThreadCount = 16;
 
+using ThreadLimits = std::array<unsigned, 2>;  // Of bounded and of unbounded workers.
+
 void prepare_entry(io_uring_sqe* entry, const IoRequest& request) {
   const auto size_bytes = static_cast<unsigned>(request.buffer.size());
   switch (request.operation) {
@@ -83,14 +85,16 @@ class Ring {
 
   // Linux 6 gives a request with IOSQE_ASYNC to an unbounded worker. Their limit is RLIMIT_NPROC as
   // of the thread's first ring. If that is 0, the request neither runs nor is cancelled.
-  [[nodiscard]] bool has_zero_thread_limit() { return exchange_thread_limit(0) == 0U; }
+  [[nodiscard]] bool has_zero_thread_limit() {
+    const std::optional<ThreadLimits> limits = exchange_thread_limits({});
+    return limits && limits->back() == 0;
+  }
 
-  // Sets that limit unless `thread_count` is 0, and returns the previous one.
-  std::optional<unsigned> exchange_thread_limit(unsigned thread_count) {
-    std::array<unsigned, 2> limits = {0, thread_count};  // Bounded and unbounded.
+  // Sets the limits that are not 0, and returns the previous ones.
+  std::optional<ThreadLimits> exchange_thread_limits(ThreadLimits limits) {
     if (::io_uring_register_iowq_max_workers(get_verified(), limits.data()) != 0)
       return std::nullopt;
-    return limits[1];
+    return limits;
   }
 
   // A kernel thread would look the descriptor up later, when its number may have been reused.
@@ -180,8 +184,7 @@ class IoUringEngine final : public IoEngine {
   void limit_kernel_threads() override {
     if (std::exchange(has_thread_limit_, true)) return;
     // The kernel's version decides which of the two applies to a request with IOSQE_ASYNC.
-    std::array<unsigned, 2> limits = {kMaxKernelThreadCount, kMaxKernelThreadCount};
-    ::io_uring_register_iowq_max_workers(ring_.get_verified(), limits.data());
+    ring_.exchange_thread_limits({kMaxKernelThreadCount, kMaxKernelThreadCount});
   }
 
  private:
@@ -189,13 +192,23 @@ class IoUringEngine final : public IoEngine {
 
   // The application's own rings in this thread share the limit, so it applies only while needed.
   void lower_thread_limit() {
-    if (!original_thread_limit_ && ring_.exchange_thread_limit(0) > kMaxApplicationThreadCount)
-      original_thread_limit_ = ring_.exchange_thread_limit(kMaxApplicationThreadCount);
+    if (original_thread_limits_) return;
+    ThreadLimits original = ring_.exchange_thread_limits({}).value_or(ThreadLimits{});
+    ThreadLimits lowered{};
+    for (std::size_t index = 0; index < original.size(); ++index) {
+      if (original[index] > kMaxApplicationThreadCount) {
+        lowered[index] = kMaxApplicationThreadCount;
+      } else {
+        original[index] = 0;
+      }
+    }
+    ring_.exchange_thread_limits(lowered);
+    original_thread_limits_ = original;
   }
 
   void restore_thread_limit() {
-    if (const auto limit = std::exchange(original_thread_limit_, std::nullopt))
-      ring_.exchange_thread_limit(*limit);
+    if (const auto limits = std::exchange(original_thread_limits_, std::nullopt))
+      ring_.exchange_thread_limits(*limits);
   }
 
   // Linux AIO needs no thread of the process. Only engines that write switch, and their callers get
@@ -268,7 +281,7 @@ class IoUringEngine final : public IoEngine {
   bool is_in_application_;
   bool should_bypass_ring_ = false;  // For one submission, which repeats cancelled requests.
   bool has_thread_limit_ = false;
-  std::optional<unsigned> original_thread_limit_;  // While that of an application is lowered.
+  std::optional<ThreadLimits> original_thread_limits_;  // While an application's are lowered.
   bool can_use_kernel_threads_ = true;
   pid_t creator_pid_ = ::getpid();
 };

@@ -121,7 +121,6 @@ def test_loss_reaches_the_completions_that_were_not_polled(start_server):
 
 @pytest.mark.parametrize(("name", "is_logged"), [("after_record", False), ("after_write", True)])
 @pytest.mark.parametrize("change", ["smaller log", "adoptions"])
-@pytest.mark.xfail(reason="the outcome is unknown until checkpoint_log() stores the end")
 def test_write_gets_its_outcome_although_the_log_end_has_moved(
     start_server, tmp_path, change, name, is_logged
 ):
