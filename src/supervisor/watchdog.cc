@@ -23,6 +23,12 @@ constexpr Duration kUsualStallTimeout = std::chrono::seconds(1);
 // On an overloaded host every worker delays requests. This many probes take about 1 ms.
 constexpr int kMaxProbesPerCheck = 32;
 
+// The checkpointer is on it while writes wait for log space, and during a volume operation.
+bool is_on_request_path(const ProcessObservation& process) {
+  return get_stall_policy(process.kind).is_on_request_path ||
+         (process.kind == ProcessKind::kCheckpointer && process.delays_requests);
+}
+
 }  // namespace
 
 WatchdogActions Watchdog::check_processes(TimePoint now,
@@ -83,7 +89,7 @@ void Watchdog::update_short_timeout() {
 
 Duration Watchdog::get_timeout(const ProcessObservation& process) const {
   const StallPolicy policy = get_stall_policy(process.kind);
-  if (policy.is_on_request_path && short_timeout_end_) return stall_timeout_ / 4;
+  if (is_on_request_path(process) && short_timeout_end_) return stall_timeout_ / 4;
   return std::max(stall_timeout_ / (process.delays_requests ? policy.waiting_timeout_divisor : 1),
                   policy.min_timeout);
 }
@@ -122,7 +128,7 @@ void Watchdog::check_process(const ProcessObservation& process, WatchdogActions&
     actions.wakeups.push_back(process);
     return;
   }
-  if (policy.is_on_request_path && !history.is_waiting_for_resource) {
+  if (is_on_request_path(process) && !history.is_waiting_for_resource) {
     record_stall(history.stall_duration);
   }
   if (history.is_waiting_for_resource) timeout = std::max(timeout, stall_timeout_);

@@ -94,6 +94,15 @@ TEST_F(WatchdogTest, WalWriterGetsHalfTheTimeoutWhileWritesWait) {
   EXPECT_THAT(process.lifetime, Optional(AllOf(Ge(500ms), Le(550ms))));
 }
 
+TEST_F(WatchdogTest, TwoStallsOfAnAwaitedCheckpointerShareOneTimeout) {
+  for (const Duration max_lifetime : {1040ms, 300ms}) {
+    const Process& process =
+        add_awaited_process(ProcessKind::kCheckpointer, ThreadState::kPageFault);
+    run_checks(max_lifetime);
+    EXPECT_TRUE(process.lifetime);
+  }
+}
+
 TEST_F(WatchdogTest, OnlyAStoppedOrSleepingProcessIsKilledEarly) {
   using enum ThreadState;
   for (const ProcessKind kind : {ProcessKind::kWorker, ProcessKind::kWalWriter}) {
