@@ -155,7 +155,6 @@ def test_library_fences_fail_until_an_abandoned_write_is_erased(file_system, fus
         wait_until(lambda: fuse_server.get_status()["attached_count"] == 1, "the slot's release")
 
 
-@pytest.mark.xfail(reason="CLIENT KILL does not check for undecided requests")
 def test_client_kill_fails_until_an_abandoned_write_is_erased(file_system, fuse_server):
     writer, reader = fuse_server.connect(), fuse_server.connect()
     writer_id, reader_id = writer.client_id(), reader.client_id()
