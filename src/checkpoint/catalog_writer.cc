@@ -158,7 +158,9 @@ void CatalogWriter::start_catalog_update() {
                                                  collected_lsn_)]() -> Status {
     PAGEPOOL_TRY(persist_file_versions(paths_, versions));
     PAGEPOOL_FAILPOINT("volume.before_catalog_update");
-    return catalog_->store_records(records_, truncations);
+    PAGEPOOL_TRY(catalog_->store_records(records_, truncations));
+    catalog_->persist_update_count(paths_, shared_.get_config().start_epoch);
+    return {};
   });
 }
 

@@ -25,6 +25,7 @@
 #include "recovery/replaced_files.h"
 #include "recovery/version_recovery.h"
 #include "storage/file_version.h"
+#include "storage/group_file.h"
 #include "storage/log_file.h"
 #include "storage/private_version_table.h"
 #include "storage/volume_reader.h"
@@ -352,7 +353,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   DataPaths paths = options.paths;
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(paths, /*allow_creation=*/false));
   // Equal terms and LSNs must mean equal pages in all members.
-  const bool is_member = File::open_path(paths.data_directory + "/group", O_RDONLY).has_value();
+  PAGEPOOL_ASSIGN(const bool is_member, is_member_directory(paths));
   if (is_member) {
     return make_error(
         ErrorCode::kInvalidArgument,

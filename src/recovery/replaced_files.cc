@@ -38,21 +38,16 @@ Status check_no_file_is_saved(const DataPaths& paths) {
 }
 
 Status persist_progress(const DataPaths& paths, const SharedState& shared) {
-  const InstanceConfig& config = shared.get_config();
-  const Result<Catalog> catalog = Catalog::open_read_only(paths, config.instance_id);
-  // An update that only one copy has may be lost with that copy. The log still has its record.
-  const bool has_equal_copies = catalog && !catalog->needs_repair();
-  return persist_progress_record(
-      paths, config.start_epoch,
-      {get_acknowledged_lsn(shared.header->log), has_equal_copies ? catalog->count_updates() : 0});
+  return persist_progress_record(paths, shared.get_config().start_epoch,
+                                 {get_acknowledged_lsn(shared.header->log)});
 }
 
 Status check_catalog_is_current(const DataPaths& paths, const Manifest& manifest,
                                 const Catalog& catalog) {
   if (catalog.count_updates() >= manifest.progress.catalog_update_count) return {};
   return make_error(ErrorCode::kCorruption,
-                    "'{}' and '{}' are older copies: they have update_count={}, but had {}; put "
-                    "the current files back, or restore a backup",
+                    "the catalog is truncated or an older copy: '{}' and '{}' have "
+                    "update_count={}, but had {}; put the current files back, or restore a backup",
                     paths.get_catalog_path(0), paths.get_catalog_path(1), catalog.count_updates(),
                     manifest.progress.catalog_update_count);
 }

@@ -18,7 +18,7 @@ Status check_file_is_not_saved(const std::string& path);
 // The same for every file of the instance. It takes no lock.
 Status check_no_file_is_saved(const DataPaths& paths);
 
-// Stores in the manifest how far the log and the catalog of the running instance have got. Blocks.
+// Stores in the manifest how far the log of the running instance is durable. Blocks.
 Status persist_progress(const DataPaths& paths, const SharedState& shared);
 
 // Fails if `catalog`, which was read after `manifest`, is an older copy.

@@ -6,9 +6,11 @@
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
+#include "base/log.h"
 #include "platform/aligned_buffer.h"
 #include "storage/durable_file.h"
 #include "storage/encoding.h"
+#include "storage/manifest.h"
 #include "storage/repeated_reads.h"
 
 namespace pagepool {
@@ -254,6 +256,13 @@ bool Catalog::contains_image(PageKey key, Lsn lsn) const {
 
 std::uint64_t Catalog::count_updates() const {
   return std::accumulate(sequences_.begin(), sequences_.end(), std::uint64_t{0});
+}
+
+void Catalog::persist_update_count(const DataPaths& paths, std::uint64_t epoch) const {
+  if (!is_synced_ || needs_repair()) return;
+  const Status status =
+      persist_progress_record(paths, epoch, {.catalog_update_count = count_updates()});
+  if (!status) log_warning("cannot record the catalog's update count: {}", status.error().message);
 }
 
 Status Catalog::write_blocks(BlockCopy first_block, std::uint32_t block_count) const {

@@ -79,6 +79,9 @@ class Catalog {
 
   // Returns the number of stored changes to all entries, which never decreases.
   [[nodiscard]] std::uint64_t count_updates() const;
+  // Stores that number in the manifest of `epoch` if both copies are current. After a failure, an
+  // older catalog is not detected until the next call.
+  void persist_update_count(const DataPaths& paths, std::uint64_t epoch) const;
   // Whether a copy on disk is damaged or differs from the loaded entries.
   [[nodiscard]] bool needs_repair() const { return !stale_blocks_.empty(); }
   // Makes both copies durable and equal to the loaded entries.

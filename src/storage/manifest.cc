@@ -101,8 +101,12 @@ Status persist_pool_record(const DataPaths& paths, const PoolRecord& record) {
 }
 
 Status persist_instance_record(const DataPaths& paths, const InstanceRecord& record) {
-  return write_section(paths.get_manifest_path(), RecordKind::kInstance, record,
-                       record.get_format_version());
+  PAGEPOOL_ASSIGN(const Section section,
+                  Section::open(paths.get_manifest_path(), RecordKind::kInstance));
+  PAGEPOOL_ASSIGN(const auto stored, section.get_record().read_value<InstanceSection>());
+  return section.get_record().write_value(
+      InstanceSection{record, {.catalog_update_count = stored.progress.catalog_update_count}},
+      record.get_format_version());
 }
 
 Status persist_progress_record(const DataPaths& paths, std::uint64_t epoch, ProgressRecord record) {
@@ -112,6 +116,10 @@ Status persist_progress_record(const DataPaths& paths, std::uint64_t epoch, Prog
   if (stored.instance.start_epoch != epoch) {
     return make_error(ErrorCode::kConflict, "'{}' has start_epoch={} instead of {}",
                       paths.get_manifest_path(), stored.instance.start_epoch, epoch);
+  }
+  if (record.durable_lsn == 0 &&
+      record.catalog_update_count <= stored.progress.catalog_update_count) {
+    return {};
   }
   stored.progress = {std::max(stored.progress.durable_lsn, record.durable_lsn),
                      std::max(stored.progress.catalog_update_count, record.catalog_update_count)};

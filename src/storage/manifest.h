@@ -56,7 +56,7 @@ struct SpareRecord {
   std::uint64_t segment_capacity = 0;  // Of the tables in which the runs fit.
 };
 
-// What the current epoch is known to have reached, so that older copies of files are detected.
+// What the instance is known to have reached, so that older copies of files are detected.
 struct ProgressRecord {
   Lsn durable_lsn = 0;
   std::uint64_t catalog_update_count = 0;  // See Catalog::count_updates().
@@ -83,7 +83,7 @@ struct Manifest {
 // Never lowers the stored tail.
 Status persist_log_tail(const DataPaths& paths, Lsn tail_lsn, const SpareRecord& spare = {});
 Status persist_pool_record(const DataPaths& paths, const PoolRecord& record);
-// Resets the progress record.
+// Resets ProgressRecord::durable_lsn.
 Status persist_instance_record(const DataPaths& paths, const InstanceRecord& record);
 // Lowers no stored value. Fails if the manifest has another start_epoch than `epoch`.
 Status persist_progress_record(const DataPaths& paths, std::uint64_t epoch, ProgressRecord record);

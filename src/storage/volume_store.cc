@@ -55,6 +55,8 @@ Result<VolumeStore> VolumeStore::open(const DataPaths& paths, const Catalog& rep
   VolumeStore store(paths, manifest.instance.page_size_bytes, std::move(catalog));
   PAGEPOOL_TRY(check_volume_files_exist(paths, replayed));
   PAGEPOOL_TRY(store.store_replayed_entries(replayed));
+  store.start_epoch_ = manifest.instance.start_epoch;
+  store.catalog_.persist_update_count(paths, store.start_epoch_);
   PAGEPOOL_TRY(store.remove_orphan_files());
   for (const CatalogEntry& entry : store.catalog_.get_entries())
     store.ids_.record_id(entry.id, entry.is_live());
@@ -130,6 +132,7 @@ Status VolumeStore::import_volume(VolumeId volume_id, std::string_view name,
   }
   if (status) {
     ids_.record_id(volume_id, /*is_live=*/true);
+    catalog_.persist_update_count(paths_, start_epoch_);
   } else if (status.error().code != ErrorCode::kOutcomeUnknown) {
     std::ignore = remove_volume_files(paths_, volume_id);  // Otherwise the next start removes them.
   }

@@ -51,6 +51,7 @@ class VolumeStore {
   DataPaths paths_;
   std::uint32_t page_size_bytes_;
   Catalog catalog_;
+  std::uint64_t start_epoch_ = 0;
   VolumeIds ids_;
 };
 

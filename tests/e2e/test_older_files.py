@@ -58,3 +58,15 @@ def test_log_that_replaced_a_renamed_one_is_refused_after_a_kill(server):
     check_start_is_refused(server, "put the current log back")
     current_path.rename(path)
     assert read_write_ids(server.start().connect(), [0]) == [2]
+
+
+def test_older_catalog_is_refused_after_a_kill(server):
+    copies = [copy_file(server, f"catalog.{index}") for index in (0, 1)]
+    server.execute_command("VOLUME.CREATE", "second", "1MiB")
+    server.execute_command("POOL.CHECKPOINT")
+    server.kill_and_discard_pool()
+    for path, copy_path in copies:
+        copy_path.rename(path)
+    check_start_is_refused(server, "or an older copy")
+    run_cli("salvage", "--data-dir", server.data_directory, expected_exit_code=1)
+    assert len(list(server.data_directory.glob("volumes/*.pages"))) == 2
