@@ -6,7 +6,7 @@
 
 **Cause.** Each of these waits had its own fixed limit.
 
-**Fix.** A later call takes the reply with the wake pipe, which is now its only descriptor, so that unread replies do not exhaust the supervisor's limit. During a restart an attach
-waits for the restart timeout, at least 20 ms. The pause at a barrier and the wait for a full backlog end with the call's limit.
+**Fix.** A later call takes the reply with the wake pipe, which is now its only descriptor, so that unread replies do not exhaust the supervisor's limit. During a restart, a submission or poll
+waits only for the restart timeout, at least 20 ms. A synchronous call keeps its 5 s, because programs rely on a restart failing no request. The pause at a barrier and the wait for a full backlog end with the call's limit.
 
 **Test.** `test_submission_does_not_wait_for_a_paused_supervisor`, `test_restart_timeout_applies_during_a_restart_in_place` and `test_call_timeout_ends_the_pause_at_a_blocking_barrier`.

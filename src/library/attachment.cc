@@ -106,7 +106,9 @@ Result<Session*> Attachment::replace_session() try {
 
 Status Attachment::open_session(Duration timeout) {
   target_.server_implementation = nullptr;
-  timeout = std::max(timeout, is_server_restarting_ ? kRestartReplyTimeout : kReplyTimeout);
+  // A synchronous call continues through `pagepool restart`, but an event loop must not block.
+  const bool avoids_blocking = is_server_restarting_ && target_.call_limit.is_asynchronous;
+  timeout = std::max(timeout, avoids_blocking ? kRestartReplyTimeout : kReplyTimeout);
   auto connection = request_attach(target_.socket_path, timeout, target_.call_limit);
   is_server_restarting_ &= !connection && connection.error().code == ErrorCode::kTimeout;
   if (!connection) return Failure(target_.classify_attach_error(std::move(connection.error())));
@@ -318,6 +320,7 @@ Status Attachment::run_request(pagepool_operation operation, std::span<pagepool_
 }
 
 Status Attachment::submit_request(Request request) {
+  target_.call_limit.is_asynchronous = true;
   if (requests_.get_request_count() >= PAGEPOOL_MAX_PENDING_REQUEST_COUNT) {
     return make_error(ErrorCode::kBusy,
                       "the handle has {} pending requests; call pagepool_poll_completions first",
@@ -343,6 +346,7 @@ Status Attachment::submit_request(Request request) {
 }
 
 void Attachment::wait_for_completion(TimePoint deadline) {
+  target_.call_limit.is_asynchronous = true;
   if (poll_descriptor_ && session_) session_->drain_wake_pipe();
   revoke_lost_results();
   wait_for_requests(

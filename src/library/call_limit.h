@@ -18,6 +18,7 @@ class CallLimit {
  public:
   void begin_call() {
     is_interrupted_.store(false, std::memory_order_relaxed);
+    is_asynchronous = false;
     deadline_ = timeout == Duration::zero() ? TimePoint::max() : get_time() + timeout;
   }
 
@@ -44,7 +45,8 @@ class CallLimit {
     return Failure(Error{is_interrupted_.load() ? ErrorCode::kInterrupted : ErrorCode::kTimeout});
   }
 
-  Duration timeout{};  // Zero for none.
+  Duration timeout{};            // Zero for none.
+  bool is_asynchronous = false;  // The call submits or polls requests.
 
  private:
   TimePoint deadline_ = TimePoint::max();

@@ -95,9 +95,9 @@ std::vector<SlotIndex> StallMonitor::observe_slots() {
     const bool is_in_step = slot.step_count.load() % 2 == 1;
     if (role == Role::kAttached) {
       process.kind = ProcessKind::kAttached;
-      const bool blocks_write = shared_.header->log.has_starved_write.load() &&
+      const bool blocks_write = is_in_step && shared_.header->log.has_starved_write.load() &&
                                 shared_.held_frames[index].count.load() != 0;
-      process.has_work = is_in_step && (slot.blocks_resize.load() || blocks_write);
+      process.has_work = (is_in_step && slot.blocks_resize.load()) || blocks_write;
     } else if (role == Role::kWorker) {
       // A worker that has not joined yet, or that pauses at a blocking barrier, is awake too.
       const bool is_awake = slot.waiter.mode.load() == WaitMode::kAwake;

@@ -19,7 +19,7 @@ from harness.failpoints import Action
 from harness.processes import pause_processes
 from harness.restarts import restart_in_place
 from harness.wait import wait_until
-from library.binding import Code, Completion, Handle, Operation, Page, make_page
+from library.binding import Batch, Code, Completion, Handle, Operation, Page, make_page
 from library.forked_call import start_child
 from library.scenario import pause_wal_writer, repeat_in_background
 
@@ -82,13 +82,14 @@ def test_restart_timeout_applies_during_a_restart_in_place(start_server):
         supervisor = psutil.Process(rule.wait_until_fired())
         wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED, "the stop")
         start_time = time.monotonic()
-        result = handle.try_write(1, 1)
+        batch = Batch(handle.volume_id, [1])
+        result = handle.try_call("submit_request", Operation.READ, *batch.arguments, 0)
         duration_s = time.monotonic() - start_time
         supervisor.resume()
         restart.result()
         assert result == Code.UNAVAILABLE
         assert duration_s < 4
-        wait_until(lambda: handle.try_write(1, 1) == Code.OK, "a successful write")
+        assert handle.try_write(1, 1) == Code.OK
 
 
 def test_stuck_read_does_not_delay_calls_after_a_restart(file_system, server_with_stored_page):
