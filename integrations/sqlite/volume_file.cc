@@ -96,11 +96,15 @@ bool VolumeFile::verify_owner() try {
   const auto owner_id = static_cast<std::uint32_t>(get_owner_id());
   if (owner_id == 0 ? !is_database() : owner_id == database_->bound_volume_id_) return true;
   std::uint64_t page_count = 0;
-  if (owner_id == 0 ||
+  // A database whose pages were copied to another volume records the old id, as its WAL does.
+  VolumeFile database = database_->open_stored_file();
+  const bool may_be_copy =
+      database.get_size() != 0 && database.get_owner_id() != database_->bound_volume_id_;
+  if (owner_id == 0 || may_be_copy ||
       pagepool_get_volume_size(handle_->get(), owner_id, &page_count) != PAGEPOOL_NOT_FOUND) {
     throw SqliteError(SQLITE_IOERR_ACCESS, "volume '" + volume_name_ +
-                                               "' belongs to another database than '" +
-                                               database_->volume_name_ + "'; rename it");
+                                               "' was not written for the volume that is now '" +
+                                               database_->volume_name_ + "'; rename or delete it");
   }
   repeat_until_known(
       [this] { return pagepool_delete_volume(handle_->get(), metadata_->volume_id.value()); });
@@ -188,9 +192,10 @@ void VolumeFile::flush_changes(const std::function<void(std::span<pagepool_page>
   std::vector<pagepool_page> pages;
   std::vector<std::byte> header_page;
   if (has_new_size_) {
-    const SqliteFileHeader header{
-        kSqliteFileMagic, get_size(), names_other_instance(),
-        database_ != nullptr ? database_->bound_volume_id_.value() : get_owner_id()};
+    const std::optional<std::uint64_t> database_id =
+        (database_ != nullptr ? database_ : this)->bound_volume_id_;
+    const SqliteFileHeader header{kSqliteFileMagic, get_size(), names_other_instance(),
+                                  database_id.value_or(get_owner_id())};
     header_page.resize(page_size_bytes_);
     std::memcpy(header_page.data(), &header, sizeof(header));
     pages.push_back({volume_id, 0, header_page.data()});

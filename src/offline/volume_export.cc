@@ -125,6 +125,12 @@ Result<std::vector<OutputFile>> plan_export(const ExportOptions& options, Offlin
     if (log_volume == nullptr) continue;
     PAGEPOOL_ASSIGN(const auto header, read_sqlite_header(reader, *log_volume));
     if (!header) continue;
+    if (header->owner_id != 0 && header->owner_id != volume.id) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot export volume '{0}': the volume '{0}{1}' was written for another "
+                        "database; rename or delete it",
+                        options.volume_name, suffix);
+    }
     OutputFile file{*log_volume, options.output_path + suffix, reader.get_page_size(),
                     header->size_bytes};
     if (suffix == kSqliteJournalSuffix) PAGEPOOL_TRY(resolve_super_journal(reader, *header, file));

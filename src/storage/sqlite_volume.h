@@ -30,8 +30,8 @@ struct SqliteFileHeader {
   std::uint64_t size_bytes = 0;
   // 1 in a journal or super-journal that contains the path of a file in another instance.
   std::uint64_t names_other_instance = 0;
-  // In a journal or a WAL, the volume id of its database. In a super-journal, a hash of those of
-  // all its databases. Releases before 0.5.0 store 0.
+  // The volume id of the database, in itself, its journal and its WAL. In a super-journal, a hash
+  // of those of all its databases. Adoptions and releases before 0.5.0 store 0.
   std::uint64_t owner_id = 0;
 };
 

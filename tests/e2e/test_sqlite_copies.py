@@ -227,6 +227,27 @@ def test_export_includes_the_commits_in_the_wal(server, tmp_path):
     assert (tmp_path / "empty.db").read_bytes() == b""
 
 
+def test_wal_beside_a_copy_of_its_database_is_refused_and_kept(server, tmp_path):
+    create_database(server, "test")
+    script = "PRAGMA journal_mode = wal; UPDATE items SET revision = 1"
+    writer = start_child(run_script_and_pause, server, script)
+    wait_until(lambda: "test-wal" in get_volume_sizes(server))
+    wait_until(lambda: any(server.execute_command("GET", "sqlite.test-wal:2")))
+    kill_child(writer)
+    server.execute_command("VOLUME.CREATE", "copy", "1MiB")
+    for index in range(get_volume_sizes(server)["test"]):
+        page = server.execute_command("GET", f"sqlite.test:{index}")
+        server.execute_command("SET", f"copy:{index}", page)
+    server.execute_command("VOLUME.DELETE", "sqlite.test")
+    server.execute_command("VOLUME.RENAME", "copy", "sqlite.test")
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        read_revisions(server, "test")
+    server.stop()
+    arguments = "export", "sqlite.test", tmp_path / "test.db"
+    result = run_volume_command(server.data_directory, *arguments, expected_exit_code=1)
+    assert "'sqlite.test-wal' was written for another database" in result.stderr
+
+
 def test_raw_pages_of_a_database_volume_are_adopted_unchanged(server, tmp_path):
     create_database(server, "test")
     server.execute_command("VOLUME.RENAME", "sqlite.test", "raw")
