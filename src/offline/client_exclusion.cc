@@ -1,13 +1,27 @@
 #include "offline/client_exclusion.h"
 
+#include <sys/stat.h>
+
 #include <cerrno>
-#include <cstdio>
 #include <filesystem>
 
+#include "platform/confined_path.h"
 #include "platform/file_attributes.h"
 #include "storage/durable_file.h"
 
 namespace pagepool {
+namespace {
+
+Status remove_volume_directory(const std::string& directory) {
+  PAGEPOOL_ASSIGN(const auto names, list_directory(directory));
+  // An empty one may not have got its owner yet.
+  if (!names.empty()) PAGEPOOL_TRY(check_recorded_path(directory));
+  for (const std::string& name : names)
+    PAGEPOOL_TRY(remove_file(fmt::format("{}/{}", directory, name)));
+  return remove_directory(directory);
+}
+
+}  // namespace
 
 Status check_volumes_are_unlocked(const DataPaths& paths, std::span<const CatalogEntry> volumes) {
   for (const CatalogEntry& volume : volumes) {
@@ -25,26 +39,26 @@ Status check_volumes_are_unlocked(const DataPaths& paths, std::span<const Catalo
 }
 
 Status replace_volume_directory(const DataPaths& paths) try {
-  namespace fs = std::filesystem;
-  const std::string directory = fs::canonical(paths.get_volume_directory());
-  const fs::path other_directory = get_staging_path(directory);
-  fs::remove_all(other_directory);  // An interrupted call leaves only additional names of files.
-  fs::create_directory(other_directory, directory);
-  for (const fs::path& path : fs::directory_iterator(directory)) {
-    fs::create_hard_link(path, other_directory / path.filename());
-  }
+  const std::string directory = std::filesystem::canonical(paths.get_volume_directory());
+  PAGEPOOL_TRY(check_recorded_path(directory));
+  const std::string other_directory = get_staging_path(directory);
+  // An interrupted call leaves only additional names of files.
+  if (get_file_attributes(other_directory)) PAGEPOOL_TRY(remove_volume_directory(other_directory));
+  PAGEPOOL_TRY(create_directory(other_directory));
   PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(directory));
   PAGEPOOL_ASSIGN(const File replacement, File::open_path(other_directory, O_RDONLY | O_DIRECTORY));
   PAGEPOOL_TRY(copy_file_owner(attributes, replacement));
-  PAGEPOOL_TRY(replacement.sync_data());
-  if (::renameat2(AT_FDCWD, other_directory.c_str(), AT_FDCWD, directory.c_str(),
-                  RENAME_EXCHANGE) != 0) {
-    return make_system_error(errno, "cannot exchange '{}' and '{}'", other_directory.string(),
-                             directory);
+  if (::fchmod(replacement.get_descriptor(), attributes.mode & ALLPERMS) != 0)
+    return make_system_error(errno, "cannot set the mode of '{}'", other_directory);
+  PAGEPOOL_ASSIGN(const auto names, list_directory(directory));
+  for (const std::string& name : names) {
+    PAGEPOOL_TRY(link_file(fmt::format("{}/{}", directory, name),
+                           fmt::format("{}/{}", other_directory, name)));
   }
+  PAGEPOOL_TRY(replacement.sync_data());
+  PAGEPOOL_TRY(exchange_files(other_directory, directory));
   PAGEPOOL_TRY(sync_directory(get_parent_directory(directory)));
-  fs::remove_all(other_directory);
-  return {};
+  return remove_volume_directory(other_directory);
 } catch (const std::filesystem::filesystem_error& error) {
   return make_system_error(error.code().value(), "cannot replace '{}'",
                            paths.get_volume_directory());

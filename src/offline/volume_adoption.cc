@@ -1,12 +1,14 @@
 #include "offline/volume_adoption.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <filesystem>
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
 #include "offline/sqlite_adoption.h"
 #include "offline/user_file.h"
+#include "platform/confined_path.h"
 #include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
 #include "recovery/log_replacement.h"
@@ -85,17 +87,14 @@ Result<AdoptionInput> inspect_input(const AdoptionOptions& options, const DataPa
 }
 
 Status link_input(const std::string& input_path, const std::string& pages_path) {
-  std::error_code error;
-  fs::create_hard_link(input_path, pages_path, error);
-  if (error == std::errc::cross_device_link) {
+  Status linked = link_file(input_path, pages_path);
+  if (!linked && linked.error().system_errno == EXDEV) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot adopt '{}': it is not on the file system of the data directory; copy "
                       "it to that file system first",
                       input_path);
   }
-  if (error)
-    return make_system_error(error.value(), "cannot link '{}' to '{}'", input_path, pages_path);
-  return {};
+  return linked;
 }
 
 Result<std::vector<PageVersion>> compute_versions(const File& file, std::uint32_t page_count,
@@ -183,10 +182,13 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
   PAGEPOOL_ASSIGN(const VolumeId id, store.choose_volume_id());
   const std::string pages_path = paths.get_pages_path(id);
   PAGEPOOL_TRY(store.import_volume(id, options.volume_name, page_count, [&]() -> Status {
-    PAGEPOOL_TRY(input.is_vfs_database
-                     ? copy_sqlite_database(options.input_path, pages_path, page_size_bytes)
-                     : link_input(options.input_path, pages_path));
-    PAGEPOOL_ASSIGN(const File pages, File::open_path(pages_path, O_RDWR | O_DIRECT));
+    if (input.is_vfs_database)
+      PAGEPOOL_TRY(copy_sqlite_database(options.input_path, pages_path, page_size_bytes));
+    // Root opens no hard link in the volume directory to a file that is not its owner's.
+    PAGEPOOL_ASSIGN(const File pages,
+                    File::open_path(input.is_vfs_database ? pages_path : options.input_path,
+                                    O_RDWR | O_DIRECT));
+    if (!input.is_vfs_database) PAGEPOOL_TRY(link_input(options.input_path, pages_path));
     // Fills holes and pads the last page, so that no later write needs disk space.
     PAGEPOOL_TRY(pages.allocate_range(0, std::uint64_t{page_count} * page_size_bytes));
     PAGEPOOL_TRY(pages.sync_data());
@@ -195,7 +197,9 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
     PAGEPOOL_ASSIGN(const File checksums,
                     File::open_path(paths.get_checksums_path(id), O_RDWR | O_CREAT | O_DIRECT,
                                     kVolumeFilePermissions));
-    return rewrite_checksum_blocks(paths, checksums, id, 0, page_count, versions);
+    PAGEPOOL_TRY(rewrite_checksum_blocks(paths, checksums, id, 0, page_count, versions));
+    PAGEPOOL_ASSIGN(const FileAttributes owner, get_file_attributes(directory.pin.get_file()));
+    return copy_file_owner(owner, pages);
   }));
   PAGEPOOL_FAILPOINT("adoption.after_commit");
   return finish_move(options.input_path, pages_path);
