@@ -7,9 +7,7 @@
 it.
 
 **Fix.** As in recovery, those records raise the LSN that the log must reach, and a page that the log then lacks is damaged. The
-`durable_lsn` of a running server raises it too, which also covers a damaged last batch. The same reading found that a backup
-ignored a misplaced checksum block, and so copied zeros or older pages for its intended offset; it now uses that block as recovery
-does.
+`durable_lsn` of a running server raises it too, which also covers a damaged last batch.
 
 **Test.** `test_log_that_ends_before_*` and `test_pages_of_a_misplaced_checksum_block_are_copied` in
 `tests/fault/test_backup_completeness.py`.

@@ -362,6 +362,7 @@ class Backup {
     const auto age =
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
     BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool, age.count()};
+    record.last_header_checksum = follower_.find_last_header_checksum();
     record.instance.log_directory = {};
     record.instance.set_format_version(options_.uses_format_1 ? kFormatVersion
                                                               : kNewestFormatVersion);

@@ -85,6 +85,15 @@ Result<bool> LogFollower::verify_last_batches() {
   return true;
 }
 
+std::uint32_t LogFollower::find_last_header_checksum() const {
+  if (previous_checksum_) return *previous_checksum_;
+  // Everything is checkpointed. An idle log ends with a batch of one block.
+  const auto block = buffer_.get_bytes().first(kBlockSizeBytes);
+  if (!ring_.file->read_at(ring_.get_offset_bytes(next_lsn_ - 1), block)) return 0;
+  const std::optional<DecodedBatch> batch = ring_.decode_header(next_lsn_ - 1, block);
+  return batch && batch->header.next_lsn == next_lsn_ ? batch->checksum : 0;
+}
+
 // Reads more than `block_count` blocks if the next batch is larger.
 Result<std::span<const std::byte>> LogFollower::read_window(std::uint64_t block_count) {
   block_count = std::min(block_count, ring_.count_blocks_until_wrap(next_lsn_));

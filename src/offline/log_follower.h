@@ -47,6 +47,8 @@ class LogFollower {
   Result<bool> verify_last_batches();
 
   [[nodiscard]] Lsn get_next_lsn() const { return next_lsn_; }
+  // Of the batch that ends at get_next_lsn(), or 0 if it is unknown.
+  [[nodiscard]] std::uint32_t find_last_header_checksum() const;
   // As read by the last read_batches(); its tail is at most get_next_lsn().
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
 

@@ -164,6 +164,7 @@ LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
   for (std::size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
     const BatchHeader& header = batches[batch_index].header;
     log.has_format_1_batches |= header.format_version == kFormatVersion;
+    if (header.next_lsn == first_lsn) log.predecessor_checksum = batches[batch_index].checksum;
     if (header.lsn < first_lsn) continue;
     if (is_adoption_batch(batches, batch_index)) log.adoption_lsns.push_back(header.lsn);
     if (header.volume_record) log.volume_records.emplace(header.lsn, *header.volume_record);

@@ -25,7 +25,8 @@ struct LogRemainder {
   // Whether a part was written by a release that did not log volume operations.
   bool has_format_1_batches = false;
   bool has_unreadable_end = false;  // A read error may hide acknowledged batches after end_lsn.
-  std::vector<Lsn> adoption_lsns;   // Of the batches that allocate_unlogged_version() wrote.
+  std::uint32_t predecessor_checksum = 0;  // Of the batch that ends at that LSN, or 0 if unknown.
+  std::vector<Lsn> adoption_lsns;          // Of the batches that allocate_unlogged_version() wrote.
 };
 
 // Reads the whole ring, so unlike scan_log() it needs no tail, continues after a gap and tolerates

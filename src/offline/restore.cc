@@ -7,6 +7,7 @@
 #include "offline/offline_reader.h"
 #include "offline/roll_forward.h"
 #include "platform/text_file.h"
+#include "recovery/directory_copy.h"
 #include "recovery/instance_id.h"
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
@@ -165,6 +166,7 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& options,
                   read_own_witness(options.paths.witness_path, backup.instance.instance_id));
   PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open_backup(options.backup_directory));
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(options.paths, /*allow_creation=*/true));
+  PAGEPOOL_TRY(check_witness_is_unshared(options.paths));
   if (directory.has_instance) return resume_restore(options, backup, observer);
   PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness));
   PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness, log));

@@ -67,6 +67,14 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
   // The LSN of a later epoch, such as that of an earlier restore, belongs to another log.
   log.remainder =
       search_log(log.ring, backup.lsn, witness.epoch <= identity->epoch ? witness.durable_lsn : 0);
+  if (const std::uint32_t checksum = log.remainder.predecessor_checksum;
+      checksum != 0 && backup.last_header_checksum != 0 &&
+      checksum != backup.last_header_checksum) {
+    return refuse_log(
+        fmt::format("its writes below lsn={} differ from those of the backup, as in another copy "
+                    "of the instance",
+                    backup.lsn));
+  }
   log.ring.instance.start_epoch = identity->epoch;
   log.missing_ranges = list_missing_ranges(log, backup, witness);
   return log;

@@ -13,7 +13,8 @@ struct BackupRecord {
   InstanceRecord instance;
   Lsn lsn = 0;  // The backup contains exactly the writes below it.
   PoolRecord pool;
-  std::int64_t instance_age_ms = 0;  // When the backup was completed.
+  std::int64_t instance_age_ms = 0;        // When the backup was completed.
+  std::uint64_t last_header_checksum = 0;  // Of the batch that ends at `lsn`, or 0 if unknown.
 };
 
 [[nodiscard]] inline std::string get_backup_record_path(const std::string& backup_directory) {

@@ -69,3 +69,20 @@ def test_smaller_log_continues_a_backup(start_server, tmp_path):
     assert "both lack the writes" in result.stderr
     run_cli("restore", tmp_path / "backup", *arguments)
     assert read_write_ids(server.start().connect(), [0, 1]) == [1, 2]
+
+
+def test_wrong_read_during_a_log_replacement_damages_no_page(start_server, file_system):
+    volumes = {"volume": ["first=1MiB", "main=1MiB"]}
+    server = start_server(data_dir=file_system.mount_directory / "data", **OPTIONS | volumes)
+    for volume in "first", "main":
+        write_pages(server.connect(), range(4), 1, volume)
+    server.kill_and_discard_pool()
+    delay = file_system.add_rule("sync", "*.pages", "delay", 60_000)
+    server.options["wal_size"] = "41MiB"
+    server.launch()
+    delay.wait_until_fired()  # The next read of the log is for an image of `main`.
+    wrong_read = file_system.add_rule("read", "*/wal", "misplace", 8192)
+    delay.remove()
+    server.wait_until_ready()
+    assert wrong_read.get_fire_count() == 1
+    assert read_write_ids(server.connect(), range(4)) == [1] * 4

@@ -10,6 +10,7 @@ import pytest
 from harness.binaries import run_cli
 from harness.failpoints import Action
 from harness.pages import make_page, read_write_ids, write_pages
+from harness.wait import wait_until
 
 OPTIONS = {"volume": "main=8MiB", "wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
 
@@ -68,3 +69,40 @@ def test_pages_adopted_after_the_backup_are_damaged(start_server, tmp_path):
     client = server.start().connect()
     replies = read_write_ids(client, range(4), "heap") + read_write_ids(client, [0], "created")
     assert [str(reply)[:7] for reply in replies] == ["CORRUPT", "2", "CORRUPT", "0", "0"]
+
+
+def test_witness_file_of_an_existing_original_is_refused(start_server, tmp_path):
+    server = start_server(witness_file=tmp_path / "witness", **OPTIONS)
+    server.run_cli("backup", tmp_path / "backup")
+    options = ("--data-dir", tmp_path / "trial", "--witness-file", tmp_path / "witness")
+    result = run_cli("restore", tmp_path / "backup", *options, expected_exit_code=1)
+    assert "pass another --witness-file" in result.stderr
+    server.restart()
+
+
+@pytest.mark.parametrize("is_checkpointed", [False, True])
+def test_log_of_another_history_is_refused(
+    start_server, tmp_path, tmp_path_factory, is_checkpointed
+):
+    directory = tmp_path_factory.mktemp("instance")
+    paths = {"data_dir": directory / "data", "wal_dir": directory / "log"}
+    server = start_server(**paths, **OPTIONS)
+    server.stop()
+    shutil.copytree(directory, tmp_path / "copy")
+
+    def write_page(write_id):
+        version = server.start().execute_command("PAGE.SET", "main:0", make_page(0, write_id))
+        wait_until(lambda: server.get_status()["durable_lsn"] > version + 2, "the idle marker")
+
+    write_page(1)
+    if is_checkpointed:
+        server.execute_command("POOL.CHECKPOINT")
+    server.run_cli("backup", tmp_path / "backup")
+    server.stop()
+    shutil.rmtree(directory)
+    (tmp_path / "copy").rename(directory)
+    write_page(2)
+    options = lose_data_directory(server)
+    result = run_cli("restore", tmp_path / "backup", *options, expected_exit_code=1)
+    assert "differ from those of the backup" in result.stderr
+    shutil.rmtree(directory)
