@@ -91,6 +91,7 @@ void CatalogWriter::add_record(std::uint32_t volume_index, Lsn lsn, ChecksumBloc
   VolumeSlot& slot = shared_.volumes[volume_index];
   slot.unstored_blocks.store(merge_ranges(slot.unstored_blocks.load(), blocks));
   if (slot.unstored_lsn.load() == 0) set_unstored_lsn(volume_index, lsn);
+  changed_indexes_.insert(volume_index);
 }
 
 void CatalogWriter::set_unstored_lsn(std::uint32_t volume_index, Lsn lsn) {
@@ -182,6 +183,7 @@ Status CatalogWriter::collect_updates() {
   awaited_volume_id_ = 0;
   if (log.files.stops_writes()) return Failure(log.files.get_error());
   collected_lsn_ = log.published_lsn.load();
+  changed_indexes_.clear();
   for (const auto& [lsn, index] : backlog_) {
     if (lsn >= required_lsn_ || records_.size() == kMaxVolumesPerUpdate) break;
     const VolumeRecord record = VolumeTable(shared_).load_record(index);
@@ -257,9 +259,10 @@ void CatalogWriter::finish_updates(const Status& result) {
   for (const VolumeRecord& record : records) {
     const std::uint32_t index = get_volume_index(record.id);
     VolumeSlot& slot = shared_.volumes[index];
-    // If a later record is being published, add_record() is still to come.
-    const bool is_current =
-        slot.last_id.load() == record.id && slot.sequence.load() == record.sequence;
+    // If a later record is being published, add_record() is still to come. A member's copy can
+    // apply a different record with the same id and sequence.
+    const bool is_current = !changed_indexes_.contains(index) && slot.last_id.load() == record.id &&
+                            slot.sequence.load() == record.sequence;
     if (is_current) slot.unstored_blocks.store({});
     set_unstored_lsn(index, is_current ? 0 : collected_lsn_);
   }

@@ -82,6 +82,7 @@ class CatalogWriter {
 
   // These belong to the task while one is pending. It reserves an index if `records_` is empty.
   std::optional<Catalog> catalog_;
+  std::set<std::uint32_t> changed_indexes_;  // By add_record(), since `records_` were collected.
   std::vector<VolumeRecord> records_;
   std::vector<FileUpdate> file_updates_;
   Lsn collected_lsn_ = 0;  // `records_` include the operations on their volumes below it.

@@ -277,7 +277,8 @@ ChecksumBlockRange VolumeManager::get_added_blocks() const {
 Duration VolumeManager::reserve_space() {
   const std::uint32_t index = get_volume_index(operation_.record.id);
   std::optional<Status> result = Status();
-  if (!operation_.record.frees_space()) {
+  // A copy also logs the free entries of the primary, which this catalog may not have yet.
+  if (!operation_.record.frees_space() || !operation_.was_live) {
     result = catalog_writer_.reserve_index(index);
     if (result && *result) result = catalog_writer_.limit_backlog(index, get_added_blocks());
   }

@@ -35,8 +35,8 @@ void finish_written_frame(const SharedState& shared, PageRecord record, FrameRef
   shared.descriptors[frame.index].status.store_release({FrameState::kResident, 0, frame.version});
 }
 
-void clear_page_entry(const SharedState& shared, Atomic<PageEntry>& entry) {
-  free_replaced_frame(shared, entry.exchange({}));
+void clear_page_entry(const SharedState& shared, Atomic<PageEntry>& entry, PageEntry replacement) {
+  free_replaced_frame(shared, entry.exchange(replacement));
 }
 
 }  // namespace pagepool

@@ -20,7 +20,8 @@ void link_written_frame(const SharedState& shared, PageRecord record, FrameRefer
 void finish_written_frame(const SharedState& shared, PageRecord record, FrameReference frame,
                           std::uint32_t checksum);
 
-// For the checkpointer. Makes a removed page unwritten.
-void clear_page_entry(const SharedState& shared, Atomic<PageEntry>& entry);
+// Makes a removed page unwritten or, for a member's copy, stores `replacement`.
+void clear_page_entry(const SharedState& shared, Atomic<PageEntry>& entry,
+                      PageEntry replacement = {});
 
 }  // namespace pagepool

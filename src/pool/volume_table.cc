@@ -134,6 +134,8 @@ void VolumeTable::publish_record(const VolumeRecord& record, WalWriterView view)
   slot.last_id.store(record.id, view);
   slot.sequence.store(record.sequence, view);
   if (!record.is_live()) return remove_volume(record.id, view);
+  if (slot.status.load().id != record.id)
+    slot.creation_count.store(slot.creation_count.load() + 1, view);
   publish_volume({record.id, record.page_count, std::string(record.name.get_text())}, view);
   if (!record.frees_space()) return;
   // A successor may count the truncation again, which affects only the pages that it removed.

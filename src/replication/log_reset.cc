@@ -1,5 +1,7 @@
 #include "replication/log_reset.h"
 
+#include <functional>
+
 #include "pool/volume_table.h"
 
 namespace pagepool {
@@ -39,7 +41,8 @@ Result<std::deque<VolumeRecord>> plan_volume_changes(const SharedState& shared,
       return make_error(ErrorCode::kProtocol, "invalid record for volume_index={}", index);
     append_volume_changes(local, target, changes);
   }
-  // The deletions free disk space and names for the others.
+  // Deletions and then truncations free disk space and names for the others.
+  std::stable_partition(changes.begin(), changes.end(), std::mem_fn(&VolumeRecord::frees_space));
   std::stable_partition(changes.begin(), changes.end(),
                         [](const VolumeRecord& record) { return !record.is_live(); });
   return changes;

@@ -51,6 +51,7 @@ Result<bool> MemberSession::handle_message(PeerMessage message) {
     }
     context_.shared.header->stream.skip_lsn.store_maximum(lsn);
     context_.waker.wake_service(ServiceId::kWalWriter);
+    min_reset_lsn_ = lsn;
     first_lsn_ = 0;
   } else {
     return make_message_error(message);
@@ -72,7 +73,7 @@ Status MemberSession::handle_stream_message(PeerMessage message) {
     case PeerMessageType::kRepairPage: {
       PAGEPOOL_ASSIGN(const StreamedPage page,
                       decode_page_message(message, context_.shared.get_config().page_size_bytes));
-      rewrite_page(context_, page);
+      repairs_.handle_reply(page);
       return {};
     }
     default:
@@ -84,8 +85,13 @@ void MemberSession::queue_order(const RecentBatches& recent) {
   const SharedState& shared = context_.shared;
   const TermHistory& history = context_.log.get_history();
   const Lsn end_lsn = position_->end_lsn;
-  if (is_log_prefix(*position_, {recent.get_head_lsn(), history}) &&
-      end_lsn >= std::max(min_resume_lsn_, history.first_lsn) &&
+  const bool is_prefix = is_log_prefix(*position_, {recent.get_head_lsn(), history});
+  if (position_->history.is_copying == 0) prefix_position_ = is_prefix ? position_ : std::nullopt;
+  if (prefix_position_ && prefix_position_->history.instance_id == position_->history.instance_id &&
+      prefix_position_->end_lsn <= end_lsn) {
+    differences_.set_common_lsn(prefix_position_->end_lsn);
+  }
+  if (is_prefix && end_lsn >= std::max(min_resume_lsn_, history.first_lsn) &&
       recent.get_head_lsn() - end_lsn <= shared.get_config().log_block_count) {
     connection_.queue_message(PeerMessageType::kResume, history.terms);
     report_.is_copying = position_->history.is_copying;
@@ -94,7 +100,8 @@ void MemberSession::queue_order(const RecentBatches& recent) {
   }
   report_.is_copying = 1;
   const Lsn published_lsn = context_.log.get_end_lsn();
-  if (published_lsn < shared.header->stream.skip_lsn.load() ||
+  // A later skip may be unable to commit until this member has completed its copy.
+  if (published_lsn < std::max(min_reset_lsn_, get_term_lsn()) ||
       !recent.has_stable_volumes(published_lsn))
     return context_.limit_sleep(kStreamPollInterval);
   std::vector<VolumeRecord> volumes;
@@ -103,6 +110,11 @@ void MemberSession::queue_order(const RecentBatches& recent) {
   connection_.queue_message(PeerMessageType::kReset, ResetOrder{published_lsn, history.terms},
                             std::as_bytes(std::span(volumes)));
   first_lsn_ = published_lsn;
+}
+
+Lsn MemberSession::get_term_lsn() const {
+  return context_.log.get_history().terms.terms.back().lsn +
+         get_term_gap(context_.shared.get_config());
 }
 
 Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited) {
@@ -138,9 +150,8 @@ MemberProgress MemberSession::get_progress(const RecentBatches& recent) const {
   if (report_.is_copying != 0 || !sender_) return progress;
   progress.state = MemberProgress::State::kStreaming;
   progress.durable_lsn = report_.durable_lsn;
-  const Lsn term_lsn = context_.log.get_history().terms.terms.back().lsn +
-                       get_term_gap(context_.shared.get_config());
-  progress.has_committed_log = report_.durable_lsn >= std::max(recent.get_released_lsn(), term_lsn);
+  progress.has_committed_log =
+      report_.durable_lsn >= std::max(recent.get_released_lsn(), get_term_lsn());
   const RecentBatches::Batch* batch = recent.find_batch(report_.durable_lsn);
   if (batch != nullptr) progress.wait_start_time = batch->capture_time;
   if (report_.durable_lsn >= recent.get_head_lsn()) progress.wait_start_time = TimePoint::max();

@@ -13,10 +13,15 @@ namespace pagepool {
 class MemberSession {
  public:
   // The log file is known to lack a batch at or after each LSN below `min_resume_lsn`.
-  MemberSession(StreamContext& context, const MemberAddress& address, Term term, Lsn min_resume_lsn)
+  // `prefix_position` outlasts the session. It is the member's last one before a copy, if its log
+  // was then a prefix of the local one.
+  MemberSession(StreamContext& context, const MemberAddress& address, Term term, Lsn min_resume_lsn,
+                std::optional<MemberPosition>& prefix_position, RepairQueue& repairs)
       : context_(context),
         connection_(context.connect_to_member(address, term)),
-        min_resume_lsn_(min_resume_lsn) {}
+        min_resume_lsn_(min_resume_lsn),
+        prefix_position_(prefix_position),
+        repairs_(repairs) {}
 
   // Each step calls both. `recent` is null until the term has begun.
   Status receive_messages();
@@ -43,10 +48,15 @@ class MemberSession {
   Result<bool> handle_message(PeerMessage message);
   Status handle_stream_message(PeerMessage message);
   void queue_order(const RecentBatches& recent);
+  // Returns where the gap at the start of this term ends.
+  [[nodiscard]] Lsn get_term_lsn() const;
 
   StreamContext& context_;
   PeerConnection connection_;
   Lsn min_resume_lsn_;
+  std::optional<MemberPosition>& prefix_position_;
+  RepairQueue& repairs_;
+  Lsn min_reset_lsn_ = 0;  // Of the member's last kSkipRequest.
   std::optional<MemberPosition> position_;
   std::optional<BatchApplier> applier_;
   Lsn first_lsn_ = 0;  // Of the stream; 0 until the member has been told.
@@ -55,7 +65,7 @@ class MemberSession {
   TimePoint report_time_ = context_.now;
   bool has_sent_synchronized_ = false;
   CatchUpThrottle throttle_;
-  DifferenceSender differences_{context_};
+  DifferenceSender differences_{context_, repairs_};
   PageLoader repair_loader_{context_};
 };
 

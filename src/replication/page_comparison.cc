@@ -10,6 +10,10 @@ constexpr double kMaxCopyDepth = 16;
 constexpr std::size_t kPagesPerCopyRead = 16;
 // A batch waits behind at most this much of a copy.
 constexpr std::size_t kMaxUnsentCopyBytes = kMiB;
+// Each failed read is logged.
+constexpr Duration kMinRereadDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxRereadDelay = std::chrono::minutes(1);
+constexpr Duration kRewriteInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -49,8 +53,9 @@ bool VersionSender::is_complete() const {
          context_.log.get_end_lsn() >= required_lsn_;
 }
 
-DifferenceSender::DifferenceSender(StreamContext& context)
+DifferenceSender::DifferenceSender(StreamContext& context, RepairQueue& repairs)
     : context_(context),
+      repairs_(repairs),
       budget_(context.shared.header->pacing, WorkKind::kCatchUp, kMaxCopyDepth),
       loader_(context) {}
 
@@ -74,18 +79,74 @@ void DifferenceSender::find_differences(Request& request) {
     if (check_page_key(context_.shared, key) != ErrorCode::kOk) continue;
     const PageVersion version = page_table.load_version(key);
     const PageVersion other = request.versions[index].get_version();
-    if (version != other && std::max(version.lsn, other.lsn) < end_lsn) loader_.add_page(key);
+    if (version.lsn == kDamagedLsn) {
+      repairs_.add_key(key);
+      if (member_has_lost_versions()) continue;
+    }
+    if ((version != other || other.lsn == kDamagedLsn) &&
+        std::max(version.lsn, other.lsn) < end_lsn)
+      loader_.add_page(key);
+  }
+  if (request.compared_count < page_count || loader_.count_pages() != 0) return;
+  for (std::vector<PageKey>& keys = request.damaged_keys;
+       !keys.empty() && !repairs_.is_repair_expected(keys.back()) &&
+       loader_.count_pages() < max_count;
+       keys.pop_back()) {
+    request.is_reading_again = true;
+    loader_.add_page(keys.back());
+  }
+}
+
+// Only recovery and a copy store kDamagedLsn, so the last write to such a page precedes both. A
+// member that left before then may have an older version, which it must not keep.
+bool DifferenceSender::member_has_lost_versions() const {
+  return common_lsn_ >= std::max<Lsn>(context_.shared.header->log.recovered_lsn,
+                                      context_.log.get_history().first_lsn);
+}
+
+// If a read error was transient, writing the page again gives the member its copy.
+void DifferenceSender::retry_unreadable_pages() {
+  if (unreadable_pages_.empty() || context_.now < retry_time_) return;
+  const std::pair<PageKey, Lsn> expected = unreadable_pages_.front();
+  if (retry_loader_.count_pages() == 0) retry_loader_.add_page(expected.first);
+  bool is_readable = false;
+  std::ignore = retry_loader_.load_pages([&](const StreamedPage& page) {
+    is_readable = page.version.lsn == expected.second && rewrite_page(context_, page);
+  });
+  if (retry_loader_.count_pages() != 0) return;
+  unreadable_pages_.pop_front();
+  if (check_page_key(context_.shared, expected.first) == ErrorCode::kOk &&
+      PageTable(context_.shared).load_lsn(expected.first) == expected.second) {
+    unreadable_pages_.push_back(expected);
+    retry_delay_ = is_readable ? kRewriteInterval
+                               : std::clamp(2 * retry_delay_, kMinRereadDelay, kMaxRereadDelay);
+    retry_time_ = context_.now + retry_delay_;
   }
 }
 
 Status DifferenceSender::queue_pages(PeerConnection& connection, Lsn head_lsn) {
   if (read_time_) budget_.charge_time(context_.now - *std::exchange(read_time_, std::nullopt));
+  if (requests_.empty()) retry_unreadable_pages();
   if (requests_.empty() || connection.count_unsent_bytes() >= kMaxUnsentCopyBytes) return {};
   Request& request = requests_.front();
+  // A restore sees the copy as a gap in the member's log only if a batch follows that gap.
+  if (request.range.end_lsn == head_lsn) {
+    context_.shared.header->stream.skip_lsn.store_maximum(++head_lsn);
+    context_.waker.wake_service(ServiceId::kWalWriter);
+  }
   const Duration pause = budget_.acquire_slice();
   if (pause == Duration::zero()) find_differences(request);
   PAGEPOOL_TRY(loader_.load_pages([&](const StreamedPage& page) {
     if (page.version.lsn >= request.range.end_lsn) return;
+    if (page.version.lsn == kDamagedLsn) {
+      if (!request.is_reading_again) {
+        repairs_.add_key(page.key);
+        return request.damaged_keys.push_back(page.key);
+      }
+      if (const Lsn lsn = PageTable(context_.shared).load_lsn(page.key);
+          lsn != kDamagedLsn && lsn < request.range.end_lsn)
+        unreadable_pages_.emplace_back(page.key, lsn);
+    }
     connection.queue_message(encode_page_message(PeerMessageType::kCopiedPage, page));
     ++sent_page_count_;
   }));
@@ -95,6 +156,10 @@ Status DifferenceSender::queue_pages(PeerConnection& connection, Lsn head_lsn) {
   }
   if (pause == Duration::zero()) budget_.charge_time(get_time() - context_.now);
   if (request.compared_count == request.range.page_count) {
+    if (!request.damaged_keys.empty()) {
+      context_.limit_sleep(kStreamPollInterval);
+      return {};
+    }
     connection.queue_message(PeerMessageType::kCompared, head_lsn);
     requests_.pop_front();
   }

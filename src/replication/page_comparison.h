@@ -5,6 +5,7 @@
 
 #include "pacing/delay_budget.h"
 #include "replication/page_loader.h"
+#include "replication/page_repair.h"
 
 // A copy transfers only the pages whose version or checksum differs. The member sends its versions,
 // range by range, while the stream brings it every later change.
@@ -31,11 +32,14 @@ class VersionSender {
   Lsn required_lsn_ = 0;
 };
 
-// The primary's side.
+// The primary's side. It sends a page as damaged only after the in-sync members could not repair
+// it.
 class DifferenceSender {
  public:
-  explicit DifferenceSender(StreamContext& context);
+  DifferenceSender(StreamContext& context, RepairQueue& repairs);
 
+  // Declares that the member's pages are those of the local log at `lsn`.
+  void set_common_lsn(Lsn lsn) { common_lsn_ = lsn; }
   Status handle_request(PeerMessage message);
   Status queue_pages(PeerConnection& connection, Lsn head_lsn);
   [[nodiscard]] std::uint64_t get_sent_page_count() const { return sent_page_count_; }
@@ -45,16 +49,27 @@ class DifferenceSender {
     PageRange range;
     std::vector<WireVersion> versions;
     std::uint32_t compared_count = 0;
+    std::vector<PageKey> damaged_keys;  // They are read again after their repair.
+    bool is_reading_again = false;
   };
 
   void find_differences(Request& request);
+  [[nodiscard]] bool member_has_lost_versions() const;
+  void retry_unreadable_pages();
 
   StreamContext& context_;
+  RepairQueue& repairs_;
   DelayBudget budget_;
   PageLoader loader_;
   std::deque<Request> requests_;
   std::optional<TimePoint> read_time_;  // Of the last step, if it left disk reads in flight.
   std::uint64_t sent_page_count_ = 0;
+  Lsn common_lsn_ = 0;
+  // The pages that were sent as damaged although their versions are known.
+  std::deque<std::pair<PageKey, Lsn>> unreadable_pages_;
+  PageLoader retry_loader_{context_};
+  Duration retry_delay_{};
+  TimePoint retry_time_;
 };
 
 }  // namespace pagepool

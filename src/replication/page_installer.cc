@@ -28,16 +28,22 @@ struct PageInstaller::Chunk {
     PAGEPOOL_TRY(files->pages.sync_data());
     const AlignedBuffer block(kBlockSizeBytes);
     for (const auto& [index, versions] : checksum_blocks) {
-      if (index == 0) continue;
+      if (index < kVersionedBlockCount) continue;
       encode_checksum_block(volume_id, index, versions, block.get_bytes());
       pipeline.enqueue_write(SharedFile(files, &files->checksums), index * kBlockSizeBytes,
                              block.get_bytes());
       PAGEPOOL_TRY(pipeline.wait_for_capacity());
     }
     PAGEPOOL_TRY(pipeline.wait_until_idle());
-    encode_checksum_block(volume_id, 0, checksum_blocks.at(0), block.get_bytes());
+    // The version on disk may still need the guard in the second block.
+    const std::uint32_t first_block_count = checksum_blocks.contains(1) ? kVersionedBlockCount : 1;
+    const AlignedBuffer first_blocks(first_block_count * kBlockSizeBytes);
+    for (std::uint32_t index = 0; index < first_block_count; ++index) {
+      encode_checksum_block(volume_id, index, checksum_blocks.at(index),
+                            first_blocks.get_bytes().subspan(index * kBlockSizeBytes));
+    }
     PAGEPOOL_ASSIGN(file_version, raise_file_version(files->checksums, volume_id, file_version,
-                                                     block.get_bytes()));
+                                                     first_blocks.get_bytes()));
     return files->checksums.sync_data();
   }
 
@@ -177,6 +183,7 @@ Status PageInstaller::start_write() {
     block->second[page.key.page_number % kChecksumsPerBlock] = page.version;
     context_.participant.report_progress();
   }
+  invalidate_pages();
   start_time_ = context_.now;
   task_.start([chunk = writing_chunk_,
                &config = shared.get_config()] { return chunk->write_files(config); },
@@ -184,7 +191,17 @@ Status PageInstaller::start_write() {
   return {};
 }
 
-// A kill can leave a page unwritten, which the successor's comparison finds.
+// The files can change although publish_pages() never runs. The next comparison reads only the page
+// table, and copies each page again that is damaged there.
+void PageInstaller::invalidate_pages() {
+  const std::set<PageKey> submitted_keys = list_submitted_keys();
+  for (const Chunk::Page& page : writing_chunk_->pages) {
+    if (submitted_keys.contains(page.key) || is_superseded(page.key)) continue;
+    clear_page_entry(context_.shared, *page_table_.find_record(page.key).entry,
+                     PageEntry::make_stored(kDamagedLsn));
+  }
+}
+
 void PageInstaller::publish_pages() {
   const std::shared_ptr<Chunk> chunk = std::exchange(writing_chunk_, nullptr);
   // The wal_writer can change these entries at any time. Waiting for it would deadlock with a full
@@ -198,7 +215,7 @@ void PageInstaller::publish_pages() {
   for (const auto& [key, version, image] : chunk->pages) {
     if (submitted_keys.contains(key) || is_superseded(key)) continue;
     const PageRecord record = page_table_.find_record(key);
-    clear_page_entry(context_.shared, *record.entry);
+    clear_page_entry(context_.shared, *record.entry, PageEntry::make_stored(kDamagedLsn));
     record.checksum->store_release(version.checksum);
     record.entry->store_release(PageEntry::make_stored(version.lsn));
   }

@@ -36,6 +36,7 @@ class PageInstaller {
   [[nodiscard]] std::set<PageKey> list_submitted_keys() const;
   Result<bool> request_leaves();
   Status start_write();
+  void invalidate_pages();
   void publish_pages();
 
   StreamContext& context_;

@@ -1,6 +1,20 @@
 #include "replication/page_loader.h"
 
+#include <cerrno>
+
 namespace pagepool {
+namespace {
+
+// More failed reads than this suggest an outage of the whole device, which may end.
+constexpr std::size_t kMaxSectorErrorCount = 2048;
+
+bool is_sector_error(const ReadResult& result) {
+  return result.code == ErrorCode::kIo &&
+         (result.system_errno == EIO || result.system_errno == ENODATA ||
+          result.system_errno == EILSEQ);
+}
+
+}  // namespace
 
 Status PageLoader::load_pages(const std::function<void(const StreamedPage&)>& handle) {
   if (keys_.empty()) return {};
@@ -20,7 +34,8 @@ Status PageLoader::load_pages(const std::function<void(const StreamedPage&)>& ha
     if (result.code == ErrorCode::kOk) {
       handle({key, version,
               std::span(image_).first(version.lsn == kUnwrittenLsn ? 0 : image_.size())});
-    } else if (result.code == ErrorCode::kCorruption) {
+    } else if (result.code == ErrorCode::kCorruption ||
+               (is_sector_error(result) && ++sector_error_count_ <= kMaxSectorErrorCount)) {
       handle({key, {kDamagedLsn}, {}});
     } else if (result.code != ErrorCode::kNotFound && result.code != ErrorCode::kOutOfRange) {
       return make_error(ErrorCode::kIo, "cannot read volume_id={} page_number={}: {}",

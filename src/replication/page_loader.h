@@ -20,7 +20,8 @@ class PageLoader {
   [[nodiscard]] std::size_t count_pages() const { return keys_.size(); }
 
   // Calls `handle` for each page that is ready. It omits a page that no longer exists, and gives
-  // one that fails its checksum the version kDamagedLsn. An error drops only its page.
+  // one that fails its checksum or is on an unreadable sector the version kDamagedLsn. An error
+  // drops only its page.
   Status load_pages(const std::function<void(const StreamedPage&)>& handle);
 
  private:
@@ -28,6 +29,7 @@ class PageLoader {
   ReadClient client_;
   std::deque<PageKey> keys_;
   std::size_t prefetched_count_ = 0;
+  std::size_t sector_error_count_ = 0;
   std::vector<std::byte> image_;
 };
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "replication/stream_context.h"
@@ -23,6 +25,34 @@ class DamageReports {
 };
 
 // For the primary. `page` is from itself or from a member that has every committed batch.
-void rewrite_page(StreamContext& context, const StreamedPage& page);
+// Returns whether it is an intact copy of the current version. The write can still fail.
+bool rewrite_page(StreamContext& context, const StreamedPage& page);
+
+// The pages that the primary cannot read. It requests them from its in-sync members in rounds, and
+// keeps each one until it is written again or no member has sent an intact copy.
+class RepairQueue {
+ public:
+  explicit RepairQueue(StreamContext& context) : context_(context) {}
+
+  void add_key(PageKey key);
+  // False also while repairs make no progress, as without an in-sync member or without writes.
+  [[nodiscard]] bool is_repair_expected(PageKey key) const;
+
+  // Returns the keys of a new round, if one begins, to request from each of `member_count` members.
+  [[nodiscard]] std::vector<PageKey> take_requests(std::size_t member_count);
+  void handle_reply(const StreamedPage& page);
+
+ private:
+  void finish_round();
+
+  StreamContext& context_;
+  std::set<PageKey> keys_;  // Those of `backlog_` and `round_`.
+  std::deque<PageKey> backlog_;
+  // The local version that a repair is to replace, once an intact copy has arrived.
+  std::map<PageKey, std::optional<Lsn>> round_;
+  std::size_t pending_reply_count_ = 0;
+  TimePoint round_start_time_;
+  TimePoint progress_time_;
+};
 
 }  // namespace pagepool

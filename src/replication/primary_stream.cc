@@ -58,7 +58,8 @@ void PrimaryStream::run_step() {
         std::ranges::count(context_.silent_members, address) != 0)
       check_session(address, member, make_error(ErrorCode::kTimeout, "the member is silent"));
     if (!member.session && context_.now >= member.retry_time) {
-      member.session.emplace(context_, address, orders_.term, member.min_resume_lsn);
+      member.session.emplace(context_, address, orders_.term, member.min_resume_lsn,
+                             member.prefix_position, repairs_);
       member.retry_time = context_.now + kReconnectDelay;
     }
     if (member.session) check_session(address, member, member.session->receive_messages());
@@ -68,18 +69,26 @@ void PrimaryStream::run_step() {
     recent_->capture_batches();
     commit_batches();
   }
-  const std::vector<PageKey> damaged_keys = damage_reports_.take_keys();
+  request_repairs();
   for (auto& [address, member] : members_) {
-    for (const PageKey key : damaged_keys) {
-      if (member.is_awaited && get_progress(address).has_committed_log)
-        member.session->request_repair(key);
-    }
     if (member.session) {
       check_session(
           address, member,
           member.session->send_messages(recent_ ? &*recent_ : nullptr, member.is_awaited));
     }
     if (!member.session) context_.limit_sleep(member.retry_time - context_.now);
+  }
+}
+
+void PrimaryStream::request_repairs() {
+  for (const PageKey key : damage_reports_.take_keys()) repairs_.add_key(key);
+  const auto is_source = [this](const auto& member) {
+    return member.second.is_awaited && get_progress(member.first).has_committed_log;
+  };
+  for (const PageKey key : repairs_.take_requests(std::ranges::count_if(members_, is_source))) {
+    for (auto& member : members_) {
+      if (is_source(member)) member.second.session->request_repair(key);
+    }
   }
 }
 

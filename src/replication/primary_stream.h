@@ -28,6 +28,7 @@ class PrimaryStream {
     TimePoint retry_time;
     TimePoint disconnection_time;
     Lsn min_resume_lsn = 0;
+    std::optional<MemberPosition> prefix_position;
     std::string last_error;
   };
 
@@ -40,11 +41,13 @@ class PrimaryStream {
   [[nodiscard]] Lsn choose_forced_lsn() const;
   void move_log_end(Lsn lsn);
   void commit_batches();
+  void request_repairs();
   void update_source();
 
   StreamContext& context_;
   StreamState& stream_;
   const StreamOrders& orders_;
+  RepairQueue repairs_{context_};
   std::map<MemberAddress, Member> members_;
   TimePoint start_time_;
   bool has_appended_term_ = false;

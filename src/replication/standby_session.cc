@@ -71,7 +71,10 @@ Status StandbySession::begin_reset(PeerMessage message) {
         fmt::format("this member has the writes of term {}, which the primary lacks", served.term);
     return {};
   }
-  const Lsn min_lsn = context_.log.get_end_lsn() + changes.size();
+  // The copy must leave a gap in the log, which tells a restore and cached descriptors about it. A
+  // repeated reset already has one, and a primary that awaits this member could not commit a skip.
+  const bool needs_gap = context_.log.get_rank().term != 0 || !changes.empty();
+  const Lsn min_lsn = context_.log.get_end_lsn() + changes.size() + (needs_gap ? 1 : 0);
   if (min_lsn > order.first_lsn + get_max_skip_block_count(context_.shared)) {
     context_.copy_obstacle =
         fmt::format("this member's log ends at LSN {}, far beyond the primary's LSN {}",

@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "layout/group_state.h"
+#include "storage/group_file.h"
 
 namespace pagepool {
 
@@ -31,7 +32,7 @@ struct StoredIdentity {
 };
 
 [[nodiscard]] inline std::string get_identity_path(const std::string& data_directory) {
-  return data_directory + "/group";
+  return get_group_file_path(data_directory);
 }
 
 // Returns nothing if the file does not exist.

@@ -61,6 +61,7 @@ Result<VolumeFileChecker::Records> VolumeFileChecker::record_files(const SharedS
           attributes, attributes.size_bytes < get_min_file_sizes(shared, volume)[file_index]};
     }
     records[index].volume_id.store(volume.id);
+    records[index].creation_count.store(shared.volumes[index].creation_count.load());
   }
   return records;
 }
@@ -181,15 +182,21 @@ std::optional<std::array<FileChange, 2>> VolumeFileChecker::find_changes(
     VolumeStatus volume) const {
   const std::uint32_t index = get_volume_index(volume.id);
   const auto file_paths = get_volume_paths(paths_, volume.id);
+  const VolumeSlot& slot = shared_.volumes[index];
+  const std::uint32_t creation_count = slot.creation_count.load();
   const std::array actual = {get_file_attributes(file_paths[0]),
                              get_file_attributes(file_paths[1])};
-  if (shared_.volumes[index].status.load() != volume) return std::nullopt;
+  if (slot.status.load() != volume || slot.creation_count.load() != creation_count)
+    return std::nullopt;
 
   VolumeFileRecord& record = records_[index];
-  if (record.volume_id.load() != volume.id) {
+  if (record.volume_id.load() != volume.id || record.creation_count.load() != creation_count) {
     record.entries = {
         {{actual[0].value_or(FileAttributes{})}, {actual[1].value_or(FileAttributes{})}}};
-    if (actual[0] && actual[1]) record.volume_id.store(volume.id);
+    if (actual[0] && actual[1]) {
+      record.volume_id.store(volume.id);
+      record.creation_count.store(creation_count);
+    }
   }
   std::array<FileChange, 2> changes{};
   for (const int file_index : {0, 1}) {
@@ -219,10 +226,12 @@ bool VolumeFileChecker::is_outdated(VolumeStatus volume) {
   // Until the file system's clock advances, another write keeps the change time.
   if (unix_time > change_time + kFileTimeResolution) verified_change_times_[index] = change_time;
 
+  const std::uint32_t creation_count = shared_.volumes[index].creation_count.load();
   const std::uint64_t min_version = shared_.volumes[index].file_version.load();
   const Result<File> file = volume_directory_.open_child(name, O_RDONLY | O_DIRECT);
   return file && !check_file_version(*file, volume.id, min_version) &&
-         shared_.volumes[index].status.load().id == volume.id;
+         shared_.volumes[index].status.load().id == volume.id &&
+         shared_.volumes[index].creation_count.load() == creation_count;
 }
 
 void VolumeFileChecker::check_volume(std::uint32_t index) {

@@ -22,8 +22,9 @@ struct VolumeFileRecord {
     FileChange permanent_change;
   };
 
-  Atomic<VolumeId> volume_id;    // Stored after `entries`.
-  std::array<Entry, 2> entries;  // The pages file and the checksum file.
+  Atomic<VolumeId> volume_id;            // Stored after `entries`.
+  Atomic<std::uint32_t> creation_count;  // Of the VolumeSlot. Also stored after `entries`.
+  std::array<Entry, 2> entries;          // The pages file and the checksum file.
 };
 
 // Checks the files of all volumes at a cost that does not depend on their number. Each call covers

@@ -1,0 +1,255 @@
+"""A member's copy neither spreads damage nor stops at it, and leaves usable files."""
+
+import contextlib
+import shutil
+import time
+
+import pytest
+import redis
+
+from harness.binaries import run_cli
+from harness.forwarder import Forwarder
+from harness.group import Group, get_replication, pause_member
+from harness.loop_device import mount_image
+from harness.pages import make_key, make_page, read_write_ids, write_pages
+from harness.wait import wait_until
+
+OPTIONS = {"volume": "main=8MiB", "wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
+BLOCK_PAGES = range(512, 768)  # Their records are the third block of the checksum file.
+
+
+def damage_checksum_block(member):
+    member.execute_command("POOL.CHECKPOINT")
+    member.stop()
+    (path,) = member.data_directory.glob("volumes/*.checksums")
+    with path.open("r+b") as file:
+        file.seek(2 * 4096)
+        file.write(b"\xff" * 4096)
+    member.start()
+
+
+def overwrite_log(primary):
+    for _ in range(18):
+        write_pages(primary.connect(), range(256))
+
+
+def wait_until_standby(member):
+    wait_until(lambda: get_replication(member)["role"] == "standby", "the role standby")
+
+
+def promote_member(group, member):
+    if group.wait_until_in_sync()[0] is not member:
+        member.run_cli("promote")
+
+
+@pytest.fixture
+def forwarded_members(request, create_member, tmp_path):
+    """Returns a primary with its log in `tmp_path`, its standbys, and their forwarders."""
+    options = OPTIONS | {"init": True, "wal_dir": tmp_path / "log"}
+    if "file_system" in request.fixturenames:
+        options["data_dir"] = request.getfixturevalue("file_system").mount_directory / "data"
+    with Forwarder() as first, Forwarder() as second:
+        primary = create_member(**options).start()
+        standbys = []
+        for forwarder in first, second:
+            standbys.append(create_member(advertise=forwarder.address, **OPTIONS))
+            forwarder.target_port = standbys[-1].start().port
+        for standby in standbys:
+            wait_until_standby(standby)
+        yield primary, standbys, (first, second)
+    shutil.rmtree(tmp_path)
+
+
+@contextlib.contextmanager
+def depose_during_command(forwarded_members, *command, rule=None):
+    """Only the primary logs `command`. After `rule` fires, pauses it and yields its successor."""
+    primary, standbys, forwarders = forwarded_members
+    client = primary.connect(socket_timeout=0.5)
+    for forwarder in forwarders:
+        forwarder.target_port = None
+    with contextlib.suppress(redis.RedisError):
+        client.execute_command(*command)
+    if rule:
+        with contextlib.suppress(TimeoutError):  # The lease may have ended before the command.
+            rule.wait_until_fired(timeout_s=5)
+    with pause_member(primary):
+        for forwarder, standby in zip(forwarders, standbys, strict=True):
+            forwarder.target_port = standby.port
+        yield Group(standbys).wait_for_primary()
+
+
+@pytest.mark.parametrize("source", ["third member", "returning member"])
+def test_damaged_records_of_the_primary_are_repaired_by_a_copy(start_group, source):
+    group = start_group(copies=3 if source == "third member" else 2, min_copies=1, **OPTIONS)
+    primary, member, *_ = group.wait_until_in_sync()
+    write_pages(primary.connect(), BLOCK_PAGES[:250])
+    damage_checksum_block(primary)
+    promote_member(group, primary)
+    write_pages(group.wait_until_in_sync()[0].connect(), [0])
+    member.stop()
+    if source == "third member":
+        shutil.rmtree(member.data_directory)
+    else:
+        overwrite_log(primary)
+    member.start()
+    group.wait_until_in_sync()
+    member.stop()
+    run_cli("verify", "--data-dir", member.data_directory)
+    promote_member(group, member.start())
+    assert read_write_ids(member.connect(), BLOCK_PAGES) == [1] * 250 + [0] * 6
+
+
+def test_returning_member_keeps_no_page_that_may_be_stale(start_group):
+    group = start_group(copies=2, min_copies=1, **OPTIONS)
+    primary, member = group.wait_until_in_sync()
+    write_pages(primary.connect(), [512], 1)
+    member.stop()
+    write_pages(primary.connect(), [512], 2)
+    overwrite_log(primary)
+    damage_checksum_block(primary)
+    promote_member(group, member.start())
+    assert "CORRUPT" in str(read_write_ids(member.connect(), [512])[0])
+
+
+def test_unreadable_page_delays_only_its_own_copy(create_member, file_system):
+    directory = file_system.mount_directory / "data"
+    primary = create_member(init=True, data_dir=directory, group=None, etcd=None, **OPTIONS).start()
+    write_pages(primary.connect(), range(10))
+    primary.execute_command("POOL.CHECKPOINT")
+    primary.kill_and_discard_pool()
+    rule = file_system.add_rule("read", "*.pages", "fail_at", 5 * 8192, count=None)
+    member = create_member(**OPTIONS)
+    primary.options |= {name: member.options[name] for name in ("group", "etcd")}
+    group = Group([primary.start(), member.start()])
+    group.wait_until_in_sync()
+    write_pages(primary.connect(), [10])
+    rule.remove()
+    wait_until(lambda: "repairing" in primary.read_log(), "the repetition of the read")
+    write_pages(primary.connect(), [10])
+    promote_member(group, member)
+    assert read_write_ids(member.connect(), range(11)) == [1] * 11
+
+
+def test_restore_does_not_roll_forward_across_a_copy(forwarded_members, start_server, tmp_path):
+    member, standbys, _ = forwarded_members
+    member.run_cli("backup", tmp_path / "backup")
+    # The write is longer than the gap at the start of the next term.
+    pages = [part for page in range(1, 200) for part in (make_key(page), make_page(page))]
+    with depose_during_command(forwarded_members, "MSET", *pages) as successor:
+        write_pages(successor.connect(), [0], 2)
+    wait_until_standby(member)
+    for server in member, *standbys:
+        server.kill()
+    shutil.rmtree(member.data_directory)
+    paths = ("--data-dir", member.data_directory, "--wal-dir", tmp_path / "log")
+    result = run_cli("restore", tmp_path / "backup", *paths, expected_exit_code=None)
+    if "copying the pages that differ" in member.read_log():
+        assert "both lack the writes" in result.stderr
+    else:  # The lease ended before the command arrived.
+        client = start_server(data_dir=member.data_directory, init=False).connect()
+        assert read_write_ids(client, [0, 1]) == [2, 0]
+
+
+def test_former_primary_uses_the_new_files_of_an_undone_deletion(forwarded_members):
+    member = forwarded_members[0]
+    client = member.connect()
+    client.execute_command("VOLUME.CREATE", "table", "8KiB")
+    client.execute_command("VOLUME.RESIZE", "main", "160MiB")
+    write_pages(client, [0], 1, "table")
+    write_pages(client, range(20000))  # Evicts table:0, so that a read opens its file.
+    client.execute_command("POOL.CHECKPOINT")
+    assert read_write_ids(client, [0], "table") == [1]
+    with depose_during_command(forwarded_members, "VOLUME.DELETE", "table") as successor:
+        write_pages(successor.connect(), [0], 2)
+    wait_until_standby(member)
+    member.run_cli("promote")
+    assert read_write_ids(member.connect(), [0], "table") == [1]
+    overwrite_log(member)
+    assert member.get_status()["file_error"] is None
+
+
+def test_catalog_update_in_flight_hides_no_record_of_a_copy(file_system, forwarded_members):
+    member = forwarded_members[0]
+    member.execute_command("VOLUME.RESIZE", "main", "8200KiB")  # The first one syncs the catalog.
+    member.execute_command("POOL.CHECKPOINT")
+    delay = file_system.add_rule("sync", "*/catalog*", "delay", 60_000)
+    with depose_during_command(
+        forwarded_members, "VOLUME.RESIZE", "main", "9MiB", rule=delay
+    ) as successor:
+        successor.execute_command("VOLUME.RESIZE", "main", "10MiB")
+    (path,) = member.data_directory.glob("volumes/*.pages")
+    wait_until(lambda: path.stat().st_size == 10 << 20, "the copy's extension")
+    time.sleep(0.2)  # For the copy's second record. A shorter time can only hide the bug.
+    delay.remove()
+    wait_until_standby(member)
+    member.restart()
+    wait_until_standby(member)
+    member.run_cli("promote")
+    assert read_write_ids(member.connect(), [1279]) == [0]
+
+
+def test_unpublished_page_of_a_copy_does_not_outlast_its_truncation(
+    file_system, start_group, create_member
+):
+    group = start_group(copies=2, **OPTIONS)
+    primary = group.wait_for_primary()
+    write_pages(primary.connect(), [900])
+    delay = file_system.add_rule("write", "*.pages", "delay", 60_000)
+    with Forwarder() as forwarder:
+        directory = file_system.mount_directory / "data"
+        member = create_member(data_dir=directory, advertise=forwarder.address, **OPTIONS).start()
+        forwarder.target_port = member.port
+        delay.wait_until_fired()
+        forwarder.target_port = None
+        wait_until(lambda: f"{forwarder.address} ended" in primary.read_log(), "the session's end")
+        for size in "4MiB", "8MiB":
+            primary.execute_command("VOLUME.RESIZE", "main", size)
+        delay.remove()
+        overwrite_log(primary)
+        forwarder.target_port = member.port
+        wait_until_standby(member)
+        member.restart()
+        wait_until_standby(member)
+        member.run_cli("promote")
+        assert read_write_ids(member.connect(), [900]) == [0]
+
+
+def test_new_member_gets_a_free_entry_beyond_its_catalog(start_group, create_member):
+    group = start_group(copies=2, **OPTIONS)
+    client = group.wait_for_primary().connect()
+    for index in range(16):  # With `main`, the last one is in the second block of the catalog.
+        client.execute_command("VOLUME.CREATE", f"table{index}", "8KiB")
+    client.execute_command("VOLUME.DELETE", "table15")
+    member = create_member(**OPTIONS).start()
+    Group([*group.members, member]).wait_until_in_sync()
+    member.restart()
+
+
+def test_copy_truncates_before_it_extends(start_group, create_member, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("disk")
+    with mount_image(directory / "image", "200M", directory / "mount", options=["-m0", "-b4096"]):
+        group = start_group(copies=2, **OPTIONS)
+        primary = group.wait_for_primary()
+        primary.execute_command("VOLUME.CREATE", "shrinking", "90MiB")
+        member = create_member(data_dir=directory / "mount/data", **OPTIONS).start()
+        group = Group([*group.members, member])
+        group.wait_until_in_sync()
+        member.stop()
+        primary.execute_command("VOLUME.RESIZE", "shrinking", "1MiB")
+        primary.execute_command("VOLUME.RESIZE", "main", "90MiB")
+        overwrite_log(primary)
+        member.start()
+        group.wait_until_in_sync()
+        member.kill()
+
+
+def test_copy_never_stores_a_second_checksum_block_without_a_guard(start_group, create_member):
+    """After a crash, a version in the first block that a checkpoint has guarded needs it."""
+    group = start_group(copies=2, **OPTIONS)
+    write_pages(group.wait_for_primary().connect(), [300])
+    member = create_member(**OPTIONS).start()
+    Group([*group.members, member]).wait_until_in_sync()
+    member.kill()
+    (path,) = member.data_directory.glob("volumes/*.checksums")
+    guard_digits = [tag >> 4 for tag in path.read_bytes()[4096 + 7 :: 16][:16]]
+    assert any(guard_digits)
