@@ -11,7 +11,7 @@ therefore needs `promote --force`.
 
 A standby also refuses a copy if its log has blocks after the gap of a term that the primary lacks, unless a later term was forced. That covers the case that
 nobody can detect: etcd and every in-sync disk return to one earlier configuration while the newest member is down. Each running process then sees exactly
-what it would see after an ordinary restart at that earlier time. They serve old pages, but the newest member keeps its own.
+what it would see after an ordinary restart at that earlier time. They serve old pages, but the newest member keeps its own if it has a later term. Later writes of the same term look like uncommitted ones.
 
 Rejected: denying empty members a vote, because no group could be founded; always requiring every member, because two of three could not restart.
 

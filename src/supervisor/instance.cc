@@ -15,6 +15,7 @@
 #include "recovery/start_token.h"
 #include "replication/member_directory.h"
 #include "resize/initial_pool.h"
+#include "storage/group_file.h"
 #include "storage/space_reservation.h"
 #include "storage/term_history.h"
 #include "storage/volume_store.h"
@@ -175,6 +176,10 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
                                               kReplicatorChannelCount * sizeof(Channel)));
     instance.shared.header->used_channel_count.store(kReplicatorChannelCount);
     PAGEPOOL_TRY(prepare_term_history(paths, instance.storage.record));
+    for (const std::string& path :
+         {paths.get_terms_path(), get_group_file_path(paths.data_directory)}) {
+      PAGEPOOL_ASSIGN(instance.storage.pins.emplace_back(), PinnedPath::pin_file(path));
+    }
   }
   return instance;
 }

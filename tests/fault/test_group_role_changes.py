@@ -179,3 +179,12 @@ def test_former_primary_with_a_longer_log_replaces_a_lost_standby(create_member)
         for member in set(standbys.values()) - {primary}:
             member.kill()
         wait_until_confirmed(former_primary.start(), time.monotonic())
+
+
+@pytest.mark.parametrize("file_name", ["group", "terms"])
+def test_standby_reports_a_removed_file_and_leaves_the_in_sync_members(start_group, file_name):
+    primary, standby = start_group(copies=2, min_copies=1).wait_until_in_sync()
+    (standby.data_directory / file_name).unlink()
+    assert f"/{file_name}'" in wait_until(lambda: standby.get_status()["file_error"])
+    wait_until(lambda: get_replication(standby)["role"] == "catching_up")
+    assert primary.execute_command("SET", "main:1", make_page(1))

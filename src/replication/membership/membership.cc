@@ -102,6 +102,7 @@ void Membership::receive_heartbeat(const MemberAddress& sender, const Heartbeat&
   peer.needs_reply = heartbeat.report.is_primary && !is_primary();
   peer.heartbeat = heartbeat;
   peer.receive_time = inputs_.now;
+  if (heartbeat.report.is_restarting) peer.restart_deadline = inputs_.now + kPrimaryRestartTimeout;
   peer.echoed_time =
       heartbeat.echo.process_id == process_id_ ? heartbeat.echo.time : BootTime::min();
   if (is_primary() && heartbeat.report.is_following && configuration.claim_id == record_.claim_id) {
@@ -367,7 +368,10 @@ void Membership::apply_decisions() {
   }
 
   is_serving_ = false;
-  if (is_ready && data_path_.is_synchronized()) {
+  // With an unconfirmed disk, a crash would make the only in-sync member wait for all others.
+  const bool awaits_disk = count_in_sync_members(get_configuration()) == 1 &&
+                           state_.serving_term.load() == 0 && get_unsaved_identity();
+  if (is_ready && data_path_.is_synchronized() && !awaits_disk) {
     const BootTime deadline = compute_lease_deadline();
     state_.lease_deadline.store(deadline);
     state_.serving_term.store(get_configuration().term);
@@ -397,9 +401,9 @@ void Membership::update_resumption_deadline() {
   if (is_following_ || (is_serving_ && inputs_.now + kMemberTimeout < compute_lease_deadline()))
     return state_.resumption_deadline.store({});
   for (const auto& [address, peer] : peers_) {
-    if (is_primary() && peer.heartbeat.report.is_restarting &&
+    if (is_primary() && inputs_.now < peer.restart_deadline &&
         is_in_sync(get_configuration(), address))
-      state_.resumption_deadline.store_maximum(peer.receive_time + kPrimaryRestartTimeout);
+      state_.resumption_deadline.store_maximum(peer.restart_deadline);
   }
 }
 

@@ -55,6 +55,9 @@ class Membership {
 
     // For a primary.
     BootTime lease_deadline = BootTime::min();
+    // Its next process sends heartbeats before it accepts the primary's, and so grants no lease
+    // yet.
+    BootTime restart_deadline = BootTime::min();
     BootTime grant_time = BootTime::min();  // Both count towards kMemberTimeout.
     BootTime streaming_time = BootTime::min();
     BootTime min_rejoin_time = BootTime::min();

@@ -241,6 +241,19 @@ TEST_F(MembershipTest, StandbysDistrustARestoredKeyIfThePrimaryHasALowerMinCopie
   EXPECT_FALSE(group_.has_stale_answer);
 }
 
+TEST_F(MembershipTest, RequestsWaitUntilARestartedStandbyGrantsALease) {
+  group_.stop_instance(other_standby_);
+  group_.run_for(seconds(1));
+  group_.members[standby_].is_restarting = true;
+  group_.run_for(kHeartbeatInterval);
+  group_.members[standby_].is_restarting = false;
+  group_.start_instance(standby_);
+  group_.is_cut[primary_][standby_] = true;  // Its supervisor accepts no connection yet.
+  group_.run_for(seconds(2));
+  const SimulatedGroup::Member& primary = group_.members[primary_];
+  EXPECT_GT(primary.state->resumption_deadline.load(), primary.get_clock());
+}
+
 TEST_F(MembershipTest, ServingMembersReplaceARivalClaim) {
   GroupConfiguration rival = *decode_configuration(group_.stored_value.text);
   rival.claim_id += 2;

@@ -116,6 +116,7 @@ class SimulatedGroup {
     bool has_begun_term = false;
     bool has_synchronized = false;
     bool is_refusing_copy = false;
+    bool is_restarting = false;
     bool has_stuck_log = false;
     bool has_failed_disk = false;  // It stores no identity.
     std::size_t committed_size = 0;
@@ -322,8 +323,10 @@ class SimulatedGroup {
           identity && !member.has_failed_disk) {
         member.membership->confirm_identity(member.identity = *identity);
       }
-      member.membership->run_step(
-          {.now = member.get_clock(), .monotonic_time = TimePoint(now), .unix_time = now});
+      member.membership->run_step({.now = member.get_clock(),
+                                   .monotonic_time = TimePoint(now),
+                                   .unix_time = now,
+                                   .is_restarting = member.is_restarting});
       if (member.orders.role == StreamRole::kPrimary) stream_log(member);
     }
   }
