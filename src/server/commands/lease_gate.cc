@@ -70,7 +70,7 @@ CommandResult run_with_lease(const ServerCommand& command, Request& request, boo
   } else if (has_submitted_update(request)) {
     return result;
   }
-  state.output_end = initial_state.output_end;
+  request.discard_output(initial_state.output_end);
   if (!is_read || initial_state.request.step_index == 0) return reject_request(request);
   state.is_closing = true;  // Part of an array has been sent.
   return CommandStatus::kComplete;
