@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/checksum.h"
+#include "platform/confined_path.h"
 #include "storage/durable_file.h"
 #include "storage/volume_reader.h"
 
@@ -193,11 +194,8 @@ Status retain_log_file(const std::string& path, std::uint64_t epoch,
                        const VolumeObserver& observer) {
   const std::string retained_path = fmt::format("{}.epoch-{}", path, epoch);
   std::error_code error;
-  if (!std::filesystem::equivalent(path, retained_path, error)) {
-    std::filesystem::create_hard_link(path, retained_path, error);
-  }
-  if (error)
-    return make_system_error(error.value(), "cannot link '{}' to '{}'", path, retained_path);
+  if (!std::filesystem::equivalent(path, retained_path, error))
+    PAGEPOOL_TRY(link_file(path, retained_path));
   observer.report_note(
       fmt::format("the old log is kept as '{}', which the server does not use", retained_path));
   return sync_directory(get_parent_directory(path));

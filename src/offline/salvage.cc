@@ -381,8 +381,11 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   PAGEPOOL_ASSIGN(const Catalog stored_catalog, Catalog::open_read_only(paths, record.instance_id));
   PAGEPOOL_TRY(check_catalog_is_current(paths, manifest, stored_catalog));
   PAGEPOOL_ASSIGN(const bool is_recoverable, check_salvage_is_needed(options));
+  const DataPaths recorded{paths.data_directory, get_log_directory(paths.data_directory, record)};
   if (paths.log_directory.empty())
     paths.log_directory = find_log_directory(paths.data_directory, record);
+  if (paths.log_directory == recorded.log_directory || get_file_attributes(recorded.get_log_path()))
+    PAGEPOOL_TRY(check_recorded_log_directory(options.paths, record));
   PAGEPOOL_TRY(check_log_is_not_inherited(paths));
   if (const std::string other = find_enclosing_copy(paths, record.instance_id); !other.empty()) {
     return make_error(ErrorCode::kAlreadyExists,

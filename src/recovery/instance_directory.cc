@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "platform/clock.h"
+#include "platform/confined_path.h"
 #include "recovery/directory_copy.h"
 #include "recovery/replaced_files.h"
 #include "storage/durable_file.h"
@@ -238,6 +239,8 @@ Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(instance.manifest, read_manifest(paths));
   const InstanceRecord& record = instance.manifest.instance;
   instance.paths.log_directory = get_log_directory(paths.data_directory, record);
+  if (get_file_attributes(instance.paths.get_log_path()))
+    PAGEPOOL_TRY(check_recorded_log_directory(paths, record));
   // A copy may use its own copy of the log, whatever has happened to that of its original since.
   const bool is_recorded_log_shared = !check_log_is_unshared(instance.paths);
   if (!is_recorded_log_shared) {
@@ -261,6 +264,18 @@ Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
   PAGEPOOL_TRY(check_log_file(instance.paths.get_log_path(), record));
   PAGEPOOL_TRY(wait_for_log_writers(instance.paths));
   return instance;
+}
+
+Status check_recorded_log_directory(const DataPaths& paths, const InstanceRecord& record) {
+  const DataPaths recorded{paths.data_directory, get_log_directory(paths.data_directory, record)};
+  if (recorded.log_directory == paths.data_directory ||
+      recorded.log_directory == paths.log_directory) {
+    return {};
+  }
+  const Status status = check_recorded_path(recorded.get_log_path());
+  if (status) return {};
+  return make_error(status.error().code, "{}; or pass that directory as --wal-dir",
+                    status.error().message);
 }
 
 Status upgrade_format(StoppedInstance& instance) {
@@ -314,7 +329,8 @@ std::string find_nested_log_directory(const std::string& data_directory,
   for (std::size_t offset = recorded.find('/', 1); offset != std::string::npos;
        offset = recorded.find('/', offset + 1)) {
     const DataPaths nested{data_directory, data_directory + recorded.substr(offset)};
-    if (is_accepted(nested)) return nested.log_directory;
+    if (recorded.find("/..", offset) == std::string::npos && is_accepted(nested))
+      return nested.log_directory;
   }
   return "";
 }

@@ -53,6 +53,10 @@ struct StoppedInstance {
 // to both, and makes it durable.
 Result<StoppedInstance> load_stopped_instance(const DataPaths& paths);
 
+// The directory's owner controls record.log_directory. Fails if root would follow it to a log that
+// is not that user's, unless it is paths.log_directory.
+Status check_recorded_log_directory(const DataPaths& paths, const InstanceRecord& record);
+
 // Makes older releases refuse `instance`. Call it before writing a record that they would misread.
 Status upgrade_format(StoppedInstance& instance);
 

@@ -70,3 +70,13 @@ def test_older_catalog_is_refused_after_a_kill(server):
     check_start_is_refused(server, "or an older copy")
     run_cli("salvage", "--data-dir", server.data_directory, expected_exit_code=1)
     assert len(list(server.data_directory.glob("volumes/*.pages"))) == 2
+
+
+def test_older_log_is_refused_after_a_clean_stop(server):
+    path, copy_path = copy_file(server, "wal")
+    lsn = log_page(server, 0, 2)
+    server.stop()
+    copy_path.rename(path)
+    check_start_is_refused(server, "put the current log back")
+    report = run_cli("salvage", "--data-dir", server.data_directory).stdout
+    assert f"lost: the acknowledged writes from lsn={lsn - 1} " in report

@@ -75,7 +75,7 @@ def test_damage_that_is_longer_than_the_lookahead_is_refused(start_server):
     for write_id in range(1, 7):
         write_pages(server.connect(), range(1024), write_id)
     with contextlib.suppress(TimeoutError):
-        wait_until(lambda: read_progress_lsn(server.data_directory), "the progress record")
+        wait_until(lambda: read_progress_lsn(server.data_directory), "the progress record", 8)
     server.kill_and_discard_pool()
     (server.data_directory / "wal_summary").unlink(missing_ok=True)
     erase_log_blocks(server.data_directory / "wal", 0, 42 * MIB // 4096)

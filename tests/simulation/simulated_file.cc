@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "platform/atomic.h"
+#include "platform/confined_path.h"
 #include "platform/extent_cache.h"
 #include "platform/file_extents.h"
 #include "platform/pinned_path.h"
@@ -183,6 +184,8 @@ Result<FileAttributes> get_file_attributes(const File& file) {
 
 // The simulation has one user, and only the instance changes its files.
 Status copy_file_owner(const FileAttributes& /*reference*/, const File& /*file*/) { return {}; }
+
+Status check_recorded_path(const std::string& /*path*/) { return {}; }
 
 Result<PinnedPath> PinnedPath::create(const std::string& path, int flags) {
   PAGEPOOL_ASSIGN(File file, File::open_path(path, flags));
