@@ -34,7 +34,12 @@ def overwrite_log(primary):
 
 
 def wait_until_standby(member):
-    wait_until(lambda: get_replication(member)["role"] == "standby", "the role standby")
+    def is_following():
+        status = get_replication(member)
+        has_primary = status["primary_address"] not in (None, status["address"])
+        return has_primary and status["role"] == "standby" and status["waiting_for"] is None
+
+    wait_until(is_following, "the member to follow a serving primary")
 
 
 def promote_member(group, member):
@@ -48,34 +53,37 @@ def forwarded_members(request, create_member, tmp_path):
     options = OPTIONS | {"init": True, "wal_dir": tmp_path / "log"}
     if "file_system" in request.fixturenames:
         options["data_dir"] = request.getfixturevalue("file_system").mount_directory / "data"
-    with Forwarder() as first, Forwarder() as second:
-        primary = create_member(**options).start()
-        standbys = []
-        for forwarder in first, second:
-            standbys.append(create_member(advertise=forwarder.address, **OPTIONS))
-            forwarder.target_port = standbys[-1].start().port
-        for standby in standbys:
+    with contextlib.ExitStack() as stack:
+        forwarders = [stack.enter_context(Forwarder()) for _ in range(3)]
+        members = []
+        for forwarder, member_options in zip(forwarders, [options, OPTIONS, OPTIONS], strict=True):
+            members.append(create_member(advertise=forwarder.address, **member_options))
+            forwarder.target_port = members[-1].port
+            stack.callback(members[-1].start().kill)
+        for standby in members[1:]:
             wait_until_standby(standby)
-        yield primary, standbys, (first, second)
+        yield Group(members[:1]).wait_for_primary(), members[1:], forwarders
     shutil.rmtree(tmp_path)
 
 
 @contextlib.contextmanager
 def depose_during_command(forwarded_members, *command, rule=None):
-    """Only the primary logs `command`. After `rule` fires, pauses it and yields its successor."""
+    """Only the primary logs `command`. Yields its successor, which reaches it again once the block
+    has ended and `rule` has fired."""
     primary, standbys, forwarders = forwarded_members
     client = primary.connect(socket_timeout=0.5)
     for forwarder in forwarders:
         forwarder.target_port = None
     with contextlib.suppress(redis.RedisError):
         client.execute_command(*command)
+    with pause_member(primary):
+        for forwarder, standby in zip(forwarders[1:], standbys, strict=True):
+            forwarder.target_port = standby.port
+        yield Group(standbys).wait_for_primary()
     if rule:
         with contextlib.suppress(TimeoutError):  # The lease may have ended before the command.
             rule.wait_until_fired(timeout_s=5)
-    with pause_member(primary):
-        for forwarder, standby in zip(forwarders, standbys, strict=True):
-            forwarder.target_port = standby.port
-        yield Group(standbys).wait_for_primary()
+    forwarders[0].target_port = primary.port
 
 
 @pytest.mark.parametrize("source", ["third member", "returning member"])
