@@ -41,6 +41,10 @@ Status write_and_verify(const File& file, std::uint64_t offset_bytes,
                            file.get_path());
 }
 
+bool is_corrupt(const Result<std::uint64_t>& sequence) {
+  return !sequence && sequence.error().code == ErrorCode::kCorruption;
+}
+
 }  // namespace
 
 Result<std::uint64_t> MirroredRecord::read_copy(int copy_index, std::span<std::byte> block) const {
@@ -67,7 +71,8 @@ Status MirroredRecord::read_payload(std::span<std::byte> payload, bool* needs_re
   const auto second_block = buffer.get_bytes().last(kBlockSizeBytes);
   const Result<std::uint64_t> first = read_copy(0, first_block);
   const Result<std::uint64_t> second = read_copy(1, second_block);
-  if (!first && !second) return Failure(first.error());
+  // An unreadable copy may be intact, so its error takes precedence over corruption.
+  if (!first && !second) return Failure(is_corrupt(first) ? second.error() : first.error());
   if (needs_repair != nullptr && first.value_or(0) != second.value_or(0)) *needs_repair = true;
   const auto block = first.value_or(0) >= second.value_or(0) ? first_block : second_block;
   std::memcpy(payload.data(), &block[sizeof(BlockPrefix)], payload.size());
@@ -78,8 +83,10 @@ Status MirroredRecord::write_payload(std::span<const std::byte> payload,
                                      std::uint32_t format_version) const {
   const AlignedBuffer buffer(kBlockSizeBytes);
   const std::span<std::byte> block = buffer.get_bytes();
-  const std::uint64_t first_sequence = read_copy(0, block).value_or(0);
-  const std::uint64_t second_sequence = read_copy(1, block).value_or(0);
+  const Result<std::uint64_t> first = read_copy(0, block);
+  const std::uint64_t first_sequence = first.value_or(0);
+  const Result<std::uint64_t> second = read_copy(1, block);
+  const std::uint64_t second_sequence = second.value_or(0);
 
   BlockPrefix prefix{.magic = kRecordMagic,
                      .format_version = format_version,
@@ -92,7 +99,8 @@ Status MirroredRecord::write_payload(std::span<const std::byte> payload,
   store_record(prefix, block);
 
   // The older or damaged copy is replaced first, so a torn write never destroys the only good one.
-  const int older_index = first_sequence <= second_sequence ? 0 : 1;
+  const int older_index =
+      first_sequence <= second_sequence && (is_corrupt(first) || !is_corrupt(second)) ? 0 : 1;
   for (const int copy_index : {older_index, 1 - older_index}) {
     PAGEPOOL_TRY(write_and_verify(file_, offset_bytes_ + copy_index * kBlockSizeBytes, block));
   }

@@ -5,7 +5,7 @@ import errno
 import pytest
 import redis
 
-from fault.disk_faults import restart_with_empty_pool
+from fault.disk_faults import flip_bit, restart_with_empty_pool
 from harness.binaries import run_cli
 from harness.log_file import SMALL_LOG_OPTIONS, log_page
 from harness.pages import read_write_ids, write_pages
@@ -93,3 +93,13 @@ def test_unreadable_block_of_the_history_does_not_stop_resizes(file_system, serv
     server.stop()
     file_system.add_rule("read", "*/history", "fail_at", 0, count=None)
     assert server.start().resize_pool("64MiB")["outcome"] == "committed"
+
+
+def test_read_error_beside_a_torn_copy_is_not_reported_as_corruption(file_system, server):
+    store_pages_and_stop(server)
+    flip_bit(server.data_directory / "manifest", 100)
+    rule = file_system.add_rule("read", "*/manifest", "fail_at", 4096, count=None)
+    with pytest.raises(ServerExitedError, match="Input/output error"):
+        server.start()
+    rule.remove()
+    assert read_write_ids(server.start().connect(), [0]) == [1]
