@@ -41,6 +41,10 @@ Status run_with_log_space(const DataPaths& paths, const SharedState& shared,
   commit_freed_space(paths.log_directory);
   status = operation();
   for (const FileRange& range : ranges) {
+    if (log.allocate_range(range.offset_bytes, range.size_bytes)) continue;
+    // A new entry can have given the directory another block. This optional file has at least one.
+    std::ignore = remove_file(paths.get_hot_pages_path());
+    commit_freed_space(paths.data_directory);
     if (const Status allocated = log.allocate_range(range.offset_bytes, range.size_bytes);
         !allocated)
       log_warning("{}; writes fail while the disk is full", allocated.error().message);

@@ -6,6 +6,21 @@
 #include "platform/file_extents.h"
 
 namespace pagepool {
+namespace {
+
+std::string get_extent_reserve_path(const DataPaths& paths) {
+  return paths.data_directory + "/extent_reserve";
+}
+
+bool shrink_file(const std::string& path, std::uint64_t freed_bytes) {
+  const Result<File> file = File::open_path(path, O_RDWR);
+  const std::uint64_t size_bytes = file ? file->get_size().value_or(0) : 0;
+  // A file system reuses the blocks only once their release is durable.
+  return size_bytes != 0 && file->set_size(size_bytes - std::min(size_bytes, freed_bytes)) &&
+         file->sync_data();
+}
+
+}  // namespace
 
 Status fill_reserve(const DataPaths& paths, int extra_flags) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_reserve_path(), O_RDWR | extra_flags));
@@ -28,8 +43,10 @@ Status adjust_extent_reserve(const DataPaths& paths, std::uint64_t page_count,
   PAGEPOOL_ASSIGN(const File directory,
                   File::open_path(paths.data_directory, O_RDONLY | O_DIRECTORY));
   if (!needs_space_for_extents(directory)) return {};
-  const std::uint64_t target_bytes = round_down(page_count * kBytesPerExtent, kReserveStepBytes);
-  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.data_directory + "/extent_reserve",
+  // The file system's own reserve suffices below this size.
+  constexpr std::uint64_t kMinSizeBytes = kMiB;
+  const std::uint64_t target_bytes = round_down(page_count * kBytesPerExtent, kMinSizeBytes);
+  PAGEPOOL_ASSIGN(const File file, File::open_path(get_extent_reserve_path(paths),
                                                    O_RDWR | (target_bytes != 0 ? O_CREAT : 0)));
   PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
   const std::uint64_t size_bytes = std::min(attributes.size_bytes, attributes.allocated_bytes);
@@ -44,11 +61,8 @@ Status adjust_extent_reserve(const DataPaths& paths, std::uint64_t page_count,
 }
 
 bool shrink_reserve(const DataPaths& paths, std::uint64_t freed_bytes) {
-  const Result<File> file = File::open_path(paths.get_reserve_path(), O_RDWR);
-  const std::uint64_t size_bytes = file ? file->get_size().value_or(0) : 0;
-  // A file system reuses the blocks only once their release is durable.
-  return size_bytes != 0 && file->set_size(size_bytes - std::min(size_bytes, freed_bytes)) &&
-         file->sync_data();
+  return shrink_file(paths.get_reserve_path(), freed_bytes) ||
+         shrink_file(get_extent_reserve_path(paths), freed_bytes);
 }
 
 }  // namespace pagepool

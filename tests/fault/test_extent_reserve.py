@@ -1,5 +1,8 @@
-"""On a full XFS, first writes to an allocated volume still get space for their extents."""
+"""On a full XFS, writes go on although extents and directory entries need space."""
 
+import itertools
+
+from harness.log_file import SMALL_LOG_OPTIONS
 from harness.loop_device import mount_image
 from harness.pages import MIB, write_pages
 from harness.small_disk import SmallDisk, get_allocated_bytes
@@ -31,4 +34,25 @@ def test_checkpoints_on_a_full_disk_free_space_for_their_extents(create_server, 
         needed_bytes = 4 * len(page_numbers) * EXTENT_RECORD_SIZE_BYTES
         wait_until(lambda: get_allocated_bytes(path) <= reserved_bytes - needed_bytes, "free space")
         assert get_allocated_bytes(path) > reserved_bytes - MIB
+        server.stop()
+
+
+def test_start_refills_the_log_although_its_socket_took_a_block(create_server, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("disk")
+    with mount_image(directory / "image", "512M", directory / "mount", "xfs"):
+        disk = SmallDisk(directory / "mount")
+        server = create_server(**SMALL_LOG_OPTIONS, data_dir=disk.path / "data").start()
+        wait_until((server.data_directory / "history").exists, "the history file")
+        server.stop()
+        (server.data_directory / "reserve").unlink()
+        (server.data_directory / "hot_pages").write_bytes(bytes(88))
+        for index in itertools.count():  # Fills the room for entries in the directory's inode.
+            path = server.data_directory / str(index)
+            path.touch()
+            if get_allocated_bytes(server.data_directory) != 0:
+                path.unlink()
+                break
+        disk.fill_space()
+        write_pages(server.start().connect(), range(1024))
+        assert "cannot allocate" not in server.read_log()
         server.stop()
