@@ -8,6 +8,7 @@ import time
 import pytest
 import redis
 
+from harness.binaries import run_cli
 from harness.forwarder import Forwarder
 from harness.group import (
     GROUP_NAME,
@@ -293,3 +294,15 @@ def test_standby_with_min_copies_1_takes_over_after_a_gap_in_its_connection_to_e
         wait_until(lambda: not get_replication(standby)["etcd_reachable"])
         etcd_link.target_port = etcd.port
         assert read_write_id(Group([standby]).wait_for_primary()) == 1
+
+
+def test_member_whose_log_is_far_ahead_delays_no_write(start_group, tmp_path):
+    primary, standby = start_group(copies=2, min_copies=1).wait_until_in_sync()
+    standby.stop()
+    # Release 0.4.0 salvages a member's directory, which moves its LSN to the date.
+    group_path = (standby.data_directory / "group").rename(tmp_path / "group")
+    (standby.data_directory / "wal").unlink()
+    run_cli("salvage", "--data-dir", standby.data_directory)
+    group_path.rename(standby.data_directory / "group")
+    wait_until_blocked(standby.start(), "start it with an empty directory")
+    write_pages(primary.connect(socket_timeout=20), range(500))
