@@ -13,3 +13,4 @@ member left. A copy with damaged pages takes up to 2 s longer if nobody can repa
 
 **Test.** `test_damaged_records_of_the_primary_are_repaired_by_a_copy` and `test_returning_member_keeps_no_page_that_may_be_stale`
 in `tests/fault/test_group_copies.py`.
+`test_returning_member_keeps_a_page_that_nobody_can_prove_current` shows the remaining case, and is expected to fail.

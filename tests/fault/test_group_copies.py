@@ -11,6 +11,7 @@ from harness.binaries import run_cli
 from harness.forwarder import Forwarder
 from harness.group import Group, get_replication, pause_member
 from harness.loop_device import mount_image
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_key, make_page, read_write_ids, write_pages
 from harness.wait import wait_until
 
@@ -107,16 +108,33 @@ def test_damaged_records_of_the_primary_are_repaired_by_a_copy(start_group, sour
     assert read_write_ids(member.connect(), BLOCK_PAGES) == [1] * 250 + [0] * 6
 
 
-def test_returning_member_keeps_no_page_that_may_be_stale(start_group):
+@pytest.fixture
+def late_member(start_group):
+    """A primary that missed a write to page 512, after which its predecessor lost BLOCK_PAGES."""
     group = start_group(copies=2, min_copies=1, **OPTIONS)
     primary, member = group.wait_until_in_sync()
-    write_pages(primary.connect(), [512], 1)
+    write_pages(primary.connect(), [512, 513], 1)
     member.stop()
     write_pages(primary.connect(), [512], 2)
     overwrite_log(primary)
     damage_checksum_block(primary)
     promote_member(group, member.start())
-    assert "CORRUPT" in str(read_write_ids(member.connect(), [512])[0])
+    return member
+
+
+def test_returning_member_keeps_no_page_that_may_be_stale(late_member):
+    assert "CORRUPT" in str(read_write_ids(late_member.connect(), [512])[0])
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError,
+    strict=True,
+    reason="a copy cannot tell a current page from a stale one if the primary has lost its version",
+)
+def test_returning_member_keeps_a_page_that_nobody_can_prove_current(late_member):
+    write_ids = read_write_ids(late_member.connect(), [513])
+    with mark_bug_assertion():
+        assert write_ids == [1]
 
 
 def test_unreadable_page_delays_only_its_own_copy(create_member, file_system):
