@@ -129,6 +129,8 @@ struct alignas(64) ConnectionRecord {
   // How many workers in a row a fault signal has ended while they ran one request.
   Atomic<std::uint64_t> faulted_request_sequence;
   Atomic<std::uint32_t> fault_count;
+  // LogState::published_lsn when the connection last had no unanswered request or open transaction.
+  Atomic<std::uint64_t> idle_lsn;
   std::array<ConnectionCommit, 2> commits;
 
   // The rest is read by any worker, for CLIENT KILL and CLIENT LIST.

@@ -38,6 +38,11 @@ bool is_socket_disconnected(int socket) {
   return ::poll(&request, 1, /*timeout=*/0) == 1;
 }
 
+bool has_peer_ended_output(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
+  return ::poll(&request, 1, /*timeout=*/0) == 1;
+}
+
 void shut_down_output(int socket) { ::shutdown(socket, SHUT_WR); }
 
 }  // namespace pagepool

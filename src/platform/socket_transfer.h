@@ -27,6 +27,8 @@ enum class TransferStatus : std::uint8_t { kTransferred, kWouldBlock, kEndOfStre
 // Whether the socket can transfer nothing further in either direction. That is not so after the
 // peer's half-close, from which TCP cannot tell a close until the peer has rejected a segment.
 [[nodiscard]] bool is_socket_disconnected(int socket);
+// Whether the peer has closed or half-closed the connection, even if input is unread.
+[[nodiscard]] bool has_peer_ended_output(int socket);
 
 // Makes the peer read the end of the stream, even while a duplicate of `socket` is open.
 void shut_down_output(int socket);

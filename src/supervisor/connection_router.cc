@@ -97,6 +97,7 @@ std::optional<ChannelIndex> ConnectionRouter::add_connection(FileDescriptor sock
   table_.initialize_connection(
       *index, channels_.get_channel(*index),
       {access_level, decltype(ConnectionOrigin::peer)(describe_peer(socket.get())), get_time()});
+  table_.records[*index].idle_lsn.store(log_.published_lsn.load());
   closed_indexes_with_large_buffers_.erase(*index);  // From here on its worker trims them.
   sockets_.emplace(*index, std::move(socket));
   unassigned_indexes_.push_back(*index);

@@ -25,6 +25,7 @@ class ConnectionRouter {
   ConnectionRouter(const RunningInstance& instance, EventLoop& loop, ChannelAllocator& channels,
                    Callbacks callbacks)
       : table_(instance.connections),
+        log_(instance.shared.header->log),
         peer_socket_(instance.peer_sockets.local_end.get()),
         loop_(loop),
         channels_(channels),
@@ -99,6 +100,7 @@ class ConnectionRouter {
   [[nodiscard]] std::optional<SlotIndex> find_least_loaded_worker() const;
 
   const ConnectionTable& table_;
+  const LogState& log_;
   int peer_socket_;
   EventLoop& loop_;
   ChannelAllocator& channels_;

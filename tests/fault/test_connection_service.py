@@ -48,22 +48,62 @@ def test_tls_client_may_pause_within_a_reply(start_server, options):  # noqa: F8
         assert [read_reply(stream), read_reply(stream)] == ["OK", [ZERO_PAGE] * 4096]
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError,
-    strict=True,
-    reason="the server cannot tell a TCP close from a half-close, and runs the late request",
+LATE_CLOSE = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a late request without its close looks current"
 )
-def test_request_that_arrives_with_a_close_replaces_no_newer_write(start_server):
+
+
+@pytest.mark.parametrize("arrives_with_close", [True, pytest.param(False, marks=LATE_CLOSE)])
+def test_late_request_replaces_no_newer_write(start_server, arrives_with_close):
     server = start_server(workers=1, stall_timeout="1h")
-    old_connection = RawConnection(server)
-    old_id = old_connection.execute_command("CLIENT", "ID")
     client = server.connect()
-    write_pages(client, [0], 2)
-    with pause_processes(server.get_pids("worker")), old_connection:
-        old_connection.send_commands(("SET", "main:0", make_page(0, 1)))
+    late_request = "SET", "main:0", make_page(0, 1)
+    with RawConnection(server) as old_connection:
+        old_id = old_connection.execute_command("CLIENT", "ID")
+        write_pages(client, [0], 2)
+        if arrives_with_close:
+            with pause_processes(server.get_pids("worker")):
+                old_connection.send_commands(late_request)
+                old_connection.close()
+        else:
+            old_connection.execute_command(*late_request)
     wait_until(lambda: not client.client_list(client_id=[str(old_id)]), "the old connection's end")
     with mark_bug_assertion():
         assert read_write_ids(client, [0]) == [2]
+
+
+@pytest.mark.parametrize("transport", ["tcp", "unix"])
+def test_half_close_refuses_only_a_tcp_write_over_a_newer_one(start_server, transport):
+    server = start_server(workers=1, stall_timeout="1h")
+    client = server.connect()
+    with RawConnection(server, transport) as connection:
+        write_pages(client, [0], 9)
+        connection.execute_command("PING")
+        write_pages(client, [1], 9)
+        writes = [("SET", f"main:{number}", make_page(number, 1)) for number in (0, 0, 1)]
+        with pause_processes(server.get_pids("worker")):
+            connection.send_commands(writes[0], ("PING",), *writes)
+            connection.socket.shutdown(socket.SHUT_WR)
+        *replies, last_reply = (connection.read_reply() for _ in range(5))
+    assert replies == ["OK", "PONG", "OK", "OK"]
+    expected_prefix, expected_id = ("CONFLICT", 9) if transport == "tcp" else ("OK", 1)
+    assert last_reply.startswith(expected_prefix)
+    assert read_write_ids(client, [0, 1]) == [1, expected_id]
+
+
+def test_long_half_closed_pipeline_overwrites_its_own_pages(server, client):
+    page_numbers = range(200)  # More writes than a channel keeps results of.
+    with RawConnection(server) as connection:
+        connection.send_commands(
+            *[
+                ("SET", f"main:{number}", make_page(number, write_id))
+                for write_id in (1, 2)
+                for number in page_numbers
+            ]
+        )
+        connection.socket.shutdown(socket.SHUT_WR)
+        assert {connection.read_reply() for _ in range(400)} == {"OK"}
+    assert set(read_write_ids(client, page_numbers)) == {2}
 
 
 @pytest.mark.xfail(

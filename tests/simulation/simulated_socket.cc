@@ -256,6 +256,11 @@ bool is_socket_disconnected(int socket) {
   return (get_socket(socket).get_events() & (POLLHUP | POLLERR)) != 0;
 }
 
+bool has_peer_ended_output(int socket) {
+  REACH_CALLER_PREEMPTION_POINT();
+  return (get_socket(socket).get_events() & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
+}
+
 void shut_down_output(int socket) { get_socket(socket).shut_down(SHUT_WR); }
 
 }  // namespace pagepool

@@ -6,6 +6,7 @@
 #include "protocol/request_parser.h"
 #include "server/commands/arguments.h"
 #include "server/commands/commands.h"
+#include "server/commands/late_write.h"
 
 namespace pagepool {
 namespace {
@@ -64,6 +65,7 @@ Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t ta
   CommandEnvironment& environment = request.environment;
   PAGEPOOL_FAILPOINT("worker.before_write_submit");
   PAGEPOOL_TRY(request.check_connection());
+  PAGEPOOL_TRY(check_late_write(request));
   const SubmitStatus status =
       environment.writer.submit_write(request.channel_index, request.state.consumed_write_count,
                                       environment.page_writes, tag, condition_count);

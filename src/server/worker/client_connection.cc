@@ -161,6 +161,9 @@ bool ClientConnection::run_first_request() {
   // A read that a successor ran again could otherwise observe a later write of this connection.
   stream_.commit_state();
   if (status_ != CommandStatus::kComplete) return false;
+  if (stream_.get_input().empty() && state_.transaction.phase == TransactionPhase::kNone) {
+    record_.idle_lsn.store_release(environment_.shared.header->log.published_lsn.load());
+  }
   // More than one receive's worth of input is the rest of a spilled pipeline.
   if (state_.transaction.queued_bytes == 0 && stream_.get_input().size() <= kMaxReceiveBytes) {
     release_buffer_permit();
