@@ -120,7 +120,8 @@ struct alignas(64) ConnectionRecord {
   // Set by POOL.PEER. The socket then goes to the replicator instead of being closed.
   Atomic<bool> is_peer;
   // Set around each system call that changes the stream or the buffers. A fenced worker still
-  // completes such a call, so only a connection without this flag can leave it.
+  // completes such a call, so a connection with this flag can leave it only after a finished
+  // transfer.
   Atomic<bool> is_in_system_call;
   // The prefixes of the buffers that may occupy memory.
   Atomic<std::uint32_t> allocated_input_bytes;

@@ -65,7 +65,14 @@ void ConnectionRouter::abandon_worker(SlotIndex slot_index) {
   workers_with_unsent_messages_.erase(slot_index);
   worker.watch.cancel();  // Its unread messages are dropped, as in remove_worker().
   std::erase_if(worker.channel_indexes, [this](ChannelIndex index) {
-    if (table_.records[index].is_in_system_call.load()) return false;
+    ConnectionRecord& record = table_.records[index];
+    // Each transfer begins with both sizes 0, and the kernel stores its size last.
+    const ConnectionCommit& commit = record.commits[record.commit_count.load() % 2];
+    if (record.is_in_system_call.load() && commit.sent.get_size_bytes() == 0 &&
+        commit.received.get_size_bytes() == 0) {
+      return false;
+    }
+    record.is_in_system_call.store(false);
     unassigned_indexes_.push_front(index);
     owners_.erase(index);
     return true;

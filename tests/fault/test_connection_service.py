@@ -114,11 +114,6 @@ def test_new_client_is_served_while_the_supervisor_is_stopped(server):
         assert server.connect(socket_timeout=4).get("main:0") == ZERO_PAGE
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError,
-    strict=False,
-    reason="a connection stays with a worker that is frozen in sendmmsg; hitting that is a race",
-)
 def test_connection_leaves_a_worker_that_is_frozen_in_a_send(start_server):
     sendmmsg_number = "307"
     server = start_server(workers=1, stall_timeout="2s")
@@ -138,8 +133,7 @@ def test_connection_leaves_a_worker_that_is_frozen_in_a_send(start_server):
                     wait_until(lambda: state_path.read_text() == "FROZEN\n", interval_s=0)
                     if Path(f"/proc/{pid}/syscall").read_text().split()[0] == sendmmsg_number:
                         break
-                with mark_bug_assertion(TimeoutError):
-                    reader.wait_for_steps(2, timeout_s=6)
+                reader.wait_for_steps(2, timeout_s=6)
         finally:
             state_path.write_text("THAWED")
             server.kill()
