@@ -31,6 +31,16 @@ Result<TlsContext> load_tls_context(const std::string& ca_file) {
   return context;
 }
 
+Result<TlsContext> load_member_tls_context(const std::string& ca_file) {
+  PAGEPOOL_ASSIGN(TlsContext context, load_tls_context(ca_file));
+  if (SSL_CTX_set_alpn_protos(context.get(),
+                              reinterpret_cast<const unsigned char*>(kMemberProtocolList.data()),
+                              kMemberProtocolList.size()) != 0) {
+    return make_error(ErrorCode::kIo, "cannot set the ALPN list: {}", describe_tls_error());
+  }
+  return context;
+}
+
 Result<short> Stream::get_required_tls_events(int return_code) const {
   const int error = SSL_get_error(session_.get(), return_code);
   if (error == SSL_ERROR_WANT_READ) return POLLIN;

@@ -22,6 +22,10 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 // Trusts only the PEM certificates in `ca_file`, and requires TLS 1.3.
 Result<TlsContext> load_tls_context(const std::string& ca_file);
 
+// The ALPN list by which a group's member asks for one of the connections that clients cannot use.
+inline constexpr std::string_view kMemberProtocolList = "\x0fpagepool-member";
+Result<TlsContext> load_member_tls_context(const std::string& ca_file);
+
 // Blocking I/O with deadlines on a non-blocking socket, in plain text or through TLS. A process
 // that uses TLS must ignore SIGPIPE, because OpenSSL calls write(2).
 class Stream {

@@ -179,7 +179,7 @@ Result<std::unique_ptr<PeerNetwork>> create_socket_network(const GroupOptions& g
   ClientOptions options{.password = group.peer_password,
                         .allows_plaintext_password = group.allows_plaintext_peers};
   if (!group.peer_ca_path.empty()) {
-    PAGEPOOL_ASSIGN(options.tls_context, load_tls_context(group.peer_ca_path));
+    PAGEPOOL_ASSIGN(options.tls_context, load_member_tls_context(group.peer_ca_path));
   }
   auto events = std::make_shared<PeerEvents>();
   events->epoll = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));

@@ -139,9 +139,6 @@ def test_connection_leaves_a_worker_that_is_frozen_in_a_send(start_server):
             server.kill()
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="members and clients share 256 TLS connections"
-)
 def test_member_joins_while_clients_use_all_tls_connections(create_member, options):  # noqa: F811
     context = ssl.create_default_context(cafile=options["tls_certificate_file"])
     with contextlib.ExitStack() as stack:
@@ -159,5 +156,6 @@ def test_member_joins_while_clients_use_all_tls_connections(create_member, optio
             connection = context.wrap_socket(plain_socket, server_hostname="127.0.0.1")
             stack.enter_context(connection).sendall(encode_command(("AUTH", "full-secret")))
         standby.start()
-        with mark_bug_assertion(TimeoutError):
-            wait_until(lambda: get_replication(standby)["role"] == "standby", timeout_s=8)
+        wait_until(lambda: get_replication(standby)["role"] == "standby")
+        with socket.create_connection(("127.0.0.1", ports[0])) as excess, pytest.raises(OSError):
+            context.wrap_socket(excess, server_hostname="127.0.0.1")

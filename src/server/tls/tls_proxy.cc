@@ -12,6 +12,8 @@ namespace pagepool {
 namespace {
 
 constexpr std::size_t kMaxTlsConnectionCount = 256;
+// For the members of a group, and for the handshakes that tell them from clients.
+constexpr std::size_t kReservedTlsConnectionCount = 128;
 
 // Bytes that were read from one side and not yet written to the other.
 struct RelayBuffer {
@@ -21,17 +23,42 @@ struct RelayBuffer {
 
 class TlsConnection final : public PeerConnection {
  public:
-  TlsConnection(FileDescriptor socket, SSL_CTX* context, int supervisor_socket)
+  // `client_count` counts the connections that have completed their handshake as clients.
+  TlsConnection(FileDescriptor socket, SSL_CTX* context, int supervisor_socket,
+                std::size_t& client_count)
       : socket_(std::move(socket)),
         session_(SSL_new(context), SSL_free),
         supervisor_socket_(supervisor_socket),
-        is_finished_(!session_ || SSL_set_fd(session_.get(), socket_.get()) != 1) {}
+        client_count_(client_count),
+        is_finished_(!session_ || SSL_set_fd(session_.get(), socket_.get()) != 1 ||
+                     SSL_set_app_data(session_.get(), this) != 1) {}
+  TlsConnection(const TlsConnection&) = delete;
+  TlsConnection& operator=(const TlsConnection&) = delete;
+  ~TlsConnection() override {
+    if (is_counted_) --client_count_;
+  }
+
+  // OpenSSL's callback. It refuses an excess client before the cost of a handshake.
+  static int check_client_hello(SSL* session, int* alert, void* /*argument*/) {
+    auto& connection = *static_cast<TlsConnection*>(SSL_get_app_data(session));
+    const unsigned char* bytes = nullptr;
+    std::size_t size_bytes = 0;
+    SSL_client_hello_get0_ext(session, TLSEXT_TYPE_application_layer_protocol_negotiation, &bytes,
+                              &size_bytes);
+    connection.is_member_ = std::string_view(reinterpret_cast<const char*>(bytes), size_bytes)
+                                .ends_with(kMemberProtocolList);
+    if (connection.is_admissible()) return SSL_CLIENT_HELLO_SUCCESS;
+    *alert = SSL_AD_INTERNAL_ERROR;
+    return SSL_CLIENT_HELLO_ERROR;
+  }
 
   PeerState exchange_data(const DescriptorWatcher& watch_descriptor) override {
     ERR_clear_error();
     if (!is_finished_ && !plain_socket_.is_valid() &&
         check_tls_result(SSL_accept(session_.get())) > 0) {
-      is_finished_ = !connect_to_server(watch_descriptor);
+      is_finished_ = !is_admissible() || !connect_to_server(watch_descriptor);
+      is_counted_ = !is_finished_ && !is_member_;
+      if (is_counted_) ++client_count_;
     }
     for (bool has_advanced = plain_socket_.is_valid(); has_advanced && !is_finished_;) {
       has_advanced = relay_requests();
@@ -46,6 +73,10 @@ class TlsConnection final : public PeerConnection {
   }
 
  private:
+  [[nodiscard]] bool is_admissible() const {
+    return is_member_ || client_count_ < kMaxTlsConnectionCount;
+  }
+
   Status connect_to_server(const DescriptorWatcher& watch_descriptor) {
     PAGEPOOL_ASSIGN(SocketPair sockets, create_socket_pair(SOCK_STREAM));
     plain_socket_ = std::move(sockets.local_end);
@@ -103,6 +134,9 @@ class TlsConnection final : public PeerConnection {
   FileDescriptor plain_socket_;  // Valid after the handshake.
   std::unique_ptr<SSL, void (*)(SSL*)> session_;
   int supervisor_socket_;
+  std::size_t& client_count_;
+  bool is_member_ = false;
+  bool is_counted_ = false;
   bool is_finished_;
   RelayBuffer requests_;
   RelayBuffer replies_;
@@ -131,10 +165,14 @@ Result<TlsContext> load_server_tls_context(const TlsFiles& files) {
 Status run_tls_proxy(int listener, int retirement_socket, int supervisor_socket,
                      const TlsFiles& files) {
   PAGEPOOL_ASSIGN(const TlsContext context, load_server_tls_context(files));
-  return serve_peers(
-      listener, retirement_socket, kMaxTlsConnectionCount, [&](FileDescriptor socket) {
-        return std::make_unique<TlsConnection>(std::move(socket), context.get(), supervisor_socket);
-      });
+  SSL_CTX_set_client_hello_cb(context.get(), TlsConnection::check_client_hello, nullptr);
+  std::size_t client_count = 0;
+  return serve_peers(listener, retirement_socket,
+                     kMaxTlsConnectionCount + kReservedTlsConnectionCount,
+                     [&](FileDescriptor socket) {
+                       return std::make_unique<TlsConnection>(std::move(socket), context.get(),
+                                                              supervisor_socket, client_count);
+                     });
 }
 
 }  // namespace pagepool
