@@ -72,6 +72,18 @@ def test_late_request_replaces_no_newer_write(start_server, arrives_with_close):
         assert read_write_ids(client, [0]) == [2]
 
 
+def test_possibly_retransmitted_write_waits_for_its_close(server, client):
+    """A close would arrive within 5 ms, which no test can time, so this checks only the wait."""
+    with RawConnection(server) as connection:
+        for _ in range(5):
+            connection.execute_command("PING")
+            write_pages(client, [0], 2)
+            time.sleep(0.25)
+            start_time = time.monotonic()
+            assert connection.execute_command("SET", "main:0", make_page(0, 1)) == "OK"
+            assert time.monotonic() - start_time >= 0.005
+
+
 @pytest.mark.parametrize("transport", ["tcp", "unix"])
 def test_half_close_refuses_only_a_tcp_write_over_a_newer_one(start_server, transport):
     server = start_server(workers=1, stall_timeout="1h")
@@ -119,20 +131,21 @@ def test_connection_leaves_a_worker_that_is_frozen_in_a_send(start_server):
     server = start_server(workers=1, stall_timeout="2s")
     [pid] = server.get_pids("worker")
     client = server.connect()
-    reader = BackgroundLoop(lambda: client.execute_command("PAGE.SCAN", "main", 0, 256), 0)
+    reader = BackgroundLoop(lambda: client.get("main:0"), 0)
     with create_cgroup("freezer") as cgroup:
         state_path = cgroup.directory / "freezer.state"
         (cgroup.directory / "cgroup.procs").write_text(str(pid))
+
+        def try_freeze_in_send():
+            state_path.write_text("THAWED")
+            time.sleep(0.001)
+            state_path.write_text("FROZEN")
+            wait_until(lambda: state_path.read_text() == "FROZEN\n", interval_s=0)
+            return Path(f"/proc/{pid}/syscall").read_text().split()[0] == sendmmsg_number
+
         try:
             with reader:
-                deadline = time.monotonic() + 5
-                while time.monotonic() < deadline:
-                    state_path.write_text("THAWED")
-                    time.sleep(0.001)
-                    state_path.write_text("FROZEN")
-                    wait_until(lambda: state_path.read_text() == "FROZEN\n", interval_s=0)
-                    if Path(f"/proc/{pid}/syscall").read_text().split()[0] == sendmmsg_number:
-                        break
+                wait_until(try_freeze_in_send, "a freeze in sendmmsg", timeout_s=120, interval_s=0)
                 reader.wait_for_steps(2, timeout_s=6)
         finally:
             state_path.write_text("THAWED")

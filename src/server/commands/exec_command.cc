@@ -78,7 +78,7 @@ class TransactionRun {
         submit_page_writes(request_, request_.state.request_sequence,
                            transaction_.watched_page_count + transaction_.read_page_count));
     return submit_status == SubmitStatus::kSubmitted ? handle_write_result()
-                                                     : CommandStatus::kWaitingForFrames;
+                                                     : request_.get_submission_wait();
   }
 
   // Fills environment_.page_writes, and with `includes_reads` resets the read conditions.

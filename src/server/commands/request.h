@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -77,6 +78,9 @@ struct ConnectionContext {
   BufferPermit buffer_permit;
   VolumeListFormatter volume_list;
   bool is_known_connected = false;  // Reset before each batch of requests.
+  // See check_late_write(). It waits once for each value of ConnectionRecord::idle_lsn.
+  std::optional<TimePoint> close_deadline{};
+  Lsn awaited_idle_lsn = kAnyVersion;
 };
 
 // One run of a connection's first unanswered request. The caller commits the changes to `state`
@@ -94,6 +98,11 @@ struct Request {
   // Fails if the client has closed the connection. It may since have sent a newer write on another
   // one, so call this directly before a command takes effect.
   [[nodiscard]] Status check_connection() const;
+
+  // Returns what a write that could not be submitted waits for.
+  [[nodiscard]] CommandStatus get_submission_wait() const {
+    return context.close_deadline ? CommandStatus::kPolling : CommandStatus::kWaitingForFrames;
+  }
 
   // Each appends one RESP element and returns kComplete.
   CommandStatus write_encoded(std::string_view bytes);

@@ -65,7 +65,8 @@ Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t ta
   CommandEnvironment& environment = request.environment;
   PAGEPOOL_FAILPOINT("worker.before_write_submit");
   PAGEPOOL_TRY(request.check_connection());
-  PAGEPOOL_TRY(check_late_write(request));
+  PAGEPOOL_ASSIGN(const bool may_submit, check_late_write(request));
+  if (!may_submit) return SubmitStatus::kChannelFull;
   const SubmitStatus status =
       environment.writer.submit_write(request.channel_index, request.state.consumed_write_count,
                                       environment.page_writes, tag, condition_count);
@@ -106,7 +107,7 @@ CommandResult run_write(Request& request) {
   if (!is_write_submitted(request)) {
     PAGEPOOL_ASSIGN(const SubmitStatus status,
                     submit_write_command(request, request.state.request_sequence));
-    if (status != SubmitStatus::kSubmitted) return CommandStatus::kWaitingForFrames;
+    if (status != SubmitStatus::kSubmitted) return request.get_submission_wait();
   }
   const WriteRequest* write = consume_write(request);
   if (write == nullptr) return CommandStatus::kWaitingForChannel;
