@@ -7,7 +7,7 @@ succeeded, and the other pages of that volume were zeros.
 
 **Fix.** That batch is recognizable, also in logs of 0.4.0: it is the only one of its epoch. `restore` then needs
 `--allow-damaged-pages`, and marks the pages that the log lacks as damaged in each volume without a creation record. The batch
-names no volume, so a failed adoption counts too, and a volume of `serve --volume` is marked along with an adopted one. A volume
+names no volume, so a volume of `serve --volume` is marked along with an adopted one. A volume
 record would be exact, but would need a new format.
 
 **Test.** `test_pages_adopted_after_the_backup_are_damaged` in `tests/e2e/test_restore_completeness.py`.

@@ -65,6 +65,7 @@ Status LogFollower::find_durable_lsn() {
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
   PAGEPOOL_ASSIGN(const LogScan log, scan_log(ring_, next_lsn_, pipeline));
   durable_lsn_ = std::max(durable_lsn_, log.durable_lsn);
+  has_searched_log_ = true;
   return {};
 }
 
@@ -111,7 +112,8 @@ Result<bool> LogFollower::visit_window(std::span<const std::byte>& window, Lsn d
   while (const std::optional<DecodedBatch> batch = decode_next_header(window)) {
     const BatchHeader& header = batch->header;
     if (count_blocks(header) * kBlockSizeBytes > window.size()) return true;
-    const bool is_intact = ring_.has_intact_images(header, window);
+    const bool is_intact =
+        ring_.has_intact_images(header, window) || try_repair_images(header, window);
     if (!is_intact && header.lsn >= durable_lsn) return false;
     if (header.volume_record)
       PAGEPOOL_TRY(visitor.visit_volume_record(*header.volume_record, header.lsn));
@@ -132,6 +134,15 @@ Result<bool> LogFollower::visit_window(std::span<const std::byte>& window, Lsn d
       last_batches_.push_back({header.lsn, batch->checksum});
   }
   return window.size() < ring_.get_max_header_block_count(next_lsn_) * kBlockSizeBytes;
+}
+
+// Repairs a batch that would otherwise count as torn, as recovery does, but only in `buffer_`.
+bool LogFollower::try_repair_images(const BatchHeader& header, std::span<const std::byte> window) {
+  const std::span<std::byte> bytes = buffer_.get_bytes();
+  return has_searched_log_ && header.lsn >= durable_lsn_ &&
+         ring_.header_tag.get_value(header.lsn) != 0 &&
+         repair_image(header, bytes.subspan(window.data() - bytes.data(),
+                                            count_blocks(header) * kBlockSizeBytes));
 }
 
 std::optional<DecodedBatch> LogFollower::decode_next_header(

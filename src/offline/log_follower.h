@@ -63,6 +63,7 @@ class LogFollower {
   // than beyond it. Batches below `durable_lsn` are visited even if their images are corrupt.
   Result<bool> visit_window(std::span<const std::byte>& window, Lsn durable_lsn,
                             const Visitor& visitor);
+  bool try_repair_images(const BatchHeader& header, std::span<const std::byte> window);
   [[nodiscard]] std::optional<DecodedBatch> decode_next_header(
       std::span<const std::byte> window) const;
   [[nodiscard]] std::uint64_t count_blocks(const BatchHeader& header) const;
@@ -74,6 +75,7 @@ class LogFollower {
   AlignedBuffer buffer_;
   Lsn next_lsn_ = 0;
   Lsn durable_lsn_ = 0;
+  bool has_searched_log_ = false;  // With find_durable_lsn().
   std::optional<std::uint32_t> previous_checksum_;
   // Those with pages or a volume record at or above the durable_lsn of the last visited header.
   std::deque<VisitedBatch> last_batches_;

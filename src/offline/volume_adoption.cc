@@ -175,7 +175,8 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
   PAGEPOOL_ASSIGN(const std::uint32_t page_count,
                   count_volume_pages(input.volume_size_bytes, page_size_bytes));
   PAGEPOOL_TRY(upgrade_format(instance));
-  PAGEPOOL_ASSIGN(const Lsn lsn, allocate_unlogged_version(instance));
+  PAGEPOOL_TRY(checkpoint_instance(instance));
+  const Lsn lsn = instance.manifest.tail_lsn;
   PAGEPOOL_ASSIGN(const Catalog stored_catalog,
                   Catalog::open_read_only(paths, instance.manifest.instance.instance_id));
   PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, stored_catalog));
@@ -199,7 +200,8 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
                                     kVolumeFilePermissions));
     PAGEPOOL_TRY(rewrite_checksum_blocks(paths, checksums, id, 0, page_count, versions));
     PAGEPOOL_ASSIGN(const FileAttributes owner, get_file_attributes(directory.pin.get_file()));
-    return copy_file_owner(owner, pages);
+    PAGEPOOL_TRY(copy_file_owner(owner, pages));
+    return allocate_unlogged_version(instance);
   }));
   PAGEPOOL_FAILPOINT("adoption.after_commit");
   return finish_move(options.input_path, pages_path);

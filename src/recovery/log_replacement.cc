@@ -90,22 +90,23 @@ Status reset_spare_files(const DataPaths& paths) {
   return sync_directory(paths.data_directory);
 }
 
-Status merge_runs(StoppedInstance& instance) {
-  log_info("emptying '{}' to free its disk space", instance.paths.get_spare_path());
+Status checkpoint_instance(StoppedInstance& instance) {
   PAGEPOOL_ASSIGN(instance.manifest.tail_lsn, checkpoint_log(instance));
   return discard_runs(instance);
 }
 
+Status merge_runs(StoppedInstance& instance) {
+  log_info("emptying '{}' to free its disk space", instance.paths.get_spare_path());
+  return checkpoint_instance(instance);
+}
+
 // The LSN gets an empty batch, because a restore would take a gap in the log for lost writes. As in
 // a start, a new epoch first invalidates the batches that a crash has left after the end.
-Result<Lsn> allocate_unlogged_version(StoppedInstance& instance) {
+Status allocate_unlogged_version(StoppedInstance& instance) {
   auto& [paths, manifest] = instance;
-  PAGEPOOL_ASSIGN(manifest.tail_lsn, checkpoint_log(instance));
-  PAGEPOOL_TRY(discard_runs(instance));
-  const Lsn lsn = manifest.tail_lsn;
   InstanceRecord& record = manifest.instance;
   ++record.start_epoch;
-  record.epoch_start_lsn = lsn;
+  record.epoch_start_lsn = manifest.tail_lsn;
   // The next start can no longer tell that this file belongs to the original.
   if (is_copied_directory(paths)) PAGEPOOL_TRY(remove_file(paths.get_segment_path()));
   PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(paths.get_log_path()));
@@ -113,8 +114,7 @@ Result<Lsn> allocate_unlogged_version(StoppedInstance& instance) {
                                     identity.header_tag));
   PAGEPOOL_TRY(persist_instance_record(paths, record));
   PAGEPOOL_TRY(write_empty_batches(paths.get_log_path(), record, /*block_count=*/1));
-  PAGEPOOL_TRY(persist_log_tail(paths, ++manifest.tail_lsn));
-  return lsn;
+  return persist_log_tail(paths, ++manifest.tail_lsn);
 }
 
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,

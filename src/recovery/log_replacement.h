@@ -20,11 +20,14 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
                    std::uint64_t block_count);
 
 // Copies the log and the runs to the volume files, and frees the spare files.
+Status checkpoint_instance(StoppedInstance& instance);
+// The same, with a log message, for a start that needs the disk space.
 Status merge_runs(StoppedInstance& instance);
 
-// Empties the log as merge_runs() does, and moves its tail past the LSN of a new batch header.
-// Returns that LSN, as the version of pages that enter the volume files without the log.
-Result<Lsn> allocate_unlogged_version(StoppedInstance& instance);
+// After checkpoint_instance(), logs an empty batch at the tail and moves the tail past it. Its LSN
+// becomes the version of pages that enter the volume files without the log. A restore then reports
+// those pages as missing, so call it only once they are complete.
+Status allocate_unlogged_version(StoppedInstance& instance);
 
 // Creates or empties the spare files of an instance without runs.
 Status reset_spare_files(const DataPaths& paths);

@@ -4,6 +4,8 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -69,6 +71,20 @@ def test_pages_adopted_after_the_backup_are_damaged(start_server, tmp_path):
     client = server.start().connect()
     replies = read_write_ids(client, range(4), "heap") + read_write_ids(client, [0], "created")
     assert [str(reply)[:7] for reply in replies] == ["CORRUPT", "2", "CORRUPT", "0", "0"]
+
+
+def test_refused_adoption_leaves_the_log_complete(start_server, tmp_path):
+    server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
+    server.run_cli("backup", tmp_path / "backup")
+    server.stop()
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other_file_system:
+        path = Path(other_file_system, "input")
+        path.write_bytes(make_page(0))
+        arguments = ("heap", path, "--data-dir", server.data_directory)
+        run_cli("volume", "adopt", *arguments, expected_exit_code=1)
+    write_pages(server.start().connect(), [0])
+    run_cli("restore", tmp_path / "backup", *lose_data_directory(server))
+    assert read_write_ids(server.start().connect(), [0]) == [1]
 
 
 def test_witness_file_of_an_existing_original_is_refused(start_server, tmp_path):

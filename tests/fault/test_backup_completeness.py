@@ -100,6 +100,21 @@ def test_log_that_ends_before_the_durable_lsn_of_its_server_is_refused(
     assert export_write_ids(backup_directory, [0]) == [1]
 
 
+def test_last_batch_is_repaired_from_its_parity(start_server, backup_directory):
+    server = start_server(**OPTIONS)
+    manifest_path = server.data_directory / "manifest"
+    old_manifest = manifest_path.read_bytes()
+    version = server.execute_command("PAGE.SET", "main:0", make_page(0))
+    server.kill()
+    assert export_write_ids(server.data_directory, [0]) == [1]  # Waits for the killed processes.
+    manifest_path.write_bytes(old_manifest)
+    with (server.data_directory / "wal").open("r+b") as file:
+        file.seek(version * 4096)
+        file.write(b"X" + make_page(0)[1:] + bytes(4096))  # The crash precedes the idle marker.
+    run_cli("backup", backup_directory, *select_source(server))
+    assert export_write_ids(backup_directory, [0]) == [1]
+
+
 def test_pages_of_a_misplaced_checksum_block_are_copied(start_server, backup_directory):
     server = start_server(**OPTIONS)
     server.execute_command("POOL.CHECKPOINT")
