@@ -227,6 +227,8 @@ Result<bool> CatalogWriter::collect_file_update(const VolumeRecord& record,
 Status CatalogWriter::write_files() {
   if (file_updates_.empty()) return {};
   for (auto& [volume_id, version, files, first_blocks, offset_bytes, blocks] : file_updates_) {
+    restore_unread_records(volume_id, offset_bytes / kBlockSizeBytes, files.checksums,
+                           blocks.get_bytes());
     if (!blocks.get_bytes().empty())
       PAGEPOOL_TRY(files.checksums.write_at(offset_bytes, blocks.get_bytes()));
     if (first_blocks.get_bytes().empty()) continue;

@@ -179,9 +179,28 @@ void VolumeFileWriter::write_pages(std::uint64_t offset_bytes, PooledBuffer buff
   start_write({volume, &volume->pages, IoOperation::kWrite, offset_bytes, std::move(buffer)});
 }
 
+// First restores the unread records of each checksum block after the first `restored_bytes`.
+void VolumeFileWriter::start_write(const Request& request, std::size_t restored_bytes) {
+  const std::span<std::byte> bytes = request.buffer.bytes;
+  for (; request.file == &request.volume->checksums && restored_bytes < bytes.size();
+       restored_bytes += kBlockSizeBytes) {
+    const std::span<std::byte> block = bytes.subspan(restored_bytes, kBlockSizeBytes);
+    if (!has_unread_records(block)) continue;
+    const std::uint32_t block_index = (request.offset_bytes + restored_bytes) / kBlockSizeBytes;
+    return start_request(make_block_request(request.volume, IoOperation::kRead, block_index),
+                         [=, this](const Request& read, int system_errno) {
+                           if (system_errno == 0)
+                             restore_unread_records(read.volume->id, block_index, read.buffer.bytes,
+                                                    block);
+                           start_write(request, restored_bytes + kBlockSizeBytes);
+                         });
+  }
+  write_and_read_back(request);
+}
+
 // A lost or misplaced page write fails its checksum later. A lost checksum write would leave
 // records that say "never written", and so give zeros. Checksum blocks are therefore read back.
-void VolumeFileWriter::start_write(const Request& request) {
+void VolumeFileWriter::write_and_read_back(const Request& request) {
   start_request(request, [this](Request write, int system_errno) {
     if (system_errno != 0 || write.file == &write.volume->pages)
       return record_result(write, system_errno);

@@ -94,7 +94,8 @@ class VolumeFileWriter {
   // `handler` runs before the request stops counting as in flight.
   template <typename Handler>
   void start_request(const Request& request, Handler handler);
-  void start_write(const Request& request);
+  void start_write(const Request& request, std::size_t restored_bytes = 0);
+  void write_and_read_back(const Request& request);
   void record_result(const Request& request, int system_errno);
   void advance_closing(VolumeIterator volume);
   Request make_block_request(VolumeIterator volume, IoOperation operation,

@@ -18,6 +18,7 @@
 #include "recovery/log_replacement.h"
 #include "recovery/start_token.h"
 #include "recovery/version_recovery.h"
+#include "storage/checksum_file.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/reserve_file.h"
@@ -47,6 +48,8 @@ class SharedVersionTable final : public VersionTable {
   Status set_version(PageKey key, PageVersion version) override {
     PAGEPOOL_TRY(reserve_volume_slot(shared_, key.volume_id));
     if (version.checksum == kCrc32cResidue) old_checksum_volume_ids_.insert(key.volume_id);
+    // A copy from the primary can outdate a member's record without giving the page a version.
+    if (version == kUnreadVersion && shared_.get_config().is_group_member) version = {kDamagedLsn};
     // All adopted volumes shared one version. No other page has had one of those below kFirstLsn.
     if (version.lsn == kAdoptedLsn)
       version.lsn =

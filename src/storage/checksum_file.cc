@@ -27,6 +27,10 @@ struct EncodedVersion {
     return (tagged_lsn & ((std::uint64_t{1} << kDigitShift) - 1)) ^ kVersionTag;
   }
 
+  [[nodiscard]] bool is_unread() const {
+    return PageVersion{get_lsn(), page_checksum} == kUnreadVersion;
+  }
+
   std::uint64_t tagged_lsn;
   std::uint32_t page_checksum;
   std::uint32_t check_value;  // compute_record_checksum() XOR the page number.
@@ -140,6 +144,37 @@ void replace_page_checksum(PageKey key, PageVersion version, std::uint32_t check
   }
 }
 
+bool has_unread_records(std::span<const std::byte> blocks) {
+  for (std::uint32_t index = 0; index < blocks.size() / sizeof(EncodedVersion); ++index) {
+    if (load_version_record(blocks, index).is_unread()) return true;
+  }
+  return false;
+}
+
+void restore_unread_records(VolumeId volume_id, std::uint32_t block_index,
+                            std::span<const std::byte> stored_blocks, std::span<std::byte> blocks) {
+  for (std::uint32_t index = 0; index < blocks.size() / sizeof(EncodedVersion); ++index) {
+    const std::uint32_t page_number = block_index * kChecksumsPerBlock + index;
+    const EncodedVersion record = load_version_record(blocks, index);
+    const EncodedVersion stored = load_version_record(stored_blocks, index);
+    if (!record.is_unread() || decode_page_number(volume_id, stored) != page_number) continue;
+    store_version_record(volume_id, page_number, {stored.get_lsn(), stored.page_checksum},
+                         record.tagged_lsn >> kDigitShift,
+                         blocks.subspan(index / kChecksumsPerBlock * kBlockSizeBytes));
+  }
+}
+
+void restore_unread_records(VolumeId volume_id, std::uint32_t block_index, const File& file,
+                            std::span<std::byte> blocks) {
+  for (; !blocks.empty(); blocks = blocks.subspan(kBlockSizeBytes), ++block_index) {
+    const std::span<std::byte> block = blocks.first(kBlockSizeBytes);
+    if (!has_unread_records(block)) continue;
+    const AlignedBuffer stored(kBlockSizeBytes);
+    if (file.read_at(block_index * kBlockSizeBytes, stored.get_bytes()))
+      restore_unread_records(volume_id, block_index, stored.get_bytes(), block);
+  }
+}
+
 std::optional<std::uint32_t> identify_checksum_block(VolumeId volume_id,
                                                      std::span<const std::byte> block) {
   constexpr std::uint32_t kLastIndex = kChecksumsPerBlock - 1;
@@ -197,6 +232,8 @@ Status write_checksum_blocks(const File& file, VolumeId volume_id, std::uint32_t
         encode_file_version(volume_id, file_version, block, block_index);
       ++block_index;
     }
+    if (is_overwrite)
+      restore_unread_records(volume_id, offset_bytes / kBlockSizeBytes, file, bytes);
     PAGEPOOL_TRY(file.write_at(offset_bytes, bytes));
     if (is_overwrite) PAGEPOOL_TRY(read_back_blocks(file, offset_bytes / kBlockSizeBytes, bytes));
   }

@@ -44,6 +44,18 @@ Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
 void replace_page_checksum(PageKey key, PageVersion version, std::uint32_t checksum,
                            std::span<std::byte> block);
 
+// The version of a page that is unchanged since a start could not read its record. That record may
+// be intact, so a writer of its block reads the block again and keeps it.
+inline constexpr PageVersion kUnreadVersion{kDamagedLsn, 1};
+
+[[nodiscard]] bool has_unread_records(std::span<const std::byte> blocks);
+// Replaces each kUnreadVersion in the encoded `blocks` with the version in `stored_blocks`.
+void restore_unread_records(VolumeId volume_id, std::uint32_t block_index,
+                            std::span<const std::byte> stored_blocks, std::span<std::byte> blocks);
+// The same for those blocks of `file` that are readable.
+void restore_unread_records(VolumeId volume_id, std::uint32_t block_index, const File& file,
+                            std::span<std::byte> blocks);
+
 // Returns the index for which `block` was encoded, if its first and last records agree on one.
 [[nodiscard]] std::optional<std::uint32_t> identify_checksum_block(
     VolumeId volume_id, std::span<const std::byte> block);

@@ -97,7 +97,10 @@ class ChecksumLoader {
   }
 
   Status store_version(PageKey key, PageVersion version) {
-    if (version.lsn == kDamagedLsn) ++damaged_page_count_;
+    if (version.lsn == kDamagedLsn) {
+      ++damaged_page_count_;
+      version = kUnreadVersion;
+    }
     if (version.lsn < tail_lsn_) return table_.set_version(key, version);
     logged_pages_.push_back({key, version});
     return {};

@@ -47,6 +47,7 @@ Result<std::uint64_t> raise_file_version(const File& checksums, VolumeId volume_
   const std::span<std::byte> first_block = first_blocks.first(kBlockSizeBytes);
   const std::span<std::byte> guard_block = first_blocks.subspan(kBlockSizeBytes);
   const bool is_guarded = !guard_block.empty();
+  restore_unread_records(volume_id, /*block_index=*/0, checksums, first_blocks);
   if (is_guarded) {
     PAGEPOOL_TRY(check_file_version(checksums, volume_id, min_version));
     encode_file_version(volume_id, min_version + 1, guard_block, kGuardBlockIndex);
@@ -90,6 +91,7 @@ Status rewrite_checksum_blocks(const DataPaths& paths, const File& checksums, Vo
     PAGEPOOL_TRY(write_checksum_blocks(checksums, volume_id, first_block_index, page_count,
                                        versions, version, /*is_overwrite=*/true));
   }
+  restore_unread_records(volume_id, /*block_index=*/0, checksums, first_block.get_bytes());
   encode_file_version(volume_id, version, first_block.get_bytes());
   PAGEPOOL_TRY(write_durably(checksums, 0, first_block.get_bytes()));
   PAGEPOOL_TRY(read_back_blocks(checksums, /*block_index=*/0, first_block.get_bytes()));

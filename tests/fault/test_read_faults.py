@@ -18,7 +18,7 @@ def server(file_system, start_server):
 
 
 def store_pages_and_stop(server):
-    write_pages(server.connect(), [0, 300, 600])  # Each is in another block of the checksum file.
+    write_pages(server.connect(), [0, 1, 300, 600, 601])  # In three blocks of the checksum file.
     server.execute_command("POOL.CHECKPOINT")
     server.stop()
 
@@ -61,11 +61,11 @@ def test_unreadable_checksum_block_damages_only_its_pages(file_system, server, p
     assert "damaged_page_count=256" in result.stdout
     damaged, intact = read_write_ids(server.start().connect(), [page_number, 300])
     assert (type(damaged), intact) == (redis.ResponseError, 1)
-    rule.remove()  # A disk replaces the sector at its next write.
+    rule.remove()  # The checkpoint must keep the other records of the block.
     log_page(server, page_number, 2)
     server.execute_command("POOL.CHECKPOINT")
     server.restart()
-    assert read_write_ids(server.connect(), [page_number, 300]) == [2, 1]
+    assert read_write_ids(server.connect(), [page_number, page_number + 1, 300]) == [2, 1, 1]
 
 
 @pytest.mark.parametrize("pattern", ["*.checksums", "*/catalog.*"])
