@@ -138,7 +138,14 @@ Result<Lsn> find_log_end(const DataPaths& paths, const Manifest& manifest) {
 Status check_moved_log(const StoppedInstance& instance, const DataPaths& requested) {
   PAGEPOOL_ASSIGN(const Lsn end_lsn, find_log_end(requested, instance.manifest));
   const Result<Lsn> recorded_end_lsn = find_log_end(instance.paths, instance.manifest);
-  if (!recorded_end_lsn && recorded_end_lsn.error().code != ErrorCode::kNotFound) {
+  PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(requested.get_log_path()));
+  const ErrorCode code = recorded_end_lsn ? ErrorCode::kOk : recorded_end_lsn.error().code;
+  // Another user's copy of the data directory has no access to the log of its original.
+  if (code == ErrorCode::kPermissionDenied &&
+      !is_recorded_directory(identity.data_directory, requested.data_directory)) {
+    return {};
+  }
+  if (code != ErrorCode::kOk && code != ErrorCode::kNotFound) {
     return make_error(ErrorCode::kConflict,
                       "cannot tell whether '{0}' is a current copy of the log: {1}; make '{2}' "
                       "readable, or move it away if '{0}' was copied after the server stopped",

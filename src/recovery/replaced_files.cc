@@ -4,9 +4,7 @@
 #include "storage/instance_files.h"
 
 namespace pagepool {
-namespace {
 
-// Excludes a final empty batch, which can follow the file_monitor's copy of a removed log.
 Lsn get_acknowledged_lsn(const LogState& log) {
   const std::uint64_t batch_count = log.published_batch_count.load();
   const Lsn published_lsn = log.published_lsn.load();
@@ -14,8 +12,6 @@ Lsn get_acknowledged_lsn(const LogState& log) {
   const bool is_empty = batch.write_count == 0 && batch.volume_record_number == 0;
   return is_empty && batch.next_lsn == published_lsn ? batch.lsn : published_lsn;
 }
-
-}  // namespace
 
 Status check_file_is_not_saved(const std::string& path) {
   if (!get_file_attributes(get_saved_path(path))) return {};
@@ -31,8 +27,11 @@ Status check_no_file_is_saved(const DataPaths& paths) {
     PAGEPOOL_TRY(check_file_is_not_saved(path));
   const std::string directory = paths.get_volume_directory();
   for (const std::string& name : list_directory(directory).value_or(std::vector<std::string>())) {
-    if (name.ends_with(get_saved_path(".checksums")))
-      PAGEPOOL_TRY(check_file_is_not_saved(directory + "/" + name.substr(0, name.rfind('.'))));
+    if (!name.ends_with(get_saved_path(".checksums"))) continue;
+    // The deletion of a volume leaves its saved file.
+    const std::string stem = directory + "/" + name.substr(0, name.find('.'));
+    if (get_file_attributes(stem + ".pages"))
+      PAGEPOOL_TRY(check_file_is_not_saved(stem + ".checksums"));
   }
   return {};
 }

@@ -18,6 +18,9 @@ Status check_file_is_not_saved(const std::string& path);
 // The same for every file of the instance. It takes no lock.
 Status check_no_file_is_saved(const DataPaths& paths);
 
+// Excludes a final empty batch, which can follow the file_monitor's copy of a removed log.
+[[nodiscard]] Lsn get_acknowledged_lsn(const LogState& log);
+
 // Stores in the manifest how far the log of the running instance is durable. Blocks.
 Status persist_progress(const DataPaths& paths, const SharedState& shared);
 

@@ -1,6 +1,10 @@
 """No start or offline command accepts an older copy of a file, or ignores a saved one."""
 
+import os
 import shutil
+import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -80,3 +84,70 @@ def test_older_log_is_refused_after_a_clean_stop(server):
     check_start_is_refused(server, "put the current log back")
     report = run_cli("salvage", "--data-dir", server.data_directory).stdout
     assert f"lost: the acknowledged writes from lsn={lsn - 1} " in report
+
+
+def test_log_is_saved_although_a_volume_file_is_replaced_too(server):
+    copies = [copy_file(server, pattern) for pattern in ("volumes/*.checksums", "wal")]
+    log_page(server, 0, 2)
+    for path, copy_path in copies:
+        copy_path.rename(path)
+    for path, _ in copies:
+        wait_for_log(server, f"saved the replaced '{path}'")
+    server.stop()
+    for path, _ in copies:
+        path.with_name(f"{path.name}.saved").rename(path)
+    assert read_write_ids(server.start().connect(), [0]) == [2]
+
+
+@pytest.mark.parametrize(
+    "patterns",
+    [["wal"], ["catalog.0", "catalog.1"], ["volumes/131072.checksums", "volumes/131072.pages"]],
+    ids=["log", "catalog", "volume"],
+)
+def test_saved_manifest_refuses_the_files_that_were_copied_with_the_older_one(server, patterns):
+    copies = [copy_file(server, pattern) for pattern in [*patterns, "manifest"]]
+    server.execute_command("VOLUME.CREATE", "second", "1MiB")
+    log_page(server, 0, 2)
+    if patterns != ["wal"]:
+        server.execute_command("POOL.CHECKPOINT")
+    for path, copy_path in copies:
+        shutil.copyfile(copy_path, path)
+    wait_for_log(server, "saved the overwritten '.*/manifest'")
+    server.stop()
+    (server.data_directory / "manifest.saved").rename(server.data_directory / "manifest")
+    (server.data_directory / "volumes/131072.checksums.saved").unlink(missing_ok=True)
+    result = run_cli("verify", "--data-dir", server.data_directory, expected_exit_code=1)
+    assert "an older copy" in result.stderr
+
+
+def test_saved_file_of_a_deleted_volume_refuses_nothing(server):
+    path, copy_path = copy_file(server, "volumes/*.checksums")
+    copy_path.rename(path)
+    wait_for_log(server, "saved the replaced")
+    server.execute_command("VOLUME.DELETE", "main")
+    wait_until(lambda: not path.with_suffix(".pages").exists(), "the removal of the pages file")
+    server.options["volume"] = None
+    server.restart(kill=True)
+    assert server.execute_json_command("VOLUME.LIST") == []
+
+
+def test_copy_of_another_user_needs_no_access_to_the_original_log(create_server, request):
+    directory = Path(tempfile.mkdtemp())
+    request.addfinalizer(lambda: shutil.rmtree(directory))
+    directory.chmod(0o755)
+    original, copy = (
+        create_server(
+            **SMALL_LOG_OPTIONS,
+            data_dir=directory / name / "data",
+            wal_dir=directory / name / "log",
+        )
+        for name in ("original", "copy")
+    )
+    log_page(original.start(), 0, 1)
+    original.stop()
+    shutil.copytree(directory / "original", directory / "copy")
+    copy.binary = shutil.copy(copy.binary, directory)
+    user_id = os.geteuid() or 65534
+    subprocess.run(["chown", "--recursive", str(user_id), directory / "copy"], check=True)
+    assert read_write_ids(copy.start(user=user_id).connect(), [0]) == [1]
+    copy.stop()

@@ -9,6 +9,7 @@
 #include "platform/background_task.h"
 #include "platform/clock.h"
 #include "pool/run_table.h"
+#include "pool/volume_table.h"
 #include "storage/durable_file.h"
 #include "storage/file_copy.h"
 
@@ -20,13 +21,15 @@ constexpr Duration kFileCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kRepairDelay = std::chrono::milliseconds(500);
 constexpr Duration kLogLengthInterval = std::chrono::seconds(1);
 
-// What can still change after the writes have stopped: a commit that had begun, and the pool size.
+// What can still change after the writes have stopped: what had begun, and the pool size.
 struct ManifestState {
   bool operator==(const ManifestState&) const = default;
 
   CheckpointCommit commit{};
   std::uint64_t generation = 0;
   std::uint64_t pool_bytes = 0;
+  Lsn acknowledged_lsn = 0;
+  std::uint64_t catalog_update_count = 0;
 };
 
 class FileMonitor {
@@ -75,11 +78,10 @@ class FileMonitor {
     has_persisted_progress_ = has_lost_log && (has_persisted_progress_ || try_persist_progress());
     if (!status_.stops_writes()) record_log_length();
     if (!allows_repairs || findings_.empty() || get_time() < repair_time_) return;
+    repair_files();
     if (has_lost_volume_file) {
       wait_for_started_writes();
       volumes_.rebuild_checksum_files();
-    } else {
-      repair_files();
     }
     repair_time_ = get_time() + kRepairDelay;
   }
@@ -198,10 +200,32 @@ class FileMonitor {
     }
   }
 
+  // Returns a lower bound. A catalog that lacks a stored operation has missed at least one update.
+  [[nodiscard]] std::uint64_t count_known_catalog_updates() const {
+    std::vector<VolumeRecord> stored_records;
+    for (std::uint32_t index = 0; index < shared_.get_used_volumes().size(); ++index) {
+      const VolumeRecord record = VolumeTable(shared_).load_record(index);
+      if (record.id != 0 && shared_.header->volume_operation.unapplied_lsn.load() == 0 &&
+          shared_.volumes[index].unstored_lsn.load() == 0) {
+        stored_records.push_back(record);
+      }
+    }
+    const auto catalog = Catalog::open_read_only(paths_, shared_.get_config().instance_id);
+    if (!catalog || catalog->needs_repair()) return 0;
+    const bool is_current = std::ranges::all_of(stored_records, [&](const VolumeRecord& record) {
+      const std::uint32_t index = get_volume_index(record.id);
+      return index < catalog->get_entries().size() &&
+             catalog->get_entries()[index].includes_record(record);
+    });
+    return catalog->count_updates() + (is_current ? 0 : 1);
+  }
+
   [[nodiscard]] ManifestState load_manifest_state() const {
     const CommittedSize size = shared_.header->barrier.committed.load();
     return {RunTable(shared_).load_newest_commit(), size.generation,
-            size.extent_count * kExtentSizeBytes};
+            size.extent_count * kExtentSizeBytes, get_acknowledged_lsn(shared_.header->log),
+            std::max({initial_manifest_.progress.catalog_update_count,
+                      saved_state_.catalog_update_count, count_known_catalog_updates()})};
   }
 
   Result<std::string> save_manifest() {
@@ -212,9 +236,14 @@ class FileMonitor {
                        initial_manifest_.pool.configured_pool_bytes},
                       RunTable(shared_).make_spare_record(saved_state_.commit)};
     manifest.instance.set_format_version(kNewestFormatVersion);
+    manifest.progress = {saved_state_.acknowledged_lsn, saved_state_.catalog_update_count};
+    FileVersions file_versions;
+    for (std::uint32_t index = 0; index < shared_.get_used_volumes().size(); ++index)
+      file_versions[index] = shared_.volumes[index].file_version.load();
     const std::string path = get_saved_path(paths_.get_manifest_path());
     PAGEPOOL_TRY(File::open_path(get_staging_path(path), O_RDWR | O_CREAT));
     PAGEPOOL_TRY(write_manifest(get_staging_path(path), manifest));
+    PAGEPOOL_TRY(write_file_versions(get_staging_path(path), file_versions));
     PAGEPOOL_TRY(commit_staged_file(path));
     return report_saved_file(paths_.get_manifest_path(), FileChange::kTruncated);
   }
