@@ -6,7 +6,8 @@ The old pages were served and copied to the others.
 **Cause.** The log comparison covered only in-sync members, and a directory inherited that state from its address.
 
 **Fix.** An unconfirmed disk needs every listed member (see `bug-empty-member-confirms-old-key.md`). Any reachable member with the writes of a later term blocks a
-claim, and so does any longer log if no in-sync disk is confirmed. `waiting_for` names the member to force. Blocking on every longer log was rejected: a removed member can hold an
+claim, and so does any longer log if the only in-sync disk is unconfirmed. `waiting_for` names the member to force. If several in-sync disks are all
+unconfirmed, the claimant fetches a removed member's longer log; blocking there stopped a simulated group with one old disk. Blocking on every longer log was rejected: a removed member can hold an
 uncommitted batch, but cannot claim.
 
 A member now stores each configuration before it proposes the next, and the only in-sync member changes the number once more before it serves. A key that is

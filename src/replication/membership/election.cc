@@ -104,9 +104,9 @@ std::string Membership::find_comparison_obstacle() const {
     const bool is_longer = peer.heartbeat.log_rank > data_path_.get_log_rank();
     if (is_longer && is_in_sync(get_configuration(), address))
       return fmt::format("{} has a newer log", address);
-    // Beside a confirmed disk, the longer log of a removed member ends with uncommitted batches.
     if (has_newer_writes(peer) ||
-        (is_longer && is_reachable(peer) && count_in_sync_witnesses() == 0)) {
+        (is_longer && is_reachable(peer) && count_in_sync_witnesses() == 0 &&
+         count_in_sync_members(get_configuration()) == 1)) {
       return fmt::format(
           "{} has a newer log, but is not in sync; run pagepool promote --force on that member",
           address);
@@ -147,6 +147,7 @@ std::string Membership::find_claim_obstacle() const {
 
 void Membership::claim_term(const GroupConfiguration& base) {
   GroupConfiguration& claim = record_.proposal;
+  needs_removed_logs_ = !base.is_forced && count_in_sync_witnesses() == 0;
   claim = base;
   claim.term_start_number = ++claim.number;
   ++claim.term;

@@ -159,7 +159,7 @@ class Membership {
   // Whether the followers could serve without this member.
   [[nodiscard]] bool is_replaceable() const;
   [[nodiscard]] bool has_begun_term() const;
-  // Returns an in-sync follower whose log this member needs before its term begins, or "".
+  // Returns a member whose log this member needs before its term begins, or "".
   [[nodiscard]] MemberAddress find_longer_log() const;
   // Returns false if this member must resign.
   [[nodiscard]] bool check_term_start();
@@ -216,6 +216,9 @@ class Membership {
   std::string promotion_warning_;
 
   BootTime term_start_time_;
+  // No in-sync disk was confirmed at the claim, so a removed member's further batches of the same
+  // term may be committed ones.
+  bool needs_removed_logs_ = false;
   MemberAddress joining_member_;  // Awaited, so that its addition can be proposed.
   MemberAddress successor_;       // Set from the start of a planned switchover.
   BootTime handover_start_time_;

@@ -84,10 +84,13 @@ bool Membership::has_begun_term() const {
 
 MemberAddress Membership::find_longer_log() const {
   if (has_begun_term()) return "";
+  const std::optional<LogRank> own_rank = data_path_.get_log_rank();
   for (const auto& [address, peer] : peers_) {
     const std::optional<LogRank>& rank = peer.heartbeat.log_rank;
-    if (is_follower(peer) && is_in_sync(get_configuration(), address) &&
-        rank > data_path_.get_log_rank() && rank->term != get_configuration().term) {
+    if (rank <= own_rank || rank->term == get_configuration().term) continue;
+    if (is_in_sync(get_configuration(), address) ? is_follower(peer)
+                                                 : needs_removed_logs_ && is_reachable(peer) &&
+                                                       own_rank && rank->term == own_rank->term) {
       return address;
     }
   }
@@ -276,15 +279,17 @@ StandbySpace Membership::find_standby_space() const {
 }
 
 StreamOrders Membership::make_primary_orders() const {
+  const MemberAddress longer_log_address = find_longer_log();
   StreamOrders orders{.role = StreamRole::kPrimary,
                       .term = get_configuration().term,
                       .accepts_writes = may_serve(),
-                      .may_begin_term = is_term_durable() && find_longer_log().empty() &&
+                      .may_begin_term = is_term_durable() && longer_log_address.empty() &&
                                         (1 + count_followers() >= state_.min_copy_count ||
                                          get_configuration().is_forced)};
   for (const auto& [address, peer] : peers_) {
     if (is_in_sync(get_configuration(), address) || is_in_sync(record_.proposal, address) ||
-        is_in_sync(record_.confirmed, address) || address == joining_member_) {
+        is_in_sync(record_.confirmed, address) || address == joining_member_ ||
+        address == longer_log_address) {
       orders.awaited.push_back(address);
     }
   }

@@ -34,7 +34,9 @@ std::string Membership::describe_primary_wait() const {
   }
   if (!is_term_durable()) return "the disk to store the new term";
   if (const MemberAddress address = find_longer_log(); !address.empty())
-    return fmt::format("the longer log of {}", address);
+    return fmt::format(
+        "the longer log of {}; if this lasts, run pagepool promote --force on that member",
+        address);
   if (is_sole_claim(get_configuration())) return "etcd to confirm the new term";
   if (may_serve()) return "the in-sync members to receive this member's log";
   return fmt::format("--min-copies {} in-sync members: {}", state_.min_copy_count, remedy);

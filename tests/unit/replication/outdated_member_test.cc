@@ -96,6 +96,25 @@ TEST_P(OutdatedMemberTest, OldDiskOfTheLastPrimaryDoesNotServe) {
   });
 }
 
+TEST_P(OutdatedMemberTest, UnconfirmedDisksFetchTheLongerLogOfARemovedMember) {
+  run_seeds([](SimulatedGroup& group) {
+    const int removed = draw_standby(group);
+    std::vector<std::pair<Log, StoredIdentity>> disks(group.members.size());
+    for (const SimulatedGroup::Member& member : group.members)
+      disks[member.index] = {member.log, member.identity};
+    group.run_for(seconds(1));
+    const Log surviving_log = group.observed_log;
+    group.stop_instance(removed);
+    group.run_for(seconds(1));
+    for (SimulatedGroup::Member& member : group.members) {
+      if (member.index != removed) std::tie(member.log, member.identity) = disks[member.index];
+      group.start_instance(member.index);
+    }
+    group.observed_log = surviving_log;
+    EXPECT_TRUE(wait_until_healthy(group)) << group.describe_members();
+  });
+}
+
 TEST_P(OutdatedMemberTest, ReplacedHostDoesNotTakeOver) {
   run_seeds([](SimulatedGroup& group) {
     const int primary = group.find_primary();
