@@ -38,6 +38,14 @@ class TransactionRun {
  private:
   enum class SnapshotStatus : std::uint8_t { kUnchanged, kChanged, kWaitingForRead };
 
+  // A new name is visible before rename_count rises. Call it after resolving the keys.
+  [[nodiscard]] bool may_have_missed_rename() const {
+    const VolumeOperationState& operation = shared_.header->volume_operation;
+    return transaction_.watched_page_count != 0 &&
+           ((operation.is_active.load() && operation.kind == VolumeOperation::kRename) ||
+            operation.rename_count.load() != transaction_.rename_count);
+  }
+
   CommandResult run_attempt() {
     const std::uint32_t rename_count = shared_.header->volume_operation.rename_count.load();
     if (std::exchange(transaction_.rename_count, rename_count) != rename_count) {
@@ -67,9 +75,11 @@ class TransactionRun {
       const bool may_be_partial = std::ranges::any_of(get_reads(), [&](const PageCondition& read) {
         return read.key.volume_id != 0 && read.version >= published_lsn;
       });
-      return may_be_partial ? CommandStatus::kPolling : start_reply(/*first_version=*/0);
+      return may_be_partial || may_have_missed_rename() ? CommandStatus::kPolling
+                                                        : start_reply(/*first_version=*/0);
     }
     if (has_read_keys) PAGEPOOL_TRY(resolve_commands(/*includes_reads=*/false));
+    if (may_have_missed_rename()) return CommandStatus::kPolling;
     // A reservation delays other writers, so it follows only the second conflict.
     request_.get_channel().requests_reservation =
         progress_.operand != 0 && transaction_.watched_page_count == 0;
