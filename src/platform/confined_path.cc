@@ -1,6 +1,8 @@
 #include "platform/confined_path.h"
 
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <climits>
@@ -52,6 +54,12 @@ struct PathWalk {
       has_link_of_owner |= parent_user_id == owner_id || file_status.st_uid == owner_id;
     if (!is_symbolic_link) return 0;
     if (++followed_link_count > kMaxFollowedLinkCount) return ELOOP;
+    // The text of a link in /proc/self/fd does not lead to a file that was removed.
+    if (struct statfs status{};
+        ::fstatfs(file.get(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC) {
+      file.reset(::openat(parent.get(), name.c_str(), O_PATH | O_CLOEXEC));
+      return file.is_valid() && ::fstat(file.get(), &file_status) == 0 ? 0 : errno;
+    }
     std::string target(PATH_MAX, '\0');
     const ssize_t size_bytes = ::readlinkat(file.get(), "", target.data(), target.size());
     if (size_bytes < 0) return errno;

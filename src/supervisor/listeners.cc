@@ -80,15 +80,26 @@ std::vector<SocketAddress> list_addresses(const ServerOptions& options) {
   return addresses;
 }
 
+// Returns the file of a socket unless it already has the group and mode for `group_id`.
+Result<std::optional<File>> open_outdated_socket_file(const std::string& path,
+                                                      std::optional<std::uint32_t> group_id) {
+  PAGEPOOL_ASSIGN(const FileAttributes target, get_file_attributes(path));
+  const bool admits_group = (target.mode & S_IRWXG) != 0;
+  if (admits_group ? group_id == target.group_id : !group_id) return std::nullopt;
+  // Whoever owns the directory could have replaced the socket by a link.
+  File file(FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)), path);
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
+  if (S_ISSOCK(attributes.mode) && attributes.link_count == 1) return file;
+  return make_error(ErrorCode::kIo,
+                    "cannot change the group of socket {}: it is a link or has one; remove that",
+                    path);
+}
+
 // Without `group_id`, revokes the access that the previous start granted to an inherited socket.
 Status set_socket_group(const std::string& path, std::optional<std::uint32_t> group_id) {
-  // Whoever owns the directory could have replaced the socket by a link.
-  const File file(FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)), path);
-  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
-  if (!group_id && (attributes.mode & S_IRWXG) == 0) return {};
-  if (!S_ISSOCK(attributes.mode) || attributes.link_count != 1)
-    return make_error(ErrorCode::kIo, "the socket {} was replaced or has another link", path);
-  const std::string opened_path = fmt::format("/proc/self/fd/{}", file.get_descriptor());
+  PAGEPOOL_ASSIGN(const std::optional<File> file, open_outdated_socket_file(path, group_id));
+  if (!file) return {};
+  const std::string opened_path = fmt::format("/proc/self/fd/{}", file->get_descriptor());
   if (group_id && ::chown(opened_path.c_str(), -1, *group_id) != 0) {
     return make_system_error(
         errno,
@@ -132,6 +143,8 @@ Status check_new_listeners(const ServerOptions& options,
     PAGEPOOL_ASSIGN(const FileDescriptor socket, listen_on_address({options.listen_address.host}));
     PAGEPOOL_TRY(check_peer_identification(socket));
   }
+  if (get_file_attributes(options.socket_path))
+    PAGEPOOL_TRY(open_outdated_socket_file(options.socket_path, options.socket_group_id));
   PAGEPOOL_ASSIGN(const FileDescriptor file, create_memory_file("group-check"));
   if (!options.socket_group_id || ::fchown(file.get(), -1, *options.socket_group_id) == 0)
     return {};

@@ -55,6 +55,15 @@ def test_restart_revokes_the_socket_group(start_server, directory, config_path, 
             assert [is_served(used), is_served(silent)] == [False, False]
 
 
+def test_linked_socket_refuses_only_a_change_of_its_group(start_server, directory, config_path):
+    config_path.write_text(f"socket_group = {GROUP_ID}")
+    server = start_server(config=config_path, socket_path=directory / "group.sock")
+    os.link(server.socket_path, directory / "link.sock")
+    restart_in_place(server)
+    config_path.write_text("")
+    assert "it is a link or has one" in server.run_cli("restart", expected_exit_code=3).stderr
+
+
 def test_restart_revokes_the_connections_of_a_changed_password(start_server, tmp_path):
     for name in ("full", "control"):
         (tmp_path / name).write_text(name)

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from e2e.test_directory_copies import (  # noqa: F401
+    PAGE_NUMBERS,
     SERVICE_USER_ID,
     check_pages,
     create_instance,
@@ -14,7 +15,9 @@ from e2e.test_directory_copies import (  # noqa: F401
     start_and_write,
 )
 from harness.binaries import run_cli
+from harness.pages import write_pages
 from harness.server import ServerExitedError
+from harness.server_log import wait_for_log
 
 # ruff: noqa: F811
 
@@ -68,6 +71,25 @@ def test_file_of_root_that_was_moved_into_the_directory_keeps_its_owner(server, 
     path = (private_directory / "file").rename(server.data_directory / "lock")
     run_cli("verify", "--data-dir", server.data_directory)
     assert path.stat().st_uid == 0
+
+
+def test_server_of_root_restores_a_removed_log(server):
+    write_pages(server.start().connect(), PAGE_NUMBERS, 2)
+    (server.data_directory / "wal").unlink()
+    wait_for_log(server, "restored '.*/wal'")
+    server.restart()
+    check_pages(server, 2)
+
+
+def test_salvage_keeps_a_file_of_root_at_the_recorded_path(create_instance, private_directory):
+    server = start_and_write(create_instance("data", wal_dir=private_directory))
+    server.stop()
+    give_to_service_user(server.data_directory)
+    (private_directory / "wal").write_text("only for root")
+    expected_tree = describe_tree(private_directory)
+    result = run_cli("salvage", "--data-dir", server.data_directory, expected_exit_code=None)
+    assert describe_tree(private_directory) == expected_tree
+    assert "--wal-dir" in result.stderr
 
 
 def test_linked_volume_directory_must_belong_to_the_owner(server, private_directory):
