@@ -82,8 +82,6 @@ bool HistoryChecker::overlaps_removal(const PageOperation& operation) const {
 }
 
 void HistoryChecker::check_error(std::span<const PageOperation> pages, const Error& error) const {
-  const bool follows_lost_write =
-      error.message.starts_with("nothing was written, because an earlier write");
   const auto has_reason = [&](const PageOperation& operation) {
     switch (error.code) {
       case ErrorCode::kNotFound:
@@ -96,8 +94,7 @@ void HistoryChecker::check_error(std::span<const PageOperation> pages, const Err
       case ErrorCode::kBusy:
       case ErrorCode::kUnavailable:
         if (allows_failover) return true;
-        if (allows_io_errors && follows_lost_write) return true;
-        return (follows_lost_write ||
+        return (error.message.starts_with("nothing was written, because an earlier write") ||
                 error.message.starts_with("the server stopped before it had logged")) &&
                overlaps_event(operation.outage_count, outage_count_);
       case ErrorCode::kOutcomeUnknown:

@@ -79,6 +79,7 @@ class LibraryClient {
       SIMULATION_REQUIRE(result != PAGEPOOL_OUTCOME_UNKNOWN || history_.allows_io_errors ||
                              history_.allows_failover,
                          "a write has not learned its outcome: {}", status.error().message);
+      if (status.error().message == library::kLostWriteText) return check_refused_write(batch);
       return batch.is_write() ? history_.fail_write(batch.write_id, status.error())
                               : history_.check_error(batch.operations, status.error());
     }
@@ -105,7 +106,7 @@ class LibraryClient {
     if (operation == PAGEPOOL_SCAN || scheduler_.draw_boolean(0.6)) {
       const int result = pagepool_submit_request(handle_, operation, batch.pages.data(),
                                                  batch.pages.size(), next_tag_);
-      if (result == PAGEPOOL_BUSY) return finish_batch(batch, result, /*has_versions=*/false);
+      if (result == PAGEPOOL_BUSY && batch.is_write()) return check_refused_write(batch);
       require_success(result);
       pending_batches_.emplace(next_tag_++, std::move(batch));
       return;
@@ -143,8 +144,12 @@ class LibraryClient {
 
   // A write of this handle that is not logged when the fence returns must never take effect.
   void wait_for_writes() {
+    const TimePoint start_time = get_time();
     const int result = pagepool_wait_for_writes(handle_);
-    if (result == PAGEPOOL_IO_ERROR && history_.allows_io_errors) return;
+    if (result == PAGEPOOL_IO_ERROR && history_.allows_io_errors) {
+      sleep_for(100ms);  // Until the StallChecker has run.
+      if (workload_.log_failure_time >= start_time) return;
+    }
     require_success(result);
     for (const auto& [tag, batch] : pending_batches_) {
       if (batch.is_write()) history_.fence_write(batch.write_id);
@@ -182,11 +187,30 @@ class LibraryClient {
     });
   }
 
+  // Unless an earlier write has been returned as lost, one of the pending ones must be.
+  void check_refused_write(const Batch& batch) {
+    history_.reject_write(batch.write_id);
+    if (!batch.follows_lost_write && !unexplained_refusal_tag_)
+      unexplained_refusal_tag_ = next_tag_;
+    check_refusal_is_explicable();
+  }
+
+  void check_refusal_is_explicable() const {
+    SIMULATION_REQUIRE(
+        !unexplained_refusal_tag_ || (!pending_batches_.empty() &&
+                                      pending_batches_.begin()->first < *unexplained_refusal_tag_),
+        "a write was refused, although no earlier one was lost");
+  }
+
   void check_write_order(const pagepool_completion& completion, const Batch& batch) {
     if (!batch.is_write()) return;
     SIMULATION_REQUIRE(completion.error_code != PAGEPOOL_OK || !batch.follows_lost_write,
                        "write {} has survived a lost earlier one", batch.write_id);
     if (!is_write_loss(static_cast<ErrorCode>(-completion.error_code))) return;
+    SIMULATION_REQUIRE(batch.follows_lost_write ||
+                           std::string_view(pagepool_get_last_error()) != library::kLostWriteText,
+                       "write {} was refused, although no earlier one was lost", batch.write_id);
+    if (completion.tag < unexplained_refusal_tag_) unexplained_refusal_tag_.reset();
     for (auto& [tag, pending] : pending_batches_)
       pending.follows_lost_write |= tag > completion.tag;
   }
@@ -206,6 +230,7 @@ class LibraryClient {
       const auto entry = pending_batches_.extract(completion.tag);
       SIMULATION_REQUIRE(entry, "request {} completed twice", completion.tag);
       check_write_order(completion, entry.mapped());
+      check_refusal_is_explicable();
       finish_batch(entry.mapped(), completion.error_code, /*has_versions=*/true);
     }
   }
@@ -217,6 +242,7 @@ class LibraryClient {
   int poll_descriptor_ = -1;
   std::map<std::uint64_t, Batch> pending_batches_;  // By tag.
   std::uint64_t next_tag_ = 0;
+  std::optional<std::uint64_t> unexplained_refusal_tag_;  // A write with a lower tag must be lost.
   std::vector<PinnedCopy> long_pins_;  // Held across other calls, and so across resizes.
   std::size_t max_long_pin_count_ = scheduler_.draw_element({0U, 1U, 4U});
 };

@@ -57,6 +57,7 @@ struct Workload {
   std::map<std::uint64_t, std::uint64_t> extent_counts;  // By generation.
   Duration max_think_time{};
   TimePoint delay_exemption_time;  // When an exception to P4 last applied.
+  TimePoint log_failure_time;      // A bound on when a server last had abandoned batches.
   bool is_stopping = false;        // Clients finish their requests and start no more.
 };
 
