@@ -1,5 +1,6 @@
 #include "supervisor/supervisor.h"
 
+#include "base/checksum.h"
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "pool/deferred_pages.h"
@@ -60,7 +61,10 @@ Supervisor::Supervisor(const ServerOptions& options, const RunningInstance& inst
     result_ = Failure(watch.error());
   }
   phase_deadline_ = get_time() + kHistoryLoadTimeout;
-  server_.client_id_epoch.store(shared_.get_config().start_epoch);
+  // After a failover, a fence can name an id of another member.
+  const std::string_view address = shared_.header->group.own_address.get_text();
+  server_.client_id_epoch.store(shared_.get_config().start_epoch +
+                                compute_crc32c(std::as_bytes(std::span(address))));
   if (environment_.predecessor && environment_.predecessor->was_primary)
     shared_.header->group.resumption_deadline.store(get_boot_time() + kPrimaryRestartTimeout);
   if (result_ && environment_.predecessor)

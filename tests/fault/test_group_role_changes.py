@@ -188,3 +188,14 @@ def test_standby_reports_a_removed_file_and_leaves_the_in_sync_members(start_gro
     assert f"/{file_name}'" in wait_until(lambda: standby.get_status()["file_error"])
     wait_until(lambda: get_replication(standby)["role"] == "catching_up")
     assert primary.execute_command("SET", "main:1", make_page(1))
+
+
+def test_fence_with_an_id_of_another_member_closes_no_connection(start_group):
+    members = start_group(copies=2).members
+    old_client, client = (member.connect() for member in members)
+    sequence_mask = 2**36 - 1
+    while difference := (old_client.client_id() & sequence_mask) - (
+        client.client_id() & sequence_mask
+    ):
+        (client if difference > 0 else old_client).connection.disconnect()
+    assert members[1].connect().client_kill_filter(_id=old_client.client_id()) == 0
