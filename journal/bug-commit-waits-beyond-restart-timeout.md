@@ -7,7 +7,7 @@ again.
 
 **Cause.** The timeout applies to each library call, and a failure is followed by retries and by a rollback of each database.
 
-**Fix.** For one second after a call has taken the whole timeout, the process's calls to that server try to attach once and do not
+**Fix.** For one second after a call has taken the whole timeout, that thread's calls to that server try to attach once and do not
 wait. A statement that is repeated within that second therefore fails at once if the server is still down. Not waiting until the server
 answers again was rejected, because a retry loop would then spin.
 

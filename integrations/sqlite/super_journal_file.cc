@@ -64,6 +64,11 @@ void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view 
   last_recovery.super_journal_path = FixedString<PATH_MAX>(super_journal_path);
 }
 
+bool is_stored_path(std::string_view full_path) {
+  return full_path == last_recovery.super_journal_path.get_text() ||
+         last_recovery.open_super_journal != nullptr;
+}
+
 FilePath locate_file(const std::string& full_path) {
   FilePath path = parse_full_path(full_path);
   if (full_path == last_recovery.super_journal_path.get_text()) {

@@ -27,6 +27,9 @@ void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
 void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view journal_path,
                     const std::string& super_journal_path);
 
+// Whether `full_path` is a stored path of this thread's recovery.
+[[nodiscard]] bool is_stored_path(std::string_view full_path);
+
 // Returns the server and the volume that `full_path` names on this thread.
 [[nodiscard]] FilePath locate_file(const std::string& full_path);
 

@@ -31,6 +31,8 @@ namespace {
 // After a call has waited for the whole restart timeout, its retries and SQLite's rollbacks have
 // this long to fail without waiting again.
 constexpr Duration kCleanupDuration = std::chrono::seconds(1);
+// Restricts ServerHandles::next_wait_time to the threads that have waited.
+constinit thread_local TimePoint thread_next_wait_time;
 
 struct ServerTable {
   std::map<std::string, std::weak_ptr<ServerHandles>> servers;
@@ -130,7 +132,6 @@ bool ThreadHandle::is_same_instance(const std::string& socket_path) {
 ThreadHandle ThreadHandle::bind_lock_epoch(const std::string& socket_path) {
   ThreadHandle handle(socket_path);
   handle.last_call_ = std::make_shared<LastCall>();
-  std::ignore = handle->get_info();  // After an upgrade, this moves the handle to the new release.
   std::uint64_t lock_epoch = PAGEPOOL_STANDALONE_LOCK_EPOCH;
   check_optional_call(pagepool_get_lock_epoch(handle->get(), &lock_epoch));
   handle.set_lock_epoch(lock_epoch);
@@ -155,16 +156,19 @@ ThreadHandle ThreadHandle::make_independent_copy() const {
 
 void ThreadHandle::begin_call(TimePoint start_time) {
   const std::uint32_t timeout_ms =
-      start_time < server_->next_wait_time.load() ? 0 : PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS;
+      start_time < std::min(server_->next_wait_time.load(), thread_next_wait_time)
+          ? 0
+          : PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS;
   if (thread_id_ != std::this_thread::get_id()) select_handle(timeout_ms);
   pagepool_handle* const handle = handle_->handle.get();
   if (handle_->restart_timeout_ms != timeout_ms) {
     throw_on_error(pagepool_set_restart_timeout(handle, timeout_ms));
     handle_->restart_timeout_ms = timeout_ms;
   }
-  if (handle_->lock_epoch != lock_epoch_ &&
-      check_optional_call(pagepool_set_lock_epoch(handle, lock_epoch_))) {
-    handle_->lock_epoch = lock_epoch_;
+  // Other connections share the handle, and it forgets its epoch in the library of release 0.4.0.
+  if (!check_optional_call(pagepool_set_lock_epoch(handle, lock_epoch_))) {
+    std::ignore = handle_->handle.get_info();  // After an upgrade, this leaves that library.
+    check_optional_call(pagepool_set_lock_epoch(handle, lock_epoch_));
   }
   if (last_call_ && last_call_->handle != handle_) {
     check_optional_call(pagepool_check_progress(handle, &last_call_->progress));
@@ -179,7 +183,8 @@ void ThreadHandle::finish_call(TimePoint start_time) noexcept {
   }
   const TimePoint now = get_time();
   if (now - start_time >= std::chrono::milliseconds(PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS)) {
-    server_->next_wait_time.store(now + kCleanupDuration);
+    thread_next_wait_time = now + kCleanupDuration;
+    server_->next_wait_time.store(thread_next_wait_time);
   }
 }
 

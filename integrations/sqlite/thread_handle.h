@@ -23,7 +23,6 @@ struct ServerHandles;
 struct SharedHandle {
   Handle handle;
   std::optional<std::uint32_t> restart_timeout_ms;
-  std::uint64_t lock_epoch = PAGEPOOL_ANY_LOCK_EPOCH;
 };
 
 // Points to the calling thread's library handle for one server. SQLite uses a connection from any

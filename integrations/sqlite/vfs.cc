@@ -83,8 +83,9 @@ int check_access(sqlite3_vfs* /*vfs*/, const char* path, int flags, int* is_acce
     }
     ThreadHandle handle(file_path.socket_path);
     // A recovery tests for the super-journal and for each journal before it reads them. They can be
-    // in another instance than the lock, where the killed writer still has a request in flight.
-    throw_on_error(pagepool_wait_for_orphaned_writes(handle->get()));
+    // in another instance than the lock, where a request of the writer, dead or alive, is in flight
+    // or undecided.
+    if (is_stored_path(path)) throw_on_error(pagepool_wait_for_writes(handle->get()));
     *is_accessible = handle->find_volume(file_path.volume_name) ? 1 : 0;
     return SQLITE_OK;
   });

@@ -128,15 +128,20 @@ def test_connection_fails_after_its_locked_file_is_replaced(server, tmp_path):
 
 def test_failed_commit_and_close_wait_for_one_restart_timeout(start_server):
     server = start_server(**SERVER_OPTIONS)
-    with open_database(server) as connection:
-        connection.executescript(f"ATTACH '{make_uri(server, 'other')}' AS other; BEGIN")
-        for table in "main.items", "other.items":
-            create_rows(connection, 3, table)
-        server.kill()
-        start_time = time.monotonic()
-        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
-            connection.commit()
-    assert 30 <= time.monotonic() - start_time < 50
+    with open_database(server, "third") as other_connection, ThreadPoolExecutor() as executor:
+        create_rows(other_connection, 3)
+        with open_database(server) as connection:
+            connection.executescript(f"ATTACH '{make_uri(server, 'other')}' AS other; BEGIN")
+            for table in "main.items", "other.items":
+                create_rows(connection, 3, table)
+            server.kill()
+            start_time = time.monotonic()
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                connection.commit()
+        assert 30 <= time.monotonic() - start_time < 50
+        query = executor.submit(get_revisions, other_connection)  # That thread has not waited yet.
+        server.start()
+        assert query.result() == {0: 3}
 
 
 def roll_back_in_place(server, connection, copy_directory):

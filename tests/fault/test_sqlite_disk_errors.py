@@ -3,11 +3,19 @@
 import contextlib
 import errno
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.processes import pause_processes
 from harness.wait import wait_until
-from library.sqlite_client import assert_integrity, create_rows, get_revisions, open_database
+from library.sqlite_client import (
+    assert_integrity,
+    create_rows,
+    get_revisions,
+    make_uri,
+    open_database,
+)
 
 
 @pytest.mark.parametrize(
@@ -85,3 +93,26 @@ def test_exclusive_connection_discards_a_commit_that_found_the_disk_full(
     with open_database(server) as connection:
         assert get_revisions(connection) == {0: 1, 2: 1}
         assert_integrity(connection)
+
+
+def test_undecided_super_journal_deletion_rolls_back_no_other_instance(file_system, start_server):
+    first = start_server(data_dir=file_system.mount_directory / "data", stall_timeout="60s")
+    second = start_server(stall_timeout="60s")
+    [checkpointer_pid] = second.get_pids("checkpointer")
+    with open_database(first) as connection, ThreadPoolExecutor() as executor:
+        connection.execute(f"ATTACH '{make_uri(second)}' AS other")
+        for table in "main.items", "other.items":
+            create_rows(connection, 10, table)
+        old_pages = [server.execute_command("GET", "sqlite.test:1") for server in (first, second)]
+        connection.executescript(
+            "BEGIN; UPDATE main.items SET revision = 1; UPDATE other.items SET revision = 1"
+        )
+        with pause_processes([checkpointer_pid]):  # The second journal cannot be created.
+            commit = executor.submit(connection.commit)
+            wait_until(lambda: first.execute_command("GET", "sqlite.test:1") != old_pages[0])
+            rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+        assert "disk I/O error" in str(commit.exception())
+        assert second.execute_command("GET", "sqlite.test:1") != old_pages[1]
+        rule.remove()
+        wait_until(lambda: not first.get_status()["write_error"], "writes to resume")
+        assert get_revisions(connection) == get_revisions(connection, "other.items") == {0: 10}
