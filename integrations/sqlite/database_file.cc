@@ -51,6 +51,7 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset_bytes, std::span<std::
   require_recovered_database();
   refresh_unless_locked();
   const std::size_t stored_bytes = OpenFile::read_bytes(offset_bytes, destination);
+  require_unchanged_database();
   commits_.require_intact_snapshot();
   commits_.record_read_page(destination);
   return stored_bytes;
@@ -201,12 +202,41 @@ void DatabaseFile::delete_file(const std::string& volume_name) {
   if (has_file(volume_name)) VolumeFile(get_handle(), volume_name).delete_volume();
 }
 
+// While the log cannot be written, a write of an ended process can still take effect, but only at
+// the next start. Reads continue until then.
+void DatabaseFile::fence_shared_lock() {
+  undecided_start_epoch_.reset();
+  const int result = pagepool_wait_for_orphaned_writes(get_handle()->get());
+  if (result == PAGEPOOL_IO_ERROR) {
+    undecided_start_epoch_ = get_handle()->get_info().start_epoch;
+  } else {
+    throw_on_error(result);
+  }
+}
+
+// In WAL mode the index decides what a reader sees, and each lock that changes it has its own
+// fence.
+void DatabaseFile::require_unchanged_database() {
+  if (!undecided_start_epoch_ || wal_ != nullptr || lock_.get_level() == SQLITE_LOCK_NONE ||
+      undecided_start_epoch_ == get_handle()->get_info().start_epoch) {
+    return;
+  }
+  throw SqliteError(
+      SQLITE_IOERR,
+      "a restart after a log failure may have changed the database; repeat the transaction");
+}
+
 bool DatabaseFile::raise_lock(int level) {
   require_usable_connection();
   require_recovered_database();
   // The last connection to a database that was renamed without its WAL still checkpoints it.
   if (!has_wal_under_its_name()) require_original_name();
   const int old_level = lock_.get_level();
+  if (undecided_start_epoch_ && level > SQLITE_LOCK_SHARED) {
+    throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
+    require_unchanged_database();
+    undecided_start_epoch_.reset();
+  }
   if (!lock_.raise_level(level, /*is_wal_mode=*/wal_ != nullptr)) return false;
   // With locking_mode=EXCLUSIVE no lock call follows, and the next transaction sees every commit.
   if (level == SQLITE_LOCK_EXCLUSIVE && commits_.has_snapshot()) commits_.extend_snapshot();
@@ -217,7 +247,11 @@ bool DatabaseFile::raise_lock(int level) {
   // The previous writer may have been killed with a request in flight: for the database before a
   // SHARED lock, and for its journal before a higher one.
   try {
-    throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
+    if (level == SQLITE_LOCK_SHARED) {
+      fence_shared_lock();
+    } else {
+      throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
+    }
     // A writer that was killed during this SHARED lock has not changed the database. Its journal
     // would later undo a commit that opens no journal.
     if (level == SQLITE_LOCK_RESERVED) delete_file(journal_name_);

@@ -65,6 +65,8 @@ class DatabaseFile final : public OpenFile {
   void prepare_spill() override;
   void abandon_changes() noexcept override;
   void require_recovered_database();
+  void fence_shared_lock();
+  void require_unchanged_database();
   void prepare_pragma(const char* name, char* value);
   void sync_transaction(bool has_super_journal);
   void refresh_unless_locked();
@@ -85,6 +87,7 @@ class DatabaseFile final : public OpenFile {
   std::optional<SpillJournal> spill_journal_;
   bool may_have_hot_journal_ = false;  // Which SQLite has not opened.
   std::function<void()> after_commit_sync_;
+  std::optional<std::uint64_t> undecided_start_epoch_;  // In which the SHARED lock's fence failed.
   bool is_in_atomic_write_ = false;
   VolumeFile* wal_ = nullptr;
   std::optional<WalIndex> wal_index_;
