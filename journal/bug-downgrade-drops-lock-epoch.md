@@ -10,4 +10,6 @@ host's commits.
 **Fix.** The extension sets it before every call. A C program has to set it again after such a downgrade, and a server of 0.4.0
 enforces none.
 
-**Tests.** None in the suite, which has no build of 0.4.0. It was checked with that release's binaries.
+**Tests.** None in the suite, which has no build of 0.4.0. With that release's binaries, the connection now gets
+`SQLITE_IOERR` at its first statement after the second upgrade, because the terms of 0.4.0 count as another member's. That refusal ends the
+original case before its failback.
