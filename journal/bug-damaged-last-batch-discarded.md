@@ -21,8 +21,7 @@ Until something records that a batch was durable, a checksum mismatch means an i
 Still open: larger damage, or the loss of both header copies, after a crash within about 20 ms of the write. If the damaged
 sectors have their earlier contents, the disk is byte for byte what an interrupted write leaves, so no reader can decide. Refusing
 such a log would fail most starts after a power loss. Acknowledging a batch only once a second synced write records it would
-detect any damage that spares that record, at twice the latency of every write; that was not built. The backup of a stopped
-instance repairs nothing, so run `verify` first.
+detect any damage that spares that record, at twice the latency of every write; that was not built.
 
 ## Test
 

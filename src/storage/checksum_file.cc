@@ -137,8 +137,11 @@ Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
 void replace_page_checksum(PageKey key, PageVersion version, std::uint32_t checksum,
                            std::span<std::byte> block) {
   const EncodedVersion record = load_version_record(block, key.page_number % kChecksumsPerBlock);
-  if (decode_page_number(key.volume_id, record) == key.page_number &&
-      PageVersion{record.get_lsn(), record.page_checksum} == version) {
+  // A start replaces kAdoptedLsn only in memory.
+  const bool has_version = record.get_lsn() == version.lsn ||
+                           (record.get_lsn() == kAdoptedLsn && version.lsn < kFirstLsn);
+  if (decode_page_number(key.volume_id, record) == key.page_number && has_version &&
+      record.page_checksum == version.checksum) {
     store_version_record(key.volume_id, key.page_number, {version.lsn, checksum},
                          record.tagged_lsn >> kDigitShift, block);
   }

@@ -38,7 +38,8 @@ def test_old_page_that_ends_in_its_crc32c_is_told_from_another(create_server, is
     directory = server.data_directory
     shutil.copytree(REPOSITORY_DIRECTORY / "tests/fixtures/format_1/data", directory)
     if is_upgraded:
-        server.start().stop()
+        server.start().execute_command("POOL.CHECKPOINT")  # No later one rewrites the record.
+        server.stop()
     page, other_page = append_crc32c(4092 * b"x"), append_crc32c(4092 * b"y")
     store_page(directory, FIRST_VOLUME_ID, 3, page, 1, compute_crc32c(page))
     assert server.start().execute_command("GET", "main:3") == page
