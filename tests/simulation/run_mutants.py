@@ -408,7 +408,7 @@ MUTANTS = {
     ),
     "connection_moves_during_a_system_call": (
         "supervisor/connection_router.cc",
-        "table_.records[index].is_in_system_call.load()",
+        "record.is_in_system_call.load()",
         "false",
     ),
     "takeover_loses_received_bytes": (
@@ -483,7 +483,7 @@ MUTANTS = {
     ),
     "group_trusts_a_restarted_member": (
         "replication/membership/election.cc",
-        "if (!record_.is_trusted) {",
+        "if (!is_log_complete()) {",
         "if (false) {",
     ),
 }
