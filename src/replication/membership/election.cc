@@ -121,6 +121,12 @@ std::string Membership::find_comparison_obstacle() const {
 // was last confirmed, or the members that could know of a removal are too few to have served.
 bool Membership::is_log_complete() const {
   if (!record_.is_trusted || !is_store_current()) return false;
+  // A term that this log lacks may have served with another host at this address.
+  const Term log_term = data_path_.get_log_rank().value_or(LogRank{}).term;
+  const Peer* primary = find_primary_peer();
+  if (log_term != get_configuration().term &&
+      (primary == nullptr || primary->heartbeat.served_term > log_term))
+    return false;
   if (confirmation_time_ != BootTime() && store_.get_restore_time() < confirmation_time_)
     return true;
   const std::uint32_t unknown_count = std::ranges::count_if(

@@ -102,7 +102,7 @@ void EtcdConnection::read_server_start_time() {
   const double start_s = std::strtod(&reply->body[offset + kMetricPrefix.size()], nullptr);
   const double uptime_s = static_cast<double>(::timegm(&date)) - start_s - kRoundingErrorSeconds;
   if (start_s > 0 && uptime_s > 0)
-    server_start_time_ -= std::chrono::seconds(static_cast<std::int64_t>(uptime_s));
+    server_start_time_ -= std::chrono::milliseconds(static_cast<std::int64_t>(1000 * uptime_s));
 }
 
 Result<StoredValue> EtcdConnection::run_transaction(

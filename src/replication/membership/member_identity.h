@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string>
 
@@ -28,7 +27,8 @@ struct StoredIdentity {
   bool has_own_volumes = false;
   bool has_been_primary = false;  // In the term of `configuration`.
   DiskState disk_state = DiskState::kConfirmed;
-  std::array<std::uint8_t, 5> reserved{};
+  std::uint8_t reserved = 0;
+  std::uint32_t confirmation_unix_time_s = 0;  // When it was last stored with trust, or 0.
 };
 
 [[nodiscard]] inline std::string get_identity_path(const std::string& data_directory) {

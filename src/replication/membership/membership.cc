@@ -70,6 +70,9 @@ std::optional<StoredIdentity> Membership::get_unsaved_identity() const {
   identity.founded_group_id = founded_group_id_;
   identity.has_been_primary = is_primary() || (is_term_durable() && identity.has_been_primary);
   identity.disk_state = get_disk_state();
+  if (record_.is_trusted)
+    identity.confirmation_unix_time_s =
+        static_cast<std::uint32_t>(inputs_.unix_time / std::chrono::seconds(1));
   return identity;
 }
 
@@ -250,9 +253,16 @@ std::uint32_t Membership::count_in_sync_witnesses() const {
 // since may then be the only ones with the newest writes.
 bool Membership::is_report_required(const MemberAddress& address) const {
   const GroupMember* member = find_member(get_configuration(), address);
-  return member != nullptr &&
-         (member->is_in_sync ||
-          count_in_sync_witnesses() < count_in_sync_members(get_configuration()));
+  const std::uint32_t min_witness_count =
+      has_store_outlasted_disk() ? 1 : count_in_sync_members(get_configuration());
+  return member != nullptr && (member->is_in_sync || count_in_sync_witnesses() < min_witness_count);
+}
+
+bool Membership::has_store_outlasted_disk() const {
+  const Duration age =
+      inputs_.unix_time - std::chrono::seconds(durable_identity_.confirmation_unix_time_s);
+  return durable_identity_.confirmation_unix_time_s != 0 && age >= Duration::zero() &&
+         is_store_current() && store_.get_restore_time() < inputs_.now - age;
 }
 
 bool Membership::is_configuration_durable() const {

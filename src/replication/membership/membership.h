@@ -110,6 +110,8 @@ class Membership {
   [[nodiscard]] std::uint32_t count_in_sync_witnesses() const;
   // Whether a rewrite of the key, or a claim without trust, needs that member's report.
   [[nodiscard]] bool is_report_required(const MemberAddress& address) const;
+  // Whether etcd has run since a primary last confirmed this disk, so that its key is the newest.
+  [[nodiscard]] bool has_store_outlasted_disk() const;
   [[nodiscard]] bool is_term_durable() const;
   [[nodiscard]] bool is_configuration_durable() const;
   [[nodiscard]] bool is_store_current() const;

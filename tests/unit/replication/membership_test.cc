@@ -8,7 +8,7 @@ namespace {
 using std::chrono::seconds;
 
 // As in spec/group.pml, one disk returns to an earlier state. Otherwise etcd does.
-void inject_random_faults(SimulatedGroup& group) {
+void inject_random_faults(SimulatedGroup& group, bool restarts_store = false) {
   const bool restores_store = group.random() % 2 == 0;
   SimulatedGroup::Member& restored_member = group.members[group.random() % 3];
   std::tuple<StoredValue, Log, StoredIdentity> snapshot;
@@ -36,7 +36,8 @@ void inject_random_faults(SimulatedGroup& group) {
         },
         [&] {
           if (restores_store) {
-            group.restore_store(std::get<StoredValue>(snapshot));
+            group.stored_value = std::get<StoredValue>(snapshot);
+            if (restarts_store) group.store_start_time = group.now;
             return;
           }
           std::tie(std::ignore, restored_member.log, restored_member.identity) = snapshot;
@@ -53,11 +54,13 @@ void inject_random_faults(SimulatedGroup& group) {
 }
 
 void run_seed(std::uint64_t seed) {
-  SimulatedGroup group(seed);
-  ASSERT_TRUE(wait_until_healthy(group)) << "seed " << seed << group.describe_members();
-  inject_random_faults(group);
-  ASSERT_TRUE(wait_until_healthy(group)) << "seed " << seed << group.describe_members();
-  ASSERT_FALSE(group.has_stale_answer) << "seed " << seed;
+  for (const bool restarts_store : {false, true}) {
+    SimulatedGroup group(seed);
+    ASSERT_TRUE(wait_until_healthy(group)) << "seed " << seed << group.describe_members();
+    inject_random_faults(group, restarts_store);
+    ASSERT_TRUE(wait_until_healthy(group)) << "seed " << seed << group.describe_members();
+    ASSERT_FALSE(group.has_stale_answer) << "seed " << seed;
+  }
 }
 
 TEST(MembershipFaultTest, NoAnswerIsStaleAndTheGroupRecovers) {
@@ -168,7 +171,7 @@ TEST_F(MembershipTest, RemovedMemberDoesNotTakeOverWithARestoredKeyThatListsIt) 
   isolate_member(group_, standby_);
   group_.run_for(seconds(2));
   group_.stop_instance(primary_);
-  group_.restore_store(snapshot);
+  group_.stored_value = snapshot;
   group_.is_cut[standby_][kStoreIndex] = group_.is_cut[kStoreIndex][standby_] = false;
   group_.run_for(seconds(3));
   group_.is_cut = {};

@@ -115,6 +115,40 @@ TEST_P(OutdatedMemberTest, UnconfirmedDisksFetchTheLongerLogOfARemovedMember) {
   });
 }
 
+TEST_P(OutdatedMemberTest, InSyncMembersRestartAlthoughOneHasMissedARemoval) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    SimulatedGroup::Member& standby = group.members[draw_standby(group)];
+    const StoredIdentity identity = standby.identity;
+    group.stop_instance(3 - primary - standby.index);
+    group.run_for(seconds(1));
+    standby.identity = identity;
+    group.start_instance(standby.index);
+    group.start_instance(primary);
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  });
+}
+
+TEST_P(OutdatedMemberTest, HostThatWasReplacedBeforeAClaimDoesNotTakeOver) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    SimulatedGroup::Member& standby = group.members[draw_standby(group)];
+    const int other = 3 - primary - standby.index;
+    group.stop_instance(other);
+    group.run_for(seconds(1));
+    SimulatedGroup::PausedHost host = group.replace_host(standby.index);
+    standby.log = host.log;
+    standby.identity = host.identity;
+    group.start_instance(standby.index);
+    group.start_instance(primary);
+    group.run_for(seconds(2));
+    group.stop_instance(primary);
+    group.resume_host(standby.index, std::move(host));
+    group.start_instance(other);
+    group.run_for(seconds(3));
+  });
+}
+
 TEST_P(OutdatedMemberTest, ReplacedHostDoesNotTakeOver) {
   run_seeds([](SimulatedGroup& group) {
     const int primary = group.find_primary();
