@@ -98,6 +98,9 @@ def test_backup_of_a_member_fails_if_a_copy_overlaps_it(start_group, tmp_path):
             with pause_processes([process.pid for process in member.list_process_tree()]):
                 for write_id in range(2, 12):  # More than the log holds.
                     write_pages(primary.connect(), range(1000), write_id)
+                # Until then, the primary keeps those batches in memory for the member.
+                message = f"cannot reach member {member.address}: no answer"
+                wait_until(lambda: message in primary.read_log(), "the end of the member's stream")
             wait_until(lambda: member.read_log().count("copy from the primary is complete") == 2)
         assert b"has copied pages from its primary" in backup.communicate()[1]
     assert not (directory / "backup_manifest").exists()
