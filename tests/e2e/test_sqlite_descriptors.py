@@ -1,5 +1,6 @@
 """An application that closes the descriptors of the VFS, as a daemon does."""
 
+import gc
 import os
 import sqlite3
 import sys
@@ -12,6 +13,7 @@ from library.sqlite_client import create_rows, get_revisions, open_database, sta
 def replace_all_descriptors(directory):
     """Returns a function that checks that the new descriptors are still open and unlocked."""
     sys.stderr = sys.__stderr__  # The stream of pytest has one of these descriptors.
+    gc.freeze()  # The finalizer of an inherited socket or file would close a new descriptor.
     os.closerange(3, 1024)
     paths = [str(directory.resolve() / f"file{index}") for index in range(100)]
     expected_paths = {os.open(path, os.O_RDWR | os.O_CREAT): path for path in paths}
