@@ -172,3 +172,19 @@ def test_member_joins_while_clients_use_all_tls_connections(create_member, optio
         wait_until(lambda: get_replication(standby)["role"] == "standby")
         with socket.create_connection(("127.0.0.1", ports[0])) as excess, pytest.raises(OSError):
             context.wrap_socket(excess, server_hostname="127.0.0.1")
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a half-close looks like a late request's close"
+)
+def test_write_before_a_half_close_replaces_an_earlier_write(start_server):
+    server = start_server(workers=1, stall_timeout="1h")
+    with RawConnection(server) as connection:
+        assert connection.execute_command("PING") == "PONG"
+        write_pages(server.connect(), [0], 1)
+        with pause_processes(server.get_pids("worker")):
+            connection.send_commands(("SET", "main:0", make_page(0, 2)))
+            connection.socket.shutdown(socket.SHUT_WR)
+        reply = connection.read_reply()
+    with mark_bug_assertion():
+        assert reply == "OK"

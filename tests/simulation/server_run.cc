@@ -164,6 +164,7 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
   PAGEPOOL_ASSIGN(SocketPair log, create_socket_pair(SOCK_STREAM));
   supervisor_.fault_exposure = FaultExposure::kPauses;
   observe_kills(std::bind_front(&ServerRun::check_kill, this));
+  TimePoint stop_time = TimePoint::max();
   Supervisor supervisor(
       options_, *instance_, listeners,
       {.signals = FileDescriptor(signal_descriptor_),
@@ -171,8 +172,9 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
        .log_descriptor = log.local_end.get(),
        .report_readiness = [this] { is_ready_ = true; },
        .report_stop =
-           [this] {
+           [&] {
              is_stopping_ = true;
+             stop_time = scheduler_.get_time();
              mark_mappings_as_stopped();
            },
        .close_log = [&log] { log.local_end.reset(); },
@@ -189,7 +191,11 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
     was_shrinking_ = {is_shrinking(), was_shrinking_[0]};
   }
   if (supervisor.get_handover()) execute_successor(*supervisor.get_handover());
-  return supervisor.get_result();
+  const Status& result = supervisor.get_result();
+  const bool reports_log_failure =
+      !result && workload_.log_failure_time >= stop_time &&
+      result.error().message.starts_with("deferred writes may be lost");
+  return reports_log_failure ? Status() : result;
 }
 // NOLINTEND(misc-no-recursion)
 
