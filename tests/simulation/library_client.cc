@@ -2,6 +2,7 @@
 #include "platform/socket.h"
 #include "simulation/descriptors.h"
 #include "simulation/library_handle.h"
+#include "simulation/log_failure_observer.h"
 #include "simulation/workload.h"
 
 namespace pagepool::simulation {
@@ -24,7 +25,8 @@ class LibraryClient {
         sleep_for(think_time);
       }
     }
-    if (scheduler_.draw_boolean(0.8)) collect_completions(/*max_pending_count=*/0);
+    if (scheduler_.draw_boolean(0.8) || unexplained_refusal_tag_)
+      collect_completions(/*max_pending_count=*/0);
     sleep_for(scheduler_.draw_duration(1us, 300ms));  // Idle outside the library.
     check_long_pins();
     if (scheduler_.draw_boolean(0.5)) pagepool_detach(handle_);
@@ -144,12 +146,10 @@ class LibraryClient {
 
   // A write of this handle that is not logged when the fence returns must never take effect.
   void wait_for_writes() {
-    const TimePoint start_time = get_time();
+    const LogFailureObserver observer(workload_);
     const int result = pagepool_wait_for_writes(handle_);
-    if (result == PAGEPOOL_IO_ERROR && history_.allows_io_errors) {
-      sleep_for(100ms);  // Until the StallChecker has run.
-      if (workload_.log_failure_time >= start_time) return;
-    }
+    if (result == PAGEPOOL_IO_ERROR && history_.allows_io_errors && observer.has_log_failed())
+      return;
     require_success(result);
     for (const auto& [tag, batch] : pending_batches_) {
       if (batch.is_write()) history_.fence_write(batch.write_id);

@@ -8,6 +8,7 @@
 #include "resize/initial_pool.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
+#include "simulation/log_failure_observer.h"
 #include "simulation/memory_owners.h"
 #include "simulation/simulated_children.h"
 #include "simulation/simulated_memory.h"
@@ -144,6 +145,7 @@ Status ServerRun::start_instance(bool is_restart) {
   instance_ = &instances_.emplace_back(std::move(instance));
   unpublished_blocks_.clear();
   enforce_memory_owners(instance_->shared);
+  workload_.instances.push_back(instance_->shared);
   if (!is_group_member()) {
     workload_.shared = instance_->shared;
     if (!is_restart) workload_.refresh_volumes();
@@ -164,7 +166,7 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
   PAGEPOOL_ASSIGN(SocketPair log, create_socket_pair(SOCK_STREAM));
   supervisor_.fault_exposure = FaultExposure::kPauses;
   observe_kills(std::bind_front(&ServerRun::check_kill, this));
-  TimePoint stop_time = TimePoint::max();
+  std::optional<LogFailureObserver> stop_observer;
   Supervisor supervisor(
       options_, *instance_, listeners,
       {.signals = FileDescriptor(signal_descriptor_),
@@ -174,7 +176,7 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
        .report_stop =
            [&] {
              is_stopping_ = true;
-             stop_time = scheduler_.get_time();
+             stop_observer.emplace(workload_);
              mark_mappings_as_stopped();
            },
        .close_log = [&log] { log.local_end.reset(); },
@@ -193,7 +195,7 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
   if (supervisor.get_handover()) execute_successor(*supervisor.get_handover());
   const Status& result = supervisor.get_result();
   const bool reports_log_failure =
-      !result && workload_.log_failure_time >= stop_time &&
+      !result && stop_observer && stop_observer->has_log_failed() &&
       result.error().message.starts_with("deferred writes may be lost");
   return reports_log_failure ? Status() : result;
 }

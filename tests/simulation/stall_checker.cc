@@ -28,11 +28,6 @@ void StallChecker::check_processes() {
       log.published_lsn.load() > end_lsn + instance_.shared.get_config().log_block_count) {
     ++scheduler.counters["checks after a skipped log range"];
   }
-  const StreamState& stream = instance_.shared.header->stream;
-  const bool has_log_failed =
-      log.write_errno.load() != 0 || stream.has_abandoned_batches(stream.applied_mode.load());
-  if (std::exchange(had_log_failed_, has_log_failed) || has_log_failed)
-    workload_.log_failure_time = scheduler.get_time();
   const bool is_bounded = scheduler.fault_rates.limits_pauses;
   const TimePoint now = scheduler.get_time();
   std::map<std::string_view, int> running_counts;

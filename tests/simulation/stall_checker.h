@@ -24,7 +24,6 @@ class StallChecker {
   Workload& workload_;
   const RunningInstance& instance_;
   std::map<std::string, TimePoint> last_running_times_;  // By the name of a service.
-  bool had_log_failed_ = false;
 };
 
 // Asserts P4 for a page request that has just received its reply.

@@ -56,9 +56,9 @@ struct Workload {
   bool is_restoring_volume = false;
   std::map<std::uint64_t, std::uint64_t> extent_counts;  // By generation.
   Duration max_think_time{};
-  TimePoint delay_exemption_time;  // When an exception to P4 last applied.
-  TimePoint log_failure_time;      // A bound on when a server last had abandoned batches.
-  bool is_stopping = false;        // Clients finish their requests and start no more.
+  TimePoint delay_exemption_time;      // When an exception to P4 last applied.
+  std::vector<SharedState> instances;  // Of every start so far. Only checks use them.
+  bool is_stopping = false;            // Clients finish their requests and start no more.
 };
 
 // Each of these sends a random number of page requests: on one RESP connection, or from the threads
