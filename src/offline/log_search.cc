@@ -96,6 +96,30 @@ class LogSearch {
     return batches;
   }
 
+  // Returns the end of the intact chain from `range.first_lsn`, or of its batches that start in
+  // `range`.
+  [[nodiscard]] Lsn find_chain_end(std::span<const DecodedBatch> batches, LsnRange range) const {
+    std::map<Lsn, const DecodedBatch*> batches_by_lsn;
+    for (const DecodedBatch& batch : batches) {
+      if (batch.header.lsn < range.end_lsn) batches_by_lsn[batch.header.lsn] = &batch;
+    }
+    Lsn lsn = range.first_lsn;
+    for (const DecodedBatch* previous = nullptr; batches_by_lsn.contains(lsn);) {
+      const BatchHeader& header = batches_by_lsn[lsn]->header;
+      const AlignedBuffer blocks(
+          get_batch_block_count(header.pages.size(), ring_.instance.page_size_bytes) *
+          kBlockSizeBytes);
+      if ((previous != nullptr && !continues_chain(*previous, header)) ||
+          !ring_.file->read_at(ring_.get_offset_bytes(lsn), blocks.get_bytes()) ||
+          !ring_.has_intact_images(header, blocks.get_bytes())) {
+        break;
+      }
+      previous = batches_by_lsn[lsn];
+      lsn = header.next_lsn;
+    }
+    return lsn;
+  }
+
   [[nodiscard]] bool has_unreadable_block(LsnRange range) const {
     for (Lsn lsn = range.first_lsn; lsn < range.end_lsn; ++lsn) {
       if (is_unreadable_[lsn % block_count_]) return true;
@@ -151,11 +175,15 @@ LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
   }
   const bool has_first_batch = std::ranges::any_of(
       batches, [&](const DecodedBatch& batch) { return batch.header.lsn == first_lsn; });
+  const Lsn pass_lsn = logged_durable_lsn - std::min(logged_durable_lsn, block_count);
+  // A forced promotion raises the LSN without overwriting the earlier batches.
+  const Lsn chain_end_lsn = search.find_chain_end(batches, {first_lsn, pass_lsn});
   // The blocks that a batch without pages skips can have headers of an earlier pass. The batch that
   // ends at first_lsn validates its successor.
   std::erase_if(batches, [&](const DecodedBatch& batch) {
     const BatchHeader& header = batch.header;
-    return header.lsn + block_count < logged_durable_lsn || header.next_lsn < first_lsn ||
+    const bool is_in_chain = header.lsn >= first_lsn && header.lsn < chain_end_lsn;
+    return (header.lsn < pass_lsn && !is_in_chain) || header.next_lsn < first_lsn ||
            (has_first_batch && header.lsn < first_lsn && header.next_lsn > first_lsn);
   });
   remove_superseded_batches(ring.instance, batches);
