@@ -20,4 +20,5 @@ Not tried yet:
   file's 500 ms; a stopped or drifting clock in a group.
 - From later tests: a delayed autoscaler grow after its budget was reassigned; a backup of an unsynced batch, then a power loss and a
   roll-forward; a log change that replaces a linked `wal`; the warm-up reading a half-copied page; `WATCH` of version 0 across a copy;
-  a parity repair that writes during `verify` or `salvage --dry-run`; an unreadable first checksum block that hides older volume files.
+  an unreadable first checksum block that hides older volume files; an outdated `starts` file; a VFS shim that drops `SQLITE_FCNTL_PDB`.
+- Possible outages: the restart's lock check with 100,000 volumes; `promote --force` on a full disk; an etcd without `/metrics`.

@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from fault.disk_faults import flip_bit
+from harness.binaries import run_cli
 from harness.log_file import (
     SMALL_LOG_OPTIONS,
     erase_log_blocks,
@@ -41,6 +42,18 @@ def test_flipped_bit_in_the_last_batch_is_repaired(start_server, page_count):
     lsn = log_last_batch_and_crash(server, page_count)
     flip_bit(server.data_directory / "wal", get_log_offset(lsn) + 5000)
     assert read_write_ids(server.start().connect(), range(page_count)) == page_count * [2]
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="it stores the parity's repair")
+def test_dry_run_of_salvage_leaves_a_repairable_log_unchanged(start_server):
+    server = start_server(**SMALL_LOG_OPTIONS)
+    log_path = server.data_directory / "wal"
+    flip_bit(log_path, get_log_offset(log_last_batch_and_crash(server, 1)) + 5000)
+    damaged_bytes = log_path.read_bytes()
+    run_cli("salvage", "--dry-run", "--data-dir", server.data_directory, expected_exit_code=None)
+    is_unchanged = log_path.read_bytes() == damaged_bytes
+    with mark_bug_assertion():
+        assert is_unchanged
 
 
 @pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="it looks like a torn write")
