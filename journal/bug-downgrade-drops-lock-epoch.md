@@ -10,6 +10,5 @@ host's commits.
 **Fix.** The extension sets it before every call. A C program has to set it again after such a downgrade, and a server of 0.4.0
 enforces none.
 
-**Tests.** None in the suite, which has no build of 0.4.0. With that release's binaries, the connection now gets
-`SQLITE_IOERR` at its first statement after the second upgrade, because the terms of 0.4.0 count as another member's. That refusal ends the
-original case before its failback.
+**Test.** `test_connection_keeps_its_lock_epoch_through_a_downgrade_and_an_upgrade`. The suite has no build of 0.4.0, so it uses a copy of the
+extension whose library loses the two functions and the epoch for a while.

@@ -1,14 +1,18 @@
-# A group's upgrade from 0.4.0 fails connections of the new extension
+# A group's upgrade from 0.4.0 failed connections of the new extension
 
 **Found by** an independent test of the SQLite fixes.
 
 **Symptom.** A process opened a database with the new extension on a primary of 0.4.0. After `pagepool restart`, its statements failed
 with `SQLITE_IOERR`.
 
-**Cause.** That release has no lock epoch, so the connection takes the standalone one, which no group has.
+**Cause.** That release has no lock epoch, so the connection took the standalone one, which no group had.
 
-**Fix.** Open. Adopting the first known epoch was rejected: an upgrade that moves the primary away and back looks the same to the
-connection, and would lose commits. Start applications with the new extension after the server's upgrade, or open new connections.
+**Fix.** Such a connection derives its epoch from the server's start epoch, and a server accepts every epoch that is not below its own. The terms of
+0.4.0 record the start epoch of their primary, so the upgraded member computes from them in which start its newest consecutive terms began. Older
+connections fail. So do those of that start if it had a failover and a failback, since the terms do not show on which side they were opened. Adopting
+the first known epoch was rejected: a connection from before a failback would lose commits.
 
-**Tests.** `test_connection_with_the_standalone_epoch_continues_in_a_group`, an expected failure, reaches the same state without that
-release.
+Members that are copies of one directory have equal ids in those terms. They are told apart only if their start epochs do not increase from term
+to term. Otherwise a failback that ended under 0.4.0 stays undetected, as it does in that release.
+
+**Test.** `test_upgrade_ends_only_connections_from_before_a_failover` writes the terms as 0.4.0 does, and hides the library's new functions.

@@ -7,8 +7,8 @@ its commit overwrote the other host's commits. If it was idle in WAL mode, even 
 
 **Cause.** File locks and the WAL index are local to a host and outlast the server, and the library followed each new term silently.
 
-**Fix.** A primary publishes a *lock epoch*: the log position at which its newest run of consecutive terms began. A handle that has set an
-epoch fails in any other. The wal_writer and the checkpointer check it again, since a process can be paused after its own check. Each SQLite
+**Fix.** A primary publishes a *lock epoch*, which [rises](bug-many-restarts-disable-sqlite-connections.md) before it follows another member. A handle that has set an
+epoch fails in a later one. The wal_writer and the checkpointer check it again, since a process can be paused after its own check. Each SQLite
 connection sets the epoch in which it was opened, also for deleting a journal. The WAL index stores its epoch in bytes that release 0.4.0
 leaves zero, and a new connection rebuilds an index of another epoch.
 
@@ -19,6 +19,5 @@ leaves zero, and a new connection rebuilds an index of another epoch.
 | Let idle connections continue | Their parsed schema and cached pages are validated by counters that recur after `promote --force`; the header of an empty WAL's index always recurs; and the other host may have deleted the WAL or left WAL mode |
 
 **Cost.** Applications open new connections after a failback. The library has two more functions, and the shared memory another layout.
-The term history has 128 entries, so after 128 consecutive terms of one member each of its restarts begins an epoch.
 
 **Tests.** `tests/e2e/test_sqlite_group.py`.

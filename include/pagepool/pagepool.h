@@ -18,7 +18,7 @@ extern "C" {
 #define PAGEPOOL_MAX_PIN_COUNT 256              /* Per handle. */
 #define PAGEPOOL_MAX_PENDING_REQUEST_COUNT 4096 /* Per handle. */
 #define PAGEPOOL_ANY_LOCK_EPOCH 0
-#define PAGEPOOL_STANDALONE_LOCK_EPOCH 1 /* Of every server without a group. */
+#define PAGEPOOL_STANDALONE_LOCK_EPOCH 1 /* Of a server that has never followed another. */
 
 enum pagepool_error {
   PAGEPOOL_OK = 0,
@@ -186,12 +186,12 @@ int pagepool_wait_for_orphaned_writes(pagepool_handle* handle);
 int pagepool_open_lock_descriptor(pagepool_handle* handle, int* descriptor);
 
 /* Locks and caches are local to a host, so they are void once another member of a group has been
- * the primary. The lock epoch changes then, and never returns to an earlier value. A restart of the
- * primary keeps it. This is a call about pages: it waits until the member serves. */
+ * the primary. The lock epoch rises then. A restart of the primary keeps it, also one that founds
+ * or leaves a group. This is a call about pages: it waits until the member serves. */
 int pagepool_get_lock_epoch(pagepool_handle* handle, uint64_t* lock_epoch);
 
 /* Makes later calls about pages or volumes fail with PAGEPOOL_PROTOCOL_ERROR, and have no effect,
- * unless the server has `lock_epoch`. The default is PAGEPOOL_ANY_LOCK_EPOCH. */
+ * once the server's exceeds `lock_epoch`. The default is PAGEPOOL_ANY_LOCK_EPOCH. */
 int pagepool_set_lock_epoch(pagepool_handle* handle, uint64_t lock_epoch);
 
 /* Asynchronous requests */

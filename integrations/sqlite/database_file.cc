@@ -323,7 +323,7 @@ void DatabaseFile::unmap_wal_index() {
 bool DatabaseFile::has_outdated_wal_index() {
   has_verified_wal_index_ =
       has_verified_wal_index_ ||
-      (wal_index_->get_lock_epoch() == get_handle().get_lock_epoch() &&
+      (get_handle().has_lock_epoch(wal_index_->get_lock_epoch()) &&
        get_handle().has_reached(wal_index_->load_progress(kWalWriteLockIndex)) &&
        get_handle().has_reached(wal_index_->load_progress(kWalCheckpointLockIndex)));
   return !has_verified_wal_index_;

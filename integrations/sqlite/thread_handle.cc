@@ -11,6 +11,7 @@
 #include <tuple>
 
 #include "platform/creation_time.h"
+#include "storage/lock_epoch.h"
 
 namespace pagepool::sqlite {
 
@@ -132,10 +133,16 @@ bool ThreadHandle::is_same_instance(const std::string& socket_path) {
 ThreadHandle ThreadHandle::bind_lock_epoch(const std::string& socket_path) {
   ThreadHandle handle(socket_path);
   handle.last_call_ = std::make_shared<LastCall>();
-  std::uint64_t lock_epoch = PAGEPOOL_STANDALONE_LOCK_EPOCH;
+  std::uint64_t lock_epoch = get_start_lock_epoch(handle->get_info().start_epoch);
   check_optional_call(pagepool_get_lock_epoch(handle->get(), &lock_epoch));
   handle.set_lock_epoch(lock_epoch);
   return handle;
+}
+
+bool ThreadHandle::has_lock_epoch(std::uint64_t lock_epoch) {
+  std::uint64_t current_lock_epoch = lock_epoch;
+  check_optional_call(pagepool_get_lock_epoch((*this)->get(), &current_lock_epoch));
+  return lock_epoch >= current_lock_epoch;
 }
 
 bool ThreadHandle::has_reached(const pagepool_progress& progress) {

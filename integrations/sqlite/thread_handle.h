@@ -66,6 +66,8 @@ class ThreadHandle {
   [[nodiscard]] static ThreadHandle bind_lock_epoch(const std::string& socket_path);
   [[nodiscard]] std::uint64_t get_lock_epoch() const { return lock_epoch_; }
   void set_lock_epoch(std::uint64_t lock_epoch) { lock_epoch_ = lock_epoch; }
+  // False if `lock_epoch`, which another connection has had, has ended.
+  [[nodiscard]] bool has_lock_epoch(std::uint64_t lock_epoch);
 
   // After bind_lock_epoch(): the server's progress at the last call.
   [[nodiscard]] const pagepool_progress& get_progress() const { return last_call_->progress; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -33,10 +34,10 @@ struct alignas(8) LogMode {
 struct alignas(64) StreamState {
   // In a group, both are valid only after GroupState::serving_term was loaded as nonzero.
   [[nodiscard]] std::uint64_t load_lock_epoch() const {
-    return kStandaloneLockEpoch + first_primary_lsn.load();
+    return std::max(kStandaloneLockEpoch, stored_lock_epoch.load());
   }
   [[nodiscard]] bool has_lock_epoch(std::uint64_t lock_epoch) const {
-    return lock_epoch == kAnyLockEpoch || lock_epoch == load_lock_epoch();
+    return lock_epoch == kAnyLockEpoch || lock_epoch >= load_lock_epoch();
   }
 
   [[nodiscard]] bool has_abandoned_batches(LogMode current) const {
@@ -64,9 +65,9 @@ struct alignas(64) StreamState {
   // which DataPath::is_synchronized() was true.
   Atomic<std::uint64_t> primary_term;
   Atomic<std::uint64_t> synchronized_term;
-  // From here on, the log has only terms of this member. It is stored before `primary_term`, and is
-  // 0 without a group.
-  alignas(64) Atomic<Lsn> first_primary_lsn;
+  // As in the file `lock_epoch`. The supervisor initializes it, and it rises only between this
+  // member's terms.
+  alignas(64) Atomic<std::uint64_t> stored_lock_epoch;
 
   // Once everything is checkpointed, the checkpointer moves the log's tail here, beyond its head.
   // The wal_writer then moves all LogPositions there too.

@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "registry/channels.h"
 #include "registry/service.h"
+#include "storage/lock_epoch.h"
 
 namespace pagepool {
 
@@ -20,6 +21,20 @@ void MemberLog::run_step(TimePoint now) {
 }
 
 void MemberLog::store_history(const TermHistory& history) {
+  if (raised_lock_epoch_ == 0 &&
+      (history.is_copying != 0 || history.terms.terms.back() != history_->terms.terms.back())) {
+    const std::uint64_t start_epoch = shared_.get_config().start_epoch;
+    raised_lock_epoch_ = std::max(stream_.load_lock_epoch(), get_start_lock_epoch(start_epoch)) + 1;
+  }
+  begin_store(history);
+}
+
+void MemberLog::store_own_history(const TermHistory& history) {
+  raised_lock_epoch_ = 0;
+  begin_store(history);
+}
+
+void MemberLog::begin_store(const TermHistory& history) {
   PAGEPOOL_CHECK(!is_history_pending(), "the term history is already being stored");
   if (history == *history_) return;
   pending_history_ = std::make_shared<TermHistory>(history);
@@ -28,7 +43,12 @@ void MemberLog::store_history(const TermHistory& history) {
 
 void MemberLog::start_task() {
   task_.start(
-      [&paths = paths_, history = pending_history_, is_loaded = has_history()]() -> Status {
+      [&paths = paths_, &stream = stream_, history = pending_history_, is_loaded = has_history(),
+       lock_epoch = raised_lock_epoch_]() -> Status {
+        if (lock_epoch > stream.load_lock_epoch()) {
+          PAGEPOOL_TRY(raise_lock_epoch(paths, lock_epoch));
+          stream.stored_lock_epoch.store_maximum(lock_epoch);
+        }
         if (is_loaded) return persist_term_history(paths, *history);
         PAGEPOOL_ASSIGN(*history, load_term_history(paths));
         return {};

@@ -23,8 +23,10 @@ class MemberLog {
   // Returns the last one that is known to be durable.
   [[nodiscard]] const TermHistory& get_history() const { return *history_; }
   [[nodiscard]] bool is_history_pending() const { return pending_history_ != nullptr; }
-  // Requires that none is pending.
+  // Requires that none is pending. A copy or a new last term first raises the lock epoch.
   void store_history(const TermHistory& history);
+  // The same for a term that this member begins, which keeps the lock epoch.
+  void store_own_history(const TermHistory& history);
 
   void set_source(LogSource source);
   // Whether the source is LogSource::kStream, and nothing is pending that would change the log.
@@ -40,6 +42,7 @@ class MemberLog {
   [[nodiscard]] TermStart find_served_term() const;
 
  private:
+  void begin_store(const TermHistory& history);
   void start_task();
 
   const SharedState& shared_;
@@ -48,6 +51,7 @@ class MemberLog {
   const DataPaths& paths_;
   std::optional<TermHistory> history_;
   std::shared_ptr<TermHistory> pending_history_ = std::make_shared<TermHistory>();
+  std::uint64_t raised_lock_epoch_ = 0;  // Since this member's last term, or 0.
   BackgroundTask task_;
   TimePoint retry_time_;
 };

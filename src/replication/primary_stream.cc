@@ -12,18 +12,6 @@ constexpr Duration kReconnectDelay = std::chrono::milliseconds(20);
 // log's owner would otherwise need a copy.
 constexpr Duration kPositionTimeout = std::chrono::milliseconds(500);
 
-// Returns an LSN in the first of the newest consecutive terms of one member, which the low half of
-// primary_id identifies. A member's log end never decreases, so its later sequences have higher
-// ones.
-Lsn find_first_primary_lsn(const TermList& list) {
-  const auto other_term =
-      std::find_if(list.terms.rbegin() + 1, list.terms.rend(), [&](const TermStart& start) {
-        return start.term == 0 ||
-               static_cast<std::uint32_t>(start.primary_id ^ list.terms.back().primary_id) != 0;
-      });
-  return std::prev(other_term)->lsn + 1;
-}
-
 }  // namespace
 
 PrimaryStream::PrimaryStream(StreamContext& context, const StreamOrders& orders)
@@ -122,7 +110,6 @@ void PrimaryStream::begin_term() {
     if (const Lsn first_lsn = log.get_history().first_lsn; log.get_end_lsn() < first_lsn)
       return move_log_end(first_lsn);
     stream_.skip_lsn.store(log.get_end_lsn() + get_term_gap(config));
-    stream_.first_primary_lsn.store(find_first_primary_lsn(log.get_history().terms));
     log.set_source(LogSource::kPausedClients);
     stream_.primary_term.store(orders_.term);
   } else if (fetch_longest_log()) {
@@ -138,7 +125,7 @@ void PrimaryStream::begin_term() {
     if (orders_.term >= log.get_rank().term + kMinForcedIncrement)
       history.first_lsn = choose_forced_lsn();
     history.terms.append_term({orders_.term, primary_id, log.get_end_lsn()});
-    log.store_history(history);
+    log.store_own_history(history);
     has_appended_term_ = true;
   }
 }

@@ -34,6 +34,7 @@ struct DataPaths {
   [[nodiscard]] std::string get_spare_path() const { return data_directory + "/spare"; }
   [[nodiscard]] std::string get_spare_index_path() const { return data_directory + "/spare_index"; }
   [[nodiscard]] std::string get_terms_path() const { return data_directory + "/terms"; }
+  [[nodiscard]] std::string get_lock_epoch_path() const { return data_directory + "/lock_epoch"; }
   [[nodiscard]] std::string get_history_path() const { return data_directory + "/history"; }
   [[nodiscard]] std::string get_hot_pages_path() const { return data_directory + "/hot_pages"; }
   [[nodiscard]] std::string get_lock_path() const { return data_directory + "/lock"; }

@@ -21,6 +21,7 @@ enum class RecordKind : std::uint32_t {
   kTermHistory = 16,
   kMemberIdentity = 17,
   kStartHistory = 24,
+  kLockEpoch = 32,
 };
 
 // A small record stored in two consecutive blocks of a file. An update makes one copy durable

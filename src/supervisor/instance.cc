@@ -16,6 +16,7 @@
 #include "replication/member_directory.h"
 #include "resize/initial_pool.h"
 #include "storage/group_file.h"
+#include "storage/lock_epoch.h"
 #include "storage/space_reservation.h"
 #include "storage/term_history.h"
 #include "storage/volume_store.h"
@@ -181,6 +182,10 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
       PAGEPOOL_ASSIGN(instance.storage.pins.emplace_back(), PinnedPath::pin_file(path));
     }
   }
+  PAGEPOOL_ASSIGN(const std::uint64_t lock_epoch,
+                  prepare_lock_epoch(paths, instance.storage.record.start_epoch,
+                                     instance.shared.get_config().is_group_member));
+  instance.shared.header->stream.stored_lock_epoch.store(lock_epoch);
   return instance;
 }
 

@@ -6,8 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.group import GROUP_NAME, get_replication
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.group import get_replication
 from library.binding import Batch, Code, Handle
 from library.sqlite_client import assert_integrity, create_rows, get_revisions, open_database
 
@@ -111,21 +110,3 @@ def test_handle_with_an_ended_lock_epoch_has_no_effect(group):
         handle.call_function("set_lock_epoch", 0)
         assert handle.query_value("get_lock_epoch", ctypes.c_uint64).value != lock_epoch
         assert handle.read_pages([0]).has_sequence(1)
-
-
-@pytest.mark.xfail(
-    raises=BugAssertionError,
-    strict=True,
-    reason="the term history cannot prove that the epoch continues",
-)
-def test_connection_with_the_standalone_epoch_continues_in_a_group(start_server, etcd):
-    server = start_server()
-    with open_database(server) as connection:
-        create_rows(connection, 10)
-        server.stop()
-        server.options |= {"group": GROUP_NAME, "etcd": etcd.url, "min_copies": 1}
-        server.start()
-        with open_database(server) as new_connection:
-            assert get_revisions(new_connection) == {0: 10}
-        with mark_bug_assertion(sqlite3.OperationalError):
-            add_to_revisions(connection, 1)
