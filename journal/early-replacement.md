@@ -80,5 +80,9 @@ CPUs waited 14 s for the host's in the minute that contains the run. Two attempt
 | 300 | Half of the workstation's | 10; the figures of the last 7 were read | 78 to 151 ms |
 | 1,500 | 15% of production's | 12 | 181 to 755 ms |
 
-In the two slowest of those, the median write waited 0.4 to 0.6 s, and the last ones 0.2 s longer. So the delay seems to grow with the number of workers. The next
-step is the same run on 32 vCPUs with the server's log, to separate the time until the kill, until the successor runs, and until the backlog is gone.
+In the two slowest of those, the median write waited 0.4 to 0.6 s, and the last ones 0.2 s longer. So the delay seemed to grow with the number of workers.
+
+An independent test then made six runs on 32 vCPUs with 1,500 workers, the production rates and 10 GiB of data, three each on 037f682 and 9318024.
+The frozen wal_writer was killed after 26 to 29 ms, and writes resumed within 0.4 s. With up to 1.1 CPUs stolen, the slowest request from then on took
+120 to 180 ms. With about four stolen it took 0.7, 2.7 and 3.6 s, as a backlog grew for seconds after the takeover; one of those runs also had 2.9 s
+outside the measurement. That points to missing CPU headroom, not to the takeover.
