@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "platform/socket_owner.h"
+#include "supervisor/restart/password_changes.h"
 
 namespace pagepool {
 namespace {
@@ -29,18 +30,14 @@ bool is_peer_root_or_server_user(int socket) {
   return peer.uid == 0 || peer.uid == ::geteuid();
 }
 
-bool is_connection_revoked(const SavedConnection& connection, const Handover& handover,
+bool is_connection_revoked(const SavedConnection& connection, const PasswordChanges& changes,
                            const Passwords& passwords, bool is_group_revoked) {
   if (connection.initial_access_level == AccessLevel::kFull) {
     return (passwords.is_any_set() && !is_unix_socket(connection.descriptor)) ||
            (is_group_revoked && !is_peer_root_or_server_user(connection.descriptor));
   }
-  // Release 0.4.0 passes on no password.
-  if (connection.access_level == AccessLevel::kNone || !handover.passwords.is_any_set())
-    return false;
-  return connection.access_level == AccessLevel::kFull
-             ? handover.passwords.full != passwords.full
-             : handover.passwords.control != passwords.control;
+  return (connection.access_level == AccessLevel::kFull && changes.is_full_changed) ||
+         (connection.access_level == AccessLevel::kControl && changes.is_control_changed);
 }
 
 }  // namespace
@@ -56,9 +53,10 @@ bool is_socket_group_revoked(const Handover& handover, const ServerOptions& opti
 
 void revoke_connections(Handover& handover, const ServerOptions& options,
                         const Listeners& listeners, bool is_group_revoked) {
+  const PasswordChanges changes = take_password_changes(handover, options);
   std::vector<FileDescriptor> revoked_sockets;
   for (SavedConnection& connection : handover.connections) {
-    if (!is_connection_revoked(connection, handover, options.passwords, is_group_revoked)) continue;
+    if (!is_connection_revoked(connection, changes, options.passwords, is_group_revoked)) continue;
     connection.initial_access_level = connection.access_level = AccessLevel::kNone;
     // See run_pool_restart(). Its caller gets the outcome, and then has to authenticate.
     const bool awaits_outcome = connection.step_index == 1 && connection.writes.empty() &&
