@@ -124,41 +124,27 @@ Status repair_catalog(const DataPaths& paths, const InstanceId& instance_id) {
   return catalog.repair_copies();
 }
 
-Status create_initial_volumes(VolumeStore& store, std::uint32_t page_size_bytes,
-                              const std::vector<InitialVolume>& volumes) {
-  for (const auto& [name, size_bytes] : volumes) {
-    if (store.get_catalog().find_volume(name) != nullptr) continue;
-    PAGEPOOL_ASSIGN(const VolumeId volume_id, store.choose_volume_id());
-    PAGEPOOL_ASSIGN(const auto page_count, count_volume_pages(size_bytes, page_size_bytes));
-    PAGEPOOL_TRY(store.create_volume(volume_id, name, page_count));
-  }
-  return {};
-}
-
 // Whether the free disk space suffices for the initial volumes that do not exist yet.
 Result<bool> has_space_for_volumes(const StoppedInstance& instance,
-                                   const std::vector<InitialVolume>& volumes) {
-  if (volumes.empty()) return true;
+                                   const InstanceOptions& options) {
+  if (options.volumes.empty()) return true;
   const DataPaths& paths = instance.paths;
   PAGEPOOL_ASSIGN(const Catalog catalog,
                   Catalog::open_read_only(paths, instance.manifest.instance.instance_id));
-  std::uint64_t size_bytes = 0;
-  for (const InitialVolume& volume : volumes) {
-    if (catalog.find_volume(volume.name) == nullptr)
-      size_bytes += estimate_volume_space(volume.size_bytes);
-  }
+  const std::uint64_t size_bytes =
+      estimate_initial_volume_space(paths, catalog, options.volumes, options.is_restart);
   PAGEPOOL_ASSIGN(const File directory, File::open_path(paths.get_volume_directory(), O_RDONLY));
   PAGEPOOL_ASSIGN(const DiskSpace space, directory.get_disk_space());
   return size_bytes <= space.free_bytes;
 }
 
-Status prepare_spare_files(StoppedInstance& instance, const std::vector<InitialVolume>& volumes) {
+Status prepare_spare_files(StoppedInstance& instance, const InstanceOptions& options) {
   const DataPaths& paths = instance.paths;
   if (instance.manifest.spare.run_count == 0) return reset_spare_files(paths);
   for (const std::string& path : {paths.get_spare_path(), paths.get_spare_index_path()}) {
     if (!File::open_path(path, O_RDONLY)) PAGEPOOL_TRY(StoredRuns::load(paths, instance.manifest));
   }
-  PAGEPOOL_ASSIGN(const bool has_space, has_space_for_volumes(instance, volumes));
+  PAGEPOOL_ASSIGN(const bool has_space, has_space_for_volumes(instance, options));
   return has_space ? Status() : merge_runs(instance);
 }
 
@@ -287,7 +273,7 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
   if (block_count != record.log_block_count || log_directory != instance.paths.log_directory) {
     PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
   }
-  PAGEPOOL_TRY(prepare_spare_files(instance, options.volumes));
+  PAGEPOOL_TRY(prepare_spare_files(instance, options));
   convert_copy_on_write_files(instance.paths, has_new_volume_directory(instance.paths));
   ++record.start_epoch;
   PAGEPOOL_ASSIGN(const HeaderTag header_tag, choose_header_tag(instance.paths));
@@ -300,7 +286,8 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
                       instance.manifest.spare,
                       std::move(pins),
                       options.volumes,
-                      header_tag};
+                      header_tag,
+                      options.is_restart};
 }
 
 Status recover_instance(const OpenInstance& instance, const SharedState& shared) {
@@ -317,8 +304,8 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_ASSIGN(const LogScan log, std::move(recovered));
   PAGEPOOL_ASSIGN(VolumeStore store,
                   run_with_reserve(paths, [&] { return VolumeStore::open(paths, catalog); }));
-  PAGEPOOL_TRY(
-      create_initial_volumes(store, instance.record.page_size_bytes, instance.initial_volumes));
+  PAGEPOOL_TRY(create_initial_volumes(paths, store, instance.record.page_size_bytes,
+                                      instance.initial_volumes, instance.is_restart));
   PAGEPOOL_TRY(publish_volumes(paths, store.get_catalog(), shared));
   PAGEPOOL_TRY(publish_runs(runs, manifest.spare, shared));
   publish_log(log, manifest.tail_lsn, versions, shared);

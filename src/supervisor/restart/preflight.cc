@@ -7,13 +7,13 @@
 #include "recovery/start_token.h"
 #include "replication/member_directory.h"
 #include "sizing/memory_budget.h"
-#include "storage/space_reservation.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
 #include "supervisor/installed_library.h"
 #include "supervisor/listeners.h"
 #include "supervisor/pool_setup.h"
 #include "supervisor/resource_limits.h"
+#include "supervisor/restart/password_changes.h"
 
 namespace pagepool {
 namespace {
@@ -41,12 +41,12 @@ Status check_instance_files(const DataPaths& paths, StartToken start_token) {
 Status check_volumes(const DataPaths& paths, const InstanceRecord& record,
                      const std::vector<InitialVolume>& volumes) {
   PAGEPOOL_ASSIGN(const Catalog catalog, Catalog::open_read_only(paths, record.instance_id));
-  std::uint64_t added_bytes = 0;
   for (const auto& [name, size_bytes] : volumes) {
     PAGEPOOL_TRY(validate_volume_name(name));
     PAGEPOOL_TRY(count_volume_pages(size_bytes, record.page_size_bytes));
-    if (catalog.find_volume(name) == nullptr) added_bytes += estimate_volume_space(size_bytes);
   }
+  const std::uint64_t added_bytes =
+      estimate_initial_volume_space(paths, catalog, volumes, /*is_restart=*/true);
   PAGEPOOL_ASSIGN(const File directory, File::open_path(paths.get_volume_directory(), O_RDONLY));
   PAGEPOOL_ASSIGN(const DiskSpace space, directory.get_disk_space());
   if (added_bytes <= space.free_bytes) return {};
@@ -117,7 +117,8 @@ Status check_successor_options(const ServerOptions& options, const Handover& han
   PAGEPOOL_ASSIGN(const Manifest manifest, check_storage(options.instance, handover));
   PAGEPOOL_TRY(check_member_directory(options.instance, options.group));
   PAGEPOOL_TRY(check_added_memory(options, manifest, handover.uses_hugetlb));
-  return check_new_listeners(options, handover.listeners);
+  PAGEPOOL_TRY(check_new_listeners(options, handover.listeners));
+  return record_password_changes(handover, options);
 }
 
 }  // namespace pagepool

@@ -1,0 +1,103 @@
+#include "recovery/initial_volumes.h"
+
+#include <algorithm>
+#include <map>
+#include <sstream>
+
+#include "base/log.h"
+#include "storage/durable_file.h"
+#include "storage/reserve_file.h"
+#include "storage/space_reservation.h"
+
+namespace pagepool {
+namespace {
+
+using InitialVolumeIds = std::map<std::string, VolumeId>;  // 0 if the id is unknown.
+
+constexpr std::uint64_t kMaxInitialVolumeFileBytes = 16 * kMiB;
+
+std::string get_initial_volumes_path(const DataPaths& paths) {
+  return paths.data_directory + "/initial_volumes";
+}
+
+Result<InitialVolumeIds> read_initial_volume_ids(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(const File file, File::open_path(get_initial_volumes_path(paths), O_RDONLY));
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
+  std::string text(std::min(size_bytes, kMaxInitialVolumeFileBytes), ' ');
+  PAGEPOOL_TRY(file.read_at(0, std::as_writable_bytes(std::span(text))));
+  InitialVolumeIds ids;
+  std::istringstream lines(text);
+  for (std::string name, id_text; std::getline(std::getline(lines, name, ':'), id_text);) {
+    PAGEPOOL_ASSIGN(ids[name], parse_unsigned(id_text));
+  }
+  return ids;
+}
+
+Status write_initial_volume_ids(const DataPaths& paths, const InitialVolumeIds& ids) {
+  std::string text;
+  for (const auto& [name, id] : ids) text += fmt::format("{}:{}\n", name, id);
+  const std::string path = get_initial_volumes_path(paths);
+  PAGEPOOL_ASSIGN(const File file,
+                  File::open_path(get_staging_path(path), O_WRONLY | O_CREAT | O_TRUNC));
+  if (!text.empty()) PAGEPOOL_TRY(write_durably(file, 0, std::as_bytes(std::span(text))));
+  return commit_staged_file(path);
+}
+
+bool may_be_renamed_or_deleted(const CatalogEntry& entry) {
+  return entry.id != 0 && (!entry.is_live() || entry.sequence != 0);
+}
+
+bool needs_creation(const std::string& name, const Catalog& catalog,
+                    const Result<InitialVolumeIds>& ids, bool is_restart) {
+  if (catalog.find_volume(name) != nullptr) return false;
+  // Release 0.4.0 records no ids, so the previous start may have had this name.
+  if (!ids)
+    return !is_restart || std::ranges::none_of(catalog.get_entries(), may_be_renamed_or_deleted);
+  const auto entry = ids->find(name);
+  return entry == ids->end() || (!is_restart && catalog.find_volume(entry->second) == nullptr);
+}
+
+}  // namespace
+
+Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
+                              std::uint32_t page_size_bytes,
+                              const std::vector<InitialVolume>& volumes, bool is_restart) {
+  const Result<InitialVolumeIds> previous_ids = read_initial_volume_ids(paths);
+  InitialVolumeIds ids = previous_ids.value_or(InitialVolumeIds());
+  for (const auto& [name, size_bytes] : volumes) {
+    if (needs_creation(name, store.get_catalog(), previous_ids, is_restart)) {
+      PAGEPOOL_ASSIGN(const VolumeId volume_id, store.choose_volume_id());
+      PAGEPOOL_ASSIGN(const auto page_count, count_volume_pages(size_bytes, page_size_bytes));
+      PAGEPOOL_TRY(store.create_volume(volume_id, name, page_count));
+    }
+    VolumeId& id = ids[name];
+    if (const CatalogEntry* entry = store.get_catalog().find_volume(name)) {
+      id = entry->id;
+    } else {
+      log_warning(
+          "--volume does not create '{}', which may have been renamed or deleted; remove the "
+          "option, or use 'pagepool volume create'",
+          name);
+    }
+  }
+  if (previous_ids && ids == *previous_ids) return {};
+  const Status status =
+      run_with_reserve(paths, [&] { return write_initial_volume_ids(paths, ids); });
+  if (!status)
+    log_warning("{}; the next start may create a renamed --volume again", status.error().message);
+  return {};
+}
+
+std::uint64_t estimate_initial_volume_space(const DataPaths& paths, const Catalog& catalog,
+                                            const std::vector<InitialVolume>& volumes,
+                                            bool is_restart) {
+  const Result<InitialVolumeIds> ids = read_initial_volume_ids(paths);
+  std::uint64_t total_bytes = 0;
+  for (const auto& [name, size_bytes] : volumes) {
+    if (needs_creation(name, catalog, ids, is_restart))
+      total_bytes += estimate_volume_space(size_bytes);
+  }
+  return total_bytes;
+}
+
+}  // namespace pagepool
