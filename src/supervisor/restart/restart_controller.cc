@@ -5,7 +5,9 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "base/text.h"
+#include "platform/process_exit.h"
 #include "resize/restart_hold.h"
+#include "supervisor/process_control.h"
 #include "supervisor/restart/saved_clients.h"
 
 namespace pagepool {
@@ -187,6 +189,7 @@ Result<bool> RestartController::run_preflight() {
     output.append(buffer.data(), size_bytes);
     output.erase(0, output.size() - std::min(output.size(), buffer.size()));
   }
+  attempt_.has_preflight_ended |= size_bytes == 0 || has_process_exited(attempt_.preflight_pid);
   if (size_bytes != 0) return continue_waiting("", "the installed binary has not answered");
   if (output.ends_with(kPreflightSuccessLine)) return true;
   std::ranges::replace(output, '\n', ' ');
@@ -248,7 +251,8 @@ void RestartController::abort_restart(const Error& error) {
     if (const Status status = acceptor_.watch_listeners(listeners_, options_); !status)
       log_error("cannot accept connections again: {}", status.error().message);
   }
-  processes_.kill_child(attempt_.preflight_pid);
+  if (attempt_.preflight_pid != 0 && !attempt_.has_preflight_ended)
+    send_kill_signal(attempt_.preflight_pid);
   attempt_ = {};
   waker_.wake_service(ServiceId::kCoordinator);
   for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {

@@ -72,6 +72,7 @@ class RestartController {
     std::uint64_t coordinator_step_count = 0;  // When the stage became kRequested.
     const ProcessSlot* coordinator_slot = nullptr;
     int preflight_pid = 0;
+    bool has_preflight_ended = false;  // Its pid may then be reused.
     FileDescriptor preflight_socket;
     std::string preflight_output;
     std::optional<WriteFence> fence;
