@@ -11,19 +11,27 @@
 
 #include "platform/file_descriptor.h"
 
+// Element i has the records of the numbers from 2^i to 2^(i+1) - 1. GCC gives an inline variable
+// the binding STB_GNU_UNIQUE, so all libraries and SQLite extensions of a process share it, also
+// those of other releases. Another Record or kMarkSignal needs another name.
+extern "C" {
+[[gnu::visibility(
+    "default")]] inline constinit std::array<std::atomic<pagepool::DescriptorGuard::Record*>, 31>
+    pagepool_descriptor_records{};
+}
+
 namespace pagepool {
 namespace {
 
 // The F_SETSIG value of a guarded description. The C library reserves this signal, so no
-// application chooses it, and the kernel never sends it without O_ASYNC.
-constexpr int kMarkSignal = 32;
-
-// Element i has the records of the numbers from 2^i to 2^(i+1) - 1.
-constinit std::array<std::atomic<DescriptorGuard::Record*>, 31> record_blocks{};
+// application chooses it, and the kernel never sends it without O_ASYNC. Release 0.4.0, which has
+// its own records, uses 32.
+constexpr int kMarkSignal = 33;
 
 DescriptorGuard::Record& get_descriptor_record(unsigned descriptor) {
   const unsigned first_descriptor = std::bit_floor(descriptor | 1);
-  std::atomic<DescriptorGuard::Record*>& block = record_blocks[std::countr_zero(first_descriptor)];
+  std::atomic<DescriptorGuard::Record*>& block =
+      pagepool_descriptor_records[std::countr_zero(first_descriptor)];
   DescriptorGuard::Record* records = block.load();
   if (records == nullptr) {
     auto new_records = std::make_unique<DescriptorGuard::Record[]>(first_descriptor);
@@ -76,8 +84,9 @@ bool DescriptorGuard::verify_descriptor(int descriptor) const {
 }
 
 void DescriptorGuard::verify_all_descriptors() {
-  for (std::size_t block_index = 0; block_index < record_blocks.size(); ++block_index) {
-    Record* const records = record_blocks[block_index];
+  for (std::size_t block_index = 0; block_index < pagepool_descriptor_records.size();
+       ++block_index) {
+    Record* const records = pagepool_descriptor_records[block_index];
     const int first_descriptor = 1 << block_index;
     for (int index = 0; records != nullptr && index < first_descriptor; ++index) {
       std::uint32_t generation = records[index].generation;

@@ -57,7 +57,8 @@ def test_exports_are_exactly_the_declared_functions():
     command = ["nm", "--dynamic", "--defined-only", "-j", BUILD_DIRECTORY / "libpagepool.so"]
     exported_names = set(subprocess.check_output(command, text=True).split())
     declared_names = set(re.findall(r"(pagepool_\w+)\(", HEADER_TEXT))
-    assert exported_names == declared_names | {"pagepool_get_implementation"}  # For other releases.
+    names_for_other_releases = {"pagepool_get_implementation", "pagepool_descriptor_records"}
+    assert exported_names == declared_names | names_for_other_releases
 
 
 def test_each_error_code_has_its_own_description():
