@@ -143,6 +143,7 @@ struct InstanceConfig {
   bool requires_huge_pages = false;  // For frames: getting small pages instead is an error.
   std::int32_t supervisor_pid = 0;
   std::uint32_t inherited_pin_count = 0;
+  std::uint32_t start_record_count = 1;
   bool is_group_member = false;
 
   // Replaces the DelayController's CPU limit. It makes a resize's duration predictable, but ignores

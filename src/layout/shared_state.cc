@@ -32,6 +32,7 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.volume_name_buckets, divide_rounding_up(config.volume_capacity, 2));
   regions.assign_array(state.pin_groups, std::uint64_t{config.slot_capacity} * kPinGroupsPerSlot);
   regions.assign_array(state.inherited_pins, config.inherited_pin_count);
+  regions.assign_array(state.start_records, config.start_record_count);
   regions.assign_array(state.log_index, config.log_block_count);
   regions.assign_array(state.superseded_images, divide_rounding_up(config.log_block_count, 64));
   // The segments of the tail and the head are both partial, and must not share an element.

@@ -42,9 +42,10 @@ struct AccessSampling {
 
 // The start of the control segment.
 struct ControlHeader {
-  std::uint64_t magic;  // These three fields keep their offsets in every layout.
+  std::uint64_t magic;  // These four fields keep their offsets in every layout.
   std::uint32_t layout_fingerprint;
   StableHeader stable;
+  StableLogHeader stable_log;
   InstanceConfig config;
 
   alignas(64) LivenessLock supervisor_liveness;
@@ -57,6 +58,8 @@ struct ControlHeader {
   Atomic<std::uint32_t> used_volume_count;
   Atomic<std::uint32_t> used_pin_group_count;
   NodeSupply node_supply;
+  // The supervisor's measure_unix_time_offset() at its last check of the processes.
+  alignas(64) Atomic<Duration, Owner::kSupervisor> unix_time_offset;
 
   DiskQueueState disk_queue;
   BarrierState barrier;
@@ -137,6 +140,8 @@ struct SharedState {
   std::span<HeldFrames> held_frames;               // By slot index.
   std::span<PinGroup> pin_groups;                  // By group index * slot_capacity + slot index.
   std::span<Atomic<InheritedPin>> inherited_pins;  // Ordered by frame index.
+  // The starts from which the data directory descends, oldest first. The last is this one.
+  std::span<StartRecord> start_records;
   std::span<Channel> channels;
   // Hints, per service: one bit for each channel that may have a new request.
   std::array<std::span<Atomic<std::uint64_t>>, kServiceCount> ready_channels;

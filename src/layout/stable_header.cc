@@ -50,6 +50,17 @@ void write_stable_header(const SharedState& shared) {
   header.frame_keys = describe_frames(shared.descriptors[0].key);
   header.frame_lsns = describe_frames(shared.descriptors[0].lsn);
   header.frame_usage_counts = describe_frames(shared.descriptors[0].usage_count);
+
+  const BatchRecord& batch = control.log.batches->front();
+  control.stable_log = {
+      .version = kStableLogHeaderVersion,
+      .start_record_count = config.start_record_count,
+      .batch_count = config.is_group_member ? 0 : std::uint32_t{kMaxUnpublishedBatchCount},
+      .start_records = {get_offset(shared.start_records.front())},
+      .published_lsn = {get_offset(control.log.published_lsn)},
+      .discarded_lsn = {get_offset(control.deferred.discarded_lsn)},
+      .batch_next_lsns = {get_offset(batch.next_lsn), sizeof(batch)},
+      .batch_header_checksums = {get_offset(batch.header_checksum), sizeof(batch)}};
 }
 
 }  // namespace pagepool

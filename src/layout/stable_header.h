@@ -106,6 +106,38 @@ static_assert(offsetof(FrameStatus, owner_slot_index) == 2 && sizeof(FrameStatus
                   FrameState::kResident == FrameState{2} && FrameState::kRetired == FrameState{3},
               "change kStableHeaderVersion");
 
+// One start of the server. It is also part of a disk record.
+struct StartRecord {
+  bool operator==(const StartRecord&) const = default;
+
+  std::uint64_t start_epoch;  // 0 in an unused record.
+  SegmentIdentity control_segment;
+  // Where recovery found the end of its log, and the checksum of the last batch header or 0.
+  Lsn recovered_lsn;
+  std::uint64_t recovered_checksum;
+  // Its versions from `discarded_lsn` up to `published_lsn` are durable. Both are 0 if unknown.
+  Lsn published_lsn;
+  Lsn discarded_lsn;
+};
+
+inline constexpr std::uint64_t kStableLogHeaderVersion = 0x3130'676f'6c62'7473;  // "stblog01"
+
+// Directly follows the StableHeader, except in release 0.4.0. From it a later start completes the
+// StartRecord of this one.
+struct StableLogHeader {
+  std::uint64_t version;
+  std::uint32_t start_record_count;
+  std::uint32_t batch_count;  // 0 in a group, where the log of the next primary decides.
+  StableArray<StartRecord> start_records;
+  StableArray<Atomic<Lsn>> published_lsn;  // These two have one element.
+  StableArray<Atomic<Lsn>> discarded_lsn;
+  StableArray<Lsn> batch_next_lsns;  // Of the newest batches, in any order.
+  StableArray<std::uint32_t> batch_header_checksums;
+};
+
+static_assert(sizeof(StableLogHeader) == 96 && sizeof(StartRecord) == 48,
+              "change kStableLogHeaderVersion");
+
 struct SharedState;
 
 void write_stable_header(const SharedState& shared);

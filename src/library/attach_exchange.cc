@@ -66,12 +66,16 @@ Result<AttachConnection> request_attach(const std::string& socket_path, Duration
   DescriptorGuard::verify_all_descriptors();
   PAGEPOOL_ASSIGN(FileDescriptor socket, wait_interruptibly(deadline, limit, connect_until));
   PAGEPOOL_TRY(socket.enable_guard());
+  const BootTime request_time = get_boot_time();
   if (const Status status = send_attach_request(socket.get(), /*needs_wake_pipe=*/false); !status)
     return make_attach_failure(socket_path, status.error());
   auto grant = receive_attach_reply(socket.get(), /*needs_wake_pipe=*/false, deadline, limit);
   if (!grant) return make_attach_failure(socket_path, grant.error());
-  for (FileDescriptor& descriptor : grant->descriptors) PAGEPOOL_TRY(descriptor.enable_guard());
-  return AttachConnection{std::move(socket), std::move(*grant)};
+  // Release 0.4.0 needs its own mark on the description of the server's library.
+  if (grant->reply.code == ErrorCode::kOk) {
+    for (FileDescriptor& descriptor : grant->descriptors) PAGEPOOL_TRY(descriptor.enable_guard());
+  }
+  return AttachConnection{std::move(socket), std::move(*grant), request_time};
 }
 
 Failure make_attach_failure(const std::string& socket_path, const Error& error) {

@@ -28,6 +28,7 @@ Result<AttachGrant> receive_attach_reply(int socket, bool needs_wake_pipe, TimeP
 struct AttachConnection {
   FileDescriptor socket;
   AttachGrant grant;
+  BootTime request_time;  // Before the request was sent.
 };
 
 // The least time that a listening supervisor gets for a reply, unless it is restarting.

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "access/process_errors.h"
@@ -34,11 +35,9 @@ bool ServerProgress::is_continued_by(const SharedState& shared) const {
 }
 
 const StartRecord* ServerProgress::find_start_record(const SharedState& shared) const {
-  const StartRecord* record = nullptr;
-  for (const StartRecord& start : shared.header->takeover.start_history) {
-    if (start.start_epoch != 0 && start.start_epoch <= start_epoch) record = &start;
-  }
-  return record;
+  const auto next =
+      std::ranges::upper_bound(shared.start_records, start_epoch, {}, &StartRecord::start_epoch);
+  return next == shared.start_records.begin() ? nullptr : &*std::prev(next);
 }
 
 Failure AttachTarget::make_other_instance_error() const {

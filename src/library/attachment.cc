@@ -459,10 +459,13 @@ Result<VolumeId> Attachment::run_volume_request(const VolumeRequest& request) {
   if (requests_.has_lost_write()) return copy_failure(ErrorCode::kUnavailable, kLostWriteText);
   if (target_.dependencies.is_lost)
     return copy_failure(ErrorCode::kUnavailable, kLostDependencyText);
-  // An earlier call may have ended before its reply.
+  // An earlier call may have ended before its reply. A restart waits for submitted operations.
+  const auto can_submit = [&] {
+    return is_answered() && !session_->has_restart_reached(RestartStage::kDraining);
+  };
   for (bool is_idle = false; !is_idle;) {
     PAGEPOOL_TRY(get_serving_session());
-    is_idle = wait_in_session(WakeSource::kSlot, is_answered) && is_answered();
+    is_idle = wait_in_session(WakeSource::kSlot, can_submit) && can_submit();
     if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
   }
   const std::uint64_t term = session_->get_term();

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 #include "base/result.h"
 #include "platform/atomic.h"
@@ -17,9 +18,15 @@ inline constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds(100
 class CallLimit {
  public:
   void begin_call() {
+    if (std::exchange(is_continued_, false)) return;
     is_interrupted_.store(false, std::memory_order_relaxed);
     is_asynchronous = false;
     deadline_ = timeout == Duration::zero() ? TimePoint::max() : get_time() + timeout;
+  }
+  // Makes the next call continue one that another implementation has begun.
+  void continue_call(TimePoint deadline) {
+    deadline_ = deadline;
+    is_continued_ = true;
   }
 
   // Async-signal-safe, in any thread. A futex wake-up does not access the word, which may have been
@@ -38,6 +45,7 @@ class CallLimit {
     if (is_interrupted_.load()) return TimePoint();
     return timeout == Duration::zero() ? TimePoint::max() : start_time + timeout;
   }
+  [[nodiscard]] bool is_interrupted() const { return is_interrupted_.load(); }
   [[nodiscard]] bool has_ended() const { return get_deadline() <= get_time(); }
 
   // For a call that has ended without an effect. It allocates no message.
@@ -50,6 +58,7 @@ class CallLimit {
 
  private:
   TimePoint deadline_ = TimePoint::max();
+  bool is_continued_ = false;
   std::atomic<bool> is_interrupted_ = false;
   std::atomic<const Atomic<std::uint32_t>*> futex_word_ = nullptr;
 };

@@ -104,6 +104,11 @@ struct TransferredHandle {
   std::uint64_t lock_epoch;         // Release 0.4.0 sends neither this field nor a later one.
   std::int32_t control_segment_id;  // These two identify the start with `start_epoch`.
   std::int32_t control_segment_creator_pid;
+  // Unless 0, `has_lost_dependencies` holds only if that start has lost one of these versions.
+  std::uint64_t oldest_dependency_lsn;
+  std::uint64_t newest_dependency_lsn;
+  std::int64_t call_deadline_ns;  // Of the call that the loader repeats, on the monotonic clock.
+  std::uint64_t is_call_interrupted;
 };
 
 struct Implementation {

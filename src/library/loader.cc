@@ -46,6 +46,7 @@ struct LoaderHandle {
 
   Binding first;
   std::atomic<const Binding*> current = &first;
+  std::atomic<std::uint64_t> interrupt_count = 0;
 };
 
 LoaderHandle* get_loader_handle(pagepool_handle* handle) {
@@ -87,9 +88,15 @@ template <auto kMember, typename... Arguments>
 int switch_implementation(LoaderHandle& handle) {
   return catch_exceptions([&] {
     auto binding = std::make_unique<Binding>(Binding{.previous = handle.current.load()});
+    const std::uint64_t interrupt_count = handle.interrupt_count.load();
     const int result = call_binding<&Implementation::export_handle>(
         *binding->previous, &binding->implementation, &binding->handle);
-    if (result == PAGEPOOL_OK) handle.current.store(binding.release());
+    if (result != PAGEPOOL_OK) return result;
+    const Binding* const current = binding.release();
+    handle.current.store(current);
+    // An interrupt during the export may have reached only the previous binding.
+    if (handle.interrupt_count.load() != interrupt_count)
+      current->implementation->interrupt_call(current->handle);
     return result;
   });
 }
@@ -148,6 +155,7 @@ int pagepool_attach_with_timeout(const char* socket_path, uint32_t timeout_ms,
 void pagepool_detach(pagepool_handle* handle) { delete get_loader_handle(handle); }
 
 int pagepool_interrupt_call(pagepool_handle* handle) {
+  if (handle != nullptr) ++get_loader_handle(handle)->interrupt_count;
   const Binding& binding = get_binding(handle);
   return binding.implementation->interrupt_call(binding.handle);
 }

@@ -41,22 +41,24 @@ Result<std::unique_ptr<Session>> Session::open(const std::string& socket_path,
                                              "the process is not in the server's PID namespace"});
   }
   // A clock that is behind the server's would extend the primary's lease.
-  if (const SharedState& shared = (*instance)->shared;
-      shared.get_config().is_group_member &&
-      get_boot_time() < shared.slots[reply.slot_index].attach_time.load()) {
+  const SharedState& shared = (*instance)->shared;
+  const BootTime reply_time = shared.slots[reply.slot_index].attach_time.load();
+  if (shared.get_config().is_group_member && get_boot_time() < reply_time) {
     return make_attach_failure(socket_path, {ErrorCode::kPermissionDenied,
                                              "the process is not in the server's time namespace"});
   }
   if (const Status status = (*instance)->mapping.check_access(); !status)
     return make_attach_failure(socket_path, status.error());
   return std::make_unique<Session>(socket_path, std::move(connection.socket), std::move(*instance),
-                                   reply);
+                                   reply, reply_time - connection.request_time);
 }
 
 Session::Session(std::string socket_path, FileDescriptor socket,
-                 std::shared_ptr<MappedInstance> instance, const AttachReply& reply)
+                 std::shared_ptr<MappedInstance> instance, const AttachReply& reply,
+                 Duration max_clock_lag)
     : instance_(std::move(instance)),
       server_liveness_(instance_->shared.header->supervisor_liveness),
+      lease_checker_(*instance_->shared.header, max_clock_lag),
       participant_(*instance_, reply.slot_index),
       reader_(participant_, instance_->files),
       writer_(participant_, instance_->waker),

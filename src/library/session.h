@@ -9,6 +9,7 @@
 #include "access/page_writer.h"
 #include "latency/latency_recorder.h"
 #include "library/call_limit.h"
+#include "library/lease_checker.h"
 #include "library/mapped_instance.h"
 #include "library/read_ahead.h"
 #include "pool/volume_table.h"
@@ -35,7 +36,7 @@ class Session {
                                                std::unique_ptr<RetainedPool> retained);
 
   Session(std::string socket_path, FileDescriptor socket, std::shared_ptr<MappedInstance> instance,
-          const AttachReply& reply);
+          const AttachReply& reply, Duration max_clock_lag);
   ~Session();
 
   // Call it just before the destruction. See MappedInstance::retain_pool().
@@ -58,7 +59,7 @@ class Session {
   // The same for pages and volumes, which a member of a group may show only with its lease.
   [[nodiscard]] bool is_serving() const { return is_server_alive() && holds_lease(term_); }
   [[nodiscard]] bool holds_lease(std::uint64_t term) const {
-    return group_ == nullptr ? term != 0 : group_->holds_lease(term);
+    return group_ == nullptr ? term != 0 : lease_checker_.holds_lease(term);
   }
   // Makes is_serving() refer to the current term, and returns whether that has its lease.
   bool renew_term() {
@@ -193,6 +194,7 @@ class Session {
   const LivenessLock& server_liveness_;
   const GroupState* group_ =
       instance_->shared.get_config().is_group_member ? &instance_->shared.header->group : nullptr;
+  LeaseChecker lease_checker_;
   std::uint64_t term_ = 0;
   std::uint64_t lock_epoch_ = kAnyLockEpoch;
   ScopedParticipant participant_;

@@ -20,7 +20,11 @@ TransferredHandle describe_target(const AttachTarget& target) {
           .has_lost_dependencies = dependencies.is_lost || !dependencies.is_empty() ? 1 : 0,
           .lock_epoch = target.lock_epoch,
           .control_segment_id = target.progress.control_segment.id,
-          .control_segment_creator_pid = target.progress.control_segment.creator_pid};
+          .control_segment_creator_pid = target.progress.control_segment.creator_pid,
+          .oldest_dependency_lsn = dependencies.get_oldest_lsn(),
+          .newest_dependency_lsn = dependencies.is_lost ? 0 : dependencies.get_newest_lsn(),
+          .call_deadline_ns = target.call_limit.get_deadline().time_since_epoch().count(),
+          .is_call_interrupted = target.call_limit.is_interrupted() ? 1U : 0U};
 }
 
 void restore_target(const TransferredHandle& state, AttachTarget& target) {
@@ -37,6 +41,16 @@ void restore_target(const TransferredHandle& state, AttachTarget& target) {
   if (state.size_bytes <= offsetof(TransferredHandle, lock_epoch)) return;
   target.lock_epoch = state.lock_epoch;
   target.progress.control_segment = {state.control_segment_id, state.control_segment_creator_pid};
+  if (state.newest_dependency_lsn == 0) return;
+  target.dependencies.is_lost = false;
+  target.dependencies.add_version(state.oldest_dependency_lsn);
+  target.dependencies.add_version(state.newest_dependency_lsn);
+}
+
+void restore_call_limit(const TransferredHandle& state, CallLimit& limit) {
+  if (state.size_bytes <= offsetof(TransferredHandle, call_deadline_ns)) return;
+  limit.continue_call(TimePoint(std::chrono::nanoseconds(state.call_deadline_ns)));
+  if (state.is_call_interrupted != 0) limit.interrupt_call();
 }
 
 }  // namespace
@@ -47,6 +61,8 @@ int api::export_handle(pagepool_handle* handle, const Implementation** implement
   // The last error then has the reason.
   if (successor == nullptr) return PAGEPOOL_UNSUPPORTED_VERSION;
   *implementation = successor;
+  CallLimit& limit = handle->get_target().call_limit;
+  limit.continue_call(limit.get_deadline());
   return call_attachment(handle, [&](Attachment& attachment) {
     return attachment.export_requests(describe_target(handle->get_target()), *successor,
                                       new_handle);
@@ -58,6 +74,10 @@ int api::import_handle(const TransferredHandle* state, pagepool_handle** handle)
     auto new_handle = std::make_unique<pagepool_handle>(state->socket_path);
     restore_target(*state, new_handle->get_target());
     const int result = call_attachment(new_handle.get(), [&](Attachment& attachment) {
+      // With a session, the repeated call may be a hit, which would leave the limit to the next
+      // one.
+      if (attachment.get_current_session() == nullptr)
+        restore_call_limit(*state, attachment.get_call_limit());
       return attachment.import_requests(*state);
     });
     if (result == PAGEPOOL_OK) *handle = new_handle.release();

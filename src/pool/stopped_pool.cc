@@ -4,7 +4,6 @@
 
 #include <cerrno>
 
-#include "layout/fingerprint.h"
 #include "platform/process_exit.h"
 
 namespace pagepool {
@@ -19,8 +18,9 @@ Result<StoppedPool> StoppedPool::attach(const SegmentInfo& segment) {
       make_error(ErrorCode::kUnsupportedVersion,
                  "segment {} is not a control segment of this user with a known stable header",
                  segment.identity.id);
-  if (!segment.is_created_by_user ||
-      segment.size_bytes < kStableHeaderOffsetBytes + sizeof(StableHeader)) {
+  if (!segment.is_created_by_user || segment.size_bytes < kStableHeaderOffsetBytes +
+                                                              sizeof(StableHeader) +
+                                                              sizeof(StableLogHeader)) {
     return invalid_segment;
   }
   PAGEPOOL_ASSIGN(SharedSegment attachment, SharedSegment::attach(segment));
@@ -77,11 +77,34 @@ bool StoppedPool::is_supervisor_running() const {
          (liveness.load() & FUTEX_TID_MASK) != 0;
 }
 
-const ControlHeader* StoppedPool::find_control_header() const {
-  const auto* header = reinterpret_cast<const ControlHeader*>(segment_.get_range().data());
-  const bool has_same_layout = info_.size_bytes >= sizeof(ControlHeader) &&
-                               header->layout_fingerprint == get_layout_fingerprint();
-  return has_same_layout ? header : nullptr;
+const StableLogHeader& StoppedPool::get_log_header() const {
+  return get_element(StableArray<StableLogHeader>{kStableHeaderOffsetBytes + sizeof(StableHeader)});
+}
+
+std::span<const StartRecord> StoppedPool::get_start_records() const {
+  const StableLogHeader& log = get_log_header();
+  if (log.version != kStableLogHeaderVersion ||
+      !contains_array(log.start_records, log.start_record_count) ||
+      !contains_array(log.published_lsn) || !contains_array(log.discarded_lsn) ||
+      !contains_array(log.batch_next_lsns, log.batch_count) ||
+      !contains_array(log.batch_header_checksums, log.batch_count)) {
+    return {};
+  }
+  return {&get_element(log.start_records), log.start_record_count};
+}
+
+void StoppedPool::complete_start_record(StartRecord& start) const {
+  const StableLogHeader& log = get_log_header();
+  start.published_lsn = get_element(log.published_lsn).load();
+  start.discarded_lsn = get_element(log.discarded_lsn).load();
+  // Recovery commits the batches up to the one with which the log ends.
+  for (std::uint32_t index = 0; index < log.batch_count; ++index) {
+    if (get_element(log.batch_next_lsns, index) == start.recovered_lsn &&
+        get_element(log.batch_header_checksums, index) == start.recovered_checksum &&
+        start.recovered_checksum != 0) {
+      start.published_lsn = std::max(start.published_lsn, start.recovered_lsn);
+    }
+  }
 }
 
 ExtentRange StoppedPool::get_chunk_extents(std::uint32_t chunk_index) const {

@@ -19,8 +19,11 @@ class StoppedPool {
   [[nodiscard]] StableHeader& get_header() const { return *header_; }
   [[nodiscard]] const SegmentInfo& get_segment() const { return info_; }
   [[nodiscard]] bool is_supervisor_running() const;
-  // Returns null unless the start had this build's layout.
-  [[nodiscard]] const ControlHeader* find_control_header() const;
+  // Returns SharedState::start_records, or none if the start had no StableLogHeader.
+  [[nodiscard]] std::span<const StartRecord> get_start_records() const;
+  // Sets the final LSNs in the record of this start, which has its recovered ones. Requires
+  // get_start_records().
+  void complete_start_record(StartRecord& start) const;
 
   // Its identity is all zeros if the chunk never existed.
   [[nodiscard]] SegmentInfo get_chunk_segment(std::uint32_t chunk_index) const;
@@ -52,6 +55,7 @@ class StoppedPool {
   StoppedPool(const SegmentInfo& info, SharedSegment segment);
 
   [[nodiscard]] bool load_counts();
+  [[nodiscard]] const StableLogHeader& get_log_header() const;
   template <typename T>
   [[nodiscard]] bool contains_array(const StableArray<T>& array, std::uint32_t count = 1) const;
   [[nodiscard]] StableArray<Atomic<std::uint32_t>> get_slot_pins(std::uint32_t slot_index) const;

@@ -72,7 +72,12 @@ bool is_recorded_directory(const DirectoryRecord& record, const std::string& dat
   return attributes && attributes->identity == record.identity;
 }
 
-bool is_copied_directory(const DataPaths& paths) { return find_original_of_log(paths).has_value(); }
+bool is_copied_directory(const DataPaths& paths) {
+  const Result<LogIdentity> log = read_log_identity(paths.get_log_path());
+  if (!log || log->data_directory.path.get_text().empty()) return false;
+  return !is_recorded_directory(log->data_directory, paths.data_directory) ||
+         find_original(log->data_directory, log->instance_id, paths.data_directory).has_value();
+}
 
 bool has_new_volume_directory(const DataPaths& paths) {
   const Result<LogIdentity> log = read_log_identity(paths.get_log_path());

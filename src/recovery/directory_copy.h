@@ -13,7 +13,7 @@ namespace pagepool {
 [[nodiscard]] bool is_recorded_directory(const DirectoryRecord& record,
                                          const std::string& data_directory);
 
-// Whether the log was last used by another data directory that still exists.
+// Whether the log was last used by another data directory, wherever that is now.
 [[nodiscard]] bool is_copied_directory(const DataPaths& paths);
 
 // Whether the volume directory was created by a copy after the last start.

@@ -121,10 +121,15 @@ Result<InstanceMemory> PreviousMemory::create_memory(InstanceConfig config,
     PAGEPOOL_FAILPOINT("takeover.after_fence");
   }
   config.inherited_pin_count = inherited_indexes.size();
+  const std::vector<StartRecord> previous_starts =
+      load_previous_starts(paths_, config.start_epoch, get_all_pools());
+  config.start_record_count = previous_starts.size() + 1;
   PAGEPOOL_ASSIGN(InstanceMemory memory, InstanceMemory::create(config, pool_bytes, get_chunks()));
   PAGEPOOL_TRY(record_owner(memory.control.get_segment_id()));
 
   const SharedState& shared = memory.control.get_state();
+  std::ranges::copy(previous_starts, shared.start_records.begin());
+  shared.start_records.back() = {config.start_epoch, shared.get_config().control_segment};
   TakeoverState& takeover = shared.header->takeover;
   for (const StoppedPool& pool : pools_)
     takeover.predecessors.at(takeover.predecessor_count++) = pool.get_segment();
@@ -173,19 +178,14 @@ void PreviousMemory::inherit_extents(const SharedState& shared, std::uint32_t ex
 }
 
 void PreviousMemory::record_start(const SharedState& shared) const {
-  const std::vector<StoppedPool>& pools = pools_.empty() ? dropped_pools_ : pools_;
-  std::vector<const ControlHeader*> headers;
-  for (const StoppedPool& pool : pools) {
-    if (const ControlHeader* header = pool.find_control_header()) headers.push_back(header);
-  }
-  persist_start(paths_, shared, headers);
-  for (const StoppedPool& pool : pools) {
+  persist_start(paths_, shared, get_all_pools());
+  for (const StoppedPool& pool : get_all_pools()) {
     StableHeader& header = pool.get_header();
     if (header.recovered_lsn.load() != 0) continue;
     // An adoption or a change of the log may have moved its end since the first recovery.
     StartRecord record{.recovered_lsn = shared.header->log.recovered_lsn,
                        .recovered_checksum = shared.header->log.published_header_checksum};
-    for (const StartRecord& start : shared.header->takeover.start_history) {
+    for (const StartRecord& start : shared.start_records) {
       if (start.control_segment == pool.get_segment().identity) record = start;
     }
     header.recovered_checksum.store(record.recovered_checksum);

@@ -36,6 +36,9 @@ class PreviousMemory {
   void finish_takeover(const SharedState& shared);
 
  private:
+  [[nodiscard]] std::span<const StoppedPool> get_all_pools() const {
+    return pools_.empty() ? dropped_pools_ : pools_;
+  }
   void attach_chunks();
   [[nodiscard]] std::optional<std::string> find_incompatibility(const InstanceConfig& config) const;
   Status record_owner(int segment_id) const;

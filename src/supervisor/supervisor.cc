@@ -6,6 +6,7 @@
 #include "pool/deferred_pages.h"
 #include "pool/frame_holder.h"
 #include "recovery/replaced_files.h"
+#include "recovery/start_history.h"
 #include "registry/pool_chunks.h"
 #include "registry/service.h"
 #include "registry/slots.h"
@@ -141,6 +142,7 @@ Duration Supervisor::supervise_processes(Duration max_sleep) {
     channels_.collect_drained_channels();
     router_.balance_connections();
     server_.last_check_time.store(get_time());
+    shared_.header->unix_time_offset.store(measure_unix_time_offset());
     server_.has_crash_loop.store(processes_.has_crash_loop());
   }
   release_ended_slots(std::exchange(hangup_slots_, {}));
@@ -234,6 +236,7 @@ Status Supervisor::record_log_end() {
   if (have_processes_ended()) {
     if (const Status status = persist_progress(paths, shared_); !status)
       log_warning("cannot record the end of the log: {}", status.error().message);
+    persist_stop(paths, shared_);
   }
   if (!has_volatile_writes() &&
       shared_.header->deferred.discarded_lsn.load() == initial_discarded_lsn_) {

@@ -7,11 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.failpoints import Action
 from harness.processes import pause_processes
 from harness.restarts import restart_in_place
 from harness.wait import wait_until
-from library.binding import Code, Handle, make_page
-from library.forked_call import call_in_child
+from library.binding import Code, Handle, Operation, make_page
+from library.forked_call import call_in_child, start_child
+
+STARTS_PER_RECORD = 84
 
 
 @pytest.fixture
@@ -19,7 +22,7 @@ def server(start_server):
     return start_server(volume="main=1MiB", wal_size="33MiB", workers=1, stall_timeout="1h")
 
 
-@pytest.mark.parametrize("user", ["child", "idle handle", "other handle"])
+@pytest.mark.parametrize("user", ["child", "idle handle", "long idle handle", "other handle"])
 def test_rollback_is_detected(server, tmp_path, user):
     with Handle(server.socket_path) as handle:
         with pause_processes(server.get_pids("checkpointer") + server.get_pids("wal_writer")):
@@ -41,6 +44,12 @@ def test_rollback_is_detected(server, tmp_path, user):
         elif user == "idle handle":
             server.restart()
             result = handle.try_write(0, 2)
+        elif user == "long idle handle":
+            with Handle(server.socket_path) as other:
+                for _ in range(STARTS_PER_RECORD + 1):
+                    server.execute_command("POOL.RESTART")
+                result = handle.try_write(0, 2)
+                other.write_pages([0], 1)
         else:
             with Handle(server.socket_path) as other:
                 result = other.try_call("check_progress", progress)
@@ -61,6 +70,53 @@ def test_idle_handle_continues_after_several_starts(server, change):
         restart_in_place(server)
         server.restart()
         assert call_in_child(lambda: handle.read_page(0)) == handle.read_page(0) == make_page(0, 1)
+
+
+@pytest.mark.parametrize("kill", [False, True])
+def test_outdated_starts_file_is_not_taken_for_a_rollback(server, kill):
+    path = server.data_directory / "starts"
+    outdated_bytes = path.read_bytes()
+    server.restart()
+    with Handle(server.socket_path) as handle:
+        path.write_bytes(outdated_bytes)
+        server.restart(kill=kill)
+        assert handle.try_write(0, 1) == Code.OK
+
+
+def test_started_copy_does_not_decide_the_writes_of_a_moved_original(start_server, tmp_path):
+    options = {"volume": "main=1MiB", "wal_size": "33MiB", "workers": 1, "stall_timeout": "1h"}
+    server = start_server(failpoints=True, **options)
+    copy_directory = server.data_directory.with_name("copy")
+    with Handle(server.socket_path) as handle:
+        with pause_processes(server.get_pids("checkpointer") + server.get_pids("wal_writer")):
+            ignored = shutil.ignore_patterns("*.sock")
+            shutil.copytree(server.data_directory, copy_directory, ignore=ignored)
+        rule = server.failpoints.arm("wal_writer.after_write", Action.STOP, count=10**6)
+        _batch = handle.submit_request(Operation.WRITE, [0], 1)
+        wait_until(lambda: rule.fire_count != 0, "the log write")
+        server.kill()
+        rule.action = Action.DISARMED
+        server.data_directory.rename(tmp_path / "moved")
+        start_server(data_dir=copy_directory, **options).stop()
+        (tmp_path / "moved").rename(server.data_directory)
+        server.start()
+        assert server.execute_command("GET", "main:0") == make_page(0, 1)
+        assert handle.poll_completions(-1) == {0: Code.OK}
+
+
+def test_child_confirms_an_inherited_write_although_no_process_maps_its_start(server):
+    def flush_writes(pipe):
+        pipe.recv()
+        pipe.send(handle.try_call("flush_writes"))
+
+    with contextlib.ExitStack() as stack:
+        with Handle(server.socket_path) as handle:
+            handle.call_function("set_commit_mode", 1)
+            handle.write_pages([0], 1)
+            _, pipe = stack.enter_context(start_child(flush_writes))
+        server.restart()
+        pipe.send("restarted")
+        assert pipe.recv() == Code.OK
 
 
 @pytest.mark.parametrize("successor", ["child", "thread"])

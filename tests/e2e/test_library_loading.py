@@ -4,6 +4,7 @@ import ctypes
 import os
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,7 +12,7 @@ import psutil
 import pytest
 
 from harness.binaries import BUILD_DIRECTORY
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.failpoints import Action
 from harness.wait import wait_until
 from library.binding import Code, Handle
 from library.forked_call import call_in_child, start_child
@@ -25,11 +26,17 @@ def attach_and_write(server):
         return handle.try_write(0, 1)
 
 
-def test_fork_waits_until_the_library_of_the_server_is_loaded(file_system, create_server, tmp_path):
+def install_other_layout(server, file_system, directory):
+    """Returns the path of its library, which is on `file_system`."""
     library_path = shutil.copy(OTHER_DIRECTORY / "libpagepool.so.0", file_system.mount_directory)
-    (tmp_path / "libpagepool.so.0").symlink_to(library_path)
+    (directory / "libpagepool.so.0").symlink_to(library_path)
+    server.binary = shutil.copy(OTHER_DIRECTORY / "pagepool", directory)
+    return library_path
+
+
+def test_fork_waits_until_the_library_of_the_server_is_loaded(file_system, create_server, tmp_path):
     server = create_server()
-    server.binary = shutil.copy(OTHER_DIRECTORY / "pagepool", tmp_path)
+    library_path = install_other_layout(server, file_system, tmp_path)
     server.start()
     rule = file_system.add_rule("read", "*.so.0", "delay", 1000)
 
@@ -78,9 +85,6 @@ def list_descriptors():
     return {int(name) for name in names if os.path.lexists(f"/proc/self/fd/{name}")}
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="each loaded library has its own guard records"
-)
 def test_previous_library_does_not_close_the_descriptors_of_the_current_one(server):
     def count_closed_descriptors(pipe):
         own_descriptors = list_descriptors()
@@ -102,13 +106,9 @@ def test_previous_library_does_not_close_the_descriptors_of_the_current_one(serv
         upgrade_server(server)
         pipe.send("upgraded")
         closed_count = pipe.recv()
-    with mark_bug_assertion():
-        assert closed_count == 0
+    assert closed_count == 0
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a start cannot read the LSNs of another layout"
-)
 def test_child_confirms_an_inherited_write_after_an_upgrade(server):
     with Handle(server.socket_path) as handle:
         handle.call_function("set_commit_mode", 1)
@@ -116,5 +116,65 @@ def test_child_confirms_an_inherited_write_after_an_upgrade(server):
         upgrade_server(server)
         result = call_in_child(lambda: handle.try_call("flush_writes"))
         handle.call_function("flush_writes")
-    with mark_bug_assertion():
-        assert result == Code.OK
+    assert result == Code.OK
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize(("name", "is_logged"), [("after_record", False), ("after_write", True)])
+def test_child_learns_whether_a_crash_lost_an_inherited_write(
+    start_server, name, is_logged, is_upgraded
+):
+    server = start_server(failpoints=True, stall_timeout="1h")
+    with Handle(server.socket_path) as handle:
+        handle.call_function("set_commit_mode", 1)
+        rule = server.failpoints.arm(f"wal_writer.{name}", Action.STOP, count=10**6)
+        handle.write_pages([0], 1)
+        wait_until(lambda: rule.fire_count != 0, name)
+        server.kill()
+        rule.action = Action.DISARMED
+        if is_upgraded:
+            server.binary = OTHER_DIRECTORY / "pagepool"
+        server.start()
+        result = call_in_child(lambda: handle.try_call("flush_writes"))
+        assert result == (Code.OK if is_logged else Code.OUTCOME_UNKNOWN)
+        assert handle.read_pages([0]).has_sequence(1) == is_logged
+
+
+@pytest.mark.parametrize("expected", [Code.TIMEOUT, Code.INTERRUPTED])
+def test_call_limit_continues_in_the_library_of_the_server(
+    file_system, create_server, tmp_path, expected
+):
+    server = create_server(stall_timeout="1h").start()
+
+    def write_after_upgrade(pipe):
+        with Handle(server.socket_path) as handle:
+            # A symbol lookup would wait for dlopen.
+            handle.call_function("interrupt_call")
+            if expected == Code.TIMEOUT:
+                handle.call_function("set_call_timeout", 500)
+
+            def interrupt_call():
+                pipe.recv()
+                if expected == Code.INTERRUPTED:
+                    handle.call_function("interrupt_call")
+                else:
+                    time.sleep(0.5)
+                pipe.send("ended")
+
+            pipe.send("attached")
+            pipe.recv()
+            threading.Thread(target=interrupt_call).start()
+            pipe.send(handle.try_write(0, 1))
+
+    with start_child(write_after_upgrade) as (_, pipe):
+        pipe.recv()
+        install_other_layout(server, file_system, tmp_path)
+        server.restart()
+        rule = file_system.add_rule("read", "*.so.0", "delay", 60_000)
+        pipe.send("upgraded")
+        rule.wait_until_fired()
+        pipe.send("loading")
+        pipe.recv()
+        rule.remove()
+        assert pipe.recv() == expected
+    assert not any(server.execute_command("GET", "main:0"))
