@@ -213,9 +213,11 @@ const CatalogEntry* Catalog::find_volume(std::string_view name) const {
 }
 
 void Catalog::apply_record(const VolumeRecord& record, Lsn lsn) {
-  replayed_truncations_.add_truncation(
-      {lsn, get_volume_index(record.id), record.count_retained_pages()});
+  const Truncation truncation{lsn, get_volume_index(record.id), record.count_retained_pages()};
+  replayed_truncations_.add_truncation(truncation);
   change_entry(record);
+  if (record.frees_space() && stored_page_counts_.contains(truncation.volume_index))
+    unstored_truncations_.push_back(truncation);
 }
 
 void Catalog::change_entry(const VolumeRecord& record) {

@@ -67,6 +67,10 @@ class Catalog {
   [[nodiscard]] const TruncationSet& get_replayed_truncations() const {
     return replayed_truncations_;
   }
+  // Returns those of them that the stored entries do not include yet, in LSN order.
+  [[nodiscard]] std::span<const Truncation> get_unstored_truncations() const {
+    return unstored_truncations_;
+  }
   // Returns the entries that those two methods have changed.
   [[nodiscard]] std::vector<CatalogEntry> list_replayed_entries() const;
   // Returns the number of pages for which the files of the volume are valid. Each later page is
@@ -118,6 +122,7 @@ class Catalog {
   std::vector<BlockCopy> stale_blocks_;   // Repaired from back to front.
   bool is_synced_ = false;                // A predecessor may have left a write unsynced.
   TruncationSet replayed_truncations_;
+  std::vector<Truncation> unstored_truncations_;
   std::map<std::uint32_t, std::uint32_t> stored_page_counts_;  // By index of a replayed entry.
 };
 

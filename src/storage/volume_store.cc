@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
+#include "storage/group_file.h"
 #include "storage/manifest.h"
 
 namespace pagepool {
@@ -76,7 +77,11 @@ Status VolumeStore::store_replayed_entries(const Catalog& replayed) {
   }
   PAGEPOOL_TRY(sync_directory(paths_.get_volume_directory()));
   if (!records.empty()) PAGEPOOL_FAILPOINT("volume_store.before_replayed_entries");
-  return catalog_.store_records(records);
+  PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths_));
+  PAGEPOOL_ASSIGN(const bool is_member, is_member_directory(paths_));
+  // A member's copy can undo a truncation, after which its mark would void current pages.
+  if (is_member || manifest.spare.run_count == 0) return catalog_.store_records(records);
+  return catalog_.store_records(records, replayed.get_unstored_truncations());
 }
 
 Status VolumeStore::initialize_files(VolumeId volume_id, std::uint32_t retained_page_count,

@@ -182,7 +182,8 @@ def test_salvage_uses_the_log_below_its_own_directory(create_server, is_copied):
         assert read_write_ids(server.start().connect(), [0]) == [1]
 
 
-def test_salvage_keeps_a_truncation_of_pages_in_a_sorted_run(start_server):
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_salvage_keeps_a_truncation_of_pages_in_a_sorted_run(start_server, is_replayed):
     server = start_server(**SMALL_LOG_OPTIONS, **SPILLING_OPTIONS)
     write_pages(server.connect(), range(0, 1000, 10))
     wait_for_runs(server)
@@ -190,6 +191,8 @@ def test_salvage_keeps_a_truncation_of_pages_in_a_sorted_run(start_server):
     server.restart()
     for size in ("4MiB", "9MiB"):
         server.execute_command("VOLUME.RESIZE", "main", size)
+    if is_replayed:
+        server.restart(kill=True)
     catalog_path = server.data_directory / "catalog.0"
     wait_until(
         lambda: struct.unpack_from("<I", catalog_path.read_bytes(), 24) == (1152,), "the catalog"
