@@ -22,10 +22,9 @@ Nothing read `NAME.saved`, and outside the log only checkpoints recorded how far
 An older `spare`, `spare_index` or volume file fails its checksums or its file version, and an older manifest only repeats a part
 of the log, or is refused. The [catalog](bug-older-catalog-deletes-volumes.md) had the same bug.
 
-Still undetected without a witness file: a log that is rolled back after a crash to a point after the last checkpoint. Detecting
-that in every case needs a synced write to a second disk for each batch.
+A log that is rolled back after a crash, or replaced just before one, is refused by the
+[host witness](bug-rolled-back-directory-serves-old-pages.md), within its limits.
 
 ## Test
 
-`tests/e2e/test_older_files.py`. `test_rollback_after_a_crash_gives_no_stale_page` in `tests/fault/test_damaged_log_end.py` is an
-expected failure.
+`tests/e2e/test_older_files.py` and `tests/e2e/test_host_witness.py`.

@@ -1,25 +1,34 @@
-# A rolled-back directory serves old pages (open)
+# A rolled-back directory served old pages
 
 Found by an independent test of the stated limits.
 
 ## Symptom
 
-Without `--witness-file`, a snapshot of the whole data directory starts and serves its pages.
+Without `--witness-file`, a snapshot of the whole data directory started and served its pages. With it, so did a snapshot of the
+last 500 ms, or any snapshot once that file was missing.
 
 ## Cause
 
-The snapshot is consistent.
+The snapshot is consistent, and nothing outside it knew better.
 
 ## Fix
 
-None is possible inside the directory. After a rollback of the disk, the start has exactly the input of the correct start that
-followed the snapshot, inode numbers and times included. It must accept one, so it accepts both. A rollback by copying files
-changes their times, but so does every permitted move or copy.
+Every single instance now has a host witness, keyed by user, instance and path. The `wal_writer` stores each batch's end in a mapped
+file in `/dev/shm` before it publishes the batch, which costs one store. The `file_monitor` copies it to `/var/tmp` for reboots.
+A deliberate rollback now needs those files removed.
 
-The state must therefore be on storage that the rollback spares, which only the operator can name. The packaged unit does so by
-default. A default for the plain command, such as the user's home directory, was rejected: it can be missing, read-only or part of
-the same snapshot, and it would refuse each new instance at a reused path.
+| Rejected | Why |
+|---|---|
+| The old control segment | It ends with its last attached process, and the rollback replaces the file that names it |
+| Mapping the file in `/var/tmp` | A store can wait for that disk |
+| A default `--witness-file` | It keeps the 500 ms, and refuses each new instance at a reused path |
+| A key without the path | It refuses every copy |
+| A witness for members | One with an old disk must start, so that it can copy |
+
+Still open: a rollback that includes the host's `/var/tmp` and `/dev/shm`, or a start on another host, without a surviving
+`--witness-file`. No fix is possible: that start has exactly the input of the correct start that followed the snapshot. After a power
+loss the copy can lack what the kernel had not written back; closing that needs a synced write to a second disk for each batch.
 
 ## Test
 
-`test_rollback_after_a_crash_gives_no_stale_page` in `tests/fault/test_damaged_log_end.py` is an expected failure.
+`tests/e2e/test_host_witness.py`. `test_rollback_of_the_host_too_gives_no_stale_page` is an expected failure.

@@ -51,6 +51,8 @@ class Backup {
   Result<VolumeSummary> copy_instance() {
     PAGEPOOL_ASSIGN(pipeline_, IoPipeline::create());
     PAGEPOOL_ASSIGN(copy_lsn_, read_copy_lsn(source_));
+    PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn,
+                    check_host_witness(source_, follower_.get_manifest().instance));
     while (true) {
       PAGEPOOL_ASSIGN(catalog_, read_catalog());
       is_overrun_ = false;
@@ -59,6 +61,9 @@ class Backup {
       if (!is_overrun_) PAGEPOOL_TRY(copy_volumes());
       if (!is_overrun_) PAGEPOOL_TRY(follower_.find_durable_lsn());
       if (!is_overrun_) PAGEPOOL_TRY(follow_log());
+      // Only now, because the follower repairs no batch that it knows to be durable.
+      follower_.raise_durable_lsn(acknowledged_lsn);
+      if (!is_overrun_ && follower_.get_next_lsn() < acknowledged_lsn) PAGEPOOL_TRY(follow_log());
       if (!is_overrun_) PAGEPOOL_TRY(confirm_last_batches());
       if (!is_overrun_) return commit_backup();
     }

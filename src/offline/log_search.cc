@@ -195,6 +195,9 @@ LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
     log.has_format_1_batches |= header.format_version == kFormatVersion;
     if (header.next_lsn == first_lsn) log.predecessor_checksum = batches[batch_index].checksum;
     if (header.lsn < first_lsn) continue;
+    // As in recovery, other proof that the last batches were durable does not prevent their repair.
+    if (header.lsn >= logged_durable_lsn && header.lsn < durable_lsn)
+      std::ignore = ring.verify_stored_images(header);
     if (is_adoption_batch(batches, batch_index)) log.adoption_lsns.push_back(header.lsn);
     if (header.volume_record) log.volume_records.emplace(header.lsn, *header.volume_record);
     if (header.lsn > log.end_lsn) log.gaps.push_back({log.end_lsn, header.lsn});

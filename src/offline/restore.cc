@@ -9,6 +9,7 @@
 #include "platform/text_file.h"
 #include "recovery/directory_copy.h"
 #include "recovery/instance_id.h"
+#include "recovery/replaced_files.h"
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
 #include "storage/volume_store.h"
@@ -134,6 +135,7 @@ Status finish_restore(const DataPaths& paths, const Manifest& manifest) {
                       "{}; '{}' has the restored pages, so keep it and repeat the command",
                       stored.error().message, paths.data_directory);
   }
+  PAGEPOOL_TRY(remove_host_witness(make_host_witness_key(paths, manifest.instance)));
   return remove_file(get_restore_request_path(paths));
 }
 

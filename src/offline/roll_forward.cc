@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kSurvivingLogLockTimeout = std::chrono::seconds(5);
 
 std::vector<std::string> list_missing_ranges(const SurvivingLog& log, const BackupRecord& backup,
-                                             const WitnessRecord& witness) {
+                                             std::uint64_t witnessed_epoch) {
   std::vector<std::string> ranges;
   std::ranges::transform(log.remainder.gaps, std::back_inserter(ranges), format_lsn_range);
   const std::uint64_t epoch = log.ring.instance.start_epoch;
@@ -25,7 +25,7 @@ std::vector<std::string> list_missing_ranges(const SurvivingLog& log, const Back
   if (log.remainder.has_unreadable_end) {
     ranges.push_back(fmt::format("from lsn={} on, if there were any, because of read errors",
                                  log.remainder.end_lsn));
-  } else if (!reaches_backup || epoch < std::max(backup.instance.start_epoch, witness.epoch)) {
+  } else if (!reaches_backup || epoch < std::max(backup.instance.start_epoch, witnessed_epoch)) {
     ranges.push_back(fmt::format("from lsn={} on, if there were any", log.remainder.end_lsn));
   }
   return ranges;
@@ -65,8 +65,10 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
   log.ring.instance.log_block_count = identity->block_count;
   PAGEPOOL_TRY(validate_manifest(path, {log.ring.instance}));
   // The LSN of a later epoch, such as that of an earlier restore, belongs to another log.
-  log.remainder =
-      search_log(log.ring, backup.lsn, witness.epoch <= identity->epoch ? witness.durable_lsn : 0);
+  Lsn durable_lsn = witness.epoch <= identity->epoch ? witness.durable_lsn : 0;
+  const auto host = read_host_witness(make_host_witness_key(paths, backup.instance)).record;
+  if (host.epoch == identity->epoch) durable_lsn = std::max(durable_lsn, host.acknowledged_lsn);
+  log.remainder = search_log(log.ring, backup.lsn, durable_lsn);
   if (const std::uint32_t checksum = log.remainder.predecessor_checksum;
       checksum != 0 && backup.last_header_checksum != 0 &&
       checksum != backup.last_header_checksum) {
@@ -76,7 +78,7 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
                     backup.lsn));
   }
   log.ring.instance.start_epoch = identity->epoch;
-  log.missing_ranges = list_missing_ranges(log, backup, witness);
+  log.missing_ranges = list_missing_ranges(log, backup, std::max(witness.epoch, host.epoch));
   return log;
 }
 

@@ -79,7 +79,9 @@ class VolumeSalvage {
   }
 
   // Chooses between the pages file and `log` for each page, and reports those that neither has.
-  Result<VolumeSummary> verify_volumes(const LogRemainder& log) {
+  // The images at `repairable_lsns` count as intact.
+  Result<VolumeSummary> verify_volumes(const LogRemainder& log,
+                                       const std::set<Lsn>& repairable_lsns) {
     VolumeSummary summary =
         summarize_volumes(volumes_, log.gaps.empty() ? log.end_lsn : log.gaps.front().first_lsn);
     std::uint64_t completed_page_count = 0;
@@ -106,7 +108,7 @@ class VolumeSalvage {
       }
     }
     for (const CatalogEntry& volume : volumes_) {
-      PAGEPOOL_TRY(discard_damaged_images(volume, mismatched_pages));
+      PAGEPOOL_TRY(discard_damaged_images(volume, repairable_lsns, mismatched_pages));
       summary.damaged_page_count += report_unverified_pages(volume, mismatched_pages);
     }
     return summary;
@@ -153,11 +155,13 @@ class VolumeSalvage {
   }
 
   // A page whose newest image is damaged is outdated, unless the volume has the same bytes.
-  Status discard_damaged_images(const CatalogEntry& volume, std::set<PageKey>& mismatched_pages) {
+  Status discard_damaged_images(const CatalogEntry& volume, const std::set<Lsn>& repairable_lsns,
+                                std::set<PageKey>& mismatched_pages) {
     const std::span<PageVersion> stored = stored_versions_.get_versions(volume);
     const std::span<PageVersion> logged = logged_versions_.get_versions(volume);
     return reader_.read_logged_pages(logged, [&](const PageChunk& chunk) {
       for (const std::uint32_t page_number : chunk.damaged_page_numbers) {
+        if (repairable_lsns.contains(logged[page_number].lsn)) continue;
         const PageVersion lost = std::exchange(logged[page_number], {});
         PageVersion& version = stored[page_number];
         recorded_lsns_[{volume.id, page_number}] = lost.lsn;
@@ -251,13 +255,15 @@ class VolumeSalvage {
 };
 
 // Returns whether a start would find a page without a valid checksum record.
-Result<bool> try_recovery(const DataPaths& paths) {
-  PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths));
+Result<bool> try_recovery(const DataPaths& paths, bool is_dry_run) {
+  PAGEPOOL_ASSIGN(const StoppedInstance instance, load_stopped_instance(paths, is_dry_run));
   const Manifest& manifest = instance.manifest;
   PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, manifest.instance.instance_id));
   PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));
   PrivateVersionTable table;
-  PAGEPOOL_TRY(recover_versions(instance.paths, manifest, catalog, runs, table));
+  std::set<Lsn> repairable_lsns;
+  PAGEPOOL_TRY(recover_versions(instance.paths, manifest, catalog, runs, table, IoBackend::kAuto,
+                                is_dry_run ? &repairable_lsns : nullptr));
   return std::ranges::any_of(catalog.list_volumes(), [&](const CatalogEntry& volume) {
     return std::ranges::count(table.get_versions(volume), kDamagedLsn, &PageVersion::lsn) != 0;
   });
@@ -266,7 +272,7 @@ Result<bool> try_recovery(const DataPaths& paths) {
 // Fails unless pages lack their records, or recovery fails for a reason that a salvage removes.
 // Returns whether recovery succeeds.
 Result<bool> check_salvage_is_needed(const SalvageOptions& options) {
-  const Result<bool> lacks_records = try_recovery(options.paths);
+  const Result<bool> lacks_records = try_recovery(options.paths, options.is_dry_run);
   if (lacks_records) {
     if (*lacks_records && (options.keep_unverified_pages || !options.allow_damaged_pages))
       return true;
@@ -395,17 +401,21 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
 
   StoppedInstance instance{paths, manifest};
   PAGEPOOL_ASSIGN(instance.paths.log_directory, find_old_log(paths, record));
-  LogRing ring{.instance = record};
+  std::set<Lsn> repairable_lsns;
+  LogRing ring{.instance = record,
+               .unstored_repair_lsns = options.is_dry_run ? &repairable_lsns : nullptr};
   if (!instance.paths.log_directory.empty()) {
     PAGEPOOL_ASSIGN(ring.file, open_for_direct_reads(instance.paths.get_log_path()));
     if (const auto identity = read_log_identity(instance.paths.get_log_path()))
       ring.header_tag = identity->header_tag;
   }
   PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load_remainder(paths, manifest));
+  PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn, check_host_witness(paths, record));
   // The log's volume records tell which checksum records are valid, and those can prove that the
   // log is longer.
   LogRemainder log;
-  for (Lsn durable_lsn = std::max(witness.durable_lsn, manifest.get_durable_lsn());
+  for (Lsn durable_lsn =
+           std::max({witness.durable_lsn, acknowledged_lsn, manifest.get_durable_lsn()});
        durable_lsn > log.end_lsn;) {
     log = search_log(ring, manifest.tail_lsn, durable_lsn);
     PAGEPOOL_ASSIGN(const Catalog catalog, replay_catalog(options, record, log, {}));
@@ -414,7 +424,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   PAGEPOOL_ASSIGN(const Catalog catalog, replay_catalog(options, record, log, observer));
   VolumeSalvage salvage(instance, catalog, observer);
   PAGEPOOL_TRY(salvage.load_records(runs));
-  PAGEPOOL_ASSIGN(VolumeSummary summary, salvage.verify_volumes(log));
+  PAGEPOOL_ASSIGN(VolumeSummary summary, salvage.verify_volumes(log, repairable_lsns));
   const bool has_all_runs = runs.get_entries().size() == manifest.spare.run_count;
   if (!has_all_runs) {
     observer.report_note(fmt::format(

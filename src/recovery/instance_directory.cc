@@ -115,14 +115,19 @@ Status remove_all_volume_files(const DataPaths& paths) {
 }
 
 // A staged log becomes the log when the manifest commits its epoch. Any other is left over.
-Status resolve_staged_log(StoppedInstance& instance) {
+Status resolve_staged_log(StoppedInstance& instance, bool is_dry_run) {
   const std::string log_path = instance.paths.get_log_path();
   const InstanceRecord& record = instance.manifest.instance;
   const Result<LogIdentity> staged = read_log_identity(get_staging_path(log_path));
   if (!staged && staged.error().code == ErrorCode::kNotFound) return {};
   if (staged && staged->instance_id == record.instance_id && staged->epoch == record.start_epoch) {
-    return commit_staged_log(instance);
+    if (!is_dry_run) return commit_staged_log(instance);
+    return make_error(ErrorCode::kConflict,
+                      "an interrupted command has left the current log as '{}'; run 'pagepool "
+                      "verify' or start the server, which completes that command",
+                      get_staging_path(log_path));
   }
+  if (is_dry_run) return {};
   // After a read error, the staged file could be the only log.
   return check_log_file(log_path, record) ? remove_file(get_staging_path(log_path)) : Status();
 }
@@ -239,7 +244,7 @@ Status create_instance(DataPaths paths, Manifest manifest,
   return commit_staged_file(paths.get_log_path());
 }
 
-Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
+Result<StoppedInstance> load_stopped_instance(const DataPaths& paths, bool is_dry_run) {
   PAGEPOOL_TRY(wait_for_manifest_writers(paths));
   PAGEPOOL_TRY(check_file_is_not_saved(paths.get_manifest_path()));
   StoppedInstance instance{paths};
@@ -252,7 +257,7 @@ Result<StoppedInstance> load_stopped_instance(const DataPaths& paths) {
   const bool is_recorded_log_shared = !check_log_is_unshared(instance.paths);
   if (!is_recorded_log_shared) {
     PAGEPOOL_TRY(check_file_is_not_saved(instance.paths.get_log_path()));
-    PAGEPOOL_TRY(resolve_staged_log(instance));
+    PAGEPOOL_TRY(resolve_staged_log(instance, is_dry_run));
   }
   DataPaths requested = paths;
   if (requested.log_directory.empty() || !check_log_file(requested.get_log_path(), record)) {

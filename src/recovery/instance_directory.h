@@ -50,8 +50,8 @@ struct StoppedInstance {
 
 // Reads the manifest of a locked directory and finds the log, in paths.log_directory or else where
 // the manifest says. Refuses the log of another data directory. Waits for the I/O of dead processes
-// to both, and makes it durable.
-Result<StoppedInstance> load_stopped_instance(const DataPaths& paths);
+// to both, and makes it durable. With `is_dry_run`, it neither commits nor removes a staged log.
+Result<StoppedInstance> load_stopped_instance(const DataPaths& paths, bool is_dry_run = false);
 
 // The directory's owner controls record.log_directory. Fails if root would follow it to a log that
 // is not that user's, unless it is paths.log_directory.

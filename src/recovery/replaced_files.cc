@@ -41,6 +41,27 @@ Status persist_progress(const DataPaths& paths, const SharedState& shared) {
                                  {get_acknowledged_lsn(shared.header->log)});
 }
 
+HostWitnessKey make_host_witness_key(const DataPaths& paths, const InstanceRecord& instance) {
+  return {paths.data_directory, format_instance_id(instance.instance_id)};
+}
+
+Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance,
+                               Lsn end_lsn) {
+  const auto [record, witness_paths] = read_host_witness(make_host_witness_key(paths, instance));
+  if (record.epoch < instance.start_epoch) return 0;
+  if (record.epoch == instance.start_epoch && record.acknowledged_lsn <= end_lsn)
+    return record.acknowledged_lsn;
+  const std::string reason =
+      record.epoch > instance.start_epoch
+          ? fmt::format("it is an older copy with epoch={}", instance.start_epoch)
+          : fmt::format("its log ends at lsn={}, after damage or as an older copy", end_lsn);
+  return make_error(ErrorCode::kCorruption,
+                    "this host has served '{}' up to epoch={} lsn={}, but {}; put the current "
+                    "files back or restore a backup; to accept stale pages, remove '{}'",
+                    paths.data_directory, record.epoch, record.acknowledged_lsn, reason,
+                    fmt::join(witness_paths, "' and '"));
+}
+
 Status check_catalog_is_current(const DataPaths& paths, const Manifest& manifest,
                                 const Catalog& catalog) {
   if (catalog.count_updates() >= manifest.progress.catalog_update_count) return {};

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "layout/shared_state.h"
+#include "platform/host_witness.h"
 #include "storage/catalog.h"
 #include "storage/manifest.h"
 
@@ -27,5 +28,13 @@ Status persist_progress(const DataPaths& paths, const SharedState& shared);
 // Fails if `catalog`, which was read after `manifest`, is an older copy.
 Status check_catalog_is_current(const DataPaths& paths, const Manifest& manifest,
                                 const Catalog& catalog);
+
+[[nodiscard]] HostWitnessKey make_host_witness_key(const DataPaths& paths,
+                                                   const InstanceRecord& instance);
+
+// Returns the end of the batches that this host acknowledged in instance.start_epoch, or 0 if it is
+// unknown. Fails if that exceeds `end_lsn`, or if the host has run a later epoch at this path.
+Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance,
+                               Lsn end_lsn = UINT64_MAX);
 
 }  // namespace pagepool

@@ -13,10 +13,13 @@ namespace pagepool {
 namespace {
 
 // Returns the LSN of the first batch at or above log.durable_lsn that has a torn image, or the end.
-Result<Lsn> find_torn_tail(const LogRing& ring, const LogScan& log) {
+// A batch below `acknowledged_lsn` is repaired if possible, and is otherwise corrupt, not torn.
+Result<Lsn> find_torn_tail(const LogRing& ring, const LogScan& log, Lsn acknowledged_lsn = 0) {
   for (const auto& [header, checksum] : log.batches) {
     if (header.lsn < log.durable_lsn) continue;
-    PAGEPOOL_ASSIGN(const bool is_intact, ring.verify_stored_images(header));
+    Result<bool> verified = ring.verify_stored_images(header);
+    if (header.lsn < acknowledged_lsn) continue;
+    PAGEPOOL_ASSIGN(const bool is_intact, std::move(verified));
     if (!is_intact) return header.lsn;
   }
   return log.end_lsn;
@@ -102,13 +105,16 @@ Status discard_torn_tail(const LogRing& ring, Lsn replayed_lsn, LogScan& log) {
 }  // namespace
 
 Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifest, Catalog& catalog,
-                                 const StoredRuns& runs, VersionTable& table,
-                                 IoBackend io_backend) {
+                                 const StoredRuns& runs, VersionTable& table, IoBackend io_backend,
+                                 std::set<Lsn>* unstored_repair_lsns) {
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create(io_backend));
   PAGEPOOL_TRY(check_catalog_is_current(paths, manifest, catalog));
-  PAGEPOOL_ASSIGN(const LogRing ring, LogRing::open_file(paths.get_log_path(), manifest.instance));
+  PAGEPOOL_ASSIGN(LogRing ring, LogRing::open_file(paths.get_log_path(), manifest.instance));
+  ring.unstored_repair_lsns = unstored_repair_lsns;
   PAGEPOOL_ASSIGN(LogScan log, read_log(paths, manifest, ring, pipeline));
-  PAGEPOOL_ASSIGN(const Lsn replayed_lsn, find_torn_tail(ring, log));
+  PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn,
+                  check_host_witness(paths, manifest.instance, log.end_lsn));
+  PAGEPOOL_ASSIGN(const Lsn replayed_lsn, find_torn_tail(ring, log, acknowledged_lsn));
   for (const auto& [header, checksum] : log.batches) {
     if (header.volume_record && header.lsn < replayed_lsn)
       catalog.apply_record(*header.volume_record, header.lsn);

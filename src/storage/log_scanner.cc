@@ -271,6 +271,10 @@ Result<bool> LogRing::verify_stored_images(const BatchHeader& header) const {
   const std::optional<std::size_t> page_index = repair_image(header, blocks.get_bytes());
   if (!page_index) return false;
   const Lsn lsn = get_image_lsn(header, *page_index, instance.page_size_bytes);
+  if (unstored_repair_lsns != nullptr) {
+    unstored_repair_lsns->insert(lsn);
+    return true;
+  }
   PAGEPOOL_ASSIGN(const File writable, File::open_path(file->get_path(), O_RDWR | O_DIRECT));
   PAGEPOOL_TRY(write_durably(writable, get_offset_bytes(lsn),
                              get_image(header, *page_index, blocks.get_bytes())));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -51,6 +52,8 @@ struct LogRing {
   SharedFile file;
   InstanceRecord instance;
   HeaderTag header_tag;
+  // If not null, it receives the LSNs of the restorable images, and none is written back.
+  std::set<Lsn>* unstored_repair_lsns = nullptr;
 };
 
 struct LogScan {

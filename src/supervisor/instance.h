@@ -3,6 +3,7 @@
 #include <array>
 
 #include "access/page_files.h"
+#include "platform/host_witness.h"
 #include "registry/waker.h"
 #include "server/socket_pair.h"
 #include "supervisor/instance_memory.h"
@@ -30,6 +31,7 @@ struct RunningInstance {
   SocketPair peer_sockets;
   std::vector<File> start_token_locks;
   GroupOptions group;
+  HostWitness host_witness;
 };
 
 // Opens or creates the data directory, allocates the pool and recovers.

@@ -71,13 +71,15 @@ Result<std::unique_ptr<Service>> create_member_replicator(Participant& participa
 }
 
 ProcessDefinition define_file_monitor(const RunningInstance& instance, const Listeners& listeners) {
-  return {
-      kFileMonitorName, add_table_descriptors(instance, instance.storage.list_writer_descriptors()),
-      [&, baseline = record_file_baseline(instance.storage, instance.shared)]() -> Status {
-        PAGEPOOL_TRY(baseline);
-        PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
-        run_file_monitor(instance.storage, *baseline, listeners.socket_files, control.get_state());
-      }};
+  std::vector<int> descriptors = instance.storage.list_writer_descriptors();
+  descriptors.push_back(instance.host_witness.get_copy_descriptor());
+  return {kFileMonitorName, add_table_descriptors(instance, std::move(descriptors)),
+          [&, baseline = record_file_baseline(instance.storage, instance.shared)]() -> Status {
+            PAGEPOOL_TRY(baseline);
+            PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
+            run_file_monitor(instance.storage, *baseline, listeners.socket_files,
+                             control.get_state(), instance.host_witness);
+          }};
 }
 
 }  // namespace
@@ -88,7 +90,7 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
        raise_wal_writer_priority();
        request_short_time_slice();
        return create_wal_writer(participant, waker, instance.storage.paths,
-                                instance.storage.header_tag);
+                                instance.storage.header_tag, instance.host_witness);
      },
      ProcessKind::kWalWriter,
      [](const SharedState& shared) {

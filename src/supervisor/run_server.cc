@@ -4,6 +4,7 @@
 #include "platform/wait.h"
 #include "recovery/borrowed_log_space.h"
 #include "recovery/instance_directory.h"
+#include "recovery/replaced_files.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/orphaned_processes.h"
 #include "supervisor/process_control.h"
@@ -52,6 +53,20 @@ void log_readiness(const ServerOptions& options, const Listeners& listeners,
            format_size(size.extent_count * kExtentSizeBytes), options.worker_count);
 }
 
+// A member has no host witness: it may return with an older disk, and then follows its group.
+Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
+  PAGEPOOL_ASSIGN(RunningInstance instance, start_instance(options));
+  const InstanceRecord& record = instance.storage.record;
+  const HostWitnessKey key = make_host_witness_key(instance.storage.paths, record);
+  if (instance.shared.get_config().is_group_member) {
+    PAGEPOOL_TRY(remove_host_witness(key));
+  } else {
+    instance.host_witness =
+        HostWitness::create(key, {record.start_epoch, instance.shared.header->log.recovered_lsn});
+  }
+  return instance;
+}
+
 }  // namespace
 
 Status run_server(ServerOptions options) {
@@ -76,7 +91,7 @@ Status run_server(ServerOptions options) {
   }
   PAGEPOOL_TRY(listeners.open_outside_data_directory(options));
   PAGEPOOL_ASSIGN(LogPipe log_pipe, LogPipe::create());
-  PAGEPOOL_ASSIGN(const RunningInstance instance, start_instance(options));
+  PAGEPOOL_ASSIGN(const RunningInstance instance, start_witnessed_instance(options));
   restart_lock.reset();
   if (predecessor && predecessor->memory_holder_pid != 0)
     send_kill_signal(predecessor->memory_holder_pid);
@@ -110,7 +125,10 @@ Status run_server(ServerOptions options) {
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
   }
   std::optional<Handover>& handover = supervisor.get_handover();
-  if (!handover) return supervisor.get_result();
+  if (!handover) {
+    instance.host_witness.remove_mapped_file();
+    return supervisor.get_result();
+  }
   handover->log_descriptor = log_pipe.write_end.get();
   const Result<File> lock = lock_directory_for_restart(instance.storage.paths);
   if (lock) handover->restart_lock_descriptor = lock->get_descriptor();

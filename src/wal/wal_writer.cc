@@ -28,11 +28,12 @@ constexpr Duration kRateInterval = std::chrono::seconds(1);
 class WalWriter final : public Service {
  public:
   WalWriter(Participant& participant, Waker& waker, File log_file, std::unique_ptr<IoEngine> engine,
-            HeaderTag header_tag)
+            HeaderTag header_tag, const HostWitness& host_witness)
       : shared_(participant.get_shared_state()),
         log_(shared_.header->log),
         log_block_count_(shared_.get_config().log_block_count),
         waker_(waker),
+        host_witness_(host_witness),
         builder_(shared_),
         publisher_(shared_, waker),
         encoder_(participant, header_tag),
@@ -211,6 +212,8 @@ class WalWriter final : public Service {
         gate_.count_publishable_batches(log_.durable_batch_count.load());
     for (std::uint64_t number = log_.published_batch_count.load(); number < durable_count;) {
       const BatchRecord& batch = get_batch_record(log_, number);
+      if (batch.write_count != 0 || batch.volume_record_number != 0)
+        host_witness_.store_acknowledged_lsn(batch.next_lsn);
       log_.durable_lsn.store_release(batch.next_lsn);
       builder_.forget_batch(batch);
       const bool is_committed = gate_.is_committed(number);
@@ -470,6 +473,7 @@ class WalWriter final : public Service {
   LogState& log_;
   std::uint64_t log_block_count_;
   Waker& waker_;
+  const HostWitness& host_witness_;
   GroupGate gate_{shared_, waker_};
   BatchBuilder builder_;
   OrderingListOwner list_{shared_};
@@ -493,7 +497,8 @@ class WalWriter final : public Service {
 }  // namespace
 
 Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Waker& waker,
-                                                   const DataPaths& paths, HeaderTag header_tag) {
+                                                   const DataPaths& paths, HeaderTag header_tag,
+                                                   const HostWitness& host_witness) {
   PAGEPOOL_ASSIGN(File log_file, File::open_path(paths.get_log_path(), O_RDWR | O_DIRECT));
   PAGEPOOL_ASSIGN(const bool is_locked, log_file.try_lock(File::LockMode::kShared));
   if (!is_locked) {
@@ -505,7 +510,7 @@ Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Wak
       auto engine,
       create_io_engine(participant.get_shared_state().get_config().io_backend, kQueueDepth));
   return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine),
-                                     header_tag);
+                                     header_tag, host_witness);
 }
 
 }  // namespace pagepool

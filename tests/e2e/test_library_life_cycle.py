@@ -270,6 +270,7 @@ def test_handle_refuses_a_directory_that_was_rolled_back_in_place(
         volume_id = handle.query_value("open_volume", ctypes.c_uint32, b"lost").value
         server.stop()
         shutil.copytree(snapshot_directory, server.data_directory, dirs_exist_ok=True)
+        server.remove_host_witness()
         server.start().execute_command("VOLUME.CREATE", "new", "1MiB")
         for _ in range(10):  # The log passes its old end.
             server.execute_command("SET", "main:0", ZERO_PAGE)

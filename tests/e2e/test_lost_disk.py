@@ -107,6 +107,7 @@ def test_restore_rolls_forward_across_checkpoints_restarts_and_the_end_of_the_ri
     lose_data_directory(server)
     for lsn in (torn_version + 1, torn_version + 2):  # An empty batch may confirm that write.
         erase_log_block(log_path, lsn)
+    server.remove_host_witness()  # A torn write is never acknowledged.
     old_log = log_path.read_bytes()
 
     assert "missing" not in run_restore().stdout

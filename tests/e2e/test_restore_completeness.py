@@ -117,6 +117,7 @@ def test_log_of_another_history_is_refused(
     server.stop()
     shutil.rmtree(directory)
     (tmp_path / "copy").rename(directory)
+    server.remove_host_witness()
     write_page(2)
     options = lose_data_directory(server)
     result = run_cli("restore", tmp_path / "backup", *options, expected_exit_code=1)

@@ -27,6 +27,7 @@ def test_recovery_discards_a_last_batch_with_a_stale_image(start_server):
     with (server.data_directory / "wal").open("r+b") as log:
         log.seek(log.read().index(new_page))
         log.write(stale_page + bytes(8 * PAGE_SIZE_BYTES))
+    server.remove_host_witness()
 
     assert server.start().connect().get(make_key(0)) == old_page
 

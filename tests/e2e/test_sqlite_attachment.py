@@ -151,6 +151,7 @@ def roll_back_in_place(server, connection, copy_directory):
         connection.execute(f"UPDATE items SET revision = {revision}")
         server.stop()
         subprocess.run(["cp", "--archive", "--no-target-directory", source, target], check=True)
+        server.remove_host_witness()
         server.start()
 
 

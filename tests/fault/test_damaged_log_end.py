@@ -20,7 +20,7 @@ from harness.wait import wait_until
 
 
 def log_last_batch_and_crash(server, page_count):
-    """Emulates a power loss before the next empty batch. Returns the last image's LSN."""
+    """Emulates a crash before the next empty batch. Returns the last image's LSN."""
     log_page(server, page_count - 1, 1)
     server.connect().mset({make_key(page): make_page(page, 2) for page in range(page_count)})
     _, lsn = server.execute_command("PAGE.GET", make_key(page_count - 1))
@@ -44,39 +44,47 @@ def test_flipped_bit_in_the_last_batch_is_repaired(start_server, page_count):
     assert read_write_ids(server.start().connect(), range(page_count)) == page_count * [2]
 
 
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="it stores the parity's repair")
-def test_dry_run_of_salvage_leaves_a_repairable_log_unchanged(start_server):
+@pytest.mark.parametrize("has_host_witness", [False, True])
+def test_dry_run_of_salvage_leaves_a_repairable_log_unchanged(start_server, has_host_witness):
     server = start_server(**SMALL_LOG_OPTIONS)
     log_path = server.data_directory / "wal"
     flip_bit(log_path, get_log_offset(log_last_batch_and_crash(server, 1)) + 5000)
     damaged_bytes = log_path.read_bytes()
-    run_cli("salvage", "--dry-run", "--data-dir", server.data_directory, expected_exit_code=None)
+    (server.data_directory / "wal.new").touch()
+    if not has_host_witness:
+        server.remove_host_witness()
+    arguments = "salvage", "--data-dir", server.data_directory
+    assert "needs no salvage" in run_cli(*arguments, "--dry-run", expected_exit_code=None).stderr
+    next(server.data_directory.glob("volumes/*.checksums")).unlink()
+    report = run_cli(*arguments, "--dry-run", expected_exit_code=None).stdout
     is_unchanged = log_path.read_bytes() == damaged_bytes
-    with mark_bug_assertion():
-        assert is_unchanged
+    assert is_unchanged
+    assert (server.data_directory / "wal.new").exists()
+    assert "unverified pages main:1 to main:1023" in report
+    run_cli(*arguments, "--keep-unverified-pages")
+    assert read_write_ids(server.start().connect(), [0]) == [2]
+
+
+def test_lost_image_block_of_the_last_batch_is_corrupt_after_a_crash(start_server):
+    server = start_server(**SMALL_LOG_OPTIONS)
+    erase_log_blocks(server.data_directory / "wal", log_last_batch_and_crash(server, 2))
+    intact, damaged = read_write_ids(server.start().connect(), [0, 1])
+    assert intact == 2
+    assert "CORRUPT" in str(damaged)
+
+
+def test_lost_header_of_the_last_batch_is_refused_after_a_crash(start_server):
+    server = start_server(**SMALL_LOG_OPTIONS)
+    erase_log_blocks(server.data_directory / "wal", log_last_batch_and_crash(server, 1) - 1)
+    with pytest.raises(ServerExitedError, match="this host has served"):
+        server.start()
 
 
 @pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="it looks like a torn write")
-def test_lost_block_of_the_last_batch_gives_no_stale_page(start_server):
+def test_lost_block_of_the_last_batch_gives_no_stale_page_after_a_power_loss(start_server):
     server = start_server(**SMALL_LOG_OPTIONS)
     erase_log_blocks(server.data_directory / "wal", log_last_batch_and_crash(server, 1))
-    check_page_is_not_stale(server)
-
-
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="only a witness file shows it")
-@pytest.mark.parametrize("pattern", ["wal", "**/*"], ids=["log", "directory"])
-def test_rollback_after_a_crash_gives_no_stale_page(start_server, pattern):
-    server = start_server(**SMALL_LOG_OPTIONS)
-    log_page(server, 0, 1)
-    contents = {
-        path: path.read_bytes()
-        for path in server.data_directory.glob(pattern)
-        if path.is_file() and path.stem != "hot_pages"
-    }
-    log_page(server, 0, 2)
-    server.kill_and_discard_pool()
-    for path, data in contents.items():
-        path.write_bytes(data)
+    server.remove_host_witness()
     check_page_is_not_stale(server)
 
 

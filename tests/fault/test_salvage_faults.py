@@ -128,6 +128,7 @@ def test_restore_reports_an_unreadable_end_of_the_log(
     server.stop()
     shutil.rmtree(server.data_directory)
     erase_log_blocks(server.options["wal_dir"] / "wal", lsn + 3)  # The idle log's empty batch.
+    server.remove_host_witness()
     paths = "--data-dir", server.data_directory, "--wal-dir", server.options["wal_dir"]
     rule = file_system.add_rule(
         "read", "*/wal", "fail_at", get_log_offset(lsn + block_index), count=None

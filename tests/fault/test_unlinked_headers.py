@@ -74,6 +74,7 @@ def test_discarded_batch_hides_no_later_write(server, tmp_path):
     erase_log_blocks(tmp_path / "log/wal", lost_lsn, discarded_lsn - lost_lsn)
     set_header_durable_lsn(tmp_path / "log/wal", discarded_lsn, lost_lsn)
     erase_log_blocks(tmp_path / "log/wal", discarded_lsn + 321)
+    server.remove_host_witness()
 
     with pytest.raises(redis.ResponseError, match="CONFLICT"):  # It logs only a skip of versions.
         server.start().execute_command("PAGE.SET", make_key(0), make_page(0), "IFVERSION", 0)

@@ -5,11 +5,13 @@ import json
 import os
 import socket
 import subprocess
+from pathlib import Path
 
 import psutil
 import redis
 
 from harness.binaries import BUILD_DIRECTORY, FAILPOINT_BUILD_DIRECTORY, run_cli
+from harness.checksum import compute_crc32c
 from harness.failpoints import Failpoints
 from harness.wait import wait_until
 
@@ -129,6 +131,17 @@ class Server:
         self.kill()
         (self.data_directory / "segment").unlink(missing_ok=True)
 
+    def list_host_witness_files(self):
+        directories = "/dev/shm", "/var/tmp"
+        checksum = compute_crc32c(os.fsencode(os.path.realpath(self.data_directory)))
+        pattern = f"pagepool-witness-*-{checksum:08x}"
+        return [path for directory in directories for path in Path(directory).glob(pattern)]
+
+    def remove_host_witness(self):
+        """Lets the next start accept files that lack acknowledged writes, as another host would."""
+        for path in self.list_host_witness_files():
+            path.unlink(missing_ok=True)
+
     def restart(self, kill=False):
         if kill:
             self.kill()
@@ -139,6 +152,7 @@ class Server:
     def close(self):
         if self.process:
             self.kill()
+            self.remove_host_witness()
         if self.failpoints:
             self.failpoints.close()
         self._port_reservation.close()

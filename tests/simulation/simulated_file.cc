@@ -7,6 +7,7 @@
 #include "platform/confined_path.h"
 #include "platform/extent_cache.h"
 #include "platform/file_extents.h"
+#include "platform/host_witness.h"
 #include "platform/pinned_path.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
@@ -184,6 +185,8 @@ Result<FileAttributes> get_file_attributes(const File& file) {
 
 // The simulation has one user, and only the instance changes its files.
 Status copy_file_owner(const FileAttributes& /*reference*/, const File& /*file*/) { return {}; }
+
+StoredHostWitness read_host_witness(const HostWitnessKey& /*key*/) { return {}; }
 
 Status check_recorded_path(const std::string& /*path*/) { return {}; }
 

@@ -317,12 +317,14 @@ Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const Sha
 }
 
 void run_file_monitor(const OpenInstance& storage, const FileBaseline& baseline,
-                      std::span<const PinnedPath> socket_files, const SharedState& shared) {
+                      std::span<const PinnedPath> socket_files, const SharedState& shared,
+                      const HostWitness& host_witness) {
   const auto volume_directory =
       std::ranges::find(storage.pins, storage.paths.get_volume_directory(), &PinnedPath::get_path);
   FileMonitor monitor(storage, baseline, socket_files, shared, volume_directory->get_file());
   while (true) {
     monitor.check_files();
+    std::ignore = host_witness.update_copy();
     sleep_for(kFileCheckInterval);
   }
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "layout/shared_state.h"
+#include "platform/host_witness.h"
 #include "recovery/recovery.h"
 #include "supervisor/file_monitor/truncation_detector.h"
 #include "supervisor/file_monitor/volume_file_checker.h"
@@ -23,9 +24,9 @@ struct FileBaseline {
 
 Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const SharedState& shared);
 
-// Needs storage.list_writer_descriptors().
+// Needs storage.list_writer_descriptors(), and that of `host_witness`, whose copy it updates.
 [[noreturn]] void run_file_monitor(const OpenInstance& storage, const FileBaseline& baseline,
                                    std::span<const PinnedPath> socket_files,
-                                   const SharedState& shared);
+                                   const SharedState& shared, const HostWitness& host_witness);
 
 }  // namespace pagepool

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "platform/atomic.h"
+#include "platform/file.h"
+
+namespace pagepool {
+
+struct HostWitnessKey {
+  std::string data_directory;  // It must exist.
+  std::string instance_id;
+};
+
+struct HostWitnessRecord {
+  std::uint64_t epoch = 0;
+  std::uint64_t acknowledged_lsn = 0;
+};
+
+struct StoredHostWitness {
+  HostWitnessRecord record;  // The newest one, or zeros.
+  std::vector<std::string> paths;
+};
+
+// Records on this host how far the instance at one path has got, in two files that a rollback of
+// the instance's disks spares. The one in /dev/shm is mapped, so that an update is a single store.
+// Its copy in /var/tmp outlasts a reboot. A file that cannot be created is omitted with a warning.
+class HostWitness {
+ public:
+  HostWitness() = default;  // Records nothing.
+
+  // Replaces both files, so a process of an earlier start cannot write them.
+  [[nodiscard]] static HostWitness create(const HostWitnessKey& key, HostWitnessRecord record);
+
+  // Does not block. It works in every child of fork().
+  void store_acknowledged_lsn(std::uint64_t lsn) const {
+    if (mapping_) mapping_->acknowledged_lsn.store_release(lsn);
+  }
+
+  // Writes the copy, without a sync, if it differs. A child needs get_copy_descriptor() for that.
+  Status update_copy() const;
+  // For a clean stop. Removes the file in /dev/shm once the copy is current.
+  void remove_mapped_file() const;
+
+  // Returns -1 without a copy.
+  [[nodiscard]] int get_copy_descriptor() const { return copy_.get_descriptor(); }
+
+ private:
+  struct MappedRecord {
+    std::uint64_t epoch;
+    Atomic<std::uint64_t> acknowledged_lsn;
+  };
+
+  Status map_file(const File& file);
+
+  std::shared_ptr<MappedRecord> mapping_;
+  std::string mapped_path_;
+  File copy_;
+};
+
+// Ignores a file that is unreadable or that another user has created.
+[[nodiscard]] StoredHostWitness read_host_witness(const HostWitnessKey& key);
+
+Status remove_host_witness(const HostWitnessKey& key);
+
+}  // namespace pagepool
