@@ -35,6 +35,7 @@ def test_rollback_is_detected(server, tmp_path, user):
             handle.call_function("check_progress", progress)
         server.stop()
         shutil.copytree(tmp_path / "snapshot", server.data_directory, dirs_exist_ok=True)
+        server.remove_host_witness()
         server.start().execute_command("VOLUME.CREATE", "new", "1MiB")
         for _ in range(10):  # The log passes its old end.
             server.execute_command("SET", "new:0", make_page(0, 1))
