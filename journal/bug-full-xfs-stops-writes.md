@@ -14,8 +14,8 @@ refill.
 
 ## Fix
 
-On XFS, `extent_reserve` holds 36 bytes per page (0.44% with 8 KiB pages). While the disk is full, each checkpointed page frees
-the space of two extents. Waiting for `ENOSPC` was rejected, because writes fail after 1 s of failing checkpoints. Writing zeros
+On XFS, `extent_reserve` holds 36 bytes per page (0.44% with 8 KiB pages). While the disk is full, each new extent frees
+its share. Waiting for `ENOSPC` was rejected, because writes fail after 1 s of failing checkpoints. Writing zeros
 to new volumes would make their creation as slow as a full write.
 
 ## Test

@@ -30,29 +30,26 @@ void DiskBudget::start_sample(std::uint64_t held_bytes, const std::function<void
                               : is_full && now >= resume_time_;
   if (is_full) resume_time_ = now + kFullDiskPause;
   next_sample_ = std::make_shared<Sample>(Sample{held_bytes});
-  std::vector<VolumeId> volume_ids;
+  next_sample_->extent_count = sample_.extent_count;
   if (is_counted) {
     recount_time_ = now + kRecountInterval;
     next_sample_->unreserved_bytes = 0;
-    for (const VolumeSlot& slot : shared_.get_used_volumes()) {
-      if (const VolumeId id = slot.status.load().id; id != 0) volume_ids.push_back(id);
-    }
   }
+  std::vector<VolumeId> volume_ids;
   std::uint64_t page_count = 0;
   for (const VolumeSlot& slot : shared_.get_used_volumes()) {
-    if (const VolumeStatus volume = slot.status.load(); volume.id != 0)
+    if (const VolumeStatus volume = slot.status.load(); volume.id != 0) {
+      volume_ids.push_back(volume.id);
       page_count += volume.page_count;
+    }
   }
-  const std::uint64_t written_page_count =
-      log.checkpointed_page_count.load() - checkpointed_page_count_;
-  checkpointed_page_count_ += written_page_count;
   task_.start(
-      [&paths = paths_, page_count, written_page_count, sample = next_sample_,
-       ids = std::move(volume_ids), has_freed_space = held_bytes < sample_.held_bytes]() -> Status {
+      [&paths = paths_, page_count, is_counted, sample = next_sample_, ids = std::move(volume_ids),
+       has_freed_space = held_bytes < sample_.held_bytes]() -> Status {
         if (has_freed_space) commit_freed_space(paths.data_directory);
         std::ignore = fill_reserve(paths);  // The next sample repeats it.
-        std::ignore = adjust_extent_reserve(paths, page_count, written_page_count);
-        for (const VolumeId id : ids)
+        std::ignore = adjust_extent_reserve(paths, ids, page_count, sample->extent_count);
+        for (const VolumeId id : std::span(ids).first(is_counted ? ids.size() : 0))
           *sample->unreserved_bytes += count_unreserved_bytes(paths.get_pages_path(id)) +
                                        count_unreserved_bytes(paths.get_checksums_path(id));
         for (const std::string& path : {paths.get_spare_path(), paths.get_spare_index_path()})

@@ -39,6 +39,7 @@ class DiskBudget {
     std::uint64_t spare_disk_bytes = 0;
     std::uint64_t available_memory_bytes = 0;
     std::optional<std::uint64_t> unreserved_bytes;  // If it was counted again.
+    std::optional<std::uint64_t> extent_count;      // See adjust_extent_reserve().
   };
 
   const SharedState& shared_;
@@ -46,7 +47,6 @@ class DiskBudget {
   BackgroundTask task_;
   std::shared_ptr<Sample> next_sample_;  // The task's result.
   Sample sample_;
-  std::uint64_t checkpointed_page_count_ = shared_.header->log.checkpointed_page_count.load();
   bool has_failed_ = false;
   TimePoint recount_time_;
   TimePoint resume_time_;  // Nothing is borrowed until then, because a write has lacked space.

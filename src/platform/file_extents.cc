@@ -90,6 +90,12 @@ bool needs_space_for_extents(const File& file) {
   return has_file_system_type(file, XFS_SUPER_MAGIC);
 }
 
+std::uint64_t count_extents(const File& file) {
+  fsxattr attributes{};
+  if (::ioctl(file.get_descriptor(), FS_IOC_FSGETXATTR, &attributes) != 0) return 0;
+  return attributes.fsx_nextents;
+}
+
 bool is_copy_on_write(const File& file) {
   return (get_btrfs_flags(file).value_or(FS_NOCOW_FL) & FS_NOCOW_FL) == 0;
 }

@@ -42,6 +42,8 @@ void commit_freed_space(const std::string& directory_path);
 
 // Whether the first write to an allocated page needs free space for its extent, as on XFS.
 [[nodiscard]] bool needs_space_for_extents(const File& file);
+// Returns the number of extents of a file on XFS, or 0 after an error.
+[[nodiscard]] std::uint64_t count_extents(const File& file);
 // Whether every overwrite needs free disk space, as on btrfs by default.
 [[nodiscard]] bool is_copy_on_write(const File& file);
 // Has an effect only on an empty file.

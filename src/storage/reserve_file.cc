@@ -1,6 +1,7 @@
 #include "storage/reserve_file.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "platform/file_attributes.h"
 #include "platform/file_extents.h"
@@ -20,6 +21,15 @@ bool shrink_file(const std::string& path, std::uint64_t freed_bytes) {
          file->sync_data();
 }
 
+std::uint64_t count_volume_extents(const DataPaths& paths, std::span<const VolumeId> volume_ids) {
+  std::uint64_t extent_count = 0;
+  for (const VolumeId id : volume_ids) {
+    if (const Result<File> file = File::open_path(paths.get_pages_path(id), O_RDONLY))
+      extent_count += count_extents(*file);
+  }
+  return extent_count;
+}
+
 }  // namespace
 
 Status fill_reserve(const DataPaths& paths, int extra_flags) {
@@ -36,8 +46,8 @@ Status fill_reserve(const DataPaths& paths, int extra_flags) {
   return allocate_divisible_range(file, {0, kReserveSizeBytes}, kReserveStepBytes);
 }
 
-Status adjust_extent_reserve(const DataPaths& paths, std::uint64_t page_count,
-                             std::uint64_t written_page_count) {
+Status adjust_extent_reserve(const DataPaths& paths, std::span<const VolumeId> volume_ids,
+                             std::uint64_t page_count, std::optional<std::uint64_t>& extent_count) {
   // A record of 16 bytes in a tree that is at least half full, and its share of the inner nodes.
   constexpr std::uint64_t kBytesPerExtent = 36;
   PAGEPOOL_ASSIGN(const File directory,
@@ -52,9 +62,16 @@ Status adjust_extent_reserve(const DataPaths& paths, std::uint64_t page_count,
   const std::uint64_t size_bytes = std::min(attributes.size_bytes, attributes.allocated_bytes);
   PAGEPOOL_ASSIGN(const DiskSpace space, file.get_disk_space());
   if (size_bytes > target_bytes) return file.set_size(target_bytes);
-  if (space.free_bytes < kReserveSizeBytes && written_page_count != 0)
-    return file.set_size(size_bytes -
-                         std::min(size_bytes, 2 * written_page_count * kBytesPerExtent));
+  const std::optional<std::uint64_t> previous_count = std::exchange(extent_count, std::nullopt);
+  if (space.free_bytes < kReserveSizeBytes && size_bytes != 0) {
+    extent_count = count_volume_extents(paths, volume_ids);
+    // The first count includes the extents from before the disk was full, which need no reserve.
+    const std::uint64_t base_bytes = previous_count ? size_bytes : target_bytes;
+    const std::uint64_t used_bytes =
+        (*extent_count - std::min(*extent_count, previous_count.value_or(0))) * kBytesPerExtent;
+    const std::uint64_t remaining_bytes = base_bytes - std::min(base_bytes, used_bytes);
+    return remaining_bytes < size_bytes ? file.set_size(remaining_bytes) : Status();
+  }
   if (size_bytes == target_bytes || space.free_bytes <= 3 * kReserveSizeBytes) return {};
   return file.allocate_range(
       0, std::min(target_bytes, size_bytes + space.free_bytes - 3 * kReserveSizeBytes));

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <span>
+
 #include "base/units.h"
 #include "platform/file.h"
 #include "storage/data_paths.h"
@@ -19,10 +22,10 @@ Status fill_reserve(const DataPaths& paths, int extra_flags = 0);
 bool shrink_reserve(const DataPaths& paths, std::uint64_t freed_bytes = kReserveStepBytes);
 
 // On XFS, the file `extent_reserve` holds space for the extents into which writes split the
-// `page_count` pages of all volumes. While the disk is full, this frees the space that
-// `written_page_count` pages may have taken from the file system's own small reserve.
-Status adjust_extent_reserve(const DataPaths& paths, std::uint64_t page_count,
-                             std::uint64_t written_page_count);
+// `page_count` pages of `volume_ids`. While the disk is full, this frees the space that new extents
+// have taken from the file system's own small reserve. `extent_count` is the state between calls.
+Status adjust_extent_reserve(const DataPaths& paths, std::span<const VolumeId> volume_ids,
+                             std::uint64_t page_count, std::optional<std::uint64_t>& extent_count);
 
 // Repeats `operation` while it fails for lack of disk space and the reserve has some.
 template <typename Operation>

@@ -1,6 +1,7 @@
 """On a full XFS, writes go on although extents and directory entries need space."""
 
 import itertools
+import time
 
 from harness.log_file import SMALL_LOG_OPTIONS
 from harness.loop_device import mount_image
@@ -34,6 +35,14 @@ def test_checkpoints_on_a_full_disk_free_space_for_their_extents(create_server, 
         needed_bytes = 4 * len(page_numbers) * EXTENT_RECORD_SIZE_BYTES
         wait_until(lambda: get_allocated_bytes(path) <= reserved_bytes - needed_bytes, "free space")
         assert get_allocated_bytes(path) > reserved_bytes - MIB
+        for _ in range(3):  # Rewrites add no extent.
+            write_pages(server.connect(), page_numbers)
+            server.execute_command("POOL.CHECKPOINT")
+        write_pages(server.connect(), range(8192, 16384, 2))
+        server.execute_command("POOL.CHECKPOINT")
+        wait_until(lambda: get_allocated_bytes(path) <= reserved_bytes - 2 * needed_bytes, "space")
+        time.sleep(1.5)  # The server adjusts the file every second.
+        assert get_allocated_bytes(path) > reserved_bytes - 3 * needed_bytes
         server.stop()
 
 

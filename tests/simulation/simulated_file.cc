@@ -143,6 +143,7 @@ ExtentCache::ExtentCache(const File& /*file*/) {}
 bool ExtentCache::may_block(int /*descriptor*/, FileRange /*range*/) const { return false; }
 
 bool needs_space_for_extents(const File& /*file*/) { return false; }
+std::uint64_t count_extents(const File& /*file*/) { return 0; }
 bool is_copy_on_write(const File& /*file*/) { return false; }
 
 void disable_copy_on_write(const File& /*file*/) {}
