@@ -19,7 +19,11 @@ namespace {
 
 constexpr const char* kEntryPointName = "pagepool_get_implementation";
 
-constinit std::mutex load_mutex;
+// A fork() holds `load_mutex` while its other handlers wait, possibly for a mutex of the loading
+// thread.
+constexpr Duration kForkTimeout = std::chrono::seconds(1);
+
+constinit std::timed_mutex load_mutex;
 
 // Such a server could control this process with ptrace(2) too.
 bool is_server_trusted(int socket) {
@@ -71,7 +75,7 @@ Result<const Implementation*> load_server_library(int socket, int descriptor) {
                       "can write, on a file system without nosuid");
   }
   PAGEPOOL_ASSIGN(const std::string path, make_unique_path(descriptor, status));
-  const std::lock_guard lock(load_mutex);
+  const std::unique_lock lock(load_mutex, kForkTimeout);
   void* library = ::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   void* entry_point = library != nullptr ? ::dlsym(library, kEntryPointName) : nullptr;
   if (entry_point == nullptr) {

@@ -178,3 +178,36 @@ def test_call_limit_continues_in_the_library_of_the_server(
         rule.remove()
         assert pipe.recv() == expected
     assert not any(server.execute_command("GET", "main:0"))
+
+
+def test_fork_handler_may_wait_for_a_thread_that_loads_the_library(server):
+    def fork_during_call(pipe):
+        libc = ctypes.CDLL(None)
+        call_lock, is_forking = threading.Lock(), threading.Event()
+
+        @ctypes.CFUNCTYPE(None)
+        def wait_for_call():
+            is_forking.set()
+            call_lock.acquire()
+
+        # The child ends in its handler, which runs before it would need Python's lock.
+        getattr(libc, "__register_atfork")(wait_for_call, None, libc._exit, None)
+        # A copy of the library registers its handlers later, so they run first.
+        library = ctypes.CDLL(
+            shutil.copy(BUILD_DIRECTORY / "libpagepool.so", server.log_path.parent)
+        )
+        handle = ctypes.c_void_p()
+        assert library.pagepool_attach(bytes(server.socket_path), ctypes.byref(handle)) == Code.OK
+        pipe.send("attached")
+        pipe.recv()
+        with call_lock:
+            threading.Thread(target=libc.fork).start()
+            is_forking.wait()
+            pipe.send(library.pagepool_wait_for_writes(handle))
+
+    with start_child(fork_during_call) as (_, pipe):
+        pipe.recv()
+        upgrade_server(server)
+        pipe.send("upgraded")
+        assert pipe.poll(30)
+        assert pipe.recv() == Code.OK
