@@ -247,6 +247,9 @@ Result<bool> RestartController::drain_requests() {
 
 void RestartController::abort_restart(const Error& error) {
   if (shared_.header->restart.stage.exchange(RestartStage::kNone) == RestartStage::kDraining) {
+    // The lease may have ended without the replicator, so requests wait for its renewal.
+    if (GroupState& group = shared_.header->group; group.serving_term.load() != 0)
+      group.resumption_deadline.store_maximum(get_boot_time() + kPrimaryRestartTimeout);
     processes_.suspend_roles(nullptr);
     if (const Status status = acceptor_.watch_listeners(listeners_, options_); !status)
       log_error("cannot accept connections again: {}", status.error().message);
