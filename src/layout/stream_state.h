@@ -68,6 +68,7 @@ struct alignas(64) StreamState {
   // As in the file `lock_epoch`. The supervisor initializes it, and it rises only between this
   // member's terms.
   alignas(64) Atomic<std::uint64_t> stored_lock_epoch;
+  Atomic<std::uint64_t> rollback_epoch;  // Likewise; see read_rollback_epoch().
 
   // Once everything is checkpointed, the checkpointer moves the log's tail here, beyond its head.
   // The wal_writer then moves all LogPositions there too.

@@ -18,11 +18,14 @@ DirectoryId get_root_directory_id() {
 
 ServerProgress ServerProgress::load(const SharedState& shared) {
   const InstanceConfig& config = shared.get_config();
-  return {config.control_segment, config.start_epoch, shared.header->log.published_lsn.load()};
+  return {config.control_segment, config.start_epoch, shared.header->log.published_lsn.load(),
+          shared.header->stream.rollback_epoch.load()};
 }
 
 bool ServerProgress::is_continued_by(const SharedState& shared) const {
   const InstanceConfig& config = shared.get_config();
+  if (start_epoch == 0) return true;
+  if (shared.header->stream.rollback_epoch.load() > rollback_epoch) return false;
   if (config.start_epoch == start_epoch) return config.control_segment == control_segment;
   if (config.start_epoch < start_epoch || shared.header->log.recovered_lsn < durable_lsn)
     return false;
@@ -42,7 +45,8 @@ const StartRecord* ServerProgress::find_start_record(const SharedState& shared) 
 
 Failure AttachTarget::make_other_instance_error() const {
   return make_error(ErrorCode::kProtocol,
-                    "{} now belongs to another instance or to a restored copy, in which this "
+                    "{} now belongs to another instance or to a restored copy, or a forced "
+                    "promotion has discarded its writes, so this "
                     "handle's volume ids and locks are invalid; detach and attach again",
                     socket_path);
 }

@@ -35,6 +35,7 @@ struct ServerProgress {
   SegmentIdentity control_segment{};  // Zeros if the handle comes from release 0.4.0.
   std::uint64_t start_epoch = 0;
   Lsn durable_lsn = 0;
+  std::uint64_t rollback_epoch = 0;  // As in StreamState.
 };
 
 // The part of a handle that a child of fork() keeps. TransferredHandle has it too.

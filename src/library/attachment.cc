@@ -34,6 +34,7 @@ Status wait_for_fence(const Session& session, const CallLimit& limit) {
 
 Result<Session*> Attachment::get_live_session() {
   if (session_ && session_->is_server_alive()) {
+    if (session_->is_rolled_back()) return target_.make_other_instance_error();
     if (!session_->has_lost_descriptors()) return session_.get();
     wait_in_session(WakeSource::kSlot, [this] { return !has_channel_requests(); });
     if (target_.call_limit.has_ended()) return target_.call_limit.make_failure();
@@ -159,6 +160,7 @@ Status Attachment::adopt_session(std::unique_ptr<Session> session) {
   target_.progress = ServerProgress::load(session->get_shared_state());
   target_.call_limit.set_futex_word(session->get_waiter().wake_count);
   session->set_dependencies(target_.defers_commits ? &target_.dependencies : nullptr);
+  session->set_rollback_epoch(target_.progress.rollback_epoch);
   session->set_lock_epoch(target_.lock_epoch);
   session->get_participant().set_pause_deadline(
       [&limit = target_.call_limit](TimePoint start_time) {
@@ -176,7 +178,7 @@ void Attachment::move_session_to_list() {
 
 void Attachment::record_server_progress(const SharedState& shared) {
   const std::optional<Lsn> recovered_lsn = find_recovered_lsn(shared);
-  target_.progress = ServerProgress::load(shared);
+  target_.progress.durable_lsn = shared.header->log.published_lsn.load();
   target_.dependencies.update_versions(shared);
   revoke_lost_results();
   if (!recovered_lsn) return;
@@ -492,6 +494,7 @@ Result<int> Attachment::get_poll_descriptor() {
   if (!poll_descriptor_ || poll_descriptor_->get_descriptor() < 0) {
     PAGEPOOL_ASSIGN(poll_descriptor_, PollDescriptor::create());
   }
+  poll_descriptor_->verify_timer();
   return poll_descriptor_->get_descriptor();
 }
 

@@ -109,6 +109,7 @@ struct TransferredHandle {
   std::uint64_t newest_dependency_lsn;
   std::int64_t call_deadline_ns;  // Of the call that the loader repeats, on the monotonic clock.
   std::uint64_t is_call_interrupted;
+  std::uint64_t rollback_epoch;
 };
 
 struct Implementation {

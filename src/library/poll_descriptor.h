@@ -29,6 +29,10 @@ class PollDescriptor {
 
   // Resets the timer so that it expires after at most `delay`; never if that is Duration::max().
   void set_timer(Duration delay);
+  // Makes the next set_timer() replace a timer that the application has closed.
+  void verify_timer() {
+    if (timer_.get() < 0) expiry_time_ = TimePoint::max();
+  }
 
  private:
   // These return false and set errno on failure.

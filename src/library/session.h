@@ -64,7 +64,8 @@ class Session {
   // Makes is_serving() refer to the current term, and returns whether that has its lease.
   bool renew_term() {
     term_ = load_serving_term();
-    if (!instance_->shared.header->stream.has_lock_epoch(lock_epoch_)) term_ = 0;
+    if (!instance_->shared.header->stream.has_lock_epoch(lock_epoch_) || is_rolled_back())
+      term_ = 0;
     return holds_lease(term_);
   }
   // Makes is_serving() false in the terms of any other lock epoch.
@@ -76,6 +77,11 @@ class Session {
     return load_serving_term() != 0 &&
            !instance_->shared.header->stream.has_lock_epoch(lock_epoch_) && is_server_alive();
   }
+  // Whether a copy has invalidated the handle's volume ids. The session then never serves.
+  [[nodiscard]] bool is_rolled_back() const {
+    return instance_->shared.header->stream.rollback_epoch.load() > rollback_epoch_;
+  }
+  void set_rollback_epoch(std::uint64_t rollback_epoch) { rollback_epoch_ = rollback_epoch; }
   [[nodiscard]] std::uint64_t get_term() const { return term_; }
 
   // Whether the application is known to have closed a descriptor that only a new attach restores.
@@ -197,6 +203,7 @@ class Session {
   LeaseChecker lease_checker_;
   std::uint64_t term_ = 0;
   std::uint64_t lock_epoch_ = kAnyLockEpoch;
+  std::uint64_t rollback_epoch_ = 0;
   ScopedParticipant participant_;
   std::uint32_t pin_count_ = 0;
   HitSampler hit_sampler_;

@@ -1,6 +1,7 @@
 // Moves a handle between the implementations of two releases.
 
 #include "library/api_call.h"
+#include "storage/lock_epoch.h"
 
 namespace pagepool::library {
 namespace {
@@ -24,7 +25,8 @@ TransferredHandle describe_target(const AttachTarget& target) {
           .oldest_dependency_lsn = dependencies.get_oldest_lsn(),
           .newest_dependency_lsn = dependencies.is_lost ? 0 : dependencies.get_newest_lsn(),
           .call_deadline_ns = target.call_limit.get_deadline().time_since_epoch().count(),
-          .is_call_interrupted = target.call_limit.is_interrupted() ? 1U : 0U};
+          .is_call_interrupted = target.call_limit.is_interrupted() ? 1U : 0U,
+          .rollback_epoch = target.progress.rollback_epoch};
 }
 
 void restore_target(const TransferredHandle& state, AttachTarget& target) {
@@ -35,12 +37,15 @@ void restore_target(const TransferredHandle& state, AttachTarget& target) {
   if (state.instance_id != nullptr) target.instance_id = *state.instance_id;
   target.volume_directory_creation_time =
       CreationTime(nanoseconds(state.volume_directory_creation_time_ns));
-  target.progress = {.start_epoch = state.start_epoch, .durable_lsn = state.durable_lsn};
+  target.progress = {.start_epoch = state.start_epoch,
+                     .durable_lsn = state.durable_lsn,
+                     .rollback_epoch = get_start_lock_epoch(state.start_epoch)};
   target.defers_commits = state.commit_mode == PAGEPOOL_COMMIT_DEFERRED;
   target.dependencies.is_lost = state.has_lost_dependencies != 0;
   if (state.size_bytes <= offsetof(TransferredHandle, lock_epoch)) return;
   target.lock_epoch = state.lock_epoch;
   target.progress.control_segment = {state.control_segment_id, state.control_segment_creator_pid};
+  target.progress.rollback_epoch = state.rollback_epoch;
   if (state.newest_dependency_lsn == 0) return;
   target.dependencies.is_lost = false;
   target.dependencies.add_version(state.oldest_dependency_lsn);

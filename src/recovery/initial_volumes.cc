@@ -16,12 +16,8 @@ using InitialVolumeIds = std::map<std::string, VolumeId>;  // 0 if the id is unk
 
 constexpr std::uint64_t kMaxInitialVolumeFileBytes = 16 * kMiB;
 
-std::string get_initial_volumes_path(const DataPaths& paths) {
-  return paths.data_directory + "/initial_volumes";
-}
-
 Result<InitialVolumeIds> read_initial_volume_ids(const DataPaths& paths) {
-  PAGEPOOL_ASSIGN(const File file, File::open_path(get_initial_volumes_path(paths), O_RDONLY));
+  PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_initial_volumes_path(), O_RDONLY));
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
   std::string text(std::min(size_bytes, kMaxInitialVolumeFileBytes), ' ');
   PAGEPOOL_TRY(file.read_at(0, std::as_writable_bytes(std::span(text))));
@@ -36,7 +32,7 @@ Result<InitialVolumeIds> read_initial_volume_ids(const DataPaths& paths) {
 Status write_initial_volume_ids(const DataPaths& paths, const InitialVolumeIds& ids) {
   std::string text;
   for (const auto& [name, id] : ids) text += fmt::format("{}:{}\n", name, id);
-  const std::string path = get_initial_volumes_path(paths);
+  const std::string path = paths.get_initial_volumes_path();
   PAGEPOOL_ASSIGN(const File file,
                   File::open_path(get_staging_path(path), O_WRONLY | O_CREAT | O_TRUNC));
   if (!text.empty()) PAGEPOOL_TRY(write_durably(file, 0, std::as_bytes(std::span(text))));
@@ -54,7 +50,8 @@ bool needs_creation(const std::string& name, const Catalog& catalog,
   if (!ids)
     return !is_restart || std::ranges::none_of(catalog.get_entries(), may_be_renamed_or_deleted);
   const auto entry = ids->find(name);
-  return entry == ids->end() || (!is_restart && catalog.find_volume(entry->second) == nullptr);
+  if (entry == ids->end()) return true;
+  return !is_restart && entry->second != 0 && catalog.find_volume(entry->second) == nullptr;
 }
 
 }  // namespace

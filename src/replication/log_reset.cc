@@ -52,10 +52,7 @@ LogReset::LogReset(StreamContext& context, const ResetOrder& order,
                    std::deque<VolumeRecord> changes)
     : context_(context), order_(order), changes_(std::move(changes)), applier_(context) {
   context.shared.header->stream.synchronized_term.store(0);
-  TermHistory history = context.log.get_history();
-  history.is_copying = 1;
-  history.terms = {};
-  context.log.store_history(history);
+  context.log.store_copy_start(order.terms);
 }
 
 Result<bool> LogReset::advance() {

@@ -31,7 +31,20 @@ void MemberLog::store_history(const TermHistory& history) {
 
 void MemberLog::store_own_history(const TermHistory& history) {
   raised_lock_epoch_ = 0;
+  is_rolled_back_ = false;
   begin_store(history);
+}
+
+void MemberLog::store_copy_start(const TermList& primary_terms) {
+  const TermStart last_start = history_->terms.find_term(get_end_lsn());
+  const bool is_forced = primary_terms.terms.back().term >= last_start.term + kMinForcedIncrement;
+  const bool is_prefix =
+      last_start.term != 0 && primary_terms.find_term(get_end_lsn()) == last_start;
+  is_rolled_back_ |= is_forced && !is_prefix && !shared_.get_used_volumes().empty();
+  TermHistory history = *history_;
+  history.is_copying = 1;
+  history.terms = {};
+  store_history(history);
 }
 
 void MemberLog::begin_store(const TermHistory& history) {
@@ -44,9 +57,12 @@ void MemberLog::begin_store(const TermHistory& history) {
 void MemberLog::start_task() {
   task_.start(
       [&paths = paths_, &stream = stream_, history = pending_history_, is_loaded = has_history(),
-       lock_epoch = raised_lock_epoch_]() -> Status {
-        if (lock_epoch > stream.load_lock_epoch()) {
-          PAGEPOOL_TRY(raise_lock_epoch(paths, lock_epoch));
+       lock_epoch = raised_lock_epoch_,
+       is_rollback =
+           is_rolled_back_ && raised_lock_epoch_ > stream_.rollback_epoch.load()]() -> Status {
+        if (lock_epoch > stream.load_lock_epoch() || is_rollback) {
+          PAGEPOOL_TRY(raise_lock_epoch(paths, lock_epoch, is_rollback));
+          if (is_rollback) stream.rollback_epoch.store_maximum(lock_epoch);
           stream.stored_lock_epoch.store_maximum(lock_epoch);
         }
         if (is_loaded) return persist_term_history(paths, *history);

@@ -27,6 +27,8 @@ class MemberLog {
   void store_history(const TermHistory& history);
   // The same for a term that this member begins, which keeps the lock epoch.
   void store_own_history(const TermHistory& history);
+  // Stores that a copy begins, from a primary with `primary_terms`.
+  void store_copy_start(const TermList& primary_terms);
 
   void set_source(LogSource source);
   // Whether the source is LogSource::kStream, and nothing is pending that would change the log.
@@ -52,6 +54,7 @@ class MemberLog {
   std::optional<TermHistory> history_;
   std::shared_ptr<TermHistory> pending_history_ = std::make_shared<TermHistory>();
   std::uint64_t raised_lock_epoch_ = 0;  // Since this member's last term, or 0.
+  bool is_rolled_back_ = false;          // Since that term; see read_rollback_epoch().
   BackgroundTask task_;
   TimePoint retry_time_;
 };

@@ -41,6 +41,9 @@ struct DataPaths {
   [[nodiscard]] std::string get_reserve_path() const { return data_directory + "/reserve"; }
   [[nodiscard]] std::string get_segment_path() const { return data_directory + "/segment"; }
   [[nodiscard]] std::string get_starts_path() const { return data_directory + "/starts"; }
+  [[nodiscard]] std::string get_initial_volumes_path() const {
+    return data_directory + "/initial_volumes";
+  }
   [[nodiscard]] std::string get_socket_path() const { return data_directory + "/pagepool.sock"; }
   // Created with mode 0700. Its files have mode 0644, so the directory alone controls access.
   [[nodiscard]] std::string get_volume_directory() const { return data_directory + "/volumes"; }

@@ -24,6 +24,11 @@ Result<std::uint64_t> prepare_lock_epoch(const DataPaths& paths, std::uint64_t s
 
 // Stores `lock_epoch` unless the file has a higher one. Blocks, and waits for the writes of a dead
 // process.
-Status raise_lock_epoch(const DataPaths& paths, std::uint64_t lock_epoch);
+Status raise_lock_epoch(const DataPaths& paths, std::uint64_t lock_epoch, bool is_rollback = false);
+
+// Returns the last lock epoch that was raised with `is_rollback`, or 0. A copy then discarded a
+// part of the log that a forced promotion had lost, so the volume ids of that part can belong to
+// other volumes.
+[[nodiscard]] std::uint64_t read_rollback_epoch(const DataPaths& paths);
 
 }  // namespace pagepool

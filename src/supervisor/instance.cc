@@ -186,6 +186,7 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
                   prepare_lock_epoch(paths, instance.storage.record.start_epoch,
                                      instance.shared.get_config().is_group_member));
   instance.shared.header->stream.stored_lock_epoch.store(lock_epoch);
+  instance.shared.header->stream.rollback_epoch.store(read_rollback_epoch(paths));
   return instance;
 }
 

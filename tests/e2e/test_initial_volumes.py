@@ -38,8 +38,8 @@ def test_renamed_volume_is_not_created_again(server, method):
 def test_restart_without_the_recorded_ids_does_not_create_a_renamed_volume(server):
     server.execute_command("VOLUME.RENAME", "main", "renamed")
     (server.data_directory / "initial_volumes").unlink(missing_ok=True)  # As in release 0.4.0.
-    for _ in range(2):
-        restart_in_place(server)
+    for method in ("restart", "restart", "stop"):
+        RESTART_METHODS[method](server)
         check_volume_is_missing(server, "main")
 
 
