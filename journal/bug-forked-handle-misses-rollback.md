@@ -6,8 +6,9 @@
 
 **Cause.** A handle compared only the epoch and the LSN with those of the current start, and a child had the LSN of its parent's attach.
 
-**Fix.** The optional file `starts` names the last 84 starts and where the log of each ended. It is rolled back with the directory, so a handle looks its own start up there.
+**Fix.** The optional file `starts` names every start and where its log ended. It is rolled back with the directory, so a handle looks its own start up there.
 Each call that is not a hit records the LSN. `pagepool_get_progress` and `pagepool_check_progress` make the same check for state that moves between handles.
-A section in the manifest would have needed a new format. The cost is two synced block writes per start. Without the file, or beyond its 84 starts, only the old comparison applies.
+A section in the manifest would have needed a new format. A list of the last 84 starts missed older rollbacks, and refusing older handles would fail the children of an idle parent.
+The cost is two synced block writes per start and per stop, and 98 bytes of disk and 48 of memory for each start. Without the file, only the old comparison applies.
 
 **Test.** `test_rollback_is_detected`.

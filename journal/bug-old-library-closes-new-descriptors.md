@@ -7,7 +7,7 @@ seven of the new descriptors. Later reads and writes were correct.
 
 **Cause.** Each loaded library has its own records of descriptor numbers. The new descriptors have the numbers, inodes and mark that the previous library recorded.
 
-**Not fixed.** `F_SETSIG` has no distinct mark for each library, and the other marks belong to descriptions that all processes share. Shared records would need an addition
-to the interface between releases, which would not reach a library of 0.4.0.
+**Fix.** The records are an exported variable with the binding `STB_GNU_UNIQUE`, of which the dynamic loader keeps one per process, also for the SQLite extension.
+Release 0.4.0 keeps its own records, so later ones mark their descriptors with signal 33 instead of 32. The C library reserves both.
 
-**Test.** `test_previous_library_does_not_close_the_descriptors_of_the_current_one`, as an expected failure.
+**Test.** `test_previous_library_does_not_close_the_descriptors_of_the_current_one`.

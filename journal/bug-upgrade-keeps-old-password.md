@@ -6,7 +6,7 @@
 
 **Cause.** The hand-over record of 0.4.0 does not say with which password a connection authenticated.
 
-**Fix.** None is possible. That record is the same whether or not the password changed, and closing every connection would break the promise
-that an upgrade keeps them. The changelog says to change a password in a restart of its own.
+**Fix.** The new binary's preflight check runs while the old server serves, so it tries each new password there, over the Unix socket. It leaves the changed ones' roles in
+`DIR/changed_passwords` for the next supervisor, and refuses the restart if it cannot. It cannot see a change that an earlier restart of 0.4.0 has applied, or one between the check and the start.
 
-**Test.** No test: it needs the binary of 0.4.0.
+**Test.** `test_upgrade_from_a_release_that_passes_on_no_password_revokes_a_changed_one`, which converts the hand-over record.

@@ -105,7 +105,10 @@ def test_process_that_may_not_attach_a_new_chunk_gets_errors_until_it_may(server
             os.setegid(65534)
             os.seteuid(65534)
             client.execute_command("POOL.RESIZE", TWO_CHUNK_BYTES)
-            # While another process changes its mapping, this one would not attempt the attach.
+            # While another process changes its mapping, this one need not attempt the attach.
+            result = handle.try_write(1, 2)
+            assert result in (Code.OK, Code.PERMISSION_DENIED)
+            assert (client.get("main:1") == make_page(1, 2)) == (result == Code.OK)
             wait_until(
                 lambda: not json.loads(client.execute_command("POOL.STATUS"))["is_remapping"]
             )

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import select
 import signal
 import threading
 import time
@@ -14,13 +15,15 @@ from pathlib import Path
 import psutil
 import pytest
 
+from e2e.test_library_loading import list_descriptors
 from fault.disk_faults import restart_with_empty_pool
 from harness.failpoints import Action
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.processes import pause_processes
 from harness.restarts import restart_in_place
 from harness.wait import wait_until
 from library.binding import Batch, Code, Completion, Handle, Operation, Page, make_page
-from library.forked_call import start_child
+from library.forked_call import call_in_child, start_child
 from library.scenario import pause_wal_writer, repeat_in_background
 
 LARGE_PAGE = bytes(32768)
@@ -105,21 +108,21 @@ def test_stuck_read_does_not_delay_calls_after_a_restart(file_system, server_wit
         rule.remove()
 
 
+def hold_lease(server, pipe):
+    """Another open of the volume's file blocks until the lease is released."""
+    [pages_path] = server.data_directory.glob("volumes/*.pages")
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+    fcntl.fcntl(os.open(pages_path, os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    pipe.send("leased")
+    signal.sigwait([signal.SIGIO])
+    pipe.send("opening")
+    signal.pause()
+
+
 def test_shrink_does_not_kill_a_process_that_opens_a_file(file_system, server_with_stored_page):
     server = server_with_stored_page
-    [pages_path] = server.data_directory.glob("volumes/*.pages")
-
-    def hold_lease(pipe):
-        """Another open of the file blocks until the lease is released."""
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
-        fcntl.fcntl(os.open(pages_path, os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        pipe.send("leased")
-        signal.sigwait([signal.SIGIO])
-        pipe.send("opening")
-        signal.pause()
-
     with contextlib.ExitStack() as stack:
-        holder, lease_pipe = stack.enter_context(start_child(hold_lease))
+        holder, lease_pipe = stack.enter_context(start_child(partial(hold_lease, server)))
         assert lease_pipe.recv() == "leased"
         _, page_pipe = stack.enter_context(
             start_child(lambda pipe: pipe.send(Handle(server.socket_path).read_page(1)))
@@ -198,3 +201,73 @@ def test_blocked_writers_do_not_keep_the_frames_that_a_write_needs(start_server)
     pages = {f"main:{number}": LARGE_PAGE for number in range(1024)}
     with start_blocked_writer(server, 1024), start_blocked_writer(server, 512):
         assert server.connect(socket_timeout=20).mset(pages)
+
+
+def test_poll_descriptor_is_readable_after_the_other_descriptors_were_closed(server):
+    def poll_after_close():
+        own_descriptors = list_descriptors()
+        handle = Handle(server.socket_path)
+        own_descriptors.add(handle.query_value("get_poll_descriptor", ctypes.c_int).value)
+        _batch = handle.submit_request(Operation.READ, [0])
+        for descriptor in list_descriptors() - own_descriptors:
+            os.close(descriptor)
+        descriptor = handle.query_value("get_poll_descriptor", ctypes.c_int).value
+        return select.select([descriptor], [], [], 10)[0] == [descriptor]
+
+    assert call_in_child(poll_after_close)
+
+
+def test_volume_operation_waits_until_a_restart_has_drained_the_requests(start_server):
+    server = start_server(failpoints=True, stall_timeout="1h")
+    with Handle(server.socket_path) as handle, ThreadPoolExecutor(1) as executor:
+        rule = server.failpoints.arm("restart.before_drain", Action.SLEEP, sleep_duration_ms=2000)
+        restart = executor.submit(restart_in_place, server)
+        rule.wait_until_fired()
+        handle.call_function("set_call_timeout", 100)
+        assert handle.try_call("rename_volume", handle.volume_id, b"early") == Code.TIMEOUT
+        handle.call_function("set_call_timeout", 0)
+        handle.call_function("rename_volume", handle.volume_id, b"late")
+        restart.result()
+        assert handle.open_volume("late") == handle.volume_id
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="the calling thread opens a volume's file itself"
+)
+def test_call_timeout_ends_the_opening_of_a_file(file_system, server_with_stored_page):
+    server = server_with_stored_page
+
+    def read_page(pipe):
+        handle = Handle(server.socket_path)
+        handle.call_function("set_call_timeout", 50)
+        batch = Batch(handle.volume_id, [1])
+        pipe.send(handle.try_call("read_pages", *batch.arguments))
+
+    with start_child(partial(hold_lease, server)) as (_, lease_pipe):
+        assert lease_pipe.recv() == "leased"
+        with start_child(read_page) as (_, result_pipe):
+            assert lease_pipe.recv() == "opening"
+            with mark_bug_assertion():
+                assert result_pipe.poll(1)
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a listening server gets 5 s for its reply"
+)
+def test_restart_timeout_applies_during_the_recovery_after_a_crash(start_server, tmp_path_factory):
+    server = start_server(failpoints=True, socket_path=tmp_path_factory.mktemp("run") / "socket")
+    with Handle(server.socket_path) as handle, ThreadPoolExecutor(1) as executor:
+        handle.call_function("set_restart_timeout", 0)
+        server.kill()
+        rule = server.failpoints.arm("recovery.before_epoch_commit", Action.STOP)
+        server.launch()
+        rule.wait_until_fired()
+        batch = Batch(handle.volume_id, [1])
+        call = executor.submit(
+            handle.try_call, "submit_request", Operation.READ, *batch.arguments, 0
+        )
+        try:
+            with mark_bug_assertion(TimeoutError):
+                assert call.result(timeout=1) == Code.UNAVAILABLE
+        finally:
+            server.kill()

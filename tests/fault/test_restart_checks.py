@@ -14,14 +14,14 @@ from e2e.test_local_access import (  # noqa: F401
     start_group_server,
 )
 from e2e.test_restart import assert_restart_is_refused, config_path  # noqa: F401
-from fault.process_faults import stop_by_freezer
+from fault.process_faults import stop_by_freezer, wait_for_exit
 from fault.raw_connection import RawConnection
-from harness.binaries import run_cli
+from harness.binaries import BUILD_DIRECTORY, run_cli
 from harness.cgroups import create_cgroup
 from harness.failpoints import Action
 from harness.pages import MIB, make_page, read_write_ids, write_pages
 from harness.processes import pause_processes
-from harness.restarts import restart_in_place
+from harness.restarts import install_binary, restart_in_place
 
 # ruff: noqa: F811
 
@@ -140,3 +140,15 @@ def test_time_without_attempts_does_not_fail_a_transaction(start_server):
         time.sleep(5.1)
         worker.resume()
         assert transaction.read_reply() == [make_page(0, 2), "OK"]
+
+
+def test_preflight_check_is_killed_at_its_timeout(create_server, tmp_path):
+    server = create_server()
+    install_binary(server, BUILD_DIRECTORY / "pagepool")
+    server.start()
+    script_path = tmp_path / "script"
+    script_path.write_text(f"#!/bin/sh\necho $$ > {tmp_path}/pid\nexec sleep 600\n")
+    script_path.chmod(0o700)
+    install_binary(server, script_path)
+    assert_restart_is_refused(server, "has not answered")
+    wait_for_exit(int((tmp_path / "pid").read_text()))

@@ -9,6 +9,7 @@ import pytest
 
 from fault.disk_faults import restart_with_empty_pool
 from fault.raw_connection import RawConnection
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_key, make_page, read_write_ids, write_pages
 from harness.wait import wait_until
 from library.binding import Code, Handle
@@ -51,6 +52,23 @@ def test_reads_are_repeated_although_all_of_a_worker_are_stuck(file_system, crea
     assert time.monotonic() - start_time < 2
     assert rule.get_fire_count() == 32
     rule.remove()
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="a read is repeated only once")
+def test_miss_outlasts_a_stuck_read_and_its_stuck_repetition(file_system, start_server):
+    server = start_server(data_dir=file_system.mount_directory / "data", workers=1)
+    write_pages(server.connect(), [0])
+    server.execute_command("POOL.CHECKPOINT")
+    restart_with_empty_pool(server)
+    rule = file_system.add_rule("read", "*.pages", "delay", 60_000, count=2)
+    with ThreadPoolExecutor(1) as executor:
+        read = executor.submit(read_write_ids, server.connect(), [0])
+        wait_until(lambda: rule.get_fire_count() == 2, "a read and its repetition")
+        try:
+            with mark_bug_assertion(TimeoutError):
+                assert read.result(timeout=1.5) == [1]
+        finally:
+            rule.remove()
 
 
 STUCK_PAGES = range(0, 600, 2)

@@ -6,11 +6,16 @@ An attached process holds pins, has an unflushed write and is paused in the midd
 import ctypes
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import redis
 
+from fault.disk_faults import flip_bit
 from fault.paused_writer import pause_attached_writer, start_attached_writer
 from fault.process_faults import restart_after_crash
+from fault.target_volume import TargetVolume
+from harness import pages
 from harness.failpoints import Action, discover_failpoint_names
 from harness.load import VerifiedLoad
 from harness.pages import MIB, PAGE_SIZE_BYTES, ZERO_PAGE
@@ -128,6 +133,57 @@ def test_restart_in_a_resize(server, phase, size_mib):
     expected = (1, 128 * MIB) if phase == "rollback" else (2, size_mib * MIB)
     assert (status["generation"], status["pool_bytes"]) == expected
     check_memory(server, [])
+
+
+@pytest.mark.parametrize(("phase", "size_mib"), [("during_drain", 64), ("during_populate", 192)])
+def test_restart_in_a_resize_keeps_a_paused_process(server, phase, size_mib):
+    with VerifiedLoad(server), start_attached_writer(server) as writer:
+        rule = start_resize(server, phase, size_mib, Action.STOP)
+        writer.pause_in_write()
+        with ThreadPoolExecutor(1) as executor:
+            restart = executor.submit(restart_in_place, server)
+            wait_until(lambda: "restart requested" in server.read_log(), "the request")
+            os.kill(rule.last_fired_pid, signal.SIGCONT)
+            restart.result()
+        reuse_frames_and_resume(server, writer)
+        entry = wait_until(lambda: server.get_status()["last_resize"], "the end of the resize")
+    assert (entry["outcome"], entry["killed_pids"]) == ("committed", [])
+    check_memory(server, [])
+
+
+@pytest.mark.parametrize(
+    "name", [name for name in discover_failpoint_names() if name.startswith("restart.")]
+)
+def test_crash_during_a_restart_leaves_no_segment(server, name):
+    rule = server.failpoints.arm(name, Action.KILL_INSTANCE)
+    with pytest.raises(redis.ConnectionError):
+        server.execute_command("POOL.RESTART")
+    rule.wait_until_fired()
+    wait_until(lambda: list_segments(server.process.pid) == [], "the end of the segments")
+
+
+@pytest.mark.parametrize("file_name", ["pages", "checksums", "wal"])
+def test_takeover_serves_no_wrong_page_after_damage_to_a_file(server, file_name):
+    volume = TargetVolume(server, page_count=16)
+    volume.write_pages(write_id=1)
+    server.execute_command("POOL.CHECKPOINT")
+    volume.write_pages(2**60, [5])
+    volume.write_pages(2, [0])  # Its batch records that the previous one was durable.
+    with Handle(server.socket_path):
+        server.kill()
+        if file_name == "wal":
+            path = server.data_directory / "wal"
+            page_number, offset_bytes = 5, path.read_bytes().index(pages.make_page(5, 2**60))
+        else:
+            path = server.data_directory / volume.get_file_name(file_name)
+            page_number, offset_bytes = 3, 3 * (PAGE_SIZE_BYTES if file_name == "pages" else 16)
+        flip_bit(path, offset_bytes)
+        server.start()
+    assert "took over" in server.read_log()
+    assert volume.find_damaged_pages() in ([], [page_number])
+    server.kill_and_discard_pool()
+    server.start()
+    assert volume.find_damaged_pages() == [page_number]
 
 
 @pytest.mark.parametrize("is_cached", [False, True])

@@ -62,6 +62,27 @@ def test_flush_reports_whether_a_deferred_write_was_recovered(start_server, name
         assert handle.read_pages([1, 2]).has_sequence(1) == is_logged
 
 
+@pytest.mark.parametrize(("name", "is_logged"), [("after_record", False), ("after_write", True)])
+def test_crash_races_with_the_return_of_a_deferred_write(start_server, name, is_logged):
+    server = start_server(failpoints=True)
+    with Handle(server.socket_path) as handle, ThreadPoolExecutor(max_workers=1) as executor:
+
+        def write_and_flush():
+            handle.write_pages([1, 2], 1)
+            return handle.try_call("flush_writes")
+
+        executor.submit(handle.call_function, "set_commit_mode", 1).result()
+        rule = server.failpoints.arm(f"wal_writer.{name}", Action.KILL_INSTANCE)
+        flush = executor.submit(write_and_flush)
+        restart_after_crash(server, rule)
+        # A write that has not returned by the crash is repeated.
+        if flush.result() == Code.OK:
+            assert handle.read_pages([1, 2]).has_sequence(1)
+        else:
+            assert (flush.result(), is_logged) == (Code.OUTCOME_UNKNOWN, False)
+            assert handle.read_pages([1, 2]).get_versions() == [0, 0]
+
+
 def test_write_is_unknown_at_once_if_the_start_cannot_report_it(start_server):
     server = start_server(stall_timeout="1h")
     with Handle(server.socket_path) as handle:

@@ -1,0 +1,13 @@
+# A start replaced a renamed volume with an empty one
+
+**Found by** a review of the restart, and then reproduced.
+
+**Symptom.** After `VOLUME.RENAME main other` and a restart with `--volume main=...`, `GET main:0` returned zeros instead of an error.
+
+**Cause.** The option compared only names.
+
+**Fix.** The file `initial_volumes` has the id that each name had at the last start. A volume that still has that id is not created again, and `pagepool restart` creates
+only names that are new. A start still creates a deleted volume, as the option promises. Without the file, as in the upgrade from 0.4.0, a restart creates nothing if any volume was ever
+changed, and warns. A start without it, as after a restore, can compare only names.
+
+**Test.** `tests/e2e/test_initial_volumes.py`.
