@@ -3,10 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "sqlite/wal_checksum.h"
+
 namespace pagepool::sqlite {
 namespace {
 
-constexpr std::size_t kFrameHeaderBytes = 24;
+bool has_checksum(std::span<const std::byte> frame_header) {
+  return std::ranges::any_of(frame_header.last(kWalSaltBytes + kWalChecksumBytes),
+                             [](std::byte value) { return value != std::byte{0}; });
+}
 
 // The second word of a frame header, the database size, is 0 except in a commit frame.
 bool is_commit_frame_header(std::span<const std::byte> bytes) {
@@ -35,7 +40,27 @@ VolumeFile& WalFile::get_current_contents() {
   return contents;
 }
 
+// SQLite reads a single checksum only to compute those of the following frames at a commit. After a
+// rollback to a savepoint, versions before 3.50.2 start beyond the first frame that lacks one, even
+// beyond the commit frame. A recovery would then discard this commit and all later ones.
+void WalFile::complete_checksums(std::uint64_t checksum_offset,
+                                 std::span<std::byte> last_checksum) {
+  WalChecksum checksum(get_current_contents(), missing_checksum_offset_.value());
+  WalChecksum::FrameHeader header{};
+  while (checksum.get_frame_offset() < checksum_offset && !is_commit_frame_header(header)) {
+    const std::uint64_t frame_offset = checksum.get_frame_offset();
+    header = checksum.compute_next_header();
+    write_bytes(frame_offset, header);
+  }
+  std::ranges::copy(std::span(header).last(kWalChecksumBytes), last_checksum.begin());
+}
+
 std::size_t WalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) {
+  if (destination.size() == kWalChecksumBytes &&
+      missing_checksum_offset_.value_or(offset_bytes) < offset_bytes) {
+    run_change([&] { complete_checksums(offset_bytes, destination); });
+    return destination.size();
+  }
   const std::size_t stored_bytes = get_current_contents().read_bytes(offset_bytes, destination);
   commits_.require_intact_snapshot();
   commits_.record_read_page(destination);
@@ -56,6 +81,11 @@ void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte>
   contents.write_bytes(offset_bytes, source);
   commits_.record_written_page(source);
   if (is_commit_frame_header(source)) commits_.set_has_commit_frame(true);
+  if (source.size() == kFrameHeaderBytes) {
+    missing_checksum_offset_ =
+        std::min(missing_checksum_offset_.value_or(offset_bytes), offset_bytes);
+    if (has_checksum(source)) missing_checksum_offset_.reset();
+  }
   if (offset_bytes == 0) {
     is_first_commit_ = true;
     commit_frame_offset_.reset();
@@ -69,7 +99,7 @@ void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte>
       is_commit_frame_header(source)
           ? std::exchange(commit_frame_offset_, offset_bytes) == offset_bytes || follows_its_page
           : commit_frame_offset_ == offset_bytes - kFrameHeaderBytes;
-  if (is_end_of_commit) store_commit();
+  if (is_end_of_commit && !missing_checksum_offset_) store_commit();
 }
 
 // The index header of an empty WAL is the same in every state of the database. If a loss emptied

@@ -27,13 +27,15 @@ class WalFile final : public OpenFile {
   [[nodiscard]] VolumeFile& get_current_contents();
   void prepare_spill() override { commits_.require_durable_writes(); }
   void abandon_changes() noexcept override;
+  void complete_checksums(std::uint64_t checksum_offset, std::span<std::byte> last_checksum);
   void store_commit();
 
   DatabaseFile& database_;
   DeferredCommits& commits_;
   bool is_first_commit_ = false;  // Since this connection wrote the WAL header.
   bool has_bound_volume_ = false;
-  std::optional<std::uint64_t> commit_frame_offset_;  // Of the last commit frame written.
+  std::optional<std::uint64_t> commit_frame_offset_;      // Of the last commit frame written.
+  std::optional<std::uint64_t> missing_checksum_offset_;  // Of the first frame without one.
   std::uint64_t last_write_offset_ = 0;
 };
 
