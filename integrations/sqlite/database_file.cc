@@ -58,6 +58,7 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset_bytes, std::span<std::
 }
 
 std::uint64_t DatabaseFile::get_size() {
+  require_recovered_database();
   refresh_unless_locked();
   return OpenFile::get_size();
 }
@@ -73,6 +74,7 @@ void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::
 }
 
 void DatabaseFile::set_size(std::uint64_t size_bytes) {
+  require_recovered_database();
   if (wal_ == nullptr) return OpenFile::set_size(size_bytes);
   if (checkpoint_failure_) std::rethrow_exception(checkpoint_failure_);
   commits_.require_durable_snapshot();
@@ -82,6 +84,7 @@ void DatabaseFile::set_size(std::uint64_t size_bytes) {
 }
 
 void DatabaseFile::prepare_spill() {
+  if (is_spill_abandoned_) return;
   if (is_in_atomic_write_) {
     // SQLite reacts to an I/O error by repeating the commit with a journal.
     throw SqliteError(SQLITE_IOERR_WRITE, "the transaction does not fit in one atomic write");
@@ -94,12 +97,24 @@ void DatabaseFile::prepare_spill() {
 
 void DatabaseFile::abandon_changes() noexcept {
   get_contents().discard_changes();
-  may_have_hot_journal_ |= spill_journal_.has_value();
+  is_spill_abandoned_ = spill_journal_.has_value();
+}
+
+// SQLite does not look for the journal while it keeps the lock, or with journal_mode=OFF.
+void DatabaseFile::roll_back_abandoned_spill() {
+  if (!is_spill_abandoned_) return;
+  run_change([this] {
+    // The deletion of the journal may be undecided.
+    throw_on_error(pagepool_wait_for_writes(get_handle()->get()));
+    spill_journal_->roll_back_transaction();
+  });
   spill_journal_.reset();
+  is_spill_abandoned_ = false;
 }
 
 // With journal_mode=OFF, SQLite ignores a hot journal.
 void DatabaseFile::require_recovered_database() {
+  roll_back_abandoned_spill();
   if (may_have_hot_journal_ && VolumeFile(get_handle(), journal_name_).get_size() != 0) {
     throw SqliteError(
         SQLITE_IOERR,
@@ -266,6 +281,12 @@ bool DatabaseFile::raise_lock(int level) {
 void DatabaseFile::lower_lock(int level) {
   // Changes that remain belong to a transaction that failed, and must not reach other connections.
   if (get_contents().has_changes() || spill_journal_) abandon_changes();
+  convert_exceptions(SQLITE_IOERR_UNLOCK, [this] {
+    roll_back_abandoned_spill();
+    return SQLITE_OK;
+  });
+  spill_journal_.reset();
+  may_have_hot_journal_ |= std::exchange(is_spill_abandoned_, false);
   if (level == SQLITE_LOCK_NONE) may_have_hot_journal_ = false;
   // SQLite keeps SHARED while the WAL index is mapped, and NONE would release the index's locks.
   lock_.lower_level(wal_index_ ? std::max(level, SQLITE_LOCK_SHARED) : level);

@@ -64,6 +64,7 @@ class DatabaseFile final : public OpenFile {
   [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
   void prepare_spill() override;
   void abandon_changes() noexcept override;
+  void roll_back_abandoned_spill();
   void require_recovered_database();
   void fence_shared_lock();
   void require_unchanged_database();
@@ -85,6 +86,7 @@ class DatabaseFile final : public OpenFile {
   std::string journal_name_;
   VolumeFile* journal_ = nullptr;
   std::optional<SpillJournal> spill_journal_;
+  bool is_spill_abandoned_ = false;    // The transaction of `spill_journal_` has failed.
   bool may_have_hot_journal_ = false;  // Which SQLite has not opened.
   std::function<void()> after_commit_sync_;
   std::optional<std::uint64_t> undecided_start_epoch_;  // In which the SHARED lock's fence failed.

@@ -55,6 +55,24 @@ void SpillJournal::save_original_pages() {
   journal_.flush_changes();
 }
 
+void SpillJournal::roll_back_transaction() {
+  journal_.discard_changes();
+  if (journal_.get_size() != 0) {
+    // The page of an incomplete last record has not been overwritten.
+    const std::size_t record_bytes = page_.size() + 2 * sizeof(std::uint32_t);
+    for (std::uint64_t offset = kJournalSectorBytes; offset + record_bytes <= journal_.get_size();
+         offset += record_bytes) {
+      std::uint32_t page_number = 0;
+      journal_.read_bytes(offset, std::as_writable_bytes(std::span(&page_number, 1)));
+      journal_.read_bytes(offset + sizeof(page_number), page_);
+      database_.write_bytes((be32toh(page_number) - 1) * page_.size(), page_);
+    }
+    database_.set_size(is_saved_.size() * page_.size());
+    database_.flush_changes();
+  }
+  journal_.delete_volume();
+}
+
 void SpillJournal::save_range(VolumeFile::ByteRange range) {
   const std::uint64_t end_index =
       std::min<std::uint64_t>(divide_rounding_up(range.end_offset, page_.size()), is_saved_.size());

@@ -19,6 +19,8 @@ class SpillJournal {
   // Stores the original of each page that the database's next flush overwrites or truncates.
   void save_original_pages();
   void commit_transaction() { journal_.delete_volume(); }
+  // Restores the stored database unless the journal is gone. It can be repeated after a failure.
+  void roll_back_transaction();
 
  private:
   void save_range(VolumeFile::ByteRange range);
