@@ -1,10 +1,10 @@
 #include "sqlite/database_file.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "sqlite/sync_level.h"
+#include "sqlite/wal_checksum.h"
 #include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
@@ -214,26 +214,29 @@ bool DatabaseFile::has_file(const std::string& volume_name) {
 
 void DatabaseFile::delete_file(const std::string& volume_name) {
   require_usable_connection();
+  require_decided_writes();
   if (has_file(volume_name)) VolumeFile(get_handle(), volume_name).delete_volume();
 }
 
 // While the log cannot be written, a write of an ended process can still take effect, but only at
 // the next start. Reads continue until then.
-void DatabaseFile::fence_shared_lock() {
-  undecided_start_epoch_.reset();
-  const int result = pagepool_wait_for_orphaned_writes(get_handle()->get());
-  if (result == PAGEPOOL_IO_ERROR) {
-    undecided_start_epoch_ = get_handle()->get_info().start_epoch;
-  } else {
+void DatabaseFile::fence_writes(int (*fence)(pagepool_handle*)) {
+  if (const int result = fence(get_handle()->get()); result != PAGEPOOL_IO_ERROR) {
     throw_on_error(result);
+  } else if (!undecided_start_epoch_) {
+    undecided_start_epoch_ = get_handle()->get_info().start_epoch;
   }
 }
 
-// In WAL mode the index decides what a reader sees, and each lock that changes it has its own
-// fence.
+void DatabaseFile::require_decided_writes() {
+  if (!undecided_start_epoch_) return;
+  throw_on_error(pagepool_wait_for_writes(get_handle()->get()));
+  require_unchanged_database();
+  undecided_start_epoch_.reset();
+}
+
 void DatabaseFile::require_unchanged_database() {
-  if (!undecided_start_epoch_ || wal_ != nullptr || lock_.get_level() == SQLITE_LOCK_NONE ||
-      undecided_start_epoch_ == get_handle()->get_info().start_epoch) {
+  if (!undecided_start_epoch_ || undecided_start_epoch_ == get_handle()->get_info().start_epoch) {
     return;
   }
   throw SqliteError(
@@ -247,26 +250,20 @@ bool DatabaseFile::raise_lock(int level) {
   // The last connection to a database that was renamed without its WAL still checkpoints it.
   if (!has_wal_under_its_name()) require_original_name();
   const int old_level = lock_.get_level();
-  if (undecided_start_epoch_ && level > SQLITE_LOCK_SHARED) {
-    throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
-    require_unchanged_database();
-    undecided_start_epoch_.reset();
-  }
+  if (level == SQLITE_LOCK_RESERVED || wal_ != nullptr) require_decided_writes();
   if (!lock_.raise_level(level, /*is_wal_mode=*/wal_ != nullptr)) return false;
   // With locking_mode=EXCLUSIVE no lock call follows, and the next transaction sees every commit.
   if (level == SQLITE_LOCK_EXCLUSIVE && commits_.has_snapshot()) commits_.extend_snapshot();
   // Only a recovery and WAL mode omit RESERVED.
   may_have_hot_journal_ =
       wal_ == nullptr && old_level == SQLITE_LOCK_SHARED && level == SQLITE_LOCK_EXCLUSIVE;
-  if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
-  // The previous writer may have been killed with a request in flight: for the database before a
-  // SHARED lock, and for its journal before a higher one.
   try {
-    if (level == SQLITE_LOCK_SHARED) {
-      fence_shared_lock();
-    } else {
-      throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
-    }
+    // With this lock, SQLite writes and checkpoints without the index's locks.
+    if (wal_index_ && level == SQLITE_LOCK_EXCLUSIVE) validate_wal_index(/*only_reads=*/false);
+    if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
+    // The previous writer may have been killed with a request in flight: for the database before a
+    // SHARED lock, and for its journal before a higher one.
+    fence_writes(pagepool_wait_for_orphaned_writes);
     // A writer that was killed during this SHARED lock has not changed the database. Its journal
     // would later undo a commit that opens no journal.
     if (level == SQLITE_LOCK_RESERVED) delete_file(journal_name_);
@@ -287,7 +284,10 @@ void DatabaseFile::lower_lock(int level) {
   });
   spill_journal_.reset();
   may_have_hot_journal_ |= std::exchange(is_spill_abandoned_, false);
-  if (level == SQLITE_LOCK_NONE) may_have_hot_journal_ = false;
+  if (level == SQLITE_LOCK_NONE) {
+    may_have_hot_journal_ = false;
+    undecided_start_epoch_.reset();
+  }
   // SQLite keeps SHARED while the WAL index is mapped, and NONE would release the index's locks.
   lock_.lower_level(wal_index_ ? std::max(level, SQLITE_LOCK_SHARED) : level);
 }
@@ -329,6 +329,7 @@ void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
   if (!wal_index_) {
     wal_index_.emplace(lock_descriptor_, get_handle().get_lock_epoch());
     commits_.set_table(&wal_index_->get_deferred_commit_table());
+    undecided_start_epoch_.reset();  // The locks of the index have their own fences.
   }
   return wal_index_->get_region(region_index, region_bytes);
 }
@@ -356,28 +357,79 @@ bool DatabaseFile::reset_wal_index_after_loss() {
   constexpr int kLockCount = kWalCheckpointLockIndex + 1;
   WalLocks& locks = wal_index_->get_locks();
   if (!locks.change_locks(kWalWriteLockIndex, kLockCount, SQLITE_SHM_EXCLUSIVE)) return false;
-  const auto release_locks = [&] {
-    std::ignore = locks.change_locks(kWalWriteLockIndex, kLockCount, SQLITE_SHM_UNLOCK);
-  };
-  try {
-    if (const bool is_outdated = has_outdated_wal_index();
-        is_outdated || commits_.has_lost_write()) {
-      wal_index_->reset_header();
-      commits_.forget_lost_writes();
-      wal_index_->set_lock_epoch(get_handle().get_lock_epoch());
-      for (int index = 0; index < kLockCount; ++index) {
-        wal_index_->store_progress(index, get_handle().get_progress());
-      }
-      sqlite3_log(SQLITE_NOTICE, "pagepool: %s; rebuilding the WAL index",
-                  is_outdated ? "the pages were changed on another host or restored"
-                              : "deferred commits were lost");
+  const WalLockGuard guard(locks, kWalWriteLockIndex, kLockCount);
+  if (const bool is_outdated = has_outdated_wal_index(); is_outdated || commits_.has_lost_write()) {
+    wal_index_->reset_header();
+    commits_.forget_lost_writes();
+    wal_index_->set_lock_epoch(get_handle().get_lock_epoch());
+    for (int index = 0; index < kLockCount; ++index) {
+      wal_index_->store_progress(index, get_handle().get_progress());
     }
-  } catch (const std::exception&) {
-    release_locks();
-    throw;
+    sqlite3_log(SQLITE_NOTICE, "pagepool: %s; rebuilding the WAL index",
+                is_outdated ? "the pages were changed on another host or restored"
+                            : "deferred commits were lost");
   }
-  release_locks();
   return true;
+}
+
+bool DatabaseFile::is_valid_in_this_start(std::uint64_t valid_start_epoch) {
+  return valid_start_epoch == WalIndex::kEveryStartEpoch ||
+         valid_start_epoch == get_handle()->get_info().start_epoch;
+}
+
+// The caller excludes other writers. While a write is undecided, SQLite may only rebuild the index,
+// which then needs another rebuild in the next start.
+void DatabaseFile::validate_wal_index(bool only_reads) {
+  const std::uint64_t valid_start_epoch = wal_index_->get_valid_start_epoch();
+  // The previous writer may have been killed with a request in flight.
+  fence_writes(valid_start_epoch == WalIndex::kEveryStartEpoch ? pagepool_wait_for_orphaned_writes
+                                                               : pagepool_wait_for_writes);
+  if (!only_reads) require_decided_writes();
+  if (!is_valid_in_this_start(valid_start_epoch)) {
+    // All rebuilds of an empty WAL give the same header, which would revive outdated page caches.
+    if (wal_index_->has_frames() || wal_->open_stored_file().get_size() > kWalHeaderBytes)
+      wal_index_->invalidate_header();
+  }
+  wal_index_->set_valid_start_epoch(undecided_start_epoch_.value_or(WalIndex::kEveryStartEpoch));
+}
+
+bool DatabaseFile::validate_wal_index_for_reading() {
+  WalLocks& locks = wal_index_->get_locks();
+  const std::uint64_t valid_start_epoch = wal_index_->get_valid_start_epoch();
+  if (is_valid_in_this_start(valid_start_epoch)) {
+    if (valid_start_epoch != WalIndex::kEveryStartEpoch) undecided_start_epoch_ = valid_start_epoch;
+    return true;
+  }
+  // While a writer stores a joint commit, the index has the previous one.
+  if (valid_start_epoch == WalIndex::kNoStartEpoch &&
+      (locks.has_live_exclusive_owner(kWalWriteLockIndex) ||
+       wal_index_->get_valid_start_epoch() == WalIndex::kEveryStartEpoch)) {
+    return true;
+  }
+  if (!locks.change_locks(kWalWriteLockIndex, 1, SQLITE_SHM_EXCLUSIVE)) return false;
+  const WalLockGuard guard(locks, kWalWriteLockIndex, 1);
+  validate_wal_index(/*only_reads=*/true);
+  return true;
+}
+
+bool DatabaseFile::confirm_wal_lock(int index, int flags) {
+  const bool is_shared = (flags & SQLITE_SHM_SHARED) != 0;
+  if (index == kWalWriteLockIndex) {
+    // SQLite takes this as its first lock only to read or rebuild the index.
+    validate_wal_index(/*only_reads=*/!has_wal_checkpoint_lock_ && !commits_.has_snapshot());
+    return true;
+  }
+  if (index == kWalCheckpointLockIndex) fence_writes(pagepool_wait_for_orphaned_writes);
+  if (has_wal_write_lock_) return true;
+  if (index == kWalCheckpointLockIndex) {
+    if (!validate_wal_index_for_reading()) return false;
+    require_decided_writes();
+  }
+  // Before 3.51.3, a checkpoint misses that the WAL was restarted after it had read the header, and
+  // records the new frames as copied. After a refusal it copies nothing.
+  if (has_wal_checkpoint_lock_ && index == kFirstWalReadLockIndex && !is_shared)
+    return wal_index_->get_salt() == checkpoint_salt_;
+  return index < kFirstWalReadLockIndex || !is_shared || validate_wal_index_for_reading();
 }
 
 // A snapshot lasts as long as a read transaction or a checkpoint. With locking_mode=EXCLUSIVE,
@@ -388,6 +440,7 @@ void DatabaseFile::record_wal_lock(int index, int flags) {
   if (!is_held && index <= kWalCheckpointLockIndex) {
     wal_index_->store_progress(index, get_handle().get_progress());
   }
+  if (index <= kWalCheckpointLockIndex) checkpoint_salt_ = wal_index_->get_salt();
   if (index == kWalWriteLockIndex) has_wal_write_lock_ = is_held;
   if (index == kWalCheckpointLockIndex) has_wal_checkpoint_lock_ = is_held;
   if (is_held) {
@@ -409,6 +462,8 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
   // Changes that remain belong to a checkpoint or a transaction that did not complete.
   get_contents().discard_changes();
   if (!has_wal_write_lock_ && wal_ != nullptr) wal_->discard_changes();
+  if (!has_wal_write_lock_ && !has_wal_checkpoint_lock_ && !commits_.has_snapshot())
+    undecided_start_epoch_.reset();
 
   if (!is_release && !reset_wal_index_after_loss()) return false;
   // SQLite syncs nothing if readers keep a checkpoint from copying a frame.
@@ -416,16 +471,9 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
   WalLocks& locks = wal_index_->get_locks();
   if (!locks.change_locks(first_index, lock_count, flags)) return false;
   if (is_release) return true;
-  try {
-    if (first_index < kFirstWalReadLockIndex) {
-      wal_index_->verify_descriptor();
-      // The previous holder may have been killed with a request in flight.
-      throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
-    }
-  } catch (const std::exception&) {
-    std::ignore = locks.change_locks(first_index, lock_count, SQLITE_SHM_UNLOCK);
-    throw;
-  }
+  WalLockGuard guard(locks, first_index, lock_count);
+  if (!confirm_wal_lock(first_index, flags)) return false;
+  guard.keep_locks();
   record_wal_lock(first_index, flags);
   return true;
 }

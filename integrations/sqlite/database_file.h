@@ -27,12 +27,16 @@ class DatabaseFile final : public OpenFile {
                bool may_create, pagepool_commit_mode commit_mode);
 
   void require_usable_connection() override;
+  void require_decided_writes() override;
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
   std::uint64_t get_size() override;
   void set_size(std::uint64_t size_bytes) override;
   void sync_file() override;
   int control_file(int opcode, void* argument) override;
+
+  // Call it after each read: the result is valid only if this returns.
+  void require_unchanged_database();
 
   [[nodiscard]] bool raise_lock(int level);
   void lower_lock(int level);
@@ -66,8 +70,7 @@ class DatabaseFile final : public OpenFile {
   void abandon_changes() noexcept override;
   void roll_back_abandoned_spill();
   void require_recovered_database();
-  void fence_shared_lock();
-  void require_unchanged_database();
+  void fence_writes(int (*fence)(pagepool_handle*));
   void prepare_pragma(const char* name, char* value);
   void sync_transaction(bool has_super_journal);
   void refresh_unless_locked();
@@ -79,6 +82,11 @@ class DatabaseFile final : public OpenFile {
   [[nodiscard]] bool has_outdated_wal_index();
   // Returns false if the index needs a reset, which another connection's lock prevents.
   [[nodiscard]] bool reset_wal_index_after_loss();
+  [[nodiscard]] bool is_valid_in_this_start(std::uint64_t valid_start_epoch);
+  void validate_wal_index(bool only_reads);
+  // These return false if the lock that was just taken must be refused.
+  [[nodiscard]] bool validate_wal_index_for_reading();
+  [[nodiscard]] bool confirm_wal_lock(int index, int flags);
   void record_wal_lock(int index, int flags);
 
   LockDescriptor lock_descriptor_;
@@ -89,7 +97,8 @@ class DatabaseFile final : public OpenFile {
   bool is_spill_abandoned_ = false;    // The transaction of `spill_journal_` has failed.
   bool may_have_hot_journal_ = false;  // Which SQLite has not opened.
   std::function<void()> after_commit_sync_;
-  std::optional<std::uint64_t> undecided_start_epoch_;  // In which the SHARED lock's fence failed.
+  std::optional<std::uint64_t>
+      undecided_start_epoch_;  // What was read is valid only in this start.
   bool is_in_atomic_write_ = false;
   VolumeFile* wal_ = nullptr;
   std::optional<WalIndex> wal_index_;
@@ -97,6 +106,7 @@ class DatabaseFile final : public OpenFile {
   bool has_verified_wal_index_ = false;
   bool has_wal_write_lock_ = false;
   bool has_wal_checkpoint_lock_ = false;
+  std::uint32_t checkpoint_salt_ = 0;  // From before SQLite read the index header.
   std::exception_ptr checkpoint_failure_;
   sqlite3** current_connection_ = nullptr;
   OwnedPath owned_journal_path_;

@@ -12,6 +12,7 @@ class JournalFile final : public OpenFile {
   ~JournalFile() override { database_.set_journal(nullptr); }
 
   void require_usable_connection() override { database_.require_usable_connection(); }
+  void require_decided_writes() override { database_.require_decided_writes(); }
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
   void set_size(std::uint64_t size_bytes) override;

@@ -20,6 +20,8 @@ class OpenFile {
 
   // Throws if the connection may no longer access its files. It precedes each read and change.
   virtual void require_usable_connection() {}
+  // Throws if what the connection has read may be outdated. It precedes each change.
+  virtual void require_decided_writes() {}
 
   // Calls `change`. If that fails, SQLite gives up the transaction or the checkpoint, but with
   // locking_mode=EXCLUSIVE it makes no call that says so.
@@ -27,6 +29,7 @@ class OpenFile {
   void run_change(Function change) {
     try {
       require_usable_connection();
+      require_decided_writes();
       change();
     } catch (const std::exception&) {
       abandon_changes();

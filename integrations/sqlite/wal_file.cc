@@ -62,6 +62,7 @@ std::size_t WalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte>
     return destination.size();
   }
   const std::size_t stored_bytes = get_current_contents().read_bytes(offset_bytes, destination);
+  database_.require_unchanged_database();
   commits_.require_intact_snapshot();
   commits_.record_read_page(destination);
   return stored_bytes;
@@ -69,6 +70,7 @@ std::size_t WalFile::read_bytes(std::uint64_t offset_bytes, std::span<std::byte>
 
 std::uint64_t WalFile::get_size() {
   const std::uint64_t size_bytes = get_current_contents().get_size();
+  database_.require_unchanged_database();
   commits_.require_intact_snapshot();
   return size_bytes;
 }

@@ -16,6 +16,7 @@ class WalFile final : public OpenFile {
   ~WalFile() override { database_.set_wal(nullptr); }
 
   void require_usable_connection() override { database_.require_usable_connection(); }
+  void require_decided_writes() override { database_.require_decided_writes(); }
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
   std::uint64_t get_size() override;

@@ -32,12 +32,17 @@ struct SharedTables {
   WalLockTable locks;
   Atomic<std::uint64_t> lock_epoch;
   std::array<ProgressRecord, 2> progress_records;  // For the write and the checkpoint lock.
+  Atomic<std::uint64_t> valid_start_epoch;
 };
 
 constexpr std::uint64_t kTableBytes = round_up(sizeof(SharedTables), kHugePageSizeBytes);
 static_assert(kTableBytes == 6 * kMiB, "release 0.4.0 expects SQLite's regions at this offset");
 constexpr std::uint64_t kAllRegionsBytes = 256 * kMiB;  // For 33 million frames.
 
+// SQLite's "WAL-mode File Format" defines the words of the header. It starts with two copies of the
+// same fields.
+constexpr std::size_t kHeaderCopyWordCount = 12;
+constexpr std::size_t kLastFrameWordIndex = 4;  // mxFrame.
 // The kernel rounds this up to a page.
 constexpr std::size_t kIndexHeaderBytes = 136;
 
@@ -136,6 +141,11 @@ std::span<std::byte> WalIndex::get_regions() const {
   return segment_.get_range().subspan(kTableBytes);
 }
 
+std::span<Atomic<std::uint32_t>> WalIndex::get_header_words() const {
+  return {reinterpret_cast<Atomic<std::uint32_t>*>(get_regions().data()),
+          kIndexHeaderBytes / sizeof(std::uint32_t)};
+}
+
 DeferredCommitTable& WalIndex::get_deferred_commit_table() const {
   return get_tables(segment_).deferred_commits;
 }
@@ -170,13 +180,31 @@ void WalIndex::set_lock_epoch(std::uint64_t lock_epoch) {
   get_tables(segment_).lock_epoch.store(lock_epoch);
 }
 
-// SQLite's "WAL-mode File Format" defines the words: two copies of the header, nBackfill and five
-// read marks. A rebuild keeps the marks of open transactions, which could be beyond the last frame
-// and so of no use to new readers. A mark of 0 is valid for every reader.
+std::uint64_t WalIndex::get_valid_start_epoch() const {
+  return get_tables(segment_).valid_start_epoch.load();
+}
+
+void WalIndex::set_valid_start_epoch(std::uint64_t start_epoch) {
+  get_tables(segment_).valid_start_epoch.store(start_epoch);
+}
+
+bool WalIndex::has_frames() const { return get_header_words()[kLastFrameWordIndex].load() != 0; }
+
+std::uint32_t WalIndex::get_salt() const {
+  constexpr std::size_t kSaltWordIndex = 8;
+  return get_header_words()[kSaltWordIndex].load();
+}
+
+void WalIndex::invalidate_header() {
+  for (auto& word : get_header_words().first(2 * kHeaderCopyWordCount)) word.store(0);
+}
+
+// nBackfill and five read marks follow the copies. A rebuild keeps the marks of open transactions,
+// which could be beyond the last frame and so of no use to new readers. A mark of 0 is valid for
+// every reader.
 void WalIndex::reset_header() {
-  constexpr std::size_t kWordCount = 30;
-  auto* const words = reinterpret_cast<Atomic<std::uint32_t>*>(get_regions().data());
-  for (Atomic<std::uint32_t>& word : std::span(words, kWordCount)) word.store(0);
+  invalidate_header();
+  for (auto& word : get_header_words().subspan(2 * kHeaderCopyWordCount, 6)) word.store(0);
 }
 
 void* WalIndex::get_region(int region_index, int region_bytes) {
@@ -191,7 +219,6 @@ void* WalIndex::get_region(int region_index, int region_bytes) {
 }
 
 void WalIndex::mask_header() {
-  constexpr std::size_t kLastFrameWordIndex = 4;         // mxFrame.
   constexpr std::size_t kLastCopiedFrameWordIndex = 32;  // nBackfillAttempted.
   const std::span<std::byte> header = get_regions().first(kIndexHeaderBytes);
   masked_page_ = ::mremap(header.data(), /*old_len=*/0, header.size(), MREMAP_MAYMOVE);

@@ -15,6 +15,9 @@ namespace pagepool::sqlite {
 // as the position of a lock.
 class WalIndex {
  public:
+  static constexpr std::uint64_t kEveryStartEpoch = 0;
+  static constexpr std::uint64_t kNoStartEpoch = UINT64_MAX;
+
   // Throws SQLITE_BUSY, which SQLite answers by trying again, if another connection interferes.
   // `descriptor` outlives the object. A new index gets `lock_epoch`.
   WalIndex(LockDescriptor& descriptor, std::uint64_t lock_epoch);
@@ -27,7 +30,13 @@ class WalIndex {
   [[nodiscard]] WalLocks& get_locks() { return locks_; }
   [[nodiscard]] DeferredCommitTable& get_deferred_commit_table() const;
 
-  // Makes SQLite rebuild the index from the WAL. The caller holds the write and checkpoint locks.
+  [[nodiscard]] bool has_frames() const;
+  // Changes when a writer starts again at the WAL's first frame.
+  [[nodiscard]] std::uint32_t get_salt() const;
+
+  // Makes SQLite rebuild the index from the WAL. The caller holds the write lock.
+  void invalidate_header();
+  // The same for a WAL that has lost frames. The caller holds the checkpoint lock too.
   void reset_header();
   // The index describes the WAL only in this lock epoch. Change it after reset_header().
   [[nodiscard]] std::uint64_t get_lock_epoch() const;
@@ -36,6 +45,10 @@ class WalIndex {
   // checkpoint lock. Only the holder of that lock stores it.
   [[nodiscard]] pagepool_progress load_progress(int lock_index) const;
   void store_progress(int lock_index, const pagepool_progress& progress);
+  // In any other start of the server, the WAL may have a write that the index lacks. Only the
+  // holder of the write lock sets it.
+  [[nodiscard]] std::uint64_t get_valid_start_epoch() const;
+  void set_valid_start_epoch(std::uint64_t start_epoch);
 
   // Until unmask_header(), this connection has a private header, whose last frame is the last one
   // that its checkpoint has copied. Call it only between the copying and the next lock call.
@@ -56,6 +69,7 @@ class WalIndex {
   [[nodiscard]] SharedSegment open_segment(std::uint64_t lock_epoch);
   [[nodiscard]] SharedSegment create_segment();
   [[nodiscard]] std::span<std::byte> get_regions() const;
+  [[nodiscard]] std::span<Atomic<std::uint32_t>> get_header_words() const;
 
   LockDescriptor& descriptor_;
   // Releases the index's locks last, also if the constructor throws.

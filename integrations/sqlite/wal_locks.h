@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <tuple>
 
 #include "platform/atomic.h"
 #include "sqlite/lock_descriptor.h"
@@ -36,12 +37,12 @@ class WalLocks {
 
   // Takes the arguments of xShmLock. Returns false, with none of the locks, after a conflict.
   [[nodiscard]] bool change_locks(int first_index, int lock_count, int flags);
+  [[nodiscard]] bool has_live_exclusive_owner(int index);
 
  private:
   [[nodiscard]] bool is_alive(std::uint64_t connection_id);
   // Frees `connection` if `observed`, a value of it, names a dead connection. Returns true then.
   bool remove_if_dead(WalLockTable::Connection& connection, std::uint64_t observed);
-  [[nodiscard]] bool has_live_exclusive_owner(int index);
   [[nodiscard]] bool acquire_shared_lock(int index);
   [[nodiscard]] bool acquire_exclusive_lock(int index);
   void release_lock(int index);
@@ -50,6 +51,25 @@ class WalLocks {
   LockDescriptor& descriptor_;
   std::uint64_t id_;
   WalLockTable::Connection* connection_ = nullptr;
+};
+
+// Releases locks that the caller has taken.
+class WalLockGuard {
+ public:
+  WalLockGuard(WalLocks& locks, int first_index, int lock_count)
+      : locks_(locks), first_index_(first_index), lock_count_(lock_count) {}
+  WalLockGuard(const WalLockGuard&) = delete;
+  WalLockGuard& operator=(const WalLockGuard&) = delete;
+  ~WalLockGuard() {
+    std::ignore = locks_.change_locks(first_index_, lock_count_, SQLITE_SHM_UNLOCK);
+  }
+
+  void keep_locks() { lock_count_ = 0; }
+
+ private:
+  WalLocks& locks_;
+  int first_index_;
+  int lock_count_;
 };
 
 }  // namespace pagepool::sqlite
