@@ -6,9 +6,8 @@
 
 **Cause.** Each SHARED lock calls `pagepool_wait_for_orphaned_writes`, which fails while the next start can still apply that write.
 
-**Fix.** A SHARED lock accepts that error and records the start epoch. Its transaction fails if it reads or writes after another start, and any higher lock needs a successful fence.
+**Fix.** A lock for reading accepts that error and records the start epoch. Its transaction fails if it reads or writes after another start, and any change needs a successful fence.
+The first connection in WAL mode builds the shared index, which could outlive a start that applies the write. So the index records that start epoch too. A writer's
+successful fence in the same start clears it, and the first lock in another start has the index rebuilt.
 
-**Not fixed.** The first connection to a database in WAL mode still fails until writes resume. It builds the shared index, which would outlive a start that applies the write,
-and could then place commits after an outdated WAL header.
-
-**Test.** `test_reads_continue_after_a_failed_writer_has_ended`, whose WAL case is an expected failure.
+**Test.** `test_reads_continue_after_a_failed_writer_has_ended`.

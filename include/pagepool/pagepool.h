@@ -173,7 +173,7 @@ int pagepool_flush_writes(pagepool_handle* handle);
 /* Waits for every write and volume operation that any process, dead or alive, submitted before this
  * call. Both take effect even if their process is killed, so call this after taking over the lock
  * of a dead process, as on EOWNERDEAD. Both fences fail with PAGEPOOL_IO_ERROR while a failing log
- * leaves the outcome of such a request undecided. */
+ * leaves the outcome of any request undecided. */
 int pagepool_wait_for_writes(pagepool_handle* handle);
 
 /* For file locks, which do not report a holder's death: call this after each acquisition. It waits

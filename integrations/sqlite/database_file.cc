@@ -1,6 +1,7 @@
 #include "sqlite/database_file.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "sqlite/sync_level.h"
@@ -64,6 +65,7 @@ std::uint64_t DatabaseFile::get_size() {
 }
 
 void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+  cancel_joint_commit();
   require_recovered_database();
   if (wal_ == nullptr) return get_contents().write_bytes(offset_bytes, source);
   commits_.require_durable_snapshot();  // With synchronous=OFF, no sync precedes a checkpoint.
@@ -96,6 +98,13 @@ void DatabaseFile::prepare_spill() {
 }
 
 void DatabaseFile::abandon_changes() noexcept {
+  // With locking_mode=EXCLUSIVE no lock follows, and only a journal would undo an undecided write.
+  needs_fence_ = wal_ == nullptr && journal_ == nullptr;
+  abort_joint_commit();
+  discard_transaction();
+}
+
+void DatabaseFile::discard_transaction() noexcept {
   get_contents().discard_changes();
   is_spill_abandoned_ = spill_journal_.has_value();
 }
@@ -105,7 +114,7 @@ void DatabaseFile::roll_back_abandoned_spill() {
   if (!is_spill_abandoned_) return;
   run_change([this] {
     // The deletion of the journal may be undecided.
-    throw_on_error(pagepool_wait_for_writes(get_handle()->get()));
+    throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
     spill_journal_->roll_back_transaction();
   });
   spill_journal_.reset();
@@ -114,7 +123,11 @@ void DatabaseFile::roll_back_abandoned_spill() {
 
 // With journal_mode=OFF, SQLite ignores a hot journal.
 void DatabaseFile::require_recovered_database() {
+  if (wal_ == nullptr && joint_commit_.get_state() == JointCommit::State::kAborted)
+    finish_joint_commit();
   roll_back_abandoned_spill();
+  if (needs_fence_ && lock_.get_level() != SQLITE_LOCK_NONE) fence_writes();
+  needs_fence_ = false;
   if (may_have_hot_journal_ && VolumeFile(get_handle(), journal_name_).get_size() != 0) {
     throw SqliteError(
         SQLITE_IOERR,
@@ -126,7 +139,7 @@ void DatabaseFile::require_recovered_database() {
 
 void DatabaseFile::sync_file() {
   require_recovered_database();
-  if (!get_contents().has_changes() && !spill_journal_) return;
+  if (has_prepared_commit() || !has_uncommitted_changes()) return;
   if (journal_ != nullptr && journal_->has_volume()) journal_->flush_changes();
   if (spill_journal_) spill_journal_->save_original_pages();
   get_contents().flush_changes();
@@ -136,10 +149,125 @@ void DatabaseFile::sync_file() {
 
 void DatabaseFile::sync_transaction(bool has_super_journal) {
   const std::function<void()> action = std::exchange(after_commit_sync_, {});
+  cancel_joint_commit();
+  require_recovered_database();
   commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
+  if (wal_ == nullptr && has_uncommitted_changes() && needs_joint_commit())
+    return prepare_database_commit();
   if (has_super_journal && journal_ != nullptr) journal_->flush_changes();
   sync_file();
   if (has_super_journal && action) action();
+}
+
+void DatabaseFile::join_transaction() {
+  joint_commit_.join_transaction(commits_.get_connection(),
+                                 lock_descriptor_.get_directory_status());
+}
+
+// With a shared cache and locking_mode=EXCLUSIVE, another connection may have taken the lock.
+bool DatabaseFile::needs_joint_commit() {
+  join_transaction();
+  return joint_commit_.is_needed();
+}
+
+// The joint write empties a stored journal, which is the commit point.
+void DatabaseFile::prepare_database_commit() {
+  if (get_contents().count_changed_pages() >= joint_commit_.get_max_page_count()) {
+    prepare_spill();
+    get_contents().flush_changes();
+  }
+  PageBatch batch = get_contents().copy_changes();
+  VolumeFile journal(get_handle(), journal_name_);
+  journal.set_database(get_contents());
+  journal.set_size(0);
+  std::ranges::move(journal.copy_changes(), std::back_inserter(batch));
+  joint_commit_.prepare_database_pages(std::move(batch));
+}
+
+// Frames have no effect without the header of their commit frame.
+bool DatabaseFile::prepare_wal_commit(std::uint64_t frame_offset, bool may_defer) {
+  if (!needs_joint_commit()) return false;
+  const bool is_too_large = wal_->count_changed_pages() > joint_commit_.get_max_page_count();
+  if (!may_defer || is_too_large) commits_.require_durable_writes();
+  if (is_too_large) wal_->flush_changes_outside({frame_offset, frame_offset + kFrameHeaderBytes});
+  joint_commit_.prepare_wal_pages(wal_->copy_changes(), wal_index_ ? &*wal_index_ : nullptr);
+  may_defer_joint_commit_ = may_defer;
+  must_withhold_header_ = wal_index_.has_value();
+  return true;
+}
+
+// Each index tracks its own deferred writes, so a write to several databases is durable.
+void DatabaseFile::write_joint_pages(std::span<pagepool_page> pages) {
+  require_usable_connection();
+  if (may_defer_joint_commit_ && !joint_commit_.has_other_parts())
+    return commits_.write_pages(pages);
+  commits_.require_durable_writes();
+  commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
+  write_pages_durably(get_handle(), pages);
+}
+
+void DatabaseFile::complete_joint_commit() {
+  if (joint_commit_.get_state() == JointCommit::State::kNone) return;
+  run_change([this] {
+    if (joint_commit_.get_state() == JointCommit::State::kAborted)
+      throw SqliteError(SQLITE_IOERR_WRITE, "another database of the transaction has failed");
+    joint_commit_.store_all_parts(std::bind_front(&DatabaseFile::write_joint_pages, this));
+    finish_joint_commit();
+  });
+}
+
+// If the commit has failed outside this VFS, SQLite keeps it in a WAL, as it does with files.
+void DatabaseFile::cancel_joint_commit() {
+  // Half of a frame at the offset of an earlier commit frame looks like the end of a commit.
+  if (has_prepared_commit() && std::exchange(must_withhold_header_, false))
+    joint_commit_.reset_state();
+  if (joint_commit_.get_state() == JointCommit::State::kNone) return;
+  run_change([this] {
+    if (has_prepared_commit() && wal_ != nullptr)
+      joint_commit_.store_own_part(std::bind_front(&DatabaseFile::write_joint_pages, this));
+    // The end of this rollback looks like a phase two.
+    if (has_prepared_commit() && journal_ != nullptr) joint_commit_.abort_parts();
+    finish_joint_commit();
+  });
+}
+
+void DatabaseFile::abort_joint_commit() noexcept {
+  if (lock_.is_inherited()) return;
+  may_defer_joint_commit_ = false;
+  joint_commit_.abort_parts();
+  log_exceptions([this] {
+    joint_commit_.store_all_parts(std::bind_front(&DatabaseFile::write_joint_pages, this));
+  });
+  if (wal_ != nullptr) log_exceptions([this] { finish_joint_commit(); });
+}
+
+void DatabaseFile::finish_joint_commit() {
+  const JointCommit::State state = joint_commit_.get_state();
+  if (state == JointCommit::State::kNone || has_undecided_commit()) return;
+  joint_commit_.reset_state();
+  if (wal_ != nullptr) return finish_wal_commit(state == JointCommit::State::kStored);
+  if (state == JointCommit::State::kAborted) return discard_transaction();
+  if (state != JointCommit::State::kStored) return;
+  get_contents().forget_copied_changes();
+  if (spill_journal_) spill_journal_->commit_transaction();
+  spill_journal_.reset();
+}
+
+void DatabaseFile::finish_wal_commit(bool is_stored) {
+  may_defer_joint_commit_ = must_withhold_header_ = false;
+  if (is_stored) {
+    if (wal_index_) wal_index_->publish_header();
+    // PRAGMA journal_size_limit truncates the WAL in its first commit, which is durable.
+    log_exceptions([this] {
+      wal_->forget_copied_changes();
+      wal_->flush_changes();
+    });
+  } else {
+    commits_.set_has_commit_frame(false);
+  }
+  wal_->discard_changes();
+  if (std::exchange(has_postponed_unlock_, false))
+    std::ignore = change_wal_locks(kWalWriteLockIndex, 1, SQLITE_SHM_UNLOCK);
 }
 
 int DatabaseFile::control_file(int opcode, void* argument) {
@@ -148,13 +276,14 @@ int DatabaseFile::control_file(int opcode, void* argument) {
       run_change([&] { sync_transaction(/*has_super_journal=*/argument != nullptr); });
       return SQLITE_OK;
     case SQLITE_FCNTL_BEGIN_ATOMIC_WRITE:
-      if (get_contents().has_changes()) return SQLITE_IOERR_BEGIN_ATOMIC;
+      if (get_contents().has_changes() || needs_joint_commit()) return SQLITE_IOERR_BEGIN_ATOMIC;
       commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
       is_in_atomic_write_ = true;
       return SQLITE_OK;
     case SQLITE_FCNTL_COMMIT_ATOMIC_WRITE:
     case SQLITE_FCNTL_COMMIT_PHASETWO:  // A commit truncates the file after its last sync.
       is_in_atomic_write_ = false;
+      complete_joint_commit();
       run_change([this] { sync_file(); });
       if (wal_ != nullptr) commits_.finish_commit();
       return SQLITE_OK;
@@ -163,6 +292,7 @@ int DatabaseFile::control_file(int opcode, void* argument) {
       get_contents().discard_changes();
       return SQLITE_OK;
     case SQLITE_FCNTL_CKPT_START:
+      cancel_joint_commit();
       checkpoint_failure_ = nullptr;
       commits_.take_snapshot();
       return SQLITE_OK;
@@ -174,8 +304,7 @@ int DatabaseFile::control_file(int opcode, void* argument) {
           get_contents().has_lost_name() && !has_wal_under_its_name() ? 1 : 0;
       return SQLITE_OK;
     case SQLITE_FCNTL_PDB:
-      current_connection_ = static_cast<sqlite3**>(argument);
-      commits_.add_connection(current_connection_);
+      commits_.add_connection(static_cast<sqlite3**>(argument));
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
       prepare_pragma(static_cast<char**>(argument)[1], static_cast<char**>(argument)[2]);
@@ -192,7 +321,9 @@ int DatabaseFile::control_file(int opcode, void* argument) {
 // with NORMAL, so it changes the value in SQLite's buffer.
 void DatabaseFile::prepare_pragma(const char* name, char* value) {
   if (value == nullptr || sqlite3_stricmp(name, "synchronous") != 0) return;
-  if (sqlite3_get_autocommit(*current_connection_) == 0) return;  // SQLite refuses the change.
+  sqlite3* const connection = commits_.get_connection();
+  // SQLite refuses the change in a transaction.
+  if (connection != nullptr && sqlite3_get_autocommit(connection) == 0) return;
   const SyncLevel level = parse_sync_level(value);
   commits_.set_full_sync(level == SyncLevel::kFull);
   if (level == SyncLevel::kOff) std::ranges::copy("1", value);
@@ -215,13 +346,15 @@ bool DatabaseFile::has_file(const std::string& volume_name) {
 void DatabaseFile::delete_file(const std::string& volume_name) {
   require_usable_connection();
   require_decided_writes();
+  complete_joint_commit();
   if (has_file(volume_name)) VolumeFile(get_handle(), volume_name).delete_volume();
 }
 
 // While the log cannot be written, a write of an ended process can still take effect, but only at
 // the next start. Reads continue until then.
-void DatabaseFile::fence_writes(int (*fence)(pagepool_handle*)) {
-  if (const int result = fence(get_handle()->get()); result != PAGEPOOL_IO_ERROR) {
+void DatabaseFile::fence_writes() {
+  if (const int result = pagepool_wait_for_orphaned_writes(get_handle()->get());
+      result != PAGEPOOL_IO_ERROR) {
     throw_on_error(result);
   } else if (!undecided_start_epoch_) {
     undecided_start_epoch_ = get_handle()->get_info().start_epoch;
@@ -230,7 +363,7 @@ void DatabaseFile::fence_writes(int (*fence)(pagepool_handle*)) {
 
 void DatabaseFile::require_decided_writes() {
   if (!undecided_start_epoch_) return;
-  throw_on_error(pagepool_wait_for_writes(get_handle()->get()));
+  throw_on_error(pagepool_wait_for_orphaned_writes(get_handle()->get()));
   require_unchanged_database();
   undecided_start_epoch_.reset();
 }
@@ -260,14 +393,16 @@ bool DatabaseFile::raise_lock(int level) {
   try {
     // With this lock, SQLite writes and checkpoints without the index's locks.
     if (wal_index_ && level == SQLITE_LOCK_EXCLUSIVE) validate_wal_index(/*only_reads=*/false);
+    if (level >= SQLITE_LOCK_RESERVED) join_transaction();
     if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
     // The previous writer may have been killed with a request in flight: for the database before a
     // SHARED lock, and for its journal before a higher one.
-    fence_writes(pagepool_wait_for_orphaned_writes);
+    fence_writes();
     // A writer that was killed during this SHARED lock has not changed the database. Its journal
     // would later undo a commit that opens no journal.
     if (level == SQLITE_LOCK_RESERVED) delete_file(journal_name_);
   } catch (const std::exception&) {
+    if (old_level < SQLITE_LOCK_RESERVED) joint_commit_.leave_transaction();
     lock_.lower_level(old_level);
     throw;
   }
@@ -277,13 +412,11 @@ bool DatabaseFile::raise_lock(int level) {
 
 void DatabaseFile::lower_lock(int level) {
   // Changes that remain belong to a transaction that failed, and must not reach other connections.
-  if (get_contents().has_changes() || spill_journal_) abandon_changes();
-  convert_exceptions(SQLITE_IOERR_UNLOCK, [this] {
-    roll_back_abandoned_spill();
-    return SQLITE_OK;
-  });
+  if (has_uncommitted_changes()) discard_transaction();
+  log_exceptions([this] { roll_back_abandoned_spill(); });
   spill_journal_.reset();
   may_have_hot_journal_ |= std::exchange(is_spill_abandoned_, false);
+  joint_commit_.leave_transaction();
   if (level == SQLITE_LOCK_NONE) {
     may_have_hot_journal_ = false;
     undecided_start_epoch_.reset();
@@ -302,6 +435,12 @@ void DatabaseFile::require_usable_connection() {
     throw SqliteError(
         SQLITE_IOERR,
         "this connection held a lock at fork(), and the child does not; open a new one");
+  }
+  if (has_undecided_commit()) {
+    throw SqliteError(
+        SQLITE_IOERR,
+        "a commit over several databases has failed, and may have taken effect in all "
+        "of them; with locking_mode=EXCLUSIVE, open a new connection");
   }
   lock_descriptor_.require_current_file();
 }
@@ -334,7 +473,14 @@ void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
   return wal_index_->get_region(region_index, region_bytes);
 }
 
+void DatabaseFile::prepare_wal_index_barrier() {
+  if (std::exchange(must_withhold_header_, false)) return wal_index_->withhold_header();
+  cancel_joint_commit();  // With locking_mode=EXCLUSIVE, the next transaction begins with this
+                          // call.
+}
+
 void DatabaseFile::unmap_wal_index() {
+  joint_commit_.reset_state();
   commits_.set_table(nullptr);
   wal_index_.reset();
   has_wal_write_lock_ = has_wal_checkpoint_lock_ = has_verified_wal_index_ = false;
@@ -380,12 +526,10 @@ bool DatabaseFile::is_valid_in_this_start(std::uint64_t valid_start_epoch) {
 // The caller excludes other writers. While a write is undecided, SQLite may only rebuild the index,
 // which then needs another rebuild in the next start.
 void DatabaseFile::validate_wal_index(bool only_reads) {
-  const std::uint64_t valid_start_epoch = wal_index_->get_valid_start_epoch();
   // The previous writer may have been killed with a request in flight.
-  fence_writes(valid_start_epoch == WalIndex::kEveryStartEpoch ? pagepool_wait_for_orphaned_writes
-                                                               : pagepool_wait_for_writes);
+  fence_writes();
   if (!only_reads) require_decided_writes();
-  if (!is_valid_in_this_start(valid_start_epoch)) {
+  if (!is_valid_in_this_start(wal_index_->get_valid_start_epoch())) {
     // All rebuilds of an empty WAL give the same header, which would revive outdated page caches.
     if (wal_index_->has_frames() || wal_->open_stored_file().get_size() > kWalHeaderBytes)
       wal_index_->invalidate_header();
@@ -414,12 +558,13 @@ bool DatabaseFile::validate_wal_index_for_reading() {
 
 bool DatabaseFile::confirm_wal_lock(int index, int flags) {
   const bool is_shared = (flags & SQLITE_SHM_SHARED) != 0;
+  if (index < kFirstWalReadLockIndex) wal_index_->verify_descriptor();
   if (index == kWalWriteLockIndex) {
     // SQLite takes this as its first lock only to read or rebuild the index.
     validate_wal_index(/*only_reads=*/!has_wal_checkpoint_lock_ && !commits_.has_snapshot());
     return true;
   }
-  if (index == kWalCheckpointLockIndex) fence_writes(pagepool_wait_for_orphaned_writes);
+  if (index == kWalCheckpointLockIndex) fence_writes();
   if (has_wal_write_lock_) return true;
   if (index == kWalCheckpointLockIndex) {
     if (!validate_wal_index_for_reading()) return false;
@@ -441,7 +586,10 @@ void DatabaseFile::record_wal_lock(int index, int flags) {
     wal_index_->store_progress(index, get_handle().get_progress());
   }
   if (index <= kWalCheckpointLockIndex) checkpoint_salt_ = wal_index_->get_salt();
-  if (index == kWalWriteLockIndex) has_wal_write_lock_ = is_held;
+  if (index == kWalWriteLockIndex) {
+    is_held ? join_transaction() : joint_commit_.leave_transaction();
+    has_wal_write_lock_ = is_held;
+  }
   if (index == kWalCheckpointLockIndex) has_wal_checkpoint_lock_ = is_held;
   if (is_held) {
     if (is_read_lock && !commits_.has_snapshot()) commits_.take_snapshot();
@@ -457,6 +605,12 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
     require_original_name();
   }
   if (wal_index_.value().is_inherited()) return true;
+  // SQLite releases the write lock before it announces phase two.
+  if (is_release && first_index == kWalWriteLockIndex && has_prepared_commit()) {
+    has_postponed_unlock_ = true;
+    return true;
+  }
+  log_exceptions([this] { cancel_joint_commit(); });
   wal_index_->unmask_header();  // A checkpoint ends by releasing locks.
   if (is_release) record_wal_lock(first_index, flags);
   // Changes that remain belong to a checkpoint or a transaction that did not complete.
@@ -473,8 +627,8 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
   if (is_release) return true;
   WalLockGuard guard(locks, first_index, lock_count);
   if (!confirm_wal_lock(first_index, flags)) return false;
-  guard.keep_locks();
   record_wal_lock(first_index, flags);
+  guard.keep_locks();
   return true;
 }
 

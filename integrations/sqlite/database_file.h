@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "sqlite/database_lock.h"
+#include "sqlite/joint_commit.h"
 #include "sqlite/open_file.h"
 #include "sqlite/owned_path.h"
 #include "sqlite/spill_journal.h"
@@ -59,24 +60,53 @@ class DatabaseFile final : public OpenFile {
   void set_wal(VolumeFile* wal);
   [[nodiscard]] DeferredCommits& get_deferred_commits() { return commits_; }
 
-  // xShmMap, xShmLock and xShmUnmap.
+  // Returns false unless the commit, whose last frame is at `frame_offset`, is a JointCommit.
+  [[nodiscard]] bool prepare_wal_commit(std::uint64_t frame_offset, bool may_defer);
+  [[nodiscard]] bool has_prepared_commit() const {
+    return joint_commit_.get_state() == JointCommit::State::kPrepared;
+  }
+  void sync_prepared_commit() { may_defer_joint_commit_ = false; }
+  // For the calls of phase two.
+  void complete_joint_commit();
+  // For the calls which show that phase two will not come.
+  void cancel_joint_commit();
+  // For a failed change of any of the database's files.
+  void abort_joint_commit() noexcept;
+
+  // xShmMap, xShmLock, xShmBarrier and xShmUnmap.
   [[nodiscard]] void* map_wal_index(int region_index, int region_bytes);
   [[nodiscard]] bool change_wal_locks(int first_index, int lock_count, int flags);
+  void prepare_wal_index_barrier();
   void unmap_wal_index();
 
  private:
   [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
   void prepare_spill() override;
   void abandon_changes() noexcept override;
+  void discard_transaction() noexcept;
   void roll_back_abandoned_spill();
   void require_recovered_database();
-  void fence_writes(int (*fence)(pagepool_handle*));
+  void fence_writes();
   void prepare_pragma(const char* name, char* value);
   void sync_transaction(bool has_super_journal);
+  void join_transaction();
+  [[nodiscard]] bool needs_joint_commit();
+  void prepare_database_commit();
+  void write_joint_pages(std::span<pagepool_page> pages);
+  void finish_joint_commit();
+  void finish_wal_commit(bool is_stored);
   void refresh_unless_locked();
   void require_original_name();
   [[nodiscard]] bool has_wal_under_its_name() const {
     return wal_ != nullptr && !wal_->has_lost_name();
+  }
+  [[nodiscard]] bool has_uncommitted_changes() {
+    return get_contents().has_changes() || spill_journal_.has_value();
+  }
+  // With this lock, nothing makes SQLite look for the outcome.
+  [[nodiscard]] bool has_undecided_commit() const {
+    return joint_commit_.get_state() == JointCommit::State::kUndecided &&
+           lock_.get_level() == SQLITE_LOCK_EXCLUSIVE;
   }
   void finish_checkpoint();
   [[nodiscard]] bool has_outdated_wal_index();
@@ -99,16 +129,20 @@ class DatabaseFile final : public OpenFile {
   std::function<void()> after_commit_sync_;
   std::optional<std::uint64_t>
       undecided_start_epoch_;  // What was read is valid only in this start.
+  bool needs_fence_ = false;
   bool is_in_atomic_write_ = false;
   VolumeFile* wal_ = nullptr;
   std::optional<WalIndex> wal_index_;
   DeferredCommits commits_;
+  JointCommit joint_commit_;
+  bool may_defer_joint_commit_ = false;
+  bool must_withhold_header_ = false;
+  bool has_postponed_unlock_ = false;  // Of the WAL's write lock.
   bool has_verified_wal_index_ = false;
   bool has_wal_write_lock_ = false;
   bool has_wal_checkpoint_lock_ = false;
   std::uint32_t checkpoint_salt_ = 0;  // From before SQLite read the index header.
   std::exception_ptr checkpoint_failure_;
-  sqlite3** current_connection_ = nullptr;
   OwnedPath owned_journal_path_;
   OwnedPath owned_wal_path_;
 };

@@ -83,8 +83,8 @@ DeferredCommits::~DeferredCommits() {
 
 void DeferredCommits::add_connection(sqlite3* const* current_connection) {
   current_connection_ = current_connection;
-  sqlite3* const connection = *current_connection;
-  if (!is_enabled_ || connections_.contains(connection)) return;
+  sqlite3* const connection = get_connection();
+  if (!is_enabled_ || connection == nullptr || connections_.contains(connection)) return;
   const std::lock_guard guard(table_mutex);
   get_snapshot_table()[connection].insert(published_snapshot_);
   connections_.insert(connection);
@@ -156,7 +156,7 @@ void DeferredCommits::require_attached_snapshots(pagepool_commit_mode mode) {
   std::vector<std::shared_ptr<PublishedSnapshot>> others;
   {
     const std::lock_guard guard(table_mutex);
-    const auto entry = get_snapshot_table().find(*current_connection_);
+    const auto entry = get_snapshot_table().find(get_connection());
     if (entry == get_snapshot_table().end()) return;
     std::ranges::remove_copy(entry->second, std::back_inserter(others), published_snapshot_);
   }

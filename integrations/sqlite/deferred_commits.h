@@ -88,6 +88,10 @@ class DeferredCommits {
 
   // Takes the argument of SQLITE_FCNTL_PDB, which each connection of a shared cache sends.
   void add_connection(sqlite3* const* current_connection);
+  // Null if a VFS shim has not passed that on.
+  [[nodiscard]] sqlite3* get_connection() const {
+    return current_connection_ != nullptr ? *current_connection_ : nullptr;
+  }
   // Call it before storing a commit: the transaction may have read deferred commits in the other
   // databases of its connection. A write in `mode` then cannot outlive them.
   void require_attached_snapshots(pagepool_commit_mode mode);

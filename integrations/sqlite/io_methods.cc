@@ -103,7 +103,8 @@ int change_wal_locks(sqlite3_file* slot, int first_index, int lock_count, int fl
   });
 }
 
-void order_memory_accesses(sqlite3_file* /*slot*/) {
+void order_memory_accesses(sqlite3_file* slot) {
+  log_exceptions([&] { get_database_file(slot).prepare_wal_index_barrier(); });
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 

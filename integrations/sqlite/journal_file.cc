@@ -78,6 +78,7 @@ void JournalFile::store_journal_magic(std::uint64_t magic_offset) {
 void JournalFile::set_size(std::uint64_t size_bytes) {
   if (size_bytes != 0) return OpenFile::set_size(size_bytes);
   database_.run_after_commit_sync({});
+  database_.complete_joint_commit();
   get_contents().delete_volume();
 }
 

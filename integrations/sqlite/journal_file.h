@@ -18,6 +18,7 @@ class JournalFile final : public OpenFile {
   void set_size(std::uint64_t size_bytes) override;
 
  private:
+  void abandon_changes() noexcept override { database_.abort_joint_commit(); }
   void finish_super_journal_record(std::uint64_t magic_offset);
   void store_journal_magic(std::uint64_t magic_offset);
 

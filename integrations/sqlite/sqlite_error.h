@@ -42,4 +42,13 @@ int convert_exceptions(int failure_code, Function function) {
   }
 }
 
+// For a step whose failure SQLite cannot be told of.
+template <typename Function>
+void log_exceptions(Function function) {
+  convert_exceptions(SQLITE_IOERR, [&] {
+    function();
+    return SQLITE_OK;
+  });
+}
+
 }  // namespace pagepool::sqlite

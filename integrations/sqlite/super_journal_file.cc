@@ -27,6 +27,7 @@ struct ClosedFile {
 };
 
 constinit thread_local ClosedFile last_closed_file;
+constinit thread_local int open_file_count = 0;
 
 FilePath locate_stored_path(ThreadHandle& handle, VolumeFile& contents,
                             const std::string& stored_path) {
@@ -64,6 +65,8 @@ void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view 
   last_recovery.super_journal_path = FixedString<PATH_MAX>(super_journal_path);
 }
 
+bool has_open_super_journal() { return open_file_count != 0; }
+
 bool is_stored_path(std::string_view full_path) {
   return full_path == last_recovery.super_journal_path.get_text() ||
          last_recovery.open_super_journal != nullptr;
@@ -98,9 +101,11 @@ SuperJournalFile::SuperJournalFile(const FilePath& location, std::string_view fu
     journal_list_ = read_journal_list();
     last_recovery.open_super_journal = this;
   }
+  ++open_file_count;
 }
 
 SuperJournalFile::~SuperJournalFile() {
+  --open_file_count;
   last_closed_file = {FixedString<kMaxVolumeNameLength>(volume_name_),
                       get_handle().get_lock_epoch()};
   if (last_recovery.open_super_journal == this) last_recovery.open_super_journal = nullptr;

@@ -27,6 +27,9 @@ void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
 void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view journal_path,
                     const std::string& super_journal_path);
 
+// Whether this thread has a SuperJournalFile, as it does in phase one of a commit with one.
+[[nodiscard]] bool has_open_super_journal();
+
 // Whether `full_path` is a stored path of this thread's recovery.
 [[nodiscard]] bool is_stored_path(std::string_view full_path);
 

@@ -33,6 +33,11 @@ void repeat_until_known(Operation operation, int accepted_error = PAGEPOOL_OK) {
 
 }  // namespace
 
+void write_pages_durably(ThreadHandle& handle, std::span<pagepool_page> pages) {
+  repeat_until_known(
+      [&] { return pagepool_write_pages(handle->get(), pages.data(), pages.size()); });
+}
+
 VolumeFile::VolumeFile(ThreadHandle handle, std::string volume_name,
                        std::function<void()> before_spill)
     : handle_(std::move(handle)),
@@ -178,26 +183,55 @@ std::byte* VolumeFile::get_changed_page(std::uint64_t page_number, bool needs_co
   return changed_pages_.emplace(page_number, std::move(page)).first->second.data();
 }
 
-void VolumeFile::flush_changes() {
-  flush_changes([this](std::span<pagepool_page> pages) {
-    repeat_until_known(
-        [&] { return pagepool_write_pages(handle_->get(), pages.data(), pages.size()); });
-  });
+std::vector<std::byte> VolumeFile::make_header_page() {
+  const std::optional<std::uint64_t> database_id =
+      (database_ != nullptr ? database_ : this)->bound_volume_id_;
+  const SqliteFileHeader header{kSqliteFileMagic, get_size(), names_other_instance(),
+                                database_id.value_or(get_owner_id())};
+  std::vector<std::byte> page(page_size_bytes_);
+  std::memcpy(page.data(), &header, sizeof(header));
+  return page;
 }
 
-void VolumeFile::flush_changes(const std::function<void(std::span<pagepool_page>)>& write_pages) {
+PageBatch VolumeFile::copy_changes() {
+  PageBatch batch;
+  if (!has_changes()) return batch;
+  reserve_pages(get_used_page_count());
+  const std::uint32_t volume_id = metadata_->volume_id.value();
+  copied_size_bytes_ = get_size();
+  if (has_new_size_) batch.push_back({volume_id, 0, make_header_page()});
+  for (const auto& [page_number, page] : changed_pages_)
+    batch.push_back({volume_id, page_number, page});
+  return batch;
+}
+
+void VolumeFile::forget_copied_changes() {
+  changed_pages_.clear();
+  has_new_size_ = has_new_size_ && get_size() != copied_size_bytes_;
+}
+
+void VolumeFile::flush_changes_outside(ByteRange range) {
+  decltype(changed_pages_) kept_pages;
+  for (std::uint64_t page_number = 1 + range.first_offset / page_size_bytes_;
+       page_number < count_pages(range.end_offset); ++page_number) {
+    kept_pages.insert(changed_pages_.extract(page_number));
+  }
+  flush_changes();
+  changed_pages_ = std::move(kept_pages);
+}
+
+void VolumeFile::flush_changes() {
+  flush_changes([this](std::span<pagepool_page> pages) { write_pages_durably(handle_, pages); });
+}
+
+void VolumeFile::flush_changes(const PageWriter& write_pages) {
   if (!has_changes()) return;
   reserve_pages(get_used_page_count());
   const std::uint32_t volume_id = metadata_->volume_id.value();
   std::vector<pagepool_page> pages;
   std::vector<std::byte> header_page;
   if (has_new_size_) {
-    const std::optional<std::uint64_t> database_id =
-        (database_ != nullptr ? database_ : this)->bound_volume_id_;
-    const SqliteFileHeader header{kSqliteFileMagic, get_size(), names_other_instance(),
-                                  database_id.value_or(get_owner_id())};
-    header_page.resize(page_size_bytes_);
-    std::memcpy(header_page.data(), &header, sizeof(header));
+    header_page = make_header_page();
     pages.push_back({volume_id, 0, header_page.data()});
   }
   for (auto& [page_number, page] : changed_pages_) {

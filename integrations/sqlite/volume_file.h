@@ -16,6 +16,18 @@ namespace pagepool::sqlite {
 // How often an operation is tried while restarts of the server leave its outcome unknown.
 inline constexpr int kMaxAttemptCount = 8;
 
+struct PageImage {
+  std::uint32_t volume_id;
+  std::uint64_t page_number;
+  std::vector<std::byte> bytes;
+};
+
+using PageBatch = std::vector<PageImage>;
+using PageWriter = std::function<void(std::span<pagepool_page>)>;
+
+// One atomic write, which is repeated if a restart of the server interrupts it.
+void write_pages_durably(ThreadHandle& handle, std::span<pagepool_page> pages);
+
 // A file of bytes in a volume: page 0 holds its size, and its contents start at page 1. Changes
 // stay in private memory until flush_changes() stores all of them in one atomic, durable write.
 // A missing volume is an empty file. The caller excludes other writers. Failures throw.
@@ -61,7 +73,16 @@ class VolumeFile {
 
   void flush_changes();
   // The same with another function for the write, whose last page has the highest number.
-  void flush_changes(const std::function<void(std::span<pagepool_page>)>& write_pages);
+  void flush_changes(const PageWriter& write_pages);
+  // Stores all changes but those of the pages that overlap `range`.
+  void flush_changes_outside(ByteRange range);
+  // Reserves the space for the changes, and returns what flush_changes() would write.
+  [[nodiscard]] PageBatch copy_changes();
+  // Call it once that copy is stored. Only a later truncation remains as a change.
+  void forget_copied_changes();
+  [[nodiscard]] std::size_t count_changed_pages() const {
+    return changed_pages_.size() + (has_new_size_ ? 1 : 0);
+  }
   // Makes later reads of pages use `handle`, which outlives the object.
   void set_read_handle(ThreadHandle& handle) { read_handle_ = &handle; }
   // Also forgets the size and the volume, so the next call sees what other processes have stored.
@@ -93,6 +114,7 @@ class VolumeFile {
 
   Metadata& get_metadata();
   void require_database_name();
+  [[nodiscard]] std::vector<std::byte> make_header_page();
   // Returns the private copy of a page, which has the page's contents if `needs_contents`.
   std::byte* get_changed_page(std::uint64_t page_number, bool needs_contents);
   [[nodiscard]] std::uint64_t count_pages(std::uint64_t size_bytes) const;
@@ -108,6 +130,7 @@ class VolumeFile {
   std::optional<std::uint32_t> bound_volume_id_;
   std::optional<Metadata> metadata_;
   bool has_new_size_ = false;
+  std::uint64_t copied_size_bytes_ = 0;                            // At the last copy_changes().
   std::map<std::uint64_t, std::vector<std::byte>> changed_pages_;  // By page number.
 };
 

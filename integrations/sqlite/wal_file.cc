@@ -79,6 +79,7 @@ std::uint64_t WalFile::get_size() {
 // transaction has overwritten one of its own frames, SQLite then writes the frame headers again
 // with new checksums, the commit frame's last.
 void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+  database_.cancel_joint_commit();
   VolumeFile& contents = get_current_contents();
   contents.write_bytes(offset_bytes, source);
   commits_.record_written_page(source);
@@ -87,6 +88,8 @@ void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte>
     missing_checksum_offset_ =
         std::min(missing_checksum_offset_.value_or(offset_bytes), offset_bytes);
     if (has_checksum(source)) missing_checksum_offset_.reset();
+    if (commit_frame_offset_ == offset_bytes && !is_commit_frame_header(source))
+      commit_frame_offset_.reset();
   }
   if (offset_bytes == 0) {
     is_first_commit_ = true;
@@ -108,24 +111,27 @@ void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte>
 // the WAL, a connection could therefore keep an outdated page cache. So the first commit is
 // durable.
 void WalFile::store_commit() {
-  if (!commits_.may_defer_commit() || is_first_commit_) {
-    commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
-    return sync_file();
-  }
+  const bool may_defer = commits_.may_defer_commit() && !is_first_commit_;
+  if (!may_defer) commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
+  if (database_.prepare_wal_commit(commit_frame_offset_.value(), may_defer)) return;
+  if (!may_defer) return sync_file();
   get_contents().flush_changes([this](auto pages) { commits_.write_pages(pages); });
 }
 
 void WalFile::abandon_changes() noexcept {
+  database_.abort_joint_commit();
   get_contents().discard_changes();
   commits_.set_has_commit_frame(false);
 }
 
 void WalFile::set_size(std::uint64_t size_bytes) {
+  if (database_.has_prepared_commit()) return get_contents().set_size(size_bytes);
   get_current_contents().set_size(size_bytes);
   sync_file();
 }
 
 void WalFile::sync_file() {
+  if (database_.has_prepared_commit()) return database_.sync_prepared_commit();
   commits_.require_durable_writes();
   get_current_contents().flush_changes();
 }

@@ -15,7 +15,10 @@ class WalFile final : public OpenFile {
   WalFile(DatabaseFile& database, std::string volume_name);
   ~WalFile() override { database_.set_wal(nullptr); }
 
-  void require_usable_connection() override { database_.require_usable_connection(); }
+  // Nothing may fail between the preparation of a commit and SQLite's update of the index.
+  void require_usable_connection() override {
+    if (!database_.has_prepared_commit()) database_.require_usable_connection();
+  }
   void require_decided_writes() override { database_.require_decided_writes(); }
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;

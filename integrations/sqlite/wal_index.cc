@@ -3,10 +3,12 @@
 #include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstring>
 #include <system_error>
 #include <utility>
 
@@ -34,6 +36,10 @@ struct SharedTables {
   std::array<ProgressRecord, 2> progress_records;  // For the write and the checkpoint lock.
   Atomic<std::uint64_t> valid_start_epoch;
 };
+
+static_assert(offsetof(SharedTables, locks) == 128 &&
+                  offsetof(SharedTables, lock_epoch) == 256 + 4 * kMiB,
+              "release 0.4.0 expects its tables at these offsets");
 
 constexpr std::uint64_t kTableBytes = round_up(sizeof(SharedTables), kHugePageSizeBytes);
 static_assert(kTableBytes == 6 * kMiB, "release 0.4.0 expects SQLite's regions at this offset");
@@ -82,12 +88,6 @@ void release_index_locks(LockDescriptor* descriptor) {
 
 void require_success(int return_code, const char* operation) {
   if (return_code != 0) throw std::system_error(errno, std::generic_category(), operation);
-}
-
-void map_private_zeros(std::span<std::byte> range) {
-  const void* address = ::mmap(range.data(), range.size(), PROT_READ | PROT_WRITE,
-                               MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  PAGEPOOL_CHECK(address == range.data(), "cannot isolate the WAL index: errno={}", errno);
 }
 
 }  // namespace
@@ -218,14 +218,45 @@ void* WalIndex::get_region(int region_index, int region_bytes) {
   return &get_regions()[offset_bytes];
 }
 
+// With a shared cache, other threads can read the page meanwhile, so it is replaced in one step.
+void WalIndex::copy_header_page() {
+  const auto page_bytes = static_cast<std::size_t>(::getpagesize());
+  std::byte* const header = get_regions().data();
+  void* const copy =
+      ::mmap(nullptr, page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  masked_page_ = ::mremap(header, /*old_len=*/0, page_bytes, MREMAP_MAYMOVE);
+  PAGEPOOL_CHECK(copy != MAP_FAILED && masked_page_ != MAP_FAILED,
+                 "cannot map the WAL index again: errno={}", errno);
+  std::memcpy(copy, header, page_bytes);
+  const void* address =
+      ::mremap(copy, page_bytes, page_bytes, MREMAP_MAYMOVE | MREMAP_FIXED, header);
+  PAGEPOOL_CHECK(address == header, "cannot mask the WAL index: errno={}", errno);
+}
+
 void WalIndex::mask_header() {
   constexpr std::size_t kLastCopiedFrameWordIndex = 32;  // nBackfillAttempted.
-  const std::span<std::byte> header = get_regions().first(kIndexHeaderBytes);
-  masked_page_ = ::mremap(header.data(), /*old_len=*/0, header.size(), MREMAP_MAYMOVE);
-  PAGEPOOL_CHECK(masked_page_ != MAP_FAILED, "cannot map the WAL index again: errno={}", errno);
-  map_private_zeros(header);
-  reinterpret_cast<std::uint32_t*>(header.data())[kLastFrameWordIndex] =
-      static_cast<Atomic<std::uint32_t>*>(masked_page_)[kLastCopiedFrameWordIndex].load();
+  copy_header_page();
+  const std::span words = get_header_words();
+  words[kLastFrameWordIndex].store(words[kLastCopiedFrameWordIndex].load());
+}
+
+// SQLite writes the second copy, calls xShmBarrier, and writes the first one.
+void WalIndex::withhold_header() {
+  set_valid_start_epoch(kNoStartEpoch);
+  const std::span words = get_header_words();
+  for (std::size_t index = 0; index < kHeaderCopyWordCount; ++index)
+    words[kHeaderCopyWordCount + index].store(words[index].load());
+  copy_header_page();
+}
+
+void WalIndex::publish_header() {
+  auto* const shared_words = static_cast<Atomic<std::uint32_t>*>(masked_page_);
+  for (const std::size_t first_index : {kHeaderCopyWordCount, std::size_t{0}}) {
+    for (std::size_t index = 0; index < kHeaderCopyWordCount; ++index)
+      shared_words[first_index + index].store(get_header_words()[index].load());
+  }
+  set_valid_start_epoch(kEveryStartEpoch);
+  unmask_header();
 }
 
 void WalIndex::unmask_header() {
@@ -239,7 +270,9 @@ void WalIndex::unmask_header() {
 void WalIndex::isolate_regions() {
   const std::span<std::byte> regions = get_regions().first(used_region_bytes_);
   if (regions.empty()) return;
-  map_private_zeros(regions);
+  const void* address = ::mmap(regions.data(), regions.size(), PROT_READ | PROT_WRITE,
+                               MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  PAGEPOOL_CHECK(address == regions.data(), "cannot isolate the WAL index: errno={}", errno);
 }
 
 }  // namespace pagepool::sqlite

@@ -53,6 +53,11 @@ class WalIndex {
   // Until unmask_header(), this connection has a private header, whose last frame is the last one
   // that its checkpoint has copied. Call it only between the copying and the next lock call.
   void mask_header();
+  // Call it in the xShmBarrier of a commit. Until publish_header(), other connections keep the
+  // previous header, and after unmask_header() this one has it too. If the write lock ends without
+  // publish_header(), its next holder has the index rebuilt.
+  void withhold_header();
+  void publish_header();
   void unmask_header();
 
   // Replaces the regions returned so far with private zero pages, so that later stores reach no
@@ -70,6 +75,7 @@ class WalIndex {
   [[nodiscard]] SharedSegment create_segment();
   [[nodiscard]] std::span<std::byte> get_regions() const;
   [[nodiscard]] std::span<Atomic<std::uint32_t>> get_header_words() const;
+  void copy_header_page();
 
   LockDescriptor& descriptor_;
   // Releases the index's locks last, also if the constructor throws.

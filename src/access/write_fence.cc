@@ -58,6 +58,7 @@ bool may_have_orphaned_writes(const SharedState& shared) {
 }
 
 Status check_requests_are_decided(const SharedState& shared, FenceScope scope) {
+  if (!may_have_undecided_requests(shared)) return {};
   for (const Channel& channel : shared.channels.first(shared.header->used_channel_count.load())) {
     if (has_undecided_request(shared, channel) &&
         (scope == FenceScope::kAllRequests ||

@@ -119,8 +119,10 @@ int api::wait_for_writes(pagepool_handle* handle) {
 int api::wait_for_orphaned_writes(pagepool_handle* handle) {
   return call_attachment(handle, [](Attachment& attachment) -> Status {
     PAGEPOOL_ASSIGN(const Session* const session, attachment.get_live_session());
-    if (!may_have_orphaned_writes(session->get_shared_state())) return {};
-    return attachment.wait_for_writes(FenceScope::kOrphanedRequests);
+    // A living holder also releases its lock after a write with an unknown outcome.
+    if (!may_have_orphaned_writes(session->get_shared_state()))
+      return check_requests_are_decided(session->get_shared_state(), FenceScope::kAllRequests);
+    return attachment.wait_for_writes(FenceScope::kAllRequests);
   });
 }
 

@@ -22,11 +22,15 @@ bool notify_pending_requests(const SharedState& shared, const Waker& waker,
   return has_writes || has_control;
 }
 
+bool may_have_undecided_requests(const SharedState& shared) {
+  const StreamState& stream = shared.header->stream;
+  return shared.header->log.write_errno.load() != 0 ||
+         stream.has_abandoned_batches(stream.applied_mode.load());
+}
+
 bool has_undecided_request(const SharedState& shared, const Channel& channel) {
   const LogState& log = shared.header->log;
-  const StreamState& stream = shared.header->stream;
-  return (log.write_errno.load() != 0 ||
-          stream.has_abandoned_batches(stream.applied_mode.load())) &&
+  return may_have_undecided_requests(shared) &&
          channel.abandoned_end_lsn.load() > log.published_lsn.load();
 }
 

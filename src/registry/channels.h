@@ -23,6 +23,8 @@ bool notify_pending_requests(const SharedState& shared, const Waker& waker,
 // Whether a request of the channel has completed with kOutcomeUnknown and can still take effect:
 // the next start or primary may find its abandoned batch. Call it after loading the counts.
 [[nodiscard]] bool has_undecided_request(const SharedState& shared, const Channel& channel);
+// False if that is false for every channel.
+[[nodiscard]] bool may_have_undecided_requests(const SharedState& shared);
 
 // The error of a client's fence that covers such a request.
 [[nodiscard]] Failure make_undecided_request_error();

@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.processes import pause_processes
 from harness.wait import wait_until
 from library.scenario import SERVER_OPTIONS, pause_wal_writer
@@ -59,19 +58,9 @@ def test_recovery_waits_for_the_super_journal_deletion_in_another_instance(start
         assert query.result() == get_revisions(first_reader)
 
 
-NO_SUPER_JOURNAL = pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="SQLite writes no super-journal in this mode"
-)
-
-
 @pytest.mark.parametrize(
     ("level", "journal_mode"),
-    [
-        ("OFF", "delete"),
-        ("0", "persist"),
-        pytest.param("OFF", "wal", marks=NO_SUPER_JOURNAL),
-        pytest.param("OFF", "memory", marks=NO_SUPER_JOURNAL),
-    ],
+    [("OFF", "delete"), ("0", "persist"), ("OFF", "wal"), ("OFF", "memory")],
 )
 def test_commit_over_two_databases_is_atomic_without_syncs(start_server, level, journal_mode):
     server = start_server(**SERVER_OPTIONS, stall_timeout="60s")
@@ -99,8 +88,7 @@ def test_commit_over_two_databases_is_atomic_without_syncs(start_server, level, 
             wait_until(lambda: "futex" in Path(f"/proc/{writer.pid}/wchan").read_text())
             kill_child(writer)
         revisions = [get_revisions(reader, table) for table in ("main.items", "other.items")]
-        with mark_bug_assertion():
-            assert revisions[0] == revisions[1]
+        assert revisions[0] == revisions[1]
 
 
 @pytest.mark.parametrize(("journal_mode", "page_size"), [("memory", 1024), ("off", 65536)])

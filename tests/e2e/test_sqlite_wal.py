@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import multiprocessing
 import random
+import signal
 import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -190,3 +191,29 @@ def test_child_cannot_use_an_inherited_connection_with_a_private_index(server):
         assert child.exitcode == 0
     with open_database(server) as reader:
         assert get_revisions(reader) == {0: 100}
+
+
+@pytest.mark.parametrize("keeps_earlier_frames", [False, True])
+@pytest.mark.parametrize("row_count", [1, 100])
+def test_commit_after_a_rollback_to_a_savepoint_survives_a_recovery(
+    server, keeps_earlier_frames, row_count
+):
+    """SQLite before 3.50.2 omits the checksums up to a frame that the savepoint has overwritten."""
+
+    def commit_and_die():
+        with open_database(server) as connection:
+            create_rows(connection, 100)
+            if not keeps_earlier_frames:
+                connection.executescript("PRAGMA wal_checkpoint")
+            connection.executescript(
+                f"""PRAGMA cache_size = 2; BEGIN; SAVEPOINT start; UPDATE items SET revision = 8;
+                    UPDATE items SET revision = 9 WHERE rowid > 50; ROLLBACK TO start;
+                    UPDATE items SET revision = 2 WHERE rowid <= {row_count}; COMMIT;
+                    INSERT INTO items VALUES (3, 0)"""
+            )
+            signal.raise_signal(signal.SIGKILL)
+
+    start_child(commit_and_die).join()
+    with open_database(server) as connection:
+        assert get_revisions(connection, "items WHERE revision != 0") == {2: row_count, 3: 1}
+        assert_integrity(connection)

@@ -149,7 +149,7 @@ def test_library_fences_fail_until_an_abandoned_write_is_erased(file_system, fus
             with Handle(fuse_server.socket_path) as writer:
                 assert writer.try_write(1, 1) == Code.OUTCOME_UNKNOWN
                 assert handle.try_call("wait_for_writes") == Code.IO_ERROR
-                assert handle.try_call("wait_for_orphaned_writes") == Code.OK
+                assert handle.try_call("wait_for_orphaned_writes") == Code.IO_ERROR
             assert handle.try_call("wait_for_orphaned_writes") == Code.IO_ERROR
         handle.call_function("wait_for_writes")
         wait_until(lambda: fuse_server.get_status()["attached_count"] == 1, "the slot's release")

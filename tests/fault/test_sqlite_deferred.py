@@ -159,6 +159,24 @@ def test_shared_cache_keeps_the_commit_mode_of_each_connection(file_system, conn
     assert get_revisions(deferred) == {3: 40}
 
 
+def test_only_a_commit_that_changes_two_databases_waits(file_system, server, writer):
+    writer.executescript(
+        f"""ATTACH '{make_uri(server, "other")}{DEFERRED}' AS other;
+            PRAGMA other.journal_mode = wal; PRAGMA other.synchronous = NORMAL;
+            CREATE TABLE other.copies (revision)"""
+    )
+    update = "BEGIN IMMEDIATE; UPDATE items SET revision = revision + 1"
+    assert_only_last_script_waits(
+        file_system,
+        (writer, f"{update}; COMMIT"),
+        (writer, f"{update}; INSERT INTO copies VALUES (1); COMMIT"),
+    )
+    assert_only_last_script_waits(
+        file_system, (writer, f"PRAGMA synchronous = FULL; {update}; COMMIT")
+    )
+    assert_stored_revision(server, [writer], 4)
+
+
 def test_only_a_schema_change_makes_a_commit_of_the_first_page_wait(file_system, writer):
     assert_only_last_script_waits(
         file_system,

@@ -3,17 +3,22 @@
 import contextlib
 import errno
 import sqlite3
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.binaries import BUILD_DIRECTORY
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.wait import wait_until
 from library.binding import Code, Handle, Operation
 from library.forked_call import start_child
 from library.scenario import pause_wal_writer
-
-NEEDS_WAL_RECOVERY = pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a new WAL index needs a successful fence"
+from library.sqlite_client import (
+    assert_integrity,
+    create_rows,
+    get_revisions,
+    make_uri,
+    open_database,
 )
 
 
@@ -33,7 +38,7 @@ def execute_statements(socket_path, pipe):
             pipe.send(error.sqlite_errorname)
 
 
-@pytest.mark.parametrize("mode", ["delete", pytest.param("wal", marks=NEEDS_WAL_RECOVERY)])
+@pytest.mark.parametrize("mode", ["delete", "wal"])
 def test_reads_continue_after_a_failed_writer_has_ended(file_system, start_server, mode):
     server = start_server(wal_dir=file_system.mount_directory / "log", stall_timeout="1h")
 
@@ -52,8 +57,7 @@ def test_reads_continue_after_a_failed_writer_has_ended(file_system, start_serve
                 _batch = writer.submit_request(Operation.WRITE, [0])
             assert writer.poll_completions(-1) == {0: Code.OUTCOME_UNKNOWN}
         assert execute_statement("BEGIN") == []
-        with mark_bug_assertion():
-            assert execute_statement("SELECT value FROM items") == [(1,)]
+        assert execute_statement("SELECT value FROM items") == [(1,)]
 
         server.kill()
         rule.remove()
@@ -61,3 +65,75 @@ def test_reads_continue_after_a_failed_writer_has_ended(file_system, start_serve
         assert execute_statement("UPDATE items SET value = 2").startswith("SQLITE_IOERR")
         execute_statement("ROLLBACK")
         assert execute_statement("UPDATE items SET value = 2") == []
+
+
+@contextlib.contextmanager
+def apply_failed_commit_at_next_start(file_system, server, connection):
+    """Commits on `connection` while the log fails, runs the block, and restarts `server`."""
+    time.sleep(0.5)  # An idle log gets an empty batch after 20 ms.
+    delay_rule = file_system.add_rule("write", "*/wal", "delay_reply", 60_000, count=1)
+    failure_rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+    with ThreadPoolExecutor() as executor, Handle(server.socket_path) as handle:
+        commit = executor.submit(connection.commit)
+        wait_until(delay_rule.get_fire_count, "the log write of the commit")
+        _batch = handle.submit_request(Operation.WRITE, range(200))
+        wait_until(failure_rule.get_fire_count, "the failure of the next one")
+        delay_rule.remove()
+        assert "disk I/O error" in str(commit.exception())
+        yield
+        server.kill()
+        failure_rule.remove()
+        server.start()
+
+
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+@pytest.mark.parametrize("statement", ["SELECT * FROM others", "UPDATE items SET revision = 2"])
+def test_transaction_fails_once_the_failed_commit_of_a_live_writer_is_applied(
+    file_system, start_server, journal_mode, statement
+):
+    server = start_server(wal_dir=file_system.mount_directory / "log", stall_timeout="1h")
+    with open_database(server) as writer, open_database(server) as reader:
+        writer.execute(f"PRAGMA journal_mode = {journal_mode}")
+        for table in "items", "others":
+            create_rows(writer, 10, table)
+        writer.executescript("BEGIN; UPDATE items SET revision = 1")
+        with apply_failed_commit_at_next_start(file_system, server, writer):
+            writer.close()
+            reader.execute("BEGIN")
+            assert get_revisions(reader) == {0: 10}
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            reader.execute(statement)
+        reader.rollback()
+        reader.execute("UPDATE items SET revision = revision + 10")
+        assert get_revisions(reader) == {11: 10}
+        assert_integrity(reader)
+
+
+def test_exclusive_connection_fails_once_its_own_failed_commit_is_applied(
+    file_system, start_server
+):
+    server = start_server(wal_dir=file_system.mount_directory / "log", stall_timeout="1h")
+    with open_database(server) as writer:
+        writer.executescript("PRAGMA locking_mode = exclusive; PRAGMA journal_mode = off")
+        create_rows(writer, 10)
+        writer.executescript("BEGIN; UPDATE items SET revision = 1")
+        with apply_failed_commit_at_next_start(file_system, server, writer):
+            assert get_revisions(writer) == {0: 10}
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            writer.execute("UPDATE items SET revision = 2 WHERE rowid = 1")
+    with open_database(server) as reader:
+        assert get_revisions(reader) == {1: 10}
+
+
+@pytest.mark.parametrize("journal_mode", ["memory", "wal"])
+def test_failed_commit_is_applied_to_both_databases(file_system, start_server, journal_mode):
+    server = start_server(wal_dir=file_system.mount_directory / "log", stall_timeout="1h")
+    with open_database(server) as writer:
+        writer.execute(f"ATTACH '{make_uri(server, 'other')}' AS other")
+        writer.execute(f"PRAGMA journal_mode = {journal_mode}")
+        for table in "items", "other.others":
+            create_rows(writer, 10, table)
+        writer.executescript("BEGIN; UPDATE items SET revision = 1; UPDATE others SET revision = 1")
+        with apply_failed_commit_at_next_start(file_system, server, writer):
+            assert get_revisions(writer) == get_revisions(writer, "others") == {0: 10}
+        assert get_revisions(writer) == get_revisions(writer, "others") == {1: 10}

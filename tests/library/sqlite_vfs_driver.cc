@@ -58,9 +58,11 @@ class DatabaseFile {
     sqlite3_vfs* vfs = sqlite3_vfs_find("pagepool");
     EXPECT_EQ(vfs->xDelete(vfs, sqlite3_db_filename(connection_, "main"), 0), SQLITE_OK);
   }
+  int run_script(const char* script) {
+    return sqlite3_exec(connection_, script, nullptr, nullptr, nullptr);
+  }
   sqlite3_file* open_wal() {
-    const char* script = "PRAGMA journal_mode = wal; PRAGMA user_version";
-    EXPECT_EQ(sqlite3_exec(connection_, script, nullptr, nullptr, nullptr), SQLITE_OK);
+    EXPECT_EQ(run_script("PRAGMA journal_mode = wal; PRAGMA user_version"), SQLITE_OK);
     sqlite3_file* wal = nullptr;
     sqlite3_file_control(connection_, "main", SQLITE_FCNTL_JOURNAL_POINTER, &wal);
     return wal;
@@ -317,6 +319,29 @@ TEST(VfsTest, ConnectionCannotRecordACheckpointThatFailedAtItsEnd) {
   reader.map_wal_index() = 3;
   EXPECT_EQ(+backfill_count, 3);
   EXPECT_EQ(reader.lock_wal(0, 1, SQLITE_SHM_EXCLUSIVE), SQLITE_OK);
+}
+
+// SQLite before 3.51.3 would record the frames of the restarted WAL as copied.
+TEST(VfsTest, CheckpointCopiesNothingOnceTheWalIsRestarted) {
+  constexpr int kSaltOffset = 32;
+  for (const bool is_restarted : {false, true}) {
+    DatabaseFile checkpointer;
+    DatabaseFile writer;
+    checkpointer.map_wal_index() = 0;
+    ASSERT_EQ(checkpointer.lock_wal(1, 1, SQLITE_SHM_EXCLUSIVE), SQLITE_OK);
+    (&writer.map_wal_index())[kSaltOffset] = is_restarted ? 1 : 0;
+    EXPECT_EQ(checkpointer.lock_wal(3, 1, SQLITE_SHM_EXCLUSIVE),
+              is_restarted ? SQLITE_BUSY : SQLITE_OK);
+    EXPECT_EQ(writer.lock_wal(3, 1, SQLITE_SHM_SHARED), is_restarted ? SQLITE_OK : SQLITE_BUSY);
+  }
+}
+
+// As below a shim that does not pass SQLITE_FCNTL_PDB on.
+TEST(VfsTest, DatabaseWorksWithoutKnowingItsConnection) {
+  DatabaseFile database;
+  ASSERT_EQ(database.control_file(SQLITE_FCNTL_PDB), SQLITE_OK);
+  EXPECT_EQ(database.run_script("PRAGMA synchronous = NORMAL; CREATE TABLE items (value)"),
+            SQLITE_OK);
 }
 
 }  // namespace

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <sqlite3ext.h>
+#include <sys/stat.h>
+
+#include <atomic>
+#include <cstdint>
+#include <span>
+
+#include "sqlite/volume_file.h"
+#include "sqlite/wal_index.h"
+
+// Without a super-journal, SQLite commits a transaction's databases one after another. But it runs
+// phase one, which writes, for all of them before phase two, which unlocks. So each database only
+// prepares its last write in phase one, and the first phase two stores those of one instance in a
+// single atomic write. See journal/bug-sqlite-two-databases-commit-partly.md.
+
+namespace pagepool::sqlite {
+
+// One database's part of such a commit. Only get_state() may be called outside the writing
+// connection.
+class JointCommit {
+ public:
+  enum class State : std::uint8_t { kNone, kPrepared, kStored, kAborted, kUndecided };
+
+  JointCommit() = default;
+  JointCommit(const JointCommit&) = delete;
+  JointCommit& operator=(const JointCommit&) = delete;
+  ~JointCommit() { leave_transaction(); }
+
+  // Declares that `connection` may write this database, whose instance has `volume_directory`.
+  void join_transaction(sqlite3* connection, const struct stat& volume_directory);
+  // Also calls reset_state().
+  void leave_transaction() noexcept;
+  // Whether the commit in progress may include another database of the instance, and SQLite reports
+  // a failure of its phase two.
+  [[nodiscard]] bool is_needed() const;
+
+  // How many pages the next two accept. It is at least 2.
+  [[nodiscard]] std::size_t get_max_page_count() const;
+  void prepare_database_pages(PageBatch batch);
+  // `index` is null if it is private. The caller withholds its header, which a failure unmasks.
+  void prepare_wal_pages(PageBatch batch, WalIndex* index);
+
+  [[nodiscard]] State get_state() const { return state_.load(); }
+  [[nodiscard]] bool has_other_parts() const;
+  void reset_state() noexcept;
+
+  // Stores the prepared parts of all databases, or of this one. A failure leaves them undecided.
+  void store_all_parts(const PageWriter& write_pages);
+  void store_own_part(const PageWriter& write_pages);
+  // For a failure that SQLite will see, after which it rolls back all databases. It cannot undo the
+  // phase one of a private WAL index, so such parts stay prepared.
+  void abort_parts() noexcept;
+
+ private:
+  struct Transaction;
+
+  void store_parts(std::span<JointCommit* const> parts, const PageWriter& write_pages);
+  void fail_part(State state) noexcept;
+
+  Transaction* transaction_ = nullptr;
+  std::atomic<State> state_ = State::kNone;
+  PageBatch batch_;
+  bool is_wal_ = false;
+  WalIndex* wal_index_ = nullptr;
+};
+
+}  // namespace pagepool::sqlite

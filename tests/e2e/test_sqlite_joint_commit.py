@@ -1,0 +1,211 @@
+"""Transactions over several databases for which SQLite writes no super-journal."""
+
+import os
+import random
+import signal
+import sqlite3
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.processes import pause_processes
+from harness.wait import wait_until
+from library.scenario import SERVER_OPTIONS, pause_wal_writer
+from library.sqlite_client import (
+    advance_commit_until,
+    assert_integrity,
+    create_rows,
+    get_revisions,
+    get_volume_sizes,
+    kill_child,
+    make_uri,
+    open_database,
+    open_uri,
+    start_child,
+)
+
+UPDATES = """BEGIN IMMEDIATE; UPDATE first.items SET revision = revision + 1;
+             UPDATE second.items SET revision = revision + 1"""
+EXCLUSIVE = "PRAGMA locking_mode = exclusive"
+WAL = "PRAGMA journal_mode = wal"
+SETTINGS = {
+    "delete": "",
+    "memory": "PRAGMA journal_mode = memory",
+    "wal": WAL,
+    "wal_and_persist": "PRAGMA first.journal_mode = wal; PRAGMA second.journal_mode = persist",
+    "truncate_and_wal": "PRAGMA first.journal_mode = truncate; PRAGMA second.journal_mode = wal",
+    "exclusive_off": f"{EXCLUSIVE}; PRAGMA journal_mode = off",
+    "exclusive_shared_index": f"{WAL}; BEGIN IMMEDIATE; COMMIT; {EXCLUSIVE}",
+    "private_index": f"{EXCLUSIVE}; {WAL}",
+}
+
+
+@pytest.fixture
+def server(start_server):
+    return start_server(**SERVER_OPTIONS, stall_timeout="60s")
+
+
+def attach_databases(connection, server, settings="", second_server=None):
+    connection.executescript(
+        f"""ATTACH '{make_uri(server, "first")}' AS first;
+            ATTACH '{make_uri(second_server or server, "second")}' AS second; {settings}"""
+    )
+
+
+def create_tables(connection, row_count):
+    for table in "first.items", "second.items":
+        create_rows(connection, row_count, table)
+
+
+def get_common_revisions(connection):
+    revisions = get_revisions(connection, "first.items")
+    assert get_revisions(connection, "second.items") == revisions
+    assert_integrity(connection)
+    return revisions
+
+
+def start_stopped_commit(main_uri, *arguments):
+    """Returns a child, stopped before its commit. `arguments` are for attach_databases()."""
+
+    def commit_after_stop():
+        with open_uri(main_uri) as connection:
+            attach_databases(connection, *arguments)
+            create_tables(connection, 10)
+            connection.executescript(UPDATES)
+            signal.raise_signal(signal.SIGSTOP)
+            connection.commit()
+            signal.pause()
+
+    writer = start_child(commit_after_stop)
+    os.waitid(os.P_PID, writer.pid, os.WSTOPPED)
+    return writer
+
+
+def kill_in_first_write(server, writer):
+    with pause_wal_writer(server):
+        os.kill(writer.pid, signal.SIGCONT)
+        wait_until(lambda: "futex" in Path(f"/proc/{writer.pid}/wchan").read_text())
+        kill_child(writer)
+
+
+@pytest.mark.parametrize("mode", SETTINGS)
+def test_first_write_of_a_killed_commit_has_both_databases(server, mode):
+    kill_in_first_write(server, start_stopped_commit(":memory:", server, SETTINGS[mode]))
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        assert get_common_revisions(reader) == {1: 10}
+
+
+@pytest.mark.parametrize(
+    "first_statement",
+    ["SELECT * FROM items", "PRAGMA user_version = 1", "PRAGMA wal_checkpoint(TRUNCATE)", ""],
+    ids=["read", "write", "checkpoint", "close"],
+)
+def test_wal_index_hides_a_commit_until_its_writer_is_killed(server, first_statement):
+    writer = start_stopped_commit(":memory:", server, WAL)
+    with open_database(server, "first") as connection:
+        assert get_revisions(connection) == {0: 10}
+        with pause_wal_writer(server):
+            os.kill(writer.pid, signal.SIGCONT)
+            wait_until(lambda: "futex" in Path(f"/proc/{writer.pid}/wchan").read_text())
+            assert get_revisions(connection) == {0: 10}
+            kill_child(writer)
+        connection.executescript(first_statement)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        assert get_common_revisions(reader) == {1: 10}
+
+
+@pytest.mark.parametrize("mode", ["memory", "truncate_and_wal"])
+def test_large_commits_are_atomic_under_random_kills(server, mode):
+    row_count = 9000  # Over 1,023 pool pages in each database.
+
+    def commit_repeatedly():
+        with open_uri(":memory:") as connection:
+            attach_databases(connection, server, SETTINGS[mode])
+            while True:
+                connection.executescript(f"{UPDATES}; COMMIT")
+
+    generator = random.Random(1)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server, SETTINGS[mode])
+        create_tables(reader, row_count)
+        reader.executescript(f"{UPDATES}; COMMIT")
+        for _ in range(4):
+            writer = start_child(commit_repeatedly)
+            time.sleep(generator.uniform(0.1, 0.5))
+            kill_child(writer)
+            assert list(get_common_revisions(reader).values()) == [row_count]
+
+
+@pytest.mark.parametrize("mode", SETTINGS)
+def test_failure_of_the_second_database_rolls_the_first_back(server, mode):
+    expected_revision = 1 if mode == "private_index" else 0  # SQLite cannot undo that commit.
+    with open_uri(":memory:") as connection:
+        attach_databases(connection, server, SETTINGS[mode])
+        create_tables(connection, 10)
+        connection.executescript(UPDATES)
+        for name in get_volume_sizes(server):
+            if name.startswith("second"):
+                server.execute_command("VOLUME.DELETE", f"sqlite.{name}")
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.commit()
+        assert get_revisions(connection, "first.items") == {expected_revision: 10}
+        connection.execute("UPDATE first.items SET revision = 7 WHERE rowid = 1")
+    with open_database(server, "first") as connection:
+        assert get_revisions(connection) == {expected_revision: 9, 7: 1}
+
+
+@pytest.mark.parametrize("locking_mode", ["normal", "exclusive"])
+@pytest.mark.parametrize("journal_mode", ["delete", "memory", "wal"])
+def test_rollback_of_spilled_pages_is_no_commit(server, locking_mode, journal_mode):
+    settings = f"""PRAGMA locking_mode = {locking_mode}; PRAGMA journal_mode = {journal_mode};
+                   PRAGMA first.cache_size = 2; PRAGMA second.cache_size = 2"""
+    with open_uri(":memory:") as connection:
+        attach_databases(connection, server, settings)
+        create_tables(connection, 100)
+        connection.executescript(f"{UPDATES}; ROLLBACK; {UPDATES}; COMMIT; {UPDATES}; ROLLBACK")
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        assert get_common_revisions(reader) == {1: 100}
+
+
+@pytest.mark.parametrize("size_limit", [-1, 0])
+def test_commits_reuse_the_offsets_of_a_wal_that_another_connection_restarts(server, size_limit):
+    with open_uri(":memory:") as writer, open_database(server, "first") as checkpointer:
+        attach_databases(writer, server, f"{WAL}; PRAGMA second.journal_size_limit = {size_limit}")
+        create_tables(writer, 10)
+        for revision in range(1, 5):
+            checkpointer.executescript(
+                f"PRAGMA user_version; PRAGMA wal_checkpoint; PRAGMA user_version = {revision}"
+            )
+            writer.executescript(f"PRAGMA second.wal_checkpoint; {UPDATES}; COMMIT")
+            assert get_revisions(checkpointer) == get_common_revisions(writer) == {revision: 10}
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="no write reaches two instances")
+def test_wal_commit_over_two_instances_is_atomic(server, start_server):
+    arguments = server, WAL, start_server(**SERVER_OPTIONS)
+    kill_in_first_write(server, start_stopped_commit(":memory:", *arguments))
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, *arguments)
+        with mark_bug_assertion():
+            get_common_revisions(reader)
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="SQLite would ignore a failure of the joint write"
+)
+def test_wal_commit_is_atomic_with_one_that_has_a_super_journal(server):
+    writer = start_stopped_commit(make_uri(server), server, "PRAGMA first.journal_mode = wal")
+    [checkpointer_pid] = server.get_pids("checkpointer")
+    with open_database(server, "first") as connection, pause_processes([checkpointer_pid]):
+        os.kill(writer.pid, signal.SIGCONT)
+        advance_commit_until(lambda: 1 in get_revisions(connection), server, checkpointer_pid)
+        kill_child(writer)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        with mark_bug_assertion():
+            get_common_revisions(reader)
