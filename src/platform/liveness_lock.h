@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <pthread.h>
 
+#include "base/result.h"
 #include "platform/atomic.h"
 
 namespace pagepool {
@@ -15,6 +16,10 @@ class LivenessLock {
  public:
   // Initializes the lock and acquires it. No live thread may hold it.
   void acquire();
+
+  // For the holder. Replaces its thread's robust list with one in shared memory, which the OOM
+  // reaper does not free. The kernel then releases no other robust mutex of that thread.
+  Status protect_from_reaper();
 
   // Returns false, and changes nothing, if the calling thread is not the holder.
   bool release();

@@ -121,6 +121,10 @@ Status run_server(ServerOptions options) {
        .predecessor = std::move(predecessor)});
   set_log_descriptor(log_pipe.write_end.get());
   previous_log.reset();
+  if (const Status status = instance.shared.header->supervisor_liveness.protect_from_reaper();
+      !status)
+    log_warning("{}; attached processes may not notice an OOM kill of the supervisor",
+                status.error().message);
   while (const std::optional<Duration> timeout = supervisor.run_step()) {
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
   }

@@ -17,6 +17,7 @@ import pytest
 
 from e2e.test_library_loading import list_descriptors
 from fault.disk_faults import restart_with_empty_pool
+from fault.process_faults import stop_by_freezer
 from harness.failpoints import Action
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.processes import pause_processes
@@ -27,6 +28,7 @@ from library.forked_call import call_in_child, start_child
 from library.scenario import pause_wal_writer, repeat_in_background
 
 LARGE_PAGE = bytes(32768)
+SYS_PROCESS_MRELEASE = 448
 
 
 @pytest.fixture
@@ -271,3 +273,18 @@ def test_restart_timeout_applies_during_the_recovery_after_a_crash(start_server,
                 assert call.result(timeout=1) == Code.UNAVAILABLE
         finally:
             server.kill()
+
+
+def test_handle_notices_the_end_of_a_supervisor_whose_memory_was_reaped(server):
+    with Handle(server.socket_path) as handle:
+        handle.write_pages([0], 1)
+        handle.call_function("set_restart_timeout", 0)
+        pid_descriptor = os.pidfd_open(server.process.pid)
+        with stop_by_freezer(server.process.pid):
+            server.process.kill()
+            # As the OOM reaper does. With cgroup version 2, the exit can come first.
+            ctypes.CDLL(None).syscall(SYS_PROCESS_MRELEASE, pid_descriptor, 0)
+        os.close(pid_descriptor)
+        server.process.wait()
+        batch = Batch(handle.volume_id, [0])
+        assert handle.try_call("read_pages", *batch.arguments) == Code.UNAVAILABLE

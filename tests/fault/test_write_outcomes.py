@@ -9,6 +9,7 @@ from fault.process_faults import restart_after_crash, signal_role
 from harness.failpoints import Action
 from harness.wait import wait_until
 from library.binding import Batch, Code, Handle, Operation
+from library.forked_call import call_in_child
 
 
 @pytest.mark.parametrize("is_synchronous", [True, False])
@@ -81,6 +82,27 @@ def test_crash_races_with_the_return_of_a_deferred_write(start_server, name, is_
         else:
             assert (flush.result(), is_logged) == (Code.OUTCOME_UNKNOWN, False)
             assert handle.read_pages([1, 2]).get_versions() == [0, 0]
+
+
+@pytest.mark.parametrize(("name", "is_logged"), [("after_record", False), ("after_write", True)])
+def test_flush_reports_the_outcome_although_a_smaller_log_has_moved_the_end(
+    start_server, name, is_logged
+):
+    page_numbers = range(255)  # The new log moves the end by the 512 blocks of this batch.
+    server = start_server(failpoints=True, stall_timeout="1h", wal_size="128MiB")
+    with Handle(server.socket_path) as handle:
+        handle.call_function("set_commit_mode", 1)
+        rule = server.failpoints.arm(f"wal_writer.{name}", Action.STOP, count=10**6)
+        handle.write_pages(page_numbers, 1)
+        wait_until(lambda: rule.fire_count != 0, name)
+        server.kill()
+        rule.action = Action.DISARMED
+        server.options["wal_size"] = "64MiB"
+        server.start()
+        expected = Code.OK if is_logged else Code.OUTCOME_UNKNOWN
+        assert call_in_child(lambda: handle.try_call("flush_writes")) == expected
+        assert handle.try_call("flush_writes") == expected
+        assert handle.read_pages(page_numbers).has_sequence(1) == is_logged
 
 
 def test_write_is_unknown_at_once_if_the_start_cannot_report_it(start_server):
