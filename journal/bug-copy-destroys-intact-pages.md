@@ -11,6 +11,9 @@ primary's last recovery and copy, because only those two lose a version. Keeping
 may hide a newer write. So a page is still lost if no in-sync member has it, and the primary has restarted since the returning
 member left. A copy with damaged pages takes up to 2 s longer if nobody can repair them.
 
+No safe fix exists for that case. Equal bytes in both pages files prove nothing: if the page was written again and the primary's disk dropped that write, both
+disks are as they would be without it, apart from the lost record. Keeping the page would then serve a stale one.
+
 **Test.** `test_damaged_records_of_the_primary_are_repaired_by_a_copy` and `test_returning_member_keeps_no_page_that_may_be_stale`
 in `tests/fault/test_group_copies.py`.
 `test_returning_member_keeps_a_page_that_nobody_can_prove_current` shows the remaining case, and is expected to fail.

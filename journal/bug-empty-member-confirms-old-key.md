@@ -9,11 +9,16 @@ The only current member then copied from them.
 member lacks it, rewriting the key and claiming after a start need every listed member. With one member dead and another's disk replaced, a restart of the third
 therefore needs `promote --force`.
 
-A standby also refuses a copy if its log has blocks after the gap of a term that the primary lacks, unless a later term was forced. That covers the case that
-nobody can detect: etcd and every in-sync disk return to one earlier configuration while the newest member is down. Each running process then sees exactly
-what it would see after an ordinary restart at that earlier time. They serve old pages, but the newest member keeps its own if it has a later term. Later writes of the same term look like uncommitted ones.
+etcd and every in-sync disk can also return to one earlier state while the newest member is down. Each process then sees what it would see after a power loss
+at that time. So every listed member is needed too if etcd has restarted since the disk was last confirmed, and no in-sync member has run since its own
+confirmation. `pagepool restart` of the primary counts as running, and a member renews the date in `group` after each restart of etcd. The cost: after a
+power loss that includes etcd, a group with a dead member needs `promote --force`.
 
-Rejected: denying empty members a vote, because no group could be founded; always requiring every member, because two of three could not restart.
+If the newest member is emptied as well, or is not listed in the restored key, no reachable disk knows of its writes. That is a rollback of the whole system, as in
+`bug-rolled-back-directory-serves-old-pages.md`. When it returns, it refuses a copy if its log has blocks after the gap of a term that the primary lacks, unless
+a later term was forced.
 
-**Test.** `test_empty_member_confirms_no_outdated_configuration` and `test_member_keeps_the_writes_that_its_primary_lacks` in `tests/fault/test_group_outdated_members.py`;
-`OutdatedMemberTest` with seeds.
+Rejected: denying empty members a vote, because no group could be founded; requiring every member although etcd has kept running.
+
+**Test.** `test_empty_member_confirms_no_outdated_configuration`, `test_rolled_back_disks_and_key_do_not_serve_without_the_newest_member` and
+`test_member_keeps_the_writes_that_its_primary_lacks` in `tests/fault/test_group_outdated_members.py`; `OutdatedMemberTest` with seeds.

@@ -11,7 +11,11 @@ unconfirmed, the claimant fetches a removed member's longer log; blocking there 
 uncommitted batch, but cannot claim.
 
 A member now stores each configuration before it proposes the next, and the only in-sync member changes the number once more before it serves. A key that is
-over one number ahead of its disk then proves that the disk is old, even if no other member has the writes. This adds one etcd request to such a start. A copy of the only
-in-sync disk from its last or last but one configuration is not detected if no other member has a longer log.
+over one number ahead of its disk then proves that the disk is old, even if no other member has the writes. This adds one etcd request to such a start.
 
-**Test.** `test_only_in_sync_address_does_not_win_against_a_newer_log` in `tests/fault/test_group_outdated_members.py`; `OutdatedMemberTest.OldDiskOfTheLastPrimaryDoesNotServe`.
+While it takes writes alone, it also changes the number every 30 s. Still open: a copy from within the last two changes is not detected if no other
+member has a longer log. Those writes were on that disk only, so the start sees exactly what a crash at the time of the copy leaves. Closing that needs a
+write to etcd before each acknowledgement, but a group must serve while etcd is down.
+
+**Test.** `test_only_in_sync_address_does_not_win_against_a_newer_log` and, as an expected failure, `test_recent_copy_of_the_only_in_sync_disk_does_not_serve` in
+`tests/fault/test_group_outdated_members.py`; `OutdatedMemberTest.OldDiskOfTheLastPrimaryDoesNotServe`; `SoleMemberTest`.

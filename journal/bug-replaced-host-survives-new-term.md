@@ -5,8 +5,7 @@ standby's directory took its address. The group served in a new term. The old st
 
 **Cause.** The claim was the only change, so the old standby saw no skipped number.
 
-**Fix.** A member whose log lacks the current term compares logs, unless that term's primary has told it that it has not served. If a claimant is lost before
-its first heartbeat, the others thus wait for it or for `promote --force`. Still undetected is a copied directory that takes the address within one term
-and without a removal, if every other in-sync member is lost afterwards.
+**Fix.** A new primary skips a number before a member without trust may follow it. A primary of release 0.4.0 does not, so a member whose log lacks
+such a primary's term compares logs, unless it was told that the term has not served.
 
 **Test.** `OutdatedMemberTest.HostThatWasReplacedBeforeAClaimDoesNotTakeOver`.

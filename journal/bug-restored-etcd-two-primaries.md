@@ -9,8 +9,12 @@ It knows that from the age of its connection, or from `process_start_time_second
 `--min-copies` listed members may lack an intact disk with the same configuration.
 
 With `--min-copies 1`, a standby therefore needs the other members or `promote --force` if etcd restarts while the primary is lost. Distrusting every gap in
-etcd's answers was rejected: etcd often shares the lost host, and then elects a leader. Still undetected are a second etcd cluster that was restored before the
-cut, and an old value that somebody writes while the member has not yet seen that value.
+etcd's answers was rejected: etcd often shares the lost host, and then elects a leader.
 
-**Test.** `test_member_that_has_missed_its_removal_distrusts_a_restored_key` and, for the failover that must remain,
+A second cluster that was restored earlier has run long enough. So a server with another cluster id or start time counts only once a change of the key has
+arrived through it, and the primary makes one for that purpose. An old value that somebody writes shows in the key's count of writes, which then rises by more than
+its number. A member that has only ever used the second cluster misses the change that admits it.
+
+**Test.** `test_member_that_has_missed_its_removal_distrusts_a_restored_key`, `test_second_etcd_gives_no_second_primary`,
+`test_standby_distrusts_an_old_value_that_it_had_not_read` and, for the failover that must remain,
 `test_standby_with_min_copies_1_takes_over_after_a_gap_in_its_connection_to_etcd` in `tests/fault/test_group_outdated_members.py`.

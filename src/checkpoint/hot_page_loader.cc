@@ -36,7 +36,13 @@ Duration HotPageLoader::run_step() {
     list_.reset();
   }
   reader_.process_completions();  // A repeated read can end after the warm-up.
-  const Duration delay = is_finished() || task_.is_pending() ? Duration::max() : advance_reads();
+  // A member's copy replaces pages, also with others of the same LSN. It cannot follow a
+  // synchronized state before this process has moved the log's tail in a later step.
+  const bool may_be_copying =
+      shared_.get_config().is_group_member && shared_.header->stream.synchronized_term.load() == 0;
+  if (may_be_copying) step_time_ = get_time();
+  const Duration delay =
+      is_finished() || task_.is_pending() || may_be_copying ? Duration::max() : advance_reads();
   reader_.submit_reads();
   return std::min(delay, reader_.get_sleep_limit());
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/fixed_string.h"
@@ -61,6 +62,21 @@ struct MembershipRecord {
   std::uint64_t resigned_term = 0;
   bool has_read_store = false;
   bool is_trusted = false;  // It has every committed batch, and has seen each change since.
+};
+
+// One process of etcd. An unknown field is 0.
+struct StoreServer {
+  std::uint64_t cluster_id = 0;
+  std::uint64_t member_id = 0;
+  std::uint64_t start_unix_time_ms = 0;
+};
+
+// What a member has observed of etcd since its instance started.
+struct StoreHistory {
+  StoreServer server;  // The last one that answered.
+  // It may belong to a copy of the cluster, because no change of the key has arrived through it.
+  bool has_unverified_server = false;
+  std::optional<BootTime> rewrite_time;  // The key may have returned to an older value until then.
 };
 
 enum class GroupRole : std::uint8_t { kCatchingUp, kStandby, kPrimary };
@@ -135,7 +151,9 @@ struct GroupState {
   Atomic<BootTime> forced_promotion_deadline;
   PublishedValue<PromotionNotice> promotion_notice;
 
+  Atomic<std::uint64_t> start_id;  // Random. The instance's first replicator chooses it.
   PublishedValue<MembershipRecord> record;
+  PublishedValue<StoreHistory> store_history;
   PublishedValue<GroupStatus> status;
   PublishedValue<StandbySpace> standby_space;
 };

@@ -20,6 +20,8 @@ using MemberAddress = std::string;
 using Term = std::uint64_t;
 // A forced claim raises the term and the configuration number by at least this, and no other does.
 inline constexpr std::uint64_t kMinForcedIncrement = 1'000'000;
+// A primary whose disk stores nothing for this long hands the group over, if it can.
+inline constexpr Duration kDiskStallTimeout = std::chrono::seconds(2);
 
 // The higher of two logs has every committed batch of the lower. A disk whose copy is incomplete
 // has {0, 0}. Data that no primary has streamed has term 0.
@@ -50,6 +52,8 @@ struct StreamOrders {
   std::vector<MemberAddress> awaited;  // Of `members`. A batch commits once all have it on disk.
   bool accepts_writes = true;          // Otherwise new writes fail with kReadOnly.
   bool may_begin_term = true;  // Otherwise it only fetches a longer log from an awaited member.
+  // A forced term needs no new range of versions, because no acknowledged write is missing.
+  bool has_complete_log = false;
 };
 
 // What a primary knows of one of StreamOrders::members.
@@ -93,8 +97,12 @@ class DataPath {
   // The local log cannot be written. A primary has lost its term by that, and must step down.
   [[nodiscard]] virtual bool has_failed() const = 0;
 
-  // Writes wait for log space that a stuck write to the local disk occupies.
+  // Writes wait for log space that a stuck write to the local disk occupies, or have waited for
+  // kDiskStallTimeout without any progress of the log or of checkpoints.
   [[nodiscard]] virtual bool is_log_stuck() const = 0;
+
+  // Checkpoints succeed, and a new term could begin without waiting for one.
+  [[nodiscard]] virtual bool has_log_space() const = 0;
 
   // Returns why this standby refuses to copy the pages of its primary, or "".
   [[nodiscard]] virtual std::string get_copy_obstacle() const = 0;

@@ -10,10 +10,6 @@ constexpr double kMaxCopyDepth = 16;
 constexpr std::size_t kPagesPerCopyRead = 16;
 // A batch waits behind at most this much of a copy.
 constexpr std::size_t kMaxUnsentCopyBytes = kMiB;
-// Each failed read is logged.
-constexpr Duration kMinRereadDelay = std::chrono::milliseconds(500);
-constexpr Duration kMaxRereadDelay = std::chrono::minutes(1);
-constexpr Duration kRewriteInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -104,29 +100,8 @@ bool DifferenceSender::member_has_lost_versions() const {
                                       context_.log.get_history().first_lsn);
 }
 
-// If a read error was transient, writing the page again gives the member its copy.
-void DifferenceSender::retry_unreadable_pages() {
-  if (unreadable_pages_.empty() || context_.now < retry_time_) return;
-  const std::pair<PageKey, Lsn> expected = unreadable_pages_.front();
-  if (retry_loader_.count_pages() == 0) retry_loader_.add_page(expected.first);
-  bool is_readable = false;
-  std::ignore = retry_loader_.load_pages([&](const StreamedPage& page) {
-    is_readable = page.version.lsn == expected.second && rewrite_page(context_, page);
-  });
-  if (retry_loader_.count_pages() != 0) return;
-  unreadable_pages_.pop_front();
-  if (check_page_key(context_.shared, expected.first) == ErrorCode::kOk &&
-      PageTable(context_.shared).load_lsn(expected.first) == expected.second) {
-    unreadable_pages_.push_back(expected);
-    retry_delay_ = is_readable ? kRewriteInterval
-                               : std::clamp(2 * retry_delay_, kMinRereadDelay, kMaxRereadDelay);
-    retry_time_ = context_.now + retry_delay_;
-  }
-}
-
 Status DifferenceSender::queue_pages(PeerConnection& connection, Lsn head_lsn) {
   if (read_time_) budget_.charge_time(context_.now - *std::exchange(read_time_, std::nullopt));
-  if (requests_.empty()) retry_unreadable_pages();
   if (requests_.empty() || connection.count_unsent_bytes() >= kMaxUnsentCopyBytes) return {};
   Request& request = requests_.front();
   // A restore sees the copy as a gap in the member's log only if a batch follows that gap.
@@ -138,14 +113,9 @@ Status DifferenceSender::queue_pages(PeerConnection& connection, Lsn head_lsn) {
   if (pause == Duration::zero()) find_differences(request);
   PAGEPOOL_TRY(loader_.load_pages([&](const StreamedPage& page) {
     if (page.version.lsn >= request.range.end_lsn) return;
-    if (page.version.lsn == kDamagedLsn) {
-      if (!request.is_reading_again) {
-        repairs_.add_key(page.key);
-        return request.damaged_keys.push_back(page.key);
-      }
-      if (const Lsn lsn = PageTable(context_.shared).load_lsn(page.key);
-          lsn != kDamagedLsn && lsn < request.range.end_lsn)
-        unreadable_pages_.emplace_back(page.key, lsn);
+    if (page.version.lsn == kDamagedLsn && !request.is_reading_again) {
+      repairs_.add_key(page.key);
+      return request.damaged_keys.push_back(page.key);
     }
     connection.queue_message(encode_page_message(PeerMessageType::kCopiedPage, page));
     ++sent_page_count_;

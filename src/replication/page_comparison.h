@@ -55,7 +55,6 @@ class DifferenceSender {
 
   void find_differences(Request& request);
   [[nodiscard]] bool member_has_lost_versions() const;
-  void retry_unreadable_pages();
 
   StreamContext& context_;
   RepairQueue& repairs_;
@@ -65,11 +64,6 @@ class DifferenceSender {
   std::optional<TimePoint> read_time_;  // Of the last step, if it left disk reads in flight.
   std::uint64_t sent_page_count_ = 0;
   Lsn common_lsn_ = 0;
-  // The pages that were sent as damaged although their versions are known.
-  std::deque<std::pair<PageKey, Lsn>> unreadable_pages_;
-  PageLoader retry_loader_{context_};
-  Duration retry_delay_{};
-  TimePoint retry_time_;
 };
 
 }  // namespace pagepool

@@ -21,12 +21,16 @@ Status PageLoader::load_pages(const std::function<void(const StreamedPage&)>& ha
   const ReadTurn turn(client_);
   while (!keys_.empty()) {
     while (prefetched_count_ < keys_.size() &&
-           context_.reader.prefetch_page(keys_[prefetched_count_], ReadMode::kMaintenance)) {
+           (PageTable(context_.shared).load_lsn(keys_[prefetched_count_]) == kDamagedLsn ||
+            context_.reader.prefetch_page(keys_[prefetched_count_], ReadMode::kMaintenance))) {
       ++prefetched_count_;
     }
     const PageKey key = keys_.front();
     const PageVersion version = PageTable(context_.shared).load_version(key);
-    const ReadResult result = context_.reader.read_page(key, image_.data(), ReadMode::kMaintenance);
+    const ReadResult result =
+        version.lsn == kDamagedLsn
+            ? ReadResult{ErrorCode::kCorruption}
+            : context_.reader.read_page(key, image_.data(), ReadMode::kMaintenance);
     if (result.is_pending()) return {};
     if (result.code == ErrorCode::kOk && result.version != version.lsn) continue;
     keys_.pop_front();

@@ -22,6 +22,7 @@ std::vector<PageKey> DamageReports::take_keys() {
   std::vector<PageKey> keys;
   if (context_.now < poll_time_) return keys;
   poll_time_ = context_.now + kDamagePollInterval;
+  keys = scanner_.scan_pages();
   std::erase_if(retry_times_, [this](const auto& entry) { return entry.second <= context_.now; });
   for (Atomic<PageKey>& hint : context_.shared.header->stream.damaged_keys) {
     if (hint.load() == PageKey{}) continue;

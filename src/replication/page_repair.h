@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "replication/damage_scanner.h"
 #include "replication/stream_context.h"
 
 // A member asks the others for a page that fails its checksum. The primary writes a good copy
@@ -15,11 +16,13 @@ class DamageReports {
  public:
   explicit DamageReports(StreamContext& context) : context_(context) {}
 
-  // Returns the pages that local reads have found damaged, except those that it returned recently.
+  // Returns the pages that local reads have found damaged, except those that it returned recently,
+  // and some of those whose version is lost.
   [[nodiscard]] std::vector<PageKey> take_keys();
 
  private:
   StreamContext& context_;
+  DamageScanner scanner_{context_};
   TimePoint poll_time_;
   std::map<PageKey, TimePoint> retry_times_;
 };

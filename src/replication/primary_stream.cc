@@ -122,7 +122,7 @@ void PrimaryStream::begin_term() {
         std::uint64_t{config.start_token} << 32 |
         compute_crc32c(std::as_bytes(std::span(context_.identity.address)),
                        compute_crc32c(get_record_bytes(config.instance_id)));
-    if (orders_.term >= log.get_rank().term + kMinForcedIncrement)
+    if (orders_.term >= log.get_rank().term + kMinForcedIncrement && !orders_.has_complete_log)
       history.first_lsn = choose_forced_lsn();
     history.terms.append_term({orders_.term, primary_id, log.get_end_lsn()});
     log.store_own_history(history);

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "registry/channels.h"
 #include "replication/control_connections.h"
+#include "replication/disk_stall_detector.h"
 #include "replication/primary_stream.h"
 #include "replication/standby_session.h"
 
@@ -43,6 +44,7 @@ class Replicator final : public Service, public DataPath {
     network_->poll_events();
     reader_.process_completions();
     log_.run_step(context_.now);
+    stall_detector_.run_step(context_.now);
     control_.run_step();
     context_.limit_sleep(membership_->run_step());
     accept_connections();
@@ -84,7 +86,17 @@ class Replicator final : public Service, public DataPath {
 
   [[nodiscard]] bool has_failed() const override { return log_.has_failed(); }
 
-  [[nodiscard]] bool is_log_stuck() const override { return log_.is_stuck(context_.now); }
+  [[nodiscard]] bool is_log_stuck() const override {
+    return log_.is_stuck(context_.now) || stall_detector_.is_stalled(context_.now);
+  }
+
+  [[nodiscard]] bool has_log_space() const override {
+    const LogState& log = shared_.header->log;
+    const InstanceConfig& config = shared_.get_config();
+    return log.checkpoint_errno.load() == 0 &&
+           log_.get_end_lsn() + get_term_gap(config) + config.get_round_block_count() <
+               log.tail_lsn.load() + config.get_writable_block_count();
+  }
 
   [[nodiscard]] std::string get_copy_obstacle() const override {
     return standby_ ? context_.copy_obstacle : "";
@@ -168,6 +180,7 @@ class Replicator final : public Service, public DataPath {
   std::unique_ptr<PeerNetwork> network_;
   PageReader reader_;
   MemberLog log_;
+  DiskStallDetector stall_detector_{shared_};
   StreamContext context_;
   ControlConnections control_{context_};
   std::list<AcceptedConnection> accepted_;

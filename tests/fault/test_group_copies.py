@@ -1,6 +1,7 @@
 """A member's copy neither spreads damage nor stops at it, and leaves usable files."""
 
 import contextlib
+import errno
 import shutil
 import time
 
@@ -68,23 +69,32 @@ def forwarded_members(request, create_member, tmp_path):
 
 
 @contextlib.contextmanager
-def depose_during_command(forwarded_members, *command, rule=None):
-    """Only the primary logs `command`. Yields its successor, which reaches it again once the block
-    has ended and `rule` has fired."""
+def depose_during_command(forwarded_members, *command, batch_bytes, rule=None):
+    """Only the primary logs `command`, whose batch contains `batch_bytes`. Yields its successor,
+    which reaches it again once the block has ended and `rule` has fired."""
     primary, standbys, forwarders = forwarded_members
-    client = primary.connect(socket_timeout=0.5)
-    for forwarder in forwarders:
-        forwarder.target_port = None
-    with contextlib.suppress(redis.RedisError):
-        client.execute_command(*command)
+    client = primary.connect()
+
+    def has_sent_batch():
+        if client.connection.can_read():
+            with pytest.raises(redis.ReadOnlyError):  # The command had no effect.
+                client.connection.read_response()
+            client.connection.send_command(*command)
+        return all(forwarder.has_blocked for forwarder in forwarders[1:])
+
+    for forwarder in forwarders[1:]:
+        forwarder.blocked_bytes = batch_bytes  # The heartbeats pass, so the lease lasts.
+    client.connection.send_command(*command)
+    wait_until(has_sent_batch, "the batch of the command")
     with pause_member(primary):
-        for forwarder, standby in zip(forwarders[1:], standbys, strict=True):
-            forwarder.target_port = standby.port
+        forwarders[0].target_port = None
+        for forwarder in forwarders:
+            forwarder.blocked_bytes = None
         yield Group(standbys).wait_for_primary()
     if rule:
-        with contextlib.suppress(TimeoutError):  # The lease may have ended before the command.
-            rule.wait_until_fired(timeout_s=5)
+        rule.wait_until_fired()
     forwarders[0].target_port = primary.port
+    wait_until(lambda: "copying the pages that differ" in primary.read_log(), "the copy")
 
 
 @pytest.mark.parametrize("source", ["third member", "returning member"])
@@ -109,19 +119,27 @@ def test_damaged_records_of_the_primary_are_repaired_by_a_copy(start_group, sour
 
 
 @pytest.fixture
-def late_member(start_group):
-    """A primary that missed a write to page 512, after which its predecessor lost BLOCK_PAGES."""
+def late_member(request, start_group):
+    """A primary that missed a write to page 512, after which its predecessor lost BLOCK_PAGES.
+    With the parameter True, that one's disk has also dropped the write."""
     group = start_group(copies=2, min_copies=1, **OPTIONS)
     primary, member = group.wait_until_in_sync()
     write_pages(primary.connect(), [512, 513], 1)
     member.stop()
     write_pages(primary.connect(), [512], 2)
     overwrite_log(primary)
+    if getattr(request, "param", False):
+        primary.execute_command("POOL.CHECKPOINT")
+        (path,) = primary.data_directory.glob("volumes/*.pages")
+        with path.open("r+b") as file:
+            file.seek(512 * 8192)
+            file.write(make_page(512, 1))
     damage_checksum_block(primary)
     promote_member(group, member.start())
     return member
 
 
+@pytest.mark.parametrize("late_member", [False, True], indirect=True)
 def test_returning_member_keeps_no_page_that_may_be_stale(late_member):
     assert "CORRUPT" in str(read_write_ids(late_member.connect(), [512])[0])
 
@@ -156,12 +174,14 @@ def test_unreadable_page_delays_only_its_own_copy(create_member, file_system):
     assert read_write_ids(member.connect(), range(11)) == [1] * 11
 
 
-def test_restore_does_not_roll_forward_across_a_copy(forwarded_members, start_server, tmp_path):
+def test_restore_does_not_roll_forward_across_a_copy(forwarded_members, tmp_path):
     member, standbys, _ = forwarded_members
     member.run_cli("backup", tmp_path / "backup")
     # The write is longer than the gap at the start of the next term.
     pages = [part for page in range(1, 200) for part in (make_key(page), make_page(page))]
-    with depose_during_command(forwarded_members, "MSET", *pages) as successor:
+    with depose_during_command(
+        forwarded_members, "MSET", *pages, batch_bytes=make_page(1)[:64]
+    ) as successor:
         write_pages(successor.connect(), [0], 2)
     wait_until_standby(member)
     for server in member, *standbys:
@@ -169,11 +189,7 @@ def test_restore_does_not_roll_forward_across_a_copy(forwarded_members, start_se
     shutil.rmtree(member.data_directory)
     paths = ("--data-dir", member.data_directory, "--wal-dir", tmp_path / "log")
     result = run_cli("restore", tmp_path / "backup", *paths, expected_exit_code=None)
-    if "copying the pages that differ" in member.read_log():
-        assert "both lack the writes" in result.stderr
-    else:  # The lease ended before the command arrived.
-        client = start_server(data_dir=member.data_directory, init=False).connect()
-        assert read_write_ids(client, [0, 1]) == [2, 0]
+    assert "both lack the writes" in result.stderr
 
 
 def test_former_primary_uses_the_new_files_of_an_undone_deletion(forwarded_members):
@@ -185,7 +201,9 @@ def test_former_primary_uses_the_new_files_of_an_undone_deletion(forwarded_membe
     write_pages(client, range(20000))  # Evicts table:0, so that a read opens its file.
     client.execute_command("POOL.CHECKPOINT")
     assert read_write_ids(client, [0], "table") == [1]
-    with depose_during_command(forwarded_members, "VOLUME.DELETE", "table") as successor:
+    with depose_during_command(
+        forwarded_members, "VOLUME.DELETE", "table", batch_bytes=b"table"
+    ) as successor:
         write_pages(successor.connect(), [0], 2)
     wait_until_standby(member)
     member.run_cli("promote")
@@ -200,7 +218,7 @@ def test_catalog_update_in_flight_hides_no_record_of_a_copy(file_system, forward
     member.execute_command("POOL.CHECKPOINT")
     delay = file_system.add_rule("sync", "*/catalog*", "delay", 60_000)
     with depose_during_command(
-        forwarded_members, "VOLUME.RESIZE", "main", "9MiB", rule=delay
+        forwarded_members, "VOLUME.RESIZE", "main", "9MiB", batch_bytes=b"main", rule=delay
     ) as successor:
         successor.execute_command("VOLUME.RESIZE", "main", "10MiB")
     (path,) = member.data_directory.glob("volumes/*.pages")
@@ -279,3 +297,93 @@ def test_copy_never_stores_a_second_checksum_block_without_a_guard(start_group, 
     (path,) = member.data_directory.glob("volumes/*.checksums")
     guard_digits = [tag >> 4 for tag in path.read_bytes()[4096 + 7 :: 16][:16]]
     assert any(guard_digits)
+
+
+def test_warm_up_reads_no_page_during_a_copy(file_system, start_group, create_member):
+    group = start_group(copies=2, **OPTIONS)
+    member = create_member(data_dir=file_system.mount_directory / "data", **OPTIONS).start()
+    wait_until_standby(member)
+    primary = group.wait_for_primary()
+    write_pages(primary.connect(), range(256))
+    wait_until((member.data_directory / "hot_pages").exists, "the hot page list")
+    member.execute_command("POOL.CHECKPOINT")
+    member.kill_and_discard_pool()
+    overwrite_log(primary)
+    write_pages(primary.connect(), range(256), 2)
+    list_delay = file_system.add_rule("read", "*/hot_pages", "delay", 60_000)
+    copy_delay = file_system.add_rule("sync", "*.pages", "delay", 60_000)
+    member.start()
+    copy_delay.wait_until_fired()
+    list_delay.remove()
+    time.sleep(0.5)  # A shorter time can only hide the bug.
+    copy_delay.remove()
+    wait_until(lambda: "warm-up loaded" in member.read_log(), "the end of the warm-up")
+    assert "does not match its checksum" not in member.read_log()
+    wait_until_standby(member)
+    member.run_cli("promote")
+    assert read_write_ids(member.connect(), range(256)) == [2] * 256
+
+
+def test_watch_of_an_unwritten_page_notices_a_write_that_a_copy_hides(start_group):
+    group = start_group(**OPTIONS)
+    member, *others = group.wait_until_in_sync()
+    client = member.connect()
+    client.execute_command("WATCH", "main:900")
+    with pause_member(member):
+        successor = Group(others).wait_for_primary()
+        write_pages(successor.connect(), [900])
+        for size in "4MiB", "8MiB":
+            successor.execute_command("VOLUME.RESIZE", "main", size)
+        overwrite_log(successor)
+    wait_until_standby(member)
+    member.run_cli("promote")
+    client.execute_command("MULTI")
+    client.execute_command("SET", "main:900", make_page(900))
+    assert client.execute_command("EXEC") is None
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="over 2,048 read errors count as a device outage"
+)
+def test_many_unreadable_pages_do_not_block_a_copy(create_member, file_system):
+    options = OPTIONS | {"volume": "main=20MiB"}
+    directory = file_system.mount_directory / "data"
+    primary = create_member(init=True, data_dir=directory, min_copies=1, **options).start()
+    write_pages(Group([primary]).wait_for_primary().connect(), range(2100))
+    primary.execute_command("POOL.CHECKPOINT")
+    primary.kill_and_discard_pool()
+    file_system.add_rule("read", "*.pages", "fail", errno.EIO, count=None)
+    primary.start()
+    member = create_member(min_copies=1, **options).start()
+
+    def has_failed():
+        return "ended: cannot read" in primary.read_log()
+
+    wait_until(lambda: has_failed() or get_replication(member)["role"] == "standby")
+    with mark_bug_assertion():
+        assert not has_failed()
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_lost_versions_are_repaired_without_a_read(start_group, tmp_path, is_promoted):
+    group = start_group(copies=2, **OPTIONS)
+    other, member = group.wait_until_in_sync()
+    write_pages(other.connect(), BLOCK_PAGES)
+    other.kill_and_discard_pool()  # A standby reads the pages that its primary caches.
+    (other.data_directory / "hot_pages").unlink(missing_ok=True)
+    damage_checksum_block(member)
+    other.start()
+    primary = member if is_promoted else other
+    promote_member(group, primary)
+
+    def is_intact():
+        shutil.rmtree(tmp_path / "backup", ignore_errors=True)
+        return (
+            member.run_cli("backup", tmp_path / "backup", expected_exit_code=None).returncode == 0
+        )
+
+    wait_until(is_intact, "the repairs")
+    other.kill()
+    wait_until(lambda: get_replication(member)["waiting_for"], "the end of the lease")
+    member.run_cli("promote", "--force")
+    assert read_write_ids(member.connect(), BLOCK_PAGES) == [1] * len(BLOCK_PAGES)

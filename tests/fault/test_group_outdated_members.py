@@ -9,6 +9,7 @@ import pytest
 import redis
 
 from harness.binaries import run_cli
+from harness.etcd import Etcd
 from harness.forwarder import Forwarder
 from harness.group import (
     GROUP_NAME,
@@ -19,6 +20,7 @@ from harness.group import (
     wait_until_blocked,
     wait_until_confirmed,
 )
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page, read_write_ids, write_pages
 from harness.wait import wait_until
 
@@ -98,7 +100,10 @@ def test_empty_member_confirms_no_outdated_configuration(start_group, etcd):
     assert read_write_id(group.wait_until_in_sync()[0]) == 2
 
 
-def test_member_keeps_the_writes_that_its_primary_lacks(start_group, etcd):
+@pytest.fixture
+def rolled_back_members(start_group, etcd):
+    """etcd and the first two members have returned to the state before write 2, in which only they
+    were in sync. The third member has that write, and is stopped."""
     group = start_group()
     first, second, third = group.wait_until_in_sync()
     third.kill()
@@ -118,13 +123,31 @@ def test_member_keeps_the_writes_that_its_primary_lacks(start_group, etcd):
     for member in group.members:
         member.kill()
 
-    # Without the third member, nothing shows that all of this has returned to an earlier state.
     etcd.restore_snapshot()
     for member in first, second:
         restore_disk(member)
         member.start()
+    return first, second, third
+
+
+def test_rolled_back_disks_and_key_do_not_serve_without_the_newest_member(rolled_back_members):
+    *others, newest = rolled_back_members
+    assert collect_write_ids(others) == set()
+    wait_until_blocked(others[0], f"compare its log with that of {newest.address}")
+    newest.start().run_cli("promote", "--force")
+    assert read_write_id(Group(rolled_back_members).wait_until_in_sync()[0]) == 2
+
+
+def test_member_keeps_the_writes_that_its_primary_lacks(rolled_back_members):
+    first, second, third = rolled_back_members
+    group = Group(rolled_back_members)
+    # With an empty third member, nothing shows that the others have returned to an earlier state.
+    third.data_directory.rename(third.data_directory.with_name("snapshot"))
+    third.start()
     while get_replication(group.wait_until_in_sync()[0])["term"] < 6:
         group.wait_until_in_sync()[1].run_cli("promote")
+    third.kill()
+    restore_disk(third)
     wait_until_blocked(third.start(), "promote --force")
     assert collect_write_ids([third]) == set()
     first.kill()
@@ -306,3 +329,109 @@ def test_member_whose_log_is_far_ahead_delays_no_write(start_group, tmp_path):
     group_path.rename(standby.data_directory / "group")
     wait_until_blocked(standby.start(), "start it with an empty directory")
     write_pages(primary.connect(socket_timeout=20), range(500))
+
+
+@pytest.mark.parametrize("other_count", [1, 2])
+def test_host_whose_copy_took_its_address_does_not_win(create_member, other_count):
+    primary = create_member(init=True).start()
+    with Forwarder() as forwarder:
+        old_host, new_host = (create_member(advertise=forwarder.address) for _ in range(2))
+        forwarder.target_port = old_host.start().port
+        voter = create_member()
+        wait_until_confirmed(old_host, time.monotonic())
+        if other_count == 2:
+            wait_until_confirmed(voter.start(), time.monotonic())
+            voter.kill()
+        write_to_primary([primary], 1)
+        wait_until_confirmed(old_host, time.monotonic() + 0.6)
+        save_disk(old_host)
+        old_host.data_directory.with_name("snapshot").rename(new_host.data_directory)
+        with pause_member(old_host):
+            forwarder.target_port = new_host.start().port
+            write_to_primary([primary, new_host], 2)
+            primary.kill()
+            new_host.kill()
+            forwarder.target_port = old_host.port
+        assert collect_write_ids([old_host, voter.start()]) == set()
+
+
+@pytest.fixture
+def forwarded_pair(create_member, etcd):
+    """Yields a primary and its standby with --min-copies 1 and write 1, the forwarders to them, and
+    their forwarders to etcd, which has a snapshot."""
+    with contextlib.ExitStack() as stack:
+        member_links = [stack.enter_context(Forwarder()) for _ in range(2)]
+        etcd_links = [stack.enter_context(Forwarder(etcd.port)) for _ in range(2)]
+        members = []
+        for link, etcd_link in zip(member_links, etcd_links, strict=True):
+            addresses = {"etcd": f"http://{etcd_link.address}", "advertise": link.address}
+            members.append(create_member(init=not members, min_copies=1, **addresses).start())
+            link.target_port = members[-1].port
+        write_to_primary(members, 1)
+        wait_until_confirmed(members[1], time.monotonic())
+        save_current_key(etcd)
+        yield members, member_links, etcd_links
+
+
+def test_deposed_primary_distrusts_a_restored_key(forwarded_pair, etcd):
+    (primary, standby), member_links, _ = forwarded_pair
+    with pause_member(primary):
+        member_links[0].target_port = None
+        write_to_primary([standby], 2)
+        standby.kill()
+        etcd.restore_snapshot()
+    assert collect_write_ids([primary]) == set()
+    wait_until_blocked(primary, "promote --force")
+
+
+@pytest.mark.parametrize("moved_index", [0, 1], ids=["primary", "standby"])
+def test_second_etcd_gives_no_second_primary(request, forwarded_pair, etcd, tmp_path, moved_index):
+    members, member_links, etcd_links = forwarded_pair
+    # The standby's second cluster has the ids of the first.
+    second_etcd = Etcd(tmp_path, peer_url=etcd.peer_url if moved_index else None)
+    request.addfinalizer(second_etcd.close)
+    second_etcd.restore_snapshot(etcd)
+    etcd_links[moved_index].target_port = second_etcd.port
+    wait_until_confirmed(members[0], time.monotonic() + 1.5)
+    for link in member_links:
+        link.target_port = None
+    collect_write_ids(members)
+    for member in members:
+        with contextlib.suppress(redis.ReadOnlyError):
+            write_page(member, member.port)
+    assert len(collect_write_ids(members, duration_s=0.2)) <= 1
+
+
+def test_standby_distrusts_an_old_value_that_it_had_not_read(forwarded_pair, create_member, etcd):
+    (primary, standby), member_links, etcd_links = forwarded_pair
+    wait_until_confirmed(standby, time.monotonic() + 2)  # Beyond the error of etcd's start time.
+    etcd_links[1].target_port = None
+    third = create_member(min_copies=1).start()
+    for member in third, standby:
+        wait_until_confirmed(member, time.monotonic())
+    key = read_key(etcd)
+    for link in member_links:
+        link.target_port = None
+    third.kill()
+    write_to_primary([primary], 2)
+    primary.kill()
+    etcd.run_etcdctl("put", f"/pagepool/groups/{GROUP_NAME}", json.dumps(key))
+    etcd_links[1].target_port = etcd.port
+    assert collect_write_ids([standby]) == set()
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError,
+    strict=True,
+    reason="etcd records the writes of the only in-sync member only every 30 s",
+)
+def test_recent_copy_of_the_only_in_sync_disk_does_not_serve(start_group):
+    (member,) = start_group(copies=1, min_copies=1).members
+    write_to_primary([member], 1)
+    save_disk(member)
+    write_to_primary([member], 2)
+    member.kill()
+    restore_disk(member)
+    write_ids = collect_write_ids([member.start()])
+    with mark_bug_assertion():
+        assert write_ids == set()

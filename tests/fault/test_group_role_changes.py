@@ -10,9 +10,11 @@ import pytest
 import redis
 
 from harness.background import BackgroundLoop
+from harness.etcd_proxy import EtcdProxy
 from harness.failpoints import Action
 from harness.forwarder import Forwarder
-from harness.group import Group, get_replication, pause_member, wait_until_confirmed
+from harness.group import Group, GroupLoad, get_replication, pause_member, wait_until_confirmed
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page, read_write_ids, write_pages
 from harness.processes import pause_processes
 from harness.wait import wait_until
@@ -199,3 +201,102 @@ def test_fence_with_an_id_of_another_member_closes_no_connection(start_group):
     ):
         (client if difference > 0 else old_client).connection.disconnect()
     assert members[1].connect().client_kill_filter(_id=old_client.client_id()) == 0
+
+
+@pytest.mark.parametrize(
+    ("pattern", "action", "argument"),
+    [("*", "delay", 60000), ("*.pages", "delay", 60000), ("*.pages", "fail", errno.EIO)],
+    ids=["stalled_disk", "stalled_checkpoints", "failed_checkpoints"],
+)
+def test_primary_whose_disk_blocks_writes_is_replaced(
+    start_group, create_member, file_system, pattern, action, argument
+):
+    options = {"wal_size": "33MiB", "volume": "main=64MiB", "checkpoint_mode": "in-place"}
+    healthy = start_group(copies=2, **options)
+    member = create_member(data_dir=file_system.mount_directory / "data", **options).start()
+    Group([*healthy.members, member]).wait_until_in_sync()
+    member.run_cli("promote")
+    write_pages(member.connect(), [0])
+    rule = file_system.add_rule("write", pattern, action, argument, count=None)
+    try:
+        # A write that the stalled log has begun gets no reply.
+        with pytest.raises((redis.ResponseError, redis.TimeoutError)):
+            write_pages(member.connect(socket_timeout=1 if pattern == "*" else 20), range(1, 6000))
+        client = healthy.wait_for_primary().connect()
+        write_pages(client, [1], 2)
+        assert read_write_ids(client, [0, 1]) == [1, 2]
+    finally:
+        rule.remove()
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="members cannot skip the blocks of a stuck write"
+)
+def test_stuck_log_write_of_a_needed_member_blocks_no_write(create_member, file_system):
+    options = {"wal_size": "33MiB", "volume": "main=64MiB"}
+    primary = create_member(init=True, wal_dir=file_system.mount_directory / "log", **options)
+    Group([primary.start(), create_member(**options).start()]).wait_until_in_sync()
+    primary.run_cli("promote")
+    rule = file_system.add_rule("write", "*/wal", "delay", 60000)
+    try:
+        with mark_bug_assertion(redis.TimeoutError):
+            write_pages(primary.connect(socket_timeout=3), range(6000))
+    finally:
+        rule.remove()
+
+
+def test_fourth_address_replaces_a_lost_member_with_min_copies_3(start_group, create_member):
+    *survivors, lost = start_group(min_copies=3).wait_until_in_sync()
+    with GroupLoad(Group(survivors).addresses):
+        lost.kill()
+        wait_until(lambda: get_replication(survivors[0])["waiting_for"], "the end of the lease")
+        wait_until_confirmed(create_member(min_copies=3).start(), time.monotonic())
+
+
+def test_failover_with_min_copies_1_needs_no_metrics_of_etcd(start_group, etcd):
+    with EtcdProxy(etcd) as proxy:
+        primary, standby = start_group(copies=2, min_copies=1, etcd=proxy.url).wait_until_in_sync()
+        wait_until_confirmed(standby, time.monotonic())
+        primary.kill()
+        assert Group([standby]).wait_for_primary()
+
+
+def test_forced_promotion_keeps_the_term_while_etcd_refuses_changes(start_group, etcd):
+    with EtcdProxy(etcd) as proxy:
+        primary, standby = start_group(copies=2, etcd=proxy.url).wait_until_in_sync()
+        proxy.remaining_change_count = 0
+        with pause_member(standby):
+            wait_until(lambda: get_replication(primary)["waiting_for"], "the end of the lease")
+            client = primary.connect()
+            client.connection.send_command("POOL.PROMOTE", "FORCE")
+            wait_until(lambda: proxy.remaining_change_count < 0, "a refused change")
+        assert Group([primary]).wait_for_primary()
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a claim without a reply may still apply"
+)
+def test_group_serves_if_etcd_fails_during_a_switchover(start_group, etcd):
+    with EtcdProxy(etcd) as proxy:
+        members = start_group(copies=2, etcd=proxy.url).wait_until_in_sync()
+        proxy.remaining_change_count = 1
+        client = members[1].connect()
+        client.connection.send_command("POOL.PROMOTE")
+        wait_until(lambda: proxy.remaining_change_count < 0, "the refused claim")
+        with mark_bug_assertion(TimeoutError):
+            wait_until(lambda: get_replication(members[0])["primary_address"], timeout_s=2)
+
+
+def test_promotion_does_not_wait_for_the_stalled_disk_of_the_primary(
+    start_group, create_member, file_system
+):
+    healthy = start_group(copies=2)
+    member = create_member(data_dir=file_system.mount_directory / "data").start()
+    Group([*healthy.members, member]).wait_until_in_sync()
+    member.run_cli("promote")
+    Group([*healthy.members, member]).wait_until_in_sync()
+    rule = file_system.add_rule("write", "*", "delay", 60000, count=None)
+    try:
+        healthy.members[0].run_cli("promote")
+    finally:
+        rule.remove()

@@ -10,9 +10,10 @@ from harness.wait import wait_until
 
 
 class Etcd:
-    """One server in `directory`. `arguments` are further flags, such as those for TLS."""
+    """One server in `directory`. `arguments` are further flags, such as those for TLS. Servers
+    with the same `peer_url` have the same cluster id."""
 
-    def __init__(self, directory, scheme="http", arguments=()):
+    def __init__(self, directory, scheme="http", arguments=(), peer_url=None):
         self._reservations = [reserve_port(), reserve_port()]
         client_port, peer_port = (entry.getsockname()[1] for entry in self._reservations)
         self.port = client_port
@@ -20,7 +21,8 @@ class Etcd:
         self.data_directory = directory / "etcd"
         self.log_path = directory / "etcd.log"
         self.process = None
-        peer_url = f"http://127.0.0.1:{peer_port}"
+        listen_url = f"http://127.0.0.1:{peer_port}"
+        self.peer_url = peer_url = peer_url or listen_url
         self._snapshot_path = directory / "etcd.snapshot"
         self._cluster_arguments = [
             f"--data-dir={self.data_directory}",
@@ -32,7 +34,7 @@ class Etcd:
             *self._cluster_arguments,
             f"--listen-client-urls={self.url}",
             f"--advertise-client-urls={self.url}",
-            f"--listen-peer-urls={peer_url}",
+            f"--listen-peer-urls={listen_url}",
             "--heartbeat-interval=10",
             "--election-timeout=100",
             *map(str, arguments),
@@ -66,9 +68,12 @@ class Etcd:
     def save_snapshot(self):
         self.run_etcdctl("snapshot", "save", self._snapshot_path)
 
-    def restore_snapshot(self):
-        self.erase_data()
-        self.run_etcdctl("snapshot", "restore", self._snapshot_path, *self._cluster_arguments)
+    def restore_snapshot(self, source=None):
+        """Starts from the snapshot of `source`, by default this server."""
+        if self.process:
+            self.erase_data()
+        path = (source or self)._snapshot_path
+        self.run_etcdctl("snapshot", "restore", path, *self._cluster_arguments)
         self.start()
 
     def close(self):

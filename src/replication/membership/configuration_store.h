@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "layout/group_state.h"
 
 namespace pagepool {
 
@@ -14,6 +15,8 @@ struct StoredValue {
   std::string text;
   // The server that answered has run for at least this long. A restore restarts every server.
   Duration server_uptime{};
+  StoreServer server{};
+  std::uint64_t write_count = 0;  // Since the key's creation.
 };
 
 // One linearizable key: that of the group in etcd. No call blocks.

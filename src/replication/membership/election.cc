@@ -21,6 +21,14 @@ bool Membership::can_any_standby_claim() const {
          });
 }
 
+// See propose_replacement(). A primary that knows no start at this address admits a trusted one.
+bool Membership::is_admitted(const Peer& primary) const {
+  const std::uint64_t start_id = state_.start_id.load();
+  const std::uint64_t admitted_id = primary.heartbeat.admitted_start_id.value_or(start_id);
+  return admitted_id == start_id || (admitted_id == 0 && record_.is_trusted) ||
+         !is_in_sync(get_configuration(), own_address_);
+}
+
 void Membership::update_following() {
   const Peer* primary = find_primary_peer();
   if (primary != nullptr && primary->heartbeat.report.is_primary) {
@@ -31,7 +39,7 @@ void Membership::update_following() {
     if (!should_replace && !has_elapsed(primary->receive_time, kGracePeriod)) {
       grace_start_time_ = std::max(grace_start_time_, primary->receive_time);
       is_following_ = record_.has_read_store && !has_proposal() && is_term_durable() &&
-                      !data_path_.has_failed();
+                      !data_path_.has_failed() && is_admitted(*primary);
     }
   }
   if (is_following_ || report_.is_following || !data_path_.get_log_rank()) {
@@ -121,18 +129,19 @@ std::string Membership::find_comparison_obstacle() const {
 // was last confirmed, or the members that could know of a removal are too few to have served.
 bool Membership::is_log_complete() const {
   if (!record_.is_trusted || !is_store_current()) return false;
-  // A term that this log lacks may have served with another host at this address.
+  // In release 0.4.0, which admits every start, a term that this log lacks may have served with
+  // another host at this address.
   const Term log_term = data_path_.get_log_rank().value_or(LogRank{}).term;
+  const auto claimant = peers_.find(get_configuration().get_primary());
+  const bool checks_starts =
+      claimant != peers_.end() && claimant->second.heartbeat.admitted_start_id;
   const Peer* primary = find_primary_peer();
   if (log_term != get_configuration().term &&
-      (primary == nullptr || primary->heartbeat.served_term > log_term))
+      (primary == nullptr ? !checks_starts : primary->heartbeat.served_term > log_term))
     return false;
   if (confirmation_time_ != BootTime() && store_.get_restore_time() < confirmation_time_)
     return true;
-  const std::uint32_t unknown_count = std::ranges::count_if(
-      get_configuration().get_members(),
-      [&](const GroupMember& member) { return !is_witness(member.address.get_text()); });
-  return unknown_count < get_lowest_min_copy_count();
+  return has_enough_witnesses();
 }
 
 std::string Membership::find_claim_obstacle() const {
@@ -154,6 +163,8 @@ std::string Membership::find_claim_obstacle() const {
 void Membership::claim_term(const GroupConfiguration& base) {
   GroupConfiguration& claim = record_.proposal;
   needs_removed_logs_ = !base.is_forced && count_in_sync_witnesses() == 0;
+  claim_time_ = inputs_.now;
+  has_complete_log_ = false;
   claim = base;
   claim.term_start_number = ++claim.number;
   ++claim.term;
@@ -194,9 +205,10 @@ void Membership::force_promotion() {
   if (needs_store_reply_ || (!is_store_outdated() && !find_conflict(stored).empty())) return;
 
   const Peer* primary = find_primary_peer();
-  if (primary != nullptr && primary->heartbeat.report.successor == own_address_ &&
-      find_claim_obstacle().empty()) {
-    return claim_term(get_configuration());
+  if (primary != nullptr && primary->heartbeat.report.successor == own_address_) {
+    if (find_claim_obstacle().empty()) return claim_term(get_configuration());
+    // The third member's vote can arrive after the resignation.
+    if (!has_elapsed(grace_start_time_, kGracePeriod)) return;
   }
   GroupConfiguration base = get_configuration();
   for (GroupMember& member : base.members) member.is_in_sync = false;
@@ -209,6 +221,7 @@ void Membership::force_promotion() {
   base.term =
       std::max(std::max({base.term, stored.term, rank->term}) + kMinForcedIncrement, unix_time_us);
   claim_term(base);
+  has_complete_log_ = is_complete;
   promotion_warning_ = fmt::format(
       "{}; writes have one copy until another member has caught up",
       is_complete

@@ -19,6 +19,8 @@ namespace http = boost::beast::http;
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxEtcdReplyBytes = 4 * kMiB;  // The metrics have over 100 KiB.
+// An HTTP proxy can keep a paused member's connection open while etcd is restored.
+constexpr Duration kMaxEtcdIdleTime = std::chrono::seconds(2);
 
 // `convert` is EVP_EncodeBlock or EVP_DecodeBlock.
 std::string convert_base64(std::string_view input, decltype(EVP_EncodeBlock)* convert) {
@@ -29,6 +31,11 @@ std::string convert_base64(std::string_view input, decltype(EVP_EncodeBlock)* co
   output.resize(std::max(size_bytes, 0));
   output.erase(output.find_last_not_of('\0') + 1);  // Padding decodes to NUL.
   return output;
+}
+
+// The gateway sends 64-bit integers as strings, and omits those that are 0.
+Result<std::uint64_t> parse_integer_field(const Json& object, const char* name) {
+  return parse_unsigned(object.value(name, "0"));
 }
 
 }  // namespace
@@ -50,12 +57,15 @@ Result<TlsContext> load_etcd_tls_context(const EtcdOptions& options) {
 Result<StoredValue> EtcdConnection::run_request(const std::optional<StoredValue>& replacement,
                                                 Duration timeout) {
   deadline_ = std::chrono::steady_clock::now() + timeout;
+  if (std::chrono::steady_clock::now() - reply_time_ > kMaxEtcdIdleTime) stream_.reset();
   while (true) {
     const bool was_open = stream_.has_value();
     Result<StoredValue> value = run_transaction(replacement);
     if (value) {
       if (!std::exchange(has_requested_metrics_, true)) read_server_start_time();
-      value->server_uptime = std::chrono::steady_clock::now() - server_start_time_;
+      reply_time_ = std::chrono::steady_clock::now();
+      value->server_uptime = reply_time_ - server_start_time_;
+      value->server.start_unix_time_ms = server_start_unix_time_ms_;
       return value;
     }
     stream_.reset();
@@ -91,8 +101,14 @@ Status EtcdConnection::open_stream() {
 void EtcdConnection::read_server_start_time() {
   constexpr std::string_view kMetricPrefix = "\nprocess_start_time_seconds ";
   constexpr double kRoundingErrorSeconds = 1;  // The metric is based on a boot time in seconds.
-  const Result<HttpReply> reply = exchange_messages("/metrics", /*body=*/"");
   server_start_time_ = std::chrono::steady_clock::now();
+  server_start_unix_time_ms_ = 0;
+  // A proxy can close the connection on which it refuses this path.
+  EtcdConnection probe(options_, endpoint_, key_);
+  probe.options_.user.clear();
+  probe.deadline_ = deadline_;
+  if (!probe.open_stream()) return;
+  const Result<HttpReply> reply = probe.exchange_messages("/metrics", /*body=*/"");
   const std::size_t offset = reply ? reply->body.find(kMetricPrefix) : std::string::npos;
   std::tm date{};
   if (offset == std::string::npos ||
@@ -101,8 +117,11 @@ void EtcdConnection::read_server_start_time() {
   }
   const double start_s = std::strtod(&reply->body[offset + kMetricPrefix.size()], nullptr);
   const double uptime_s = static_cast<double>(::timegm(&date)) - start_s - kRoundingErrorSeconds;
-  if (start_s > 0 && uptime_s > 0)
-    server_start_time_ -= std::chrono::milliseconds(static_cast<std::int64_t>(1000 * uptime_s));
+  if (start_s > 0 && start_s < UINT32_MAX) {
+    server_start_unix_time_ms_ = static_cast<std::uint64_t>(1000 * start_s);
+    const std::chrono::milliseconds uptime(static_cast<std::int64_t>(1000 * uptime_s));
+    server_start_time_ = std::min(server_start_time_, std::chrono::steady_clock::now() - uptime);
+  }
 }
 
 Result<StoredValue> EtcdConnection::run_transaction(
@@ -124,11 +143,16 @@ Result<StoredValue> EtcdConnection::run_transaction(
   PAGEPOOL_ASSIGN(const Json reply, post_json("/v3/kv/txn", transaction));
   const Json& responses = reply.at("responses");
   const Json& range = responses.at(responses.size() - 1).at("response_range");
-  if (!range.contains("kvs")) return StoredValue{};
+  StoredValue value;
+  const Json header = reply.value("header", Json::object());
+  PAGEPOOL_ASSIGN(value.server.cluster_id, parse_integer_field(header, "cluster_id"));
+  PAGEPOOL_ASSIGN(value.server.member_id, parse_integer_field(header, "member_id"));
+  if (!range.contains("kvs")) return value;
   const Json& entry = range["kvs"].at(0);
-  PAGEPOOL_ASSIGN(const std::uint64_t revision,
-                  parse_unsigned(entry.at("mod_revision").get<std::string>()));
-  return StoredValue{revision, convert_base64(entry.value("value", ""), EVP_DecodeBlock)};
+  PAGEPOOL_ASSIGN(value.revision, parse_unsigned(entry.at("mod_revision").get<std::string>()));
+  PAGEPOOL_ASSIGN(value.write_count, parse_integer_field(entry, "version"));
+  value.text = convert_base64(entry.value("value", ""), EVP_DecodeBlock);
+  return value;
 } catch (const Json::exception& exception) {
   return make_error(ErrorCode::kProtocol, "invalid JSON: {}", exception.what());
 }

@@ -41,7 +41,9 @@ class EtcdConnection {
   std::optional<Stream> stream_;
   std::string token_;
   Stream::TimePoint deadline_;
-  Stream::TimePoint server_start_time_;  // The server of `stream_` did not start later.
+  Stream::TimePoint server_start_time_;          // The server of `stream_` did not start later.
+  std::uint64_t server_start_unix_time_ms_ = 0;  // By its own clock, or 0.
+  Stream::TimePoint reply_time_;
   bool has_requested_metrics_ = false;
 };
 

@@ -34,19 +34,30 @@ std::string encode_heartbeat(const Heartbeat& heartbeat) {
   json["is_unconfirmed"] = heartbeat.is_unconfirmed;
   json["capacity_bytes"] = heartbeat.capacity_bytes;
   json["min_copy_count"] = heartbeat.min_copy_count;
+  json["is_trusted"] = heartbeat.is_trusted;
+  json["has_unverified_server"] = heartbeat.has_unverified_server;
+  json["has_log_space"] = heartbeat.has_log_space;
+  json["start_id"] = heartbeat.start_id;
+  if (heartbeat.admitted_start_id) json["admitted_start_id"] = *heartbeat.admitted_start_id;
   return json.dump();
 }
 
 Result<Heartbeat> decode_heartbeat(std::string_view text) try {
   const auto json = nlohmann::json::parse(text);
   Heartbeat heartbeat{.report = json.get<MemberReport>(),
+                      .timestamp = decode_timestamp(json.at("timestamp")),
+                      .echo = decode_timestamp(json.at("echo")),
                       .served_term = json.value("served_term", Term{0}),
                       .is_unconfirmed = json.value("is_unconfirmed", false),
                       .capacity_bytes = json.value("capacity_bytes", UINT64_MAX),
                       .min_copy_count = json.value("min_copy_count", UINT32_MAX),
-                      .timestamp = decode_timestamp(json.at("timestamp")),
-                      .echo = decode_timestamp(json.at("echo"))};
+                      .has_unverified_server = json.value("has_unverified_server", false),
+                      .has_log_space = json.value("has_log_space", true)};
   if (json.contains("log_rank")) heartbeat.log_rank = json["log_rank"].get<LogRank>();
+  heartbeat.is_trusted = json.value("is_trusted", heartbeat.log_rank.value_or(LogRank{}).term != 0);
+  heartbeat.start_id = json.value("start_id", heartbeat.timestamp.process_id);
+  if (json.contains("admitted_start_id"))
+    heartbeat.admitted_start_id = json["admitted_start_id"].get<std::uint64_t>();
   return heartbeat;
 } catch (const std::exception& exception) {
   return make_error(ErrorCode::kProtocol, "invalid heartbeat: {}", exception.what());

@@ -37,13 +37,19 @@ struct MemberReport {
 struct Heartbeat {
   MemberReport report;
   std::optional<LogRank> log_rank;
-  // Release 0.4.0 does not send these four.
+  Timestamp timestamp;
+  Timestamp echo;  // That of the last heartbeat from the receiver.
+  // Release 0.4.0 does not send the rest.
   Term served_term = 0;                       // See DataPath::get_served_term().
   bool is_unconfirmed = false;                // Its state is not DiskState::kConfirmed.
   std::uint64_t capacity_bytes = UINT64_MAX;  // See StandbySpace.
   std::uint32_t min_copy_count = UINT32_MAX;
-  Timestamp timestamp;
-  Timestamp echo;  // That of the last heartbeat from the receiver.
+  bool is_trusted = false;             // See MembershipRecord.
+  bool has_unverified_server = false;  // See StoreHistory.
+  bool has_log_space = true;           // See DataPath.
+  std::uint64_t start_id = 0;          // See GroupState.
+  // From a primary: the start that may follow it at the receiver's address, or 0 if it knows none.
+  std::optional<std::uint64_t> admitted_start_id{};
 };
 
 [[nodiscard]] std::string encode_heartbeat(const Heartbeat& heartbeat);

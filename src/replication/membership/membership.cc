@@ -17,7 +17,7 @@ Membership::Membership(const MembershipOptions& options, const StoredIdentity& i
     : options_(options),
       state_(state),
       own_address_(state.own_address.get_text()),
-      store_(store),
+      store_(store, state.store_history),
       data_path_(data_path),
       link_(link),
       random_(options.random_seed),
@@ -30,6 +30,7 @@ Membership::Membership(const MembershipOptions& options, const StoredIdentity& i
       grace_start_time_(now),
       comparison_start_time_(now),
       term_start_time_(now) {
+  if (state_.start_id.load() == 0) state_.start_id.store(process_id_);
   // A group that was created but not saved has had no effect.
   if (!has_configuration() || identity.configuration.number == 0) {
     record_ = {.configuration = identity.configuration};
@@ -62,7 +63,14 @@ Duration Membership::run_step(const MembershipInputs& inputs) {
 }
 
 std::optional<StoredIdentity> Membership::get_unsaved_identity() const {
-  if (is_configuration_durable() && durable_identity_.disk_state == get_disk_state()) {
+  // Otherwise one restart of etcd would count against every later start of this member.
+  const bool needs_new_date =
+      record_.is_trusted && is_store_current() && !has_store_outlasted_disk() &&
+      confirmation_time_ != BootTime() &&
+      store_.get_restore_time() < confirmation_time_ - std::chrono::seconds(1) &&
+      durable_identity_.confirmation_unix_time_s != get_unix_time_s();
+  if (is_configuration_durable() && durable_identity_.disk_state == get_disk_state() &&
+      !needs_new_date) {
     return std::nullopt;
   }
   StoredIdentity identity = durable_identity_;
@@ -70,9 +78,7 @@ std::optional<StoredIdentity> Membership::get_unsaved_identity() const {
   identity.founded_group_id = founded_group_id_;
   identity.has_been_primary = is_primary() || (is_term_durable() && identity.has_been_primary);
   identity.disk_state = get_disk_state();
-  if (record_.is_trusted)
-    identity.confirmation_unix_time_s =
-        static_cast<std::uint32_t>(inputs_.unix_time / std::chrono::seconds(1));
+  if (record_.is_trusted) identity.confirmation_unix_time_s = get_unix_time_s();
   return identity;
 }
 
@@ -94,7 +100,12 @@ bool Membership::receive_heartbeats() {
 
 void Membership::receive_heartbeat(const MemberAddress& sender, const Heartbeat& heartbeat) {
   const GroupConfiguration& configuration = heartbeat.report.configuration;
+  // The primary has skipped numbers only for other addresses.
+  const bool keeps_trust = record_.is_trusted && heartbeat.report.is_primary &&
+                           heartbeat.admitted_start_id == state_.start_id.load() &&
+                           have_same_claim(configuration, get_configuration());
   consider_configuration(configuration);
+  record_.is_trusted |= keeps_trust;
   if (configuration.group_id != get_configuration().group_id) return;
   Peer& peer = peers_[sender];
   const Timestamp& previous = peer.heartbeat.timestamp;
@@ -105,6 +116,9 @@ void Membership::receive_heartbeat(const MemberAddress& sender, const Heartbeat&
   peer.needs_reply = heartbeat.report.is_primary && !is_primary();
   peer.heartbeat = heartbeat;
   peer.receive_time = inputs_.now;
+  if (heartbeat.log_rank > LogRank{} && heartbeat.log_rank->term == 0 &&
+      find_member(get_configuration(), sender) != nullptr)
+    peer.empty_disk_time = inputs_.now;
   if (heartbeat.report.is_restarting) peer.restart_deadline = inputs_.now + kPrimaryRestartTimeout;
   peer.echoed_time =
       heartbeat.echo.process_id == process_id_ ? heartbeat.echo.time : BootTime::min();
@@ -149,8 +163,15 @@ void Membership::consider_configuration(const GroupConfiguration& configuration)
 void Membership::adopt_configuration(const GroupConfiguration& configuration) {
   log_info("group configuration: {}", describe_configuration(configuration));
   const bool is_new_term = !have_same_claim(configuration, get_configuration());
+  const bool is_own_change = !is_new_term && configuration == record_.proposal;
   // In the changes between them, another host may have taken this member's address.
-  if (configuration.number != get_configuration().number + 1) record_.is_trusted = false;
+  if (configuration.number != get_configuration().number + 1 && !is_own_change)
+    record_.is_trusted = false;
+  for (auto& [address, peer] : peers_) {
+    const std::uint64_t start_id = std::exchange(peer.proposed_start_id, 0);
+    if (is_own_change && start_id != 0) peer.admitted_start_id = start_id;
+  }
+  change_ranks_ = {change_ranks_.back(), data_path_.get_log_rank()};
   record_.configuration = configuration;
   record_.proposal = {};  // It was based on an older number, so it has applied or never will.
   comparison_start_time_ = inputs_.now;
@@ -220,6 +241,11 @@ bool Membership::has_newer_writes(const Peer& peer) const {
 DiskState Membership::get_disk_state() const {
   if (record_.is_trusted) return DiskState::kConfirmed;
   if (is_configuration_durable()) return durable_identity_.disk_state;
+  // A crash can interrupt any change of the only in-sync member, in which no other takes part.
+  if (get_configuration().number == durable_identity_.configuration.number + 1 &&
+      count_in_sync_members(durable_identity_.configuration) == 1 &&
+      count_in_sync_members(get_configuration()) == 1)
+    return durable_identity_.disk_state;
   // A member stores each configuration before it proposes the next.
   const bool has_missed_change =
       durable_identity_.disk_state == DiskState::kOutdated ||
@@ -249,13 +275,34 @@ std::uint32_t Membership::count_in_sync_witnesses() const {
   });
 }
 
-// An empty or old disk repeats any configuration that it is told. The members that it has added
-// since may then be the only ones with the newest writes.
+bool Membership::has_running_witness() const {
+  return record_.is_trusted || continues_primary_ ||
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           return entry.second.heartbeat.is_trusted && is_witness(entry.first);
+         });
+}
+
+bool Membership::has_enough_witnesses() const {
+  const std::uint32_t unknown_count =
+      std::ranges::count_if(get_configuration().get_members(), [&](const GroupMember& member) {
+        const auto peer = peers_.find(member.address.get_text());
+        // A copy from this member does not restore what that disk knew.
+        return !is_witness(member.address.get_text()) ||
+               (peer != peers_.end() &&
+                peer->second.empty_disk_time > std::max(confirmation_time_, claim_time_));
+      });
+  return unknown_count < get_lowest_min_copy_count();
+}
+
+// An empty or old disk repeats any configuration that it is told, and all in-sync disks can have
+// returned to an earlier state with etcd. The members that were added since may then be the only
+// ones with the newest writes.
 bool Membership::is_report_required(const MemberAddress& address) const {
   const GroupMember* member = find_member(get_configuration(), address);
-  const std::uint32_t min_witness_count =
-      has_store_outlasted_disk() ? 1 : count_in_sync_members(get_configuration());
-  return member != nullptr && (member->is_in_sync || count_in_sync_witnesses() < min_witness_count);
+  if (member == nullptr || member->is_in_sync) return member != nullptr;
+  if (has_store_outlasted_disk()) return count_in_sync_witnesses() == 0;
+  return count_in_sync_witnesses() < count_in_sync_members(get_configuration()) ||
+         !has_running_witness();
 }
 
 bool Membership::has_store_outlasted_disk() const {
@@ -349,6 +396,8 @@ void Membership::make_decisions() {
     record_.claim_id = 0;
     promotion_warning_.clear();
   }
+  // A forced claim also replaces a key other than the one for which the log was complete.
+  if (store_.is_available() && !is_store_current()) has_complete_log_ = false;
   update_following();
   if (has_proposal()) return;
   if (is_promotion_forced()) return force_promotion();
@@ -459,12 +508,17 @@ void Membership::send_heartbeats() {
     link_.send_message(
         address, encode_heartbeat({.report = report,
                                    .log_rank = data_path_.get_log_rank(),
+                                   .timestamp = {process_id_, inputs_.now},
+                                   .echo = peer.heartbeat.timestamp,
                                    .served_term = data_path_.get_served_term(),
                                    .is_unconfirmed = get_disk_state() != DiskState::kConfirmed,
                                    .capacity_bytes = inputs_.capacity_bytes.value_or(UINT64_MAX),
                                    .min_copy_count = state_.min_copy_count,
-                                   .timestamp = {process_id_, inputs_.now},
-                                   .echo = peer.heartbeat.timestamp}));
+                                   .is_trusted = record_.is_trusted,
+                                   .has_unverified_server = store_.has_unverified_server(),
+                                   .has_log_space = data_path_.has_log_space(),
+                                   .start_id = state_.start_id.load(),
+                                   .admitted_start_id = peer.admitted_start_id}));
   }
 }
 

@@ -52,6 +52,7 @@ class Membership {
     // When this process sent the heartbeat that it echoes. The peer's report is newer than that.
     BootTime echoed_time = BootTime::min();
     bool needs_reply = false;
+    BootTime empty_disk_time = BootTime::min();  // When it last reported one as a listed member.
 
     // For a primary.
     BootTime lease_deadline = BootTime::min();
@@ -61,7 +62,8 @@ class Membership {
     BootTime grant_time = BootTime::min();  // Both count towards kMemberTimeout.
     BootTime streaming_time = BootTime::min();
     BootTime min_rejoin_time = BootTime::min();
-    std::uint64_t replacement_process_id = 0;  // See propose_replacement().
+    std::uint64_t admitted_start_id = 0;  // See propose_replacement().
+    std::uint64_t proposed_start_id = 0;
   };
 
   [[nodiscard]] const GroupConfiguration& get_configuration() const {
@@ -108,10 +110,17 @@ class Membership {
   // Whether that member's disk would have any later configuration in which it took part.
   [[nodiscard]] bool is_witness(std::string_view address) const;
   [[nodiscard]] std::uint32_t count_in_sync_witnesses() const;
+  // Whether an in-sync member has run since it was confirmed, so that its disk is no older copy.
+  [[nodiscard]] bool has_running_witness() const;
+  // Whether the members that could know of a later configuration are too few to have served.
+  [[nodiscard]] bool has_enough_witnesses() const;
   // Whether a rewrite of the key, or a claim without trust, needs that member's report.
   [[nodiscard]] bool is_report_required(const MemberAddress& address) const;
   // Whether etcd has run since a primary last confirmed this disk, so that its key is the newest.
   [[nodiscard]] bool has_store_outlasted_disk() const;
+  [[nodiscard]] std::uint32_t get_unix_time_s() const {
+    return static_cast<std::uint32_t>(inputs_.unix_time / std::chrono::seconds(1));
+  }
   [[nodiscard]] bool is_term_durable() const;
   [[nodiscard]] bool is_configuration_durable() const;
   [[nodiscard]] bool is_store_current() const;
@@ -133,6 +142,7 @@ class Membership {
   // election.cc: a member that is not the primary.
   [[nodiscard]] const Peer* find_primary_peer() const;
   [[nodiscard]] bool can_any_standby_claim() const;
+  [[nodiscard]] bool is_admitted(const Peer& primary) const;
   void update_following();
   // Whether the primary's last heartbeat lists this member as in sync, and the local log has what
   // had committed by then.
@@ -166,12 +176,23 @@ class Membership {
   // Returns false if this member must resign.
   [[nodiscard]] bool check_term_start();
   void confirm_configuration();
+  // Returns true once etcd has just accepted a change, which it proposes if necessary.
+  [[nodiscard]] bool probe_store();
+  [[nodiscard]] bool is_healthy_follower(const MemberAddress& address) const;
+  // Returns true if the local disk blocks writes that the followers could serve.
+  [[nodiscard]] bool check_disk_stall();
   void hand_over_term();
   [[nodiscard]] bool is_lagging(const MemberAddress& address, Duration timeout) const;
+  [[nodiscard]] bool may_change_store() const;
   [[nodiscard]] bool may_propose() const;
   void propose_number(std::uint64_t increment);
   void propose_replacement();
+  [[nodiscard]] bool needs_new_number() const;
+  // Whether that member provably has not served in a term that a restored key lacks.
+  [[nodiscard]] bool may_remove(const Peer& peer) const;
   void propose_removal();
+  // Returns the only in-sync member that grants no lease, if it may be removed, or "".
+  [[nodiscard]] MemberAddress find_lost_member() const;
   void propose_addition();
   void propose_change(const MemberAddress& address, bool is_member_in_sync);
   [[nodiscard]] bool may_serve() const;
@@ -208,6 +229,8 @@ class Membership {
   BootTime resume_time_;  // When this process started, or continued after a pause.
   bool is_serving_ = false;
   BootTime confirmation_time_;  // See GroupStatus.
+  // `pagepool restart` has started this instance from a primary, with the same disk.
+  bool continues_primary_ = state_.resumption_deadline.load() != BootTime();
 
   bool is_following_ = false;
   // No lease that this member has granted began later.
@@ -217,6 +240,8 @@ class Membership {
   bool needs_store_reply_ = false;  // It would claim a term if it had a recent one.
   std::string promotion_warning_;
 
+  BootTime claim_time_ = BootTime::min();  // When this process last proposed a claim.
+  bool has_complete_log_ = false;          // See StreamOrders.
   BootTime term_start_time_;
   // No in-sync disk was confirmed at the claim, so a removed member's further batches of the same
   // term may be committed ones.
@@ -224,10 +249,13 @@ class Membership {
   MemberAddress joining_member_;  // Awaited, so that its addition can be proposed.
   MemberAddress successor_;       // Set from the start of a planned switchover.
   BootTime handover_start_time_;
-  std::uint64_t handover_number_ = 0;     // Of the change that tests etcd before a switchover.
+  std::uint64_t handover_number_ = 0;     // Of the change that tests etcd before a resignation.
   std::optional<LogRank> progress_rank_;  // Before the term has begun.
   BootTime progress_time_;
   BootTime writable_time_;  // When the log was last not stuck.
+  BootTime durable_time_;   // When the disk last had the current configuration.
+  // The local log at the last but one and the last change of the configuration.
+  std::array<std::optional<LogRank>, 2> change_ranks_;
 
   std::string wait_description_;
   BootTime wait_log_time_ = BootTime::max();

@@ -8,16 +8,19 @@ namespace {
 
 // Each removal of a slow member has delayed writes by kMemberTimeout.
 constexpr Duration kSlowMemberRejoinDelay = std::chrono::seconds(5);
+// See needs_new_number(). etcd keeps each change until a compaction.
+constexpr Duration kSoleMemberChangeInterval = std::chrono::seconds(30);
 
 }  // namespace
 
 void Membership::begin_term() {
   record_.confirmed = get_configuration();
-  term_start_time_ = progress_time_ = writable_time_ = inputs_.now;
+  term_start_time_ = progress_time_ = writable_time_ = durable_time_ = inputs_.now;
   joining_member_.clear();
   for (auto& [address, peer] : peers_) {
     peer.lease_deadline = peer.min_rejoin_time = BootTime::min();
     peer.grant_time = peer.streaming_time = is_reachable(peer) ? inputs_.now : BootTime::min();
+    peer.admitted_start_id = 0;
   }
 }
 
@@ -42,7 +45,9 @@ void Membership::run_primary() {
   if ((needs_new_term || (is_promotion_forced() && !is_alone_by_force)) && !is_serving_ &&
       has_elapsed(term_start_time_, kGracePeriod)) {
     needs_store_reply_ = !has_recent_store_reply();
-    if (!needs_store_reply_) return resign_term();
+    if (!needs_store_reply_ &&
+        (!is_store_current() || (is_configuration_durable() && probe_store())))
+      return resign_term();
   }
   if (!check_term_start()) return resign_term();
   for (auto& [address, peer] : peers_) {
@@ -53,8 +58,8 @@ void Membership::run_primary() {
   }
   confirm_configuration();
   if (may_propose()) propose_removal();
-  if (may_propose()) propose_replacement();
-  if (may_propose() && is_sole_claim(get_configuration())) propose_number(1);
+  propose_replacement();
+  if (may_propose() && needs_new_number()) propose_number(1);
   propose_addition();
   hand_over_term();
 }
@@ -124,6 +129,34 @@ void Membership::confirm_configuration() {
   if (is_known && is_configuration_durable()) record_.confirmed = get_configuration();
 }
 
+// A resignation is final, and only a claim in etcd ends the outage that it begins.
+bool Membership::probe_store() {
+  if (!may_change_store()) return false;
+  if (handover_number_ == get_configuration().number &&
+      !has_elapsed(comparison_start_time_, kGracePeriod))
+    return true;
+  handover_number_ = get_configuration().number + 1;
+  propose_number(1);
+  return false;
+}
+
+bool Membership::is_healthy_follower(const MemberAddress& address) const {
+  const Peer& peer = peers_.at(address);
+  return is_follower(peer) && peer.heartbeat.has_log_space && !is_lagging(address, kMemberTimeout);
+}
+
+bool Membership::check_disk_stall() {
+  if (!data_path_.is_log_stuck()) writable_time_ = inputs_.now;
+  if (is_configuration_durable()) durable_time_ = inputs_.now;
+  if (!has_elapsed(std::max(writable_time_, resume_time_), kMemberTimeout) &&
+      !has_elapsed(std::max(durable_time_, resume_time_), kDiskStallTimeout))
+    return false;
+  const std::uint32_t healthy_count = std::ranges::count_if(
+      peers_, [&](const auto& entry) { return is_healthy_follower(entry.first); });
+  return healthy_count >= state_.min_copy_count;
+}
+
+// It does not wait for the local disk, whose stall may be the reason.
 void Membership::hand_over_term() {
   if (!successor_.empty()) {
     if (data_path_.is_log_committed() || has_elapsed(handover_start_time_, kGracePeriod)) {
@@ -131,22 +164,17 @@ void Membership::hand_over_term() {
     }
     return;
   }
-  if (!data_path_.is_log_stuck()) writable_time_ = inputs_.now;
-  const bool needs_successor = has_elapsed(writable_time_, kMemberTimeout) && is_replaceable();
+  const bool needs_successor = check_disk_stall();
   for (const auto& [address, peer] : peers_) {
     const MemberReport& report = peer.heartbeat.report;
-    const bool is_candidate = report.requests_promotion ||
-                              (needs_successor && report.is_following && report.has_current_store);
+    const bool is_candidate =
+        report.requests_promotion ||
+        (needs_successor && is_healthy_follower(address) && report.has_current_store);
     if (is_serving_ && is_candidate && report.configuration == get_configuration() &&
         report.durable_number == get_configuration().number && is_reachable(peer) &&
-        is_in_sync(get_configuration(), address) && may_propose()) {
-      // A resignation is final, so etcd must have just accepted a change.
-      if (handover_number_ != get_configuration().number ||
-          has_elapsed(comparison_start_time_, kGracePeriod)) {
-        handover_number_ = get_configuration().number + 1;
-        return propose_number(1);
-      }
-      log_info("handing the group over to {}", address);
+        is_in_sync(get_configuration(), address) && probe_store()) {
+      log_info("handing the group over to {}{}", address,
+               needs_successor ? ", because the local disk blocks writes" : "");
       successor_ = address;
       handover_start_time_ = inputs_.now;
       return;
@@ -160,28 +188,57 @@ bool Membership::is_lagging(const MemberAddress& address, Duration timeout) cons
           has_elapsed(resume_time_, timeout));
 }
 
-bool Membership::may_propose() const {
-  return !has_proposal() && successor_.empty() && is_store_current() && is_configuration_durable();
+bool Membership::may_change_store() const {
+  return !has_proposal() && successor_.empty() && is_store_current();
 }
+
+bool Membership::may_propose() const { return may_change_store() && is_configuration_durable(); }
 
 void Membership::propose_number(std::uint64_t increment) {
   record_.proposal = get_configuration();
   record_.proposal.number += increment;
 }
 
-// An in-sync address without a log may belong to a new host, while the previous one is paused or
-// cut off. A skipped number ends that one's trust.
+// A new start at an in-sync address may be on another host, while the previous one is paused or cut
+// off. A skipped number ends that one's trust, so the new start follows only after it.
 void Membership::propose_replacement() {
+  bool has_new_start = false;
   for (auto& [address, peer] : peers_) {
     const Heartbeat& heartbeat = peer.heartbeat;
-    if (is_in_sync(get_configuration(), address) && data_path_.is_synchronized() &&
-        heartbeat.report.configuration == get_configuration() && heartbeat.log_rank &&
-        heartbeat.log_rank->term == 0 &&
-        peer.replacement_process_id != heartbeat.timestamp.process_id) {
-      peer.replacement_process_id = heartbeat.timestamp.process_id;
-      return propose_number(2);
+    const bool is_current = heartbeat.report.configuration == get_configuration();
+    if (!is_in_sync(get_configuration(), address) ||
+        (peer.admitted_start_id == 0 && heartbeat.is_trusted && is_current)) {
+      peer.admitted_start_id = heartbeat.start_id;
+    } else if (peer.admitted_start_id != heartbeat.start_id && is_current && is_reachable(peer) &&
+               may_change_store()) {
+      peer.proposed_start_id = heartbeat.start_id;
+      has_new_start = true;
     }
   }
+  if (has_new_start) propose_number(2);
+}
+
+bool Membership::needs_new_number() const {
+  if (is_sole_claim(get_configuration())) return true;
+  if (!is_serving_ || inputs_.is_restarting) return false;
+  // Only etcd can show that the only in-sync disk is an older copy, once it is two changes ahead.
+  if (count_in_sync_members(get_configuration()) == 1 &&
+      change_ranks_.front() != data_path_.get_log_rank() &&
+      has_elapsed(comparison_start_time_, kSoleMemberChangeInterval))
+    return true;
+  // A member whose server belongs to another etcd cluster misses this change.
+  return store_.has_unverified_server() || std::ranges::any_of(peers_, [&](const auto& entry) {
+           const Heartbeat& heartbeat = entry.second.heartbeat;
+           return heartbeat.has_unverified_server && heartbeat.report.has_current_store &&
+                  heartbeat.report.configuration == get_configuration();
+         });
+}
+
+// The counterpart of is_log_complete(): a restored key also hides a claim from the old primary.
+bool Membership::may_remove(const Peer& peer) const {
+  const BootTime follow_time =
+      std::max(claim_time_ + kLeaseDuration, peer.lease_deadline) - kLeaseDuration;
+  return store_.get_restore_time() < follow_time || has_enough_witnesses();
 }
 
 // The members that stay must be clearly better. If all fail together, the fault is probably here,
@@ -198,7 +255,7 @@ void Membership::propose_removal() {
     if (!is_lagging(address, kMemberTimeout / 2)) ++current_count;
   }
   for (auto& [address, peer] : peers_) {
-    if (!is_in_sync(get_configuration(), address)) continue;
+    if (!is_in_sync(get_configuration(), address) || !may_remove(peer)) continue;
     if (has_elapsed(peer.grant_time, kMemberTimeout) || peer.heartbeat.report.is_restarting) {
       if (responsive_count < state_.min_copy_count) continue;
       log_warning("removing {} from the in-sync members: it {}", address,
@@ -215,6 +272,17 @@ void Membership::propose_removal() {
   }
 }
 
+MemberAddress Membership::find_lost_member() const {
+  const auto is_lost = [&](const auto& entry) {
+    return is_in_sync(get_configuration(), entry.first) &&
+           has_elapsed(entry.second.grant_time, kGracePeriod) &&
+           inputs_.now >= entry.second.restart_deadline;
+  };
+  if (std::ranges::count_if(peers_, is_lost) != 1) return "";
+  const auto& [address, peer] = *std::ranges::find_if(peers_, is_lost);
+  return may_remove(peer) ? address : "";
+}
+
 void Membership::propose_addition() {
   const auto may_join = [&](const auto& entry) {
     const auto& [address, peer] = entry;
@@ -226,7 +294,8 @@ void Membership::propose_addition() {
   };
   const auto candidate = std::ranges::find_if(peers_, may_join);
   if (candidate == peers_.end() || !may_propose() ||
-      count_in_sync_members(get_configuration()) == kMaxMemberCount) {
+      (count_in_sync_members(get_configuration()) == kMaxMemberCount &&
+       find_lost_member().empty())) {
     joining_member_.clear();
   } else if (std::exchange(joining_member_, candidate->first) == candidate->first &&
              data_path_.get_progress(joining_member_).has_committed_log) {
@@ -237,6 +306,9 @@ void Membership::propose_addition() {
 void Membership::propose_change(const MemberAddress& address, bool is_member_in_sync) {
   propose_number(1);
   GroupConfiguration& proposal = record_.proposal;
+  // With --min-copies 3, a removal before the addition would commit batches with two copies.
+  if (is_member_in_sync && count_in_sync_members(proposal) == kMaxMemberCount)
+    set_member(proposal, find_lost_member(), /*is_member_in_sync=*/false);
   set_member(proposal, address, is_member_in_sync);
   if (count_in_sync_members(proposal) >= state_.min_copy_count) proposal.is_forced = false;
 }
@@ -285,7 +357,8 @@ StreamOrders Membership::make_primary_orders() const {
                       .accepts_writes = may_serve(),
                       .may_begin_term = is_term_durable() && longer_log_address.empty() &&
                                         (1 + count_followers() >= state_.min_copy_count ||
-                                         get_configuration().is_forced)};
+                                         get_configuration().is_forced),
+                      .has_complete_log = has_complete_log_};
   for (const auto& [address, peer] : peers_) {
     if (is_in_sync(get_configuration(), address) || is_in_sync(record_.proposal, address) ||
         is_in_sync(record_.confirmed, address) || address == joining_member_ ||

@@ -29,6 +29,10 @@ std::string Membership::describe_primary_wait() const {
                          : describe_store_obstacle();
   for (const auto& [address, peer] : peers_) {
     if (is_in_sync(get_configuration(), address) && inputs_.now >= peer.lease_deadline) {
+      if (is_store_current() && !may_remove(peer)) {
+        return fmt::format("a lease from {}, which may have served if etcd was restored: {}",
+                           address, remedy);
+      }
       return fmt::format("a lease from {}: {}", address, remedy);
     }
   }
@@ -51,6 +55,10 @@ std::string Membership::describe_wait() const {
   if (has_proposal()) return "etcd to answer this member's claim";
   if (const MemberAddress address = find_unranked_peer(); is_promotion_forced() && !address.empty())
     return fmt::format("{} to report its log, which may be newer; stop that member first", address);
+  if (const Peer* primary = find_primary_peer(); primary != nullptr && is_reachable(*primary) &&
+                                                 primary->heartbeat.report.is_primary &&
+                                                 !is_admitted(*primary))
+    return "the primary to record this member's start in etcd";
   if (!is_following_) return "a primary: " + find_claim_obstacle();
   if (const std::string obstacle = data_path_.get_copy_obstacle(); !obstacle.empty()) {
     return fmt::format(

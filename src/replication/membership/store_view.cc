@@ -30,11 +30,33 @@ Status StoreView::accept_value(const StoredValue& value) {
   } else {
     PAGEPOOL_ASSIGN(configuration_, decode_configuration(value.text));
   }
-  if (value.revision != revision_ && configuration_.number <= previous_number)
-    rewrite_time_ = reply_time_;
+  if (value.revision != revision_) {
+    // Each write by a member raises the number, unless it repairs the key.
+    const bool is_rewritten = configuration_.number <= previous_number ||
+                              (revision_ != 0 && value.write_count - write_count_ >
+                                                     configuration_.number - previous_number);
+    if (std::exchange(history_.has_unverified_server, false) || is_rewritten)
+      history_.rewrite_time = reply_time_;
+  }
+  record_server(value.server);
+  shared_history_.store(history_);
   server_start_time_ = reply_time_ - value.server_uptime;
   revision_ = value.revision;
+  write_count_ = value.write_count;
   return {};
+}
+
+// A cluster that is restored with the same peer URLs has the same ids.
+void StoreView::record_server(StoreServer server) {
+  const StoreServer& previous = history_.server;
+  const bool is_same_member = server.member_id == previous.member_id;
+  if (is_same_member && server.start_unix_time_ms == 0)
+    server.start_unix_time_ms = previous.start_unix_time_ms;
+  history_.has_unverified_server |=
+      (previous.cluster_id != 0 && server.cluster_id != previous.cluster_id) ||
+      (is_same_member && previous.start_unix_time_ms != 0 &&
+       server.start_unix_time_ms != previous.start_unix_time_ms);
+  history_.server = server;
 }
 
 void StoreView::refresh_value(BootTime now, Duration max_age) {

@@ -12,7 +12,8 @@ namespace pagepool {
 // The last known state of the group's key, and the schedule of the requests for it.
 class StoreView {
  public:
-  explicit StoreView(ConfigurationStore& store) : store_(store) {}
+  StoreView(ConfigurationStore& store, PublishedValue<StoreHistory>& shared_history)
+      : store_(store), shared_history_(shared_history), history_(shared_history.load()) {}
 
   // Returns whether a request has ended.
   bool receive_reply(BootTime now);
@@ -28,23 +29,28 @@ class StoreView {
   [[nodiscard]] BootTime get_reply_time() const { return reply_time_; }
   // The key has not been restored or rewritten after this time.
   [[nodiscard]] BootTime get_restore_time() const {
-    return std::max(server_start_time_, rewrite_time_);
+    if (has_unverified_server()) return BootTime::max();
+    return std::max(server_start_time_, history_.rewrite_time.value_or(BootTime::min()));
   }
+  [[nodiscard]] bool has_unverified_server() const { return history_.has_unverified_server; }
   // Its number is 0 if the key was missing.
   [[nodiscard]] const GroupConfiguration& get_configuration() const { return configuration_; }
 
  private:
   void start_request(BootTime now, const std::optional<StoredValue>& replacement);
   Status accept_value(const StoredValue& value);
+  void record_server(StoreServer server);
 
   ConfigurationStore& store_;
+  PublishedValue<StoreHistory>& shared_history_;
+  StoreHistory history_;
   bool is_pending_ = false;
   bool has_logged_error_ = false;
   BootTime reply_time_ = BootTime::min();
   std::string error_ = "etcd has not answered yet";
   BootTime server_start_time_ = BootTime::max();
-  BootTime rewrite_time_ = BootTime::min();
   std::uint64_t revision_ = 0;
+  std::uint64_t write_count_ = 0;
   GroupConfiguration configuration_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/log.h"
 #include "unit/replication/simulated_group.h"
 
 namespace pagepool::membership_test {
@@ -194,6 +195,103 @@ TEST_P(OutdatedMemberTest, ForcedPromotionBesideTheServingPrimaryIsASwitchover) 
   run_seeds([](SimulatedGroup& group) {
     group.run_for(seconds(1));
     EXPECT_EQ(force_promotion(group, draw_standby(group)), "");
+  });
+}
+
+TEST_P(OutdatedMemberTest, StandbyTakesOverFromAClaimantThatSentNoHeartbeat) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    group.start_instance(primary);
+    ASSERT_NE(group.run_until(
+                  [&] { return group.members[primary].state->record.load().proposal.number != 0; }),
+              Duration::max());
+    group.stop_instance(primary);
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  });
+}
+
+TEST(ForcedPromotionTest, WaitsForTheThirdVoteBesideAServingPrimary) {
+  SimulatedGroup group(1, PlantedBug::kNone, /*min_copy_count=*/3);
+  ASSERT_TRUE(wait_until_healthy(group));
+  group.run_for(seconds(1));
+  const SimulatedGroup::Member& primary = group.members[group.find_primary()];
+  const SimulatedGroup::Member& standby = group.members[(primary.index + 1) % 3];
+  standby.state->forced_promotion_deadline.store(standby.get_clock() + seconds(8));
+  group.run_until([&] { return !primary.is_serving(); });
+  group.members[(primary.index + 2) % 3].resume_time = group.now + milliseconds(200);
+  ASSERT_NE(group.run_until([&] { return standby.is_serving(); }), Duration::max());
+  EXPECT_LT(standby.orders.term, kMinForcedIncrement);
+}
+
+TEST(SoleMemberTest, CrashDuringTheClaimNeedsNoRemovedMember) {
+  SimulatedGroup group(1, PlantedBug::kNone, /*min_copy_count=*/1);
+  ASSERT_TRUE(wait_until_healthy(group));
+  const SimulatedGroup::Member& primary = group.members[group.find_primary()];
+  for (const int offset : {1, 2}) group.stop_instance((primary.index + offset) % 3);
+  group.run_for(seconds(2));
+  const Term term = primary.orders.term;
+  group.start_instance(primary.index);
+  group.run_until([&] { return primary.identity.configuration.term > term; });
+  group.start_instance(primary.index);
+  EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+}
+
+TEST(SoleMemberTest, CopyOfTheDiskFromOverAMinuteAgoDoesNotServe) {
+  SimulatedGroup group(1, PlantedBug::kNone, /*min_copy_count=*/1);
+  ASSERT_TRUE(wait_until_healthy(group));
+  SimulatedGroup::Member& primary = group.members[group.find_primary()];
+  for (const int offset : {1, 2}) group.stop_instance((primary.index + offset) % 3);
+  group.run_for(seconds(2));
+  const std::pair disk(primary.log, primary.identity);
+
+  // The disk can miss one change in a crash.
+  group.run_for(seconds(30));
+  primary.identity = disk.second;
+  group.start_instance(primary.index);
+  ASSERT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+
+  const std::pair later_disk(primary.log, primary.identity);
+  group.run_for(seconds(61));
+  std::tie(primary.log, primary.identity) = later_disk;
+  group.start_instance(primary.index);
+  group.run_for(seconds(3));
+  EXPECT_FALSE(group.has_stale_answer);
+}
+
+TEST_P(OutdatedMemberTest, EarlierRestartOfEtcdDoesNotRequireARemovedMember) {
+  run_seeds([](SimulatedGroup& group) {
+    const int removed = draw_standby(group);
+    group.stop_instance(removed);
+    group.run_for(seconds(2));
+    group.restore_store(group.stored_value);
+    group.run_for(seconds(2));
+    for (const int offset : {1, 2}) group.start_instance((removed + offset) % 3);
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  });
+}
+
+TEST_P(OutdatedMemberTest, RandomFaultsWithRestoresOfEtcdGiveNoStaleAnswer) {
+  run_seeds([](SimulatedGroup& group) {
+    StoredValue key = group.stored_value;
+    for (int fault_index = 0; fault_index < 20 && !group.has_stale_answer; ++fault_index) {
+      const int index = static_cast<int>(group.random() % 3);
+      const std::array<std::function<void()>, 9> faults = {
+          [&] { group.stop_instance(index); },
+          [&] { group.start_instance(index); },
+          [&] { group.replace_replicator(index); },
+          [&] {
+            group.members[index].resume_time = group.now + milliseconds(group.random() % 6000);
+          },
+          [&] { isolate_member(group, index); },
+          [&] { group.is_cut[index][kStoreIndex] = group.is_cut[kStoreIndex][index] = false; },
+          [&] { group.is_cut = {}; },
+          [&] { key = group.stored_value; },
+          [&] { group.restore_store(key); }};
+      const std::size_t kind_index = group.random() % faults.size();
+      log_info("fault: kind_index={} member_index={}", kind_index, index);
+      faults[kind_index]();
+      group.run_for(milliseconds(group.random() % 2000));
+    }
   });
 }
 

@@ -48,6 +48,7 @@ class SimulatedGroup {
       return entry == log.rend() || group->bug_ == PlantedBug::kEqualRanks ? 0 : *entry;
     }
     [[nodiscard]] bool is_log_stuck() const override { return has_stuck_log; }
+    [[nodiscard]] bool has_log_space() const override { return !has_stuck_log; }
     [[nodiscard]] std::string get_copy_obstacle() const override {
       return is_refusing_copy ? "newer writes" : "";
     }
