@@ -4,7 +4,8 @@
 
 **Cause.** The path was checked only at the start.
 
-**Fix.** The final rename uses `RENAME_NOREPLACE`. Where the file system lacks it, as NFS does, the path is checked again directly
-before the rename. SIGINT and SIGTERM now remove the export's `FILE.new`, which blocked a repetition.
+**Fix.** The file is written with `O_TMPFILE` and then linked, which replaces nothing, and of which a kill leaves nothing. Without
+`O_TMPFILE` it is `FILE.new`, which SIGINT and SIGTERM remove, and gets its name by `RENAME_NOREPLACE` or a hard link. Only a file
+system without any of these leaves a window between a last check and the rename.
 
 **Test.** `test_failed_export_leaves_only_the_files_of_others` in `tests/e2e/test_adoption_safety.py`.

@@ -22,6 +22,7 @@ constexpr Duration kWriterDelayHoldTime = std::chrono::seconds(1);
 constexpr std::uint64_t kMaxDistancePercent = 80;
 // The target moves this often, so that the writes of an interval share wake-ups and system calls.
 constexpr Duration kPacingInterval = std::chrono::milliseconds(8);
+constexpr Duration kSpareTimeout = std::chrono::milliseconds(500);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -167,8 +168,11 @@ bool CheckpointScheduler::prepare_spare_space(bool is_round_due, TimePoint now) 
     policy_.record_outcome(/*has_succeeded=*/false);
     record_outcome(round_failure_, status, now);
   }
-  return is_round_due && (policy_.may_spill() ? !spare_.is_preparing()
-                                              : runs_.count_runs() == 0 || spare_.get_files());
+  const bool awaits_spare = is_round_due && policy_.may_spill() && spare_.is_preparing();
+  spare_wait_start_time_ = awaits_spare ? std::min(spare_wait_start_time_, now) : TimePoint::max();
+  // Without runs, a round in place needs neither spare file.
+  if (awaits_spare) return runs_.count_runs() == 0 && now - spare_wait_start_time_ >= kSpareTimeout;
+  return is_round_due && (runs_.count_runs() == 0 || spare_.get_files());
 }
 
 bool CheckpointScheduler::begin_round(TimePoint now) {

@@ -82,6 +82,7 @@ class CheckpointScheduler {
   FailureState commit_failure_;
   std::optional<TimePoint> forced_start_time_;
   TimePoint commit_start_time_;
+  TimePoint spare_wait_start_time_ = TimePoint::max();
   TimePoint writer_delay_end_time_ = TimePoint::min();
   TimePoint backlog_end_time_;
   TimePoint sample_time_;

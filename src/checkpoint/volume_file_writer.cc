@@ -83,10 +83,12 @@ void VolumeFileWriter::start_version_step(VolumeIterator volume) {
       step = kWriteGuard;
       return start_request({volume, &volume->checksums, IoOperation::kRead, /*offset_bytes=*/0,
                             buffers_.allocate_buffer(kVersionedBlockCount * kBlockSizeBytes)},
-                           std::bind_front(&VolumeFileWriter::check_stored_version, this));
+                           [this](const Request& read, int system_errno) {
+                             read.volume->guard_version =
+                                 choose_next_version(read, system_errno).value_or(0);
+                           });
     case kWriteGuard:
       step = kSyncGuard;
-      volume->guard_version = slot.file_version.load() + 1;
       return write_versioned_block(volume, kGuardBlockIndex, volume->guard_version);
     case kSyncGuard:
       step = kWriteVersion;
@@ -136,11 +138,20 @@ std::optional<std::uint64_t> VolumeFileWriter::check_stored_version(const Reques
   return std::nullopt;
 }
 
-void VolumeFileWriter::write_first_block(const Request& request, int system_errno) {
+std::optional<std::uint64_t> VolumeFileWriter::choose_next_version(const Request& request,
+                                                                   int system_errno) {
   const std::optional<std::uint64_t> version = check_stored_version(request, system_errno);
-  if (!version) return;
+  if (!version) return std::nullopt;
+  const std::uint64_t guard_version = request.volume->guard_version;
   // A restore raises the tail above the versions of all files from before it.
-  request.volume->file_version = std::max(*version + 1, shared_.header->log.tail_lsn.load());
+  return std::max(*version + 1,
+                  guard_version != 0 ? guard_version : shared_.header->log.tail_lsn.load());
+}
+
+void VolumeFileWriter::write_first_block(const Request& request, int system_errno) {
+  const std::optional<std::uint64_t> version = choose_next_version(request, system_errno);
+  if (!version) return;
+  request.volume->file_version = *version;
   PAGEPOOL_FAILPOINT("checkpointer.before_first_checksum_block");
   write_versioned_block(request.volume, /*block_index=*/0, request.volume->file_version);
 }

@@ -104,6 +104,7 @@ class VolumeFileWriter {
                              std::uint64_t version);
   void start_version_step(VolumeIterator volume);
   std::optional<std::uint64_t> check_stored_version(const Request& request, int system_errno);
+  std::optional<std::uint64_t> choose_next_version(const Request& request, int system_errno);
   void write_first_block(const Request& request, int system_errno);
   void check_guard_block(const Request& request, int system_errno);
 

@@ -22,6 +22,7 @@
 #include "recovery/instance_id.h"
 #include "recovery/replaced_files.h"
 #include "storage/file_version.h"
+#include "storage/repeated_reads.h"
 #include "storage/term_history.h"
 #include "storage/volume_reader.h"
 
@@ -119,7 +120,7 @@ class Backup {
     while (follower_.has_undecided_batches()) {
       // The next start recovers each batch that is still in the log.
       PAGEPOOL_ASSIGN(const auto start_token, find_start_token(backup_source_.pins.front()));
-      if (!start_token) return {};
+      if (!start_token) return follower_.sync_log();
       if (start_token != backup_source_.start_token) return make_restarted_source_error(source_);
       const Result<ServerStatus> status = query_source_status(options_, backup_source_);
       if (status) {
@@ -274,7 +275,7 @@ class Backup {
                     open_for_direct_reads(source_.get_checksums_path(first_key.volume_id)));
     std::uint32_t block_index = first_key.page_number / kChecksumsPerBlock;
     auto blocks = buffer_.get_bytes().first(get_checksum_file_size(page_count));
-    PAGEPOOL_TRY(file->read_at(block_index * kBlockSizeBytes, blocks));
+    PAGEPOOL_TRY(read_or_zero_blocks(*file, block_index * kBlockSizeBytes, blocks));
     std::vector<PageVersion> versions;
     for (; !blocks.empty(); blocks = blocks.subspan(kBlockSizeBytes)) {
       find_misplaced_pages(first_key.volume_id, block_index, blocks);

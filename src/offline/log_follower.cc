@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "offline/backup_source.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -46,10 +47,19 @@ Result<LogFollower::Outcome> LogFollower::read_batches(const Visitor& visitor) {
       return Outcome::kOverrun;
     }
     if (next_lsn_ < manifest_.tail_lsn) continue;
+    // An unreadable block is not the end of the log, but may be the damaged image of a durable
+    // batch.
+    const bool has_read_error = unreadable_lsn_ >= next_lsn_;
+    if (has_read_error && next_lsn_ >= durable_lsn_) {
+      PAGEPOOL_TRY(find_durable_lsn());
+      if (next_lsn_ >= durable_lsn_) return Failure(read_status_.error());
+      continue;  // `window` is older than that proof.
+    }
     if (next_lsn_ >= durable_lsn_) return Outcome::kReachedEnd;
     const Lsn corrupt_lsn = next_lsn_;
     PAGEPOOL_TRY(visit_window(window, durable_lsn_, visitor));
     if (next_lsn_ == corrupt_lsn) {
+      if (has_read_error) return Failure(read_status_.error());
       return make_error(
           ErrorCode::kCorruption,
           "the batch header at lsn={} in '{}' is corrupt or missing, although the log was durable "
@@ -62,8 +72,14 @@ Result<LogFollower::Outcome> LogFollower::read_batches(const Visitor& visitor) {
 }
 
 Status LogFollower::find_durable_lsn() {
-  PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
-  PAGEPOOL_ASSIGN(const LogScan log, scan_log(ring_, next_lsn_, pipeline));
+  const auto scan_from = [this](Lsn lsn) -> Result<LogScan> {
+    PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
+    return scan_log(ring_, lsn, pipeline);
+  };
+  Result<LogScan> scan = scan_from(next_lsn_);
+  // The search can wrap around to an unreadable image that has been visited.
+  if (!scan) scan = scan_from(manifest_.tail_lsn);
+  PAGEPOOL_ASSIGN(const LogScan log, std::move(scan));
   durable_lsn_ = std::max(durable_lsn_, log.durable_lsn);
   has_searched_log_ = true;
   return {};
@@ -86,6 +102,13 @@ Result<bool> LogFollower::verify_last_batches() {
   return true;
 }
 
+// A file system that cannot be written may not support the call.
+Status LogFollower::sync_log() const {
+  const Status status = ring_.file->sync_data();
+  const int system_errno = status ? 0 : status.error().system_errno;
+  return system_errno == EROFS || system_errno == EINVAL ? Status() : status;
+}
+
 std::uint32_t LogFollower::find_last_header_checksum() const {
   if (previous_checksum_) return *previous_checksum_;
   // Everything is checkpointed. An idle log ends with a batch of one block.
@@ -99,7 +122,17 @@ std::uint32_t LogFollower::find_last_header_checksum() const {
 Result<std::span<const std::byte>> LogFollower::read_window(std::uint64_t block_count) {
   block_count = std::min(block_count, ring_.count_blocks_until_wrap(next_lsn_));
   const std::span<std::byte> window = buffer_.get_bytes().first(block_count * kBlockSizeBytes);
-  PAGEPOOL_TRY(ring_.file->read_at(ring_.get_offset_bytes(next_lsn_), window));
+  read_status_ = ring_.file->read_at(ring_.get_offset_bytes(next_lsn_), window);
+  unreadable_lsn_ = 0;
+  for (Lsn lsn = next_lsn_; !read_status_ && lsn < next_lsn_ + block_count; ++lsn) {
+    const auto block = window.subspan((lsn - next_lsn_) * kBlockSizeBytes, kBlockSizeBytes);
+    const Status status = read_with_retries(*ring_.file, ring_.get_offset_bytes(lsn), block);
+    if (status) continue;
+    if (lsn == next_lsn_ || !is_media_errno(status.error().system_errno))
+      return Failure(status.error());
+    std::ranges::fill(block, std::byte{0});
+    unreadable_lsn_ = lsn;
+  }
   const std::optional<DecodedBatch> batch = decode_next_header(window);
   if (batch && count_blocks(batch->header) > block_count) {
     return read_window(count_blocks(batch->header));

@@ -45,6 +45,8 @@ class LogFollower {
   [[nodiscard]] bool has_undecided_batches() const;
   // Returns whether the log still has those visited batches that no successor proves published.
   Result<bool> verify_last_batches();
+  // Makes the last batches of a killed server durable. No server may be using the log.
+  Status sync_log() const;
 
   [[nodiscard]] Lsn get_next_lsn() const { return next_lsn_; }
   // Of the batch that ends at get_next_lsn(), or 0 if it is unknown.
@@ -73,6 +75,8 @@ class LogFollower {
   Manifest manifest_;
   LogRing ring_;
   AlignedBuffer buffer_;
+  Status read_status_;      // Of the last window.
+  Lsn unreadable_lsn_ = 0;  // Its last unreadable block, or 0.
   Lsn next_lsn_ = 0;
   Lsn durable_lsn_ = 0;
   bool has_searched_log_ = false;  // With find_durable_lsn().

@@ -334,10 +334,18 @@ Result<Catalog> replay_catalog(const SalvageOptions& options, const InstanceReco
   return catalog;
 }
 
-// Gives a missing or short checksum file its size. The added records are invalid.
+// Gives a missing or short checksum file its size. The added records are invalid, and so are those
+// of an unreadable last block, which would fail the replay of a resize.
 Status extend_checksum_file(const DataPaths& paths, const CatalogEntry& volume) {
   PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths, volume.id, O_CREAT));
-  return files.checksums.allocate_range(0, get_checksum_file_size(volume.page_count));
+  const std::uint64_t size_bytes = get_checksum_file_size(volume.page_count);
+  PAGEPOOL_TRY(files.checksums.allocate_range(0, size_bytes));
+  const AlignedBuffer block(kBlockSizeBytes);
+  const std::uint64_t offset_bytes = size_bytes - kBlockSizeBytes;
+  if (size_bytes == 0 || read_with_retries(files.checksums, offset_bytes, block.get_bytes()))
+    return {};
+  std::ranges::fill(block.get_bytes(), std::byte{0});
+  return files.checksums.write_at(offset_bytes, block.get_bytes());
 }
 
 void report_missing_writes(const LogRemainder& log, const VolumeObserver& observer) {
@@ -399,6 +407,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
                       paths.get_log_path(), other);
   }
 
+  PAGEPOOL_ASSIGN(paths.log_directory, resolve_log_directory(paths));
   StoppedInstance instance{paths, manifest};
   PAGEPOOL_ASSIGN(instance.paths.log_directory, find_old_log(paths, record));
   std::set<Lsn> repairable_lsns;

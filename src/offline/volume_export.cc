@@ -11,6 +11,7 @@
 #include "offline/backup_completeness.h"
 #include "offline/offline_reader.h"
 #include "offline/user_file.h"
+#include "platform/confined_path.h"
 #include "storage/durable_file.h"
 #include "storage/sqlite_volume.h"
 
@@ -39,8 +40,24 @@ Status rename_to_unused_path(const std::string& old_path, const std::string& pat
     return {};
   const int system_errno = errno;
   PAGEPOOL_TRY(check_path_is_unused(path));
-  if (system_errno == EINVAL) return rename_file(old_path, path);  // NFS lacks RENAME_NOREPLACE.
-  return make_system_error(system_errno, "cannot rename '{}' to '{}'", old_path, path);
+  if (system_errno != EINVAL)
+    return make_system_error(system_errno, "cannot rename '{}' to '{}'", old_path, path);
+  // NFS lacks RENAME_NOREPLACE, but has hard links.
+  if (link_file(old_path, path)) return remove_file(old_path);
+  PAGEPOOL_TRY(check_path_is_unused(path));
+  return rename_file(old_path, path);
+}
+
+// `file` was opened with O_TMPFILE.
+Status link_to_unused_path(const File& file, const std::string& path) {
+  PAGEPOOL_ASSIGN(const ConfinedPath entry, confine_entry(path));
+  if (::linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", file.get_descriptor()).c_str(),
+               entry.directory_descriptor, entry.name.c_str(), AT_SYMLINK_FOLLOW) == 0) {
+    return {};
+  }
+  const int system_errno = errno;
+  PAGEPOOL_TRY(check_path_is_unused(path));
+  return make_system_error(system_errno, "cannot create '{}'", path);
 }
 
 // Returns nothing for a volume that the VFS did not write.
@@ -172,16 +189,22 @@ Status write_chunk(const ExportOptions& options, const OutputFile& file, const P
 Status write_files(const ExportOptions& options, OfflineReader& reader,
                    std::span<const OutputFile> files, std::vector<std::string>& created_paths) {
   for (const OutputFile& file : files) {
-    PAGEPOOL_ASSIGN(const File output,
-                    File::open_path(get_staging_path(file.path), O_WRONLY | O_CREAT | O_EXCL));
-    created_paths.push_back(output.get_path());
+    // A kill leaves nothing of a file without a name, but not every file system has such files.
+    Result<File> opened = File::open_path(get_parent_directory(file.path), O_WRONLY | O_TMPFILE);
+    const bool is_staged = !opened;
+    if (is_staged)
+      opened = File::open_path(get_staging_path(file.path), O_WRONLY | O_CREAT | O_EXCL);
+    PAGEPOOL_ASSIGN(const File output, std::move(opened));
+    if (is_staged) created_paths.push_back(output.get_path());
     PAGEPOOL_TRY(output.set_size(file.size_bytes));
     PAGEPOOL_TRY(reader.read_volume(file.volume, [&](const PageChunk& chunk) {
       return write_chunk(options, file, chunk, reader.get_page_size(), output);
     }));
     PAGEPOOL_TRY(output.sync_data());
-    PAGEPOOL_TRY(rename_to_unused_path(output.get_path(), file.path));
-    created_paths.back() = file.path;
+    PAGEPOOL_TRY(is_staged ? rename_to_unused_path(output.get_path(), file.path)
+                           : link_to_unused_path(output, file.path));
+    if (is_staged) created_paths.pop_back();
+    created_paths.push_back(file.path);
     PAGEPOOL_TRY(sync_directory(get_parent_directory(file.path)));
   }
   return {};

@@ -157,6 +157,16 @@ Status check_moved_log(const StoppedInstance& instance, const DataPaths& request
                       requested.get_log_path(), recorded_end_lsn.error().message,
                       instance.paths.get_log_path());
   }
+  // The two logs then have different histories, whose LSNs cannot be compared.
+  if (const Result<LogIdentity> recorded = read_log_identity(instance.paths.get_log_path());
+      recorded && recorded->instance_id == identity.instance_id &&
+      is_recorded_directory(recorded->data_directory, requested.data_directory) &&
+      !is_recorded_directory(identity.data_directory, requested.data_directory)) {
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "the log '{}' does not belong to '{}', whose own log is '{}'; correct --wal-dir",
+        requested.get_log_path(), requested.data_directory, instance.paths.get_log_path());
+  }
   if (recorded_end_lsn.value_or(0) > end_lsn) {
     return make_error(ErrorCode::kConflict,
                       "'{}' is an outdated copy of the log '{}'; remove the copy and start again",

@@ -1,10 +1,12 @@
 #include "recovery/log_replacement.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "layout/instance_config.h"
+#include "platform/confined_path.h"
 #include "platform/file_extents.h"
 #include "recovery/directory_copy.h"
 #include "recovery/start_history.h"
@@ -76,7 +78,27 @@ Status write_empty_batches(const std::string& log_path, const InstanceRecord& re
   return {};
 }
 
+// Returns an empty path unless `path` is a symbolic link to an existing file.
+std::filesystem::path find_link_target(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::is_symlink(path, error) ? std::filesystem::canonical(path, error) : "";
+}
+
 }  // namespace
+
+Result<std::string> resolve_log_directory(const DataPaths& paths) {
+  const std::filesystem::path target = find_link_target(paths.get_log_path());
+  if (target.empty()) return paths.log_directory;
+  const DataPaths resolved{paths.data_directory, target.parent_path()};
+  if (target != resolved.get_log_path()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot replace the log '{}': it is a symbolic link to '{}'; rename that "
+                      "file to 'wal', and correct the link",
+                      paths.get_log_path(), target.string());
+  }
+  PAGEPOOL_TRY(check_recorded_path(target));
+  return resolved.log_directory;
+}
 
 // The writes of a dead instance keep its files locked, and the next checkpointer waits for them.
 Status reset_spare_files(const DataPaths& paths) {
@@ -138,9 +160,11 @@ Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_dir
 
 Status replace_log(StoppedInstance& instance, const std::string& log_directory,
                    std::uint64_t block_count) {
+  PAGEPOOL_ASSIGN(const std::string new_directory,
+                  resolve_log_directory({instance.paths.data_directory, log_directory}));
   const std::string old_path = instance.paths.get_log_path();
   log_info("replacing the log '{}' with one of {} in '{}'", old_path,
-           format_size(block_count * kBlockSizeBytes), log_directory);
+           format_size(block_count * kBlockSizeBytes), new_directory);
   PAGEPOOL_ASSIGN(instance.manifest.tail_lsn, checkpoint_log(instance));
   PAGEPOOL_FAILPOINT("log_replacement.after_checkpoint");
   const InstanceRecord& record = instance.manifest.instance;
@@ -152,17 +176,20 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
   // The next start skips only the new log's share of the versions that lost writes may have had.
   const Lsn old_skip_count = count_deferred_blocks(record.log_block_count);
   PAGEPOOL_TRY(switch_to_empty_log(
-      instance, log_directory, block_count, ExistingLog::kRefuse,
+      instance, new_directory, block_count, ExistingLog::kRefuse,
       count_deferred_blocks(block_count) < old_skip_count ? old_skip_count : 0));
 
   // The old path can name the new file, also through a symbolic link.
   const Result<LogIdentity> old_log = read_log_identity(old_path);
   if (!old_log || old_log->epoch >= record.start_epoch) return {};
   const std::string& data_directory = instance.paths.data_directory;
-  if (old_path.starts_with(data_directory + "/") ||
-      is_recorded_directory(old_log->data_directory, data_directory)) {
-    return remove_file(old_path);
+  const bool is_own_log = is_recorded_directory(old_log->data_directory, data_directory);
+  // A restore would take the remaining target of a link for the current log.
+  if (const std::string target = find_link_target(old_path); is_own_log && !target.empty()) {
+    PAGEPOOL_TRY(check_recorded_path(target));
+    PAGEPOOL_TRY(remove_file(target));
   }
+  if (is_own_log || old_path.starts_with(data_directory + "/")) return remove_file(old_path);
   log_warning(
       "the old log '{}' is kept, because it does not name '{}' as its data directory; "
       "remove it unless another copy of that directory uses it",

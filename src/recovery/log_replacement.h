@@ -32,4 +32,8 @@ Status allocate_unlogged_version(StoppedInstance& instance);
 // Creates or empties the spare files of an instance without runs.
 Status reset_spare_files(const DataPaths& paths);
 
+// Returns the directory in which to replace the log of `paths`. If that is a symbolic link, it is
+// the directory of its target, so that the log stays on its disk.
+Result<std::string> resolve_log_directory(const DataPaths& paths);
+
 }  // namespace pagepool

@@ -128,7 +128,13 @@ void reread_damaged_records(const File& file, VolumeId volume_id, std::uint32_t 
 Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
                                           std::uint32_t block_index) {
   const AlignedBuffer block(kBlockSizeBytes);
-  PAGEPOOL_TRY(read_or_zero_blocks(file, block_index * kBlockSizeBytes, block.get_bytes()));
+  if (const Status status =
+          read_with_retries(file, block_index * kBlockSizeBytes, block.get_bytes());
+      !status) {
+    Error error = status.error();
+    error.message += "; if that persists, run 'pagepool salvage --keep-unverified-pages'";
+    return Failure(std::move(error));
+  }
   ChecksumBlock versions = decode_checksum_block(volume_id, block_index, block.get_bytes());
   reread_damaged_records(file, volume_id, block_index, versions);
   return versions;

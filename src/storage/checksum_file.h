@@ -35,7 +35,7 @@ void encode_checksum_block(VolumeId volume_id, std::uint32_t block_index,
 void reread_damaged_records(const File& file, VolumeId volume_id, std::uint32_t block_index,
                             ChecksumBlock& versions);
 
-// The records of an unreadable block are damaged.
+// Fails if the block is unreadable.
 Result<ChecksumBlock> read_checksum_block(const File& file, VolumeId volume_id,
                                           std::uint32_t block_index);
 

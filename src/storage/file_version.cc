@@ -8,6 +8,39 @@
 #include "storage/repeated_reads.h"
 
 namespace pagepool {
+namespace {
+
+// Keeps the records of the block, and leaves an unreadable block unchanged.
+Status write_guard_version(const File& checksums, VolumeId volume_id, std::uint64_t version) {
+  const Result<ChecksumBlock> stored = read_checksum_block(checksums, volume_id, kGuardBlockIndex);
+  if (!stored) return {};
+  return write_checksum_blocks(checksums, volume_id, kGuardBlockIndex,
+                               kVersionedBlockCount * kChecksumsPerBlock, *stored, version,
+                               /*is_overwrite=*/true);
+}
+
+// `first_block` has no version if it is damaged or unreadable.
+Result<bool> is_file_outdated(const File& checksums, const CatalogEntry& volume,
+                              std::uint64_t min_version, std::span<const std::byte> first_block) {
+  if (decode_file_version(volume.id, first_block)) {
+    // Only an unfinished update needs the read of the guard block.
+    const auto version = check_file_version(checksums, volume.id, min_version, first_block);
+    return !version ||
+           (*version != min_version && !check_file_version(checksums, volume.id, min_version));
+  }
+  if (!check_file_version(checksums, volume.id, min_version)) return true;  // A second read.
+  if (volume.page_count <= kGuardBlockIndex * kChecksumsPerBlock) return false;
+  const AlignedBuffer block(kBlockSizeBytes);
+  Status status =
+      read_with_retries(checksums, kGuardBlockIndex * kBlockSizeBytes, block.get_bytes());
+  if (!status && status.error().code == ErrorCode::kCorruption) return false;  // The file is short.
+  PAGEPOOL_TRY(std::move(status));
+  const auto guard = decode_file_version(volume.id, block.get_bytes(), kGuardBlockIndex);
+  // An upgrade stores version 1 without a guard.
+  return guard && std::max<std::uint64_t>(guard->version, 1) < min_version;
+}
+
+}  // namespace
 
 Result<std::uint64_t> check_file_version(const File& checksums, VolumeId volume_id,
                                          std::uint64_t min_version,
@@ -49,8 +82,9 @@ Result<std::uint64_t> raise_file_version(const File& checksums, VolumeId volume_
   const bool is_guarded = !guard_block.empty();
   restore_unread_records(volume_id, /*block_index=*/0, checksums, first_blocks);
   if (is_guarded) {
-    PAGEPOOL_TRY(check_file_version(checksums, volume_id, min_version));
-    encode_file_version(volume_id, min_version + 1, guard_block, kGuardBlockIndex);
+    PAGEPOOL_ASSIGN(const std::uint64_t stored_version,
+                    check_file_version(checksums, volume_id, min_version));
+    encode_file_version(volume_id, stored_version + 1, guard_block, kGuardBlockIndex);
     PAGEPOOL_TRY(checksums.write_at(kGuardBlockIndex * kBlockSizeBytes, guard_block));
     PAGEPOOL_TRY(checksums.sync_data());
     PAGEPOOL_TRY(read_back_blocks(checksums, kGuardBlockIndex, guard_block));
@@ -72,6 +106,8 @@ Status rewrite_checksum_blocks(const DataPaths& paths, const File& checksums, Vo
     return write_checksum_blocks(checksums, volume_id, first_block_index, page_count, versions,
                                  /*file_version=*/0, /*is_overwrite=*/true);
 
+  const std::uint32_t index = get_volume_index(volume_id);
+  PAGEPOOL_ASSIGN(const auto stored_versions, read_file_versions(paths, index, index + 1));
   const AlignedBuffer first_block(kBlockSizeBytes);
   if (first_block_index == 0) {
     ChecksumBlock first_versions{};
@@ -79,18 +115,20 @@ Status rewrite_checksum_blocks(const DataPaths& paths, const File& checksums, Vo
     std::copy_n(versions.begin(), version_count, first_versions.begin());
     encode_checksum_block(volume_id, first_block_index++, first_versions, first_block.get_bytes());
     versions = versions.subspan(version_count);
-  } else {
-    PAGEPOOL_ASSIGN(const ChecksumBlock stored, read_checksum_block(checksums, volume_id, 0));
-    encode_checksum_block(volume_id, 0, stored, first_block.get_bytes());
+  } else if (const Result<ChecksumBlock> stored = read_checksum_block(checksums, volume_id, 0)) {
+    encode_checksum_block(volume_id, 0, *stored, first_block.get_bytes());
+  } else {  // The block may become readable again, so it keeps its records and its version.
+    return write_checksum_blocks(checksums, volume_id, first_block_index, page_count, versions,
+                                 stored_versions.front(), /*is_overwrite=*/true);
   }
-  const std::uint32_t index = get_volume_index(volume_id);
-  PAGEPOOL_ASSIGN(const auto stored_versions, read_file_versions(paths, index, index + 1));
   PAGEPOOL_ASSIGN(std::uint64_t version, check_file_version(checksums, volume_id, 0));
   version = std::max(version, stored_versions.front()) + 1;
   if (first_block_index * kBlockSizeBytes < get_checksum_file_size(page_count)) {
     PAGEPOOL_TRY(write_checksum_blocks(checksums, volume_id, first_block_index, page_count,
                                        versions, version, /*is_overwrite=*/true));
   }
+  if (first_block_index > kGuardBlockIndex)
+    PAGEPOOL_TRY(write_guard_version(checksums, volume_id, version));
   restore_unread_records(volume_id, /*block_index=*/0, checksums, first_block.get_bytes());
   encode_file_version(volume_id, version, first_block.get_bytes());
   PAGEPOOL_TRY(write_durably(checksums, 0, first_block.get_bytes()));
@@ -115,13 +153,10 @@ Result<std::vector<CatalogEntry>> find_outdated_volumes(const DataPaths& paths,
     if (!opened && opened.error().code == ErrorCode::kNotFound) continue;
     PAGEPOOL_ASSIGN(const SharedFile file, std::move(opened));
     const auto check_block = [&outdated_volumes, &volume, file,
-                              min_version](std::span<const std::byte> block) {
-      // Only an unfinished update needs the read of the guard block.
-      const auto version = check_file_version(*file, volume.id, min_version, block);
-      if (!version ||
-          (*version != min_version && !check_file_version(*file, volume.id, min_version)))
-        outdated_volumes.push_back(volume);
-      return Status();
+                              min_version](std::span<const std::byte> block) -> Status {
+      PAGEPOOL_ASSIGN(const bool is_outdated, is_file_outdated(*file, volume, min_version, block));
+      if (is_outdated) outdated_volumes.push_back(volume);
+      return {};
     };
     const auto read_unless_empty = [file](std::span<std::byte> block) -> Status {
       std::ranges::fill(block, std::byte{0});
@@ -140,10 +175,11 @@ Status check_file_versions(const DataPaths& paths, std::span<const CatalogEntry>
   PAGEPOOL_ASSIGN(const auto outdated_volumes, find_outdated_volumes(paths, volumes, pipeline));
   if (outdated_volumes.empty()) return {};
   const CatalogEntry& volume = outdated_volumes.front();
-  return make_error(ErrorCode::kCorruption,
-                    "'{}' is an older copy, so any page of volume '{}' could be stale; put that "
-                    "volume's current files back, restore a backup, or run 'pagepool salvage'",
-                    paths.get_checksums_path(volume.id), volume.name.get_text());
+  return make_error(
+      ErrorCode::kCorruption,
+      "'{}' has lost its file version or is an older copy, so any page of volume '{}' could be "
+      "stale; put that volume's current files back, restore a backup, or run 'pagepool salvage'",
+      paths.get_checksums_path(volume.id), volume.name.get_text());
 }
 
 }  // namespace pagepool

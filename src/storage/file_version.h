@@ -18,7 +18,8 @@
 //   5. stores that version in the manifest, before the log or the catalog records the update.
 // A file with a lower version than the manifest's is therefore outdated, after any crash. A copy
 // that arrives during step 3 gets the new version but lacks its guard, so it is outdated too. A
-// file of one block needs no guard, because step 3 replaces all of its records.
+// file of one block needs no guard, because step 3 replaces all of its records. A complete update
+// leaves both versions equal, so the guard version counts if the first block is lost.
 namespace pagepool {
 
 // `first_blocks` are the first one or two blocks of the file. Returns their version, or

@@ -16,6 +16,14 @@ bool reread_page(const File& file, std::uint64_t offset_bytes, std::uint32_t che
   return false;
 }
 
+Status read_with_retries(const File& file, std::uint64_t offset_bytes, std::span<std::byte> bytes) {
+  for (std::uint32_t count = 1;; ++count) {
+    Status status = file.read_at(offset_bytes, bytes);
+    if (status || !is_media_errno(status.error().system_errno) || count == kReadAttemptCount)
+      return status;
+  }
+}
+
 Status read_or_zero_blocks(const File& file, std::uint64_t offset_bytes,
                            std::span<std::byte> blocks) {
   Status status = file.read_at(offset_bytes, blocks);
@@ -23,9 +31,7 @@ Status read_or_zero_blocks(const File& file, std::uint64_t offset_bytes,
   bool is_tolerated = blocks.size() <= kBlockSizeBytes;
   for (std::size_t offset = 0; offset < blocks.size(); offset += kBlockSizeBytes) {
     const auto block = blocks.subspan(offset, std::min(kBlockSizeBytes, blocks.size() - offset));
-    bool is_read = false;
-    for (std::uint32_t count = 0; count < kReadAttemptCount && !is_read; ++count)
-      is_read = file.read_at(offset_bytes + offset, block).has_value();
+    const bool is_read = read_with_retries(file, offset_bytes + offset, block).has_value();
     if (!is_read) std::ranges::fill(block, std::byte{0});
     is_tolerated |= is_read;
   }

@@ -20,6 +20,9 @@ inline constexpr std::uint32_t kReadAttemptCount = 8;
 [[nodiscard]] bool reread_page(const File& file, std::uint64_t offset_bytes, std::uint32_t checksum,
                                std::span<std::byte> page);
 
+// As File::read_at(), but a media error is final only after kReadAttemptCount reads.
+Status read_with_retries(const File& file, std::uint64_t offset_bytes, std::span<std::byte> bytes);
+
 // As File::read_at(), but each block with a media error becomes zeros. Fails if that happens to all
 // of several blocks, which indicates a fault of the whole disk.
 Status read_or_zero_blocks(const File& file, std::uint64_t offset_bytes,

@@ -96,7 +96,7 @@ def test_file_with_an_flock_is_refused(start_server, input_path, mode):
     run_adopt(server, "heap", input_path)
 
 
-@pytest.mark.parametrize("event", ["file creation", "signal"])
+@pytest.mark.parametrize("event", ["file creation", "signal", "kill"])
 def test_failed_export_leaves_only_the_files_of_others(start_server, file_system, tmp_path, event):
     server = start_server(data_dir=file_system.mount_directory / "data", **OPTIONS)
     write_pages(server.connect(), range(8))
@@ -109,9 +109,11 @@ def test_failed_export_leaves_only_the_files_of_others(start_server, file_system
         rule.wait_until_fired()
         if event == "signal":
             export.terminate()
+        elif event == "kill":
+            export.kill()
         else:
             path.write_bytes(b"other")
         rule.remove()
-    assert export.returncode == 1
-    expected = [] if event == "signal" else [b"other"]
+    assert export.returncode == (-9 if event == "kill" else 1)
+    expected = [] if event in ("signal", "kill") else [b"other"]
     assert [entry.read_bytes() for entry in tmp_path.iterdir()] == expected

@@ -137,6 +137,21 @@ def test_started_copy_cannot_move_its_log_onto_that_of_its_original(directory, c
     check_pages(original.start())
 
 
+def test_started_copy_is_refused_the_log_of_an_original_that_it_cannot_find(
+    directory, create_instance
+):
+    original = start_and_write(create_instance("visible/original", wal_dir=directory / "log"))
+    original.stop()
+    copy_tree(directory / "visible/original", directory / "copy")
+    copy_tree(directory / "log", directory / "copy_log")
+    create_instance("copy", wal_dir=directory / "copy_log").start().stop()
+    start_and_write(original, 2).stop()
+    (directory / "visible").rename(directory / "hidden")
+    with pytest.raises(ServerExitedError, match="whose own log is"):
+        create_instance("copy", wal_dir=directory / "log").start()
+    check_pages(create_instance("hidden/original").start(), 2)
+
+
 def test_copy_is_refused_the_witness_file_of_its_original(directory, create_instance):
     original = start_and_write(create_instance("original", witness_file=directory / "witness"))
     original.stop()

@@ -86,3 +86,20 @@ def test_wrong_read_during_a_log_replacement_damages_no_page(start_server, file_
     server.wait_until_ready()
     assert wrong_read.get_fire_count() == 1
     assert read_write_ids(server.connect(), range(4)) == [1] * 4
+
+
+@pytest.mark.parametrize("option", ["wal_size", "wal_dir"])
+def test_change_of_a_linked_log_leaves_no_outdated_target(start_server, tmp_path, option):
+    server = start_server(**OPTIONS)
+    write_pages(server.connect(), [0], 1)
+    server.stop()
+    link_path = server.data_directory / "wal"
+    link_path.symlink_to(link_path.rename(tmp_path / "wal"))
+    server.options[option] = "33MiB" if option == "wal_size" else tmp_path / "log"
+    write_pages(server.start().connect(), [1], 2)
+    server.restart(kill=True)
+    assert read_write_ids(server.connect(), [0, 1]) == [1, 2]
+    if option == "wal_size":
+        assert link_path.samefile(tmp_path / "wal")
+    else:
+        assert not (tmp_path / "wal").exists()

@@ -1,6 +1,7 @@
 """A backup succeeds only with every acknowledged write, and without an abandoned one."""
 
 import errno
+import os
 import shutil
 
 import pytest
@@ -150,3 +151,26 @@ def test_abandoned_batch_fails_the_backup(start_server, file_system, backup_dire
     wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume")
     run_cli("backup", backup_directory, *source)
     assert export_write_ids(backup_directory, [100]) == [1]
+
+
+def test_unsynced_batch_in_a_backup_survives_a_power_loss(
+    start_server, file_system, backup_directory
+):
+    server = start_server(wal_dir=file_system.mount_directory, **OPTIONS)
+    log_path = file_system.mount_directory / "wal"
+    old_blocks = log_path.read_bytes()[: 1 << 20]
+    server.connect().mset({f"main:{page}": make_page(page) for page in range(32)})
+    end_lsn = server.execute_command("PAGE.GET", "main:31")[1] + 2
+    server.kill_and_discard_pool()
+    server.remove_host_witness()
+    assert export_write_ids(server.data_directory, [0]) == [1]  # Waits for the killed processes.
+    new_blocks = log_path.read_bytes()[: end_lsn * 4096]
+    with log_path.open("r+b", buffering=0) as file:  # The state after a kill before the sync.
+        file.write(old_blocks)
+        os.fsync(file.fileno())
+        os.pwrite(file.fileno(), new_blocks, 0)
+    run_cli("backup", backup_directory, *select_source(server))
+    file_system.cut_power(seed=1)
+    file_system.restore_power()
+    assert export_write_ids(backup_directory, [0]) == [1]
+    assert export_write_ids(server.data_directory, [0]) == [1]

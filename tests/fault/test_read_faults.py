@@ -7,8 +7,8 @@ import redis
 
 from fault.disk_faults import flip_bit, restart_with_empty_pool
 from harness.binaries import run_cli
-from harness.log_file import SMALL_LOG_OPTIONS, log_page
-from harness.pages import read_write_ids, write_pages
+from harness.log_file import SMALL_LOG_OPTIONS, get_log_offset, log_page
+from harness.pages import MIB, read_write_ids, write_pages
 from harness.server import ServerExitedError
 
 
@@ -103,3 +103,47 @@ def test_read_error_beside_a_torn_copy_is_not_reported_as_corruption(file_system
         server.start()
     rule.remove()
     assert read_write_ids(server.start().connect(), [0]) == [1]
+
+
+@pytest.mark.parametrize("offset_bytes", [0, 8192], ids=["first_block", "last_block"])
+def test_replay_of_a_resize_overwrites_no_unreadable_records(file_system, server, offset_bytes):
+    server.execute_command("VOLUME.RESIZE", "main", 5 * MIB)
+    store_pages_and_stop(server)
+    server.start().execute_command("VOLUME.RESIZE", "main", 6 * MIB)
+    server.kill_and_discard_pool()
+    rule = file_system.add_rule("read", "*.checksums", "fail_at", offset_bytes, count=None)
+    try:
+        server.start().kill_and_discard_pool()
+    except ServerExitedError as error:
+        assert offset_bytes != 0
+        assert "--keep-unverified-pages" in str(error)
+    rule.remove()
+    assert read_write_ids(server.start().connect(), [0, 300, 600]) == [1, 1, 1]
+
+
+@pytest.mark.parametrize("fault", ["unreadable", "zeroed"])
+def test_older_volume_files_are_refused_without_their_first_block(file_system, server, fault):
+    store_pages_and_stop(server)
+    old_files = {path: path.read_bytes() for path in server.data_directory.glob("volumes/*")}
+    store_pages_and_stop(server.start())
+    for path, contents in old_files.items():
+        is_zeroed = fault == "zeroed" and path.suffix == ".checksums"
+        path.write_bytes(bytes(4096) + contents[4096:] if is_zeroed else contents)
+    if fault == "unreadable":
+        file_system.add_rule("read", "*.checksums", "fail_at", 0, count=None)
+    with pytest.raises(ServerExitedError, match="older copy"):
+        server.start()
+
+
+@pytest.mark.parametrize(("pattern", "page_count"), [("*.checksums", 256), ("*/wal", 1)])
+def test_backup_names_the_pages_of_an_unreadable_block(
+    file_system, server, tmp_path, pattern, page_count
+):
+    lsn = log_page(server, 0, 1)
+    server.kill()
+    offset_bytes = get_log_offset(lsn) if pattern == "*/wal" else 8192
+    file_system.add_rule("read", pattern, "fail_at", offset_bytes, count=None)
+    paths = tmp_path / "backup", "--data-dir", server.data_directory
+    result = run_cli("backup", *paths, expected_exit_code=1)
+    assert f"damaged_page_count={page_count} " in result.stdout, result.stderr
+    assert (tmp_path / "backup/backup_manifest").exists()

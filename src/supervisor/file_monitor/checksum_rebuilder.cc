@@ -20,7 +20,8 @@ Status rebuild_checksum_file(const SharedState& shared, const DataPaths& paths, 
     for (std::uint32_t index = offset_bytes / kBlockSizeBytes; !bytes.empty(); ++index) {
       encode_checksum_block(volume.id, index, load_checksum_block(page_table, volume.id, index),
                             bytes);
-      if (index == 0) encode_file_version(volume.id, slot.file_version.load(), bytes);
+      if (index < kVersionedBlockCount)
+        encode_file_version(volume.id, slot.file_version.load(), bytes, index);
       bytes = bytes.subspan(kBlockSizeBytes);
     }
     if (slot.status.load() == volume) return {};

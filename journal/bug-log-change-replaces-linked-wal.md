@@ -1,0 +1,12 @@
+# A change of the log replaced a symbolic link
+
+**Found by.** An independent test of the fixes for files.
+
+**How it showed.** After a new `--wal-size`, a linked `wal` was a file on the data disk. `restore --wal-dir` later took the abandoned target as complete.
+
+**Cause.** The new log was staged beside the link and renamed over it.
+
+**Fix.** A start and `salvage` replace the target, and record its directory. A target with another name than `wal` is refused. A move to a new
+`--wal-dir` removes the target with the link.
+
+**Test.** `test_change_of_a_linked_log_leaves_no_outdated_target` in `tests/e2e/test_log_replacement.py`.
