@@ -128,7 +128,10 @@ class PhaseRunner {
     load_threads_.clear();
     int wait_status = 0;
     if (client_parent_pid_ != 0) ::waitpid(std::exchange(client_parent_pid_, 0), &wait_status, 0);
-    if (wait_status != 0) {
+    // A SIGTERM to the process group ends that process too.
+    const bool is_interrupted =
+        WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM && !check_interrupt();
+    if (wait_status != 0 && !is_interrupted) {
       context_.state.report_failure("the parent of the attached processes was killed");
     }
     monitor_.reset();

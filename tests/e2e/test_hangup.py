@@ -1,6 +1,7 @@
 """What the long-running commands other than `serve` do when their terminal closes."""
 
 import json
+import os
 import signal
 import subprocess
 
@@ -51,6 +52,16 @@ def test_bench_deletes_its_volume_and_writes_its_report(server, tmp_path, uses_n
         wait_until(lambda: bench.send_signal(signal.SIGHUP) or bench.poll() is not None)
     assert json.loads((tmp_path / "report").read_text())["passed"] == uses_nohup
     assert list_volume_names(server) == ["main"]
+
+
+def test_bench_counts_no_failure_for_a_sigterm_to_its_process_group(server, tmp_path):
+    command = [BUILD_DIRECTORY / "pagepool", "bench", "--server", server.socket_path, *LOAD_OPTIONS]
+    command += ["--transport=library", "--duration=1h", "--report", tmp_path / "report"]
+    with start_process(*command, stderr=subprocess.PIPE, start_new_session=True) as bench:
+        next(line for line in bench.stderr if "measurement phase" in line)
+        os.killpg(bench.pid, signal.SIGTERM)
+        bench.communicate()
+    assert json.loads((tmp_path / "report").read_text())["failed_request_count"] == 0
 
 
 def test_fleet_soak_ends_its_runs_and_prints_a_verdict(server, hosts_path, tmp_path):
