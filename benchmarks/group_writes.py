@@ -5,6 +5,7 @@ pagepool needs a volume `main` of 16 MiB for each process. The password is in RE
 """
 
 import argparse
+import contextlib
 import functools
 import itertools
 import multiprocessing
@@ -40,6 +41,13 @@ def write_pipeline(client: Any, pages: dict[str, bytes], replica_count: int) -> 
     return True
 
 
+def fence_old_connections(connection: Any) -> None:
+    connection.on_connect()
+    connection.send_command("CLIENT", "KILL", "NAME", connection.client_name)
+    with contextlib.suppress(redis.ResponseError):  # Redis has no NAME filter.
+        connection.read_response()
+
+
 def run_process(options: argparse.Namespace, process_index: int) -> ProcessResult:
     addresses = [
         (host, int(port)) for host, port in (text.split(":") for text in options.sentinels)
@@ -48,7 +56,12 @@ def run_process(options: argparse.Namespace, process_index: int) -> ProcessResul
     sentinel = redis.Sentinel(
         addresses, sentinel_kwargs={"socket_timeout": 0.1, "password": password}, password=password
     )
-    client = sentinel.master_for(options.name, socket_timeout=options.timeout)
+    client = sentinel.master_for(
+        options.name,
+        socket_timeout=options.timeout,
+        client_name=f"writer-{os.getpid()}",
+        redis_connect_func=fence_old_connections,
+    )
     contents = os.urandom(PAGE_SIZE_BYTES - 8)
     interval_s = options.depth * options.processes / options.rate if options.rate else 0
     sequences = itertools.count(time.time_ns())

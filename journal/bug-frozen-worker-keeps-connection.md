@@ -8,7 +8,7 @@
 call.
 
 **Fix.** The kernel stores a transfer's size in shared memory as its last effect, so a connection whose size is stored moves to another
-worker. A connection still waits if the freeze hits a call that transfers nothing, such as an empty receive or the freeing of a buffer,
-since shared memory does not show that such a call has ended.
+worker. Shared memory does not show the end of a call that transfers nothing, such as an empty receive. But `/proc/PID/wchan` shows
+that a frozen or stopped worker is outside any call, and then all of its connections move.
 
-**Tests.** `test_connection_leaves_a_worker_that_is_frozen_in_a_send`.
+**Tests.** `test_connection_leaves_a_worker_that_is_frozen_in_a_send` and the test after it.

@@ -1,4 +1,4 @@
-# A grow's rollback waits for the log
+# A grow's rollback waited for the log
 
 **Found by.** An independent test of the core.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The rollback's drain waits without a deadline for the frames of submitted writes.
 
-**Fix.** Open; no change was tried yet. Continuing as for a denied kill would leave the usable size above the committed one until the next
-resize, which the simulation's check of P5 forbids. A fix has to reply first and finish the drain afterwards.
+**Fix.** After 2 s the rollback continues without those frames, as for a denied kill, and keeps their memory. Between resizes the coordinator
+retires them once they are released, passes a barrier and lowers the usable size. That also frees what a denied kill has left. After so long a rollback, the simulation's check of P5 waits for this.
 
-**Test.** `test_rollback_of_a_grow_does_not_wait_for_the_log`, an expected failure.
+**Test.** `test_rollback_of_a_grow_does_not_wait_for_the_log`.

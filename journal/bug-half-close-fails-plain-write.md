@@ -1,4 +1,4 @@
-# A write before a half-close can get `CONFLICT`
+# A write before a half-close got `CONFLICT`
 
 **Found by.** An independent test of the fix for retried writes, which caused it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The server receives the same segments from a client whose request was delayed and that has closed.
 
-**Fix.** Open. The fix stays, because the old bug lost an acknowledged write and this one only refuses a write. Only data sent to the peer
-tells the two apart; `bug-retransmitted-write-replaces-newer.md` has the objections to that.
+**Fix.** The server finds out whether the peer is still open; see `bug-retransmitted-write-replaces-newer.md`. It still refuses a write whose
+bytes another connection has written since the last reply, if they were replaced again. A retry through a proxy looks the same, and running it would lose an acknowledged write.
 
-**Test.** `test_write_before_a_half_close_replaces_an_earlier_write`, an expected failure.
+**Test.** `test_write_before_a_half_close_replaces_an_earlier_write`.

@@ -8,18 +8,25 @@ packet loss or by a stopped worker, ran last.
 **Cause.** The server runs the requests of a connection that has sent FIN, because a half-closed client must get its replies and TCP
 shows a close the same way.
 
-**Fix.** Partial. Each connection records the log position at which it last had no unanswered request. Once FIN has arrived, an
-unconditional write fails with `CONFLICT` if another client has written its page since. A half-closed client that races with another
-writer can therefore get that error, and each written page costs one more lookup. Unix sockets, which report a close, are exempt.
+**Fix.** Each connection records the log position at which it last had no unanswered request, also across a restart. A ring has the channel and a hash of
+the last 262,144 page writes, or as many as the log has blocks. If a request could undo a change since that position:
 
-After packet loss the FIN follows the request by a round trip, so that check alone missed it. On a TCP connection that has had no reply
-for 200 ms, the minimum retransmission timeout, such a write is therefore acknowledged at once and then waits 5 ms and two round trips.
+- After a FIN, the server confirms that the peer is open. It looks a local socket up with `sock_diag`. To any other it sends the first byte of the
+  reply, which a closed socket answers with a reset, and waits for the acknowledgement. The `tls_proxy` relays that acknowledgement.
+- A write whose bytes another connection has since written, and which were replaced again, is what a retry leaves. It needs that confirmation without a FIN too, so
+  a lost FIN does no harm. After a FIN it is refused, because a proxy can forward a close as a half-close.
+- After packet loss the FIN follows the request by a round trip, so on a TCP connection without a reply for 200 ms the request first waits for it.
 
-Probing the peer with an urgent byte, which a closed socket answers with a reset, was rejected by reasoning: a proxy acknowledges it
-for a closed client, and a firewall that clears the flag turns it into a byte of the replies.
+It costs 2 MiB, a store and a lookup per written page, one more system call per TLS reply, and those waits. If a request fails after its first byte was sent, its connection closes.
 
-The rest cannot be fixed in the server. If the FIN is later than any such wait, for example because it is lost too, the server has seen exactly the bytes, in the same
-order, of a second client that sends a current `SET`, which must succeed. RESP has no request ids that would tell them apart. There is no such wait over TLS. The check also misses a newer write that precedes the last 128 writes of the late pipeline, a write that was already submitted, and volume
-commands. `CLIENT KILL` covers all of these.
+| Alternative | Why not |
+|---|---|
+| Refuse every such write after a FIN | The first fix. It broke half-closing clients: `bug-half-close-fails-plain-write.md` |
+| Probe with an urgent byte | A second one, or a firewall that clears the flag, turns it into a byte of the replies |
+| Probe before every contended write | Delayed acknowledgements would add 40 ms to ordinary writes, and their errors would close the connection |
 
-**Tests.** `test_late_request_replaces_no_newer_write`, whose case without the close is an expected failure, and the three tests after it.
+**Open.** If a proxy forwards the first copy and withholds the close, the server sees exactly the segments of a second client
+that sends a current `SET`, which must succeed; RESP has no request ids. Without a FIN, the check also misses a retry that has left the ring or preceded a restart, and a write
+that was never retried. No check covers a write that had begun. `CLIENT KILL` covers all of these, and each example that sets a timeout uses it.
+
+**Tests.** `tests/fault/test_late_requests.py`, in which the proxy's case is an expected failure.

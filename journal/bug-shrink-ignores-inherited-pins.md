@@ -6,7 +6,7 @@
 
 **Cause.** The wait for pins counted only the slots of the current start.
 
-**Fix.** It counts inherited pins first. If they alone exceed the quarter, the timeout refuses the shrink under either pin action: their
-holders may have no slot in this start, and a pid from old memory is no safe target for a kill.
+**Fix.** It counts inherited pins too, by the pid of their holder. A first version only refused such a shrink, although the default pin action promises a kill. The supervisor now
+opens a pidfd, and kills only if that pid still holds a pin and its liveness lock in the old memory afterwards, so a reused pid is safe.
 
-**Test.** `test_pins_from_before_a_restart_count_against_a_shrink`.
+**Tests.** `test_pins_from_before_a_restart_count_against_a_shrink` and `test_shrink_kills_the_holder_of_pins_from_before_a_restart`.

@@ -6,10 +6,10 @@
 
 **Cause.** Only the supervisor accepts connections, and it is the watchdog of all other processes.
 
-**Fix.** Open. A child could send SIGCONT, but the documented way to pause an instance stops the supervisor first and sets no time
-limit for the rest, so that child could not tell a stall from the start of a pause, and the resumed supervisor would kill the processes
-that are stopped next. SIGCONT also does not resume a process that a debugger or the freezer holds. Killing the supervisor ends the
-instance. What remains is to move accepting, channel allocation and attaching into a replaceable process, which was not attempted.
-`/healthz` reports the stall with the pid.
+**Fix.** The `file_monitor` sends SIGCONT to a supervisor that a signal has stopped for `--stall-timeout`. The documented pause of an instance stops the
+supervisor first and sets no time limit for the rest, so a supervisor that was resumed in this way stops itself again once its children are stopped.
 
-**Tests.** `test_new_client_is_served_while_the_supervisor_is_stopped`, an expected failure.
+**Open.** No signal resumes a process that a debugger or the freezer holds, and killing the supervisor ends the instance. That needs accepting, channel allocation and attaching
+in a replaceable process, which was not attempted. `/healthz` reports the stall with the pid.
+
+**Tests.** `tests/fault/test_stopped_supervisor.py`, in which the freezer's case is an expected failure.

@@ -52,7 +52,7 @@ transaction reads and writes the same page, on 8 shared cores with a load averag
 | One, and 64 × 8 plain writes to the page | No | 122 to 145 | 25 to 36 | 233 to 280 | 48,000 to 56,800 |
 | | Yes | 314 to 448 | 13 to 19 | 68 to 96 | 39,900 to 50,600 |
 
-A transaction with watches gets no reservation, because it often makes no further attempt.
+The change of a watched page starts no reservation, because no further attempt follows.
 
 ## Known costs
 

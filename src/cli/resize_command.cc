@@ -45,7 +45,7 @@ std::string format_progress(const ordered_json& resize) {
 std::string format_outcome(const ordered_json& reply) {
   std::string text = format_field("message", reply.at("message")) + '\n';
   for (const auto& [name, label] : {std::pair{"phase_ms", "phases"},
-                                    {"estimated_duration_ms", "estimated duration on an idle host"},
+                                    {"estimated_duration_ms", "estimated duration"},
                                     {"timeout_ms", "timeout"},
                                     {"required_memory_bytes", "required memory"}}) {
     if (reply.contains(name) && !reply.at(name).empty()) {

@@ -52,5 +52,8 @@ inline constexpr std::size_t kSpareDescriptorIndex = kServiceCount + 2;
 inline constexpr std::size_t kFirstTableDescriptorIndex = kServiceCount + 3;
 inline constexpr std::size_t kAttachDescriptorCount =
     kFirstTableDescriptorIndex + kGrowingTableCount;
+// One more descriptor follows if the supervisor may not signal the process, as for another user: a
+// pipe on which the library calls F_SETOWN, and which it then closes. The kernel sends that pipe's
+// signal with the credentials of that call, so the supervisor can kill this process and no other.
 
 }  // namespace pagepool

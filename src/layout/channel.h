@@ -177,8 +177,10 @@ struct alignas(64) Channel {
   std::array<Atomic<Lsn>, kChannelWriteCapacity> early_versions;
   std::array<StagedPage, kMaxWritePageCount> pages;
   Mailbox mailbox;
-  // Both are unchanged while a write with conditions is incomplete.
-  bool requests_reservation;  // If a condition fails, the write is submitted again at once.
+  // These are unchanged while a write with conditions is incomplete.
+  // If a condition after the watched ones fails, the write is submitted again at once.
+  bool requests_reservation;
+  std::uint16_t watched_condition_count;
   std::array<PageCondition, kMaxConditionCount> conditions;
 };
 

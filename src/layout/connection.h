@@ -37,6 +37,10 @@ enum class AccessLevel : std::uint8_t {
 
 // What the supervisor knew when it accepted a connection.
 struct ConnectionOrigin {
+  [[nodiscard]] bool is_tcp() const { return !peer.get_text().starts_with("pid:"); }
+  // The tls_proxy's connections are Unix sockets too, but start without access.
+  [[nodiscard]] bool is_tls() const { return !is_tcp() && access_level != AccessLevel::kFull; }
+
   AccessLevel access_level;
   FixedString<62> peer;
   TimePoint accept_time;
@@ -70,6 +74,7 @@ struct TransactionState {
   std::uint16_t read_page_count;
   std::uint16_t written_page_count;
   TransactionPhase phase;
+  bool has_failed_watch;
 };
 
 // Everything that a worker needs to resume a connection.
@@ -88,7 +93,8 @@ struct ConnectionState {
   AccessLevel access_level;
   bool expects_primary;  // INFO or ROLE has last reported the role `master`.
   bool uses_resp3;
-  bool is_closing;  // No further request runs.
+  char sent_reply_type;  // The first byte of the next reply if that is in the output or sent, or 0.
+  bool is_closing;       // No further request runs.
 };
 
 // A committed state, and the socket transfers since: at most one in each direction.
@@ -119,6 +125,8 @@ struct alignas(64) ConnectionRecord {
   Atomic<bool> is_closed;
   // Set by POOL.PEER. The socket then goes to the replicator instead of being closed.
   Atomic<bool> is_peer;
+  // Accepted beyond the limit for clients, so it can only authenticate and send POOL.PEER.
+  Atomic<bool> is_member_only;
   // Set around each system call that changes the stream or the buffers. A fenced worker still
   // completes such a call, so a connection with this flag can leave it only after a finished
   // transfer.

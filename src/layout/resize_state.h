@@ -209,10 +209,14 @@ struct alignas(64) ResizeState {
   PublishedValue<ResizeProgress, Owner::kCoordinator> progress;
   PublishedValue<ResizeStatistics, Owner::kCoordinator> statistics;
   PublishedValue<SizingSignals, Owner::kCoordinator> sizing_signals;
+  Atomic<Duration, Owner::kCoordinator> grow_duration_per_extent;  // Of the last grow, or 0.
 
   // See resize/kill_requests.h. The supervisor clears `kill_requests`.
   Atomic<bool, Owner::kCoordinator> is_barrier_due;
   std::array<Atomic<SlotOwner>, 64> kill_requests;
+  // The same by pid for the holders of inherited pins, and the last one whose kill was denied.
+  std::array<Atomic<std::int32_t>, 64> inherited_kill_requests;
+  Atomic<std::int32_t, Owner::kSupervisor> denied_inherited_pid;
   // By slot index: the last incarnation that the supervisor was not permitted to kill.
   std::array<Atomic<std::uint32_t, Owner::kSupervisor>, InstanceConfig{}.slot_capacity>
       denied_kills;

@@ -38,6 +38,9 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   // The segments of the tail and the head are both partial, and must not share an element.
   regions.assign_array(state.log_segment_page_counts,
                        config.log_block_count / kLogSegmentBlockCount + 3);
+  constexpr std::uint64_t kMaxRecentWriteCount = 1 << 18;
+  regions.assign_array(state.recent_writes,
+                       std::min<std::uint64_t>(config.log_block_count, kMaxRecentWriteCount));
   regions.assign_array(state.runs, config.run_capacity);
   regions.assign_array(state.frame_groups, divide_rounding_up(max_frame_count, kFramesPerGroup),
                        kHugePageSizeBytes);

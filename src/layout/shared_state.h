@@ -52,6 +52,7 @@ struct ControlHeader {
   // Set by recovery and cleared by the supervisor. Until then the services run no step.
   Atomic<bool, Owner::kSupervisor> is_format_upgrade_pending;
   RestartState restart;
+  Atomic<TimePoint> supervisor_resume_time;  // See SupervisorResumer. The supervisor clears it.
   // Upper bounds of the indexes that were ever used. They never decrease.
   alignas(64) Atomic<std::uint32_t, Owner::kSupervisor> used_slot_count;
   Atomic<std::uint32_t, Owner::kSupervisor> used_channel_count;
@@ -151,6 +152,7 @@ struct SharedState {
   std::span<Atomic<PageKey>> log_index;
   std::span<Atomic<std::uint64_t>> superseded_images;  // One bit per element of `log_index`.
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
+  std::span<Atomic<std::uint64_t>> recent_writes;  // See RecentWrites.
   std::span<Run> runs;
   std::span<RunSegment> run_segments;
   std::span<Atomic<SweepKey, Owner::kCheckpointer>>

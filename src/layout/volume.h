@@ -99,6 +99,8 @@ struct VolumeOperationState {
   // The wal_writer stores the LSN of the durable record before it changes the volume table. The
   // checkpointer stores 0 once the page table and VolumeSlot::unstored_lsn reflect the record.
   Atomic<Lsn> unapplied_lsn;
+  // The end of the last record that the wal_writer has begun to publish, or 0.
+  Atomic<Lsn, Owner::kWalWriter> record_end_lsn;
   // Increases after each rename is published, and before its reply. A name that was resolved before
   // an increase may since belong to another volume.
   Atomic<std::uint32_t, Owner::kCheckpointer> rename_count;

@@ -1,5 +1,6 @@
 #include "library/attach_exchange.h"
 
+#include <fcntl.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -73,6 +74,10 @@ Result<AttachConnection> request_attach(const std::string& socket_path, Duration
   if (!grant) return make_attach_failure(socket_path, grant.error());
   // Release 0.4.0 needs its own mark on the description of the server's library.
   if (grant->reply.code == ErrorCode::kOk) {
+    if (grant->descriptors.size() > kAttachDescriptorCount) {
+      ::fcntl(grant->descriptors.back().get(), F_SETOWN, ::getpid());  // The kill pipe.
+      grant->descriptors.pop_back();
+    }
     for (FileDescriptor& descriptor : grant->descriptors) PAGEPOOL_TRY(descriptor.enable_guard());
   }
   return AttachConnection{std::move(socket), std::move(*grant), request_time};

@@ -1,6 +1,8 @@
 #include "platform/socket_transfer.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -41,6 +43,11 @@ bool is_socket_disconnected(int socket) {
 bool has_peer_ended_output(int socket) {
   pollfd request{.fd = socket, .events = POLLRDHUP};
   return ::poll(&request, 1, /*timeout=*/0) == 1;
+}
+
+bool has_unacknowledged_output(int socket) {
+  int size_bytes = 0;
+  return ::ioctl(socket, SIOCOUTQ, &size_bytes) == 0 && size_bytes != 0;
 }
 
 void shut_down_output(int socket) { ::shutdown(socket, SHUT_WR); }

@@ -29,6 +29,8 @@ enum class TransferStatus : std::uint8_t { kTransferred, kWouldBlock, kEndOfStre
 [[nodiscard]] bool is_socket_disconnected(int socket);
 // Whether the peer has closed or half-closed the connection, even if input is unread.
 [[nodiscard]] bool has_peer_ended_output(int socket);
+// Whether a TCP peer has not acknowledged, or a Unix peer has not read, all bytes that were sent.
+[[nodiscard]] bool has_unacknowledged_output(int socket);
 
 // Makes the peer read the end of the stream, even while a duplicate of `socket` is open.
 void shut_down_output(int socket);

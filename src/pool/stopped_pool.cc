@@ -152,17 +152,33 @@ bool StoppedPool::is_slot_in_step(std::uint32_t slot_index) const {
          is_slot_live(slot_index);
 }
 
-void StoppedPool::append_pinned_frames(std::vector<FrameIndex>& indexes) const {
-  for (std::uint32_t slot_index = 0; slot_index < slot_count_; ++slot_index) {
-    const std::size_t old_count = indexes.size();
-    const StableArray<Atomic<std::uint32_t>> pins = get_slot_pins(slot_index);
-    for (std::uint32_t pin_index = 0; pin_index < pin_count_; ++pin_index) {
-      if (const std::uint32_t pin = get_element(pins, pin_index).load(); pin != 0)
-        indexes.push_back(pin - 1);
-    }
-    // Nobody clears the pins of a process that exits after its supervisor.
-    if (indexes.size() != old_count && !is_slot_live(slot_index)) indexes.resize(old_count);
+void StoppedPool::append_slot_pins(std::uint32_t slot_index,
+                                   std::vector<FrameIndex>& indexes) const {
+  const std::size_t old_count = indexes.size();
+  const StableArray<Atomic<std::uint32_t>> pins = get_slot_pins(slot_index);
+  for (std::uint32_t pin_index = 0; pin_index < pin_count_; ++pin_index) {
+    if (const std::uint32_t pin = get_element(pins, pin_index).load(); pin != 0)
+      indexes.push_back(pin - 1);
   }
+  // Nobody clears the pins of a process that exits after its supervisor.
+  if (indexes.size() != old_count && !is_slot_live(slot_index)) indexes.resize(old_count);
+}
+
+void StoppedPool::append_pinned_frames(std::vector<FrameIndex>& indexes) const {
+  for (std::uint32_t slot_index = 0; slot_index < slot_count_; ++slot_index)
+    append_slot_pins(slot_index, indexes);
+}
+
+std::vector<StoppedPool::ProcessPin> StoppedPool::list_pins_with_pids() const {
+  std::vector<ProcessPin> pins;
+  if (header_->supervisor_pid != info_.identity.creator_pid) return pins;
+  for (std::uint32_t slot_index = 0; slot_index < slot_count_; ++slot_index) {
+    std::vector<FrameIndex> indexes;
+    append_slot_pins(slot_index, indexes);
+    for (const FrameIndex index : indexes)
+      pins.push_back({get_element(header_->slot_pids, slot_index).load(), index});
+  }
+  return pins;
 }
 
 bool StoppedPool::has_unfinished_step() const {

@@ -37,6 +37,12 @@ class StoppedPool {
 
   // Appends the frames that live processes have pinned.
   void append_pinned_frames(std::vector<FrameIndex>& indexes) const;
+  struct ProcessPin {
+    int pid;
+    FrameIndex frame_index;
+  };
+  // Returns the same pins, but none if the start had another PID namespace.
+  [[nodiscard]] std::vector<ProcessPin> list_pins_with_pids() const;
   [[nodiscard]] bool has_unfinished_step() const;
 
   // Retires the frame, so that no process of this start writes it again. Its descriptor then names
@@ -55,6 +61,7 @@ class StoppedPool {
   StoppedPool(const SegmentInfo& info, SharedSegment segment);
 
   [[nodiscard]] bool load_counts();
+  void append_slot_pins(std::uint32_t slot_index, std::vector<FrameIndex>& indexes) const;
   [[nodiscard]] const StableLogHeader& get_log_header() const;
   template <typename T>
   [[nodiscard]] bool contains_array(const StableArray<T>& array, std::uint32_t count = 1) const;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -16,6 +18,14 @@ struct ResizeFailure {
   std::string reason;  // The cause and the remedy, as a clause.
 };
 
+[[nodiscard]] inline ResizeFailure describe_denied_kill(int pid) {
+  return {
+      ReasonCode::kKillNotPermitted,
+      fmt::format(
+          "pid {} is stalled or keeps a pin, and the server may not kill it; continue or end it",
+          pid)};
+}
+
 // The state of an activity after one step.
 struct ActivityState {
   bool is_complete = false;
@@ -23,6 +33,7 @@ struct ActivityState {
   Duration sleep_duration = kPollInterval;
   double completed_share = 0;
   std::vector<SlotIndex> waiting_slots;
+  std::vector<int> inherited_pin_pids;       // Those that a PinWait waits for, beside the slots.
   std::vector<FrameIndex> held_frames;       // Those that a drain waits for.
   bool waits_for_pins = false;               // --pin-timeout-action applies to `waiting_slots`.
   std::uint32_t populated_extent_count = 0;  // Since the last step.

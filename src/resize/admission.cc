@@ -51,7 +51,10 @@ std::optional<ResizeFailure> estimate_duration(const SharedState& shared,
   }
   const Duration time_to_commit = from_seconds(seconds);
   operation.estimated_duration =
-      time_to_commit + from_seconds(operation.is_grow() ? 0 : size_gib * kReleaseSecondsPerGib);
+      operation.is_grow()
+          ? std::max(time_to_commit,
+                     extent_count * shared.header->resize.grow_duration_per_extent.load())
+          : time_to_commit + from_seconds(size_gib * kReleaseSecondsPerGib);
   const Duration default_timeout =
       kMinDefaultTimeout + kDefaultTimeoutFactor * time_to_commit +
       from_seconds(std::min(size_gib * kPacedSecondsPerGib, kMaxPacedSeconds));

@@ -17,6 +17,15 @@ std::vector<SlotIndex> take_kill_requests(const SharedState& shared) {
   return slot_indexes;
 }
 
+std::vector<int> take_inherited_kill_requests(const SharedState& shared) {
+  std::vector<int> pids;
+  for (Atomic<std::int32_t>& request : shared.header->resize.inherited_kill_requests) {
+    if (request.load() != 0) pids.push_back(request.exchange(0));
+  }
+  std::erase(pids, 0);
+  return pids;
+}
+
 void report_kill_denied(const SharedState& shared, SlotIndex slot_index, SupervisorView view) {
   shared.header->resize.denied_kills.at(slot_index)
       .store(shared.slots[slot_index].incarnation.load(), view);
@@ -28,7 +37,11 @@ void record_kill(const SharedState& shared, int pid, Role role, std::string_view
       {get_unix_time(), pid, role, decltype(KillRecord::cause)(cause)}, view);
 }
 
-void request_kills(const SharedState& shared, std::span<const SlotOwner> owners) {
+void request_kills(const SharedState& shared, std::span<const SlotOwner> owners,
+                   std::span<const int> inherited_pids) {
+  auto& pids = shared.header->resize.inherited_kill_requests;
+  for (std::size_t index = 0; index < pids.size(); ++index)
+    pids[index].store_release(index < inherited_pids.size() ? inherited_pids[index] : 0);
   auto& requests = shared.header->resize.kill_requests;
   for (std::size_t index = 0; index < requests.size(); ++index) {
     requests[index].store_release(index < owners.size() ? owners[index] : SlotOwner{});

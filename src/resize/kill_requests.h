@@ -21,6 +21,9 @@ namespace pagepool {
 // beyond the pin timeout, each once. Kill their owners, with the cause "pin_timeout".
 [[nodiscard]] std::vector<SlotIndex> take_kill_requests(const SharedState& shared);
 
+// The same for the pids of processes that hold such pins in an earlier start.
+[[nodiscard]] std::vector<int> take_inherited_kill_requests(const SharedState& shared);
+
 // For the supervisor. Reports that it may not kill the slot's owner. A resize that waits for that
 // owner, now or later, rolls back.
 void report_kill_denied(const SharedState& shared, SlotIndex slot_index, SupervisorView view = {});
@@ -31,7 +34,8 @@ void record_kill(const SharedState& shared, int pid, Role role, std::string_view
                  SupervisorView view = {});
 
 // For the coordinator. Replaces the pending kill requests; an empty list withdraws them.
-void request_kills(const SharedState& shared, std::span<const SlotOwner> owners);
+void request_kills(const SharedState& shared, std::span<const SlotOwner> owners,
+                   std::span<const int> inherited_pids = {});
 
 // For the coordinator. Sets ProcessSlot::blocks_resize in exactly the slots of `sorted_indexes`.
 // The watchdog kills no other attached process.

@@ -16,7 +16,24 @@ constexpr Duration kPinPollInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
-std::optional<std::vector<SlotOwner>> PinWait::find_blocking_owners() const {
+std::map<int, HugePageSet> PinWait::find_inherited_pages_by_pid(
+    std::span<const FrameIndex> sorted_indexes) {
+  std::map<int, HugePageSet> pages_by_pid;
+  if (sorted_indexes.empty()) return pages_by_pid;
+  if (predecessors_.empty()) {
+    if (auto pools = attach_stopped_pools(shared_.header->takeover.get_predecessors()))
+      predecessors_ = std::move(*pools);
+  }
+  for (const StoppedPool& pool : predecessors_) {
+    for (const auto& [pid, index] : pool.list_pins_with_pids()) {
+      if (std::ranges::binary_search(sorted_indexes, index))
+        pages_by_pid[pid].insert(get_huge_page_index(shared_.get_config(), index));
+    }
+  }
+  return pages_by_pid;
+}
+
+PinWait::BlockingHolders PinWait::find_blocking_holders() {
   const InstanceConfig& config = shared_.get_config();
   std::vector<std::pair<SlotOwner, HugePageSet>> holders;
   for (const Pin& pin : list_pins(shared_, first_index_, end_index_)) {
@@ -25,31 +42,39 @@ std::optional<std::vector<SlotOwner>> PinWait::find_blocking_owners() const {
       holders.emplace_back(pin.owner, HugePageSet());
     holders.back().second.insert(get_huge_page_index(config, pin.frame_index));
   }
-  std::ranges::stable_sort(holders, {}, [](const auto& holder) { return holder.second.size(); });
+  const auto count_pages = [](const auto& holder) { return holder.second.size(); };
+  std::ranges::stable_sort(holders, {}, count_pages);
 
   const std::size_t max_page_count = get_huge_page_index(config, end_index_ - first_index_) / 4;
   HugePageSet retained_pages;
-  for (const FrameIndex index : list_inherited_pins(shared_, first_index_, end_index_))
-    retained_pages.insert(get_huge_page_index(config, index));
-  if (retained_pages.size() > max_page_count) return std::nullopt;
-  std::vector<SlotOwner> owners;
-  for (auto& [owner, pages] : holders) {
+  const auto try_retain = [&](HugePageSet& pages) {
     std::erase_if(pages, [&](std::uint32_t page) { return retained_pages.contains(page); });
-    if (retained_pages.size() + pages.size() <= max_page_count) {
-      retained_pages.merge(pages);
-    } else {
-      owners.push_back(owner);
-    }
+    if (retained_pages.size() + pages.size() > max_page_count) return false;
+    retained_pages.merge(pages);
+    return true;
+  };
+  const std::vector<FrameIndex> inherited_indexes =
+      list_inherited_pins(shared_, first_index_, end_index_);
+  const auto pages_by_pid = find_inherited_pages_by_pid(inherited_indexes);
+  std::vector<std::pair<int, HugePageSet>> inherited(pages_by_pid.begin(), pages_by_pid.end());
+  std::ranges::stable_sort(inherited, {}, count_pages);
+  BlockingHolders blocking;
+  for (auto& [pid, pages] : inherited) {
+    if (!try_retain(pages)) blocking.inherited_pids.push_back(pid);
   }
-  std::ranges::sort(owners, {}, &SlotOwner::slot_index);
-  return owners;
+  for (auto& [owner, pages] : holders) {
+    if (!try_retain(pages)) blocking.owners.push_back(owner);
+  }
+  std::ranges::sort(blocking.owners, {}, &SlotOwner::slot_index);
+  for (const FrameIndex index : inherited_indexes)
+    retained_pages.insert(get_huge_page_index(config, index));
+  blocking.exceeds_limit = !blocking.owners.empty() || retained_pages.size() > max_page_count;
+  return blocking;
 }
 
 ActivityState PinWait::run_step() {
-  const std::optional<std::vector<SlotOwner>> blocking_owners = find_blocking_owners();
-  if (!blocking_owners) return {.sleep_duration = kPinPollInterval, .waits_for_pins = true};
-  const std::vector<SlotOwner>& owners = *blocking_owners;
-  if (owners.empty()) {
+  const auto [owners, inherited_pids, exceeds_limit] = find_blocking_holders();
+  if (!exceeds_limit) {
     request_kills(shared_, {});
     last_poll_time_.reset();
     waited_duration_ = {};
@@ -60,10 +85,15 @@ ActivityState PinWait::run_step() {
   last_poll_time_ = now;
   if (waited_duration_ >= kMinPinWait &&
       shared_.header->resize.operation.load().kills_pin_holders) {
-    request_kills(shared_, owners);
+    request_kills(shared_, owners, inherited_pids);
     PAGEPOOL_FAILPOINT("coordinator.after_kill_request");
   }
-  ActivityState state{.sleep_duration = kPinPollInterval, .waits_for_pins = true};
+  ActivityState state{.sleep_duration = kPinPollInterval,
+                      .inherited_pin_pids = inherited_pids,
+                      .waits_for_pins = true};
+  const int denied_pid = shared_.header->resize.denied_inherited_pid.load();
+  if (waited_duration_ >= kMinPinWait && std::ranges::count(inherited_pids, denied_pid) != 0)
+    state.failure = describe_denied_kill(denied_pid);
   for (const SlotOwner owner : owners) state.waiting_slots.push_back(owner.slot_index);
   return state;
 }

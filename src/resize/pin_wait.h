@@ -1,8 +1,11 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "layout/shared_state.h"
+#include "pool/stopped_pool.h"
+#include "registry/pinned_memory.h"
 #include "resize/activity.h"
 
 namespace pagepool {
@@ -21,13 +24,22 @@ class PinWait : public Activity {
   ActivityState run_step() override;
 
  private:
-  // Returns owners without which the pins are within the limit, ordered by slot. Returns nothing if
-  // the pins of earlier starts, which have no owner, exceed it alone.
-  [[nodiscard]] std::optional<std::vector<SlotOwner>> find_blocking_owners() const;
+  // The holders without which the pins are within the limit.
+  struct BlockingHolders {
+    std::vector<SlotOwner> owners;  // Ordered by slot.
+    std::vector<int> inherited_pids;
+    // It can be set without any holder: an inherited pin outlasts its holder by a moment.
+    bool exceeds_limit = false;
+  };
+
+  [[nodiscard]] std::map<int, HugePageSet> find_inherited_pages_by_pid(
+      std::span<const FrameIndex> sorted_indexes);
+  [[nodiscard]] BlockingHolders find_blocking_holders();
 
   const SharedState& shared_;
   FrameIndex first_index_;
   FrameIndex end_index_;
+  std::vector<StoppedPool> predecessors_;  // Attached once an inherited pin is in the range.
   std::optional<TimePoint> last_poll_time_;
   Duration waited_duration_{};
 };

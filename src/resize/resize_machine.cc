@@ -70,6 +70,7 @@ ResizeMachine::ResizeMachine(Participant& participant, Waker& waker, const DataP
 }
 
 void ResizeMachine::start_operation(const ResizeOperation& operation) {
+  rollback_completion_.discard_progress();
   operation_ = operation;
   operation_.start_time = operation_.phase_start_time = get_time();
   operation_.first_kill_position = state_.kills.get_count();
@@ -103,8 +104,15 @@ Duration ResizeMachine::run_step() {
   return std::min(sleep_duration, mapping_pacer_.run_step());
 }
 
+Duration ResizeMachine::run_idle_step() {
+  const Duration sleep_duration = startup_population_.run_step();
+  return startup_population_.is_running()
+             ? sleep_duration
+             : std::min(sleep_duration, rollback_completion_.run_step());
+}
+
 Duration ResizeMachine::advance_operation() {
-  if (operation_.phase == kIdle && lock_.is_held()) return startup_population_.run_step();
+  if (operation_.phase == kIdle && lock_.is_held()) return run_idle_step();
   if (operation_.phase == kIdle || operation_.phase == kReply) return Duration::max();
   if (operation_.phase != kRecord && !startup_population_.stop_threads()) return kPollInterval;
   if (has_predecessor_drain_threads_) {
@@ -408,6 +416,11 @@ void ResizeMachine::record_outcome() {
                            statistics.phase_durations.begin(), std::plus());
     state_.statistics.store(statistics);
   }
+  if (operation_.is_grow() && operation_.populated_extent_count != 0) {
+    state_.grow_duration_per_extent.store(
+        operation_.phase_durations.at(static_cast<std::size_t>(kPrepare)) /
+        operation_.populated_extent_count);
+  }
   if (state_.history.resizes.get_count() == operation_.history_position) {
     state_.history.resizes.append_element(make_resize_entry(shared_, operation_));
     log_info("{} (after {})", describe_outcome(shared_.get_config(), operation_),
@@ -421,14 +434,15 @@ void ResizeMachine::publish_progress(const char* activity_name, const ActivitySt
                           .phase = operation_.phase,
                           .activity = decltype(ResizeProgress::activity)(activity_name),
                           .completed_share = state.is_complete ? 1 : state.completed_share};
-  progress.waiting_process_count = state.waiting_slots.size();
-  for (std::size_t index = 0; index < progress.get_waiting_pids().size(); ++index) {
-    progress.waiting_pids[index] = shared_.slots[state.waiting_slots[index]].pid.load();
-  }
+  std::vector<int> pids = state.inherited_pin_pids;
+  for (const SlotIndex index : state.waiting_slots) pids.push_back(shared_.slots[index].pid.load());
+  progress.waiting_process_count = pids.size();
+  std::copy_n(pids.begin(), progress.get_waiting_pids().size(), progress.waiting_pids.begin());
   state_.progress.store(progress);
 }
 
-// A process that cannot be killed fails a resize, and a rollback continues without it.
+// A process that cannot be killed fails a resize. A rollback continues without it, and without the
+// frames of writes that wait for the log.
 void ResizeMachine::handle_denied_kills(ActivityState& state) {
   // A process whose kill was denied earlier may have recovered, so it gets the usual time first.
   const TimePoint now = get_time();
@@ -436,7 +450,13 @@ void ResizeMachine::handle_denied_kills(ActivityState& state) {
       state.waiting_slots.empty() ? TimePoint::max() : std::min(wait_start_time_, now);
   if (wait_start_time_ > now - kMinPinWait) return;
   const auto is_denied = [this](SlotIndex index) { return is_kill_denied(shared_, index); };
-  if (operation_.phase == kRollback && std::ranges::all_of(state.waiting_slots, is_denied)) {
+  // The frames of a submitted write keep their owner, but are no longer in its list.
+  const auto is_unkillable_wait = [&](SlotIndex index) {
+    return is_denied(index) ||
+           (!state.held_frames.empty() && shared_.held_frames[index].count.load() == 0);
+  };
+  if (operation_.phase == kRollback &&
+      std::ranges::all_of(state.waiting_slots, is_unkillable_wait)) {
     state.is_complete = true;
     if (!stalled_process_pages_) stalled_process_pages_.emplace();
     for (const FrameIndex index : state.held_frames)
@@ -444,11 +464,7 @@ void ResizeMachine::handle_denied_kills(ActivityState& state) {
   }
   const auto denied_slot = std::ranges::find_if(state.waiting_slots, is_denied);
   if (!operation_.is_reversible() || denied_slot == state.waiting_slots.end()) return;
-  state.failure = {
-      ReasonCode::kKillNotPermitted,
-      fmt::format(
-          "pid {} is stalled or keeps a pin, and the server may not kill it; continue or end it",
-          shared_.slots[*denied_slot].pid.load())};
+  state.failure = describe_denied_kill(shared_.slots[*denied_slot].pid.load());
 }
 
 ResizeFailure ResizeMachine::describe_timeout() const {

@@ -14,6 +14,7 @@
 #include "resize/drain_threads.h"
 #include "resize/mapping_pacer.h"
 #include "resize/predecessor_lock.h"
+#include "resize/rollback_completion.h"
 #include "resize/startup_population.h"
 
 namespace pagepool {
@@ -45,6 +46,7 @@ class ResizeMachine {
     std::function<std::unique_ptr<Activity>()> create_activity;  // Returns null for an action.
   };
 
+  [[nodiscard]] Duration run_idle_step();
   [[nodiscard]] Duration advance_operation();
   void enter_phase(ResizePhase phase);
   // `is_continued` means that a predecessor has begun the phase.
@@ -87,13 +89,15 @@ class ResizeMachine {
   FrameHolder holder_;
   MappingPacer mapping_pacer_;
   StartupPopulation startup_population_;
+  RollbackCompletion rollback_completion_{participant_, waker_, mapping_pacer_};
 
   ResizeOperation operation_;           // Equal to the published one between steps.
   std::deque<PlannedActivity> plan_;    // The rest of the phase.
   std::unique_ptr<Activity> activity_;  // The first element of `plan_`, once it has started.
   bool has_predecessor_drain_threads_ = has_drain_threads(shared_);
   bool waits_for_pins_ = false;
-  // Set once a rollback has stopped waiting for a process: the huge pages of the frames it holds.
+  // Set once a rollback has stopped waiting for a process or the log: the huge pages of held
+  // frames.
   std::optional<HugePageSet> stalled_process_pages_;
   TimePoint wait_start_time_ = TimePoint::max();  // Of the current wait for other processes.
 };

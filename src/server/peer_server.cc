@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "server/event_loop.h"
 
@@ -11,6 +12,7 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kPeerTimeout = std::chrono::seconds(5);
+constexpr Duration kPeerPollInterval = std::chrono::milliseconds(2);
 
 class PeerServer {
  public:
@@ -37,7 +39,9 @@ class PeerServer {
       if (next != peers_.end() && next->second.deadline <= get_time()) {
         peers_.erase(next);
       } else {
-        loop_.dispatch_events(next == peers_.end() ? TimePoint::max() : next->second.deadline);
+        const TimePoint deadline = next == peers_.end() ? TimePoint::max() : next->second.deadline;
+        loop_.dispatch_events(polling_keys_.empty() ? deadline : get_time() + kPeerPollInterval);
+        serve_polling_peers();
       }
     }
     return {};
@@ -77,12 +81,20 @@ class PeerServer {
     return {};
   }
 
+  void serve_polling_peers() {
+    for (const int key : std::exchange(polling_keys_, {})) {
+      if (peers_.contains(key)) serve_peer(key);
+    }
+  }
+
   void serve_peer(int key) {
     Peer& peer = peers_.at(key);
     const PeerState state = peer.connection->exchange_data(
         [&](int descriptor) { return watch_descriptor(key, descriptor); });
-    peer.deadline = state == PeerState::kIdle ? TimePoint::max()
-                                              : std::min(peer.deadline, get_time() + kPeerTimeout);
+    if (state == PeerState::kPolling) polling_keys_.insert(key);
+    peer.deadline = state != PeerState::kWaitingForPeer
+                        ? TimePoint::max()
+                        : std::min(peer.deadline, get_time() + kPeerTimeout);
     if (state == PeerState::kFinished) peers_.erase(key);
   }
 
@@ -92,6 +104,7 @@ class PeerServer {
   const PeerConnectionFactory& create_connection_;
   EventLoop loop_;
   std::map<int, Peer> peers_;  // By socket descriptor.
+  std::set<int> polling_keys_;
 };
 
 }  // namespace

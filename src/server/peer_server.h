@@ -12,6 +12,7 @@ namespace pagepool {
 enum class PeerState : std::uint8_t {
   kWaitingForPeer,  // The peer must send or receive, or it is disconnected after a timeout.
   kIdle,
+  kPolling,  // Like kIdle, but it waits for something that causes no event.
   kFinished,
 };
 

@@ -40,7 +40,8 @@ Status Acceptor::watch_tcp_listener(const FileDescriptor& listener, const Server
     });
   }
   return watch_listener(listener, [this](FileDescriptor socket) {
-    if (!has_spare_descriptors()) return router_.refuse_client(socket, kDescriptorLimitText);
+    if (!has_spare_descriptors(router_.get_member_reserve_count()))
+      return router_.refuse_client(socket, kDescriptorLimitText);
     authorizer_->authorize_connection(std::move(socket));
   });
 }
@@ -76,8 +77,10 @@ Status Acceptor::watch_listener(const FileDescriptor& listener,
 }
 
 void Acceptor::add_connection(FileDescriptor socket, AccessLevel access_level) {
-  if (!has_spare_descriptors()) return router_.refuse_client(socket, kDescriptorLimitText);
-  router_.add_connection(std::move(socket), access_level);
+  if (!has_spare_descriptors(router_.get_member_reserve_count()))
+    return router_.refuse_client(socket, kDescriptorLimitText);
+  const bool is_member_only = !has_spare_descriptors() || !router_.has_channel_for_client();
+  router_.add_connection(std::move(socket), access_level, is_member_only);
 }
 
 void Acceptor::wait_for_first_byte(FileDescriptor socket) {
@@ -111,16 +114,19 @@ void Acceptor::classify_socket(int descriptor) {
                              fmt::format("too many clients: {}", kDescriptorLimitText)});
 }
 
+std::size_t Acceptor::count_client_descriptors() const {
+  return router_.get_connection_count() + silent_sockets_.size() +
+         (authorizer_ ? authorizer_->get_descriptor_count() : 0) + handles_.get_descriptor_count();
+}
+
 std::uint32_t Acceptor::get_max_worker_count() const {
-  return count_possible_workers(router_.get_connection_count() + silent_sockets_.size() +
-                                (authorizer_ ? authorizer_->get_descriptor_count() : 0) +
-                                handles_.get_handle_count() *
-                                    AttachedHandles::kDescriptorsPerHandle);
+  return count_possible_workers(count_client_descriptors());
 }
 
 // Clients must leave enough descriptors for replacing every worker.
-bool Acceptor::has_spare_descriptors() const {
-  return get_max_worker_count() >=
+bool Acceptor::has_spare_descriptors(std::size_t excess_count) const {
+  return count_possible_workers(std::max(count_client_descriptors(), excess_count) -
+                                excess_count) >=
          std::max<std::size_t>(server_.requested_worker_count.load(), router_.get_link_count());
 }
 

@@ -42,7 +42,9 @@ class Acceptor {
                         std::function<void(FileDescriptor)> handler);
   void add_connection(FileDescriptor socket, AccessLevel access_level);
   void classify_socket(int descriptor);
-  [[nodiscard]] bool has_spare_descriptors() const;
+  [[nodiscard]] std::size_t count_client_descriptors() const;
+  // `excess_count` of the clients' descriptors do not count.
+  [[nodiscard]] bool has_spare_descriptors(std::size_t excess_count = 0) const;
 
   struct SilentSocket {
     FileDescriptor socket;

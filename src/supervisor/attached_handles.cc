@@ -1,5 +1,6 @@
 #include "supervisor/attached_handles.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -63,7 +64,29 @@ void send_reply(const FileDescriptor& socket, const AttachReply& reply,
   if (!status && !descriptors.empty()) send_attach_error(socket, status.error());
 }
 
+Status send_process_signal(const FileDescriptor& process, int signal_number) {
+  if (::syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0) == 0 ||
+      errno == ESRCH)
+    return {};
+  return make_system_error(errno, "pidfd_send_signal");
+}
+
+// The pipe is armed only here, so that neither its close nor the supervisor's death signals anyone.
+Status send_pipe_signal(const FileDescriptor& pipe, int signal_number) {
+  if (::fcntl(pipe.get(), F_SETSIG, signal_number) != 0 ||
+      ::fcntl(pipe.get(), F_SETFL, O_ASYNC | O_NONBLOCK) != 0 || ::write(pipe.get(), "", 1) != 1) {
+    return make_system_error(errno, "cannot signal through the kill pipe");
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<FileDescriptor> open_process(int pid) {
+  FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+  if (!process.is_valid()) return make_system_error(errno, "pidfd_open(pid={})", pid);
+  return process;
+}
 
 void send_attach_error(const FileDescriptor& socket, const Error& error) {
   send_reply(socket, {error.code, decltype(AttachReply::error_text)(error.message)}, {});
@@ -85,8 +108,7 @@ Status AttachedHandles::register_handle(FileDescriptor& socket) {
   // During a restart, calls with a short timeout leave many closed connections in the backlog.
   if (char next_byte = 0; ::recv(socket.get(), &next_byte, 1, MSG_PEEK) == 0) return {};
   PAGEPOOL_ASSIGN(const int pid, get_peer_pid(socket));
-  FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
-  if (!process.is_valid()) return make_system_error(errno, "pidfd_open(pid={})", pid);
+  PAGEPOOL_ASSIGN(FileDescriptor process, open_process(pid));
 
   const SharedState& shared = instance_.shared;
   const std::optional<ChannelIndex> channel_index = channels_.allocate_channel();
@@ -146,6 +168,10 @@ Status AttachedHandles::watch_handle(SlotIndex slot_index) {
     handle_hangup(slot_index, handle.process_watch);
   };
   PAGEPOOL_ASSIGN(handle.process_watch, loop_.watch_descriptor(handle.process.get(), handle_exit));
+  if (!send_process_signal(handle.process, 0)) {
+    PAGEPOOL_ASSIGN(FileDescriptor kill_pipe, create_wake_pipe());
+    kill_pipes_.emplace(slot_index, std::move(kill_pipe));
+  }
   return {};
 }
 
@@ -153,6 +179,8 @@ void AttachedHandles::answer_request(SlotIndex slot_index, const Result<AttachRe
   Handle& handle = handles_.at(slot_index);
   if (!request) return send_attach_error(handle.socket, request.error());
   std::vector<int> descriptors = instance_.list_common_descriptors();
+  if (const auto kill_pipe = kill_pipes_.find(slot_index); kill_pipe != kill_pipes_.end())
+    descriptors.push_back(kill_pipe->second.get());
   if (request->needs_wake_pipe != 0) {
     if (!handle.wake_pipe.is_valid()) {
       Result<FileDescriptor> wake_pipe = create_wake_pipe();
@@ -189,14 +217,24 @@ void AttachedHandles::handle_hangup(SlotIndex slot_index, EventLoop::Watch& watc
 bool AttachedHandles::try_release_slot(SlotIndex slot_index) {
   if (!channels_.try_free_channel(handles_.at(slot_index).channel_index)) return false;
   handles_.erase(slot_index);
+  kill_pipes_.erase(slot_index);
   return true;
 }
 
 Status AttachedHandles::signal_owner(SlotIndex slot_index, int signal_number) const {
-  const int process = handles_.at(slot_index).process.get();
-  if (::syscall(SYS_pidfd_send_signal, process, signal_number, nullptr, 0) == 0 || errno == ESRCH)
-    return {};
-  return make_system_error(errno, "pidfd_send_signal");
+  return signal_process(handles_.at(slot_index).process,
+                        instance_.shared.slots[slot_index].pid.load(), signal_number);
+}
+
+Status AttachedHandles::signal_process(const FileDescriptor& process, int pid,
+                                       int signal_number) const {
+  Status status = send_process_signal(process, signal_number);
+  if (status) return status;
+  for (const auto& [slot_index, pipe] : kill_pipes_) {
+    if (::fcntl(pipe.get(), F_GETOWN) == pid)
+      return signal_number == 0 ? Status() : send_pipe_signal(pipe, signal_number);
+  }
+  return status;
 }
 
 }  // namespace pagepool

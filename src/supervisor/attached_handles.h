@@ -14,7 +14,7 @@ namespace pagepool {
 // The supervisor's side of layout/attach_protocol.h, and its resources for each library handle.
 class AttachedHandles {
  public:
-  // Its socket, its pidfd and its wake pipe.
+  // Its socket, its pidfd and its wake pipe. That of another user also has a kill pipe.
   static constexpr std::size_t kDescriptorsPerHandle = 3;
 
   // `on_hangup` is called when the owner of a slot has probably ended.
@@ -31,8 +31,12 @@ class AttachedHandles {
 
   // Signals the process that owns the slot. Signal 0 only checks the permission.
   Status signal_owner(SlotIndex slot_index, int signal_number) const;
+  // The same for the pidfd `process`. Without permission it uses a kill pipe of the process.
+  Status signal_process(const FileDescriptor& process, int pid, int signal_number) const;
 
-  [[nodiscard]] std::size_t get_handle_count() const { return handles_.size(); }
+  [[nodiscard]] std::size_t get_descriptor_count() const {
+    return handles_.size() * kDescriptorsPerHandle + kill_pipes_.size();
+  }
 
  private:
   struct Handle {
@@ -56,9 +60,13 @@ class AttachedHandles {
   ChannelAllocator& channels_;
   std::function<void(SlotIndex)> on_hangup_;
   std::unordered_map<SlotIndex, Handle> handles_;
+  std::unordered_map<SlotIndex, FileDescriptor> kill_pipes_;  // See layout/attach_protocol.h.
   FileDescriptor library_file_ = open_installed_library();
   bool has_warned_of_small_pages_ = false;
 };
+
+// Returns a pidfd.
+Result<FileDescriptor> open_process(int pid);
 
 // Sends the AttachReply of a failed request.
 void send_attach_error(const FileDescriptor& socket, const Error& error);

@@ -45,6 +45,10 @@ class ChannelAllocator {
     return true;
   }
 
+  [[nodiscard]] std::size_t count_allocated_channels() const {
+    return shared_.header->used_channel_count.load() - free_indexes_.size();
+  }
+
   [[nodiscard]] Channel& get_channel(ChannelIndex index) const { return shared_.channels[index]; }
 
   void collect_drained_channels() {

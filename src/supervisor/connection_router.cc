@@ -59,17 +59,17 @@ void ConnectionRouter::remove_worker(SlotIndex slot_index) {
   workers_.erase(slot_index);
 }
 
-void ConnectionRouter::abandon_worker(SlotIndex slot_index) {
+void ConnectionRouter::abandon_worker(SlotIndex slot_index, bool may_be_in_system_call) {
   WorkerLink& worker = workers_.at(slot_index);
   workers_by_load_.erase({worker.channel_indexes.size(), slot_index});
   workers_with_unsent_messages_.erase(slot_index);
   worker.watch.cancel();  // Its unread messages are dropped, as in remove_worker().
-  std::erase_if(worker.channel_indexes, [this](ChannelIndex index) {
+  std::erase_if(worker.channel_indexes, [&](ChannelIndex index) {
     ConnectionRecord& record = table_.records[index];
     // Each transfer begins with both sizes 0, and the kernel stores its size last.
     const ConnectionCommit& commit = record.commits[record.commit_count.load() % 2];
-    if (record.is_in_system_call.load() && commit.sent.get_size_bytes() == 0 &&
-        commit.received.get_size_bytes() == 0) {
+    if (may_be_in_system_call && record.is_in_system_call.load() &&
+        commit.sent.get_size_bytes() == 0 && commit.received.get_size_bytes() == 0) {
       return false;
     }
     record.is_in_system_call.store(false);
@@ -90,7 +90,8 @@ void ConnectionRouter::wake_worker(SlotIndex slot_index) const {
 }
 
 std::optional<ChannelIndex> ConnectionRouter::add_connection(FileDescriptor socket,
-                                                             AccessLevel access_level) {
+                                                             AccessLevel access_level,
+                                                             bool is_member_only) {
   const std::optional<ChannelIndex> index = channels_.allocate_channel();
   if (!index) {
     refuse_client(socket, "all channels are in use");
@@ -104,6 +105,7 @@ std::optional<ChannelIndex> ConnectionRouter::add_connection(FileDescriptor sock
   table_.initialize_connection(
       *index, channels_.get_channel(*index),
       {access_level, decltype(ConnectionOrigin::peer)(describe_peer(socket.get())), get_time()});
+  table_.records[*index].is_member_only.store(is_member_only);
   table_.records[*index].idle_lsn.store(log_.published_lsn.load());
   closed_indexes_with_large_buffers_.erase(*index);  // From here on its worker trims them.
   sockets_.emplace(*index, std::move(socket));
@@ -121,7 +123,9 @@ void ConnectionRouter::refuse_client(const FileDescriptor& socket, std::string_v
 
 void ConnectionRouter::close_connection(ChannelIndex channel_index) {
   const std::array socket{sockets_.at(channel_index).get()};
-  if (!table_.records[channel_index].is_peer.load() ||
+  const ConnectionRecord& record = table_.records[channel_index];
+  if (record.is_member_only.load() && !record.is_peer.load()) count_refused_client();
+  if (!record.is_peer.load() ||
       !send_descriptors(peer_socket_, std::as_bytes(std::span(socket)), socket)) {
     // A child that was stopped directly after fork() still has a duplicate.
     ::shutdown(socket[0], SHUT_WR);

@@ -26,6 +26,7 @@ class ConnectionRouter {
                    Callbacks callbacks)
       : table_(instance.connections),
         log_(instance.shared.header->log),
+        config_(instance.shared.get_config()),
         peer_socket_(instance.peer_sockets.local_end.get()),
         loop_(loop),
         channels_(channels),
@@ -43,7 +44,7 @@ class ConnectionRouter {
 
   // Stops counting a worker that is fenced but has not ended, so that it gets a replacement, and
   // takes back the connections that its last system call cannot change. May be called repeatedly.
-  void abandon_worker(SlotIndex slot_index);
+  void abandon_worker(SlotIndex slot_index, bool may_be_in_system_call);
 
   // Asks the worker with the fewest connections to exit, and returns it.
   SlotIndex retire_worker();
@@ -52,10 +53,21 @@ class ConnectionRouter {
   void wake_worker(SlotIndex slot_index) const;
 
   // Returns the channel, unless the connection was refused.
-  std::optional<ChannelIndex> add_connection(FileDescriptor socket, AccessLevel access_level);
+  std::optional<ChannelIndex> add_connection(FileDescriptor socket, AccessLevel access_level,
+                                             bool is_member_only = false);
   // Sends an error that names `limit`.
   void refuse_client(const FileDescriptor& socket, std::string_view limit);
   void count_refused_client() { table_.server->refused_client_count.add_as_owner(1); }
+
+  // Returns how many connections a member of a group accepts beyond its limit for clients.
+  [[nodiscard]] std::size_t get_member_reserve_count() const {
+    return config_.is_group_member ? 8 : 0;
+  }
+  [[nodiscard]] bool has_channel_for_client() const {
+    return !config_.is_group_member ||
+           channels_.count_allocated_channels() + get_member_reserve_count() <
+               config_.channel_capacity;
+  }
 
   // Assigns waiting connections and sends queued messages. Returns false if some remain.
   bool dispatch_connections();
@@ -101,6 +113,7 @@ class ConnectionRouter {
 
   const ConnectionTable& table_;
   const LogState& log_;
+  const InstanceConfig& config_;
   int peer_socket_;
   EventLoop& loop_;
   ChannelAllocator& channels_;

@@ -9,6 +9,7 @@
 #include "resize/kill_requests.h"
 #include "server/socket_pair.h"
 #include "supervisor/spare_process.h"
+#include "supervisor/thread_sample.h"
 
 namespace pagepool {
 namespace {
@@ -279,7 +280,10 @@ void ServerProcesses::release_slot(SlotIndex slot_index) {
 
 void ServerProcesses::abandon_slot(SlotIndex slot_index) {
   const Role role = instance_.shared.slots[slot_index].role.load();
-  if (role == Role::kWorker) return router_.abandon_worker(slot_index);
+  if (role == Role::kWorker) {
+    const int pid = instance_.shared.slots[slot_index].pid.load();
+    return router_.abandon_worker(slot_index, !is_frozen_outside_system_call(pid));
+  }
   if (Singleton& service = get_service(role); service.slot_index == slot_index)
     service.is_running = false;
 }

@@ -4,6 +4,8 @@
 
 #include "base/log.h"
 #include "pool/frame_holder.h"
+#include "pool/stopped_pool.h"
+#include "registry/channels.h"
 #include "registry/slots.h"
 #include "resize/kill_requests.h"
 
@@ -36,6 +38,7 @@ StallMonitor::StallMonitor(const RunningInstance& instance, Waker& waker,
                 [this](std::uint32_t index) { return sample_thread(get_thread_id(index)); }) {}
 
 std::vector<SlotIndex> StallMonitor::check_processes() {
+  continue_interrupted_pause();
   observations_.clear();
   observe_auxiliaries();
   std::vector<SlotIndex> ended_slots = observe_slots();
@@ -56,7 +59,31 @@ std::vector<SlotIndex> StallMonitor::check_processes() {
   for (const SlotIndex slot_index : take_kill_requests(shared_)) {
     kill_slot_owner(slot_index, "pin_timeout", "it pins a page that a shrink must remove");
   }
+  kill_inherited_pin_holders();
   return ended_slots;
+}
+
+// A pause of the instance stops the supervisor first. If the SupervisorResumer has taken that for a
+// stall, the supervisor stops again once the other processes follow, instead of killing them.
+void StallMonitor::continue_interrupted_pause() {
+  Atomic<TimePoint>& resume_time = shared_.header->supervisor_resume_time;
+  if (resume_time.load() == TimePoint()) return;
+  constexpr Duration kMinPauseDuration = std::chrono::milliseconds(200);
+  const TimePoint check_time = server_.last_check_time.load();
+  // This is the end of a later pause, in which the supervisor is resumed first.
+  if (check_time > resume_time.load() && get_time() - check_time > kMinPauseDuration)
+    return resume_time.store({});
+  const bool is_resumer_stopped =
+      std::ranges::any_of(server_.auxiliary_processes, [this](const AuxiliaryProcess& process) {
+        const ServerProcesses::Child* child = processes_.find_child(process.pid.load());
+        return child != nullptr && child->is_stopped && child->name == kFileMonitorName;
+      });
+  if (!is_resumer_stopped ||
+      processes_.get_stopped_slots().size() <
+          count_running_services(shared_.get_config()) + router_.get_worker_count())
+    return;
+  resume_time.store({});
+  std::raise(SIGSTOP);
 }
 
 void StallMonitor::observe_auxiliaries() {
@@ -183,13 +210,49 @@ void StallMonitor::kill_slot_owner(SlotIndex slot_index, std::string_view cause,
   } else if (!handles_.signal_owner(slot_index, SIGKILL)) {
     return report_kill_denied(shared_, slot_index);  // It has just changed its credentials.
   }
-  // The signal ends every handle of the process.
+  mark_slots_killed(pid);
+  log_warning("killed {} {}: reason_code={}; {}", get_role_name(role), pid, cause, explanation);
+}
+
+// The signal ends every handle of the process, also those of earlier starts.
+void StallMonitor::mark_slots_killed(int pid) {
+  if (!shared_.inherited_pins.empty()) killed_inherited_pids_.insert(pid);
   for (SlotIndex index = 0; index < shared_.get_used_slots().size(); ++index) {
     if (shared_.slots[index].pid.load() != pid) continue;
     killed_slots_.insert(index);
     unfenced_slots_.insert(index);
   }
-  log_warning("killed {} {}: reason_code={}; {}", get_role_name(role), pid, cause, explanation);
+}
+
+void StallMonitor::kill_inherited_pin_holders() {
+  if (shared_.inherited_pins.empty()) return;
+  for (const int pid : take_inherited_kill_requests(shared_)) {
+    if (killed_inherited_pids_.contains(pid)) continue;
+    // First: if the pin's holder is alive afterwards, the pid has not been reused.
+    const Result<FileDescriptor> process = open_process(pid);
+    const auto pools = attach_stopped_pools(shared_.header->takeover.get_predecessors());
+    const auto has_pin = [pid](const StoppedPool& pool) {
+      return std::ranges::count(pool.list_pins_with_pids(), pid, &StoppedPool::ProcessPin::pid) !=
+             0;
+    };
+    if (!process || !pools || std::ranges::none_of(*pools, has_pin) ||
+        sample_thread(pid).state == ThreadState::kDumpingCore) {
+      continue;
+    }
+    if (const Status status = handles_.signal_process(*process, pid, 0); !status) {
+      shared_.header->resize.denied_inherited_pid.store(pid);
+      return log_error("cannot kill attached process {}: reason_code=pin_timeout; {}", pid,
+                       status.error().message);
+    }
+    server_.kill_count.add_as_owner(1);
+    record_kill(shared_, pid, Role::kAttached, "pin_timeout");
+    std::ignore = handles_.signal_process(*process, pid, SIGKILL);
+    mark_slots_killed(pid);
+    log_warning(
+        "killed attached {}: reason_code=pin_timeout; it has pinned a page that a shrink must "
+        "remove since an earlier start",
+        pid);
+  }
 }
 
 // The owner runs no further instruction and is in no system call, so this needs no kill.
@@ -218,6 +281,10 @@ std::vector<SlotIndex> StallMonitor::fence_killed_processes() {
     if (slot.role.load() != Role::kAttached) {
       cancel_reservation(slot);
       fenced_slots.push_back(index);
+    } else {
+      // It keeps its pins, whose bytes its system call may still be writing to a file.
+      reclaim_held_frames(shared_, shared_.held_frames[index], index);
+      notify_pending_requests(shared_, waker_, slot.channel_index.load());
     }
     slot.state.compare_and_swap(SlotState::kActive, SlotState::kFenced);
     return true;

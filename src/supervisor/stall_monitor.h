@@ -36,6 +36,9 @@ class StallMonitor {
   [[nodiscard]] int get_thread_id(std::uint32_t index) const;
   void kill_stalled_process(const Stall& stall);
   void kill_slot_owner(SlotIndex slot_index, std::string_view cause, std::string_view explanation);
+  void kill_inherited_pin_holders();
+  void mark_slots_killed(int pid);
+  void continue_interrupted_pause();
   void release_dumping_owner(SlotIndex slot_index);
 
   const SharedState& shared_;
@@ -49,6 +52,7 @@ class StallMonitor {
   std::vector<ProcessObservation> observations_;
   std::unordered_set<SlotIndex> killed_slots_;
   std::set<SlotIndex> unfenced_slots_;  // A subset of them.
+  std::unordered_set<int> killed_inherited_pids_;
   TimePoint next_timer_check_time_;
   Duration check_interval_ = kWatchdogInterval;
 };

@@ -121,10 +121,13 @@ ThreadState classify_interruptible_sleep(std::int64_t system_call, int thread_id
   }
 }
 
+bool is_freezer_function(std::string_view kernel_function) {
+  return has_any_prefix(kernel_function, {"__refrigerator", "do_freezer_trap"});
+}
+
 ThreadState classify_sleep(int thread_id, char state_letter) {
   const std::string kernel_function = read_thread_file(thread_id, "wchan");
-  if (has_any_prefix(kernel_function, {"__refrigerator", "do_freezer_trap"}))
-    return ThreadState::kStopped;
+  if (is_freezer_function(kernel_function)) return ThreadState::kStopped;
   const std::int64_t system_call = read_first_number(thread_id, "syscall", /*default_value=*/-1);
   return state_letter == 'D' ? classify_uninterruptible_sleep(system_call, kernel_function)
                              : classify_interruptible_sleep(system_call, thread_id);
@@ -168,6 +171,13 @@ std::optional<int> find_parent_of_stopped_fork(int pid) {
 bool is_thread_off_cpu(int thread_id) {
   const char letter = read_statistics(thread_id).state_letter;
   return letter != 'R' && letter != '?';
+}
+
+bool is_stopped_by_signal(int thread_id) { return read_statistics(thread_id).state_letter == 'T'; }
+
+bool is_frozen_outside_system_call(int thread_id) {
+  const std::string kernel_function = read_thread_file(thread_id, "wchan");
+  return is_freezer_function(kernel_function) || kernel_function.starts_with("do_signal_stop");
 }
 
 bool is_kill_pending(int thread_id) { return read_statistics(thread_id).is_kill_pending; }

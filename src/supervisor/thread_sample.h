@@ -38,6 +38,12 @@ struct ThreadSample {
 // Whether the thread is neither on a CPU nor waiting for one. False if its state cannot be read.
 [[nodiscard]] bool is_thread_off_cpu(int thread_id);
 
+// False for a thread that a debugger or the freezer holds, which SIGCONT does not resume.
+[[nodiscard]] bool is_stopped_by_signal(int thread_id);
+
+// Whether the cgroup freezer holds the thread on its way to user space, and so in no system call.
+[[nodiscard]] bool is_frozen_outside_system_call(int thread_id);
+
 // Whether the thread has been sent SIGKILL and has not acted on it yet.
 [[nodiscard]] bool is_kill_pending(int thread_id);
 

@@ -215,7 +215,8 @@ void BatchBuilder::update_reservation(const BatchedWrite& write) {
   if (reservation_) {
     if (reservation_->is_held_by(channel)) end_reservation();
   } else if (channel.requests_reservation &&
-             write.result.failed_page_index >= channel.get_write(write.position).page_count) {
+             write.result.failed_page_index >=
+                 channel.get_write(write.position).page_count + channel.watched_condition_count) {
     reservation_.emplace(channel, write.position);
   }
 }

@@ -6,6 +6,7 @@
 #include "base/failpoint.h"
 #include "pool/free_frames.h"
 #include "pool/page_versions.h"
+#include "pool/recent_writes.h"
 #include "pool/volume_table.h"
 #include "wal/batch_record.h"
 
@@ -23,6 +24,13 @@ void BatchPublisher::install_batch(const BatchRecord& batch) {
   auto& visible_lsn = shared_.header->log.visible_lsn;
   if (visible_lsn.load() >= batch.next_lsn) return;
   log_index_.add_batch(batch.lsn, batch.next_lsn);
+  for (const BatchedWrite& write : get_writes(batch)) {
+    if (write.result.code != ErrorCode::kOk) continue;
+    visit_pages(shared_, write, [&](const StagedPage& page, Lsn lsn) {
+      RecentWrites(shared_).add_write(
+          lsn, {RecentWrites::compute_hash(page.key, page.checksum), write.channel_index});
+    });
+  }
   visit_logged_pages(shared_, batch,
                      [this](const StagedPage& page, Lsn lsn) { publish_page(page, lsn); });
   if (batch.volume_record_number != 0) publish_volume_record(batch.lsn);
@@ -62,6 +70,7 @@ bool BatchPublisher::has_incomplete_volume_record(const BatchRecord& batch) cons
 void BatchPublisher::publish_volume_record(Lsn lsn) {
   VolumeOperationState& operation = shared_.header->volume_operation;
   operation.unapplied_lsn.store(lsn);
+  operation.record_end_lsn.store(lsn + 1);
   PAGEPOOL_FAILPOINT("volume.before_publish");
   log_index_.add_volume_record(operation.record, lsn);
   VolumeTable(shared_).publish_record(operation.record);

@@ -116,7 +116,8 @@ def test_health_check_fails_during_a_crash_loop(server, tmp_path):
 
 def test_stopped_supervisor_is_unhealthy(server):
     port = get_logged_port(server, "metrics")
-    with pause_processes([server.process.pid]):
+    # The file_monitor would resume it.
+    with pause_processes([server.process.pid, *server.get_pids("file_monitor")]):
         wait_until(lambda: fetch_samples(server)["supervisor_delay_seconds"] > 2)
         status_code, text = fetch_path(port, "/healthz")
         assert status_code == 503

@@ -8,7 +8,9 @@ import pytest
 import redis
 
 from e2e.test_fleet_tls import create_certificate
+from fault.raw_connection import RawConnection
 from harness.binaries import run_cli
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page
 from harness.server import ServerExitedError
 from harness.server_log import get_logged_port, wait_for_log
@@ -93,3 +95,14 @@ def test_unusable_key_or_missing_password_prevents_the_start(create_server, tmp_
     ]:
         with pytest.raises(ServerExitedError, match=f"exit code 2: .*{expected_error}"):
             create_server(**options | changes).start()
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="the TLS state dies with its proxy"
+)
+def test_connection_outlives_the_proxy(server):
+    with RawConnection(server, "tls") as connection:
+        assert connection.execute_command("AUTH", "full-secret") == "OK"
+        os.kill(server.get_pids("tls_proxy")[0], signal.SIGKILL)
+        with mark_bug_assertion(OSError):
+            assert connection.execute_command("PING") == "PONG"

@@ -16,6 +16,7 @@ from harness.pages import (
     read_write_ids,
     write_pages,
 )
+from harness.restarts import restart_in_place
 from harness.server import send_signal
 
 PAGES = [make_page(0, write_id) for write_id in range(4)]
@@ -221,3 +222,23 @@ def test_watched_increments_are_not_lost_while_workers_are_killed(server, client
 
     run_while_killing(server, run_increments, client_count=4)
     assert read_write_ids(client, [0]) == [400]
+
+
+@pytest.mark.parametrize("keys", [[], ["main:0", "missing:0"]])
+def test_failed_watch_cancels_the_next_transaction(server, connection, keys):
+    write = ["SET", "main:0", PAGES[1]]
+    assert connection.execute_command("WATCH", *keys).startswith("ERR")
+    if keys:
+        restart_in_place(server)
+    assert connection.execute_pipeline(["MULTI"], write, ["EXEC"])[-1][:9] == "EXECABORT"
+    commands = [
+        ["WATCH", *keys],
+        ["WATCH", "main:1"],
+        ["MULTI"],
+        write,
+        ["EXEC"],
+        ["GET", "main:0"],
+    ]
+    assert connection.execute_pipeline(*commands)[-2:] == [[], ZERO_PAGE]
+    commands[1] = ["UNWATCH"]
+    assert connection.execute_pipeline(*commands)[-2:] == [["OK"], PAGES[1]]

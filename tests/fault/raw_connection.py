@@ -2,16 +2,23 @@
 
 import contextlib
 import socket
+import ssl
 
 from fault.recorded_connection import encode_command, read_reply
+from harness.server_log import get_logged_port
 
 
 class RawConnection(contextlib.AbstractContextManager):
     def __init__(self, server, transport="tcp"):
-        self.socket = socket.socket(socket.AF_INET if transport == "tcp" else socket.AF_UNIX)
-        self.socket.connect(
-            ("127.0.0.1", server.port) if transport == "tcp" else str(server.socket_path)
-        )
+        self.socket = socket.socket(socket.AF_UNIX if transport == "unix" else socket.AF_INET)
+        if transport == "tls":
+            self.socket.connect(("127.0.0.1", get_logged_port(server, "TLS")))
+            context = ssl.create_default_context(cafile=server.options["tls_certificate_file"])
+            self.socket = context.wrap_socket(self.socket, server_hostname="127.0.0.1")
+        else:
+            self.socket.connect(
+                ("127.0.0.1", server.port) if transport == "tcp" else str(server.socket_path)
+            )
         self.socket.settimeout(60)
         self._stream = self.socket.makefile("rb")
 
@@ -27,6 +34,9 @@ class RawConnection(contextlib.AbstractContextManager):
 
     def execute_command(self, *arguments):
         return self.execute_pipeline(arguments)[0]
+
+    def shut_down_output(self):
+        socket.socket.shutdown(self.socket, socket.SHUT_WR)  # SSLSocket's would end TLS.
 
     def close(self):
         self._stream.close()

@@ -7,15 +7,14 @@ import time
 from pathlib import Path
 
 import pytest
-import redis
 
 from e2e.test_tls import options  # noqa: F401
 from fault.raw_connection import RawConnection
 from fault.recorded_connection import encode_command, read_reply
 from harness.background import BackgroundLoop
-from harness.cgroups import create_cgroup
+from harness.cgroups import create_cgroup, freeze_stopped_process
+from harness.failpoints import Action
 from harness.group import get_replication
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import MIB, ZERO_PAGE, make_page, read_write_ids, write_pages
 from harness.processes import get_segment_memory_bytes, pause_processes
 from harness.server import reserve_port
@@ -48,30 +47,6 @@ def test_tls_client_may_pause_within_a_reply(start_server, options):  # noqa: F8
         assert [read_reply(stream), read_reply(stream)] == ["OK", [ZERO_PAGE] * 4096]
 
 
-LATE_CLOSE = pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a late request without its close looks current"
-)
-
-
-@pytest.mark.parametrize("arrives_with_close", [True, pytest.param(False, marks=LATE_CLOSE)])
-def test_late_request_replaces_no_newer_write(start_server, arrives_with_close):
-    server = start_server(workers=1, stall_timeout="1h")
-    client = server.connect()
-    late_request = "SET", "main:0", make_page(0, 1)
-    with RawConnection(server) as old_connection:
-        old_id = old_connection.execute_command("CLIENT", "ID")
-        write_pages(client, [0], 2)
-        if arrives_with_close:
-            with pause_processes(server.get_pids("worker")):
-                old_connection.send_commands(late_request)
-                old_connection.close()
-        else:
-            old_connection.execute_command(*late_request)
-    wait_until(lambda: not client.client_list(client_id=[str(old_id)]), "the old connection's end")
-    with mark_bug_assertion():
-        assert read_write_ids(client, [0]) == [2]
-
-
 def test_possibly_retransmitted_write_waits_for_its_close(server, client):
     """A close would arrive within 5 ms, which no test can time, so this checks only the wait."""
     with RawConnection(server) as connection:
@@ -85,7 +60,7 @@ def test_possibly_retransmitted_write_waits_for_its_close(server, client):
 
 
 @pytest.mark.parametrize("transport", ["tcp", "unix"])
-def test_half_close_refuses_only_a_tcp_write_over_a_newer_one(start_server, transport):
+def test_half_closed_pipeline_replaces_the_writes_of_others(start_server, transport):
     server = start_server(workers=1, stall_timeout="1h")
     client = server.connect()
     with RawConnection(server, transport) as connection:
@@ -96,11 +71,9 @@ def test_half_close_refuses_only_a_tcp_write_over_a_newer_one(start_server, tran
         with pause_processes(server.get_pids("worker")):
             connection.send_commands(writes[0], ("PING",), *writes)
             connection.socket.shutdown(socket.SHUT_WR)
-        *replies, last_reply = (connection.read_reply() for _ in range(5))
-    assert replies == ["OK", "PONG", "OK", "OK"]
-    expected_prefix, expected_id = ("CONFLICT", 9) if transport == "tcp" else ("OK", 1)
-    assert last_reply.startswith(expected_prefix)
-    assert read_write_ids(client, [0, 1]) == [1, expected_id]
+        replies = [connection.read_reply() for _ in range(5)]
+    assert replies == ["OK", "PONG", "OK", "OK", "OK"]
+    assert read_write_ids(client, [0, 1]) == [1, 1]
 
 
 def test_long_half_closed_pipeline_overwrites_its_own_pages(server, client):
@@ -116,14 +89,6 @@ def test_long_half_closed_pipeline_overwrites_its_own_pages(server, client):
         connection.socket.shutdown(socket.SHUT_WR)
         assert {connection.read_reply() for _ in range(400)} == {"OK"}
     assert set(read_write_ids(client, page_numbers)) == {2}
-
-
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="nothing resumes a stopped supervisor"
-)
-def test_new_client_is_served_while_the_supervisor_is_stopped(server):
-    with pause_processes([server.process.pid]), mark_bug_assertion(redis.TimeoutError):
-        assert server.connect(socket_timeout=4).get("main:0") == ZERO_PAGE
 
 
 def test_connection_leaves_a_worker_that_is_frozen_in_a_send(start_server):
@@ -152,6 +117,30 @@ def test_connection_leaves_a_worker_that_is_frozen_in_a_send(start_server):
             server.kill()
 
 
+def test_connection_leaves_a_worker_that_is_frozen_without_a_transfer(start_server):
+    server = start_server(workers=1, stall_timeout="2s", failpoints=True)
+    with RawConnection(server) as connection:
+        connection.execute_command("PING")
+        rule = server.failpoints.arm("worker.before_transfer", Action.STOP)
+        connection.send_commands(("PING",))
+        with freeze_stopped_process(rule.wait_until_fired()):
+            connection.socket.settimeout(10)
+            assert connection.read_reply() == "PONG"
+
+
+def test_member_joins_while_clients_use_all_descriptors(create_member):
+    primary = create_member(init=True, min_copies=1, command_prefix=("prlimit", "--nofile=256"))
+    standby = create_member(init=False, min_copies=1)
+    primary.start()
+    with contextlib.ExitStack() as stack:
+        reply = "PONG"
+        while reply == "PONG":
+            reply = stack.enter_context(RawConnection(primary)).execute_command("PING")
+        assert reply.startswith("ERR max number of clients reached")
+        standby.start()
+        wait_until(lambda: get_replication(standby)["role"] == "standby")
+
+
 def test_member_joins_while_clients_use_all_tls_connections(create_member, options):  # noqa: F811
     context = ssl.create_default_context(cafile=options["tls_certificate_file"])
     with contextlib.ExitStack() as stack:
@@ -172,19 +161,3 @@ def test_member_joins_while_clients_use_all_tls_connections(create_member, optio
         wait_until(lambda: get_replication(standby)["role"] == "standby")
         with socket.create_connection(("127.0.0.1", ports[0])) as excess, pytest.raises(OSError):
             context.wrap_socket(excess, server_hostname="127.0.0.1")
-
-
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a half-close looks like a late request's close"
-)
-def test_write_before_a_half_close_replaces_an_earlier_write(start_server):
-    server = start_server(workers=1, stall_timeout="1h")
-    with RawConnection(server) as connection:
-        assert connection.execute_command("PING") == "PONG"
-        write_pages(server.connect(), [0], 1)
-        with pause_processes(server.get_pids("worker")):
-            connection.send_commands(("SET", "main:0", make_page(0, 2)))
-            connection.socket.shutdown(socket.SHUT_WR)
-        reply = connection.read_reply()
-    with mark_bug_assertion():
-        assert reply == "OK"

@@ -17,8 +17,8 @@ from fault.raw_connection import RawConnection
 from fault.test_deferred_commit import stall_log
 from harness.cgroups import create_cgroup
 from harness.failpoints import Action
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
-from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, write_pages
+from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
+from harness.processes import get_pool_memory_bytes
 from harness.restarts import restart_in_place
 from harness.wait import wait_until
 from library.binding import Handle
@@ -142,9 +142,6 @@ def test_grow_advances_while_each_coordinator_is_killed(start_server):
     wait_until(kill_coordinator_unless_committed, "the commit", timeout_s=60)
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a grow's rollback waits for a stalled log write"
-)
 def test_rollback_of_a_grow_does_not_wait_for_the_log(file_system, start_server):
     server = start_server(wal_dir=file_system.mount_directory / "log", **SLOW_GROW_OPTIONS)
     write_pages(server.connect(), range(8192))
@@ -156,7 +153,18 @@ def test_rollback_of_a_grow_does_not_wait_for_the_log(file_system, start_server)
         )
         rule.wait_until_fired()
         try:
-            with mark_bug_assertion(redis.TimeoutError):
-                server.connect(socket_timeout=8).execute_command("POOL.CANCEL")
+            server.connect(socket_timeout=8).execute_command("POOL.CANCEL")
+            assert server.get_status()["release_pending_bytes"] > 0
         finally:
             rule.remove()
+        assert {writer.read_reply() for _ in range(100)} == {"OK"}
+    wait_until(lambda: server.get_status()["release_pending_bytes"] == 0, "the release")
+    assert get_pool_memory_bytes(server.process.pid) == 64 * MIB
+    assert set(read_write_ids(server.connect(), range(9000, 9100))) == {1}
+
+
+def test_estimate_of_a_grow_follows_the_last_one(start_server):
+    server = start_server(failpoints=True)
+    server.failpoints.arm("coordinator.during_populate", Action.SLEEP, sleep_duration_ms=300)
+    server.resize_pool("192MiB")
+    assert server.resize_pool("384MiB", "DRYRUN")["estimated_duration_ms"] >= 900

@@ -18,6 +18,7 @@ import pytest
 import redis
 
 from harness.cgroups import create_cgroup
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
 from harness.server import is_process_alive, send_signal
 from harness.wait import wait_until
@@ -207,3 +208,14 @@ def test_fleet_command_needs_no_thread(server):
     command = [server.binary, "fleet", "resize", "192MiB", "--hosts", hosts_path]
     subprocess.run([*UNPRIVILEGED_PREFIX, "prlimit", "--nproc=0", *command], check=True)
     assert server.get_status()["pool_bytes"] == 192 << 20
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="only two spares are forked")
+def test_wal_writer_is_replaced_without_a_spare_or_a_fork(server):
+    pids = list_spare_pids(server) + server.get_pids("wal_writer")
+    client = server.connect(socket_timeout=2)
+    forbid_threads(server)
+    for pid in pids:
+        send_signal(pid, signal.SIGKILL)
+    with mark_bug_assertion(redis.TimeoutError):
+        write_pages(client, PAGE_NUMBERS, 2)

@@ -77,12 +77,17 @@ def rewrite_page_continuously(server):
         yield
 
 
-def test_transaction_reads_a_continuously_written_page(start_server):
+@pytest.mark.parametrize("has_watch", [False, True])
+def test_transaction_reads_a_continuously_written_page(start_server, has_watch):
     server = start_server(failpoints=True)
     pipeline = server.connect().pipeline()
     with rewrite_page_continuously(server):
         for _ in range(10):
+            if has_watch:
+                pipeline.watch("main:2")
+                pipeline.multi()
             assert pipeline.get("main:0").set("main:1", make_page(1)).execute() == [
                 make_page(0),
                 True,
             ]
+            assert pipeline.get("main:0").execute() == [make_page(0)]

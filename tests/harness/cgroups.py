@@ -4,6 +4,8 @@ import contextlib
 import os
 from pathlib import Path
 
+import psutil
+
 from harness.wait import wait_until
 
 
@@ -35,3 +37,24 @@ def create_cgroup(controller):
     yield cgroup
     wait_until(lambda: not (cgroup.directory / "cgroup.procs").read_text(), "an empty cgroup")
     cgroup.directory.rmdir()
+
+
+@contextlib.contextmanager
+def freeze_process(pid):
+    """Inside the block the process is in uninterruptible sleep, and outlives SIGKILL."""
+    directory = Cgroup("freezer").directory
+    state_path = directory / "freezer.state"
+    try:
+        (directory / "cgroup.procs").write_text(str(pid))
+        state_path.write_text("FROZEN")
+        wait_until(lambda: state_path.read_text() == "FROZEN\n", "the freezer")
+        yield
+    finally:
+        for member_pid in (directory / "cgroup.procs").read_text().split():
+            (directory.parent / "cgroup.procs").write_text(member_pid)
+        directory.rmdir()
+
+
+def freeze_stopped_process(pid):
+    wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED, "SIGSTOP")
+    return freeze_process(pid)

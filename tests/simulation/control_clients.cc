@@ -1,3 +1,4 @@
+#include "resize/pin_wait.h"
 #include "simulation/library_handle.h"
 #include "simulation/resp_connection.h"
 #include "simulation/state_checks.h"
@@ -125,6 +126,16 @@ bool is_grow_serving(const SharedState& shared) {
          shared.header->resize.operation.load().is_reversible();
 }
 
+// A rollback replies after kMinPinWait although a write holds its frames, and completes afterwards.
+bool is_long_rollback_incomplete(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  const auto durations = shared.header->resize.operation.load().phase_durations;
+  return durations[static_cast<std::size_t>(ResizePhase::kRollback)] >= kMinPinWait &&
+         (shared.header->mapping.bounds.load().max_extent_count >
+              shared.header->barrier.committed.load().extent_count ||
+          has_unpinned_retained_memory(shared));
+}
+
 }  // namespace
 
 void run_volume_client(Workload& workload) { VolumeClient(workload).run_requests(); }
@@ -138,6 +149,8 @@ Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t
       "POOL.RESIZE", std::to_string(extent_count * shared.get_config().extent_size_bytes)};
   if (timeout) command.insert(command.end(), {"TIMEOUT", std::to_string(*timeout / 1ms)});
   const Reply reply = connection.execute_command(command);
+  if (is_long_rollback_incomplete(shared)) ++get_scheduler().counters["rollbacks completed later"];
+  while (is_long_rollback_incomplete(shared)) sleep_for(20ms);
   // The population that the start left continues after the resize.
   if (shared.get_config().max_eager_extent_count < old_size.extent_count &&
       !is_pool_populated(shared)) {

@@ -217,6 +217,9 @@ ThreadSample sample_thread(int thread_id) {
   return sample;
 }
 
+// No freezer is simulated.
+bool is_frozen_outside_system_call(int /*thread_id*/) { return false; }
+
 bool is_thread_off_cpu(int thread_id) {
   REACH_CALLER_PREEMPTION_POINT();
   const simulation::Thread& thread = get_scheduler().get_thread(thread_id);

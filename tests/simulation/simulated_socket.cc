@@ -84,6 +84,10 @@ class Socket final : public KernelObject {
     peer_->signal_events(UINT32_MAX);
   }
 
+  [[nodiscard]] bool has_unread_output() const {
+    return peer_ != nullptr && peer_->queued_bytes_ != 0;
+  }
+
   int peer_pid = 0;
 
  private:
@@ -260,6 +264,8 @@ bool has_peer_ended_output(int socket) {
   REACH_CALLER_PREEMPTION_POINT();
   return (get_socket(socket).get_events() & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
 }
+
+bool has_unacknowledged_output(int socket) { return get_socket(socket).has_unread_output(); }
 
 void shut_down_output(int socket) { get_socket(socket).shut_down(SHUT_WR); }
 

@@ -83,7 +83,13 @@ CommandResult run_command_query(Request& request) {
 
 // Writes an error and returns false unless the connection may run `command` with these arguments.
 bool check_command(const ServerCommand* command, Request& request) {
-  if (command == nullptr) {
+  if (request.get_record().is_member_only.load() &&
+      (command == nullptr || (command->access_level != kNone && command->run != run_pool_peer))) {
+    request.write_error_line(
+        "ERR max number of clients reached: the remaining connections are reserved for the members "
+        "of the group");
+    request.state.is_closing = true;
+  } else if (command == nullptr) {
     request.write_error_line(fmt::format("ERR unknown command {}; COMMAND LIST names all",
                                          quote_argument(request.arguments[0])));
   } else if (request.state.access_level < command->access_level &&
@@ -138,6 +144,8 @@ CommandStatus dispatch_command(const ServerCommand* command, Request& request) {
     transaction = {};
   } else if (transaction.phase == TransactionPhase::kQueuing || is_rejected_multi) {
     transaction = {.phase = TransactionPhase::kAborted};
+  } else if (command != nullptr && command->run == run_watch) {
+    transaction.has_failed_watch = true;
   }
   return CommandStatus::kComplete;
 }

@@ -71,9 +71,10 @@ CommandResult run_write(Request& request);
 Result<SubmitStatus> submit_write_command(const Request& request, std::uint64_t tag);
 // Appends the pages of a write command to environment.page_writes.
 Status append_page_writes(CommandEnvironment& environment, Arguments arguments);
-// Submits environment.page_writes, with that prefix of the channel's conditions.
+// Submits environment.page_writes, with that prefix of the channel's conditions. `reply_type` is
+// for check_late_write().
 Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t tag,
-                                        std::uint32_t condition_count);
+                                        std::uint32_t condition_count, char reply_type);
 // Whether this worker or a predecessor has submitted the write of the first request.
 [[nodiscard]] bool is_write_submitted(const Request& request);
 // Returns that write once it has completed, and null before.

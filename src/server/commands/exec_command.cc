@@ -47,6 +47,11 @@ class TransactionRun {
   }
 
   CommandResult run_attempt() {
+    if (transaction_.has_failed_watch) {
+      if (transaction_.watched_page_count != 0) return write_watch_failure();
+      return request_.write_error_line(
+          "EXECABORT the transaction had no effect, because a WATCH before it failed; repeat it");
+    }
     const std::uint32_t rename_count = shared_.header->volume_operation.rename_count.load();
     if (std::exchange(transaction_.rename_count, rename_count) != rename_count) {
       if (transaction_.watched_page_count != 0) return write_watch_failure();
@@ -81,12 +86,12 @@ class TransactionRun {
     if (has_read_keys) PAGEPOOL_TRY(resolve_commands(/*includes_reads=*/false));
     if (may_have_missed_rename()) return CommandStatus::kPolling;
     // A reservation delays other writers, so it follows only the second conflict.
-    request_.get_channel().requests_reservation =
-        progress_.operand != 0 && transaction_.watched_page_count == 0;
+    request_.get_channel().requests_reservation = progress_.operand != 0;
+    request_.get_channel().watched_condition_count = transaction_.watched_page_count;
     PAGEPOOL_ASSIGN(
         const SubmitStatus submit_status,
         submit_page_writes(request_, request_.state.request_sequence,
-                           transaction_.watched_page_count + transaction_.read_page_count));
+                           transaction_.watched_page_count + transaction_.read_page_count, '*'));
     return submit_status == SubmitStatus::kSubmitted ? handle_write_result()
                                                      : request_.get_submission_wait();
   }

@@ -6,86 +6,168 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/checksum.h"
+#include "platform/socket_owner.h"
 #include "platform/socket_transfer.h"
 #include "pool/page_table.h"
-#include "server/commands/arguments.h"
+#include "pool/recent_writes.h"
 #include "server/commands/commands.h"
 
 namespace pagepool {
 namespace {
 
-// The tls_proxy's connections are Unix sockets too, but start without access.
-bool is_direct_unix_connection(const ConnectionOrigin& origin) {
-  return origin.access_level == AccessLevel::kFull && origin.peer.get_text().starts_with("pid:");
+constexpr Duration kMinRetransmissionTimeout = std::chrono::milliseconds(200);
+
+bool has_volume_changed(const Request& request) {
+  return request.environment.shared.header->volume_operation.record_end_lsn.load() >
+         request.get_record().idle_lsn.load();
 }
 
-// Also true if `version` is older than all results that the channel keeps. While writes are
-// incomplete it returns false, and the pipeline's next write is checked again after them.
-bool may_be_own_version(const Channel& channel, const InstanceConfig& config, Lsn version) {
-  if (channel.completed_count.load() != channel.submitted_count.load()) return false;
-  bool has_older_write = channel.submitted_count.load() < channel.writes.size();
-  for (const WriteRequest& write : channel.writes) {
-    if (write.page_count == 0 || write.result.code != ErrorCode::kOk || write.result.lsn > version)
-      continue;
-    if (version - write.result.lsn < Lsn{write.page_count} * config.get_blocks_per_page())
-      return true;
-    has_older_write = true;
+// Whether `page` is unconditional, and may replace another connection's change since idle_lsn.
+bool is_contended_write(const Request& request, const PageWrite& page) {
+  if (page.expected_version != kAnyVersion) return false;
+  const SharedState& shared = request.environment.shared;
+  const Lsn version = PageTable(shared).load_lsn(page.key);
+  if (version == kUnwrittenLsn || version < request.get_record().idle_lsn.load()) {
+    return has_volume_changed(request);
   }
-  return !has_older_write;
+  const auto write = RecentWrites(shared).find_write(version);
+  return !write || write->channel_index != request.channel_index;
+}
+
+// Whether another connection has written the same bytes to one of the pages since idle_lsn, and
+// the page has changed again. That is what the retry of a request and a newer write leave.
+// Returns nothing if the write changes no contended page, so that no search was needed.
+std::optional<bool> search_superseded_duplicate(const Request& request) {
+  const SharedState& shared = request.environment.shared;
+  std::vector<std::uint64_t> hashes;
+  Lsn last_version = 0;
+  for (const PageWrite& page : request.environment.page_writes) {
+    if (!is_contended_write(request, page)) continue;
+    const std::uint32_t checksum =
+        compute_page_checksum({page.data, shared.get_config().page_size_bytes});
+    const PageVersion current = PageTable(shared).load_version(page.key);
+    const bool is_written = current.lsn != kUnwrittenLsn;
+    if (is_written && current.checksum == checksum) continue;
+    hashes.push_back(RecentWrites::compute_hash(page.key, checksum));
+    last_version =
+        std::max(last_version, is_written ? current.lsn : shared.header->log.published_lsn.load());
+  }
+  if (hashes.empty()) return std::nullopt;
+  std::ranges::sort(hashes);
+  return RecentWrites(shared).has_write(request.get_record().idle_lsn.load(), last_version,
+                                        [&](const RecentWrites::Write& write) {
+                                          return write.channel_index != request.channel_index &&
+                                                 std::ranges::binary_search(hashes, write.hash);
+                                        });
 }
 
 // A retransmitted request is at least TCP's minimum timeout late, and its FIN follows only after it
-// is acknowledged. Returns when that would have arrived, or nothing if the request cannot be late.
-std::optional<TimePoint> request_pending_close(int socket) {
+// is acknowledged. Returns when that would have arrived, or 0 if the request cannot be late.
+TimePoint request_pending_close(int socket, bool is_duplicate) {
   using std::chrono::microseconds, std::chrono::milliseconds;
-  constexpr std::uint32_t kMinRetransmissionTimeoutMs = 200;
   constexpr Duration kMinWait = milliseconds(5);
   constexpr Duration kMaxWait = milliseconds(100);
   tcp_info info{};
   socklen_t size_bytes = sizeof(info);
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size_bytes) != 0 ||
-      info.tcpi_last_data_sent < kMinRetransmissionTimeoutMs) {
-    return std::nullopt;
+      milliseconds(info.tcpi_last_data_sent) < kMinRetransmissionTimeout) {
+    return {};
   }
   const int is_enabled = 1;
   ::setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+  // The peer of a duplicate may be a proxy, beyond which the round trip time is unknown.
+  if (is_duplicate) return get_time() + kMaxWait;
   return get_time() + std::min(kMinWait + 2 * microseconds(info.tcpi_rtt), kMaxWait);
+}
+
+// Returns true once the peer's socket is known to be open.
+Result<bool> confirm_open_peer(const Request& request, char reply_type) {
+  ConnectionContext& context = request.context;
+  const ConnectionState& state = request.state;
+  if (state.sent_reply_type == 0 && request.get_record().origin.load().is_tcp() &&
+      find_peer_user_id(context.socket)) {
+    return true;
+  }
+  // The tls_proxy reads a single byte only after its client has acknowledged it.
+  const bool is_acknowledged =
+      state.output_begin == state.output_end && !has_unacknowledged_output(context.socket);
+  context.is_known_connected = false;
+  PAGEPOOL_TRY(request.check_connection());
+  if (is_acknowledged && state.sent_reply_type == 0) context.late_request.probe_byte = reply_type;
+  return is_acknowledged && state.sent_reply_type != 0;
+}
+
+Result<bool> check_contended_request(const Request& request, char reply_type, bool writes_pages) {
+  LateRequestState& late = request.context.late_request;
+  const ConnectionRecord& record = request.get_record();
+  if (const auto origin = record.origin.load(); !origin.is_tcp() && !origin.is_tls()) return true;
+  const TimePoint now = get_time();
+  const bool has_input_ended = has_peer_ended_output(request.context.socket);
+  const bool is_search_due = writes_pages && (has_input_ended || now >= late.next_search_time);
+  const auto search_result = is_search_due ? search_superseded_duplicate(request) : std::nullopt;
+  const bool is_duplicate = search_result.value_or(false);
+  if (has_input_ended && is_duplicate) {  // A proxy can forward a close as a half-close.
+    return make_error(ErrorCode::kConflict,
+                      "this connection has ended its output, and since its last reply another one "
+                      "has written the same page contents, which were then replaced, so this may "
+                      "be the first copy of a retried write; nothing was written");
+  }
+  if (!has_input_ended) {
+    const Lsn idle_lsn = record.idle_lsn.load();
+    if (std::exchange(late.awaited_idle_lsn, idle_lsn) != idle_lsn) {
+      late.close_deadline = request_pending_close(request.context.socket, is_duplicate);
+    }
+    late.is_waiting = now < late.close_deadline;
+  }
+  const bool needs_confirmation = request.state.sent_reply_type != 0 ||
+                                  (has_input_ended ? !late.is_half_close_confirmed : is_duplicate);
+  if (!late.is_waiting && needs_confirmation) {
+    PAGEPOOL_ASSIGN(const bool is_open, confirm_open_peer(request, reply_type));
+    late.is_waiting = !is_open;
+    late.is_half_close_confirmed = is_open && has_input_ended;
+  }
+  if (search_result.has_value() && !late.is_waiting)
+    late.next_search_time = now + kMinRetransmissionTimeout;
+  return !late.is_waiting;
 }
 
 }  // namespace
 
-Result<bool> check_late_write(const Request& request) {
-  CommandEnvironment& environment = request.environment;
-  ConnectionContext& context = request.context;
-  const ConnectionRecord& record = request.get_record();
-  const Lsn idle_lsn = record.idle_lsn.load();
-  std::optional<TimePoint> deadline = std::exchange(context.close_deadline, std::nullopt);
-  bool has_input_ended = false;
-  for (const PageWrite& page : environment.page_writes) {
-    if (page.expected_version != kAnyVersion) continue;
-    const Lsn version = PageTable(environment.shared).load_lsn(page.key);
-    if (version == kUnwrittenLsn || version < idle_lsn) continue;
-    if (!has_input_ended) {
-      if (is_direct_unix_connection(record.origin.load())) return true;
-      if (std::exchange(context.awaited_idle_lsn, idle_lsn) != idle_lsn) {
-        deadline = request_pending_close(context.socket);
-      }
-      if (deadline && get_time() >= *deadline) deadline.reset();
-      has_input_ended = has_peer_ended_output(context.socket);
-      if (!has_input_ended) {
-        context.close_deadline = deadline;
-        return !deadline;
-      }
-    }
-    if (may_be_own_version(request.get_channel(), environment.shared.get_config(), version))
-      continue;
-    return make_error(
-        ErrorCode::kConflict,
-        "cannot write {}: the page has version {}, which another connection wrote after this one's "
-        "last reply, and this one has ended its output; nothing was written",
-        describe_page(environment.volumes, page.key), version);
+Result<bool> check_late_write(const Request& request, char reply_type) {
+  request.context.late_request.is_waiting = false;
+  const auto is_contended = [&](const PageWrite& page) {
+    return is_contended_write(request, page);
+  };
+  if (std::ranges::none_of(request.environment.page_writes, is_contended)) return true;
+  return check_contended_request(request, reply_type, /*writes_pages=*/true);
+}
+
+Result<bool> check_late_volume_command(const Request& request) {
+  request.context.late_request.is_waiting = false;
+  if (!has_volume_changed(request)) return true;
+  return check_contended_request(request, '+', /*writes_pages=*/false);
+}
+
+CommandStatus apply_reply_probe(Request& request, CommandStatus status,
+                                std::uint32_t reply_offset) {
+  ConnectionState& state = request.state;
+  const char probe_byte = std::exchange(request.context.late_request.probe_byte, 0);
+  // With another status, a later write of the pipeline has requested the byte.
+  if (probe_byte != 0 && status == CommandStatus::kPolling) {
+    state.sent_reply_type = probe_byte;
+    request.write_encoded({&probe_byte, 1});
+    return status;
   }
-  return true;
+  if (state.sent_reply_type == 0 || state.output_end == reply_offset) return status;
+  char* const reply = request.output_buffer + reply_offset;
+  if (*reply == std::exchange(state.sent_reply_type, 0)) {
+    request.set_output_end(std::copy(reply + 1, request.get_output_end(), reply));
+    return status;
+  }
+  request.discard_output(reply_offset);
+  state.is_closing = true;
+  return CommandStatus::kComplete;
 }
 
 }  // namespace pagepool

@@ -2,13 +2,24 @@
 
 #include "server/commands/request.h"
 
+// A client that has closed its connection may have sent newer requests on another one. Over TCP and
+// TLS a close looks like a half-close, and can arrive after the request. So a request that could
+// undo a change since ConnectionRecord::idle_lsn first confirms that its client still receives: by
+// a lookup of a local socket, or else by sending the first byte of its reply, which a closed socket
+// answers with a reset. journal/bug-retransmitted-write-replaces-newer.md has the alternatives.
 namespace pagepool {
 
-// Over TCP and TLS a close looks like a half-close, and a client that has closed may have sent a
-// newer write on another connection. So after either, this fails with kConflict if an unconditional
-// element of `environment.page_writes` would replace another client's write since
-// ConnectionRecord::idle_lsn. Returns false while such a write waits for a close that may follow
-// it.
-[[nodiscard]] Result<bool> check_late_write(const Request& request);
+// Checks the unconditional elements of `environment.page_writes`. `reply_type` is the first byte of
+// the reply after a success. Returns false while the write must wait.
+[[nodiscard]] Result<bool> check_late_write(const Request& request, char reply_type);
+
+// The same for a volume command that is not submitted yet.
+[[nodiscard]] Result<bool> check_late_volume_command(const Request& request);
+
+// Call it after each run of a request, whose output began at `reply_offset`. It appends the byte
+// that a check has requested, and later removes it from the reply. A reply of another type is
+// discarded, and the connection closes. Returns the request's new status.
+[[nodiscard]] CommandStatus apply_reply_probe(Request& request, CommandStatus status,
+                                              std::uint32_t reply_offset);
 
 }  // namespace pagepool

@@ -72,15 +72,24 @@ enum class CommandStatus : std::uint8_t {
   kPolling,            // For a condition of which nobody notifies the worker.
 };
 
+// For late_write.cc.
+struct LateRequestState {
+  bool is_waiting = false;
+  // The wait for a close, which happens once for each value of ConnectionRecord::idle_lsn.
+  TimePoint close_deadline{};
+  Lsn awaited_idle_lsn = kAnyVersion;
+  TimePoint next_search_time{};  // Limits the searches for duplicates until the input ends.
+  char probe_byte = 0;           // For apply_reply_probe().
+  bool is_half_close_confirmed = false;
+};
+
 // The state of a connection that is private to its worker. A successor creates it again.
 struct ConnectionContext {
   int socket;
   BufferPermit buffer_permit;
   VolumeListFormatter volume_list;
   bool is_known_connected = false;  // Reset before each batch of requests.
-  // See check_late_write(). It waits once for each value of ConnectionRecord::idle_lsn.
-  std::optional<TimePoint> close_deadline{};
-  Lsn awaited_idle_lsn = kAnyVersion;
+  LateRequestState late_request{};
 };
 
 // One run of a connection's first unanswered request. The caller commits the changes to `state`
@@ -101,7 +110,8 @@ struct Request {
 
   // Returns what a write that could not be submitted waits for.
   [[nodiscard]] CommandStatus get_submission_wait() const {
-    return context.close_deadline ? CommandStatus::kPolling : CommandStatus::kWaitingForFrames;
+    return context.late_request.is_waiting ? CommandStatus::kPolling
+                                           : CommandStatus::kWaitingForFrames;
   }
 
   // Each appends one RESP element and returns kComplete.

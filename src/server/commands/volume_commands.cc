@@ -1,5 +1,6 @@
 #include "server/commands/arguments.h"
 #include "server/commands/control_request.h"
+#include "server/commands/late_write.h"
 #include "server/status/status_json.h"
 
 namespace pagepool {
@@ -31,6 +32,13 @@ Result<VolumeRequest> parse_volume_request(const Request& request, VolumeOperati
 }
 
 CommandResult run_volume_operation(Request& request, VolumeOperation operation) {
+  if (operation != VolumeOperation::kCreate &&
+      request.get_channel().mailbox.submitted_count.load() ==
+          request.state.consumed_control_count) {
+    PAGEPOOL_TRY(parse_volume_request(request, operation));
+    PAGEPOOL_ASSIGN(const bool may_submit, check_late_volume_command(request));
+    if (!may_submit) return CommandStatus::kPolling;
+  }
   return run_control_request(
       request, ServiceId::kCheckpointer, [&] { return parse_volume_request(request, operation); },
       [&](const ControlReply& reply) {

@@ -61,11 +61,11 @@ Status append_page_writes(CommandEnvironment& environment, Arguments arguments) 
 }
 
 Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t tag,
-                                        std::uint32_t condition_count) {
+                                        std::uint32_t condition_count, char reply_type) {
   CommandEnvironment& environment = request.environment;
   PAGEPOOL_FAILPOINT("worker.before_write_submit");
   PAGEPOOL_TRY(request.check_connection());
-  PAGEPOOL_ASSIGN(const bool may_submit, check_late_write(request));
+  PAGEPOOL_ASSIGN(const bool may_submit, check_late_write(request, reply_type));
   if (!may_submit) return SubmitStatus::kChannelFull;
   const SubmitStatus status =
       environment.writer.submit_write(request.channel_index, request.state.consumed_write_count,
@@ -77,7 +77,8 @@ Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t ta
 Result<SubmitStatus> submit_write_command(const Request& request, std::uint64_t tag) {
   request.environment.page_writes.clear();
   PAGEPOOL_TRY(append_page_writes(request.environment, request.arguments));
-  return submit_page_writes(request, tag, /*condition_count=*/0);
+  return submit_page_writes(request, tag, /*condition_count=*/0,
+                            is_page_set(request.arguments) ? ':' : '+');
 }
 
 bool is_write_submitted(const Request& request) {

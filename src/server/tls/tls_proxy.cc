@@ -64,7 +64,11 @@ class TlsConnection final : public PeerConnection {
       has_advanced = relay_requests();
       has_advanced |= !is_finished_ && relay_replies();
     }
+    // SSL_read() reports no reset after the end of the input, or while requests are pending.
+    is_finished_ |=
+        (has_input_ended_ || peeked_bytes_ != 0) && is_socket_disconnected(socket_.get());
     if (is_finished_) return PeerState::kFinished;
+    if (peeked_bytes_ != 0 && replies_.pending.empty()) return PeerState::kPolling;
     // From the handshake until it closes the connection, the worker enforces the timeouts.
     const bool has_worker =
         plain_socket_.is_valid() &&
@@ -90,7 +94,7 @@ class TlsConnection final : public PeerConnection {
     if (return_code > 0) return return_code;
     const int error = SSL_get_error(session_.get(), return_code);
     if (error == SSL_ERROR_ZERO_RETURN && plain_socket_.is_valid()) {
-      ::shutdown(plain_socket_.get(), SHUT_WR);
+      if (!std::exchange(has_input_ended_, true)) ::shutdown(plain_socket_.get(), SHUT_WR);
     } else if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) {
       is_finished_ = true;
     }
@@ -112,10 +116,29 @@ class TlsConnection final : public PeerConnection {
     return size_bytes > 0;
   }
 
+  // A single byte is a worker's probe of the client; see late_write.h.
+  [[nodiscard]] bool is_probe_unacknowledged() const {
+    return peeked_bytes_ == 1 && !is_member_ && has_unacknowledged_output(socket_.get()) &&
+           !has_peer_ended_output(plain_socket_.get());
+  }
+
+  // A probe, and all replies after a half-close, stay in the socket until the next call, so that
+  // the worker can wait for their delivery.
+  ssize_t receive_replies(std::span<char> buffer) {
+    const int socket = plain_socket_.get();
+    if (peeked_bytes_ != 0) ::recv(socket, buffer.data(), std::exchange(peeked_bytes_, 0), 0);
+    const ssize_t size_bytes =
+        ::recv(socket, buffer.data(), has_input_ended_ ? buffer.size() : 2, MSG_PEEK);
+    if (size_bytes > 1 && !has_input_ended_) return ::recv(socket, buffer.data(), buffer.size(), 0);
+    peeked_bytes_ = std::max<ssize_t>(size_bytes, 0);
+    return size_bytes;
+  }
+
   bool relay_replies() {
     auto& [storage, pending] = replies_;
     if (pending.empty()) {
-      const ssize_t size_bytes = ::recv(plain_socket_.get(), storage.data(), storage.size(), 0);
+      if (is_probe_unacknowledged()) return false;
+      const ssize_t size_bytes = receive_replies(storage);
       if (size_bytes < 0 && errno == EAGAIN) return false;
       if (size_bytes <= 0) {
         SSL_shutdown(session_.get());
@@ -138,6 +161,8 @@ class TlsConnection final : public PeerConnection {
   bool is_member_ = false;
   bool is_counted_ = false;
   bool is_finished_;
+  bool has_input_ended_ = false;
+  std::size_t peeked_bytes_ = 0;
   RelayBuffer requests_;
   RelayBuffer replies_;
 };
@@ -166,6 +191,8 @@ Status run_tls_proxy(int listener, int retirement_socket, int supervisor_socket,
                      const TlsFiles& files) {
   PAGEPOOL_ASSIGN(const TlsContext context, load_server_tls_context(files));
   SSL_CTX_set_client_hello_cb(context.get(), TlsConnection::check_client_hello, nullptr);
+  // A FIN without close_notify is a half-close too. RESP detects a truncated request by itself.
+  SSL_CTX_set_options(context.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
   std::size_t client_count = 0;
   return serve_peers(listener, retirement_socket,
                      kMaxTlsConnectionCount + kReservedTlsConnectionCount,

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "registry/channels.h"
 #include "server/commands/commands.h"
+#include "server/commands/late_write.h"
 #include "server/worker/fault_attribution.h"
 
 namespace pagepool {
@@ -61,7 +62,7 @@ void ClientConnection::run_batch() {
     status_ = CommandStatus::kPolling;
   }
   batch_timer_.finish_batch(status_, stream_.is_output_blocked());
-  if (state_.access_level != AccessLevel::kNone) unauthenticated_time_ = {};  // For RESET.
+  if (!has_authentication_timeout()) unauthenticated_time_ = {};  // For RESET.
   if (state_.is_closing) advance_closing();
   if (stream_.has_failed()) mark_closed();
 }
@@ -100,7 +101,9 @@ bool ClientConnection::has_channel_result() const {
 }
 
 // The client may be blocked in send(), and read its replies only after its last request.
-bool ClientConnection::is_spilling() const { return stream_.is_output_blocked() && !needs_input_; }
+bool ClientConnection::is_spilling() const {
+  return stream_.is_output_blocked() && !needs_input_ && state_.access_level == AccessLevel::kFull;
+}
 
 // Returns how many bytes the connection would receive now.
 std::uint32_t ClientConnection::get_receive_limit() const {
@@ -151,7 +154,9 @@ bool ClientConnection::run_first_request() {
     return false;
   }
 
+  const std::uint32_t reply_offset = state_.output_end;
   status_ = execute_request(request, get_fault_count(record_, state_.request_sequence));
+  status_ = apply_reply_probe(request, status_, reply_offset);
   if (status_ == CommandStatus::kComplete) {
     state_.input_begin += parsed.size_bytes;
     ++state_.request_sequence;
@@ -220,7 +225,14 @@ void ClientConnection::advance_closing() {
   stream_.commit_state();
   release_buffer_permit();
   if (stream_.has_unsent_output()) return;
-  if (record_.is_peer.load()) return mark_closed();
+  if (record_.is_peer.load() || record_.is_member_only.load()) return mark_closed();
+  // After the end of the stream, the tls_proxy gives its client only 5 s to read the rest.
+  if (state_.access_level != AccessLevel::kNone && record_.origin.load().is_tls() &&
+      stream_.has_input_ended() && has_unacknowledged_output(context_.socket) &&
+      !is_socket_disconnected(context_.socket)) {
+    status_ = CommandStatus::kPolling;
+    return;
+  }
   if (!std::exchange(is_output_shut_down_, true)) shut_down_output(context_.socket);
   if (stream_.has_input_ended()) mark_closed();
 }
@@ -241,8 +253,8 @@ void ClientConnection::release_buffer_permit() {
 }
 
 bool ClientConnection::needs_maintenance() const {
-  return state_.access_level == AccessLevel::kNone || state_.is_closing ||
-         stream_.is_output_blocked() || stream_.has_large_buffers();
+  return has_authentication_timeout() || state_.is_closing || stream_.is_output_blocked() ||
+         stream_.has_large_buffers();
 }
 
 void ClientConnection::apply_memory_timeout() {
@@ -277,7 +289,7 @@ void ClientConnection::run_maintenance() {
       stream_.is_output_blocked()) {
     read_client_.release_reads();
   }
-  if (state_.access_level == AccessLevel::kNone) unauthenticated_time_ += kMaintenanceInterval;
+  if (has_authentication_timeout()) unauthenticated_time_ += kMaintenanceInterval;
   const bool is_deadlocked =
       stream_.is_output_blocked() && stream_.is_readable() && get_receive_limit() == 0;
   blocked_time_ =

@@ -55,6 +55,9 @@ class ClientConnection {
  private:
   [[nodiscard]] bool has_channel_result() const;
   [[nodiscard]] bool is_spilling() const;
+  [[nodiscard]] bool has_authentication_timeout() const {
+    return state_.access_level == AccessLevel::kNone || record_.is_member_only.load();
+  }
   [[nodiscard]] std::uint32_t get_receive_limit() const;
   void receive_requests();
   [[nodiscard]] Request make_request(const ParsedRequest& parsed);

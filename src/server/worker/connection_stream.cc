@@ -28,6 +28,7 @@ bool try_acquire_lease(Atomic<TimePoint>& lease_end_time) {
 template <typename Transfer>
 TransferStatus run_system_call(ConnectionRecord& record, const Transfer& transfer) {
   record.is_in_system_call.store_release(true);
+  PAGEPOOL_FAILPOINT("worker.before_transfer");
   const TransferStatus status = transfer();
   record.is_in_system_call.store_release(false);
   return status;

@@ -12,6 +12,7 @@
 #include "pool/volume_table.h"
 #include "storage/durable_file.h"
 #include "storage/file_copy.h"
+#include "supervisor/file_monitor/supervisor_resumer.h"
 
 namespace pagepool {
 namespace {
@@ -322,8 +323,10 @@ void run_file_monitor(const OpenInstance& storage, const FileBaseline& baseline,
   const auto volume_directory =
       std::ranges::find(storage.pins, storage.paths.get_volume_directory(), &PinnedPath::get_path);
   FileMonitor monitor(storage, baseline, socket_files, shared, volume_directory->get_file());
+  SupervisorResumer resumer(shared);
   while (true) {
     monitor.check_files();
+    resumer.check_supervisor(kFileCheckInterval);
     std::ignore = host_witness.update_copy();
     sleep_for(kFileCheckInterval);
   }

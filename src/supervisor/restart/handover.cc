@@ -20,7 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedCondition, volume_id, page_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedTransaction, phase, first_version,
                                                 queued_bytes, watched_page_count, command_count,
                                                 read_page_count, written_page_count,
-                                                has_seen_rename, conditions, snapshot)
+                                                has_seen_rename, conditions, snapshot,
+                                                has_failed_watch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedWrite, request_index, page_count, code,
                                                 version, failed_page_index, failed_volume_id,
                                                 failed_page_number, checkpoint_errno, log_errno)
@@ -29,7 +30,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedConnection, descriptor, acc
                                                 accept_time_ns, peer, name, initial_access_level,
                                                 access_level, uses_resp3, expects_primary,
                                                 is_closing, input, output, step_index, operand,
-                                                transaction, writes, control_reply)
+                                                transaction, writes, control_reply, sent_reply_type,
+                                                idle_lsn)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResize, size_bytes, deadline_ns, generation,
                                                 request_id, is_asynchronous, accept_sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedListener, address, descriptor)

@@ -41,6 +41,7 @@ struct SavedTransaction {
   std::uint16_t read_page_count = 0;
   std::uint16_t written_page_count = 0;
   bool has_seen_rename = false;
+  bool has_failed_watch = false;
   std::vector<SavedCondition> conditions;
   SavedBytes snapshot;
 };
@@ -77,6 +78,8 @@ struct SavedConnection {
   bool uses_resp3 = false;
   bool expects_primary = false;
   bool is_closing = false;
+  std::uint8_t sent_reply_type = 0;
+  Lsn idle_lsn = kAnyVersion;
   SavedBytes input;
   SavedBytes output;
   std::uint64_t step_index = 0;  // These two are those of RequestState.

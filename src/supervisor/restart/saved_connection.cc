@@ -34,6 +34,7 @@ SavedTransaction save_transaction(const RunningInstance& instance, ChannelIndex 
       .written_page_count = transaction.written_page_count,
       .has_seen_rename =
           transaction.rename_count != shared.header->volume_operation.rename_count.load(),
+      .has_failed_watch = transaction.has_failed_watch,
       .snapshot = locate_bytes(instance.connections, snapshot.first(transaction.snapshot_bytes))};
   // During the reply, read_page_count counts only the pages that have been sent.
   const std::size_t condition_count =
@@ -71,7 +72,8 @@ TransactionState restore_transaction(const SharedState& shared, Channel& channel
           .command_count = saved.command_count,
           .read_page_count = saved.read_page_count,
           .written_page_count = saved.written_page_count,
-          .phase = saved.phase};
+          .phase = saved.phase,
+          .has_failed_watch = saved.has_failed_watch};
 }
 
 std::vector<SavedWrite> save_writes(Channel& channel, const ConnectionState& state) {
@@ -138,6 +140,8 @@ SavedConnection save_connection(const RunningInstance& instance, ChannelIndex in
       .uses_resp3 = state.uses_resp3,
       .expects_primary = state.expects_primary,
       .is_closing = state.is_closing,
+      .sent_reply_type = static_cast<std::uint8_t>(state.sent_reply_type),
+      .idle_lsn = record.idle_lsn.load(),
       .input =
           locate_bytes(table, input.subspan(state.input_begin - state.transaction.queued_bytes)),
       .output =
@@ -183,7 +187,9 @@ void restore_connection(const RunningInstance& instance, ChannelIndex index,
       .access_level = saved.access_level,
       .expects_primary = saved.expects_primary,
       .uses_resp3 = saved.uses_resp3,
+      .sent_reply_type = static_cast<char>(saved.sent_reply_type),
       .is_closing = saved.is_closing};
+  record.idle_lsn.store(std::min(record.idle_lsn.load(), saved.idle_lsn));
   record.name.store(ClientName(saved.name));
   record.origin.store({saved.initial_access_level, decltype(ConnectionOrigin::peer)(saved.peer),
                        TimePoint(Duration(saved.accept_time_ns))});

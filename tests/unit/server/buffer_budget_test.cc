@@ -77,6 +77,14 @@ TEST_F(BufferBudgetTest, PipelineWithUnreadRepliesWaitsForAPermitAndThenReturnsI
   EXPECT_FALSE(holds_permit());
 }
 
+TEST_F(BufferBudgetTest, UnauthenticatedClientWithUnreadRepliesGetsNoPermit) {
+  table.initialize_connection(0, channel, {AccessLevel::kNone});
+  std::string requests;
+  for (int count = 0; count < 200'000; ++count) requests += "PING\r\n";
+  EXPECT_FALSE(offer_requests(requests).empty());
+  EXPECT_FALSE(holds_permit());
+}
+
 TEST_F(BufferBudgetTest, QueuedCommandsCountAsOneRequest) {
   assign_all_permits(2);
   std::string requests = "MULTI\r\n";
