@@ -17,6 +17,8 @@ constexpr int kWalWriteLockIndex = 0;
 constexpr int kWalCheckpointLockIndex = 1;
 constexpr int kFirstWalReadLockIndex = 3;
 
+constexpr std::uint64_t kChangeCounterOffset = 24;  // In the database header.
+
 }  // namespace
 
 DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name,
@@ -55,6 +57,10 @@ std::size_t DatabaseFile::read_bytes(std::uint64_t offset_bytes, std::span<std::
   require_unchanged_database();
   commits_.require_intact_snapshot();
   commits_.record_read_page(destination);
+  // SQLite keeps its cache if this read is unchanged, as it is after most commits in WAL mode.
+  if (offset_bytes == kChangeCounterOffset && std::exchange(has_closed_wal_, false)) {
+    for (std::byte& value : destination) value = ~value;
+  }
   return stored_bytes;
 }
 
@@ -186,6 +192,7 @@ void DatabaseFile::prepare_database_commit() {
 
 // Frames have no effect without the header of their commit frame.
 bool DatabaseFile::prepare_wal_commit(std::uint64_t frame_offset, bool may_defer) {
+  if (has_wal_write_lock_) wal_index_->get_locks().require_sole_writer();
   if (!needs_joint_commit()) return false;
   const bool is_too_large = wal_->count_changed_pages() > joint_commit_.get_max_page_count();
   if (!may_defer || is_too_large) commits_.require_durable_writes();
@@ -460,6 +467,7 @@ void DatabaseFile::finish_checkpoint() {
 
 void DatabaseFile::set_wal(VolumeFile* wal) {
   wal_ = wal;
+  has_closed_wal_ = wal == nullptr;
   if (!wal_index_) commits_.set_table(nullptr);
 }
 
@@ -587,6 +595,7 @@ void DatabaseFile::record_wal_lock(int index, int flags) {
   }
   if (index <= kWalCheckpointLockIndex) checkpoint_salt_ = wal_index_->get_salt();
   if (index == kWalWriteLockIndex) {
+    wal_index_->get_locks().record_write_lock(index);
     is_held ? join_transaction() : joint_commit_.leave_transaction();
     has_wal_write_lock_ = is_held;
   }

@@ -132,6 +132,7 @@ class DatabaseFile final : public OpenFile {
   bool needs_fence_ = false;
   bool is_in_atomic_write_ = false;
   VolumeFile* wal_ = nullptr;
+  bool has_closed_wal_ = false;  // Since SQLite last validated its page cache.
   std::optional<WalIndex> wal_index_;
   DeferredCommits commits_;
   JointCommit joint_commit_;

@@ -1,7 +1,9 @@
 #include "sqlite/lock_descriptor.h"
 
+#include <linux/magic.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/vfs.h>
 
 #include <cerrno>
 #include <mutex>
@@ -81,6 +83,9 @@ void LockDescriptor::open_descriptor() {
     throw std::runtime_error(guarded.error().message);
   }
   const int descriptor = descriptor_.get_unverified();
+  struct statfs file_system {};
+  require_success(::fstatfs(descriptor, &file_system) == 0, "cannot identify the file system");
+  is_on_overlayfs_ = file_system.f_type == OVERLAYFS_SUPER_MAGIC;
   marker_offset_ =
       off_t{1} << 32 | static_cast<std::uint32_t>(get_time().time_since_epoch().count());
   require_success(::lseek(descriptor, marker_offset_, SEEK_SET) >= 0,
@@ -104,6 +109,7 @@ void LockDescriptor::verify_descriptor() {
 
 void LockDescriptor::require_current_file() {
   if (!is_open()) return;
+  if (is_on_overlayfs_ && may_have_locks_) verify_descriptor();
   const std::uint64_t start_epoch = handle_->get_info().start_epoch;
   if (start_epoch == verified_start_epoch_) return;
   const std::string name = get_pages_file_name(volume_id_);

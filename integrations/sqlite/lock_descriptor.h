@@ -27,6 +27,7 @@ inline constexpr off_t kFirstLivenessOffset = off_t{4} << 32;
 //
 // The application may close the descriptor. A mapping of the file then keeps the locks, which
 // cannot be changed any more: every method throws until unlock_all_bytes() opens the file again.
+// On overlayfs the mapping refers to the underlying file, so the locks are lost.
 class LockDescriptor {
  public:
   LockDescriptor(ThreadHandle handle, std::uint32_t volume_id);
@@ -47,7 +48,7 @@ class LockDescriptor {
   void verify_descriptor();
 
   // Throws if the server has since started with a copy of the file, which new connections would
-  // lock.
+  // lock, or if the locks are lost.
   void require_current_file();
 
   // False before the first use in this process.
@@ -72,6 +73,7 @@ class LockDescriptor {
   FileDescriptor descriptor_;
   void* mapping_ = nullptr;  // Refers to the same open file description, and is not inherited.
   off_t marker_offset_ = 0;  // The file offset of that description, which nothing else uses.
+  bool is_on_overlayfs_ = false;
   bool may_have_locks_ = false;
   struct stat directory_status_ {};
   struct stat file_status_ {};

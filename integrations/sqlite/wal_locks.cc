@@ -38,7 +38,21 @@ WalLocks::WalLocks(WalLockTable& table, LockDescriptor& descriptor)
 }
 
 WalLocks::~WalLocks() {
-  if (descriptor_.is_open()) connection_->store(0);  // After fork() it belongs to the parent.
+  // After fork() it belongs to the parent.
+  if (descriptor_.is_open() && connection_->load() >> SQLITE_SHM_NLOCK == id_)
+    connection_->store(0);
+}
+
+void WalLocks::record_write_lock(int index) {
+  if (table_.exclusive_owner_ids[index].load() != id_) table_.late_release_count.fetch_add(1);
+  late_release_count_ = table_.late_release_count.load();
+}
+
+void WalLocks::require_sole_writer() const {
+  if (late_release_count_ == table_.late_release_count.load()) return;
+  throw SqliteError(
+      SQLITE_IOERR_WRITE,
+      "a connection whose descriptor was closed has changed the WAL index; repeat the transaction");
 }
 
 bool WalLocks::is_alive(std::uint64_t connection_id) {
@@ -79,7 +93,8 @@ bool WalLocks::acquire_exclusive_lock(int index) {
 }
 
 void WalLocks::release_lock(int index) {
-  connection_->store_release(connection_->load() & ~get_lock_bit(index));
+  if (const std::uint64_t value = connection_->load(); value >> SQLITE_SHM_NLOCK == id_)
+    connection_->store_release(value & ~get_lock_bit(index));
   if (table_.exclusive_owner_ids[index].load() == id_) table_.exclusive_owner_ids[index].store(0);
 }
 

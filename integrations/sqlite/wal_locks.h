@@ -18,6 +18,7 @@ struct WalLockTable {
 
   Atomic<std::uint64_t> last_connection_id;  // Ids are never reused.
   Atomic<std::uint32_t> used_connection_count;
+  Atomic<std::uint32_t> late_release_count;  // Of write locks that were already removed.
   // The connection that holds or requests each exclusive lock, or 0. It stores this and then loads
   // `connections`; a shared request does the reverse. At least one observes the other.
   alignas(64) std::array<Atomic<std::uint64_t>, SQLITE_SHM_NLOCK> exclusive_owner_ids;
@@ -39,6 +40,12 @@ class WalLocks {
   [[nodiscard]] bool change_locks(int first_index, int lock_count, int flags);
   [[nodiscard]] bool has_live_exclusive_owner(int index);
 
+  // A connection that has lost its file locks counts as dead, but its rollback still erases the
+  // current writer's entries of the index. Call the first after taking and before releasing the
+  // write lock. The second throws if another connection has since released it too.
+  void record_write_lock(int index);
+  void require_sole_writer() const;
+
  private:
   [[nodiscard]] bool is_alive(std::uint64_t connection_id);
   // Frees `connection` if `observed`, a value of it, names a dead connection. Returns true then.
@@ -50,6 +57,7 @@ class WalLocks {
   WalLockTable& table_;
   LockDescriptor& descriptor_;
   std::uint64_t id_;
+  std::uint32_t late_release_count_ = 0;
   WalLockTable::Connection* connection_ = nullptr;
 };
 

@@ -57,14 +57,10 @@ bool may_have_orphaned_writes(const SharedState& shared) {
   });
 }
 
-Status check_requests_are_decided(const SharedState& shared, FenceScope scope) {
+Status check_requests_are_decided(const SharedState& shared) {
   if (!may_have_undecided_requests(shared)) return {};
   for (const Channel& channel : shared.channels.first(shared.header->used_channel_count.load())) {
-    if (has_undecided_request(shared, channel) &&
-        (scope == FenceScope::kAllRequests ||
-         may_have_orphaned_requests(shared, shared.slots[channel.owner_slot_index.load()]))) {
-      return make_undecided_request_error();
-    }
+    if (has_undecided_request(shared, channel)) return make_undecided_request_error();
   }
   return {};
 }

@@ -35,10 +35,8 @@ class WriteFence {
 // done.
 [[nodiscard]] bool may_have_orphaned_writes(const SharedState& shared);
 
-enum class FenceScope : std::uint8_t { kAllRequests, kOrphanedRequests };
-
 // Call it once a client's fence is complete. Fails if a request can still take effect.
-Status check_requests_are_decided(const SharedState& shared, FenceScope scope);
+Status check_requests_are_decided(const SharedState& shared);
 
 // Forces a checkpoint of every write completed so far. It is done once
 // LogState::checkpointed_lsn reaches the returned LSN, and has failed if

@@ -403,11 +403,11 @@ Status Attachment::prefetch_pages(PageKey first_key, std::size_t page_count) {
   return {};
 }
 
-Status Attachment::wait_for_writes(FenceScope scope) {
+Status Attachment::wait_for_writes() {
   PAGEPOOL_TRY(get_live_session());
   PAGEPOOL_TRY(wait_for_fence(*session_, target_.call_limit));
   PAGEPOOL_TRY(get_live_session());
-  return check_requests_are_decided(session_->get_shared_state(), scope);
+  return check_requests_are_decided(session_->get_shared_state());
 }
 
 Status Attachment::wait_for_commits() {

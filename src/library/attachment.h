@@ -53,7 +53,7 @@ class Attachment {
   Status prefetch_pages(PageKey first_key, std::size_t page_count);
 
   // Waits for the writes that any process has submitted.
-  Status wait_for_writes(FenceScope scope);
+  Status wait_for_writes();
 
   Status set_commit_mode(bool defers_commits);
   // Waits until everything that the handle has written or read is committed.

@@ -111,9 +111,8 @@ int api::check_progress(pagepool_handle* handle, const pagepool_progress* progre
 }
 
 int api::wait_for_writes(pagepool_handle* handle) {
-  return call_attachment(handle, [](Attachment& attachment) {
-    return attachment.wait_for_writes(FenceScope::kAllRequests);
-  });
+  return call_attachment(handle,
+                         [](Attachment& attachment) { return attachment.wait_for_writes(); });
 }
 
 int api::wait_for_orphaned_writes(pagepool_handle* handle) {
@@ -121,8 +120,8 @@ int api::wait_for_orphaned_writes(pagepool_handle* handle) {
     PAGEPOOL_ASSIGN(const Session* const session, attachment.get_live_session());
     // A living holder also releases its lock after a write with an unknown outcome.
     if (!may_have_orphaned_writes(session->get_shared_state()))
-      return check_requests_are_decided(session->get_shared_state(), FenceScope::kAllRequests);
-    return attachment.wait_for_writes(FenceScope::kAllRequests);
+      return check_requests_are_decided(session->get_shared_state());
+    return attachment.wait_for_writes();
   });
 }
 

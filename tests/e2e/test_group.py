@@ -14,7 +14,7 @@ import redis.retry
 
 from e2e.local_fleet import start_fleet
 from e2e.test_fleet_tls import create_certificate
-from harness.binaries import query_json
+from harness.binaries import REPOSITORY_DIRECTORY, query_json
 from harness.etcd import Etcd
 from harness.group import (
     GROUP_NAME,
@@ -75,12 +75,11 @@ def test_connection_that_expects_the_primary_is_closed_after_a_promotion(start_g
     assert not any(standby.execute_command("GET", "main:1"))
 
 
-@pytest.mark.skipif("IOREDIS_PATH" not in os.environ, reason="see docs/testing.md")
 def test_ioredis_follows_a_promotion_and_a_failover(start_group):
     group = start_group()
     command = ["node", Path(__file__).with_name("sentinel_client.js")]
     command += [str(port) for _, port in group.addresses]
-    environment = os.environ | {"NODE_PATH": os.environ["IOREDIS_PATH"]}
+    environment = os.environ | {"NODE_PATH": REPOSITORY_DIRECTORY / ".tools/ioredis/node_modules"}
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen(command, env=environment, bufsize=0, **pipes) as client:
 

@@ -3,6 +3,7 @@
 import gc
 import os
 import sqlite3
+import subprocess
 import sys
 
 import pytest
@@ -25,6 +26,17 @@ def replace_all_descriptors(directory):
                 assert "lock:" not in information.read()
 
     return verify_descriptors
+
+
+@pytest.fixture
+def overlay_server(start_server, tmp_path_factory):
+    lower, upper, work, merged = (tmp_path_factory.mktemp("layer") for _ in range(4))
+    options = f"lowerdir={lower},upperdir={upper},workdir={work}"
+    subprocess.run(["mount", "-t", "overlay", "none", "-o", options, merged], check=True)
+    try:
+        yield start_server(data_dir=merged / "data")
+    finally:
+        subprocess.run(["umount", "--lazy", merged], check=True)
 
 
 def join_child(child):
@@ -66,9 +78,12 @@ def test_connection_without_a_lock_keeps_working(server, tmp_path):
 
 
 @pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+@pytest.mark.parametrize("server_fixture", ["server", "overlay_server"])
 def test_transaction_is_never_overwritten_after_its_descriptor_is_closed(
-    server, tmp_path, journal_mode
+    request, server_fixture, tmp_path, journal_mode
 ):
+    server = request.getfixturevalue(server_fixture)
+
     def try_statement(connection, statement):
         try:
             connection.execute(statement)
@@ -91,3 +106,21 @@ def test_transaction_is_never_overwritten_after_its_descriptor_is_closed(
         verify_descriptors()
 
     join_child(start_child(run_application))
+
+
+def test_late_rollback_fails_the_commit_that_it_has_damaged(overlay_server, tmp_path):
+    def run_application():
+        update = "PRAGMA cache_size = 2; BEGIN; UPDATE items SET revision = 1"
+        with open_database(overlay_server) as first, open_database(overlay_server) as second:
+            create_rows(first, 100)
+            first.executescript(update)
+            replace_all_descriptors(tmp_path)
+            second.executescript(update)
+            first.rollback()
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                second.commit()
+
+    with open_database(overlay_server) as reader:  # It keeps the WAL index.
+        reader.executescript("PRAGMA journal_mode = wal; PRAGMA user_version")
+        join_child(start_child(run_application))
+        assert get_revisions(reader) == {0: 100}

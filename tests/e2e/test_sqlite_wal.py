@@ -217,3 +217,16 @@ def test_commit_after_a_rollback_to_a_savepoint_survives_a_recovery(
     with open_database(server) as connection:
         assert get_revisions(connection, "items WHERE revision != 0") == {2: row_count, 3: 1}
         assert_integrity(connection)
+
+
+@pytest.mark.parametrize("locking_mode", ["normal", "exclusive"])
+def test_connection_that_leaves_wal_mode_sees_the_commits_of_others(
+    server, connection, locking_mode
+):
+    with open_database(server) as reader:
+        assert get_revisions(reader) == {0: 100}
+        connection.execute("UPDATE items SET revision = 1")
+        connection.close()
+        reader.execute(f"PRAGMA locking_mode = {locking_mode}")
+        assert query_value(reader, "PRAGMA journal_mode = delete") == "delete"
+        assert get_revisions(reader) == {1: 100}
