@@ -85,7 +85,10 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
     host.demand_window.add_sample(now, status.pool_bytes, settings_.shrink_delay);
   }
   host.demand_window.add_sample(now, host.demand.padded_bytes, settings_.shrink_delay);
-  if (was_resized) host.cooldown_end = now + settings_.cooldown;
+  if (was_resized) {
+    host.cooldown_end = now + settings_.cooldown;
+    host.unanswered_bytes = 0;
+  }
   if (is_under_pressure(status)) host.pressure_hold_end = now + settings_.pressure_hold;
   host.status = status;
   host.status_time = now;
@@ -157,6 +160,11 @@ Duration AutoscalePolicy::record_failure(std::size_t host_index, Duration retry_
       std::min(std::max({2 * host.backoff, settings_.cooldown, kMinBackoff}), kMaxBackoff);
   host.backoff_end = now + std::max(host.backoff, retry_after);
   return host.backoff_end - now;
+}
+
+void AutoscalePolicy::record_unknown_outcome(std::size_t host_index) {
+  Host& host = hosts_.at(host_index);
+  host.unanswered_bytes = std::max(host.unanswered_bytes, host.requested_bytes);
 }
 
 bool AutoscalePolicy::is_under_pressure(const HostStatus& status) const {
@@ -236,7 +244,7 @@ AutoscaleDecision AutoscalePolicy::follow_demand(const Host& host, TimePoint now
 std::uint64_t AutoscalePolicy::get_charged_bytes(const Host& host) const {
   if (!host.status) return *settings_.budget_bytes / hosts_.size();
   return std::max({host.status->pool_bytes, host.status->resize_target_bytes.value_or(0),
-                   host.requested_bytes});
+                   host.requested_bytes, host.unanswered_bytes});
 }
 
 // Unreachable and held hosts keep what they have. The others get their minimum, and divide the rest
@@ -267,6 +275,11 @@ AutoscaleDecision AutoscalePolicy::apply_budget(const Host& host, AutoscaleDecis
     if (proposal.target_bytes <= pool_bytes) return proposal;
     return {pool_bytes, "budget", "the sizes of the other pools are not known yet"};
   }
+  if (host.unanswered_bytes > pool_bytes && proposal.target_bytes >= pool_bytes &&
+      host.unanswered_bytes <= std::min(host.max_bytes, get_growth_limit(host, now))) {
+    return {host.unanswered_bytes, "budget",
+            "an unanswered grow to this size has reserved the memory, so it is repeated"};
+  }
   std::uint64_t charged_bytes = 0;
   for (const auto& [index, other] : hosts_) charged_bytes += get_charged_bytes(other);
   const std::uint64_t share_bytes = get_budget_share(host, now);
@@ -276,7 +289,8 @@ AutoscaleDecision AutoscalePolicy::apply_budget(const Host& host, AutoscaleDecis
   }
   // Other pools shrink before this one takes their memory.
   const std::uint64_t free_bytes = subtract_saturating(*settings_.budget_bytes, charged_bytes);
-  limit_bytes = std::min(limit_bytes, pool_bytes + round_down(free_bytes, kExtentSizeBytes));
+  limit_bytes = std::min(limit_bytes, std::max(pool_bytes, host.unanswered_bytes) +
+                                          round_down(free_bytes, kExtentSizeBytes));
   if (proposal.target_bytes <= limit_bytes) return proposal;
   return {limit_bytes, "budget",
           fmt::format("{}; the fleet uses {} of its {} budget, and this host's share is {}",

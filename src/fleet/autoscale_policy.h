@@ -62,6 +62,9 @@ class AutoscalePolicy {
   void record_commit(std::size_t host_index, TimePoint now);
   // Returns the time until the next attempt.
   Duration record_failure(std::size_t host_index, Duration retry_after, TimePoint now);
+  // Accompanies record_failure() if the request may still arrive. Its memory stays reserved until
+  // the generation changes, because only then does the host refuse it.
+  void record_unknown_outcome(std::size_t host_index);
 
  private:
   struct Host {
@@ -77,6 +80,8 @@ class AutoscalePolicy {
     DemandWindow demand_window;
     // The target of the latest request, which may have committed, until the next status.
     std::uint64_t requested_bytes = 0;
+    // The largest target of the unanswered requests that name the current generation.
+    std::uint64_t unanswered_bytes = 0;
     Duration backoff{};
     TimePoint cooldown_end;
     TimePoint backoff_end;

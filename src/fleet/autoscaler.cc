@@ -152,6 +152,8 @@ void Autoscaler::resize_host(Host& host, std::uint64_t generation, AutoscaleEven
     event.message =
         fmt::format("generation {} after {}", generation + 1, format_duration(now - start_time));
   } else {
+    if (reply.error().code == ErrorCode::kOutcomeUnknown)
+      policy_.record_unknown_outcome(host.policy_index);
     const ControlFailure failure = classify_control_error(reply.error());
     const Duration backoff = policy_.record_failure(host.policy_index, failure.retry_after, now);
     event.type = failure.outcome;

@@ -7,16 +7,24 @@ import threading
 
 from e2e.local_fleet import start_fleet
 from harness.binaries import query_json, run_cli
+from harness.forwarder import Forwarder
 from harness.pages import MIB
 from harness.processes import pause_processes, start_cli
 from harness.wait import wait_until
 
 # The memory of the machine that runs the tests must not affect the decisions.
-COMMON_OPTIONS = ["--interval=200ms", "--cooldown=200ms", "--pressure-threshold=1", "--json"]
+COMMON_OPTIONS = ["--interval=200ms", "--pressure-threshold=1", "--json"]
 
 
-def start_autoscaler(hosts_path, *options, memory_reserve="0"):
-    options = [*COMMON_OPTIONS, "--memory-reserve", memory_reserve, *options]
+def start_autoscaler(hosts_path, *options, memory_reserve="0", cooldown="200ms"):
+    options = [
+        *COMMON_OPTIONS,
+        "--memory-reserve",
+        memory_reserve,
+        "--cooldown",
+        cooldown,
+        *options,
+    ]
     return start_cli("fleet", "autoscale", "--hosts", hosts_path, *options)
 
 
@@ -73,6 +81,35 @@ def test_budget_moves_memory_from_an_idle_host_to_a_busy_one(tmp_path):
             assert wait_for_event(autoscaler, event="committed")["address"] == fleet.addresses[1]
             wait_for_event(autoscaler, event="hold", reason_code="budget", pool_bytes=128 * MIB)
             assert fleet.get_pool_sizes_mib() == [128, 64]
+
+
+def test_delayed_grow_keeps_its_part_of_the_budget(tmp_path):
+    with (
+        start_fleet(tmp_path, 2) as fleet,
+        Forwarder() as forwarder,
+    ):
+        forwarder.target_port = port = int(fleet.addresses[0].split(":")[1])
+        forwarder.blocked_bytes = b"POOL.RESIZE"
+        hosts_path = tmp_path / "forwarded_hosts.txt"
+        hosts_path.write_text(f"{forwarder.address}\n{fleet.addresses[1]}\n")
+        # The cooldown delays the grow's repetition beyond the end of the test.
+        options = ["--memory-budget=192M", "--duration=2m"]
+        with start_autoscaler(hosts_path, *options, cooldown="5m") as autoscaler:
+            with read_uniformly(fleet.connect_client(0), working_set_mib=100):
+                wait_until(lambda: forwarder.has_blocked, "the grow")
+            forwarder.target_port = None
+            wait_for_event(autoscaler, event="unknown")
+            hosts_path.write_text(f"{forwarder.address} hold\n{fleet.addresses[1]}\n")
+            forwarder.target_port = port
+            wait_for_event(autoscaler, reason_code="held")
+            with read_uniformly(fleet.connect_client(1), working_set_mib=100):
+                assert any(
+                    (event["event"], event["reason_code"]) == ("hold", "budget")
+                    or event["event"] == "committed"
+                    for event in map(json.loads, autoscaler.stdout)
+                )
+        fleet.connect_client(0).execute_command("POOL.RESIZE", "128MiB", "IFGENERATION", 1)
+        assert fleet.get_pool_sizes_mib() == [128, 64]
 
 
 def test_pressure_shrinks_a_host_while_another_is_paused(tmp_path):

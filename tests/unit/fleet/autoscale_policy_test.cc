@@ -280,6 +280,20 @@ TEST_F(AutoscalePolicyTest, ChargesAGrowWithUnknownOutcomeToTheBudget) {
   EXPECT_EQ(hosts_[1].pool_bytes, 5 * kGiB);
 }
 
+TEST_F(AutoscalePolicyTest, ReleasesTheReservationOfAGrowThatNeverArrives) {
+  settings_.budget_bytes = 16 * kGiB;
+  add_host(64 * kMiB, 20 * kGiB);
+  add_host(kGiB, 2 * kGiB);
+  scale_host(policy_, 1);
+  ASSERT_EQ(poll_host(policy_, 0).target_bytes, 11 * kGiB);
+  policy_.record_unknown_outcome(0);
+  policy_.record_failure(0, 0s, now_);
+  set_working_set(0, kMiB);
+  set_working_set(1, 100 * kGiB);
+  run_policy(1h);
+  EXPECT_GT(hosts_[1].pool_bytes, 15 * kGiB);
+}
+
 TEST_F(AutoscalePolicyTest, SecondCopyAddsNoResize) {
   add_host(kGiB, kGiB);
   AutoscalePolicy second_policy(settings_, 1);
