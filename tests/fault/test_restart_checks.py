@@ -152,3 +152,18 @@ def test_preflight_check_is_killed_at_its_timeout(create_server, tmp_path):
     install_binary(server, script_path)
     assert_restart_is_refused(server, "has not answered")
     wait_for_exit(int((tmp_path / "pid").read_text()))
+
+
+def test_added_workers_must_fit_beside_the_descriptors_of_the_clients(start_server, config_path):
+    config_path.write_text("workers = 2\n")
+    server = start_server(
+        config=config_path, workers=None, command_prefix=["prlimit", "--nofile=300"]
+    )
+    clients = [server.connect(socket_timeout=15) for _ in range(200)]
+    assert all(client.ping() for client in clients)
+    config_path.write_text("workers = 80\n")
+    with pytest.raises(redis.ResponseError, match=r"preflight_failed .*--workers 80"):
+        clients[0].execute_command("POOL.RESTART")
+    config_path.write_text("workers = 4\n")
+    restart_in_place(server)
+    assert all(client.ping() for client in clients)

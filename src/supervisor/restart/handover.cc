@@ -38,11 +38,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedListener, address, descript
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Passwords, full, control)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     Handover, version, release, start_token, witness_path, uses_hugetlb, layout_fingerprint,
-    has_attached_processes, listeners, tls_supervisor_descriptor, tls_proxy_descriptor,
-    log_descriptor, memory_holder_pid, restart_number, requested_restart_number, start_time_ns,
-    pause_time_ns, configured_worker_count, worker_count, client_id_epoch,
-    accepted_connection_count, buffer_descriptor, buffer_file_size_bytes, connections,
-    silent_descriptors, resize, was_primary, passwords, restart_lock_descriptor)
+    has_attached_processes, max_worker_count, listeners, tls_supervisor_descriptor,
+    tls_proxy_descriptor, log_descriptor, memory_holder_pid, restart_number,
+    requested_restart_number, start_time_ns, pause_time_ns, configured_worker_count, worker_count,
+    client_id_epoch, accepted_connection_count, buffer_descriptor, buffer_file_size_bytes,
+    connections, silent_descriptors, resize, was_primary, passwords, restart_lock_descriptor)
 
 std::vector<int> Handover::list_descriptors() const {
   std::vector<int> descriptors = silent_descriptors;

@@ -115,6 +115,8 @@ struct Handover {
   bool uses_hugetlb = false;
   std::uint32_t layout_fingerprint = 0;
   bool has_attached_processes = false;
+  // The largest --workers that fits the descriptor limit beside the clients, or the current one.
+  std::uint32_t max_worker_count = UINT32_MAX;
   std::vector<SavedListener> listeners;
 
   int tls_supervisor_descriptor = -1;

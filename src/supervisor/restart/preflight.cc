@@ -113,6 +113,12 @@ Status check_successor_options(const ServerOptions& options, const Handover& han
         "processes; install that with it");
   }
   PAGEPOOL_TRY(raise_resource_limits(options.worker_count));
+  if (options.worker_count > handover.max_worker_count) {
+    return make_error(
+        ErrorCode::kResourceExhausted,
+        "--workers {} exceeds the descriptor limit beside the current clients; use at most {}",
+        options.worker_count, handover.max_worker_count);
+  }
   PAGEPOOL_TRY(create_io_engine(options.config.io_backend, /*queue_depth=*/1));
   PAGEPOOL_ASSIGN(const Manifest manifest, check_storage(options.instance, handover));
   PAGEPOOL_TRY(check_member_directory(options.instance, options.group));

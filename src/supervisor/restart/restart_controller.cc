@@ -274,6 +274,8 @@ Handover RestartController::describe_instance() const {
           .uses_hugetlb = shared_.get_config().pool_backing == PageBacking::kHugetlb,
           .layout_fingerprint = get_layout_fingerprint(),
           .has_attached_processes = std::ranges::any_of(shared_.get_used_slots(), is_attached_slot),
+          .max_worker_count =
+              std::max<std::uint32_t>(acceptor_.get_max_worker_count(), options_.worker_count),
           .listeners = listeners_.open_listeners,
           .tls_supervisor_descriptor = listeners_.tls_proxy_sockets.local_end.get(),
           .tls_proxy_descriptor = listeners_.tls_proxy_sockets.remote_end.get()};
