@@ -34,6 +34,7 @@ StallMonitor::StallMonitor(const RunningInstance& instance, Waker& waker,
       processes_(processes),
       router_(router),
       handles_(handles),
+      has_tls_peers_(shared_.get_config().is_group_member && !instance.group.peer_ca_path.empty()),
       watchdog_(shared_.get_config().stall_timeout,
                 [this](std::uint32_t index) { return sample_thread(get_thread_id(index)); }) {}
 
@@ -90,9 +91,11 @@ void StallMonitor::observe_auxiliaries() {
   for (std::uint32_t index = 0; index < kFirstSlotIndex; ++index) {
     const int pid = server_.auxiliary_processes[index].pid.load();
     if (const ServerProcesses::Child* child = processes_.find_child(pid)) {
+      const bool delays_leases =
+          child->is_stopped && has_tls_peers_ && child->name == kTlsProxyName;
       observations_.push_back({index, static_cast<std::uint32_t>(pid), child->continue_count,
                                ProcessKind::kAuxiliary, /*has_work=*/child->is_stopped,
-                               /*delays_requests=*/false, child->is_stopped});
+                               delays_leases, child->is_stopped});
     }
   }
 }

@@ -36,6 +36,7 @@ struct StallPolicy {
   // Both apply while a request waits for it.
   bool is_killed_early_if_stopped = false;
   bool is_killed_early_if_sleeping = false;
+  Duration early_kill_delay{};
   bool may_queue_for_page_faults = true;
   bool keeps_work_until_progress = true;
 };
@@ -59,8 +60,11 @@ struct StallPolicy {
       {.is_service = true, .is_killed_early_if_stopped = true},
       // kAttached: it belongs to the user, so only a resize that is still waiting justifies a kill.
       {.min_timeout = kAttachedStallTimeout, .keeps_work_until_progress = false},
-      // kAuxiliary
-      {.min_timeout = kAttachedStallTimeout},
+      // kAuxiliary: a kill of the tls_proxy closes connections, but must precede the end of a
+      // lease.
+      {.min_timeout = kAttachedStallTimeout,
+       .is_killed_early_if_stopped = true,
+       .early_kill_delay = std::chrono::milliseconds(150)},
   });
   return kPolicies.at(static_cast<std::size_t>(kind));
 }

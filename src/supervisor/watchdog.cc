@@ -152,15 +152,15 @@ bool Watchdog::probe_process(const ProcessObservation& process, History& history
   }
   history.delay_begin = history.delay_begin.value_or(clock_);
   const Duration delay = clock_ - *history.delay_begin;
-  const Duration timeout =
-      kEarlyTimeout + std::max(stall_timeout_ - kUsualStallTimeout, Duration::zero());
+  const StallPolicy policy = get_stall_policy(process.kind);
+  const Duration timeout = kEarlyTimeout + policy.early_kill_delay +
+                           std::max(stall_timeout_ - kUsualStallTimeout, Duration::zero());
   // The kernel reports no freezer and no debugger, so any number of others may be paused too.
   const Duration kill_begin =
       std::max(early_kill_begin_, process.is_stopped ? Duration::zero() : resumption_end_);
   if (delay < timeout - kProbeInterval ||
       clock_ < std::max(history.next_probe_time, kill_begin - kProbeInterval))
     return false;
-  const StallPolicy policy = get_stall_policy(process.kind);
   if (!policy.is_service && !process.is_stopped && !history.probed_cpu_time && --probe_budget_ < 0)
     return false;
 

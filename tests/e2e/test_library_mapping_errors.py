@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import MIB, PAGE_SIZE_BYTES, split_batches
 from harness.seccomp import refuse_system_calls
 from library.binding import Batch, Code, Handle, get_last_error, make_page
@@ -93,3 +94,23 @@ def test_calls_succeed_or_fail_without_effect(start_server, restrict_process, ex
     child.join()
     assert child.exitcode == 0
     assert server.get_status()["read_error_count"] == 0
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a write needs the whole pool mapped"
+)
+def test_grow_fails_no_write_of_a_process_that_cannot_map_it(start_server):
+    server = start_server(pool_size="64MiB", workers=1)
+
+    def write_after_a_grow():
+        with Handle(server.socket_path) as handle:
+            server.resize_pool("1088MiB")
+            refuse_mapping_calls()
+            is_refused = handle.try_write(0, 1) == Code.RESOURCE_EXHAUSTED
+            os._exit(errno.ENOMEM if is_refused else 0)
+
+    child = start_child(write_after_a_grow)
+    child.join()
+    assert child.exitcode in (0, errno.ENOMEM)
+    with mark_bug_assertion():
+        assert child.exitcode == 0

@@ -6,6 +6,8 @@ import subprocess
 import pytest
 
 from fault.test_deferred_commit import stall_log
+from harness.group import Group
+from harness.pages import write_pages
 from harness.server import send_signal
 from harness.server_log import wait_for_log
 from library.binding import Handle
@@ -44,3 +46,21 @@ def test_stop_reports_deferred_writes_that_the_log_has_rejected(file_system, sta
     server.process.terminate()
     assert server.process.wait(90) == 1
     assert "deferred writes may be lost" in server.read_log()
+
+
+def test_standby_takes_over_while_a_stop_waits_for_deferred_writes(
+    start_group, create_member, file_system
+):
+    healthy = start_group(copies=2)
+    member = create_member(wal_dir=file_system.mount_directory / "log").start()
+    group = Group([*healthy.members, member])
+    group.wait_until_in_sync()
+    member.run_cli("promote")
+    group.wait_until_in_sync()
+    rule = stall_log(file_system)
+    try:
+        write_deferred_pages(member)
+        member.process.terminate()
+        write_pages(healthy.wait_for_primary().connect(), [100])
+    finally:
+        rule.remove()

@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import socket
+import ssl
 import termios
 import time
 
@@ -16,6 +17,7 @@ from harness.failpoints import Action
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import ZERO_PAGE, make_page, read_write_ids, write_pages
 from harness.processes import pause_processes
+from harness.restarts import restart_in_place
 from harness.wait import wait_until
 
 PAGE = make_page(0, 1)
@@ -23,7 +25,10 @@ WRITE = ("SET", "main:0", PAGE)
 TRANSACTION = [("MULTI",), WRITE, ("EXEC",)]
 TCP_REPAIR = 19
 
-pytestmark = pytest.mark.parametrize("transport", ["tcp", "tls"])
+
+@pytest.fixture(params=["tcp", "tls"])
+def transport(request):
+    return request.param
 
 
 @pytest.fixture
@@ -55,6 +60,7 @@ def count_unacknowledged_bytes(connection):
 
 def close_without_fin(connection):
     """The server learns of this close only by the reset that answers its next segment."""
+    wait_until(lambda: count_unacknowledged_bytes(connection) == 0)
     try:
         connection.socket.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
     except PermissionError:
@@ -74,6 +80,8 @@ def test_request_that_arrives_with_its_close_undoes_nothing(server, client, tran
                 client.execute_command(*commands[0])
                 client.execute_command("VOLUME.RESIZE", "main", "1MiB")
             write_pages(client, [0], 2)
+            if commands == TRANSACTION and transport == "tcp":
+                restart_in_place(server)
             with pause_processes(server.get_pids("worker")):
                 connection.send_commands(*commands)
                 connection.close()
@@ -87,9 +95,18 @@ def test_first_copy_of_a_retried_write_is_dropped_if_its_close_is_lost(server, c
         write_pages(client, [0], 2)
         with pause_processes(server.get_pids("worker")):
             connection.send_commands(WRITE)
-            wait_until(lambda: count_unacknowledged_bytes(connection) == 0)
             close_without_fin(connection)
     assert read_write_ids(client, [0]) == [2]
+
+
+def test_first_copy_is_dropped_before_the_write_after_its_retry_is_visible(server, client):
+    with open_connection(server, "tcp") as connection:
+        version = client.execute_command("PAGE.SET", "main:0", PAGE)
+        time.sleep(0.25)
+        with pause_processes(server.get_pids("worker")):
+            connection.send_commands(WRITE)
+            close_without_fin(connection)
+    assert client.execute_command("PAGE.GET", "main:0") == [PAGE, version]
 
 
 def test_first_copy_of_a_retried_write_is_refused_after_a_half_close(server, client, transport):
@@ -149,3 +166,16 @@ def test_client_may_pause_within_the_replies_after_a_half_close(server, transpor
         time.sleep(5.5 if transport == "tls" else 0)
         for connection, page_count in zip(connections, page_counts, strict=True):
             assert connection.read_reply() == [ZERO_PAGE] * page_count
+
+
+def test_client_that_closes_within_a_reply_loses_its_connection(server, transport):
+    with (
+        open_connection(server, transport) as connection,
+        pause_processes(server.get_pids("worker")),
+    ):
+        connection.send_commands(("PAGE.SCAN", "main", 0, 1024))
+        connection.socket.setblocking(False)
+        if transport == "tls":
+            with pytest.raises(ssl.SSLWantReadError):
+                connection.socket.unwrap()  # Sends close_notify.
+        connection.close()

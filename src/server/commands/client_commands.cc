@@ -162,7 +162,10 @@ Result<ClientName> parse_client_name(std::string_view text) {
 
 CommandResult run_client(Request& request) {
   const std::string_view subcommand = request.arguments[1];
-  if (matches_keyword(subcommand, "ID")) return request.write_integer(get_client_id(request));
+  if (matches_keyword(subcommand, "ID")) {
+    record_fence_epoch(request);
+    return request.write_integer(get_client_id(request));
+  }
   if (const bool is_kill = matches_keyword(subcommand, "KILL");
       is_kill || matches_keyword(subcommand, "LIST")) {
     if (request.state.access_level != AccessLevel::kFull) {
@@ -184,6 +187,7 @@ CommandResult run_client(Request& request) {
   if (matches_keyword(subcommand, "SETNAME") && request.arguments.size() == 3) {
     PAGEPOOL_ASSIGN(const ClientName name, parse_client_name(request.arguments[2]));
     request.get_record().name.store(name);
+    record_fence_epoch(request);
     return request.write_ok();
   }
   return make_error(

@@ -111,6 +111,8 @@ CommandResult run_info(Request& request);
 [[nodiscard]] bool requires_lease(const ServerCommand& command, const Request& request);
 // Runs or queues `command`. Its answer becomes READONLY unless the member has served throughout.
 CommandResult run_with_lease(const ServerCommand& command, Request& request, bool is_queued);
+// Call it when a connection gets a name or learns its id.
+void record_fence_epoch(Request& request);
 
 // group_commands.cc
 CommandResult run_role(Request& request);

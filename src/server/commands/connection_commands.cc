@@ -98,7 +98,10 @@ CommandResult run_hello(Request& request) {
   if (request.state.access_level == AccessLevel::kNone) {
     return request.write_error_line("NOAUTH send AUTH first, or use the AUTH option of HELLO");
   }
-  if (name) request.get_record().name.store(*name);
+  if (name) {
+    request.get_record().name.store(*name);
+    record_fence_epoch(request);
+  }
   if (has_version) request.state.uses_resp3 = arguments[1] == "3";
   return write_server_description(request);
 }

@@ -120,16 +120,21 @@ Result<bool> check_contended_request(const Request& request, char reply_type, bo
     }
     late.is_waiting = now < late.close_deadline;
   }
-  const bool needs_confirmation = request.state.sent_reply_type != 0 ||
-                                  (has_input_ended ? !late.is_half_close_confirmed : is_duplicate);
+  // If the pages have these bytes already, the write that follows a retry may be in flight.
+  const bool may_be_retried = is_duplicate || (is_search_due && !search_result.has_value() &&
+                                               late.close_deadline != TimePoint());
+  const bool needs_confirmation =
+      request.state.sent_reply_type != 0 ||
+      (has_input_ended ? !late.is_half_close_confirmed : may_be_retried);
   if (!late.is_waiting && needs_confirmation) {
     PAGEPOOL_ASSIGN(const bool is_open, confirm_open_peer(request, reply_type));
     late.is_waiting = !is_open;
     late.is_half_close_confirmed = is_open && has_input_ended;
   }
-  if (search_result.has_value() && !late.is_waiting)
-    late.next_search_time = now + kMinRetransmissionTimeout;
-  return !late.is_waiting;
+  if (late.is_waiting) return false;
+  late.close_deadline = {};
+  if (search_result.has_value()) late.next_search_time = now + kMinRetransmissionTimeout;
+  return true;
 }
 
 }  // namespace

@@ -32,7 +32,30 @@ CommandResult reject_request(Request& request) {
                     snapshot.has_serving_primary ? snapshot.primary_address.get_text() : "unknown");
 }
 
+// Its client may have fenced it on another primary, whose CLIENT KILL cannot reach this member.
+bool has_outlived_other_primary(Request& request) {
+  if (request.state.fence_epoch == 0) return false;
+  record_fence_epoch(request);
+  return !request.environment.shared.header->stream.has_lock_epoch(request.state.fence_epoch);
+}
+
+CommandResult close_outdated_connection(Request& request) {
+  request.state.is_closing = true;
+  if (request.state.expects_primary) return CommandStatus::kComplete;
+  return make_error(ErrorCode::kReadOnly,
+                    "another member has been the primary since this connection was identified, so "
+                    "it may have been fenced there; the request had no effect; connect again");
+}
+
 }  // namespace
+
+void record_fence_epoch(Request& request) {
+  const ControlHeader& header = *request.environment.shared.header;
+  std::uint64_t& epoch = request.state.fence_epoch;
+  if (epoch != 0 && epoch != kUnknownFenceEpoch) return;
+  epoch =
+      header.group.serving_term.load() != 0 ? header.stream.load_lock_epoch() : kUnknownFenceEpoch;
+}
 
 bool requires_lease(const ServerCommand& command, const Request& request) {
   if (command.run == run_exec) return request.state.transaction.phase == TransactionPhase::kQueuing;
@@ -55,6 +78,8 @@ CommandResult run_with_lease(const ServerCommand& command, Request& request, boo
     state.lease_term = group.serving_term.load();
     const bool may_start = is_read ? state.lease_term != 0 : group.holds_lease(state.lease_term);
     if (!may_start && !(is_read && state.request.step_index != 0)) return reject_request(request);
+    if (state.request.step_index == 0 && has_outlived_other_primary(request))
+      return close_outdated_connection(request);
   }
 
   const ConnectionState initial_state = state;

@@ -80,6 +80,7 @@ struct SavedConnection {
   bool is_closing = false;
   std::uint8_t sent_reply_type = 0;
   Lsn idle_lsn = kAnyVersion;
+  std::uint64_t fence_epoch = 0;
   SavedBytes input;
   SavedBytes output;
   std::uint64_t step_index = 0;  // These two are those of RequestState.

@@ -142,6 +142,7 @@ SavedConnection save_connection(const RunningInstance& instance, ChannelIndex in
       .is_closing = state.is_closing,
       .sent_reply_type = static_cast<std::uint8_t>(state.sent_reply_type),
       .idle_lsn = record.idle_lsn.load(),
+      .fence_epoch = state.fence_epoch,
       .input =
           locate_bytes(table, input.subspan(state.input_begin - state.transaction.queued_bytes)),
       .output =
@@ -182,6 +183,9 @@ void restore_connection(const RunningInstance& instance, ChannelIndex index,
       .input_begin = saved.transaction.queued_bytes,
       .input_end = saved.input.size_bytes,
       .output_end = saved.output.size_bytes,
+      // Release 0.4.0 saves none.
+      .fence_epoch =
+          saved.fence_epoch == 0 && !saved.name.empty() ? kUnknownFenceEpoch : saved.fence_epoch,
       .request = {.step_index = saved.step_index, .operand = saved.operand},
       .transaction = restore_transaction(instance.shared, channel, saved.transaction),
       .access_level = saved.access_level,
