@@ -351,9 +351,12 @@ void Attachment::wait_for_completion(TimePoint deadline) {
   target_.call_limit.is_asynchronous = true;
   if (poll_descriptor_ && session_) session_->drain_wake_pipe();
   revoke_lost_results();
-  wait_for_requests(
-      [this] { return requests_.has_completions() || requests_.get_request_count() == 0; },
-      deadline);
+  const auto can_return = [this] {
+    // A log failure may have discarded a version since its request completed.
+    if (session_ && session_->has_lost_dependencies()) revoke_lost_results();
+    return requests_.has_completions() || requests_.get_request_count() == 0;
+  };
+  wait_for_requests(can_return, deadline);
 }
 
 Result<const std::byte*> Attachment::pin_page(VolumeId volume_id, std::uint64_t page_number,

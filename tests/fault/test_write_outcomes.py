@@ -1,5 +1,6 @@
 """A library write that is in flight at a crash learns its outcome."""
 
+import errno
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -115,3 +116,21 @@ def test_write_is_unknown_at_once_if_the_start_cannot_report_it(start_server):
         (server.data_directory / "segment").unlink()
         server.start()
         assert handle.poll_completions(-1) == {7: Code.OUTCOME_UNKNOWN}
+
+
+def test_log_failure_reaches_a_completion_that_was_not_polled(file_system, start_server):
+    server = start_server(
+        data_dir=file_system.mount_directory / "data", failpoints=True, stall_timeout="1h"
+    )
+    with Handle(server.socket_path) as handle:
+        handle.call_function("set_commit_mode", 1)
+        stop = server.failpoints.arm("wal_writer.after_record", Action.STOP, count=10**6)
+        _batch = handle.submit_request(Operation.WRITE, [1], 1)
+        wait_until(lambda: stop.fire_count != 0, "the batch")
+        handle.call_function("prefetch_pages", handle.volume_id, 1, 1)  # It collects results.
+        file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+        stop.action = Action.DISARMED
+        signal_role(server, "wal_writer", signal.SIGKILL)
+        wait_until(lambda: server.get_status()["write_error"], "the log failure")
+        assert not any(server.execute_command("GET", "main:1"))
+        assert handle.poll_completions(-1) == {0: Code.OUTCOME_UNKNOWN}
