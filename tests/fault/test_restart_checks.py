@@ -1,5 +1,6 @@
 """A restart is refused exactly if the next start could not serve, and then changes nothing."""
 
+import errno
 import json
 import time
 
@@ -167,3 +168,15 @@ def test_added_workers_must_fit_beside_the_descriptors_of_the_clients(start_serv
     config_path.write_text("workers = 4\n")
     restart_in_place(server)
     assert all(client.ping() for client in clients)
+
+
+def test_failing_checkpoints_refuse_the_restart(file_system, start_server, tmp_path):
+    server = start_server(data_dir=file_system.mount_directory / "data", wal_dir=tmp_path / "log")
+    write_pages(server.connect(), [0])
+    rule = file_system.add_rule("write", "*", "fail", errno.EIO, count=None)
+    with pytest.raises(redis.ResponseError):
+        server.execute_command("POOL.CHECKPOINT")
+    with pytest.raises(redis.ResponseError, match="REFUSED reason_code=storage_fault"):
+        server.execute_command("POOL.RESTART")
+    assert read_write_ids(server.connect(), [0]) == [1]
+    rule.remove()

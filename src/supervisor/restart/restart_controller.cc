@@ -153,7 +153,10 @@ bool RestartController::is_coordinator_held() {
 // The preflight check comes last, so that little time passes between it and the execution.
 Result<bool> RestartController::check_preconditions() {
   const LogState& log = shared_.header->log;
-  if (log.files.stops_writes() || log.write_errno.load() != 0) {
+  // A start needs no free disk space.
+  const int checkpoint_errno = log.checkpoint_errno.load();
+  if (log.files.stops_writes() || log.write_errno.load() != 0 ||
+      (checkpoint_errno != 0 && !is_full_disk_errno(checkpoint_errno))) {
     return make_error(
         ErrorCode::kIo,
         "storage_fault writes are failing, so a start would fail too; see 'pagepool status'");
