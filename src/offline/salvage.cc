@@ -28,6 +28,7 @@
 #include "storage/group_file.h"
 #include "storage/log_file.h"
 #include "storage/private_version_table.h"
+#include "storage/repeated_reads.h"
 #include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
