@@ -1,4 +1,4 @@
-# A forced promotion breaks the roll-forward (partly fixed)
+# A forced promotion broke the roll-forward
 
 Found by an independent test of the fixes for groups.
 
@@ -16,11 +16,11 @@ ones.
 
 The intact chain from the backup's LSN is kept, however old it is.
 
-Still open: the restore needs `--allow-stale-pages`, because a member's copy leaves the same trace in the log and does lose
-writes. The log also continues at another position of the ring, so it can overwrite those batches early. Take a backup after a
-forced promotion.
+A member with every write skips no LSNs. Otherwise the first batch after the skip has the log's previous end as its
+`durable_lsn`, which tells it from the gap of a copy. The log continues at the same position of the ring, so it overwrites
+nothing early. For that the promotion waits up to 1 s per 4 GiB of log, during its checkpoint; if that exceeds 5 s, it takes
+another position. After a crash just before that batch, or if earlier batches are overwritten, the restore reports a gap.
 
 ## Test
 
-`test_restore_applies_the_writes_around_a_forced_promotion` in `tests/fault/test_salvage_faults.py`; its default case is an
-expected failure.
+`test_restore_applies_the_writes_around_a_forced_promotion` in `tests/fault/test_salvage_faults.py`.

@@ -73,6 +73,8 @@ struct alignas(64) StreamState {
   // Once everything is checkpointed, the checkpointer moves the log's tail here, beyond its head.
   // The wal_writer then moves all LogPositions there too.
   alignas(64) Atomic<Lsn> restart_lsn;
+  // Stored before it: the log's previous end if no page changes in between, and otherwise 0.
+  Atomic<Lsn> restart_origin_lsn;
   // Checkpoints must close the files of this volume, unless it is 0.
   Atomic<VolumeId> excluded_volume_id;
   // The wal_writer adds the page table nodes of that many keys, and then stores 0.

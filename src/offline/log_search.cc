@@ -19,6 +19,14 @@ bool continues_chain(const DecodedBatch& previous, const BatchHeader& header) {
          (header.previous_checksum == 0 && header.epoch > previous.header.epoch);
 }
 
+// Returns where the previous batch ends. Only the empty batch that follows the LSNs skipped by a
+// forced promotion is a lap or more beyond its durable_lsn.
+Lsn get_predecessor_end_lsn(const BatchHeader& header, std::uint64_t block_count) {
+  const bool follows_skip = header.pages.empty() && header.durable_lsn != 0 &&
+                            header.lsn - header.durable_lsn >= block_count;
+  return follows_skip ? header.durable_lsn : header.lsn;
+}
+
 // Removes the batches that a recovery discarded: a later epoch has begun below their end.
 void remove_superseded_batches(const InstanceRecord& instance, std::vector<DecodedBatch>& batches) {
   // By epoch, the lowest known LSN of that epoch or a later one.
@@ -101,7 +109,8 @@ class LogSearch {
   [[nodiscard]] Lsn find_chain_end(std::span<const DecodedBatch> batches, LsnRange range) const {
     std::map<Lsn, const DecodedBatch*> batches_by_lsn;
     for (const DecodedBatch& batch : batches) {
-      if (batch.header.lsn < range.end_lsn) batches_by_lsn[batch.header.lsn] = &batch;
+      if (batch.header.lsn < range.end_lsn)
+        batches_by_lsn[get_predecessor_end_lsn(batch.header, block_count_)] = &batch;
     }
     Lsn lsn = range.first_lsn;
     for (const DecodedBatch* previous = nullptr; batches_by_lsn.contains(lsn);) {
@@ -110,7 +119,7 @@ class LogSearch {
           get_batch_block_count(header.pages.size(), ring_.instance.page_size_bytes) *
           kBlockSizeBytes);
       if ((previous != nullptr && !continues_chain(*previous, header)) ||
-          !ring_.file->read_at(ring_.get_offset_bytes(lsn), blocks.get_bytes()) ||
+          !ring_.file->read_at(ring_.get_offset_bytes(header.lsn), blocks.get_bytes()) ||
           !ring_.has_intact_images(header, blocks.get_bytes())) {
         break;
       }
@@ -200,7 +209,8 @@ LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
       std::ignore = ring.verify_stored_images(header);
     if (is_adoption_batch(batches, batch_index)) log.adoption_lsns.push_back(header.lsn);
     if (header.volume_record) log.volume_records.emplace(header.lsn, *header.volume_record);
-    if (header.lsn > log.end_lsn) log.gaps.push_back({log.end_lsn, header.lsn});
+    if (header.lsn > log.end_lsn && get_predecessor_end_lsn(header, block_count) != log.end_lsn)
+      log.gaps.push_back({log.end_lsn, header.lsn});
     log.end_lsn = header.next_lsn;
     for (std::size_t index = 0; index < header.pages.size(); ++index) {
       const Lsn lsn = get_image_lsn(header, index, ring.instance.page_size_bytes);

@@ -70,6 +70,7 @@ Result<bool> LogReset::advance() {
   if (header.log.checkpointed_lsn.load() < end_lsn) {
     header.log.requested_checkpoint_lsn.store_maximum(end_lsn);
   } else if (end_lsn < order_.first_lsn) {
+    header.stream.restart_origin_lsn.store(0);
     header.stream.restart_lsn.store(order_.first_lsn);
   } else {
     TermHistory history = context_.log.get_history();

@@ -131,12 +131,22 @@ void PrimaryStream::begin_term() {
 }
 
 // Returns an LSN above every version that the members lost in a forced promotion can have assigned.
-Lsn PrimaryStream::choose_forced_lsn() const {
+Lsn PrimaryStream::choose_forced_lsn() {
   const Lsn end_lsn = context_.log.get_end_lsn();
   const Result<std::uint64_t> tick = choose_counter_bound(
       {.lsn = end_lsn}, std::chrono::duration_cast<std::chrono::milliseconds>(get_unix_time()));
   if (!tick) log_error("page versions may repeat: {}", tick.error().message);
-  return tick ? *tick * kLsnsPerTick : end_lsn;
+  if (!tick) return end_lsn;
+  // At the same position of the ring, the log overwrites no batch that a roll-forward could use.
+  // The date must pass that LSN first, so that a later forced promotion chooses a higher one.
+  constexpr Duration kMaxAlignmentDelay = std::chrono::seconds(5);
+  const Lsn min_lsn = *tick * kLsnsPerTick;
+  const Lsn aligned_lsn =
+      end_lsn + round_up(min_lsn - end_lsn, context_.shared.get_config().log_block_count);
+  const Duration delay = std::chrono::milliseconds((aligned_lsn - min_lsn) / kLsnsPerTick);
+  if (delay > kMaxAlignmentDelay) return min_lsn;
+  min_move_time_ = context_.now + delay;
+  return aligned_lsn;
 }
 
 // Empty batches would need one checkpoint for each lap of the ring.
@@ -144,7 +154,8 @@ void PrimaryStream::move_log_end(Lsn lsn) {
   LogState& log = context_.shared.header->log;
   if (const Lsn end_lsn = context_.log.get_end_lsn(); log.checkpointed_lsn.load() < end_lsn) {
     log.requested_checkpoint_lsn.store_maximum(end_lsn);
-  } else {
+  } else if (context_.now >= min_move_time_) {
+    stream_.restart_origin_lsn.store(end_lsn);
     stream_.restart_lsn.store(lsn);
   }
   context_.waker.wake_service(ServiceId::kCheckpointer);

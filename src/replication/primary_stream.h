@@ -38,7 +38,7 @@ class PrimaryStream {
   void check_session(const MemberAddress& address, Member& member, const Status& status);
   void begin_term();
   [[nodiscard]] bool fetch_longest_log();
-  [[nodiscard]] Lsn choose_forced_lsn() const;
+  [[nodiscard]] Lsn choose_forced_lsn();
   void move_log_end(Lsn lsn);
   void commit_batches();
   void request_repairs();
@@ -50,6 +50,7 @@ class PrimaryStream {
   RepairQueue repairs_{context_};
   std::map<MemberAddress, Member> members_;
   TimePoint start_time_;
+  TimePoint min_move_time_;  // See choose_forced_lsn().
   bool has_appended_term_ = false;
   std::optional<RecentBatches> recent_;  // Once the term has begun.
   DamageReports damage_reports_{context_};

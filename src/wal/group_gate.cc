@@ -56,6 +56,13 @@ bool GroupGate::accepts_volume_operation() const {
                                                                               : accepts_writes();
 }
 
+// A roll-forward can then tell the LSNs that a forced promotion has skipped from those of a copy.
+Lsn GroupGate::get_header_durable_lsn(Lsn lsn) const {
+  const Lsn origin_lsn =
+      is_group_member_ && lsn == stream_.restart_lsn.load() ? stream_.restart_origin_lsn.load() : 0;
+  return origin_lsn != 0 ? origin_lsn : log_.durable_lsn.load();
+}
+
 std::uint64_t GroupGate::count_publishable_batches(std::uint64_t durable_count) const {
   if (!is_group_member_ || !orders_batches()) return durable_count;
   return std::min(durable_count, stream_.released_batch_count.load());

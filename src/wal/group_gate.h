@@ -36,6 +36,8 @@ class GroupGate {
   [[nodiscard]] bool accepts_writes() const { return source_ == LogSource::kClients; }
   [[nodiscard]] bool accepts_volume_operation() const;
   [[nodiscard]] Lsn get_skip_lsn() const { return is_group_member_ ? stream_.skip_lsn.load() : 0; }
+  // Returns BatchHeader::durable_lsn for a batch at `lsn`.
+  [[nodiscard]] Lsn get_header_durable_lsn(Lsn lsn) const;
 
   // Returns how many of the first `durable_count` batches can be published.
   [[nodiscard]] std::uint64_t count_publishable_batches(std::uint64_t durable_count) const;

@@ -435,7 +435,7 @@ class WalWriter final : public Service {
     BatchRecord& batch = get_open_batch();
     batch.lsn = head_lsn_;
     batch.next_lsn = head_lsn_;
-    batch.durable_lsn = log_.durable_lsn.load();
+    batch.durable_lsn = gate_.get_header_durable_lsn(head_lsn_);
     batch.previous_checksum = head_checksum_;
     batch.write_count = 0;
     batch.volume_record_number = 0;

@@ -19,7 +19,6 @@ from harness.log_file import (
     get_log_offset,
     log_page,
 )
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
 from harness.server import ServerExitedError
 from harness.spills import SPILLING_OPTIONS, wait_for_runs
@@ -232,21 +231,9 @@ def test_restore_applies_the_log_although_the_witness_is_of_an_earlier_restore(
     assert read_write_ids(server.start().connect(), [0]) == [1]
 
 
-@pytest.mark.parametrize(
-    "arguments",
-    [
-        ["--allow-stale-pages"],
-        pytest.param(
-            [],
-            marks=pytest.mark.xfail(
-                raises=BugAssertionError, strict=True, reason="the skipped LSNs look like a gap"
-            ),
-        ),
-    ],
-    ids=["allow_stale_pages", "default"],
-)
+@pytest.mark.parametrize("skips_lsns", [False, True])
 def test_restore_applies_the_writes_around_a_forced_promotion(
-    create_member, create_server, tmp_path, arguments
+    create_member, create_server, tmp_path, skips_lsns
 ):
     primary = create_member(**SMALL_LOG_OPTIONS, init=True, wal_dir=tmp_path / "log").start()
     standby = create_member(**SMALL_LOG_OPTIONS).start()
@@ -254,22 +241,14 @@ def test_restore_applies_the_writes_around_a_forced_promotion(
     primary.run_cli("backup", tmp_path / "backup")
     first_lsn = log_page(primary, 0, 1)
     standby.kill()
-    wait_until(
-        lambda: (
-            primary.run_cli("promote", "--force", expected_exit_code=None).returncode == 0
-            and primary.get_status()["durable_lsn"] > first_lsn + LOG_BLOCK_COUNT
-        ),
-        "the forced promotion",
-    )
-    second_lsn = log_page(primary, 1, 2)
+    if skips_lsns:
+        primary.restart(kill=True)  # It no longer knows that it has every write.
+    wait_until(lambda: primary.get_status()["replication"]["waiting_for"], "the end of the lease")
+    primary.run_cli("promote", "--force")
+    assert (log_page(primary, 1, 2) > first_lsn + LOG_BLOCK_COUNT) == skips_lsns
     primary.stop()
     shutil.rmtree(primary.data_directory)
     restored = create_server(**SMALL_LOG_OPTIONS)
     paths = "--data-dir", restored.data_directory, "--wal-dir", tmp_path / "log"
-    result = run_cli("restore", tmp_path / "backup", *paths, *arguments, expected_exit_code=None)
-    with mark_bug_assertion():
-        assert result.returncode == 0, result.stderr
-    first_id, second_id = read_write_ids(restored.start().connect(), [0, 1])
-    # The clock determines the new position in the ring, which can be that of the first write.
-    is_overwritten = (second_lsn - first_lsn + 16) % LOG_BLOCK_COUNT < 32
-    assert (first_id == 1 or is_overwritten, second_id) == (True, 2)
+    run_cli("restore", tmp_path / "backup", *paths)
+    assert read_write_ids(restored.start().connect(), [0, 1]) == [1, 2]
