@@ -4,6 +4,6 @@
 
 **Cause.** A recent read counted as proof that the claim would succeed, but an etcd over its quota answers only reads.
 
-**Fix.** The primary first raises the configuration number, as before a switchover.
+**Fix.** It first sends the probe of `bug-read-only-etcd-stops-group.md`.
 
 **Test.** `test_forced_promotion_keeps_the_term_while_etcd_refuses_changes` in `tests/fault/test_group_role_changes.py`.

@@ -15,6 +15,11 @@ A second cluster that was restored earlier has run long enough. So a server with
 arrived through it, and the primary makes one for that purpose. An old value that somebody writes shows in the key's count of writes, which then rises by more than
 its number. A member that has only ever used the second cluster misses the change that admits it.
 
-**Test.** `test_member_that_has_missed_its_removal_distrusts_a_restored_key`, `test_second_etcd_gives_no_second_primary`,
+A restored key also lacks the members that joined later, so each free position counts as an unknown member. Still open: a fourth address has replaced a
+member, which returns with its old disk, and confirms the restored key to a standby that was cut off all along. Those two see exactly what they see
+when the primary is lost while etcd restarts, which must fail over. `promote --force` does not rely on such witnesses.
+
+**Test.** `test_restored_key_does_not_hide_a_member_that_it_lacks`, whose second case is an expected failure,
+`test_member_that_has_missed_its_removal_distrusts_a_restored_key`, `test_second_etcd_gives_no_second_primary`,
 `test_standby_distrusts_an_old_value_that_it_had_not_read` and, for the failover that must remain,
 `test_standby_with_min_copies_1_takes_over_after_a_gap_in_its_connection_to_etcd` in `tests/fault/test_group_outdated_members.py`.

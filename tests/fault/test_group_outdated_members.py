@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 import redis
@@ -22,6 +23,7 @@ from harness.group import (
 )
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page, read_write_ids, write_pages
+from harness.processes import pause_processes
 from harness.wait import wait_until
 
 
@@ -435,3 +437,73 @@ def test_recent_copy_of_the_only_in_sync_disk_does_not_serve(start_group):
     write_ids = collect_write_ids([member.start()])
     with mark_bug_assertion():
         assert write_ids == set()
+
+
+@pytest.mark.parametrize(
+    "has_retired_member",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=BugAssertionError, strict=True, reason="two of three members confirm the key"
+            ),
+        ),
+    ],
+)
+def test_restored_key_does_not_hide_a_member_that_it_lacks(create_member, etcd, has_retired_member):
+    primary = create_member(init=True).start()
+    voter = create_member()
+    with Forwarder() as member_link, Forwarder(etcd.port) as etcd_link:
+        survivor = create_member(advertise=member_link.address, etcd=f"http://{etcd_link.address}")
+        member_link.target_port = survivor.start().port
+        if has_retired_member:
+            for member in survivor, voter.start():
+                wait_until_confirmed(member, time.monotonic())
+            voter.kill()
+        write_to_primary([primary], 1)
+        wait_until_confirmed(survivor, time.monotonic() + 0.5)
+        etcd.save_snapshot()
+        member_link.target_port = etcd_link.target_port = None
+        successor = create_member().start()
+        write_to_primary([primary], 2)
+        primary.kill()
+        successor.kill()
+        etcd.restore_snapshot()
+        member_link.target_port, etcd_link.target_port = survivor.port, etcd.port
+        write_ids = collect_write_ids([survivor, voter.start()])
+    with mark_bug_assertion():
+        assert write_ids == set()
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a lease does not end while the clock is stopped"
+)
+def test_primary_whose_clock_stopped_in_a_pause_serves_no_stale_page(create_member, tmp_path):
+    offset_path = tmp_path / "offset"
+    offset_path.write_text("+0")
+    [library_path] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    environment = {
+        "LD_PRELOAD": library_path,
+        "FAKETIME_TIMESTAMP_FILE": offset_path,
+        "FAKETIME_NO_CACHE": 1,
+        "NO_FAKE_STAT": 1,
+    }
+    prefix = ["env", *(f"{name}={value}" for name, value in environment.items())]
+    primary = create_member(init=True, min_copies=1, command_prefix=prefix).start()
+    standby = create_member(min_copies=1).start()
+    Group([primary, standby]).wait_until_in_sync()
+    write_to_primary([primary], 1)
+    client = primary.connect()
+    replicator_pids = primary.get_pids("replicator")
+    other_pids = {process.pid for process in primary.list_process_tree()} - set(replicator_pids)
+    pause_time = time.monotonic()
+    with pause_processes(replicator_pids):
+        with pause_processes(other_pids):
+            write_to_primary([standby], 2)
+            offset_path.write_text(f"{pause_time - time.monotonic():+}")
+        write_ids = []
+        with contextlib.suppress(redis.ReadOnlyError):
+            write_ids = read_write_ids(client, [1])
+    with mark_bug_assertion():
+        assert write_ids == []

@@ -300,3 +300,13 @@ def test_promotion_does_not_wait_for_the_stalled_disk_of_the_primary(
         healthy.members[0].run_cli("promote")
     finally:
         rule.remove()
+
+
+def test_paused_primary_serves_again_while_etcd_refuses_changes(start_group, etcd):
+    with EtcdProxy(etcd) as proxy:
+        group = start_group(etcd=proxy.url)
+        primary = group.wait_until_in_sync()[0]
+        proxy.remaining_change_count = 0
+        with pause_member(primary):
+            wait_until(lambda: proxy.remaining_change_count < 0, "a refused change")
+        assert group.wait_for_primary()

@@ -88,7 +88,7 @@ bool Membership::has_enough_voters() const {
 }
 
 bool Membership::has_recent_store_reply() const {
-  return store_.is_available() && !has_elapsed(store_.get_reply_time(), 2 * kHeartbeatInterval);
+  return store_.is_available() && !has_elapsed(store_.get_writable_time(), 2 * kHeartbeatInterval);
 }
 
 std::string Membership::find_log_obstacle() const {
@@ -139,9 +139,11 @@ bool Membership::is_log_complete() const {
   if (log_term != get_configuration().term &&
       (primary == nullptr ? !checks_starts : primary->heartbeat.served_term > log_term))
     return false;
-  if (confirmation_time_ != BootTime() && store_.get_restore_time() < confirmation_time_)
-    return true;
-  return has_enough_witnesses();
+  return has_store_outlasted_confirmation() || has_enough_witnesses();
+}
+
+bool Membership::has_store_outlasted_confirmation() const {
+  return confirmation_time_ != BootTime() && store_.get_restore_time() < confirmation_time_;
 }
 
 std::string Membership::find_claim_obstacle() const {
@@ -180,7 +182,8 @@ MemberAddress Membership::find_unranked_peer() const {
 }
 
 void Membership::force_promotion() {
-  const bool is_complete = is_log_complete();
+  // Witnesses know nothing of a member that a restored key does not list.
+  const bool is_complete = is_log_complete() && has_store_outlasted_confirmation();
   const std::optional<LogRank> rank = data_path_.get_log_rank();
   if (!rank) return;
   if (const std::string obstacle = find_log_obstacle(); !obstacle.empty()) {

@@ -116,8 +116,7 @@ void Membership::receive_heartbeat(const MemberAddress& sender, const Heartbeat&
   peer.needs_reply = heartbeat.report.is_primary && !is_primary();
   peer.heartbeat = heartbeat;
   peer.receive_time = inputs_.now;
-  if (heartbeat.log_rank > LogRank{} && heartbeat.log_rank->term == 0 &&
-      find_member(get_configuration(), sender) != nullptr)
+  if (heartbeat.log_rank > LogRank{} && heartbeat.log_rank->term == 0)
     peer.empty_disk_time = inputs_.now;
   if (heartbeat.report.is_restarting) peer.restart_deadline = inputs_.now + kPrimaryRestartTimeout;
   peer.echoed_time =
@@ -291,7 +290,10 @@ bool Membership::has_enough_witnesses() const {
                (peer != peers_.end() &&
                 peer->second.empty_disk_time > std::max(confirmation_time_, claim_time_));
       });
-  return unknown_count < get_lowest_min_copy_count();
+  // An unknown member may have added others.
+  const std::size_t unlisted_count =
+      unknown_count == 0 ? 0 : kMaxMemberCount - get_configuration().member_count;
+  return unknown_count + unlisted_count < get_lowest_min_copy_count();
 }
 
 // An empty or old disk repeats any configuration that it is told, and all in-sync disks can have
@@ -471,8 +473,9 @@ void Membership::send_store_request() {
     return store_.replace_value(inputs_.now, record_.proposal);
   }
   if (may_rewrite_store()) return store_.replace_value(inputs_.now, get_configuration());
+  if (needs_store_reply_) return store_.start_write_probe(inputs_.now);
   const bool is_urgent =
-      needs_store_reply_ || has_proposal() ||
+      has_proposal() ||
       (store_.is_available() &&
        (!is_store_current() || std::ranges::any_of(peers_, [&](const auto& entry) {
          return is_reachable(entry.second) && entry.second.heartbeat.report.has_outdated_store;

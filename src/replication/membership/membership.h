@@ -52,7 +52,7 @@ class Membership {
     // When this process sent the heartbeat that it echoes. The peer's report is newer than that.
     BootTime echoed_time = BootTime::min();
     bool needs_reply = false;
-    BootTime empty_disk_time = BootTime::min();  // When it last reported one as a listed member.
+    BootTime empty_disk_time = BootTime::min();  // When it last reported one.
 
     // For a primary.
     BootTime lease_deadline = BootTime::min();
@@ -154,6 +154,7 @@ class Membership {
   [[nodiscard]] bool has_grace_period_ended() const;
   // Whether the local log provably has every acknowledged write.
   [[nodiscard]] bool is_log_complete() const;
+  [[nodiscard]] bool has_store_outlasted_confirmation() const;
   [[nodiscard]] bool has_enough_voters() const;
   [[nodiscard]] bool has_recent_store_reply() const;
   void claim_term(const GroupConfiguration& base);

@@ -45,9 +45,7 @@ void Membership::run_primary() {
   if ((needs_new_term || (is_promotion_forced() && !is_alone_by_force)) && !is_serving_ &&
       has_elapsed(term_start_time_, kGracePeriod)) {
     needs_store_reply_ = !has_recent_store_reply();
-    if (!needs_store_reply_ &&
-        (!is_store_current() || (is_configuration_durable() && probe_store())))
-      return resign_term();
+    if (!needs_store_reply_) return resign_term();
   }
   if (!check_term_start()) return resign_term();
   for (auto& [address, peer] : peers_) {

@@ -14,6 +14,10 @@ bool StoreView::receive_reply(BootTime now) {
   reply_time_ = now;
   const Status status = *result ? accept_value(**result) : Failure(result->error());
   error_ = status ? "" : status.error().message;
+  if (status && is_write_request_) {
+    writable_time_ = now;
+    is_probing_ = false;
+  }
   if (std::exchange(has_logged_error_, !status) == !status) return true;
   if (status) {
     log_info("etcd answers again");
@@ -60,7 +64,15 @@ void StoreView::record_server(StoreServer server) {
 }
 
 void StoreView::refresh_value(BootTime now, Duration max_age) {
-  if (now >= reply_time_ + max_age) start_request(now, std::nullopt);
+  constexpr std::uint64_t kUnreachableRevision = INT64_MAX;
+  if (now < reply_time_ + max_age) return;
+  start_request(now,
+                is_probing_ ? std::optional(StoredValue{kUnreachableRevision, ""}) : std::nullopt);
+}
+
+void StoreView::start_write_probe(BootTime now) {
+  is_probing_ = true;
+  refresh_value(now, Duration::zero());
 }
 
 void StoreView::replace_value(BootTime now, const GroupConfiguration& configuration) {
@@ -70,6 +82,7 @@ void StoreView::replace_value(BootTime now, const GroupConfiguration& configurat
 void StoreView::start_request(BootTime now, const std::optional<StoredValue>& replacement) {
   if (is_pending_ || (!is_available() && now < reply_time_ + kHeartbeatInterval)) return;
   is_pending_ = true;
+  is_write_request_ = replacement.has_value();
   store_.start_request(replacement);
 }
 

@@ -23,10 +23,14 @@ class StoreView {
   // Succeeds only if the key has not changed since the last reply.
   void replace_value(BootTime now, const GroupConfiguration& configuration);
 
+  // Makes each read test, without a change, whether etcd accepts writes, until one has succeeded.
+  void start_write_probe(BootTime now);
+
   // Whether the last request returned a configuration or a missing key.
   [[nodiscard]] bool is_available() const { return error_.empty(); }
   [[nodiscard]] const std::string& get_error() const { return error_; }
-  [[nodiscard]] BootTime get_reply_time() const { return reply_time_; }
+  // When etcd last answered a compare-and-swap or a probe.
+  [[nodiscard]] BootTime get_writable_time() const { return writable_time_; }
   // The key has not been restored or rewritten after this time.
   [[nodiscard]] BootTime get_restore_time() const {
     if (has_unverified_server()) return BootTime::max();
@@ -45,8 +49,11 @@ class StoreView {
   PublishedValue<StoreHistory>& shared_history_;
   StoreHistory history_;
   bool is_pending_ = false;
+  bool is_write_request_ = false;
+  bool is_probing_ = false;
   bool has_logged_error_ = false;
   BootTime reply_time_ = BootTime::min();
+  BootTime writable_time_ = BootTime::min();
   std::string error_ = "etcd has not answered yet";
   BootTime server_start_time_ = BootTime::max();
   std::uint64_t revision_ = 0;
