@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import resource
 import signal
 from functools import partial
 
+import psutil
 import pytest
 import redis
 
@@ -210,3 +212,19 @@ def test_crash_or_stop_during_a_restart(start_server, sampled_modes, name):
                     server.restart()
             load.wait_for_progress()
             wait_until(partial(has_only_used_segments, supervisor_pid), "the old segments")
+
+
+def test_restart_that_cannot_allocate_loses_no_page(start_server):
+    server = start_server(failpoints=True)
+    with VerifiedLoad(server) as load:
+        with load.expect_outage(), RawConnection(server) as connection:
+            rule = server.failpoints.arm("restart.after_exec", Action.STOP)
+            connection.send_commands(("POOL.RESTART",))
+            supervisor = psutil.Process(rule.wait_until_fired())
+            wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+            limit_bytes = supervisor.memory_info().vms + 32 * MIB
+            supervisor.rlimit(resource.RLIMIT_AS, (limit_bytes, limit_bytes))
+            supervisor.resume()
+            assert server.process.wait(30) == 1
+            server.start()
+        load.wait_for_progress()

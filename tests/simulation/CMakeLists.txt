@@ -56,7 +56,7 @@ if(PAGEPOOL_SANITIZERS OR PAGEPOOL_FAILPOINTS)
   set_target_properties(pagepool_simulation pagepool_simulated_modules
                         PROPERTIES EXCLUDE_FROM_ALL ON)
 else()
-  add_test(NAME simulation COMMAND pagepool_simulation 1 2000)
+  add_test(NAME simulation COMMAND pagepool_simulation 1 3000)
   add_test(NAME group_simulation COMMAND pagepool_simulation --group 1 200)
   # The output includes the number of preemption points.
   add_test(NAME simulation_is_deterministic

@@ -206,6 +206,11 @@ MUTANTS = {
         "sweep_.count_awaited_images(*round_)",
         "0",
     ),
+    "overdue_read_keeps_its_buffer": (
+        "checkpoint/sweep_batch.cc",
+        "read.buffer = context_.buffers.allocate_buffer(buffer.bytes.size());",
+        "",
+    ),
     "run_images_are_not_synced": (
         "checkpoint/checkpoint_round.cc",
         "PAGEPOOL_TRY(files->images.sync_data());",

@@ -195,7 +195,8 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
   if (supervisor.get_handover()) execute_successor(*supervisor.get_handover());
   const Status& result = supervisor.get_result();
   const bool reports_log_failure =
-      !result && stop_observer && stop_observer->has_log_failed() &&
+      !result && (is_group_member() || workload_.history.allows_io_errors) && stop_observer &&
+      stop_observer->has_log_failed() &&
       result.error().message.starts_with("deferred writes may be lost");
   return reports_log_failure ? Status() : result;
 }

@@ -88,6 +88,9 @@ ThreadState get_thread_state(const Thread& thread) {
   }
   if (thread.process->is_killed) return ThreadState::kKilled;
   if (thread.pause_kind == PauseKind::kUninterruptible) return ThreadState::kPageFault;
+  // Half of the processes are not recognized as sleeping, and so get the watchdog's whole timeout.
+  if (thread.pause_kind == PauseKind::kBlocked && thread.process->pid % 2 == 0)
+    return ThreadState::kBlocked;
   return thread.is_in_system_call ? ThreadState::kDiskWait : ThreadState::kSleeping;
 }
 

@@ -97,6 +97,22 @@ void check_concurrent_writes(const std::shared_ptr<InFlightRequest>& write) {
   pending_writes.push_back(write);
 }
 
+// A read can store its bytes at any time until it ends, even if it is overdue.
+void check_exclusive_buffer(const std::shared_ptr<InFlightRequest>& transfer) {
+  static std::vector<std::weak_ptr<InFlightRequest>> pending_reads;
+  std::erase_if(pending_reads, [](const auto& other) { return other.expired(); });
+  const std::span<const std::byte> bytes = transfer->request.buffer;
+  for (const auto& reference : pending_reads) {
+    const InFlightRequest& read = *reference.lock();
+    const std::span<const std::byte> read_bytes = read.request.buffer;
+    SIMULATION_REQUIRE(read.process != transfer->process ||
+                           bytes.data() + bytes.size() <= read_bytes.data() ||
+                           read_bytes.data() + read_bytes.size() <= bytes.data(),
+                       "a transfer uses the buffer of a pending read of '{}'", read.file->path);
+  }
+  if (transfer->request.operation == IoOperation::kRead) pending_reads.push_back(transfer);
+}
+
 class SimulatedIoEngine final : public IoEngine {
  public:
   SimulatedIoEngine() {
@@ -157,6 +173,7 @@ class SimulatedIoEngine final : public IoEngine {
     const auto in_flight = std::make_shared<InFlightRequest>(
         InFlightRequest{request, &get_scheduler().get_current_process(),
                         get_kernel_object<OpenFile>(request.descriptor), queue_});
+    check_exclusive_buffer(in_flight);
     if (request.operation == IoOperation::kWrite ||
         request.operation == IoOperation::kDurableWrite) {
       check_concurrent_writes(in_flight);

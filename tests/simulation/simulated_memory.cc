@@ -125,7 +125,7 @@ void check_access(const void* address) {
   const void* reservation =
       std::prev(reservations.upper_bound(static_cast<std::byte*>(const_cast<void*>(address))))
           ->first;
-  SIMULATION_REQUIRE(stopped_reservations.contains(reservation),
+  SIMULATION_REQUIRE(process.parent == nullptr && stopped_reservations.contains(reservation),
                      "{} {} accessed a frame that is released", process.name, process.pid);
   attachment->segment->refaulted_blocks.insert(index);
   ++get_scheduler().counters["refaulted blocks"];

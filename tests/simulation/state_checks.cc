@@ -143,7 +143,7 @@ void check_settled_pool(const SharedState& shared, bool is_committed) {
                      "P5: the usable size or a mapping bound is not the committed size");
   const HugePageSet pinned_pages = scan_pinned_huge_pages(shared);
   const bool may_retain_memory =
-      get_scheduler().counters["pin calls"] != 0 || shared.header->takeover.predecessor_count != 0;
+      get_scheduler().counters["pin calls"] != 0 || !shared.inherited_pins.empty();
   for (FrameIndex index = 0; index < shared.descriptors.size(); ++index) {
     const bool is_retained = index >= frame_count && is_frame_retained(shared, index);
     SIMULATION_REQUIRE(

@@ -23,6 +23,7 @@ foreach(module ${entries})
 endforeach()
 
 # The pool fixture creates its pool as the supervisor does.
+target_link_libraries(checkpoint_test PRIVATE pagepool_resize)
 target_link_libraries(pacing_test PRIVATE pagepool_resize)
 target_link_libraries(pool_test PRIVATE pagepool_resize)
 target_link_libraries(wal_test PRIVATE pagepool_resize)

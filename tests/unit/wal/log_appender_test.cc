@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 class InstantEngine final : public IoEngine {
  public:
   void submit_requests() override {
+    if (is_stuck) queued_requests_.clear();
     for (const IoRequest& request : std::exchange(queued_requests_, {}))
       add_local_completion({request.tag, static_cast<std::int64_t>(request.buffer.size())});
   }
@@ -20,14 +21,17 @@ class InstantEngine final : public IoEngine {
     take_local_completions(completions);
   }
   [[nodiscard]] int get_descriptor() const override { return -1; }
+
+  bool is_stuck = false;  // Requests that are submitted meanwhile never complete.
 };
 
 class LogAppenderTest : public PoolFixture {
  protected:
   void SetUp() override {
     create_pool(1);
-    appender_.emplace(shared_, File::open_path("/dev/zero", O_RDONLY).value(),
-                      std::make_unique<InstantEngine>());
+    auto engine = std::make_unique<InstantEngine>();
+    engine_ = engine.get();
+    appender_.emplace(shared_, File::open_path("/dev/zero", O_RDONLY).value(), std::move(engine));
     appender_->process_completions(now_);
   }
 
@@ -45,6 +49,7 @@ class LogAppenderTest : public PoolFixture {
     return batch_count;
   }
 
+  InstantEngine* engine_ = nullptr;
   std::optional<LogAppender> appender_;
   Lsn next_lsn_ = 1 << 20;
   TimePoint now_;
@@ -55,6 +60,17 @@ TEST_F(LogAppenderTest, OnlySlowWritesOverlapWithASecondPartialBatch) {
   for (const auto& [latency, expected_count] : {Case{200us, 1}, {1ms, 2}, {50ms, 2}, {200us, 1}}) {
     for (int count = 0; count < 64; ++count) write_partial_batches(latency);
     EXPECT_EQ(write_partial_batches(latency), expected_count) << latency.count();
+  }
+}
+
+TEST_F(LogAppenderTest, SyncBesideAnUnfinishedOneNeedsAReadBack) {
+  engine_->is_stuck = true;
+  ASSERT_EQ(write_partial_batches(kIoReissueDelay), 1);
+  engine_->is_stuck = false;
+  for (const bool is_read_back : {false, true}) {
+    appender_->submit_writes(now_);
+    appender_->process_completions(now_);
+    EXPECT_EQ(appender_->get_durable_lsn() == next_lsn_, is_read_back);
   }
 }
 

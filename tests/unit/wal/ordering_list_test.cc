@@ -3,6 +3,7 @@
 #include "access/page_writer.h"
 #include "pool/deferred_pages.h"
 #include "pool/volume_table.h"
+#include "support/access_trap.h"
 #include "support/pool_fixture.h"
 #include "wal/ordering_list_owner.h"
 
@@ -78,6 +79,16 @@ TEST_F(OrderingListTest, ClosedListStaysVisibleAndAcceptsNothing) {
   EXPECT_EQ(write_pages(1, {2}), 0);
   EXPECT_EQ(find_version(1), kListLsn);
   EXPECT_EQ(OrderingListOwner(shared_).close_list().size(), 1);
+}
+
+TEST_F(OrderingListTest, ReaderDiscardsWhatItCopiesAfterTheListIsCleared) {
+  EXPECT_EQ(write_pages(0, {1}), kListLsn);
+  const AccessTrap trap(&shared_.header->deferred.list_lsn, [this] {
+    EXPECT_EQ(owner_->close_list().size(), 1);
+    owner_->clear_list();  // The write can now complete, and its frame can be reused.
+  });
+  EXPECT_FALSE(OrderingList(shared_).find_page({kVolumeId, 1}, kAnyVersion));
+  EXPECT_TRUE(trap.has_fired());
 }
 
 }  // namespace
