@@ -194,7 +194,7 @@ def test_child_cannot_use_an_inherited_connection_with_a_private_index(server):
 
 
 @pytest.mark.parametrize("keeps_earlier_frames", [False, True])
-@pytest.mark.parametrize("row_count", [1, 100])
+@pytest.mark.parametrize("row_count", [1, 90])
 def test_commit_after_a_rollback_to_a_savepoint_survives_a_recovery(
     server, keeps_earlier_frames, row_count
 ):
@@ -206,8 +206,9 @@ def test_commit_after_a_rollback_to_a_savepoint_survives_a_recovery(
             if not keeps_earlier_frames:
                 connection.executescript("PRAGMA wal_checkpoint")
             connection.executescript(
-                f"""PRAGMA cache_size = 2; BEGIN; SAVEPOINT start; UPDATE items SET revision = 8;
-                    UPDATE items SET revision = 9 WHERE rowid > 50; ROLLBACK TO start;
+                f"""PRAGMA cache_size = 2; BEGIN; SAVEPOINT start;
+                    INSERT INTO items SELECT 8, payload FROM items;
+                    UPDATE items SET revision = 9 WHERE rowid > 150; ROLLBACK TO start;
                     UPDATE items SET revision = 2 WHERE rowid <= {row_count}; COMMIT;
                     INSERT INTO items VALUES (3, 0)"""
             )
