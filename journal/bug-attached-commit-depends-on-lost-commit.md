@@ -11,7 +11,16 @@ the transaction still committed.
 every commit checks them all. A deferred commit in the same instance reads them through its own handle, so it does not wait and the
 library orders it. Any other commit waits until they are durable.
 
-SQLite calls nothing that can fail in this VFS when it commits a transaction that has only read pagepool databases, so such a `COMMIT`
-succeeds, as a single `SELECT` does.
+**Not fixed.** The `COMMIT` of a transaction that has only read pagepool databases succeeds, also if it has written an ordinary file. SQLite's only call to the VFS
+is then the release of the read lock.
 
-**Tests.** `test_commit_fails_if_it_has_read_a_lost_commit_of_another_database`.
+| Attempt | Result |
+|---|---|
+| Return an error from that call | Built. The VFS saw the loss, but SQLite discards the result |
+| Call `sqlite3_interrupt` there | Built. `COMMIT` ends without another check for it |
+| A commit hook, or a virtual table's `xSync` | SQLite calls the first only after a write, and it would replace the application's. The second needs a write to that table |
+| Wait until the snapshot is durable | That is `commit=durable`, the default. The manual promises that deferred readers do not wait |
+
+A check could not protect the reader anyway: the same commits can be lost directly after its `COMMIT`.
+
+**Tests.** `test_commit_fails_if_it_has_read_a_lost_commit_of_another_database`, and the expected failure `test_read_only_commit_fails_if_it_has_read_a_lost_commit`.

@@ -79,3 +79,15 @@ Planted bugs showed where the simulation had become weak, and again that a "foun
 | A process pairs an old barrier with a newer generation | Not in 5,000 | None; it needs a stop at one instruction for a whole grow | Not found, and not in the list |
 
 The ten other new planted bugs, in the supervisor, the takeover and the library, failed at seeds 1 to 876.
+
+## Planted bugs that seeds do not find
+
+Each of these checks failed with its planted bug. `tests/support/access_trap.h` runs an action between two loads.
+
+| Planted bug | Check |
+| --- | --- |
+| The ordering list is read without validation | `ReaderDiscardsWhatItCopiesAfterTheListIsCleared` |
+| Run slots do not pace the sweep | `RoundsThatStillGetARunSlotShareTheUnmergedImages` |
+| An old barrier with a newer generation | `ProcessThatIsStoppedForAWholeGrowReportsTheCommittedGeneration` |
+| Log syncs overlap | `SyncBesideAnUnfinishedOneNeedsAReadBack` |
+| An overdue read keeps its buffer | The simulated disk refuses the buffer of a pending read: seed 204 |

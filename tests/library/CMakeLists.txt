@@ -15,7 +15,7 @@ target_link_libraries(sqlite_vfs_driver PRIVATE sqlite3 GTest::gtest)
 add_library(optional_lock_epochs MODULE optional_lock_epochs.cc $<TARGET_OBJECTS:pagepool_sqlite>)
 set_target_properties(optional_lock_epochs PROPERTIES PREFIX "")
 target_link_libraries(optional_lock_epochs PRIVATE pagepool_library)
-target_link_options(optional_lock_epochs PRIVATE
+target_link_options(optional_lock_epochs PRIVATE LINKER:--wrap=pagepool_get_info
                     LINKER:--wrap=pagepool_get_lock_epoch,--wrap=pagepool_set_lock_epoch)
 pagepool_restrict_exports(optional_lock_epochs
                           ${PROJECT_SOURCE_DIR}/integrations/sqlite/exports.map)

@@ -11,6 +11,8 @@ int get_real_lock_epoch(pagepool_handle*, uint64_t*) asm("__real_pagepool_get_lo
 int set_real_lock_epoch(pagepool_handle*, uint64_t) asm("__real_pagepool_set_lock_epoch");
 int get_optional_lock_epoch(pagepool_handle*, uint64_t*) asm("__wrap_pagepool_get_lock_epoch");
 int set_optional_lock_epoch(pagepool_handle*, uint64_t) asm("__wrap_pagepool_set_lock_epoch");
+int get_real_info(pagepool_handle*, pagepool_info*) asm("__real_pagepool_get_info");
+int get_info_and_forget_epoch(pagepool_handle*, pagepool_info*) asm("__wrap_pagepool_get_info");
 
 namespace {
 
@@ -23,7 +25,11 @@ int get_optional_lock_epoch(pagepool_handle* handle, uint64_t* lock_epoch) {
 }
 
 int set_optional_lock_epoch(pagepool_handle* handle, uint64_t lock_epoch) {
-  if (has_lock_epochs()) return set_real_lock_epoch(handle, lock_epoch);
-  set_real_lock_epoch(handle, PAGEPOOL_ANY_LOCK_EPOCH);
-  return PAGEPOOL_UNSUPPORTED_VERSION;
+  return has_lock_epochs() ? set_real_lock_epoch(handle, lock_epoch) : PAGEPOOL_UNSUPPORTED_VERSION;
+}
+
+// Each lock of the extension makes this call.
+int get_info_and_forget_epoch(pagepool_handle* handle, pagepool_info* info) {
+  if (!has_lock_epochs()) set_real_lock_epoch(handle, PAGEPOOL_ANY_LOCK_EPOCH);
+  return get_real_info(handle, info);
 }

@@ -15,34 +15,46 @@ class LogFailureObserver {
   explicit LogFailureObserver(const Workload& workload) : instances_(workload.instances) {
     const ScopedAtomicSection section;
     for (const SharedState& shared : instances_) {
-      std::optional<Lsn>& lsn = initial_lsns_.emplace_back();
-      if (shared.header->supervisor_liveness.is_held())
-        lsn = shared.header->log.published_lsn.load();
+      std::optional<InitialState>& state = initial_states_.emplace_back();
+      if (!shared.header->supervisor_liveness.is_held()) continue;
+      state = {shared.header->log.published_lsn.load(),
+               shared.header->stream.applied_mode.load().sequence};
     }
   }
 
   [[nodiscard]] bool has_log_failed() const {
     const ScopedAtomicSection section;
     for (std::size_t index = 0; index < instances_.size(); ++index) {
-      const std::optional<Lsn> lsn = index < initial_lsns_.size() ? initial_lsns_[index] : Lsn{0};
-      if (lsn && has_abandoned_writes(instances_[index], *lsn)) return true;
+      const std::optional<InitialState> state =
+          index < initial_states_.size() ? initial_states_[index] : InitialState{};
+      if (state && has_abandoned_writes(instances_[index], *state)) return true;
     }
     return false;
   }
 
  private:
-  static bool has_abandoned_writes(const SharedState& shared, Lsn first_lsn) {
+  struct InitialState {
+    Lsn published_lsn;
+    std::uint32_t mode_sequence;
+  };
+
+  static bool has_abandoned_writes(const SharedState& shared, InitialState state) {
     const StreamState& stream = shared.header->stream;
+    // The channels of a deposed primary's abandoned writes may have been reused since.
+    const bool has_lost_writes_with_role =
+        stream.applied_mode.load().sequence != state.mode_sequence &&
+        shared.header->deferred.discarded_lsn.load() > state.published_lsn;
     return shared.header->log.write_errno.load() != 0 ||
-           stream.has_abandoned_batches(stream.applied_mode.load()) ||
+           stream.has_abandoned_batches(stream.applied_mode.load()) || has_lost_writes_with_role ||
            std::ranges::any_of(shared.channels.first(shared.header->used_channel_count.load()),
                                [&](const Channel& channel) {
-                                 return channel.abandoned_end_lsn.load() > first_lsn;
+                                 return channel.abandoned_end_lsn.load() > state.published_lsn;
                                });
   }
 
   const std::vector<SharedState>& instances_;
-  std::vector<std::optional<Lsn>> initial_lsns_;  // Empty for an instance that had ended.
+  std::vector<std::optional<InitialState>>
+      initial_states_;  // Empty for an instance that had ended.
 };
 
 }  // namespace pagepool::simulation
