@@ -57,6 +57,7 @@ These rules are not in the model:
 
 `tests/unit/replication` runs three state machines in virtual time, with crashes, pauses, one-way cuts, late messages and compare-and-swaps,
 clock rates that differ by 20%, and a restored disk or etcd. It finds an ignored lease, a missing log comparison and a clock that is too fast.
+A second random test restores etcd repeatedly, also with `--min-copies 1`.
 
 A member's identity is its address. A random id would make a replaced host a new member, and a restart of the other two would then wait for
 ever for the old one's log.

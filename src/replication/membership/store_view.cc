@@ -39,8 +39,8 @@ Status StoreView::accept_value(const StoredValue& value) {
     const bool is_rewritten = configuration_.number <= previous_number ||
                               (revision_ != 0 && value.write_count - write_count_ >
                                                      configuration_.number - previous_number);
-    if (std::exchange(history_.has_unverified_server, false) || is_rewritten)
-      history_.rewrite_time = reply_time_;
+    if (is_rewritten) history_.rewrite_time = reply_time_;
+    accept_server(reply_time_);
   }
   record_server(value.server);
   shared_history_.store(history_);
@@ -48,6 +48,10 @@ Status StoreView::accept_value(const StoredValue& value) {
   revision_ = value.revision;
   write_count_ = value.write_count;
   return {};
+}
+
+void StoreView::accept_server(BootTime now) {
+  if (std::exchange(history_.has_unverified_server, false)) history_.rewrite_time = now;
 }
 
 // A cluster that is restored with the same peer URLs has the same ids.

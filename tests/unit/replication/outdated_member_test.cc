@@ -210,6 +210,21 @@ TEST_P(OutdatedMemberTest, StandbyTakesOverFromAClaimantThatSentNoHeartbeat) {
   });
 }
 
+TEST_P(OutdatedMemberTest, EarlierRestartOfEtcdPreventsNoFailover) {
+  run_seeds([](SimulatedGroup& group) {
+    SimulatedGroup::Member& primary = group.members[group.find_primary()];
+    primary.is_release_0_4_0 = group.random() % 2 == 0;
+    for (const std::uint64_t start_unix_time_ms : {1, 2}) {
+      for (const int offset : {1, 2})
+        group.members[(primary.index + offset) % 3].store_server = {1, 1, start_unix_time_ms};
+      group.restore_store(group.stored_value);
+      group.run_for(seconds(2));
+    }
+    group.stop_instance(primary.index);
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  });
+}
+
 TEST(ForcedPromotionTest, WaitsForTheThirdVoteBesideAServingPrimary) {
   SimulatedGroup group(1, PlantedBug::kNone, /*min_copy_count=*/3);
   ASSERT_TRUE(wait_until_healthy(group));
