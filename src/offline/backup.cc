@@ -19,6 +19,7 @@
 #include "offline/backup_writer.h"
 #include "offline/log_follower.h"
 #include "platform/clock.h"
+#include "recovery/initial_volumes.h"
 #include "recovery/instance_id.h"
 #include "recovery/replaced_files.h"
 #include "storage/file_version.h"
@@ -372,6 +373,7 @@ class Backup {
     record.instance.log_directory = {};
     record.instance.set_format_version(options_.uses_format_1 ? kFormatVersion
                                                               : kNewestFormatVersion);
+    PAGEPOOL_TRY(copy_initial_volume_ids(source_, {options_.backup_directory}));
     return writer_.commit_backup(*catalog_, record, observer_);
   }
 

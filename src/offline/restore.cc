@@ -8,6 +8,7 @@
 #include "offline/roll_forward.h"
 #include "platform/text_file.h"
 #include "recovery/directory_copy.h"
+#include "recovery/initial_volumes.h"
 #include "recovery/instance_id.h"
 #include "recovery/replaced_files.h"
 #include "storage/backup_record.h"
@@ -186,6 +187,7 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& options,
     const std::string path = get_staging_path(options.paths.get_manifest_path());
     PAGEPOOL_ASSIGN(const bool is_stored, write_file_versions(path, file_versions));
     if (!is_stored) return make_system_error(ENOSPC, "cannot write '{}'", path);
+    PAGEPOOL_TRY(copy_initial_volume_ids({options.backup_directory}, options.paths));
     PAGEPOOL_TRY(persist_restore_request(
         options.paths, format_restore_request(options, backup, manifest.instance.start_epoch)));
     if (!log) return {};

@@ -39,16 +39,20 @@ Status write_initial_volume_ids(const DataPaths& paths, const InitialVolumeIds& 
   return commit_staged_file(path);
 }
 
-bool may_be_renamed_or_deleted(const CatalogEntry& entry) {
-  return entry.id != 0 && (!entry.is_live() || entry.sequence != 0);
+// Whether one of `volumes` may have been renamed or deleted.
+bool may_have_lost_name(const Catalog& catalog, const std::vector<InitialVolume>& volumes) {
+  return std::ranges::any_of(catalog.get_entries(), [&](const CatalogEntry& entry) {
+    if (!entry.is_live()) return entry.id != 0;
+    return entry.sequence != 0 &&
+           std::ranges::count(volumes, entry.name.get_text(), &InitialVolume::name) == 0;
+  });
 }
 
-bool needs_creation(const std::string& name, const Catalog& catalog,
-                    const Result<InitialVolumeIds>& ids, bool is_restart) {
+bool needs_creation(const std::string& name, const std::vector<InitialVolume>& volumes,
+                    const Catalog& catalog, const Result<InitialVolumeIds>& ids, bool is_restart) {
   if (catalog.find_volume(name) != nullptr) return false;
   // Release 0.4.0 records no ids, so the previous start may have had this name.
-  if (!ids)
-    return !is_restart || std::ranges::none_of(catalog.get_entries(), may_be_renamed_or_deleted);
+  if (!ids) return !is_restart || !may_have_lost_name(catalog, volumes);
   const auto entry = ids->find(name);
   if (entry == ids->end()) return true;
   return !is_restart && entry->second != 0 && catalog.find_volume(entry->second) == nullptr;
@@ -62,7 +66,7 @@ Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
   const Result<InitialVolumeIds> previous_ids = read_initial_volume_ids(paths);
   InitialVolumeIds ids = previous_ids.value_or(InitialVolumeIds());
   for (const auto& [name, size_bytes] : volumes) {
-    if (needs_creation(name, store.get_catalog(), previous_ids, is_restart)) {
+    if (needs_creation(name, volumes, store.get_catalog(), previous_ids, is_restart)) {
       PAGEPOOL_ASSIGN(const VolumeId volume_id, store.choose_volume_id());
       PAGEPOOL_ASSIGN(const auto page_count, count_volume_pages(size_bytes, page_size_bytes));
       PAGEPOOL_TRY(store.create_volume(volume_id, name, page_count));
@@ -85,13 +89,18 @@ Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
   return {};
 }
 
+Status copy_initial_volume_ids(const DataPaths& source, const DataPaths& target) {
+  const Result<InitialVolumeIds> ids = read_initial_volume_ids(source);
+  return ids ? write_initial_volume_ids(target, *ids) : Status();
+}
+
 std::uint64_t estimate_initial_volume_space(const DataPaths& paths, const Catalog& catalog,
                                             const std::vector<InitialVolume>& volumes,
                                             bool is_restart) {
   const Result<InitialVolumeIds> ids = read_initial_volume_ids(paths);
   std::uint64_t total_bytes = 0;
   for (const auto& [name, size_bytes] : volumes) {
-    if (needs_creation(name, catalog, ids, is_restart))
+    if (needs_creation(name, volumes, catalog, ids, is_restart))
       total_bytes += estimate_volume_space(size_bytes);
   }
   return total_bytes;

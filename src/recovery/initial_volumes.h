@@ -21,6 +21,9 @@ Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
                               std::uint32_t page_size_bytes,
                               const std::vector<InitialVolume>& volumes, bool is_restart);
 
+// For a backup and a restore. Does nothing if `source` has no readable file.
+Status copy_initial_volume_ids(const DataPaths& source, const DataPaths& target);
+
 // Returns the bytes of disk space that create_initial_volumes() needs.
 [[nodiscard]] std::uint64_t estimate_initial_volume_space(const DataPaths& paths,
                                                           const Catalog& catalog,

@@ -5,6 +5,7 @@ import redis
 
 from harness.restarts import restart_in_place
 from library.binding import make_page
+from library.scenario import restore_server
 
 RESTART_METHODS = {
     "restart": restart_in_place,
@@ -51,3 +52,18 @@ def test_restart_creates_an_added_volume_and_only_a_start_creates_a_deleted_one(
     assert not any(server.execute_command("GET", "added:0"))
     server.restart()
     assert not any(server.execute_command("GET", "main:0"))
+
+
+def test_restored_instance_does_not_create_a_renamed_volume(server, tmp_path):
+    server.execute_command("VOLUME.RENAME", "main", "renamed")
+    server.run_cli("backup", tmp_path / "backup")
+    restore_server(server, tmp_path / "backup")
+    check_volume_is_missing(server, "main")
+
+
+def test_restart_without_the_recorded_ids_adds_a_volume_beside_a_resized_one(server):
+    server.execute_command("VOLUME.RESIZE", "main", "2MiB")
+    (server.data_directory / "initial_volumes").unlink()
+    server.options["config"].write_text("volume = main=1MiB\nvolume = added=1MiB\n")
+    restart_in_place(server)
+    assert not any(server.execute_command("GET", "added:0"))
