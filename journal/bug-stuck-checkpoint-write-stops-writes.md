@@ -1,4 +1,4 @@
-# One stuck checkpoint write stops all writes (open)
+# One stuck checkpoint write stopped all writes (partly fixed)
 
 Found by an independent test of the stated limits.
 
@@ -8,21 +8,24 @@ One write to a pages file took 30 s. Once the log was full, all clients' writes 
 
 ## Cause
 
-The tail moves only when all writes of a round have ended.
+The tail moved only when all writes of a round had ended.
 
 ## Fix
 
-None yet. Two designs were examined, and neither was built:
+If no transfer to a volume file has ended for 1 s while the log is filling, the round is abandoned like a failed one. Its files stay
+locked, and later rounds put all pages into sorted runs. So nothing newer is in the file when the late write lands. The same applies
+beside a stuck batch of the sweep, which is never abandoned, and beside the lock of a killed predecessor. Repeating the write was
+rejected, because the first could land after a newer version.
 
-- Repeating the write and committing the round. The first write can then land after a later round has stored a newer version,
-  whose log image is gone. Making only that later write wait helps only until a client rewrites one of those pages.
-- Spilling later rounds to sorted runs. The format counts a page as merged once the sweep has passed its key, so the sweep would
-  have to stop at the stuck page, also after a kill of the checkpointer. That only postpones the wait until the spare space is
-  full, and does nothing without spare space.
+Four runs of 28 s with one stuck write, sync or read-back at a time, kills of the checkpointer and power losses lost none of
+471,616 page writes. In 38 of their 41 rounds of faults the slowest write took at most 0.8 s.
 
-A complete fix needs a new format that keeps single pages outside their volume file for any length of time. A mistake there loses
-acknowledged writes, so the wait stays. A larger `--wal-size` covers a longer stall.
+Still open, because no other place can take the pages or the record:
+
+- The spare space is full or disabled, or the stuck call is on the spare file, the catalog or the manifest. A checkpointer that is
+  killed during a stuck sync sometimes keeps the spare file locked too.
+- A requested checkpoint, or an extension of the stuck volume, is pending. The tail cannot pass either without that volume's files.
 
 ## Test
 
-`tests/fault/test_stuck_checkpoint_write.py` is an expected failure.
+`tests/fault/test_stuck_checkpoint_write.py`; the case without spare space is an expected failure.

@@ -42,6 +42,7 @@ class CheckpointRound {
   // Whether the sweep may start a batch. The two share the volume files, and a batch that passed
   // the start of a run before its commit would miss its images.
   [[nodiscard]] bool allows_sweep() const { return stage_ == Stage::kSpill; }
+  [[nodiscard]] bool is_writing_in_place() const { return stage_ == Stage::kInPlace; }
   // Whether it cannot go on until the sweep has advanced.
   [[nodiscard]] bool is_waiting_for_sweep() const { return is_waiting_for_sweep_; }
   // Returns the segments that it would have taken by now, had it taken them evenly.

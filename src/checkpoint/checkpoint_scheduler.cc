@@ -58,6 +58,7 @@ Duration CheckpointScheduler::run_step(VolumeId excluded_volume_id) {
     waker_.wake_service(ServiceId::kCoordinator);
   if (restart_log()) return std::chrono::milliseconds(1);
   if (now - sample_time_ >= kPacingInterval) sample_load(now);
+  handle_volume_stall(now);
 
   const Duration pause = acquire_budget(now);
   const CheckpointPace pace{pause == Duration::zero() ? kUnlimitedShare : 0, depth_,
@@ -162,7 +163,8 @@ Duration CheckpointScheduler::acquire_budget(TimePoint now) {
 
 // Returns whether a round can begin.
 bool CheckpointScheduler::prepare_spare_space(bool is_round_due, TimePoint now) {
-  const bool uses_spare = (round_ && (round_->is_spilling() || round_->has_run())) ||
+  const bool uses_spare = needs_bypass_ ||
+                          (round_ && (round_->is_spilling() || round_->has_run())) ||
                           (policy_.may_spill() && (is_round_due || spare_.has_space()));
   if (const Status status = spare_.run_step(uses_spare); !status && is_round_due) {
     policy_.record_outcome(/*has_succeeded=*/false);
@@ -175,7 +177,36 @@ bool CheckpointScheduler::prepare_spare_space(bool is_round_due, TimePoint now) 
   return is_round_due && (runs_.count_runs() == 0 || spare_.get_files());
 }
 
+bool CheckpointScheduler::can_bypass_volumes() const {
+  return needs_bypass_ && spare_.has_space() && spare_.get_run_size() != 0 &&
+         spare_.count_available_segments() >= context_.get_batch_size();
+}
+
+// A stuck write can land at any time, so nothing else may be written to its file until it ends.
+// Rounds meanwhile put all pages into runs. The sweep is never abandoned, so a slow disk
+// progresses.
+void CheckpointScheduler::handle_volume_stall(TimePoint now) {
+  needs_bypass_ = context_.writer.detect_stall(now) && policy_.allows_runs() &&
+                  !goal_.is_pending() && (needs_bypass_ || compute_urgency() > 0);
+  if (!can_bypass_volumes() || !round_ || !round_->is_writing_in_place() || is_bypass_round_)
+    return;
+  if (sweep_.get_batch() == nullptr) context_.writer.abandon_volumes();
+  release_round();
+}
+
 bool CheckpointScheduler::begin_round(TimePoint now) {
+  is_bypass_round_ = can_bypass_volumes();
+  if (is_bypass_round_) {
+    const InstanceConfig& config = shared_.get_config();
+    RoundPlan plan =
+        plan_round(context_, std::uint64_t{spare_.get_run_size()} * config.get_segment_page_count(),
+                   /*includes_successors=*/false);
+    plan.mark_all_pages_scattered();
+    const bool has_index_space = plan.compute_run_size(config, /*is_spilling=*/true).index_bytes <=
+                                 spare_.get_index_capacity_bytes();
+    start_round(std::move(plan), has_index_space, now);
+    return true;
+  }
   // On a quiet instance, a page that is rewritten all the time must leave the log too.
   const bool is_quiet = log_age_.is_quiet();
   RoundPlan plan = plan_round(context_, mode_.max_page_count, is_quiet);
@@ -187,11 +218,15 @@ bool CheckpointScheduler::begin_round(TimePoint now) {
     plan = plan_round(context_, mode_.max_page_count, is_quiet);
   }
   const bool is_spilling = mode_.is_spilling && policy_.confirm_spill(plan);
+  start_round(std::move(plan), is_spilling, now);
+  return true;
+}
+
+void CheckpointScheduler::start_round(RoundPlan plan, bool is_spilling, TimePoint now) {
   round_ = std::make_unique<CheckpointRound>(context_, std::move(plan), is_spilling, wake_);
   sweep_.set_run_size(round_->get_run_size());
   progress_ = {shared_, round_->get_first_lsn(), round_->get_end_lsn(), count_completed_work()};
   forced_start_time_ = is_forced() ? std::optional(now) : std::nullopt;
-  return true;
 }
 
 bool CheckpointScheduler::advance_round(CheckpointPace pace, TimePoint now) {
@@ -213,7 +248,7 @@ bool CheckpointScheduler::advance_round(CheckpointPace pace, TimePoint now) {
   const SweepBatch* batch = sweep_.get_batch();
   const bool has_work = round_->advance(
       pace, batch != nullptr ? std::optional(batch->get_end_position()) : std::nullopt,
-      sweep_.is_below_quota());
+      sweep_.is_below_quota() && !needs_bypass_);
 
   std::optional<Status> outcome = round_->get_outcome();
   if (outcome && *outcome) outcome = catalog_writer_.store_records_below(end_lsn);

@@ -47,7 +47,10 @@ class CheckpointScheduler {
   bool restart_log();
   void sample_load(TimePoint now);
   bool prepare_spare_space(bool is_round_due, TimePoint now);
+  [[nodiscard]] bool can_bypass_volumes() const;
+  void handle_volume_stall(TimePoint now);
   bool begin_round(TimePoint now);
+  void start_round(RoundPlan plan, bool is_spilling, TimePoint now);
   bool advance_round(CheckpointPace pace, TimePoint now);
   bool advance_sweep(CheckpointPace pace, TimePoint now);
   void publish_progress();
@@ -73,7 +76,9 @@ class CheckpointScheduler {
   std::uint32_t depth_ = 1;
   CheckpointCommitter committer_;
   std::unique_ptr<CheckpointRound> round_;
-  RoundMode mode_;  // Of the newest round.
+  RoundMode mode_;                // Of the newest round.
+  bool needs_bypass_ = false;     // The volume files are stalled, and the log is filling.
+  bool is_bypass_round_ = false;  // The newest round was planned without writes in place.
   RoundProgress progress_;
   Sweep sweep_;
   Job committing_job_ = Job::kNone;

@@ -52,6 +52,11 @@ RunSize RoundPlan::compute_run_size(const InstanceConfig& config, bool is_spilli
   return {segment_count, 2 * get_run_index_size(count_pages(), segment_count, truncations.size())};
 }
 
+void RoundPlan::mark_all_pages_scattered() {
+  std::ranges::copy(std::exchange(in_place_pages, {}), std::back_inserter(scattered_pages));
+  sort_by_sweep_key(scattered_pages);
+}
+
 RoundPlan plan_round(const CheckpointContext& context, std::uint64_t max_page_count,
                      bool includes_successors) {
   RoundPlan plan{.first_lsn = context.shared.header->log.tail_lsn.load()};

@@ -20,6 +20,7 @@ struct RoundPlan {
     return scattered_pages.size() + in_place_pages.size();
   }
   [[nodiscard]] RunSize compute_run_size(const InstanceConfig& config, bool is_spilling) const;
+  void mark_all_pages_scattered();
 
   Lsn first_lsn = 0;
   Lsn end_lsn = 0;  // At a batch boundary.

@@ -58,10 +58,13 @@ void SpillPolicy::update_utilization() {
   is_busy_ = utilization >= (is_busy_ ? kQuietUtilization : kBusyUtilization);
 }
 
+bool SpillPolicy::allows_runs() const {
+  return !has_failed_ && config_.spare_bytes != 0 &&
+         config_.checkpoint_mode != CheckpointMode::kInPlace;
+}
+
 bool SpillPolicy::may_spill() const {
-  if (has_failed_ || config_.spare_bytes == 0) return false;
-  return config_.checkpoint_mode == CheckpointMode::kSequential ||
-         (config_.checkpoint_mode == CheckpointMode::kAuto && is_busy_);
+  return allows_runs() && (config_.checkpoint_mode == CheckpointMode::kSequential || is_busy_);
 }
 
 RoundMode SpillPolicy::choose_mode(const RoundPlan& plan, bool delays_writers, TimePoint now) {

@@ -29,6 +29,8 @@ class SpillPolicy {
   // Whether the newest round went in place only because the sweep was too far behind.
   [[nodiscard]] bool awaits_sweep() const { return awaits_sweep_; }
 
+  // Whether the options and the last outcome allow runs, whatever they cost.
+  [[nodiscard]] bool allows_runs() const;
   // Whether rounds need spare space to be ready.
   [[nodiscard]] bool may_spill() const;
   // Whether more runs are expected. Otherwise the sweep gains nothing by waiting.

@@ -13,6 +13,7 @@ namespace {
 
 // The disk works on these writes while the caller prepares the next ones.
 constexpr std::uint64_t kWritesPerSubmission = 8;
+constexpr Duration kVolumeStallTimeout = std::chrono::seconds(1);
 
 bool has_guard_block(VolumeStatus status, VolumeId volume_id) {
   return status.id == volume_id && status.page_count > kGuardBlockIndex * kChecksumsPerBlock;
@@ -23,12 +24,13 @@ bool has_guard_block(VolumeStatus status, VolumeId volume_id) {
 template <typename Handler>
 void VolumeFileWriter::start_request(const Request& request, Handler handler) {
   ++request.volume->in_flight_count;
-  ++in_flight_count_;
+  if (in_flight_count_++ == 0) wait_start_time_ = TimePoint::max();
   in_flight_bytes_ += request.buffer.bytes.size();
   const auto finish_request = [this, request, handler](int system_errno) {
     handler(request, system_errno);
     --request.volume->in_flight_count;
     --in_flight_count_;
+    wait_start_time_ = TimePoint::max();
     in_flight_bytes_ -= request.buffer.bytes.size();
     advance_closing(request.volume);
   };
@@ -37,7 +39,9 @@ void VolumeFileWriter::start_request(const Request& request, Handler handler) {
 }
 
 bool VolumeFileWriter::open_volume(VolumeId volume_id) {
+  if (has_abandoned_volumes_) return false;
   Result<bool> is_open = open_files(volume_id);
+  locked_volume_id_ = is_open && !*is_open ? volume_id : 0;
   if (!is_open && !error_) error_ = is_open.error();
   return is_open.value_or(false);
 }
@@ -47,6 +51,30 @@ Result<bool> VolumeFileWriter::open_files(VolumeId volume_id) {
   if (!files) return false;
   volumes_.push_back({volume_id, std::move(files->pages), std::move(files->checksums)});
   return true;
+}
+
+bool VolumeFileWriter::is_volume_locked(VolumeId volume_id) const {
+  const std::array paths{paths_.get_pages_path(volume_id), paths_.get_checksums_path(volume_id)};
+  return std::ranges::any_of(paths, [](const std::string& path) {
+    const Result<File> file = File::open_path(path, O_RDONLY);
+    return file && file->is_locked_by_others().value_or(false);
+  });
+}
+
+bool VolumeFileWriter::detect_stall(TimePoint now) {
+  if (has_abandoned_volumes_ && !is_idle()) return true;
+  if (std::exchange(has_abandoned_volumes_, false)) error_.reset();
+  const bool is_waiting = in_flight_count_ != 0 || locked_volume_id_ != 0;
+  wait_start_time_ = is_waiting ? std::min(wait_start_time_, now) : TimePoint::max();
+  if (!is_waiting || now - wait_start_time_ < kVolumeStallTimeout) return false;
+  if (locked_volume_id_ != 0 && !is_volume_locked(locked_volume_id_)) locked_volume_id_ = 0;
+  return in_flight_count_ != 0 || locked_volume_id_ != 0;
+}
+
+void VolumeFileWriter::abandon_volumes() {
+  has_abandoned_volumes_ = true;
+  for (OpenVolume& volume : volumes_) volume.has_failed = true;
+  if (get_current_volume() != 0) close_volume();
 }
 
 void VolumeFileWriter::close_volume() {

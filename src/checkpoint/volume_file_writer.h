@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "checkpoint/buffer_pool.h"
 #include "layout/shared_state.h"
+#include "platform/clock.h"
 #include "storage/data_paths.h"
 #include "storage/io_queue.h"
 
@@ -54,6 +55,13 @@ class VolumeFileWriter {
   [[nodiscard]] std::size_t get_in_flight_count() const { return in_flight_count_; }
   [[nodiscard]] std::size_t get_in_flight_bytes() const { return in_flight_bytes_; }
 
+  // Call it in each step. Returns whether no transfer has ended for a long time, or a job cannot
+  // open a volume until older transfers end.
+  bool detect_stall(TimePoint now);
+  // Ends the current job as failed without waiting for its transfers. Its volumes stay locked, and
+  // no volume is opened until all of those transfers have ended.
+  void abandon_volumes();
+
   // Returns the first error since the last call. Nothing written in between can be trusted.
   [[nodiscard]] std::optional<Error> take_error() { return std::exchange(error_, std::nullopt); }
 
@@ -91,6 +99,7 @@ class VolumeFileWriter {
   };
 
   Result<bool> open_files(VolumeId volume_id);
+  [[nodiscard]] bool is_volume_locked(VolumeId volume_id) const;
   // `handler` runs before the request stops counting as in flight.
   template <typename Handler>
   void start_request(const Request& request, Handler handler);
@@ -118,6 +127,9 @@ class VolumeFileWriter {
   std::size_t in_flight_bytes_ = 0;
   std::uint64_t write_count_ = 0;
   std::optional<Error> error_;
+  TimePoint wait_start_time_;      // For the next transfer to end, or for `locked_volume_id_`.
+  VolumeId locked_volume_id_ = 0;  // The last open_volume() found it locked.
+  bool has_abandoned_volumes_ = false;
 };
 
 }  // namespace pagepool
