@@ -6,7 +6,7 @@
 
 **Cause.** The copy rolled the member's volumes back while it ran, and its handles noticed only rollbacks between starts.
 
-**Fix.** Before a copy discards a log that is no prefix of the primary's, across a forced term, the member stores a *rollback epoch* in its `lock_epoch` file. Earlier handles then fail with
+**Fix.** Before a copy discards a log that is no prefix of the primary's, across a forced term, and frees a volume id or gives it another name, the member stores a *rollback epoch* in its `lock_epoch` file. Earlier handles then fail with
 `PROTOCOL_ERROR`, as after a restore. Those of the forced member continue. Skipping the lost ids is impossible, here and in a restore: an id has 15 bits that count the uses of its index, and
 the lost history can have used any of them.
 

@@ -24,6 +24,15 @@ void append_volume_changes(VolumeRecord local, const VolumeRecord& target,
   }
 }
 
+// Whether a local id may name another volume after `change`, at once or after a later creation.
+bool may_reuse_volume_id(const SharedState& shared, const VolumeRecord& change) {
+  const std::uint32_t index = get_volume_index(change.id);
+  if (index >= shared.get_used_volumes().size()) return false;
+  const VolumeRecord local = VolumeTable(shared).load_record(index);
+  if (change.id != local.id) return change.id < local.id;
+  return change.is_live() && (!local.is_live() || change.name != local.name);
+}
+
 }  // namespace
 
 Result<std::deque<VolumeRecord>> plan_volume_changes(const SharedState& shared,
@@ -52,7 +61,10 @@ LogReset::LogReset(StreamContext& context, const ResetOrder& order,
                    std::deque<VolumeRecord> changes)
     : context_(context), order_(order), changes_(std::move(changes)), applier_(context) {
   context.shared.header->stream.synchronized_term.store(0);
-  context.log.store_copy_start(order.terms);
+  context.log.store_copy_start(order.terms,
+                               std::ranges::any_of(changes_, [&](const VolumeRecord& change) {
+                                 return may_reuse_volume_id(context.shared, change);
+                               }));
 }
 
 Result<bool> LogReset::advance() {

@@ -35,12 +35,12 @@ void MemberLog::store_own_history(const TermHistory& history) {
   begin_store(history);
 }
 
-void MemberLog::store_copy_start(const TermList& primary_terms) {
+void MemberLog::store_copy_start(const TermList& primary_terms, bool may_reuse_volume_id) {
   const TermStart last_start = history_->terms.find_term(get_end_lsn());
   const bool is_forced = primary_terms.terms.back().term >= last_start.term + kMinForcedIncrement;
   const bool is_prefix =
       last_start.term != 0 && primary_terms.find_term(get_end_lsn()) == last_start;
-  is_rolled_back_ |= is_forced && !is_prefix && !shared_.get_used_volumes().empty();
+  is_rolled_back_ |= is_forced && !is_prefix && may_reuse_volume_id;
   TermHistory history = *history_;
   history.is_copying = 1;
   history.terms = {};

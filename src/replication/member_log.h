@@ -28,7 +28,7 @@ class MemberLog {
   // The same for a term that this member begins, which keeps the lock epoch.
   void store_own_history(const TermHistory& history);
   // Stores that a copy begins, from a primary with `primary_terms`.
-  void store_copy_start(const TermList& primary_terms);
+  void store_copy_start(const TermList& primary_terms, bool may_reuse_volume_id);
 
   void set_source(LogSource source);
   // Whether the source is LogSource::kStream, and nothing is pending that would change the log.
