@@ -27,6 +27,6 @@ It costs 2 MiB, a store and a lookup per written page, one more system call per 
 
 **Open.** If a proxy forwards the first copy and withholds the close, the server sees exactly the segments of a second client
 that sends a current `SET`, which must succeed; RESP has no request ids. Without a FIN, the check also misses a retry that has left the ring or preceded a restart, and a write
-that was never retried. No check covers a write that had begun. `CLIENT KILL` covers all of these, and each example that sets a timeout uses it.
+that was never retried. That last one also runs if a proxy forwards its close as a half-close, since it is then exactly the case of `bug-half-close-fails-plain-write.md`. No check covers a write that had begun. `CLIENT KILL` covers all of these, and each example that sets a timeout uses it.
 
 **Tests.** `tests/fault/test_late_requests.py`, in which the proxy's case is an expected failure.

@@ -42,8 +42,14 @@ void copy_tcp_endpoint(const TcpEndpoint& endpoint, __be32* address, __be16& por
   }
 }
 
+struct SocketDescription {
+  inet_diag_msg message;
+  nlattr first_attribute;
+  std::uint8_t shutdown_mask;  // If that attribute is INET_DIAG_SHUTDOWN.
+};
+
 // Describes the socket that would receive a packet from `remote` to `local`; see sock_diag(7).
-Result<inet_diag_msg> query_tcp_socket(const TcpEndpoint& local, const TcpEndpoint& remote) {
+Result<SocketDescription> query_tcp_socket(const TcpEndpoint& local, const TcpEndpoint& remote) {
   const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   if (!netlink.is_valid()) return make_system_error(errno, "cannot open a sock_diag socket");
   struct {
@@ -63,7 +69,7 @@ Result<inet_diag_msg> query_tcp_socket(const TcpEndpoint& local, const TcpEndpoi
   struct {
     nlmsghdr header;
     union {
-      inet_diag_msg description;
+      SocketDescription description;
       nlmsgerr failure;
     };
   } reply{};
@@ -83,20 +89,32 @@ bool is_own_user_id_ambiguous() {
   return !are_all_users_mapped && read_number("/proc/sys/kernel/overflowuid") == ::geteuid();
 }
 
-}  // namespace
-
-Result<uid_t> find_peer_user_id(int socket) {
+Result<SocketDescription> find_open_peer(int socket) {
   PAGEPOOL_ASSIGN(const TcpEndpoint server, get_tcp_endpoint(socket, ::getsockname));
   PAGEPOOL_ASSIGN(const TcpEndpoint client, get_tcp_endpoint(socket, ::getpeername));
-  PAGEPOOL_ASSIGN(const inet_diag_msg peer, query_tcp_socket(client, server));
+  PAGEPOOL_ASSIGN(const SocketDescription peer, query_tcp_socket(client, server));
   // After a reset, another user's socket can have the client's port.
   PAGEPOOL_TRY(get_tcp_endpoint(socket, ::getpeername));
   // The kernel reports a closed socket, which has no inode, as root's. If no connection matches,
   // it reports a listener on the client's port, which has no remote port.
-  if (peer.idiag_inode == 0 || peer.id.idiag_dport == 0) {
+  if (peer.message.idiag_inode == 0 || peer.message.id.idiag_dport == 0) {
     return make_error(ErrorCode::kNotFound, "the client has closed its socket");
   }
-  return peer.idiag_uid;
+  return peer;
+}
+
+}  // namespace
+
+Result<uid_t> find_peer_user_id(int socket) {
+  PAGEPOOL_ASSIGN(const SocketDescription peer, find_open_peer(socket));
+  return peer.message.idiag_uid;
+}
+
+bool is_local_peer_receiving(int socket) {
+  constexpr std::uint8_t kReceiveShutdownBit = 1;
+  const Result<SocketDescription> peer = find_open_peer(socket);
+  return peer && peer->first_attribute.nla_type == INET_DIAG_SHUTDOWN &&
+         (peer->shutdown_mask & kReceiveShutdownBit) == 0;
 }
 
 Status check_socket_owner_support(int listener) {

@@ -28,6 +28,9 @@ class RecentWrites {
     return PageKeyHash()(mixed) >> kHashShift;
   }
 
+  // Returns the length of the log that the ring covers.
+  [[nodiscard]] Lsn get_block_count() const { return elements_.size() * blocks_per_page_; }
+
   void add_write(Lsn version, Write write) const {
     get_element(version).store_release(write.hash << kHashShift | get_lap(version) << kLapShift |
                                        write.channel_index);

@@ -179,3 +179,47 @@ def test_client_that_closes_within_a_reply_loses_its_connection(server, transpor
             with pytest.raises(ssl.SSLWantReadError):
                 connection.socket.unwrap()  # Sends close_notify.
         connection.close()
+
+
+def test_shutdown_of_a_socket_that_stays_open_counts_as_a_close(server, client):
+    """That is how redis-py disconnects while a forked child has the descriptor."""
+    with RawConnection(server) as connection:
+        _, client_id = connection.execute_pipeline(("AUTH", "full-secret"), ("CLIENT", "ID"))
+        write_pages(client, [0], 2)
+        with pause_processes(server.get_pids("worker")):
+            connection.send_commands(WRITE)
+            connection.socket.shutdown(socket.SHUT_RDWR)
+        wait_until(lambda: not client.client_list(client_id=[str(client_id)]))
+    assert read_write_ids(client, [0]) == [2]
+
+
+def test_half_closed_first_copy_is_refused_after_a_restart(server, client):
+    with open_connection(server, "tcp") as connection:
+        client.execute_command(*WRITE)
+        write_pages(client, [0], 2)
+        restart_in_place(server)
+        send_with_half_close(server, connection, "tcp", [WRITE])
+        assert connection.read_reply().startswith("CONFLICT")
+
+
+def test_probe_does_not_block_a_client_that_reads_after_its_last_request(server, client):
+    with open_connection(server, "tls") as connection:
+        client.execute_command(*WRITE)
+        write_pages(client, [0], 2)
+        connection.socket.settimeout(20)
+        commands = [("GET", "main:1")] * 64 + [WRITE] + [("SET", "main:2", PAGE)] * 2000
+        assert connection.execute_pipeline(*commands)[64:] == ["OK"] * 2001
+
+
+def test_transaction_that_restores_a_page_gets_its_conflict(server, client):
+    commands = [("MULTI",), WRITE, ("PAGE.SET", "main:1", PAGE, "IFVERSION", 1), ("EXEC",)]
+    for is_half_closed in False, True:
+        with open_connection(server, "tls") as connection:
+            if not is_half_closed:
+                client.execute_command(*WRITE)
+            write_pages(client, [0, 1], 2)
+            if is_half_closed:
+                send_with_half_close(server, connection, "tls", commands)
+            else:
+                connection.send_commands(*commands)
+            assert [connection.read_reply() for _ in commands][-1].startswith("CONFLICT")

@@ -61,6 +61,8 @@ Result<std::string> read_text_file(const std::string& path, std::size_t /*max_si
 Result<CreationTime> get_creation_time(int /*descriptor*/) { return CreationTime(); }
 
 // Only a TCP listener leads to these two.
+bool is_local_peer_receiving(int /*socket*/) { return false; }
+
 Result<uid_t> find_peer_user_id(int /*socket*/) { std::abort(); }
 
 void terminate_process_after(std::chrono::seconds /*timeout*/) { std::abort(); }

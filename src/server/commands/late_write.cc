@@ -35,10 +35,26 @@ bool is_contended_write(const Request& request, const PageWrite& page) {
   return !write || write->channel_index != request.channel_index;
 }
 
+// Whether a retry may be missing from RecentWrites, because of its age or a restart. A pipeline
+// that has been writing since idle_lsn is not late, however old that is.
+bool has_unrecorded_writes(const Request& request) {
+  const SharedState& shared = request.environment.shared;
+  const Lsn idle_lsn = request.get_record().idle_lsn.load();
+  Channel& channel = request.get_channel();
+  const std::uint64_t write_count = channel.completed_count.load();
+  if (write_count != 0) {
+    const WriteResult& result = channel.get_write(write_count - 1).result;
+    if (result.code == ErrorCode::kOk && result.lsn >= idle_lsn) return false;
+  }
+  const LogState& log = shared.header->log;
+  return idle_lsn < log.recovered_lsn ||
+         idle_lsn + RecentWrites(shared).get_block_count() < log.published_lsn.load();
+}
+
 // Whether another connection has written the same bytes to one of the pages since idle_lsn, and
 // the page has changed again. That is what the retry of a request and a newer write leave.
 // Returns nothing if the write changes no contended page, so that no search was needed.
-std::optional<bool> search_superseded_duplicate(const Request& request) {
+std::optional<bool> search_superseded_duplicate(const Request& request, bool has_input_ended) {
   const SharedState& shared = request.environment.shared;
   std::vector<std::uint64_t> hashes;
   Lsn last_version = 0;
@@ -49,6 +65,10 @@ std::optional<bool> search_superseded_duplicate(const Request& request) {
     const PageVersion current = PageTable(shared).load_version(page.key);
     const bool is_written = current.lsn != kUnwrittenLsn;
     if (is_written && current.checksum == checksum) continue;
+    if (has_input_ended && is_written && current.lsn >= request.get_record().idle_lsn.load() &&
+        has_unrecorded_writes(request)) {
+      return true;
+    }
     hashes.push_back(RecentWrites::compute_hash(page.key, checksum));
     last_version =
         std::max(last_version, is_written ? current.lsn : shared.header->log.published_lsn.load());
@@ -81,12 +101,21 @@ TimePoint request_pending_close(int socket, bool is_duplicate) {
   return get_time() + std::min(kMinWait + 2 * microseconds(info.tcpi_rtt), kMaxWait);
 }
 
+// Whether a transaction can end with null or CONFLICT, which could not follow a probe.
+bool may_reply_with_other_type(const Request& request) {
+  const auto is_conditional = [](const PageWrite& page) {
+    return page.expected_version != kAnyVersion;
+  };
+  return (request.state.uses_resp3 && request.state.transaction.watched_page_count != 0) ||
+         std::ranges::any_of(request.environment.page_writes, is_conditional);
+}
+
 // Returns true once the peer's socket is known to be open.
 Result<bool> confirm_open_peer(const Request& request, char reply_type) {
   ConnectionContext& context = request.context;
   const ConnectionState& state = request.state;
   if (state.sent_reply_type == 0 && request.get_record().origin.load().is_tcp() &&
-      find_peer_user_id(context.socket)) {
+      is_local_peer_receiving(context.socket)) {
     return true;
   }
   // The tls_proxy reads a single byte only after its client has acknowledged it.
@@ -105,13 +134,15 @@ Result<bool> check_contended_request(const Request& request, char reply_type, bo
   const TimePoint now = get_time();
   const bool has_input_ended = has_peer_ended_output(request.context.socket);
   const bool is_search_due = writes_pages && (has_input_ended || now >= late.next_search_time);
-  const auto search_result = is_search_due ? search_superseded_duplicate(request) : std::nullopt;
+  const auto search_result =
+      is_search_due ? search_superseded_duplicate(request, has_input_ended) : std::nullopt;
   const bool is_duplicate = search_result.value_or(false);
   if (has_input_ended && is_duplicate) {  // A proxy can forward a close as a half-close.
-    return make_error(ErrorCode::kConflict,
-                      "this connection has ended its output, and since its last reply another one "
-                      "has written the same page contents, which were then replaced, so this may "
-                      "be the first copy of a retried write; nothing was written");
+    return make_error(
+        ErrorCode::kConflict,
+        "this connection has ended its output, and since its last reply another one "
+        "may have written the same page contents, which were then replaced, so this may "
+        "be the first copy of a retried write; nothing was written");
   }
   if (!has_input_ended) {
     const Lsn idle_lsn = record.idle_lsn.load();
@@ -125,7 +156,8 @@ Result<bool> check_contended_request(const Request& request, char reply_type, bo
                                                late.close_deadline != TimePoint());
   const bool needs_confirmation =
       request.state.sent_reply_type != 0 ||
-      (has_input_ended ? !late.is_half_close_confirmed : may_be_retried);
+      (has_input_ended ? !late.is_half_close_confirmed
+                       : may_be_retried && !may_reply_with_other_type(request));
   if (!late.is_waiting && needs_confirmation) {
     PAGEPOOL_ASSIGN(const bool is_open, confirm_open_peer(request, reply_type));
     late.is_waiting = !is_open;
@@ -145,6 +177,12 @@ Result<bool> check_late_write(const Request& request, char reply_type) {
     return is_contended_write(request, page);
   };
   if (std::ranges::none_of(request.environment.page_writes, is_contended)) return true;
+  // Such a write fails in any case, because only version 0 recurs.
+  const auto has_outdated_condition = [&](const PageWrite& page) {
+    return page.expected_version != kUnwrittenLsn &&
+           page.expected_version < PageTable(request.environment.shared).load_lsn(page.key);
+  };
+  if (std::ranges::any_of(request.environment.page_writes, has_outdated_condition)) return true;
   return check_contended_request(request, reply_type, /*writes_pages=*/true);
 }
 

@@ -102,7 +102,7 @@ bool ClientConnection::has_channel_result() const {
 
 // The client may be blocked in send(), and read its replies only after its last request.
 bool ClientConnection::is_spilling() const {
-  return stream_.is_output_blocked() && !needs_input_ && state_.access_level == AccessLevel::kFull;
+  return is_waiting_for_reader() && !needs_input_ && state_.access_level == AccessLevel::kFull;
 }
 
 // Returns how many bytes the connection would receive now.
@@ -291,7 +291,7 @@ void ClientConnection::run_maintenance() {
   }
   if (has_authentication_timeout()) unauthenticated_time_ += kMaintenanceInterval;
   const bool is_deadlocked =
-      stream_.is_output_blocked() && stream_.is_readable() && get_receive_limit() == 0;
+      is_waiting_for_reader() && stream_.is_readable() && get_receive_limit() == 0;
   blocked_time_ =
       is_deadlocked || is_output_shut_down_ ? blocked_time_ + kMaintenanceInterval : Duration{};
   if (is_deadlocked && blocked_time_ > kBlockedClientTimeout) {

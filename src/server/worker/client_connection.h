@@ -54,6 +54,11 @@ class ClientConnection {
 
  private:
   [[nodiscard]] bool has_channel_result() const;
+  // Whether progress may need the client to read its replies.
+  [[nodiscard]] bool is_waiting_for_reader() const {
+    return stream_.is_output_blocked() ||
+           (status_ == CommandStatus::kPolling && context_.late_request.is_waiting);
+  }
   [[nodiscard]] bool is_spilling() const;
   [[nodiscard]] bool has_authentication_timeout() const {
     return state_.access_level == AccessLevel::kNone || record_.is_member_only.load();

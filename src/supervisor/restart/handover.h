@@ -78,7 +78,7 @@ struct SavedConnection {
   bool uses_resp3 = false;
   bool expects_primary = false;
   bool is_closing = false;
-  std::uint8_t sent_reply_type = 0;
+  std::uint8_t sent_reply_type = 0;  // Unless it is 0, it overrides `is_closing`.
   Lsn idle_lsn = kAnyVersion;
   std::uint64_t fence_epoch = 0;
   SavedBytes input;

@@ -139,8 +139,9 @@ SavedConnection save_connection(const RunningInstance& instance, ChannelIndex in
       .access_level = state.access_level,
       .uses_resp3 = state.uses_resp3,
       .expects_primary = state.expects_primary,
-      .is_closing = state.is_closing,
-      .sent_reply_type = static_cast<std::uint8_t>(state.sent_reply_type),
+      // Release 0.4.0 would send the first byte of the reply again.
+      .is_closing = state.is_closing || state.sent_reply_type != 0,
+      .sent_reply_type = static_cast<std::uint8_t>(state.is_closing ? '\0' : state.sent_reply_type),
       .idle_lsn = record.idle_lsn.load(),
       .fence_epoch = state.fence_epoch,
       .input =
@@ -192,7 +193,7 @@ void restore_connection(const RunningInstance& instance, ChannelIndex index,
       .expects_primary = saved.expects_primary,
       .uses_resp3 = saved.uses_resp3,
       .sent_reply_type = static_cast<char>(saved.sent_reply_type),
-      .is_closing = saved.is_closing};
+      .is_closing = saved.is_closing && saved.sent_reply_type == 0};
   record.idle_lsn.store(std::min(record.idle_lsn.load(), saved.idle_lsn));
   record.name.store(ClientName(saved.name));
   record.origin.store({saved.initial_access_level, decltype(ConnectionOrigin::peer)(saved.peer),
