@@ -21,13 +21,14 @@ instance, each now keeps its last pages in phase one, and the first phase two st
 | SQLite publishes a WAL commit in phase one | In the barrier between the two copies of the index header, the VFS restores the shared header and maps a private one. It publishes that after the write |
 | A kill between the write and the publication | The index is marked before, and the next holder of its write lock has it rebuilt. The extension of 0.4.0 ignores the mark |
 | SQLite releases the WAL's write lock before phase two | The VFS keeps it until then |
+| Two other databases have a super-journal, so SQLite ignores failures in phase two | Its deletion makes the joint write, which empties it. An empty one counts as deleted |
 
 Invalidating the shared header during the write was rejected, because readers would wait, and fail beside a continuous writer. Refusing such commits would break working programs.
 
 **Cost.** Such a commit is never deferred. If its write fails, a connection with `locking_mode=EXCLUSIVE` must be reopened. If an error precedes the write, a database that entered
 WAL mode with that setting still commits alone, as does any in WAL mode if the error was not in a write of this VFS: SQLite cannot undo their phase one.
 
-**Not fixed.** No write reaches two instances, and SQLite's WAL has no record that could refer a recovery to another file. Beside a super-journal, SQLite ignores the result of
-phase two, so a failed joint write would be acknowledged. With an ordinary file as the main database, the VFS cannot see whether there is one.
+**Not fixed.** No write reaches two instances, and SQLite's WAL has no record that could refer a recovery to another file. With an ordinary file as the main database, a commit
+in WAL mode cannot see whether there is a super-journal, beside which a failed joint write would be acknowledged. It joins only if the connection's write locks exclude one.
 
-**Tests.** `test_commit_over_two_databases_is_atomic_without_syncs` and `tests/e2e/test_sqlite_joint_commit.py`, whose last two tests are expected failures.
+**Tests.** `test_commit_over_two_databases_is_atomic_without_syncs` and `tests/e2e/test_sqlite_joint_commit.py`, which has an expected failure for each of these two cases.

@@ -4,8 +4,10 @@
 #include <tuple>
 #include <utility>
 
+#include "sqlite/super_journal_file.h"
 #include "sqlite/sync_level.h"
 #include "sqlite/wal_checksum.h"
+#include "sqlite/written_databases.h"
 #include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
@@ -158,7 +160,7 @@ void DatabaseFile::sync_transaction(bool has_super_journal) {
   cancel_joint_commit();
   require_recovered_database();
   commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
-  if (wal_ == nullptr && has_uncommitted_changes() && needs_joint_commit())
+  if (wal_ == nullptr && has_uncommitted_changes() && needs_joint_commit(has_super_journal))
     return prepare_database_commit();
   if (has_super_journal && journal_ != nullptr) journal_->flush_changes();
   sync_file();
@@ -171,9 +173,19 @@ void DatabaseFile::join_transaction() {
 }
 
 // With a shared cache and locking_mode=EXCLUSIVE, another connection may have taken the lock.
-bool DatabaseFile::needs_joint_commit() {
+bool DatabaseFile::needs_joint_commit(bool may_have_super_journal) {
   join_transaction();
-  return joint_commit_.is_needed();
+  if (!joint_commit_.has_other_databases() ||
+      !permits_joint_commit(commits_.get_connection(), may_have_super_journal))
+    return false;
+  SuperJournalFile* const super_journal = find_written_super_journal();
+  if (super_journal == nullptr) return true;
+  if (journal_ != nullptr ||
+      !get_handle().is_same_instance(super_journal->get_handle().get_socket_path())) {
+    return false;
+  }
+  super_journal->set_prepared_database(*this);
+  return true;
 }
 
 // The joint write empties a stored journal, which is the commit point.
@@ -193,7 +205,7 @@ void DatabaseFile::prepare_database_commit() {
 // Frames have no effect without the header of their commit frame.
 bool DatabaseFile::prepare_wal_commit(std::uint64_t frame_offset, bool may_defer) {
   if (has_wal_write_lock_) wal_index_->get_locks().require_sole_writer();
-  if (!needs_joint_commit()) return false;
+  if (!needs_joint_commit(/*may_have_super_journal=*/true)) return false;
   const bool is_too_large = wal_->count_changed_pages() > joint_commit_.get_max_page_count();
   if (!may_defer || is_too_large) commits_.require_durable_writes();
   if (is_too_large) wal_->flush_changes_outside({frame_offset, frame_offset + kFrameHeaderBytes});
@@ -213,11 +225,34 @@ void DatabaseFile::write_joint_pages(std::span<pagepool_page> pages) {
   write_pages_durably(get_handle(), pages);
 }
 
+void DatabaseFile::commit_with_super_journal(const std::string& volume_name) {
+  run_change([&] {
+    require_unaborted_commit();
+    may_defer_joint_commit_ = false;
+    VolumeFile super_journal(get_handle(), volume_name);
+    super_journal.set_size(0);
+    super_journal.flush_changes([this](std::span<pagepool_page> header_pages) {
+      joint_commit_.store_all_parts([&](std::span<pagepool_page> prepared_pages) {
+        std::vector<pagepool_page> pages(prepared_pages.begin(), prepared_pages.end());
+        pages.push_back(header_pages.front());
+        write_joint_pages(pages);
+      });
+    });
+    if (has_prepared_commit())
+      throw SqliteError(SQLITE_IOERR_DELETE,
+                        "volume '" + volume_name + "' was deleted during its commit");
+  });
+}
+
+void DatabaseFile::require_unaborted_commit() const {
+  if (joint_commit_.get_state() == JointCommit::State::kAborted)
+    throw SqliteError(SQLITE_IOERR_WRITE, "another database of the transaction has failed");
+}
+
 void DatabaseFile::complete_joint_commit() {
   if (joint_commit_.get_state() == JointCommit::State::kNone) return;
   run_change([this] {
-    if (joint_commit_.get_state() == JointCommit::State::kAborted)
-      throw SqliteError(SQLITE_IOERR_WRITE, "another database of the transaction has failed");
+    require_unaborted_commit();
     joint_commit_.store_all_parts(std::bind_front(&DatabaseFile::write_joint_pages, this));
     finish_joint_commit();
   });
@@ -283,7 +318,8 @@ int DatabaseFile::control_file(int opcode, void* argument) {
       run_change([&] { sync_transaction(/*has_super_journal=*/argument != nullptr); });
       return SQLITE_OK;
     case SQLITE_FCNTL_BEGIN_ATOMIC_WRITE:
-      if (get_contents().has_changes() || needs_joint_commit()) return SQLITE_IOERR_BEGIN_ATOMIC;
+      if (get_contents().has_changes() || needs_joint_commit(/*may_have_super_journal=*/false))
+        return SQLITE_IOERR_BEGIN_ATOMIC;
       commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
       is_in_atomic_write_ = true;
       return SQLITE_OK;

@@ -58,6 +58,7 @@ class DatabaseFile final : public OpenFile {
     after_commit_sync_ = std::move(action);
   }
   void set_wal(VolumeFile* wal);
+  [[nodiscard]] bool is_in_wal_mode() const { return wal_ != nullptr; }
   [[nodiscard]] DeferredCommits& get_deferred_commits() { return commits_; }
 
   // Returns false unless the commit, whose last frame is at `frame_offset`, is a JointCommit.
@@ -66,6 +67,8 @@ class DatabaseFile final : public OpenFile {
     return joint_commit_.get_state() == JointCommit::State::kPrepared;
   }
   void sync_prepared_commit() { may_defer_joint_commit_ = false; }
+  // Stores all prepared parts, in a write that empties the super-journal `volume_name`.
+  void commit_with_super_journal(const std::string& volume_name);
   // For the calls of phase two.
   void complete_joint_commit();
   // For the calls which show that phase two will not come.
@@ -90,9 +93,10 @@ class DatabaseFile final : public OpenFile {
   void prepare_pragma(const char* name, char* value);
   void sync_transaction(bool has_super_journal);
   void join_transaction();
-  [[nodiscard]] bool needs_joint_commit();
+  [[nodiscard]] bool needs_joint_commit(bool may_have_super_journal);
   void prepare_database_commit();
   void write_joint_pages(std::span<pagepool_page> pages);
+  void require_unaborted_commit() const;
   void finish_joint_commit();
   void finish_wal_commit(bool is_stored);
   void refresh_unless_locked();

@@ -6,27 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "sqlite/super_journal_file.h"
-
 namespace pagepool::sqlite {
-namespace {
-
-// False if the connection certainly writes at most one database. With locking_mode=EXCLUSIVE, the
-// locks do not show that.
-bool may_write_several_databases(sqlite3* connection) {
-  constexpr int kFirstVersionWithDatabaseNames = 3'039'000;
-  if (sqlite3_libversion_number() < kFirstVersionWithDatabaseNames) return true;
-  int database_count = 0;
-  for (int index = 0; const char* const name = sqlite3_db_name(connection, index); ++index) {
-    if (sqlite3_txn_state(connection, name) == SQLITE_TXN_WRITE &&
-        is_full_path(sqlite3_db_filename(connection, name))) {
-      ++database_count;
-    }
-  }
-  return database_count > 1;
-}
-
-}  // namespace
 
 // The databases of one instance that one connection may write.
 struct JointCommit::Transaction {
@@ -62,14 +42,8 @@ void JointCommit::leave_transaction() noexcept {
   transaction_ = nullptr;
 }
 
-// With a super-journal, SQLite ignores failures in phase two. It opens that file through the VFS of
-// the main database, unless that has no path.
-bool JointCommit::is_needed() const {
-  if (transaction_ == nullptr || transaction_->database_count < 2) return false;
-  sqlite3* const connection = std::get<sqlite3*>(transaction_->key);
-  const std::string_view main_path = sqlite3_db_filename(connection, "main");
-  return (main_path.empty() || is_full_path(main_path)) && !has_open_super_journal() &&
-         may_write_several_databases(connection);
+bool JointCommit::has_other_databases() const {
+  return transaction_ != nullptr && transaction_->database_count > 1;
 }
 
 std::size_t JointCommit::get_max_page_count() const {

@@ -32,9 +32,7 @@ class JointCommit {
   void join_transaction(sqlite3* connection, const struct stat& volume_directory);
   // Also calls reset_state().
   void leave_transaction() noexcept;
-  // Whether the commit in progress may include another database of the instance, and SQLite reports
-  // a failure of its phase two.
-  [[nodiscard]] bool is_needed() const;
+  [[nodiscard]] bool has_other_databases() const;
 
   // How many pages the next two accept. It is at least 2.
   [[nodiscard]] std::size_t get_max_page_count() const;

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <climits>
 #include <sstream>
+#include <utility>
 
 #include "base/fixed_string.h"
+#include "sqlite/database_file.h"
 #include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
@@ -24,10 +26,11 @@ constinit thread_local Recovery last_recovery;
 struct ClosedFile {
   FixedString<kMaxVolumeNameLength> volume_name;
   std::uint64_t lock_epoch = PAGEPOOL_ANY_LOCK_EPOCH;
+  DatabaseFile* prepared_database = nullptr;
 };
 
 constinit thread_local ClosedFile last_closed_file;
-constinit thread_local int open_file_count = 0;
+constinit thread_local SuperJournalFile* written_file = nullptr;
 
 FilePath locate_stored_path(ThreadHandle& handle, VolumeFile& contents,
                             const std::string& stored_path) {
@@ -65,7 +68,7 @@ void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view 
   last_recovery.super_journal_path = FixedString<PATH_MAX>(super_journal_path);
 }
 
-bool has_open_super_journal() { return open_file_count != 0; }
+SuperJournalFile* find_written_super_journal() { return written_file; }
 
 bool is_stored_path(std::string_view full_path) {
   return full_path == last_recovery.super_journal_path.get_text() ||
@@ -86,6 +89,10 @@ void delete_super_journal(const FilePath& location, std::string_view full_path) 
   ThreadHandle handle(location.socket_path);
   if (location.volume_name == last_closed_file.volume_name.get_text()) {
     handle.set_lock_epoch(last_closed_file.lock_epoch);
+    if (DatabaseFile* const database = std::exchange(last_closed_file.prepared_database, nullptr)) {
+      database->commit_with_super_journal(location.volume_name);
+      return log_exceptions([&] { VolumeFile(handle, location.volume_name).delete_volume(); });
+    }
   }
   if (full_path == last_recovery.super_journal_path.get_text() &&
       !SuperJournalFile(location, full_path).has_original_databases()) {
@@ -101,13 +108,12 @@ SuperJournalFile::SuperJournalFile(const FilePath& location, std::string_view fu
     journal_list_ = read_journal_list();
     last_recovery.open_super_journal = this;
   }
-  ++open_file_count;
 }
 
 SuperJournalFile::~SuperJournalFile() {
-  --open_file_count;
+  if (written_file == this) written_file = nullptr;
   last_closed_file = {FixedString<kMaxVolumeNameLength>(volume_name_),
-                      get_handle().get_lock_epoch()};
+                      get_handle().get_lock_epoch(), prepared_database_};
   if (last_recovery.open_super_journal == this) last_recovery.open_super_journal = nullptr;
 }
 
@@ -151,6 +157,7 @@ std::uint64_t SuperJournalFile::get_size() {
 void SuperJournalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
   const std::string path(reinterpret_cast<const char*>(source.data()), source.size());
   prepare_stored_path(get_handle(), get_contents(), path);
+  written_file = this;
   get_contents().set_owner_id(
       hash_database_id(get_contents().get_owner_id(), parse_full_path(path)));
   get_contents().write_bytes(offset_bytes, source);

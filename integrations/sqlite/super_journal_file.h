@@ -17,6 +17,9 @@
 
 namespace pagepool::sqlite {
 
+class DatabaseFile;
+class SuperJournalFile;
+
 // Throws unless `stored_path` belongs to this VFS, and records in `contents`, a file of the server
 // of `handle`, whether that path is in another instance.
 void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
@@ -27,8 +30,8 @@ void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
 void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view journal_path,
                     const std::string& super_journal_path);
 
-// Whether this thread has a SuperJournalFile, as it does in phase one of a commit with one.
-[[nodiscard]] bool has_open_super_journal();
+// Returns that of the commit whose phase one this thread runs, or null.
+[[nodiscard]] SuperJournalFile* find_written_super_journal();
 
 // Whether `full_path` is a stored path of this thread's recovery.
 [[nodiscard]] bool is_stored_path(std::string_view full_path);
@@ -54,6 +57,8 @@ class SuperJournalFile final : public OpenFile {
 
   [[nodiscard]] FilePath locate_journal(const std::string& stored_path);
   [[nodiscard]] bool has_original_databases();
+  // Makes the deletion of this file store the JointCommit of `database`, which is in its instance.
+  void set_prepared_database(DatabaseFile& database) { prepared_database_ = &database; }
 
  private:
   // Continues `hash` with the volume id of the database of `journal`.
@@ -62,6 +67,7 @@ class SuperJournalFile final : public OpenFile {
   [[nodiscard]] std::string read_journal_list();
 
   std::string volume_name_;
+  DatabaseFile* prepared_database_ = nullptr;
   std::optional<std::string> journal_list_;  // What SQLite reads during a recovery.
 };
 

@@ -82,11 +82,15 @@ int check_access(sqlite3_vfs* /*vfs*/, const char* path, int flags, int* is_acce
       return SQLITE_OK;
     }
     ThreadHandle handle(file_path.socket_path);
+    if (!is_stored_path(path)) {
+      *is_accessible = handle->find_volume(file_path.volume_name) ? 1 : 0;
+      return SQLITE_OK;
+    }
     // A recovery tests for the super-journal and for each journal before it reads them. They can be
     // in another instance than the lock, where a request of the writer, dead or alive, is in flight
-    // or undecided.
-    if (is_stored_path(path)) throw_on_error(pagepool_wait_for_writes(handle->get()));
-    *is_accessible = handle->find_volume(file_path.volume_name) ? 1 : 0;
+    // or undecided. A joint commit empties the super-journal before it deletes it.
+    throw_on_error(pagepool_wait_for_writes(handle->get()));
+    *is_accessible = VolumeFile(handle, file_path.volume_name).get_size() != 0 ? 1 : 0;
     return SQLITE_OK;
   });
 }

@@ -109,8 +109,11 @@ Status resolve_super_journal(OfflineReader& reader, const SqliteFileHeader& head
                       "database once while both servers run",
                       journal.volume.name.get_text(), escape_control_characters(path));
   }
-  const bool is_committed =
-      reader.get_catalog().find_volume(get_sqlite_volume_name(path)) == nullptr;
+  bool is_committed = true;
+  if (const CatalogEntry* volume = reader.get_catalog().find_volume(get_sqlite_volume_name(path))) {
+    PAGEPOOL_ASSIGN(const auto super_header, read_sqlite_header(reader, *volume));
+    is_committed = super_header && super_header->size_bytes == 0;
+  }
   journal.size_bytes = is_committed ? 0 : trailer_offset - path_length;
   return {};
 }

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.binaries import run_cli
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.processes import pause_processes
 from harness.wait import wait_until
@@ -195,17 +196,48 @@ def test_wal_commit_over_two_instances_is_atomic(server, start_server):
             get_common_revisions(reader)
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="SQLite would ignore a failure of the joint write"
-)
-def test_wal_commit_is_atomic_with_one_that_has_a_super_journal(server):
-    writer = start_stopped_commit(make_uri(server), server, "PRAGMA first.journal_mode = wal")
+@pytest.mark.parametrize("journal_mode", ["wal", "memory"])
+def test_commit_is_atomic_with_one_that_has_a_super_journal(server, tmp_path, journal_mode):
+    """The write lock of the main database makes SQLite write a super-journal."""
+    settings = f"PRAGMA first.journal_mode = {journal_mode}"
+    writer = start_stopped_commit(make_uri(server), server, settings)
+    key = "sqlite.first-wal:0" if journal_mode == "wal" else "sqlite.first:1"
+    old_page = server.execute_command("GET", key)
     [checkpointer_pid] = server.get_pids("checkpointer")
-    with open_database(server, "first") as connection, pause_processes([checkpointer_pid]):
+    with pause_processes([checkpointer_pid]):
         os.kill(writer.pid, signal.SIGCONT)
-        advance_commit_until(lambda: 1 in get_revisions(connection), server, checkpointer_pid)
+        advance_commit_until(
+            lambda: server.execute_command("GET", key) != old_page, server, checkpointer_pid
+        )
         kill_child(writer)
+    server.stop()
+    export_path = tmp_path / "second.db"
+    run_cli("volume", "export", "sqlite.second", export_path, "--data-dir", server.data_directory)
+    with open_uri(f"file:{export_path}") as exported:
+        assert get_revisions(exported) == {1: 10}
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server.start())
+        assert get_common_revisions(reader) == {1: 10}
+
+
+UNKNOWN_SUPER_JOURNAL = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="another VFS may have a super-journal"
+)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        WAL,
+        SETTINGS["memory"],
+        pytest.param(f"{WAL}; PRAGMA second.journal_mode = memory", marks=UNKNOWN_SUPER_JOURNAL),
+    ],
+    ids=["wal", "memory", "wal_and_memory"],
+)
+def test_commit_is_atomic_beside_an_ordinary_main_database(server, tmp_path, settings):
+    writer = start_stopped_commit(f"file:{tmp_path}/main.db", server, settings)
+    kill_in_first_write(server, writer)
     with open_uri(":memory:") as reader:
         attach_databases(reader, server)
         with mark_bug_assertion():
-            get_common_revisions(reader)
+            assert get_common_revisions(reader) == {1: 10}
