@@ -34,6 +34,9 @@ class DatabaseFile final : public OpenFile {
   std::uint64_t get_size() override;
   void set_size(std::uint64_t size_bytes) override;
   void sync_file() override;
+  void finish_playback() noexcept override {
+    if (wal_ == nullptr && has_prepared_commit()) joint_commit_.detach_part();
+  }
   int control_file(int opcode, void* argument) override;
 
   // Call it after each read: the result is valid only if this returns.

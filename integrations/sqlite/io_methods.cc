@@ -83,7 +83,8 @@ int control_file(sqlite3_file* slot, int opcode, void* argument) {
 // A write never damages other bytes, so the smallest sector that SQLite supports is correct.
 int get_sector_size(sqlite3_file* /*slot*/) { return 512; }
 
-int get_device_characteristics(sqlite3_file* /*slot*/) {
+int get_device_characteristics(sqlite3_file* slot) {
+  get_file(slot).finish_playback();
   return SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_POWERSAFE_OVERWRITE | SQLITE_IOCAP_BATCH_ATOMIC;
 }
 

@@ -78,6 +78,7 @@ void JointCommit::reset_state() noexcept {
   const State state = state_.exchange(State::kNone);
   if (state == State::kPrepared || state == State::kStored) std::erase(transaction_->parts, this);
   batch_.clear();
+  is_detached_ = false;
   is_wal_ = false;
   wal_index_ = nullptr;
 }
@@ -92,7 +93,9 @@ void JointCommit::fail_part(State state) noexcept {
 void JointCommit::store_all_parts(const PageWriter& write_pages) {
   if (transaction_ == nullptr) return;
   std::vector<JointCommit*> parts = transaction_->parts;
-  std::erase_if(parts, [](const JointCommit* part) { return part->state_ != State::kPrepared; });
+  std::erase_if(parts, [this](const JointCommit* part) {
+    return part->state_ != State::kPrepared || !includes_part(*part);
+  });
   store_parts(parts, write_pages);
 }
 
@@ -120,6 +123,7 @@ void JointCommit::abort_parts() noexcept {
   for (std::size_t count = transaction_ != nullptr ? transaction_->parts.size() : 0; count > 0;
        --count) {
     JointCommit& part = *transaction_->parts[count - 1];
+    if (!includes_part(part)) continue;
     if (!part.is_wal_) {
       part.fail_part(part.state_ == State::kStored ? State::kUndecided : State::kAborted);
     } else if (part.state_ == State::kPrepared && part.wal_index_ != nullptr) {

@@ -17,8 +17,8 @@
 
 namespace pagepool::sqlite {
 
-// One database's part of such a commit. Only get_state() may be called outside the writing
-// connection.
+// One database's part of such a commit. Only get_state() and detach_part() may be called outside
+// the writing connection.
 class JointCommit {
  public:
   enum class State : std::uint8_t { kNone, kPrepared, kStored, kAborted, kUndecided };
@@ -43,6 +43,8 @@ class JointCommit {
   [[nodiscard]] State get_state() const { return state_.load(); }
   [[nodiscard]] bool has_other_parts() const;
   void reset_state() noexcept;
+  // For a part that a rollback has prepared. Other databases then neither store nor abort it.
+  void detach_part() noexcept { is_detached_ = true; }
 
   // Stores the prepared parts of all databases, or of this one. A failure leaves them undecided.
   void store_all_parts(const PageWriter& write_pages);
@@ -55,10 +57,14 @@ class JointCommit {
   struct Transaction;
 
   void store_parts(std::span<JointCommit* const> parts, const PageWriter& write_pages);
+  [[nodiscard]] bool includes_part(const JointCommit& part) const {
+    return &part == this || !part.is_detached_;
+  }
   void fail_part(State state) noexcept;
 
   Transaction* transaction_ = nullptr;
   std::atomic<State> state_ = State::kNone;
+  std::atomic<bool> is_detached_ = false;
   PageBatch batch_;
   bool is_wal_ = false;
   WalIndex* wal_index_ = nullptr;

@@ -45,6 +45,8 @@ class OpenFile {
   virtual std::uint64_t get_size() { return contents_.get_size(); }
   virtual void set_size(std::uint64_t size_bytes) { contents_.set_size(size_bytes); }
   virtual void sync_file() {}
+  // For xDeviceCharacteristics, which is the last call of each rollback from a journal.
+  virtual void finish_playback() noexcept {}
   virtual int control_file(int /*opcode*/, void* /*argument*/) { return SQLITE_NOTFOUND; }
 
   [[nodiscard]] ThreadHandle& get_handle() { return handle_; }

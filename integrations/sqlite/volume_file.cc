@@ -168,14 +168,21 @@ void VolumeFile::set_size(std::uint64_t size_bytes) {
   changed_pages_.erase(changed_pages_.lower_bound(get_used_page_count()), changed_pages_.end());
 }
 
+void VolumeFile::spill_unless_pages_fit(std::size_t page_count) {
+  if (changed_pages_.size() + page_count <= kMaxChangedPageCount) return;
+  before_spill_();
+  flush_changes();
+}
+
+void VolumeFile::avoid_spill(std::size_t size_bytes) {
+  spill_unless_pages_fit(divide_rounding_up(size_bytes, page_size_bytes_) + 1);
+}
+
 std::byte* VolumeFile::get_changed_page(std::uint64_t page_number, bool needs_contents) {
   if (const auto changed = changed_pages_.find(page_number); changed != changed_pages_.end()) {
     return changed->second.data();
   }
-  if (changed_pages_.size() == kMaxChangedPageCount) {
-    before_spill_();
-    flush_changes();
-  }
+  spill_unless_pages_fit(1);
   std::vector<std::byte> page(page_size_bytes_);
   if (needs_contents && page_number < get_used_page_count()) {
     (*read_handle_)->read_page(metadata_->volume_id.value(), page_number, page.data());

@@ -71,6 +71,8 @@ class VolumeFile {
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source);
   void set_size(std::uint64_t size_bytes);
 
+  // Spills now if a write of `size_bytes` could.
+  void avoid_spill(std::size_t size_bytes);
   void flush_changes();
   // The same with another function for the write, whose last page has the highest number.
   void flush_changes(const PageWriter& write_pages);
@@ -114,6 +116,7 @@ class VolumeFile {
 
   Metadata& get_metadata();
   void require_database_name();
+  void spill_unless_pages_fit(std::size_t page_count);
   [[nodiscard]] std::vector<std::byte> make_header_page();
   // Returns the private copy of a page, which has the page's contents if `needs_contents`.
   std::byte* get_changed_page(std::uint64_t page_number, bool needs_contents);

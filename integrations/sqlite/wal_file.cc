@@ -8,6 +8,8 @@
 namespace pagepool::sqlite {
 namespace {
 
+constexpr std::size_t kMaxFrameBytes = kFrameHeaderBytes + 65536;
+
 bool has_checksum(std::span<const std::byte> frame_header) {
   return std::ranges::any_of(frame_header.last(kWalSaltBytes + kWalChecksumBytes),
                              [](std::byte value) { return value != std::byte{0}; });
@@ -81,6 +83,8 @@ std::uint64_t WalFile::get_size() {
 void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
   database_.cancel_joint_commit();
   VolumeFile& contents = get_current_contents();
+  // A joint commit must be able to keep this header back.
+  if (is_commit_frame_header(source)) contents.avoid_spill(kMaxFrameBytes);
   contents.write_bytes(offset_bytes, source);
   commits_.record_written_page(source);
   if (is_commit_frame_header(source)) commits_.set_has_commit_frame(true);

@@ -1,7 +1,5 @@
 #include "sqlite/written_databases.h"
 
-#include <string_view>
-
 #include "sqlite/database_file.h"
 #include "sqlite/file_path.h"
 
@@ -11,9 +9,10 @@ namespace pagepool::sqlite {
 // only for two databases with journal files.
 bool permits_joint_commit(sqlite3* connection, bool may_have_super_journal) {
   constexpr int kFirstVersionWithDatabaseNames = 3'039'000;
-  const std::string_view main_path = sqlite3_db_filename(connection, "main");
+  const char* const main_path = sqlite3_db_filename(connection, "main");
+  if (main_path == nullptr) return false;  // The connection is being closed.
   const bool may_use_other_vfs =
-      may_have_super_journal && !main_path.empty() && !is_full_path(main_path);
+      may_have_super_journal && *main_path != '\0' && !is_full_path(main_path);
   if (sqlite3_libversion_number() < kFirstVersionWithDatabaseNames) return !may_use_other_vfs;
   int own_count = 0;
   int max_journal_count = 0;

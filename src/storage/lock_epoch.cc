@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "storage/durable_file.h"
 #include "storage/mirrored_record.h"
+#include "storage/reserve_file.h"
 
 namespace pagepool {
 namespace {
@@ -18,6 +19,22 @@ Result<LockEpochRecord> read_lock_epoch(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const File file,
                   File::open_path(paths.get_lock_epoch_path(), O_RDONLY | O_DIRECT));
   return MirroredRecord(file, RecordKind::kLockEpoch).read_value<LockEpochRecord>();
+}
+
+Status write_lock_epoch(const DataPaths& paths, std::uint64_t lock_epoch, bool is_rollback) {
+  const std::string path = paths.get_lock_epoch_path();
+  Result<File> file = File::open_path(path, O_RDWR | O_DIRECT);
+  const bool is_missing = !file && file.error().code == ErrorCode::kNotFound;
+  if (is_missing) file = File::open_path(get_staging_path(path), O_RDWR | O_DIRECT | O_CREAT);
+  if (!file) return Failure(file.error());
+  PAGEPOOL_TRY(wait_for_lock(*file));
+  if (is_missing) PAGEPOOL_TRY(file->set_size(MirroredRecord::kSizeBytes));
+  const MirroredRecord record(*file, RecordKind::kLockEpoch);
+  LockEpochRecord value = record.read_value<LockEpochRecord>().value_or(LockEpochRecord());
+  value.lock_epoch = std::max(value.lock_epoch, lock_epoch);
+  if (is_rollback) value.rollback_epoch = lock_epoch;
+  PAGEPOOL_TRY(record.write_value(value));
+  return is_missing ? commit_staged_file(path) : Status();
 }
 
 }  // namespace
@@ -40,19 +57,7 @@ std::uint64_t read_rollback_epoch(const DataPaths& paths) {
 }
 
 Status raise_lock_epoch(const DataPaths& paths, std::uint64_t lock_epoch, bool is_rollback) {
-  const std::string path = paths.get_lock_epoch_path();
-  Result<File> file = File::open_path(path, O_RDWR | O_DIRECT);
-  const bool is_missing = !file && file.error().code == ErrorCode::kNotFound;
-  if (is_missing) file = File::open_path(get_staging_path(path), O_RDWR | O_DIRECT | O_CREAT);
-  if (!file) return Failure(file.error());
-  PAGEPOOL_TRY(wait_for_lock(*file));
-  if (is_missing) PAGEPOOL_TRY(file->set_size(MirroredRecord::kSizeBytes));
-  const MirroredRecord record(*file, RecordKind::kLockEpoch);
-  LockEpochRecord value = record.read_value<LockEpochRecord>().value_or(LockEpochRecord());
-  value.lock_epoch = std::max(value.lock_epoch, lock_epoch);
-  if (is_rollback) value.rollback_epoch = lock_epoch;
-  PAGEPOOL_TRY(record.write_value(value));
-  return is_missing ? commit_staged_file(path) : Status();
+  return run_with_reserve(paths, [&] { return write_lock_epoch(paths, lock_epoch, is_rollback); });
 }
 
 }  // namespace pagepool

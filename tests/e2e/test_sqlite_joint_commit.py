@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import sqlite3
+import struct
 import time
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pytest
 
 from harness.binaries import run_cli
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.pages import PAGE_SIZE_BYTES
 from harness.processes import pause_processes
 from harness.wait import wait_until
 from library.scenario import SERVER_OPTIONS, pause_wal_writer
@@ -171,6 +173,34 @@ def test_rollback_of_spilled_pages_is_no_commit(server, locking_mode, journal_mo
     with open_uri(":memory:") as reader:
         attach_databases(reader, server)
         assert get_common_revisions(reader) == {1: 100}
+
+
+def test_spill_does_not_store_the_header_of_a_commit_frame(server):
+    """The first database fills the joint write, and the second spills in its last frame."""
+    frame_bytes = 24 + 65536
+    frame_counts = {"first": 96, "second": 128}
+
+    def get_commit_version(name):
+        volume = f"sqlite.{name}-wal"
+        [size_bytes] = struct.unpack_from("<Q", server.execute_command("GET", f"{volume}:0"), 16)
+        page_number = 1 + (size_bytes - frame_bytes) // PAGE_SIZE_BYTES
+        return server.execute_command("PAGE.GET", f"{volume}:{page_number}")[1]
+
+    with open_uri(":memory:") as connection:
+        attach_databases(connection, server)
+        for name in frame_counts:
+            connection.executescript(
+                f"""PRAGMA {name}.page_size = 65536; PRAGMA {name}.cache_size = 1000;
+                    PRAGMA {name}.journal_mode = wal; CREATE TABLE {name}.blobs (value)"""
+            )
+        connection.execute("BEGIN")
+        for name, frame_count in frame_counts.items():
+            size_bytes = (frame_count - 2) * 65532 + 10000
+            connection.execute(f"INSERT INTO {name}.blobs VALUES (zeroblob({size_bytes}))")
+        connection.commit()
+        # A write numbers its pages consecutively, and the first WAL ends with its commit frame.
+        block_count = get_commit_version("second") - get_commit_version("first")
+        assert 0 <= block_count <= (frame_bytes + 2 * PAGE_SIZE_BYTES) // 4096
 
 
 @pytest.mark.parametrize("size_limit", [-1, 0])

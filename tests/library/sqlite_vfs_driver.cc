@@ -2,8 +2,11 @@
 //
 // Calls the VFS methods directly, as a SQLite built with SQLITE_ENABLE_BATCH_ATOMIC_WRITE would.
 
+#define SQLITE_CORE 1  // Makes sqlite3ext.h declare only the table of functions.
+
+#include <dlfcn.h>
 #include <gtest/gtest.h>
-#include <sqlite3.h>
+#include <sqlite3ext.h>
 
 #include <atomic>
 #include <memory>
@@ -16,6 +19,13 @@ namespace {
 
 constexpr int kMiB = 1 << 20;
 const char* socket_path = nullptr;
+sqlite3_api_routines extension_api;  // The extension calls SQLite through this copy.
+
+int copy_extension_api(sqlite3* /*connection*/, char** /*message*/,
+                       const sqlite3_api_routines* api) {
+  extension_api = *api;
+  return SQLITE_OK;
+}
 
 // The database file of a new connection to the current test's database.
 class DatabaseFile {
@@ -336,6 +346,19 @@ TEST(VfsTest, CheckpointCopiesNothingOnceTheWalIsRestarted) {
   }
 }
 
+// With SQLITE_ENABLE_API_ARMOR, a connection that is being closed has no file names.
+TEST(VfsTest, RollbackOfTwoDatabasesNeedsNoFileName) {
+  DatabaseFile database;
+  const std::string script =
+      std::string("ATTACH 'file:second?vfs=pagepool&socket=") + socket_path +
+      "' AS second; PRAGMA cache_size = 2; BEGIN; CREATE TABLE second.items (value);"
+      "CREATE TABLE main.items AS SELECT zeroblob(100000)";
+  ASSERT_EQ(database.run_script(script.c_str()), SQLITE_OK);
+  extension_api.db_filename = [](sqlite3*, const char*) -> const char* { return nullptr; };
+  EXPECT_EQ(database.run_script("ROLLBACK"), SQLITE_OK);
+  extension_api.db_filename = sqlite3_db_filename;
+}
+
 // As below a shim that does not pass SQLITE_FCNTL_PDB on.
 TEST(VfsTest, DatabaseWorksWithoutKnowingItsConnection) {
   DatabaseFile database;
@@ -351,9 +374,13 @@ int main(int argc, char** argv) {
   if (argc != 3) return 2;
   socket_path = argv[2];
   sqlite3* connection = nullptr;
+  sqlite3_auto_extension(reinterpret_cast<void (*)()>(copy_extension_api));
   sqlite3_open(":memory:", &connection);
-  sqlite3_enable_load_extension(connection, 1);
-  const int result = sqlite3_load_extension(connection, argv[1], nullptr, nullptr);
+  void* const library = ::dlopen((std::string(argv[1]) + ".so").c_str(), RTLD_NOW);
+  if (library == nullptr) return 1;
+  const auto initialize_extension =
+      reinterpret_cast<decltype(&copy_extension_api)>(::dlsym(library, "sqlite3_extension_init"));
+  const int result = initialize_extension(connection, nullptr, &extension_api);
   sqlite3_close(connection);
-  return result == SQLITE_OK ? RUN_ALL_TESTS() : 1;
+  return result == SQLITE_OK_LOAD_PERMANENTLY ? RUN_ALL_TESTS() : 1;
 }
