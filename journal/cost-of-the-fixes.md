@@ -10,4 +10,21 @@
 | `--transport resp --processes 64 --threads 4 --closed-loop --depth 8 --read-rate 0 --write-rate 1000 --duration 8s` | Thousand writes per second | 162, 153, 163 | 143, 157, 153 |
 
 The median of the peak writes fell by 6%, and the ranges overlap. The wal_writer's parity pass is the likely cause; it was not measured
-by itself. The start after a crash, the gap in a failover and SQLite have not been compared.
+by itself.
+
+## With the later fixes
+
+The same method on another such VM, with 4034b0a. The start follows a kill after 512 MiB of scattered writes, with a volume of 8 GiB and no
+cache to take over. The gaps are those of a light checked load on three local members, with two kills of each kind per run.
+
+| Measure | 9318024 | 4034b0a |
+|---|---|---|
+| Read p99.9 during resizes, ms | 1.05, 0.97, 0.71 | 0.79, 0.79, 1.21 |
+| Write p99.9 during resizes, ms | 2.6, 2.4, 1.6 | 2.2, 1.9, 8.7 |
+| Thousand writes per second | 116, 133, 150 | 121, 143, 146 |
+| First answer after a crash, s | 0.50, 0.34, 0.36 | 0.38, 0.36, 0.31 |
+| Write gap after a kill of the primary, s | 0.98 to 1.04 | 0.99 to 1.03 |
+| Of a standby, s | 0.26 to 0.30 | 0.26 to 0.31 |
+
+Every median lies within the range of 9318024. One run had requests of up to 24 ms, against 7 ms; the cause is unknown. SQLite and the production
+scale have not been compared.
