@@ -143,18 +143,32 @@ def test_large_commits_are_atomic_under_random_kills(server, mode):
             assert list(get_common_revisions(reader).values()) == [row_count]
 
 
+def fail_commit_in_second_database(connection, server, settings):
+    attach_databases(connection, server, settings)
+    create_tables(connection, 10)
+    connection.executescript(UPDATES)
+    for name in get_volume_sizes(server):
+        if name.startswith("second"):
+            server.execute_command("VOLUME.DELETE", f"sqlite.{name}")
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        connection.commit()
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="SQLite cannot undo a private index"
+)
+def test_failed_commit_changes_no_database_with_a_private_index(server):
+    with open_uri(":memory:") as connection:
+        fail_commit_in_second_database(connection, server, SETTINGS["private_index"])
+    with open_database(server, "first") as connection, mark_bug_assertion():
+        assert get_revisions(connection) == {0: 10}
+
+
 @pytest.mark.parametrize("mode", SETTINGS)
 def test_failure_of_the_second_database_rolls_the_first_back(server, mode):
     expected_revision = 1 if mode == "private_index" else 0  # SQLite cannot undo that commit.
     with open_uri(":memory:") as connection:
-        attach_databases(connection, server, SETTINGS[mode])
-        create_tables(connection, 10)
-        connection.executescript(UPDATES)
-        for name in get_volume_sizes(server):
-            if name.startswith("second"):
-                server.execute_command("VOLUME.DELETE", f"sqlite.{name}")
-        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
-            connection.commit()
+        fail_commit_in_second_database(connection, server, SETTINGS[mode])
         assert get_revisions(connection, "first.items") == {expected_revision: 10}
         connection.execute("UPDATE first.items SET revision = 7 WHERE rowid = 1")
     with open_database(server, "first") as connection:

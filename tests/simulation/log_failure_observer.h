@@ -22,14 +22,13 @@ class LogFailureObserver {
     }
   }
 
-  [[nodiscard]] bool has_log_failed() const {
-    const ScopedAtomicSection section;
-    for (std::size_t index = 0; index < instances_.size(); ++index) {
-      const std::optional<InitialState> state =
-          index < initial_states_.size() ? initial_states_[index] : InitialState{};
-      if (state && has_abandoned_writes(instances_[index], *state)) return true;
-    }
-    return false;
+  [[nodiscard]] bool has_log_failed() const { return has_instance(has_abandoned_writes); }
+  // The former can miss a deposed primary's loss, once the writes' channels have been reused.
+  [[nodiscard]] bool has_deposed_primary_lost_writes() const {
+    return has_instance([](const SharedState& shared, InitialState state) {
+      return shared.header->stream.applied_mode.load().sequence != state.mode_sequence &&
+             shared.header->deferred.discarded_lsn.load() > state.published_lsn;
+    });
   }
 
  private:
@@ -38,14 +37,20 @@ class LogFailureObserver {
     std::uint32_t mode_sequence;
   };
 
+  [[nodiscard]] bool has_instance(bool (*predicate)(const SharedState&, InitialState)) const {
+    const ScopedAtomicSection section;
+    for (std::size_t index = 0; index < instances_.size(); ++index) {
+      const std::optional<InitialState> state =
+          index < initial_states_.size() ? initial_states_[index] : InitialState{};
+      if (state && predicate(instances_[index], *state)) return true;
+    }
+    return false;
+  }
+
   static bool has_abandoned_writes(const SharedState& shared, InitialState state) {
     const StreamState& stream = shared.header->stream;
-    // The channels of a deposed primary's abandoned writes may have been reused since.
-    const bool has_lost_writes_with_role =
-        stream.applied_mode.load().sequence != state.mode_sequence &&
-        shared.header->deferred.discarded_lsn.load() > state.published_lsn;
     return shared.header->log.write_errno.load() != 0 ||
-           stream.has_abandoned_batches(stream.applied_mode.load()) || has_lost_writes_with_role ||
+           stream.has_abandoned_batches(stream.applied_mode.load()) ||
            std::ranges::any_of(shared.channels.first(shared.header->used_channel_count.load()),
                                [&](const Channel& channel) {
                                  return channel.abandoned_end_lsn.load() > state.published_lsn;

@@ -196,7 +196,7 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
   const Status& result = supervisor.get_result();
   const bool reports_log_failure =
       !result && (is_group_member() || workload_.history.allows_io_errors) && stop_observer &&
-      stop_observer->has_log_failed() &&
+      (stop_observer->has_log_failed() || stop_observer->has_deposed_primary_lost_writes()) &&
       result.error().message.starts_with("deferred writes may be lost");
   return reports_log_failure ? Status() : result;
 }
