@@ -132,6 +132,8 @@ class Server:
         (self.data_directory / "segment").unlink(missing_ok=True)
 
     def list_host_witness_files(self):
+        if self.data_directory is None:  # Only a config file names it.
+            return []
         directories = "/dev/shm", "/var/tmp"
         checksum = compute_crc32c(os.fsencode(os.path.realpath(self.data_directory)))
         pattern = f"pagepool-witness-*-{checksum:08x}"
