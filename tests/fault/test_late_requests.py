@@ -131,6 +131,24 @@ def test_first_copy_of_a_retried_write_is_dropped_behind_an_open_proxy(server, c
         assert read_write_ids(client, [0]) == [2]
 
 
+@pytest.mark.xfail(
+    raises=BugAssertionError,
+    strict=True,
+    reason="without a retry, a late write through a proxy looks current",
+)
+@pytest.mark.parametrize("is_half_closed", [False, True])
+def test_late_write_without_a_retry_is_dropped_behind_a_proxy(server, client, is_half_closed):
+    with open_connection(server, "tcp") as connection:
+        write_pages(client, [0], 2)
+        if is_half_closed:
+            send_with_half_close(server, connection, "tcp", [WRITE])
+        else:
+            connection.send_commands(WRITE)
+        connection.read_reply()
+    with mark_bug_assertion():
+        assert read_write_ids(client, [0]) == [2]
+
+
 def test_write_before_a_half_close_replaces_an_earlier_write(server, client, transport):
     for commands, expected_replies in [
         ([WRITE], ["OK"]),

@@ -129,8 +129,10 @@ bool is_grow_serving(const SharedState& shared) {
 // A rollback replies after kMinPinWait although a write holds its frames, and completes afterwards.
 bool is_long_rollback_incomplete(const SharedState& shared) {
   const ScopedAtomicSection section;
-  const auto durations = shared.header->resize.operation.load().phase_durations;
-  return durations[static_cast<std::size_t>(ResizePhase::kRollback)] >= kMinPinWait &&
+  const ResizeOperation operation = shared.header->resize.operation.load();
+  return operation.is_grow() &&
+         operation.phase_durations[static_cast<std::size_t>(ResizePhase::kRollback)] >=
+             kMinPinWait &&
          (shared.header->mapping.bounds.load().max_extent_count >
               shared.header->barrier.committed.load().extent_count ||
           has_unpinned_retained_memory(shared));
