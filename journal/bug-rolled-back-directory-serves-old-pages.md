@@ -15,7 +15,8 @@ The snapshot is consistent, and nothing outside it knew better.
 
 Every single instance now has a host witness, keyed by user, instance and path. The `wal_writer` stores each batch's end in a mapped
 file in `/dev/shm` before it publishes the batch, which costs one store. The `file_monitor` copies it to `/var/tmp` for reboots.
-A deliberate rollback now needs those files removed.
+A deliberate rollback now needs those files removed. Copies at one path in mount namespaces that share both directories also share
+the record, so a restart first stores its own again.
 
 | Rejected | Why |
 |---|---|

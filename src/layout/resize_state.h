@@ -71,6 +71,7 @@ enum class ReasonCode : std::uint8_t {
   kCancelled,
   kKillNotPermitted,
   kCheckpointFailed,
+  kManifestLost,
 };
 
 // The current resize, or the last one. It is published at each change of phase, before the first

@@ -10,6 +10,7 @@
 #include "recovery/directory_copy.h"
 #include "recovery/initial_volumes.h"
 #include "recovery/instance_id.h"
+#include "recovery/log_replacement.h"
 #include "recovery/replaced_files.h"
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
@@ -162,14 +163,16 @@ Result<VolumeSummary> resume_restore(const RestoreOptions& options, const Backup
 
 }  // namespace
 
-Result<VolumeSummary> restore_backup(const RestoreOptions& options,
-                                     const VolumeObserver& observer) {
+Result<VolumeSummary> restore_backup(RestoreOptions options, const VolumeObserver& observer) {
   PAGEPOOL_ASSIGN(const BackupRecord backup, read_backup_record(options.backup_directory));
   PAGEPOOL_ASSIGN(const WitnessRecord witness,
                   read_own_witness(options.paths.witness_path, backup.instance.instance_id));
   PAGEPOOL_ASSIGN(OfflineReader reader, OfflineReader::open_backup(options.backup_directory));
   PAGEPOOL_ASSIGN(const auto directory, lock_directory(options.paths, /*allow_creation=*/true));
   PAGEPOOL_TRY(check_witness_is_unshared(options.paths));
+  if (!options.paths.log_directory.empty()) {
+    PAGEPOOL_ASSIGN(options.paths.log_directory, resolve_log_directory(options.paths));
+  }
   if (directory.has_instance) return resume_restore(options, backup, observer);
   PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness));
   PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness, log));

@@ -15,6 +15,7 @@
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
 #include "storage/group_file.h"
+#include "storage/repeated_reads.h"
 #include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
@@ -106,7 +107,7 @@ Result<std::vector<PageVersion>> compute_versions(const File& file, std::uint32_
   while (versions.size() < page_count) {
     auto bytes = buffer.get_bytes().first(
         std::min<std::size_t>(kPagesPerChunk, page_count - versions.size()) * page_size_bytes);
-    PAGEPOOL_TRY(file.read_at(versions.size() * page_size_bytes, bytes));
+    PAGEPOOL_TRY(read_until_confirmed(file, versions.size() * page_size_bytes, bytes));
     for (; !bytes.empty(); bytes = bytes.subspan(page_size_bytes)) {
       versions.push_back({lsn, compute_page_checksum(bytes.first(page_size_bytes))});
     }

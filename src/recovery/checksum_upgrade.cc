@@ -1,32 +1,59 @@
 #include "recovery/checksum_upgrade.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/checksum.h"
 #include "base/log.h"
 #include "pool/page_table.h"
 #include "storage/checksum_file.h"
+#include "storage/repeated_reads.h"
 #include "storage/volume_files.h"
 #include "storage/volume_reader.h"
 
 namespace pagepool {
 namespace {
 
-Status upgrade_checksum_block(VolumeId volume_id, const PageChunk& chunk, const File& checksums,
-                              PageTable& page_table) {
-  const std::uint64_t offset_bytes = chunk.first_page_number / kChecksumsPerBlock * kBlockSizeBytes;
-  const std::size_t page_size_bytes = chunk.bytes.size() / chunk.page_count;
+using UpgradedChecksums = std::map<std::uint32_t, std::uint32_t>;  // By page number.
+
+// The old checksum cannot reveal a misdirected read, so two consecutive reads must agree.
+Result<UpgradedChecksums> compute_new_checksums(VolumeReader& reader, VolumeId volume_id,
+                                                std::uint64_t first_page_number,
+                                                std::span<const PageVersion> versions) {
+  std::optional<UpgradedChecksums> previous;
+  for (std::uint32_t count = 0; count < kReadAttemptCount; ++count) {
+    UpgradedChecksums checksums;
+    const auto add_checksums = [&](const PageChunk& chunk) {
+      const std::size_t page_size_bytes = chunk.bytes.size() / chunk.page_count;
+      for (std::uint32_t index = 0; index < chunk.page_count; ++index) {
+        const auto page_number = static_cast<std::uint32_t>(chunk.first_page_number + index);
+        if (versions[page_number - first_page_number].checksum == kCrc32cResidue &&
+            !std::ranges::binary_search(chunk.damaged_page_numbers, page_number)) {
+          checksums[page_number] =
+              compute_page_checksum(chunk.bytes.subspan(index * page_size_bytes, page_size_bytes));
+        }
+      }
+      return Status();
+    };
+    PAGEPOOL_TRY(reader.read_volume(volume_id, versions, add_checksums, first_page_number));
+    if (checksums == previous) return checksums;
+    previous = std::move(checksums);
+  }
+  return make_system_error(EIO, "each read of volume_id={} from page_number={} returns other bytes",
+                           volume_id, first_page_number);
+}
+
+// The pages of `new_checksums` are in one block of `checksums`.
+Status upgrade_checksum_block(VolumeId volume_id, const UpgradedChecksums& new_checksums,
+                              const File& checksums, PageTable& page_table) {
+  if (new_checksums.empty()) return {};
+  const std::uint64_t offset_bytes =
+      new_checksums.begin()->first / kChecksumsPerBlock * kBlockSizeBytes;
   const AlignedBuffer block(kBlockSizeBytes);
-  PAGEPOOL_TRY(checksums.read_at(offset_bytes, block.get_bytes()));
-  for (std::uint32_t index = 0; index < chunk.page_count; ++index) {
-    const PageKey key{volume_id, static_cast<std::uint32_t>(chunk.first_page_number + index)};
+  PAGEPOOL_TRY(read_until_confirmed(checksums, offset_bytes, block.get_bytes()));
+  for (const auto& [page_number, checksum] : new_checksums) {
+    const PageKey key{volume_id, page_number};
     const PageVersion version = page_table.load_version(key);
-    if (version.checksum != kCrc32cResidue ||
-        std::ranges::binary_search(chunk.damaged_page_numbers, key.page_number)) {
-      continue;
-    }
-    const std::uint32_t checksum =
-        compute_page_checksum(chunk.bytes.subspan(index * page_size_bytes, page_size_bytes));
     replace_page_checksum(key, version, checksum, block.get_bytes());
     PAGEPOOL_TRY(page_table.restore_version(key, {version.lsn, checksum}));
   }
@@ -47,10 +74,9 @@ Status upgrade_volume_checksums(const DataPaths& paths, VolumeStatus volume, Vol
     if (!files) {
       PAGEPOOL_ASSIGN(files, LockedVolumeFiles::open(paths, volume.id));
     }
-    const auto upgrade_block = [&](const PageChunk& chunk) {
-      return upgrade_checksum_block(volume.id, chunk, files->checksums, page_table);
-    };
-    PAGEPOOL_TRY(reader.read_volume(volume.id, versions, upgrade_block, first_number));
+    PAGEPOOL_ASSIGN(const auto new_checksums,
+                    compute_new_checksums(reader, volume.id, first_number, versions));
+    PAGEPOOL_TRY(upgrade_checksum_block(volume.id, new_checksums, files->checksums, page_table));
   }
   return files ? files->checksums.sync_data() : Status();
 }

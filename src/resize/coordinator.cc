@@ -16,6 +16,7 @@
 #include "resize/resumed_resize.h"
 #include "resize/usage_aging.h"
 #include "sizing/sizing_monitor.h"
+#include "storage/manifest.h"
 
 namespace pagepool {
 namespace {
@@ -32,6 +33,7 @@ class Coordinator final : public Service {
         waker_(waker),
         ready_channels_(shared_, ServiceId::kCoordinator),
         delay_controller_(shared_),
+        paths_(paths),
         lock_(paths),
         history_(shared_, paths),
         machine_(participant, waker, paths, lock_, history_),
@@ -151,7 +153,9 @@ class Coordinator final : public Service {
                               .old_size = shared_.header->barrier.committed.load(),
                               .old_usable_extent_count = count_allocatable_extents(shared_),
                               .target_extent_count = request.size_bytes / config.extent_size_bytes};
-    const std::optional<ResizeFailure> failure = admit_resize(shared_, operation);
+    std::optional<ResizeFailure> failure = admit_resize(shared_, operation);
+    if (!failure && operation.target_extent_count != operation.old_size.extent_count)
+      failure = check_manifest();
     if (failure) operation.set_failure(failure->reason_code, failure->reason);
     if (request.is_dry_run) {
       return failure ? make_error_reply(failure->reason_code, describe_outcome(config, operation))
@@ -168,6 +172,15 @@ class Coordinator final : public Service {
     }
     machine_.start_operation(operation);
     return handle_resize(request, channel_index, position);
+  }
+
+  // The commit could neither complete nor roll back. This blocks only while a file is lost.
+  [[nodiscard]] std::optional<ResizeFailure> check_manifest() const {
+    if (shared_.header->log.files.fault.load() != FileFault::kLostRequiredFile) return std::nullopt;
+    const Result<Manifest> manifest = read_manifest(paths_);
+    if (manifest) return std::nullopt;
+    return ResizeFailure{ReasonCode::kManifestLost,
+                         manifest.error().message + "; see file_error in the status"};
   }
 
   std::optional<ControlReply> handle_cancellation(const ResizeRequest& request) {
@@ -206,6 +219,7 @@ class Coordinator final : public Service {
   ReadyChannels ready_channels_;
   std::vector<ChannelIndex> waiting_channels_;  // With an unanswered request, oldest first.
   DelayController delay_controller_;
+  const DataPaths paths_;
   PredecessorLock lock_;
   HistoryKeeper history_;
   ResizeMachine machine_;

@@ -38,8 +38,9 @@ constexpr std::array kReasons = std::to_array<ReasonInfo>({
     {"cancelled", "rolled_back", 0},
     {"kill_not_permitted", "rolled_back", 10'000},
     {"checkpoint_failed", "rolled_back", 30'000},
+    {"manifest_lost", "refused", 30'000},
 });
-static_assert(kReasons.size() == static_cast<std::size_t>(ReasonCode::kCheckpointFailed) + 1);
+static_assert(kReasons.size() == static_cast<std::size_t>(ReasonCode::kManifestLost) + 1);
 
 const ReasonInfo& get_reason_info(ReasonCode reason_code) {
   return kReasons.at(static_cast<std::size_t>(reason_code));

@@ -1,6 +1,7 @@
 #include "storage/repeated_reads.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/checksum.h"
 #include "platform/aligned_buffer.h"
@@ -22,6 +23,19 @@ Status read_with_retries(const File& file, std::uint64_t offset_bytes, std::span
     if (status || !is_media_errno(status.error().system_errno) || count == kReadAttemptCount)
       return status;
   }
+}
+
+Status read_until_confirmed(const File& file, std::uint64_t offset_bytes,
+                            std::span<std::byte> bytes) {
+  PAGEPOOL_TRY(file.read_at(offset_bytes, bytes));
+  const AlignedBuffer repeated(bytes.size());
+  for (std::uint32_t count = 1; count < kReadAttemptCount; ++count) {
+    PAGEPOOL_TRY(file.read_at(offset_bytes, repeated.get_bytes()));
+    if (std::memcmp(bytes.data(), repeated.get_bytes().data(), bytes.size()) == 0) return {};
+    std::ranges::copy(repeated.get_bytes(), bytes.begin());
+  }
+  return make_system_error(EIO, "each read of '{}' at offset {} returns other bytes",
+                           file.get_path(), offset_bytes);
 }
 
 Status read_or_zero_blocks(const File& file, std::uint64_t offset_bytes,

@@ -23,6 +23,10 @@ inline constexpr std::uint32_t kReadAttemptCount = 8;
 // As File::read_at(), but a media error is final only after kReadAttemptCount reads.
 Status read_with_retries(const File& file, std::uint64_t offset_bytes, std::span<std::byte> bytes);
 
+// For bytes that no checksum verifies: reads until two consecutive results are equal.
+Status read_until_confirmed(const File& file, std::uint64_t offset_bytes,
+                            std::span<std::byte> bytes);
+
 // As File::read_at(), but each block with a media error becomes zeros. Fails if that happens to all
 // of several blocks, which indicates a fault of the whole disk.
 Status read_or_zero_blocks(const File& file, std::uint64_t offset_bytes,

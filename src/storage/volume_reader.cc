@@ -14,7 +14,7 @@ std::vector<bool> read_stored_pages(const File& file, std::uint32_t page_size_by
   for (std::size_t index = 0; index < is_readable.size(); ++index) {
     const std::span<std::byte> page = buffer.subspan(index * page_size_bytes, page_size_bytes);
     is_readable[index] =
-        file.read_at((first_page_number + index) * page_size_bytes, page).has_value();
+        read_with_retries(file, (first_page_number + index) * page_size_bytes, page).has_value();
   }
   return is_readable;
 }
@@ -39,7 +39,8 @@ Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
   PAGEPOOL_ASSIGN(pipeline, IoPipeline::create());
   for (const auto& [file, offset_bytes, page_index] : reads) {
     is_readable[page_index] =
-        file->read_at(offset_bytes, pages.subspan(page_index * page_size_bytes, page_size_bytes))
+        read_with_retries(*file, offset_bytes,
+                          pages.subspan(page_index * page_size_bytes, page_size_bytes))
             .has_value();
   }
   return {};

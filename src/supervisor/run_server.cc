@@ -53,16 +53,21 @@ void log_readiness(const ServerOptions& options, const Listeners& listeners,
            format_size(size.extent_count * kExtentSizeBytes), options.worker_count);
 }
 
+HostWitness create_host_witness(const RunningInstance& instance, Lsn acknowledged_lsn) {
+  const InstanceRecord& record = instance.storage.record;
+  return HostWitness::create(make_host_witness_key(instance.storage.paths, record),
+                             {record.start_epoch, acknowledged_lsn});
+}
+
 // A member has no host witness: it may return with an older disk, and then follows its group.
 Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
   PAGEPOOL_ASSIGN(RunningInstance instance, start_instance(options));
-  const InstanceRecord& record = instance.storage.record;
-  const HostWitnessKey key = make_host_witness_key(instance.storage.paths, record);
   if (instance.shared.get_config().is_group_member) {
-    PAGEPOOL_TRY(remove_host_witness(key));
+    PAGEPOOL_TRY(remove_host_witness(
+        make_host_witness_key(instance.storage.paths, instance.storage.record)));
   } else {
     instance.host_witness =
-        HostWitness::create(key, {record.start_epoch, instance.shared.header->log.recovered_lsn});
+        create_host_witness(instance, instance.shared.header->log.recovered_lsn);
   }
   return instance;
 }
@@ -133,6 +138,10 @@ Status run_server(ServerOptions options) {
     instance.host_witness.remove_mapped_file();
     return supervisor.get_result();
   }
+  // A copy at this path in another mount namespace may have replaced it, which would fail the
+  // start.
+  if (!instance.shared.get_config().is_group_member)
+    create_host_witness(instance, get_acknowledged_lsn(instance.shared.header->log));
   handover->log_descriptor = log_pipe.write_end.get();
   const Result<File> lock = lock_directory_for_restart(instance.storage.paths);
   if (lock) handover->restart_lock_descriptor = lock->get_descriptor();

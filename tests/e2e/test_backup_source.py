@@ -56,6 +56,7 @@ def test_backup_refuses_a_running_copy_with_the_same_epoch(
     server, start_server, directory, tmp_path
 ):
     restart_on_private_copy(server, directory)
+    server.remove_host_witness()
     other = start_server(**OPTIONS, data_dir=directory / "data", wal_dir=directory / "log")
     assert other.get_status()["start_epoch"] == server.get_status()["start_epoch"]
     result = server.run_cli("backup", tmp_path / "backup", expected_exit_code=1)

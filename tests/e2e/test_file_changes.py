@@ -164,6 +164,15 @@ def test_truncation_outlasts_an_extension_and_the_monitor(server, directory, nam
     check_writes_stop(server, f"{name}' was truncated")
 
 
+def test_resize_is_refused_without_the_manifest(server, directory):
+    moved_path = (server.data_directory / "manifest").rename(directory / "moved")
+    wait_for_report(server, "manifest' was removed or renamed")
+    with pytest.raises(redis.ResponseError, match="reason_code=manifest_lost"):
+        server.connect(socket_timeout=10).execute_command("POOL.RESIZE", "128MiB")
+    moved_path.rename(server.data_directory / "manifest")
+    assert server.resize_pool("128MiB")["outcome"] == "committed"
+
+
 def test_truncated_manifest_is_saved_for_the_next_start(server):
     server.execute_command("POOL.CHECKPOINT")
     generation = server.resize_pool("128MiB")["generation"]

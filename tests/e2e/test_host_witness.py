@@ -118,6 +118,14 @@ def test_restore_reports_the_writes_that_an_older_log_lacks(start_server, tmp_pa
     shutil.rmtree(tmp_path)
 
 
+def test_restart_ignores_a_record_that_another_server_has_stored(server):
+    for path in server.list_host_witness_files():
+        path.unlink()
+        path.write_bytes(struct.pack("<QQ", 1000, 1000))
+    server.run_cli("restart")
+    assert read_write_ids(server.connect(), [0]) == [1]
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
 def test_file_of_another_user_is_ignored(server):
     server.stop()

@@ -95,11 +95,27 @@ def test_change_of_a_linked_log_leaves_no_outdated_target(start_server, tmp_path
     server.stop()
     link_path = server.data_directory / "wal"
     link_path.symlink_to(link_path.rename(tmp_path / "wal"))
+    server.options["wal_dir"] = server.data_directory
     server.options[option] = "33MiB" if option == "wal_size" else tmp_path / "log"
     write_pages(server.start().connect(), [1], 2)
+    server.run_cli("restart")
     server.restart(kill=True)
     assert read_write_ids(server.connect(), [0, 1]) == [1, 2]
     if option == "wal_size":
         assert link_path.samefile(tmp_path / "wal")
     else:
         assert not (tmp_path / "wal").exists()
+
+
+def test_restore_replaces_the_target_of_a_linked_log(start_server, tmp_path):
+    server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
+    server.run_cli("backup", tmp_path / "backup")
+    write_pages(server.connect(), [0], 1)
+    server.stop()
+    link_path = tmp_path / "log/wal"
+    link_path.symlink_to(link_path.rename(tmp_path / "wal"))
+    shutil.rmtree(server.data_directory)
+    paths = "--data-dir", server.data_directory, "--wal-dir", tmp_path / "log"
+    run_cli("restore", tmp_path / "backup", *paths)
+    assert read_write_ids(server.start().connect(), [0]) == [1]
+    assert link_path.samefile(tmp_path / "wal")

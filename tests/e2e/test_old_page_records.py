@@ -81,3 +81,15 @@ def test_volumes_that_an_earlier_release_adopted_have_different_versions(
     client.execute_command("PAGE.SET", "volume0:0", make_page(0, 2), "IFVERSION", replies[0][1])
     with mark_bug_assertion():
         assert len({version for _, version in replies}) == volume_count
+
+
+def test_misdirected_read_gives_no_page_the_checksum_of_another(start_server, file_system):
+    server = start_server(**SMALL_LOG_OPTIONS, data_dir=file_system.mount_directory / "data")
+    server.stop()
+    pages = [append_crc32c(8188 * value) for value in (b"x", b"y")]
+    for index, page in enumerate(pages):
+        store_page(server.data_directory, FIRST_VOLUME_ID, index, page, 1, compute_crc32c(page))
+    rule = file_system.add_rule("read", "*.pages", "misplace", 8192)
+    server.start()
+    assert rule.get_fire_count() == 1
+    assert server.connect().mget("main:0", "main:1") == pages

@@ -73,6 +73,26 @@ def test_lost_image_block_of_the_last_batch_is_corrupt_after_a_crash(start_serve
     assert "CORRUPT" in str(damaged)
 
 
+def test_damaged_batch_before_a_last_volume_operation_does_not_fail_the_start(
+    start_server, file_system
+):
+    server = start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory)
+    log_path = file_system.backing_directory / "wal"
+    rule = file_system.add_rule("write", "/wal", "delay_reply", 60_000, count=None)
+    writer, renamer = server.connect(), server.connect()
+    writer.connection.send_command("PAGE.SET", make_key(0), make_page(0))
+    rule.wait_until_fired()
+    renamer.connection.send_command("VOLUME.RENAME", "main", "renamed")
+    wait_until(lambda: b"renamed" in log_path.read_bytes(), "both batches in flight")
+    rule.remove()
+    lsn = writer.connection.read_response()
+    renamer.connection.read_response()
+    server.kill_and_discard_pool()
+    for erased_lsn in lsn, lsn + 3:  # The image, and the idle log's empty batch.
+        erase_log_blocks(file_system.mount_directory / "wal", erased_lsn)
+    assert "CORRUPT" in str(read_write_ids(server.start().connect(), [0], "renamed")[0])
+
+
 def test_lost_header_of_the_last_batch_is_refused_after_a_crash(start_server):
     server = start_server(**SMALL_LOG_OPTIONS)
     erase_log_blocks(server.data_directory / "wal", log_last_batch_and_crash(server, 1) - 1)

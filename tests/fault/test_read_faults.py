@@ -147,3 +147,10 @@ def test_backup_names_the_pages_of_an_unreadable_block(
     result = run_cli("backup", *paths, expected_exit_code=1)
     assert f"damaged_page_count={page_count} " in result.stdout, result.stderr
     assert (tmp_path / "backup/backup_manifest").exists()
+
+
+def test_offline_reader_repeats_a_failed_read_of_a_page(file_system, server):
+    store_pages_and_stop(server)
+    rule = file_system.add_rule("read", "*.pages", "fail", errno.EIO, count=6)
+    run_cli("verify", "--data-dir", server.data_directory)
+    assert rule.get_fire_count() == 6

@@ -31,6 +31,7 @@ def test_power_loss_at_each_step_of_an_upgrade(file_system, create_fuse_server, 
     for skip_count in itertools.count():
         shutil.rmtree(server.data_directory, ignore_errors=True)
         copy_durably(FIXTURE_DIRECTORY / "data", server.data_directory)
+        server.remove_host_witness()
         rule = file_system.add_rule(operation, "*", "cut_power", seed, skip_count=skip_count)
         with contextlib.suppress(ServerExitedError):
             server.start()
@@ -58,6 +59,7 @@ def test_power_loss_before_the_first_file_version_is_stored(
     def interrupt_upgrade(skip_count):
         shutil.rmtree(server.data_directory, ignore_errors=True)
         copy_durably(FIXTURE_DIRECTORY / "data", server.data_directory)
+        server.remove_host_witness()
         rule = file_system.add_rule(operation, pattern, "cut_power", seed, skip_count=skip_count)
         completion_count = count_completions() if skip_count else 0
         with contextlib.suppress(ServerExitedError):

@@ -3,6 +3,7 @@
 #include "layout/fingerprint.h"
 #include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
+#include "recovery/log_replacement.h"
 #include "recovery/replaced_files.h"
 #include "recovery/start_token.h"
 #include "replication/member_directory.h"
@@ -70,8 +71,9 @@ Result<Manifest> check_storage(const InstanceOptions& options, const Handover& h
       "--wal-size",
       options.log_size_bytes.value_or(log_size_bytes) / kBlockSizeBytes == record.log_block_count));
   PAGEPOOL_TRY(require_unchanged(
-      "--wal-dir",
-      options.paths.log_directory.empty() || options.paths.log_directory == paths.log_directory));
+      "--wal-dir", options.paths.log_directory.empty() ||
+                       options.paths.log_directory == paths.log_directory ||
+                       resolve_log_directory(options.paths).value_or("") == paths.log_directory));
   PAGEPOOL_TRY(require_unchanged("--witness-file", paths.witness_path == handover.witness_path));
   PAGEPOOL_TRY(check_no_file_is_saved(paths));
   PAGEPOOL_TRY(check_witness_is_unshared(paths));
