@@ -172,8 +172,12 @@ bool CheckpointScheduler::prepare_spare_space(bool is_round_due, TimePoint now) 
   }
   const bool awaits_spare = is_round_due && policy_.may_spill() && spare_.is_preparing();
   spare_wait_start_time_ = awaits_spare ? std::min(spare_wait_start_time_, now) : TimePoint::max();
-  // Without runs, a round in place needs neither spare file.
-  if (awaits_spare) return runs_.count_runs() == 0 && now - spare_wait_start_time_ >= kSpareTimeout;
+  // Without runs, a round can go in place instead of waiting for a stuck allocation.
+  if (awaits_spare) {
+    const Lsn half_full_lsn = log_.tail_lsn.load() + shared_.get_config().log_block_count / 2;
+    return runs_.count_runs() == 0 && spare_.get_files() && observed_lsn_ > half_full_lsn &&
+           now - spare_wait_start_time_ >= kSpareTimeout;
+  }
   return is_round_due && (runs_.count_runs() == 0 || spare_.get_files());
 }
 
