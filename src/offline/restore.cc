@@ -163,7 +163,9 @@ Result<VolumeSummary> resume_restore(const RestoreOptions& options, const Backup
 
 }  // namespace
 
-Result<VolumeSummary> restore_backup(RestoreOptions options, const VolumeObserver& observer) {
+Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
+                                     const VolumeObserver& observer) {
+  RestoreOptions options = requested_options;
   PAGEPOOL_ASSIGN(const BackupRecord backup, read_backup_record(options.backup_directory));
   PAGEPOOL_ASSIGN(const WitnessRecord witness,
                   read_own_witness(options.paths.witness_path, backup.instance.instance_id));

@@ -19,6 +19,6 @@ struct RestoreOptions {
 // Creates the instance of a backup again and verifies each page that it copies. If the log of the
 // lost instance is in paths.log_directory, its later writes are applied. The LSN, epoch and
 // generation start above any that the lost instance can have reached. After a crash, repeat it.
-Result<VolumeSummary> restore_backup(RestoreOptions options, const VolumeObserver& observer);
+Result<VolumeSummary> restore_backup(const RestoreOptions& options, const VolumeObserver& observer);
 
 }  // namespace pagepool

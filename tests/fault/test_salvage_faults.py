@@ -117,8 +117,9 @@ def fuse_log_server(file_system, start_server):
 
 
 @pytest.mark.parametrize("block_index", [0, 1], ids=["header", "image"])
+@pytest.mark.parametrize("has_host_witness", [False, True])
 def test_restore_reports_an_unreadable_end_of_the_log(
-    file_system, fuse_log_server, tmp_path, block_index
+    file_system, fuse_log_server, tmp_path, block_index, has_host_witness
 ):
     server = fuse_log_server
     log_page(server, 0, 1)
@@ -127,13 +128,17 @@ def test_restore_reports_an_unreadable_end_of_the_log(
     server.stop()
     shutil.rmtree(server.data_directory)
     erase_log_blocks(server.options["wal_dir"] / "wal", lsn + 3)  # The idle log's empty batch.
-    server.remove_host_witness()
+    if not has_host_witness:
+        server.remove_host_witness()
     paths = "--data-dir", server.data_directory, "--wal-dir", server.options["wal_dir"]
     rule = file_system.add_rule(
         "read", "*/wal", "fail_at", get_log_offset(lsn + block_index), count=None
     )
     result = run_cli("restore", tmp_path / "backup", *paths, expected_exit_code=1)
-    assert f"from lsn={lsn} on, if there were any, because of read errors" in result.stderr
+    expected = f"from lsn={lsn} on, if there were any, because of read errors"
+    if has_host_witness:  # It proves that the batch was acknowledged.
+        expected = [f"from lsn={lsn} to lsn={lsn + 3}", "page main:0 is damaged"][block_index]
+    assert expected in result.stderr
     rule.remove()
     # The fault file system has no hard links, with which a restore keeps the old log.
     server.options["wal_dir"] = shutil.move(server.options["wal_dir"], tmp_path / "log")

@@ -28,11 +28,22 @@ def start_stuck_server(file_system, start_server, request):
     return start
 
 
+def test_writes_continue_beyond_the_size_of_the_log(file_system, start_server, request):
+    data_directory = file_system.mount_directory / "data"
+    server = start_server(**SMALL_LOG_OPTIONS, data_dir=data_directory, spare_size="64MiB")
+    rule = file_system.add_rule("write", "*.pages", "delay", 120_000)
+    request.addfinalizer(rule.remove)
+    write_pages(server.connect(), range(1024))
+    write_pages(server.connect(), 4 * list(range(512, 768)))
+    rule.wait_until_fired()
+    write_pages(server.connect(socket_timeout=4), 4 * list(range(1024)))
+
+
 @pytest.mark.parametrize(
     ("operation", "ending"),
     [("write", "checkpoint"), ("write", "crash"), ("write", "takeover"), ("sync", "checkpoint")],
 )
-def test_writes_continue_beyond_the_size_of_the_log(start_stuck_server, operation, ending):
+def test_late_call_replaces_no_page_that_bypassed_it(start_stuck_server, operation, ending):
     server, rule = start_stuck_server(operation)
     if ending == "takeover":
         os.kill(server.get_pids("checkpointer")[0], signal.SIGKILL)
