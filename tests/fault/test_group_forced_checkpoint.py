@@ -1,11 +1,10 @@
 """A forced promotion serves although the member's checkpoints fail or its disk is full."""
 
 import errno
-import time
 
 import pytest
 
-from harness.group import Group, wait_until_confirmed
+from harness.group import Group
 from harness.loop_device import mount_image
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page, read_write_ids, write_pages
@@ -39,7 +38,6 @@ def test_forced_promotion_serves_while_checkpoints_fail(
     file_system.add_rule("write", "*.pages", "fail", errno.EIO, count=None)
     write_pages(primary.connect(), range(10))
     old_version = primary.execute_command("PAGE.SET", "main:1", make_page(1))
-    wait_until_confirmed(standby, time.monotonic())
     primary.kill()
     if may_lack_writes:
         standby.restart(kill=True)
