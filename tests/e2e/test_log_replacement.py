@@ -89,16 +89,21 @@ def test_wrong_read_during_a_log_replacement_damages_no_page(start_server, file_
 
 
 @pytest.mark.parametrize("option", ["wal_size", "wal_dir"])
-def test_change_of_a_linked_log_leaves_no_outdated_target(start_server, tmp_path, option):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_change_of_a_linked_log_leaves_no_outdated_target(
+    start_server, tmp_path, option, is_restarted
+):
     server = start_server(**OPTIONS)
     write_pages(server.connect(), [0], 1)
     server.stop()
     link_path = server.data_directory / "wal"
     link_path.symlink_to(link_path.rename(tmp_path / "wal"))
-    server.options["wal_dir"] = server.data_directory
+    if is_restarted:
+        server.options["wal_dir"] = server.data_directory
     server.options[option] = "33MiB" if option == "wal_size" else tmp_path / "log"
     write_pages(server.start().connect(), [1], 2)
-    server.run_cli("restart")
+    if is_restarted:
+        server.run_cli("restart")
     server.restart(kill=True)
     assert read_write_ids(server.connect(), [0, 1]) == [1, 2]
     if option == "wal_size":

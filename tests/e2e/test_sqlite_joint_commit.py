@@ -264,6 +264,18 @@ def test_commit_is_atomic_with_one_that_has_a_super_journal(server, tmp_path, jo
         assert get_common_revisions(reader) == {1: 10}
 
 
+def test_wal_commit_is_atomic_with_one_that_has_a_super_journal(server):
+    writer = start_stopped_commit(make_uri(server), server, "PRAGMA first.journal_mode = wal")
+    [checkpointer_pid] = server.get_pids("checkpointer")
+    with open_database(server, "first") as connection, pause_processes([checkpointer_pid]):
+        os.kill(writer.pid, signal.SIGCONT)
+        advance_commit_until(lambda: 1 in get_revisions(connection), server, checkpointer_pid)
+        kill_child(writer)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        get_common_revisions(reader)
+
+
 UNKNOWN_SUPER_JOURNAL = pytest.mark.xfail(
     raises=BugAssertionError, strict=True, reason="another VFS may have a super-journal"
 )
@@ -283,5 +295,6 @@ def test_commit_is_atomic_beside_an_ordinary_main_database(server, tmp_path, set
     kill_in_first_write(server, writer)
     with open_uri(":memory:") as reader:
         attach_databases(reader, server)
+        assert_integrity(reader)
         with mark_bug_assertion():
             assert get_common_revisions(reader) == {1: 10}
