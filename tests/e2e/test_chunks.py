@@ -15,6 +15,7 @@ from harness.processes import (
     get_segment_memory_bytes,
     list_chunks,
     pause_processes,
+    pause_supervisor,
 )
 from harness.server import is_process_alive
 from harness.wait import wait_until
@@ -79,7 +80,7 @@ def test_added_chunk_outlives_all_server_processes(server):
 
 def test_grow_that_is_cancelled_before_it_has_its_chunks_leaves_none(server, client):
     client.ping()
-    with pause_processes([server.process.pid]):
+    with pause_supervisor(server):
         client.execute_command("POOL.RESIZE", TWO_CHUNK_BYTES, "NOWAIT")
         assert b"rolled_back" in client.execute_command("POOL.CANCEL")
     assert server.resize_pool("192MiB")["outcome"] == "committed"

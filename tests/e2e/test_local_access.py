@@ -14,7 +14,7 @@ import pytest
 import redis
 
 from harness.binaries import run_cli
-from harness.processes import pause_processes
+from harness.processes import pause_supervisor
 from harness.server import ServerExitedError
 from harness.server_log import wait_for_log
 from harness.wait import wait_until
@@ -106,7 +106,7 @@ def test_1500_connections_of_a_group_member_are_served(start_group_server, tmp_p
     (tmp_path / "passwd").write_text(PASSWD_TEXT)
     server = start_group_server()
     with contextlib.ExitStack() as stack:
-        with pause_processes([server.process.pid]):
+        with pause_supervisor(server):
             connections = [
                 stack.enter_context(connect_as(LISTED_MEMBER, server.port)) for _ in range(1500)
             ]
@@ -129,7 +129,7 @@ def test_blocked_name_service_delays_only_the_user_in_question(start_group_serve
 def test_command_of_a_client_that_closed_before_the_check_is_not_run(server, is_reset):
     """The kernel attributes a closed socket to root, and a reset one to a listener on its port."""
     with socket.socket() as listener:
-        with pause_processes([server.process.pid]):
+        with pause_supervisor(server):
             with create_socket_as(OTHER_USER) as connection:
                 connection.bind(("127.0.0.1", 0))  # connect() could choose a shared port.
                 connection.connect(("127.0.0.1", server.port))
@@ -145,7 +145,7 @@ def test_command_of_a_client_that_closed_before_the_check_is_not_run(server, is_
 
 
 def test_client_that_shut_down_its_output_is_served(server):
-    with pause_processes([server.process.pid]):
+    with pause_supervisor(server):
         connection = connect_as(0, server.port)
         connection.sendall(b"PING\r\n")
         connection.shutdown(socket.SHUT_WR)

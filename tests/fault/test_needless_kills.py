@@ -13,7 +13,7 @@ import redis
 from fault.process_faults import POOL_ROLES
 from harness.load import VerifiedLoad
 from harness.pages import MIB, PAGE_SIZE_BYTES
-from harness.processes import get_segment_memory_bytes, pause_processes
+from harness.processes import get_segment_memory_bytes, pause_supervisor
 from harness.server import is_process_alive
 from harness.wait import wait_until
 from library.binding import make_page
@@ -145,7 +145,7 @@ def test_wal_writer_that_copies_large_batches_is_not_killed(start_server):
     for client in clients:
         client.ping()
     # The supervisor is paused too, so that the wal_writer takes all writes in one step.
-    with pause_processes([server.process.pid, *server.get_pids("wal_writer")]):
+    with pause_supervisor(server, *server.get_pids("wal_writer")):
         for client in clients:
             client.connection.send_command("MSET", *itertools.chain(*pages.items()))
     assert [client.connection.read_response() for client in clients] == [b"OK"] * client_count

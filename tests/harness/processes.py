@@ -7,6 +7,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import psutil
+
 from harness.binaries import BUILD_DIRECTORY
 
 
@@ -63,3 +65,13 @@ def get_segment_memory_bytes(creator_pid):
 def disable_transparent_huge_pages():
     pr_set_thp_disable = 41
     assert ctypes.CDLL(None).prctl(pr_set_thp_disable, 1, 0, 0, 0) == 0
+
+
+def pause_supervisor(server, *other_pids):
+    """Also pauses the file_monitor, which would resume the supervisor."""
+    children = psutil.Process(server.process.pid).children()
+    monitor_pids = []
+    for child in children:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            monitor_pids += [child.pid] if child.name() == "pp:file_monitor" else []
+    return pause_processes([*monitor_pids, server.process.pid, *other_pids])
