@@ -165,7 +165,8 @@ ReleaseActivity::ReleaseActivity(Participant& participant, ExtentRange extents,
   record_retained_extents(shared_, extents);
   // A grow's successor releases the few slices that its predecessor had begun. Pacing the holes
   // around them would take longer than a coordinator lives while it is killed repeatedly.
-  if (shared_.header->resize.operation.load().phase == ResizePhase::kPrepare)
+  // A rollback with `held_pages` has already delayed its reply by waiting for them.
+  if (shared_.header->resize.operation.load().phase == ResizePhase::kPrepare || !held_pages.empty())
     work_->budget.set_urgency(1);
   for (std::uint32_t index = 0; index < tasks_.size(); ++index)
     tasks_[index].start([work = work_, index] { return work->run_thread(index); }, [] {});
