@@ -51,6 +51,10 @@ void ControlConnections::run_step() {
 }
 
 Status ControlConnections::advance_outgoing(Outgoing& link) {
+  if (const std::optional<std::string> password = link.connection->take_rejected_password()) {
+    link.connection->queue_message(
+        encode_message(PeerMessageType::kPassword, std::as_bytes(std::span(*password))));
+  }
   PAGEPOOL_TRY(link.connection->flush_output());
   PAGEPOOL_TRY(
       context_.dispatch_messages(*link.connection, [&](PeerMessage message) -> Result<bool> {
@@ -67,11 +71,16 @@ Status ControlConnections::advance_incoming(const MemberAddress& sender,
                                             PeerConnection& connection) {
   const std::size_t old_count = messages_.size();
   PAGEPOOL_TRY(context_.dispatch_messages(connection, [&](PeerMessage message) -> Result<bool> {
-    if (message.type != PeerMessageType::kControl ||
-        message.payload.size() > kMaxControlMessageBytes)
+    const std::string_view text(reinterpret_cast<const char*>(message.payload.data()),
+                                message.payload.size());
+    if (text.size() > kMaxControlMessageBytes) return make_message_error(message);
+    if (message.type == PeerMessageType::kControl) {
+      messages_.push_back({sender, std::string(text)});
+    } else if (message.type == PeerMessageType::kPassword) {
+      context_.network.set_member_password(sender, text);
+    } else {
       return make_message_error(message);
-    messages_.push_back(
-        {sender, {reinterpret_cast<const char*>(message.payload.data()), message.payload.size()}});
+    }
     return true;
   }));
   if (messages_.size() != old_count && connection.count_unsent_bytes() == 0)

@@ -30,6 +30,11 @@ class PeerConnection {
       std::size_t max_size_bytes = kMaxPeerMessageBytes);
   void pop_message();
 
+  // See PeerStream.
+  [[nodiscard]] std::optional<std::string> take_rejected_password() {
+    return stream_->take_rejected_password();
+  }
+
  private:
   [[nodiscard]] std::span<std::byte> get_input() {
     return std::span(input_).subspan(input_begin_, input_end_ - input_begin_);

@@ -2,7 +2,10 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
+#include <string_view>
 
 #include "base/result.h"
 #include "replication/data_path.h"
@@ -18,6 +21,9 @@ class PeerStream {
   // After 0, the next call must start with the same bytes.
   virtual Result<std::size_t> send_bytes(std::span<const std::byte> bytes) = 0;
   virtual Result<std::size_t> receive_bytes(std::span<std::byte> buffer) = 0;
+
+  // Returns this member's password, once, if the other member has accepted only a different one.
+  [[nodiscard]] virtual std::optional<std::string> take_rejected_password() { return {}; }
 };
 
 class PeerNetwork {
@@ -34,6 +40,10 @@ class PeerNetwork {
       const MemberAddress& address) = 0;
   // Returns null if no connection is waiting.
   [[nodiscard]] virtual std::unique_ptr<PeerStream> accept_stream() = 0;
+
+  // Later connections to `address` try `password` if that member rejects this member's own.
+  virtual void set_member_password(const MemberAddress& /*address*/,
+                                   std::string_view /*password*/) {}
 };
 
 }  // namespace pagepool

@@ -15,7 +15,8 @@
 // journal/log-streaming.md describes their order.
 namespace pagepool {
 
-// Increment it after any change to this file. PeerHello keeps it as its first field.
+// Increment it after any change to this file that an earlier release would misread. PeerHello keeps
+// it as its first field.
 inline constexpr std::uint32_t kPeerProtocolVersion = 1;
 inline constexpr std::size_t kMaxPeerMessageBytes =
     (kMaxBatchPageCount + 1) * std::size_t{kMaxPageSizeBytes};
@@ -39,6 +40,8 @@ enum class PeerMessageType : std::uint32_t {
   kHotPages,        // FrameIndex of the next request or 0, then one WireHotPage per resident page.
   kRepairRequest,   // PageKey of a page that the sender cannot read.
   kRepairPage,      // As kCopiedPage.
+  // Release 0.4.0 does not know the rest.
+  kPassword,  // The sender's own, on a control connection that it has opened with another one.
 };
 
 struct MessageHeader {

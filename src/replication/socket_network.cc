@@ -7,8 +7,11 @@
 
 #include <array>
 #include <cerrno>
+#include <map>
 #include <optional>
 #include <set>
+#include <utility>
+#include <vector>
 
 #include "client/client.h"
 #include "platform/background_task.h"
@@ -71,25 +74,47 @@ Result<Stream> connect_to_replicator(ClientOptions options, const MemberAddress&
     std::array<char, 256> buffer;
     PAGEPOOL_ASSIGN(const std::size_t size_bytes, stream.receive_bytes(buffer, deadline));
     if (!expected.starts_with(reply.append(buffer.data(), size_bytes)))
-      return make_error(ErrorCode::kProtocol, "POOL.PEER failed: {}",
-                        reply.substr(0, reply.find('\r')));
+      return make_error(
+          reply.starts_with("-NOAUTH") ? ErrorCode::kPermissionDenied : ErrorCode::kProtocol,
+          "POOL.PEER failed: {}", reply.substr(0, reply.find('\r')));
   }
   return stream;
+}
+
+struct AuthenticatedStream {
+  std::optional<Stream> stream;
+  std::optional<std::string> rejected_password;  // See PeerStream::take_rejected_password().
+};
+
+// The members' passwords differ from the first to the last restart of a password change.
+Result<AuthenticatedStream> connect_with_passwords(
+    ClientOptions options, const MemberAddress& address,
+    const std::vector<std::string>& other_passwords) {
+  Result<Stream> stream = connect_to_replicator(options, address);
+  if (stream) return AuthenticatedStream{std::move(*stream), std::nullopt};
+  const std::string own_password = options.password;
+  for (const std::string& password : other_passwords) {
+    if (stream.error().code != ErrorCode::kPermissionDenied) break;
+    options.password = password;
+    stream = connect_to_replicator(options, address);
+    if (stream) return AuthenticatedStream{std::move(*stream), own_password};
+  }
+  return Failure(stream.error());
 }
 
 class SocketStream final : public PeerStream {
  public:
   SocketStream(std::shared_ptr<PeerEvents> events, FileDescriptor socket)
       : events_(std::move(events)) {
-    stream_->emplace(std::move(socket));
+    connection_->stream.emplace(std::move(socket));
   }
 
   SocketStream(std::shared_ptr<PeerEvents> events, const ClientOptions& options,
-               const MemberAddress& address)
+               const MemberAddress& address, const std::vector<std::string>& other_passwords)
       : events_(std::move(events)) {
     connect_task_.start(
-        [stream = stream_, options, address]() -> Status {
-          PAGEPOOL_ASSIGN(*stream, connect_to_replicator(options, address));
+        [connection = connection_, options, address, other_passwords]() -> Status {
+          PAGEPOOL_ASSIGN(*connection, connect_with_passwords(options, address, other_passwords));
           return {};
         },
         [events = events_] { signal_wake_descriptor(events->connect_event.get()); });
@@ -98,17 +123,22 @@ class SocketStream final : public PeerStream {
   Result<std::size_t> send_bytes(std::span<const std::byte> bytes) override {
     PAGEPOOL_TRY(finish_connecting());
     if (!is_connected_) return 0;
-    return (*stream_)->try_send(bytes);
+    return connection_->stream->try_send(bytes);
   }
 
   Result<std::size_t> receive_bytes(std::span<std::byte> buffer) override {
     PAGEPOOL_TRY(finish_connecting());
     if (!is_connected_) return 0;
-    Stream& stream = **stream_;
+    Stream& stream = *connection_->stream;
     if (!events_->readable_descriptors.contains(stream.get_descriptor())) return 0;
     PAGEPOOL_ASSIGN(const std::size_t size_bytes, stream.try_receive(buffer));
     if (size_bytes == 0) events_->readable_descriptors.erase(stream.get_descriptor());
     return size_bytes;
+  }
+
+  std::optional<std::string> take_rejected_password() override {
+    if (!is_connected_) return std::nullopt;
+    return std::exchange(connection_->rejected_password, std::nullopt);
   }
 
  private:
@@ -116,15 +146,15 @@ class SocketStream final : public PeerStream {
     if (is_connected_) return {};
     if (std::optional<Status> result = connect_task_.take_result()) status_ = std::move(*result);
     if (connect_task_.is_pending() || !status_) return status_;
-    enable_keepalive((*stream_)->get_descriptor());
-    status_ = events_->watch_descriptor((*stream_)->get_descriptor(), EPOLLIN | EPOLLOUT);
+    enable_keepalive(connection_->stream->get_descriptor());
+    status_ = events_->watch_descriptor(connection_->stream->get_descriptor(), EPOLLIN | EPOLLOUT);
     is_connected_ = status_.has_value();
     return status_;
   }
 
   std::shared_ptr<PeerEvents> events_;
   // It belongs to `connect_task_` while that is pending.
-  std::shared_ptr<std::optional<Stream>> stream_ = std::make_shared<std::optional<Stream>>();
+  std::shared_ptr<AuthenticatedStream> connection_ = std::make_shared<AuthenticatedStream>();
   BackgroundTask connect_task_;
   Status status_;
   bool is_connected_ = false;
@@ -132,8 +162,12 @@ class SocketStream final : public PeerStream {
 
 class SocketNetwork final : public PeerNetwork {
  public:
-  SocketNetwork(ClientOptions options, int accept_socket, std::shared_ptr<PeerEvents> events)
-      : options_(std::move(options)), accept_socket_(accept_socket), events_(std::move(events)) {}
+  SocketNetwork(ClientOptions options, std::vector<std::string> previous_passwords,
+                int accept_socket, std::shared_ptr<PeerEvents> events)
+      : options_(std::move(options)),
+        previous_passwords_(std::move(previous_passwords)),
+        accept_socket_(accept_socket),
+        events_(std::move(events)) {}
 
   void poll_events() override {
     std::array<epoll_event, 64> events;
@@ -146,7 +180,14 @@ class SocketNetwork final : public PeerNetwork {
   [[nodiscard]] int get_descriptor() const override { return events_->epoll.get(); }
 
   std::unique_ptr<PeerStream> connect_stream(const MemberAddress& address) override {
-    return std::make_unique<SocketStream>(events_, options_, address);
+    std::vector<std::string> other_passwords = previous_passwords_;
+    if (const auto entry = member_passwords_.find(address); entry != member_passwords_.end())
+      other_passwords.insert(other_passwords.begin(), entry->second);
+    return std::make_unique<SocketStream>(events_, options_, address, other_passwords);
+  }
+
+  void set_member_password(const MemberAddress& address, std::string_view password) override {
+    member_passwords_[address] = password;
   }
 
   std::unique_ptr<PeerStream> accept_stream() override {
@@ -168,6 +209,8 @@ class SocketNetwork final : public PeerNetwork {
 
  private:
   ClientOptions options_;
+  std::vector<std::string> previous_passwords_;
+  std::map<MemberAddress, std::string> member_passwords_;
   int accept_socket_;
   std::shared_ptr<PeerEvents> events_;
 };
@@ -187,7 +230,8 @@ Result<std::unique_ptr<PeerNetwork>> create_socket_network(const GroupOptions& g
   PAGEPOOL_ASSIGN(events->connect_event, create_wake_event());
   PAGEPOOL_TRY(events->watch_descriptor(events->connect_event.get(), EPOLLIN));
   PAGEPOOL_TRY(events->watch_descriptor(accept_socket, EPOLLIN));
-  return std::make_unique<SocketNetwork>(std::move(options), accept_socket, std::move(events));
+  return std::make_unique<SocketNetwork>(std::move(options), group.previous_peer_passwords,
+                                         accept_socket, std::move(events));
 }
 
 }  // namespace pagepool

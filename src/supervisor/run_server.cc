@@ -10,6 +10,7 @@
 #include "supervisor/process_control.h"
 #include "supervisor/resource_limits.h"
 #include "supervisor/restart/access_revocation.h"
+#include "supervisor/restart/password_changes.h"
 #include "supervisor/restart/start_locks.h"
 #include "supervisor/restart/successor.h"
 #include "supervisor/roles.h"
@@ -91,6 +92,7 @@ Status run_server(ServerOptions options) {
     listeners.inherit_sockets(*predecessor, options);
     options.instance.allow_creation = false;
     options.instance.is_restart = true;
+    options.group.previous_peer_passwords = list_previous_peer_passwords(*predecessor, options);
   } else {
     kill_orphaned_processes(options.instance.paths);
   }

@@ -42,7 +42,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     tls_proxy_descriptor, log_descriptor, memory_holder_pid, restart_number,
     requested_restart_number, start_time_ns, pause_time_ns, configured_worker_count, worker_count,
     client_id_epoch, accepted_connection_count, buffer_descriptor, buffer_file_size_bytes,
-    connections, silent_descriptors, resize, was_primary, passwords, restart_lock_descriptor)
+    connections, silent_descriptors, resize, was_primary, passwords, restart_lock_descriptor,
+    previous_peer_passwords)
 
 std::vector<int> Handover::list_descriptors() const {
   std::vector<int> descriptors = silent_descriptors;

@@ -139,6 +139,7 @@ struct Handover {
   std::vector<SavedConnection> connections;
   std::vector<int> silent_descriptors;  // Unix connections that have sent nothing yet.
   Passwords passwords;                  // With which the connections have authenticated.
+  std::vector<std::string> previous_peer_passwords;  // As in GroupOptions.
   SavedResize resize;
   bool was_primary = false;
 };

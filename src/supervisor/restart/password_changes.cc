@@ -56,6 +56,13 @@ Status record_password_changes(const Handover& handover, const ServerOptions& op
                     status.error().message);
 }
 
+std::vector<std::string> list_previous_peer_passwords(const Handover& handover,
+                                                      const ServerOptions& options) {
+  if (handover.release == kReleaseWithoutPasswords || options.group.name.empty()) return {};
+  if (handover.passwords.full == options.passwords.full) return handover.previous_peer_passwords;
+  return {handover.passwords.full};
+}
+
 PasswordChanges take_password_changes(const Handover& handover, const ServerOptions& options) {
   const Passwords& passwords = options.passwords;
   if (handover.release != kReleaseWithoutPasswords)

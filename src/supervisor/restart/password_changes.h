@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "supervisor/restart/handover.h"
 #include "supervisor/server_options.h"
 
@@ -9,6 +12,10 @@ namespace pagepool {
 
 // For the preflight check. Does nothing if the running release passes on its passwords.
 Status record_password_changes(const Handover& handover, const ServerOptions& options);
+
+// Returns GroupOptions::previous_peer_passwords for the start that follows `handover`.
+[[nodiscard]] std::vector<std::string> list_previous_peer_passwords(const Handover& handover,
+                                                                    const ServerOptions& options);
 
 struct PasswordChanges {
   bool is_full_changed = false;

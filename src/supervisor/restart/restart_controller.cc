@@ -84,6 +84,7 @@ std::optional<Handover> RestartController::run_step() {
   handover.pause_time_ns = attempt_.wait_start_time.time_since_epoch().count();
   handover.configured_worker_count = options_.worker_count;
   handover.passwords = options_.passwords;
+  handover.previous_peer_passwords = options_.group.previous_peer_passwords;
   const GroupState& group = shared_.header->group;
   // The previous restart may not have led to a new term yet.
   handover.was_primary =
