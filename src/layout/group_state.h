@@ -62,6 +62,7 @@ struct MembershipRecord {
   std::uint64_t resigned_term = 0;
   bool has_read_store = false;
   bool is_trusted = false;  // It has every committed batch, and has seen each change since.
+  bool has_suspended_trust = false;  // It has only missed a change; see TrustedStarts.
 };
 
 // One process of etcd. An unknown field is 0.
@@ -73,7 +74,8 @@ struct StoreServer {
 
 // What a member has observed of etcd since its instance started.
 struct StoreHistory {
-  StoreServer server;  // The last one that answered.
+  StoreServer server;                         // The last one that answered.
+  std::optional<BootTime> server_start_time;  // It did not start later.
   // It may belong to a copy of the cluster, because no change of the key has arrived through it.
   bool has_unverified_server = false;
   std::optional<BootTime> rewrite_time;  // The key may have returned to an older value until then.

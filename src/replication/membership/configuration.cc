@@ -114,12 +114,18 @@ void from_json(const nlohmann::json& json, GroupConfiguration& configuration) {
   configuration.primary_index = find_member(configuration, primary) - configuration.members.data();
 }
 
-std::string encode_configuration(const GroupConfiguration& configuration) {
-  return nlohmann::json(configuration).dump();
+std::string encode_configuration(const GroupConfiguration& configuration,
+                                 const TrustedStarts& trusted_starts) {
+  nlohmann::json json = configuration;
+  if (!trusted_starts.empty()) json["trusted_starts"] = trusted_starts;
+  return json.dump();
 }
 
-Result<GroupConfiguration> decode_configuration(std::string_view text) try {
-  return nlohmann::json::parse(text).get<GroupConfiguration>();
+Result<GroupConfiguration> decode_configuration(std::string_view text,
+                                                TrustedStarts* trusted_starts) try {
+  const auto json = nlohmann::json::parse(text);
+  if (trusted_starts != nullptr) *trusted_starts = json.value("trusted_starts", TrustedStarts());
+  return json.get<GroupConfiguration>();
 } catch (const std::exception& exception) {
   return make_error(ErrorCode::kProtocol, "invalid group configuration: {}", exception.what());
 }

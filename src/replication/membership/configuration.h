@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
@@ -8,6 +9,10 @@
 #include "layout/group_state.h"
 
 namespace pagepool {
+
+// By address, the GroupState::start_id of in-sync members that keep their trust in a configuration,
+// even if they have missed changes. Only the etcd key has it, and release 0.4.0 omits it.
+using TrustedStarts = std::map<std::string, std::uint64_t, std::less<>>;
 
 // Returns null if `address` is not a member.
 [[nodiscard]] const GroupMember* find_member(const GroupConfiguration& configuration,
@@ -42,7 +47,9 @@ void to_json(nlohmann::json& json, const GroupConfiguration& configuration);
 // Throws a std::exception if `json` is invalid.
 void from_json(const nlohmann::json& json, GroupConfiguration& configuration);
 
-[[nodiscard]] std::string encode_configuration(const GroupConfiguration& configuration);
-Result<GroupConfiguration> decode_configuration(std::string_view text);
+[[nodiscard]] std::string encode_configuration(const GroupConfiguration& configuration,
+                                               const TrustedStarts& trusted_starts = {});
+Result<GroupConfiguration> decode_configuration(std::string_view text,
+                                                TrustedStarts* trusted_starts = nullptr);
 
 }  // namespace pagepool

@@ -105,7 +105,7 @@ void Membership::receive_heartbeat(const MemberAddress& sender, const Heartbeat&
                            heartbeat.admitted_start_id == state_.start_id.load() &&
                            have_same_claim(configuration, get_configuration());
   consider_configuration(configuration);
-  record_.is_trusted |= keeps_trust;
+  if (keeps_trust) set_trust(true);
   if (configuration.group_id != get_configuration().group_id) return;
   Peer& peer = peers_[sender];
   const Timestamp& previous = peer.heartbeat.timestamp;
@@ -165,7 +165,7 @@ void Membership::adopt_configuration(const GroupConfiguration& configuration) {
   const bool is_own_change = !is_new_term && configuration == record_.proposal;
   // In the changes between them, another host may have taken this member's address.
   if (configuration.number != get_configuration().number + 1 && !is_own_change)
-    record_.is_trusted = false;
+    record_.has_suspended_trust |= std::exchange(record_.is_trusted, false);
   for (auto& [address, peer] : peers_) {
     const std::uint64_t start_id = std::exchange(peer.proposed_start_id, 0);
     if (is_own_change && start_id != 0) peer.admitted_start_id = start_id;
@@ -223,13 +223,38 @@ void Membership::restart_timeouts() {
 
 void Membership::update_trust() {
   if (data_path_.get_log_rank() == LogRank{} || !is_in_sync(get_configuration(), own_address_)) {
-    record_.is_trusted = false;
-  } else if (is_primary() ? data_path_.is_synchronized() : is_confirmed_by_primary()) {
-    record_.is_trusted = true;
-  } else if (std::ranges::any_of(
-                 peers_, [&](const auto& entry) { return has_newer_writes(entry.second); })) {
-    record_.is_trusted = false;
+    return set_trust(false);
   }
+  if (is_primary() ? data_path_.is_synchronized() : is_confirmed_by_primary())
+    return set_trust(true);
+  if (std::ranges::any_of(peers_,
+                          [&](const auto& entry) { return has_newer_writes(entry.second); }))
+    return set_trust(false);
+  if (record_.has_suspended_trust && find_trusted_start_id(own_address_) == state_.start_id.load())
+    set_trust(true);
+}
+
+std::uint64_t Membership::find_trusted_start_id(const MemberAddress& address) const {
+  if (!is_in_sync(get_configuration(), address)) return 0;
+  if (address == own_address_ && record_.is_trusted) return state_.start_id.load();
+  if (const auto peer = peers_.find(address); peer != peers_.end()) {
+    const Heartbeat& heartbeat = peer->second.heartbeat;
+    if (heartbeat.is_trusted && heartbeat.report.configuration == get_configuration())
+      return heartbeat.start_id;
+  }
+  return is_store_current() ? store_.find_trusted_start_id(address) : 0;
+}
+
+TrustedStarts Membership::list_trusted_starts() const {
+  TrustedStarts starts;
+  for (const GroupMember& member : record_.proposal.get_members()) {
+    const MemberAddress address(member.address.get_text());
+    const auto peer = peers_.find(address);
+    const bool is_replaced = peer != peers_.end() && peer->second.proposed_start_id != 0;
+    const std::uint64_t start_id = find_trusted_start_id(address);
+    if (member.is_in_sync && !is_replaced && start_id != 0) starts.emplace(address, start_id);
+  }
+  return starts;
 }
 
 bool Membership::has_newer_writes(const Peer& peer) const {
@@ -473,7 +498,7 @@ void Membership::update_resumption_deadline() {
 
 void Membership::send_store_request() {
   if (has_proposal() && (is_store_current() || (has_forced_proposal() && store_.is_available()))) {
-    return store_.replace_value(inputs_.now, record_.proposal);
+    return store_.replace_value(inputs_.now, record_.proposal, list_trusted_starts());
   }
   if (may_rewrite_store()) return store_.replace_value(inputs_.now, get_configuration());
   if (needs_store_reply_) return store_.start_write_probe(inputs_.now);

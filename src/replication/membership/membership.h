@@ -105,6 +105,15 @@ class Membership {
   void update_peers();
   void restart_timeouts();
   void update_trust();
+  // Also ends a suspension.
+  void set_trust(bool is_trusted) {
+    record_.is_trusted = is_trusted;
+    record_.has_suspended_trust = false;
+  }
+  // Returns the start at `address` that has trust in the current configuration, or 0 if unknown.
+  [[nodiscard]] std::uint64_t find_trusted_start_id(const MemberAddress& address) const;
+  // Returns those that the proposal leaves their trust.
+  [[nodiscard]] TrustedStarts list_trusted_starts() const;
   [[nodiscard]] bool has_newer_writes(const Peer& peer) const;
   [[nodiscard]] DiskState get_disk_state() const;
   // Whether that member's disk would have any later configuration in which it took part.
@@ -191,6 +200,8 @@ class Membership {
   [[nodiscard]] bool needs_new_number() const;
   // Whether that member provably has not served in a term that a restored key lacks.
   [[nodiscard]] bool may_remove(const Peer& peer) const;
+  // Whether that in-sync member has trust and was reachable when the term was claimed.
+  [[nodiscard]] bool is_needed_as_successor(const MemberAddress& address) const;
   void propose_removal();
   // Returns the only in-sync member that grants no lease, if it may be removed, or "".
   [[nodiscard]] MemberAddress find_lost_member() const;

@@ -111,7 +111,7 @@ bool Membership::check_term_start() {
   log_error("resigning term {}, because {}", get_configuration().term,
             address.empty() ? "the disk has not stored it"
                             : fmt::format("the longer log of {} cannot be fetched", address));
-  if (!address.empty()) record_.is_trusted = false;
+  if (!address.empty()) set_trust(false);
   return false;
 }
 
@@ -205,7 +205,7 @@ void Membership::propose_replacement() {
     const Heartbeat& heartbeat = peer.heartbeat;
     const bool is_current = heartbeat.report.configuration == get_configuration();
     if (!is_in_sync(get_configuration(), address) ||
-        (peer.admitted_start_id == 0 && heartbeat.is_trusted && is_current)) {
+        (peer.admitted_start_id == 0 && heartbeat.start_id == find_trusted_start_id(address))) {
       peer.admitted_start_id = heartbeat.start_id;
     } else if (peer.admitted_start_id != heartbeat.start_id && is_current && is_reachable(peer) &&
                may_change_store()) {
@@ -239,6 +239,13 @@ bool Membership::may_remove(const Peer& peer) const {
   return store_.get_restore_time() < follow_time || has_enough_witnesses();
 }
 
+// No write waits before the term has begun, and this member's disk may be unable to store it.
+bool Membership::is_needed_as_successor(const MemberAddress& address) const {
+  const Peer& peer = peers_.at(address);
+  return !has_begun_term() && peer.grant_time >= term_start_time_ &&
+         (peer.heartbeat.is_trusted || peer.heartbeat.start_id == find_trusted_start_id(address));
+}
+
 // The members that stay must be clearly better. If all fail together, the fault is probably here,
 // and any of them should be able to take over.
 void Membership::propose_removal() {
@@ -253,7 +260,9 @@ void Membership::propose_removal() {
     if (!is_lagging(address, kMemberTimeout / 2)) ++current_count;
   }
   for (auto& [address, peer] : peers_) {
-    if (!is_in_sync(get_configuration(), address) || !may_remove(peer)) continue;
+    if (!is_in_sync(get_configuration(), address) || !may_remove(peer) ||
+        is_needed_as_successor(address))
+      continue;
     if (has_elapsed(peer.grant_time, kMemberTimeout) || peer.heartbeat.report.is_restarting) {
       if (responsive_count < state_.min_copy_count) continue;
       log_warning("removing {} from the in-sync members: it {}", address,

@@ -87,19 +87,20 @@ void Membership::publish_status() {
     log_warning("waiting for {}", wait_description_);
   }
 
-  GroupStatus status{
-      .is_standby = record_.is_trusted && is_in_sync(get_configuration(), own_address_),
-      .is_store_available = store_.is_available(),
-      // A standby waits for its removal, so that it delays no write.
-      .is_restart_acknowledged =
-          inputs_.is_restarting && !inputs_.is_stopping &&
-          inputs_.now >= state_.resumption_deadline.load() &&
-          (!is_following_ || !is_in_sync(get_configuration(), own_address_) ||
-           count_in_sync_members(get_configuration()) <= state_.min_copy_count),
-      .term = get_configuration().term,
-      .primary_address = MemberAddressText(get_configuration().get_primary()),
-      .confirmation_time = confirmation_time_,
-      .waiting_for = GroupMessageText(wait_description_)};
+  GroupStatus status{.is_standby = record_.is_trusted &&
+                                   is_in_sync(get_configuration(), own_address_) &&
+                                   durable_identity_.disk_state == DiskState::kConfirmed,
+                     .is_store_available = store_.is_available(),
+                     // A standby waits for its removal, so that it delays no write.
+                     .is_restart_acknowledged =
+                         inputs_.is_restarting && !inputs_.is_stopping &&
+                         inputs_.now >= state_.resumption_deadline.load() &&
+                         (!is_following_ || !is_in_sync(get_configuration(), own_address_) ||
+                          count_in_sync_members(get_configuration()) <= state_.min_copy_count),
+                     .term = get_configuration().term,
+                     .primary_address = MemberAddressText(get_configuration().get_primary()),
+                     .confirmation_time = confirmation_time_,
+                     .waiting_for = GroupMessageText(wait_description_)};
   if (const Peer* primary = find_primary_peer();
       primary != nullptr && primary->heartbeat.report.is_serving) {
     status.primary_deadline = primary->receive_time + kMemberTimeout;

@@ -32,7 +32,7 @@ Status StoreView::accept_value(const StoredValue& value) {
   if (value.revision == 0) {
     configuration_ = {};
   } else {
-    PAGEPOOL_ASSIGN(configuration_, decode_configuration(value.text));
+    PAGEPOOL_ASSIGN(configuration_, decode_configuration(value.text, &trusted_starts_));
   }
   if (value.revision != revision_) {
     // Each write by a member raises the number, unless it repairs the key.
@@ -42,9 +42,8 @@ Status StoreView::accept_value(const StoredValue& value) {
     if (is_rewritten) history_.rewrite_time = reply_time_;
     accept_server(reply_time_);
   }
-  record_server(value.server);
+  record_server(value.server, reply_time_ - value.server_uptime);
   shared_history_.store(history_);
-  server_start_time_ = reply_time_ - value.server_uptime;
   revision_ = value.revision;
   write_count_ = value.write_count;
   return {};
@@ -55,9 +54,14 @@ void StoreView::accept_server(BootTime now) {
 }
 
 // A cluster that is restored with the same peer URLs has the same ids.
-void StoreView::record_server(StoreServer server) {
+void StoreView::record_server(StoreServer server, BootTime start_time) {
   const StoreServer& previous = history_.server;
   const bool is_same_member = server.member_id == previous.member_id;
+  // A new connection to the same process knows its age less precisely than the first one.
+  if (is_same_member && server.start_unix_time_ms != 0 &&
+      server.start_unix_time_ms == previous.start_unix_time_ms)
+    start_time = std::min(start_time, history_.server_start_time.value_or(start_time));
+  history_.server_start_time = start_time;
   if (is_same_member && server.start_unix_time_ms == 0)
     server.start_unix_time_ms = previous.start_unix_time_ms;
   history_.has_unverified_server |=
@@ -79,8 +83,9 @@ void StoreView::start_write_probe(BootTime now) {
   refresh_value(now, Duration::zero());
 }
 
-void StoreView::replace_value(BootTime now, const GroupConfiguration& configuration) {
-  start_request(now, StoredValue{revision_, encode_configuration(configuration)});
+void StoreView::replace_value(BootTime now, const GroupConfiguration& configuration,
+                              const TrustedStarts& trusted_starts) {
+  start_request(now, StoredValue{revision_, encode_configuration(configuration, trusted_starts)});
 }
 
 void StoreView::start_request(BootTime now, const std::optional<StoredValue>& replacement) {

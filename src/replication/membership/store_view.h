@@ -5,6 +5,7 @@
 #include <string>
 
 #include "layout/group_state.h"
+#include "replication/membership/configuration.h"
 #include "replication/membership/configuration_store.h"
 
 namespace pagepool {
@@ -21,7 +22,8 @@ class StoreView {
   // Neither does anything while a request is in flight or has just failed.
   void refresh_value(BootTime now, Duration max_age);
   // Succeeds only if the key has not changed since the last reply.
-  void replace_value(BootTime now, const GroupConfiguration& configuration);
+  void replace_value(BootTime now, const GroupConfiguration& configuration,
+                     const TrustedStarts& trusted_starts = {});
 
   // Makes each read test, without a change, whether etcd accepts writes, until one has succeeded.
   void start_write_probe(BootTime now);
@@ -34,18 +36,24 @@ class StoreView {
   // The key has not been restored or rewritten after this time.
   [[nodiscard]] BootTime get_restore_time() const {
     if (has_unverified_server()) return BootTime::max();
-    return std::max(server_start_time_, history_.rewrite_time.value_or(BootTime::min()));
+    return std::max(history_.server_start_time.value_or(BootTime::max()),
+                    history_.rewrite_time.value_or(BootTime::min()));
   }
   [[nodiscard]] bool has_unverified_server() const { return history_.has_unverified_server; }
   // Takes the last server for one of the group's cluster, without a change of the key.
   void accept_server(BootTime now);
   // Its number is 0 if the key was missing.
   [[nodiscard]] const GroupConfiguration& get_configuration() const { return configuration_; }
+  // Returns 0 if the key lists no start at `address`.
+  [[nodiscard]] std::uint64_t find_trusted_start_id(std::string_view address) const {
+    const auto entry = trusted_starts_.find(address);
+    return entry == trusted_starts_.end() ? 0 : entry->second;
+  }
 
  private:
   void start_request(BootTime now, const std::optional<StoredValue>& replacement);
   Status accept_value(const StoredValue& value);
-  void record_server(StoreServer server);
+  void record_server(StoreServer server, BootTime start_time);
 
   ConfigurationStore& store_;
   PublishedValue<StoreHistory>& shared_history_;
@@ -57,10 +65,10 @@ class StoreView {
   BootTime reply_time_ = BootTime::min();
   BootTime writable_time_ = BootTime::min();
   std::string error_ = "etcd has not answered yet";
-  BootTime server_start_time_ = BootTime::max();
   std::uint64_t revision_ = 0;
   std::uint64_t write_count_ = 0;
   GroupConfiguration configuration_;
+  TrustedStarts trusted_starts_;
 };
 
 }  // namespace pagepool

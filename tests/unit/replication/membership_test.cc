@@ -261,10 +261,10 @@ TEST_F(MembershipTest, ServingMembersReplaceARivalClaim) {
   GroupConfiguration rival = *decode_configuration(group_.stored_value.text);
   rival.claim_id += 2;
   rival.primary_index = set_member(rival, std::to_string(standby_), /*is_member_in_sync=*/true);
-  const std::string expected_text =
-      std::exchange(group_.stored_value.text, encode_configuration(rival));
+  const GroupConfiguration expected =
+      *decode_configuration(std::exchange(group_.stored_value.text, encode_configuration(rival)));
   EXPECT_EQ(group_.run_until([&] { return group_.find_primary() != primary_; }), Duration::max());
-  EXPECT_EQ(group_.stored_value.text, expected_text);
+  EXPECT_EQ(*decode_configuration(group_.stored_value.text), expected);
 }
 
 TEST_F(MembershipTest, MemberWithARivalClaimRejoins) {

@@ -32,6 +32,10 @@ class OutdatedMemberTest : public testing::TestWithParam<std::uint32_t> {
     return (group.find_primary() + 1 + static_cast<int>(group.random() % 2)) % 3;
   }
 
+  static GroupConfiguration get_configuration(const SimulatedGroup& group, int index) {
+    return group.members[index].state->record.load().configuration;
+  }
+
   static std::string force_promotion(SimulatedGroup& group, int index) {
     GroupState& state = *group.members[index].state;
     const std::uint64_t version = state.promotion_notice.get_version();
@@ -206,6 +210,40 @@ TEST_P(OutdatedMemberTest, StandbyTakesOverFromAClaimantThatSentNoHeartbeat) {
                   [&] { return group.members[primary].state->record.load().proposal.number != 0; }),
               Duration::max());
     group.stop_instance(primary);
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  });
+}
+
+TEST_P(OutdatedMemberTest, StandbyTakesOverAfterANumberWasSkippedForAnotherMember) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    const int standby = draw_standby(group);
+    const std::uint64_t number = get_configuration(group, standby).number;
+    group.is_cut[primary][standby] = true;
+    group.start_instance(3 - primary - standby);
+    group.run_until([&] { return get_configuration(group, standby).number != number; });
+    ASSERT_EQ(get_configuration(group, standby).number, number + 2);
+    group.stop_instance(primary);
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  });
+}
+
+TEST_P(OutdatedMemberTest, StandbyTakesOverFromAClaimantThatCannotStoreItsTerm) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    const int standby = draw_standby(group);
+    SimulatedGroup::Member& claimant = group.members[3 - primary - standby];
+    claimant.has_failed_term_file = true;
+    group.is_cut[standby][kStoreIndex] = true;
+    group.stop_instance(primary);
+    group.start_instance(primary);
+    group.is_cut[claimant.index][primary] = true;
+    group.run_until([&] { return claimant.orders.role == StreamRole::kPrimary; });
+    // The standby is silent while the former primary is admitted, which skips a number.
+    group.members[standby].resume_time = group.now + 2 * kMemberTimeout;
+    group.is_cut = {};
+    group.run_for(3 * kMemberTimeout);
+    group.stop_instance(claimant.index);
     EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
   });
 }

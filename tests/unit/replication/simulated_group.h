@@ -128,7 +128,8 @@ class SimulatedGroup {
     bool has_stuck_log = false;
     bool is_release_0_4_0 = false;  // Its heartbeats neither admit starts nor verify servers.
     StoreServer store_server;
-    bool has_failed_disk = false;  // It stores no identity.
+    bool has_failed_disk = false;  // It stores no identity and no term.
+    bool has_failed_term_file = false;
     std::size_t committed_size = 0;
     std::array<std::size_t, 3> acknowledged_sizes{};
     std::multimap<Duration, ControlMessage> inbox;
@@ -277,7 +278,8 @@ class SimulatedGroup {
       if (is_streaming(primary.index, other.index) && starts_with(other.log, primary.log))
         primary.log = other.log;
     }
-    primary.has_begun_term = primary.orders.may_begin_term && !primary.has_failed_disk;
+    primary.has_begun_term =
+        primary.orders.may_begin_term && !primary.has_failed_disk && !primary.has_failed_term_file;
     if (primary.has_begun_term) primary.log.push_back(primary.orders.term);
   }
 
