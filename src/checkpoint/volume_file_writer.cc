@@ -105,7 +105,10 @@ void VolumeFileWriter::start_version_step(VolumeIterator volume) {
   using enum VersionStep;
   const VolumeSlot& slot = shared_.volumes[get_volume_index(volume->id)];
   VersionStep& step = volume->next_step;
-  if (step <= kWriteGuard && !has_guard_block(slot.status.load(), volume->id)) step = kWriteVersion;
+  if (step <= kWriteGuard && !has_guard_block(slot.status.load(), volume->id)) {
+    step = kWriteVersion;
+    volume->guard_version = 0;  // The volume can have been truncated during kCheckFile.
+  }
   switch (step) {
     case kCheckFile:
       step = kWriteGuard;

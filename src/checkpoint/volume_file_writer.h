@@ -86,7 +86,7 @@ class VolumeFileWriter {
     std::uint32_t in_flight_count = 0;
     VersionStep next_step = VersionStep::kNone;
     bool has_failed = false;
-    std::uint64_t guard_version = 0;  // Set once the guard block is being written.
+    std::uint64_t guard_version = 0;  // 0 if the update has no guard.
     std::uint64_t file_version = 0;   // Set once the first block is being written.
   };
   using VolumeIterator = std::list<OpenVolume>::iterator;

@@ -1,5 +1,6 @@
 """Volume operations on a disk that fails, fills, stalls or loses power."""
 
+import concurrent.futures
 import contextlib
 import errno
 import itertools
@@ -217,4 +218,25 @@ def test_crash_before_the_replayed_records_are_in_the_catalog(start_server):
     rule = server.failpoints.arm("volume_store.before_replayed_entries", Action.KILL_INSTANCE)
     server.launch()
     restart_after_crash(server, rule)
+    assert read_volumes(server.connect()) == volumes
+
+
+def test_truncation_removes_the_guard_block_during_a_checkpoint(server, file_system):
+    client = server.connect()
+    large_volume = [("RESIZE", "main", 1024), ("WRITE", "main", [0], 1), CHECKPOINT]
+    volumes = run_operations(
+        client, reset_volumes(client), [*large_volume, ("WRITE", "main", [1], 2)]
+    )
+    # The truncation is published while the checkpoint reads the first checksum blocks.
+    log_rule = file_system.add_rule("write", "*/wal", "delay", 300)
+    read_rule = file_system.add_rule("read", "*.checksums", "delay", 600, count=None)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        truncation = executor.submit(
+            run_operations, server.connect(), volumes, [("RESIZE", "main", 8)]
+        )
+        log_rule.wait_until_fired()
+        execute_operation(client, CHECKPOINT)
+    read_rule.remove()
+    volumes = run_operations(client, truncation.result(), [("WRITE", "old", [1], 3), CHECKPOINT])
+    server.restart()
     assert read_volumes(server.connect()) == volumes
