@@ -17,7 +17,7 @@ import pytest
 from fault.disk_faults import restart_with_empty_pool
 from harness.binaries import REPOSITORY_DIRECTORY
 from harness.pages import MIB, make_page
-from harness.processes import pause_processes, start_cli
+from harness.processes import pause_processes, pause_supervisor, start_cli
 from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
 from library.binding import Handle
@@ -116,8 +116,7 @@ def test_health_check_fails_during_a_crash_loop(server, tmp_path):
 
 def test_stopped_supervisor_is_unhealthy(server):
     port = get_logged_port(server, "metrics")
-    # The file_monitor would resume it.
-    with pause_processes([server.process.pid, *server.get_pids("file_monitor")]):
+    with pause_supervisor(server):
         wait_until(lambda: fetch_samples(server)["supervisor_delay_seconds"] > 2)
         status_code, text = fetch_path(port, "/healthz")
         assert status_code == 503

@@ -11,7 +11,7 @@ import redis
 from harness.binaries import REPOSITORY_DIRECTORY, run_cli
 from harness.failpoints import Action
 from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
-from harness.processes import pause_processes
+from harness.processes import pause_processes, pause_supervisor
 from harness.server import ServerExitedError
 from harness.server_log import wait_for_log
 from harness.wait import wait_until
@@ -164,7 +164,7 @@ def test_overwrite_between_the_read_and_write_of_the_first_block_is_detected(sta
     write_pages(client, [0], write_id=3)
     rule = server.failpoints.arm("checkpointer.before_first_checksum_block", Action.STOP)
     # The supervisor would replace the stopped checkpointer.
-    with pause_processes([server.process.pid, *server.get_pids("file_monitor")]):
+    with pause_supervisor(server):
         client.connection.send_command("POOL.CHECKPOINT")
         checkpointer_pid = rule.wait_until_fired()
         write_files(old_files, mode)
@@ -197,7 +197,7 @@ def test_crash_after_the_version_write_hides_no_overwrite(
     write_pages(client, [0], write_id=3)
     [checksums_path] = server.data_directory.glob("volumes/*.checksums")
     rule = server.failpoints.arm(failpoint_name, Action.STOP)
-    with pause_processes([server.process.pid, *server.get_pids("file_monitor")]):
+    with pause_supervisor(server):
         client.connection.send_command(*command)
         checkpointer_pid = rule.wait_until_fired()
         committed_paths = [server.data_directory / name for name in COMMIT_FILE_NAMES]

@@ -20,7 +20,7 @@ from fault.disk_faults import restart_with_empty_pool
 from fault.process_faults import stop_by_freezer
 from harness.failpoints import Action
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
-from harness.processes import pause_processes
+from harness.processes import pause_supervisor
 from harness.restarts import restart_in_place
 from harness.wait import wait_until
 from library.binding import Batch, Code, Completion, Handle, Operation, Page, make_page
@@ -71,7 +71,7 @@ def test_another_thread_takes_a_handle_over_after_a_timed_out_write(server):
 def test_submission_does_not_wait_for_a_paused_supervisor(server):
     with Handle(server.socket_path) as handle:
         handle.query_value("get_poll_descriptor", ctypes.c_int)
-        with pause_wal_writer(server), pause_processes([server.process.pid]):
+        with pause_wal_writer(server), pause_supervisor(server):
             start_time = time.monotonic()
             _batch = handle.submit_request(Operation.WRITE, [1], 1, tag=1)
             assert time.monotonic() - start_time < 4
@@ -136,24 +136,27 @@ def test_shrink_does_not_kill_a_process_that_opens_a_file(file_system, server_wi
 
 
 def test_execve_from_a_thread_ends_its_handle(server):
-    def write_and_execute():
+    def write_and_execute(pipe):
         handle = Handle(server.socket_path)
         handle.pin_page(0)
-        os.kill(server.process.pid, signal.SIGSTOP)
+        pipe.send("attached")
+        pipe.recv()
         _batch = handle.submit_request(Operation.WRITE, [1], 1)
         os.execvp("sleep", ["sleep", "600"])
 
-    def run_thread(_pipe):
-        threading.Thread(target=write_and_execute).start()
+    def run_thread(pipe):
+        threading.Thread(target=write_and_execute, args=[pipe]).start()
         signal.pause()
 
     with Handle(server.socket_path) as handle, contextlib.ExitStack() as stack:
         handle.call_function("set_call_timeout", 100)
-        with pause_wal_writer(server):
-            child, _ = stack.enter_context(start_child(run_thread))
+        child, pipe = stack.enter_context(start_child(run_thread))
+        assert pipe.recv() == "attached"
+        [writer_pid] = server.get_pids("wal_writer")
+        with pause_supervisor(server, writer_pid):
+            pipe.send("paused")
             wait_until(lambda: psutil.Process(child.pid).name() == "sleep", "execve")
             assert handle.try_call("wait_for_orphaned_writes") == Code.TIMEOUT
-        server.process.send_signal(signal.SIGCONT)
         wait_until(lambda: child.pid not in server.get_pids(), "the release of the slot")
         handle.call_function("set_call_timeout", 0)
         handle.call_function("wait_for_orphaned_writes")

@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 
 from harness.binaries import BUILD_DIRECTORY
+from harness.wait import wait_until
 
 
 @contextlib.contextmanager
@@ -67,11 +68,15 @@ def disable_transparent_huge_pages():
     assert ctypes.CDLL(None).prctl(pr_set_thp_disable, 1, 0, 0, 0) == 0
 
 
-def pause_supervisor(server, *other_pids):
-    """Also pauses the file_monitor, which would resume the supervisor."""
-    children = psutil.Process(server.process.pid).children()
-    monitor_pids = []
-    for child in children:
+def find_file_monitor_pid(server):
+    for child in psutil.Process(server.process.pid).children():
         with contextlib.suppress(psutil.NoSuchProcess):
-            monitor_pids += [child.pid] if child.name() == "pp:file_monitor" else []
-    return pause_processes([*monitor_pids, server.process.pid, *other_pids])
+            if child.name() == "pp:file_monitor" and child.status() != psutil.STATUS_ZOMBIE:
+                return child.pid
+    return None
+
+
+def pause_supervisor(server, *other_pids):
+    """Also pauses the file_monitor, which would resume the supervisor. Fails without one."""
+    monitor_pid = wait_until(lambda: find_file_monitor_pid(server), "a file_monitor")
+    return pause_processes([monitor_pid, server.process.pid, *other_pids])
