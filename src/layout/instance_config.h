@@ -153,7 +153,7 @@ struct InstanceConfig {
   IoBackend io_backend = IoBackend::kAuto;
   BarrierMode barrier_mode = BarrierMode::kConcurrent;
   DrainMode drain_mode = DrainMode::kLog;
-  PinTimeoutAction pin_timeout_action = PinTimeoutAction::kKill;
+  PinTimeoutAction pin_timeout_action = PinTimeoutAction::kRefuse;
   Duration stall_timeout = std::chrono::seconds(1);
   // The checkpointer is idle while less than this share of the log is in use.
   std::uint32_t checkpoint_start_percent = 30;

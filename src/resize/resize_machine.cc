@@ -220,7 +220,8 @@ ExtentRange ResizeMachine::get_removed_extents() const {
 void ResizeMachine::plan_phase(bool is_continued) {
   // What the previous phase or coordinator asked of the supervisor no longer applies.
   state_.is_barrier_due.store(false);
-  request_kills(shared_, {});
+  // A successor would need another kMinPinWait of the extended timeout to repeat a kill request.
+  if (!is_continued || operation_.phase != kPrepare) request_kills(shared_, {});
   mark_blocking_slots(shared_, {});
   switch (operation_.phase) {
     case kPrepare:
@@ -262,7 +263,8 @@ void ResizeMachine::plan_grow(bool is_continued) {
 }
 
 void ResizeMachine::plan_drain() {
-  if (shared_.get_config().drain_mode == DrainMode::kCheckpoint) {
+  // kills_pin_holders shows that a predecessor has completed the checkpoint.
+  if (shared_.get_config().drain_mode == DrainMode::kCheckpoint && !operation_.kills_pin_holders) {
     add_activity<CheckpointWait>("checkpoint", std::ref(shared_), std::ref(waker_));
   }
   if (get_first_frame() < get_usable_frame_count()) {

@@ -64,6 +64,18 @@ std::vector<SlotIndex> StallMonitor::check_processes() {
   return ended_slots;
 }
 
+// The watchdog samples an attached process only inside a call.
+void StallMonitor::release_dumping_pin_holder(SlotIndex slot_index) {
+  const ProcessSlot& slot = shared_.slots[slot_index];
+  if (slot.blocks_resize.load() && slot.state.load() == SlotState::kActive &&
+      slot.step_count.load() % 2 == 0 && !has_owner_ended(slot) &&
+      !killed_slots_.contains(slot_index) &&
+      sample_thread(get_thread_id(kFirstSlotIndex + slot_index)).state ==
+          ThreadState::kDumpingCore) {
+    release_dumping_owner(slot_index);
+  }
+}
+
 // A pause of the instance stops the supervisor first. If the SupervisorResumer has taken that for a
 // stall, the supervisor stops again once the other processes follow, instead of killing them.
 void StallMonitor::continue_interrupted_pause() {
@@ -114,8 +126,10 @@ std::vector<SlotIndex> StallMonitor::observe_slots() {
     ProcessSlot& slot = shared_.slots[index];
     const Role role = slot.role.load();
     // A child of fork() can keep the handle's socket open, so an execve(2) causes no hang-up.
-    if (role == Role::kAttached && checks_timers && has_stale_liveness_lock(slot))
-      record_owner_exit(slot);
+    if (role == Role::kAttached && checks_timers) {
+      if (has_stale_liveness_lock(slot)) record_owner_exit(slot);
+      release_dumping_pin_holder(index);
+    }
     if (has_owner_ended(slot)) ended_slots.push_back(index);
     const SlotState state = slot.state.load();
     if (state == SlotState::kFree || state == SlotState::kFenced) continue;

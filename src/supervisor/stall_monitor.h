@@ -40,6 +40,7 @@ class StallMonitor {
   void mark_slots_killed(int pid);
   void continue_interrupted_pause();
   void release_dumping_owner(SlotIndex slot_index);
+  void release_dumping_pin_holder(SlotIndex slot_index);
 
   const SharedState& shared_;
   ServerState& server_;

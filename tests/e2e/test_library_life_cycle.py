@@ -129,7 +129,11 @@ def test_exit_frees_a_slot_whose_robust_mutex_the_kernel_did_not_release(server)
     assert server.get_status()["release_pending_bytes"] == 0
 
 
-@pytest.mark.parametrize("scenario", ["stall_in_call", "hold_pins"])
+@pytest.mark.parametrize(
+    ("server", "scenario"),
+    [({}, "stall_in_call"), ({"pin_timeout_action": "kill"}, "hold_pins")],
+    indirect=["server"],
+)
 def test_process_that_blocks_a_shrink_is_killed_and_named(server, scenario):
     with start_driver(server, scenario) as driver:
         outcome = server.resize_pool("64MiB", *["TIMEOUT", 2000] * (scenario == "hold_pins"))

@@ -91,7 +91,7 @@ def test_shrink_kills_no_holder_of_one_pin_and_frees_the_rest_at_their_exit(star
 
 
 def test_only_the_holder_of_too_much_memory_is_killed_and_only_at_the_timeout(start_server):
-    server = start_server(**SERVER_OPTIONS)
+    server = start_server(**SERVER_OPTIONS, pin_timeout_action="kill")
     fill_volume(server)
 
     def hold_pin():
@@ -105,3 +105,13 @@ def test_only_the_holder_of_too_much_memory_is_killed_and_only_at_the_timeout(st
             assert ctypes.string_at(pin, PAGE_SIZE_BYTES) == make_page(MAIN_PAGE_COUNT - 1, 1)
 
     run_attached(hold_pin)
+
+
+def test_default_shrink_neither_kills_an_idle_process_nor_extends_its_timeout(start_server):
+    server = start_server(**SERVER_OPTIONS)
+    fill_volume(server)
+    with start_driver(server, "hold_pins") as driver:
+        expected_text = rf"REFUSED reason_code=pin_timeout .* timeout=3 s, .* {driver.pid}\b"
+        with pytest.raises(redis.ResponseError, match=expected_text):
+            server.resize_pool("64MiB", "TIMEOUT", 3000)
+        assert driver.poll() is None

@@ -57,7 +57,8 @@ def start_stopped_process(server, stop_process, is_other_user=False):
         child.join()
 
 
-def test_shrink_kills_the_holder_of_pins_from_before_a_restart(server):
+def test_shrink_kills_the_holder_of_pins_from_before_a_restart(start_server):
+    server = start_server(pin_timeout_action="kill")
     with (
         start_stopped_process(server, stop_with_pins) as child,
         Handle(server.socket_path) as other,
@@ -69,7 +70,7 @@ def test_shrink_kills_the_holder_of_pins_from_before_a_restart(server):
 
 
 def test_shrink_rolls_back_if_it_may_not_kill_that_holder(start_server):
-    server = start_server(command_prefix=WITHOUT_CAP_KILL)
+    server = start_server(command_prefix=WITHOUT_CAP_KILL, pin_timeout_action="kill")
     with start_stopped_process(server, stop_with_pins, is_other_user=True) as child:
         restart_in_place(server)
         with pytest.raises(redis.ResponseError, match=f"kill_not_permitted .* pid {child.pid} "):

@@ -213,6 +213,7 @@ TEST_F(CoordinatorTest, LongPinRefusesTheShrinkBeforeOtherPagesAreEvicted) {
 }
 
 TEST_F(CoordinatorTest, LongPinGetsItsOwnerKilledAndNamedInTheOutcome) {
+  config_.pin_timeout_action = PinTimeoutAction::kKill;
   start_instance(4);
   const SlotIndex slot_index = participant_->get_slot_index();
   get_pin(shared_, slot_index, 0).store(page_count_);
