@@ -182,7 +182,8 @@ int pagepool_wait_for_writes(pagepool_handle* handle);
 int pagepool_wait_for_orphaned_writes(pagepool_handle* handle);
 
 /* Returns a new read-only, close-on-exec descriptor for F_OFD_SETLK, which the caller closes. It
- * refers to the same inode in every process of the instance, also across server restarts. */
+ * refers to the same inode in every process of the instance, also across server restarts. The
+ * server and the SQLite extension hold locks on it at offsets from 1024. */
 int pagepool_open_lock_descriptor(pagepool_handle* handle, int* descriptor);
 
 /* Locks and caches are local to a host, so they are void once another member of a group has been

@@ -64,6 +64,14 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
         ErrorCode::kBusy,
         "'{}' has format version 1, which does not log volume operations; stop its server first",
         data_directory);
+  } else if (source.manifest.instance.get_format_version() >= kFileVersionFormatVersion &&
+             is_in_use(paths)) {
+    // Each server of this format has a token. An offline command raises the epoch before its last
+    // change, so the backup would not notice one that began before the manifest was read.
+    return make_error(ErrorCode::kBusy,
+                      "'{}' is in use by an offline command or by a server that is starting or "
+                      "stopping; repeat the backup afterwards",
+                      data_directory);
   } else {
     PAGEPOOL_ASSIGN(const PinnedPath log_pin, PinnedPath::pin_directory(paths.log_directory));
     source.pins = {data_pin, log_pin};

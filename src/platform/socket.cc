@@ -14,9 +14,11 @@
 #include <climits>
 #include <cstring>
 #include <memory>
+#include <sstream>
 #include <thread>
 
 #include "base/check.h"
+#include "platform/kernel_files.h"
 
 namespace pagepool {
 namespace {
@@ -99,6 +101,36 @@ bool is_loopback_endpoint(const Endpoint& endpoint) {
   return ntohl(endpoint.ipv4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
+// Returns the host as the 8 or 32 hexadecimal digits of /proc/net/tcp and /proc/net/tcp6.
+Result<std::string> format_kernel_host(const SocketAddress& address) {
+  PAGEPOOL_ASSIGN(const std::vector<Endpoint> endpoints, resolve_address(address));
+  const Endpoint& endpoint = endpoints.front();
+  if (endpoint.generic.sa_family == AF_INET)
+    return fmt::format("{:08X}", endpoint.ipv4.sin_addr.s_addr);
+  std::string host;
+  for (const std::uint32_t word : endpoint.ipv6.sin6_addr.s6_addr32)
+    host += fmt::format("{:08X}", word);
+  return host;
+}
+
+std::vector<std::string> list_listening_hosts(std::uint16_t port) {
+  constexpr std::string_view kListenState = "0A";
+  const std::string port_suffix = fmt::format(":{:04X}", port);
+  std::istringstream table(read_optional_file("/proc/self/net/tcp") +
+                           read_optional_file("/proc/self/net/tcp6"));
+  std::vector<std::string> hosts;
+  std::string index;
+  std::string local;
+  std::string remote;
+  std::string state;
+  while (table >> index >> local >> remote >> state) {
+    if (state == kListenState && local.ends_with(port_suffix))
+      hosts.push_back(local.substr(0, local.size() - port_suffix.size()));
+    table.ignore(INT_MAX, '\n');
+  }
+  return hosts;
+}
+
 Status enable_socket_option(int socket, int level, int option) {
   const int enabled = 1;
   if (::setsockopt(socket, level, option, &enabled, sizeof(enabled)) != 0) {
@@ -175,6 +207,24 @@ Result<FileDescriptor> listen_on_address(const SocketAddress& address) {
   if (::listen(socket.get(), INT_MAX) == 0) return socket;
   const int system_errno = errno;
   return make_system_error(system_errno, "cannot listen on {}", format_socket_address(address));
+}
+
+Result<bool> has_conflicting_listener(const SocketAddress& address,
+                                      std::span<const SocketAddress> closed_listeners) {
+  std::vector<std::string> other_hosts = list_listening_hosts(address.port);
+  for (const SocketAddress& listener : closed_listeners) {
+    PAGEPOOL_ASSIGN(const std::string closed_host, format_kernel_host(listener));
+    std::erase(other_hosts, closed_host);
+  }
+  PAGEPOOL_ASSIGN(const std::string host, format_kernel_host(address));
+  const auto is_wildcard = [](const std::string& text) {
+    return text.find_first_not_of('0') == std::string::npos;
+  };
+  // Our IPv6 wildcard includes IPv4. Another one that did so could not share the port with ours.
+  return std::ranges::any_of(other_hosts, [&](const std::string& other) {
+    return other == host || (is_wildcard(host) && host.size() >= other.size()) ||
+           (is_wildcard(other) && host.size() == other.size());
+  });
 }
 
 Result<std::uint16_t> get_local_port(int socket) {

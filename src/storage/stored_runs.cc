@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -26,7 +27,8 @@ Result<RunIndex> read_run_index(const File& file, RunIndexLocation location, Lsn
   PAGEPOOL_ASSIGN(const std::uint64_t file_size_bytes, file.get_size());
   if (location.size_bytes > file_size_bytes) return failure;
   const AlignedBuffer buffer(location.size_bytes);
-  for (const std::uint32_t copy_offset : {0U, location.size_bytes}) {
+  for (std::uint32_t count = 0; count < 2 * kReadAttemptCount; ++count) {
+    const std::uint32_t copy_offset = count % 2 * location.size_bytes;
     const Status status = file.read_at(location.offset_bytes + copy_offset, buffer.get_bytes());
     if (!status && status.error().code != ErrorCode::kCorruption) failure = Failure(status.error());
     if (!status || compute_crc32c(buffer.get_bytes()) != location.checksum) continue;

@@ -118,6 +118,25 @@ bool can_inherit_listener(const SavedListener& listener, const SocketAddress& ad
          (!address.is_unix() || std::filesystem::is_socket(address.path, error));
 }
 
+// Removes the `unused_listeners` that have the port of `address`. They will be closed, but the
+// port cannot be bound before that, so only the host is.
+Result<FileDescriptor> probe_address(SocketAddress address,
+                                     std::vector<SavedListener>& unused_listeners) {
+  std::vector<SocketAddress> closed_listeners;
+  std::erase_if(unused_listeners, [&](const SavedListener& listener) {
+    const Result<SocketAddress> closed = parse_socket_address(listener.address);
+    if (!closed || closed->is_unix() || closed->port != address.port) return false;
+    closed_listeners.push_back(*closed);
+    return true;
+  });
+  if (closed_listeners.empty()) return listen_on_address(address);
+  PAGEPOOL_ASSIGN(const bool is_in_use, has_conflicting_listener(address, closed_listeners));
+  if (is_in_use)
+    return make_system_error(EADDRINUSE, "cannot listen on {}", format_socket_address(address));
+  address.port = 0;
+  return listen_on_address(address);
+}
+
 }  // namespace
 
 Status check_new_listeners(const ServerOptions& options,
@@ -130,13 +149,8 @@ Status check_new_listeners(const ServerOptions& options,
            }) != 0;
   });
   std::vector<FileDescriptor> sockets;
-  for (SocketAddress& address : new_addresses) {
-    // The port of an unused listener will be free, so only the host is checked.
-    const auto has_same_port = [&](const SavedListener& listener) {
-      return listener.address.ends_with(fmt::format(":{}", address.port));
-    };
-    if (std::erase_if(unused_listeners, has_same_port) != 0) address.port = 0;
-    PAGEPOOL_ASSIGN(sockets.emplace_back(), listen_on_address(address));
+  for (const SocketAddress& address : new_addresses) {
+    PAGEPOOL_ASSIGN(sockets.emplace_back(), probe_address(address, unused_listeners));
     if (address.is_unix()) PAGEPOOL_TRY(remove_file(address.path));
   }
   if (!options.listen_address.host.empty() && !options.passwords.is_any_set()) {

@@ -2,16 +2,19 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import resource
 import select
 import socket
+import struct
 import subprocess
 from ctypes import CDLL, byref, c_int, c_void_p, string_at
 
 import pytest
 
 from harness.binaries import BUILD_DIRECTORY
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import PAGE_SIZE_BYTES
 from harness.seccomp import refuse_system_calls
 from harness.wait import wait_until
@@ -299,3 +302,20 @@ def test_call_without_memory_takes_effect_only_if_it_succeeds(server):
     subprocess.run(
         [BUILD_DIRECTORY / "allocation_driver", server.socket_path], check=True, timeout=120
     )
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="the server's start token is on the same inode"
+)
+def test_lock_descriptor_has_no_locks_but_those_of_applications(start_server):
+    def has_lock(descriptor, byte_count):
+        request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, byte_count, 0)
+        reply = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, request)
+        return struct.unpack_from("h", reply)[0] != fcntl.F_UNLCK
+
+    with Handle(start_server().socket_path) as handle, contextlib.ExitStack() as stack:
+        descriptor = handle.query_value("open_lock_descriptor", c_int).value
+        stack.callback(os.close, descriptor)
+        assert not has_lock(descriptor, 1024)
+        with mark_bug_assertion():
+            assert not has_lock(descriptor, 0)

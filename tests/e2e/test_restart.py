@@ -168,6 +168,22 @@ def assert_restart_is_refused(server, expected_error):
     assert server.get_pids() == pids
 
 
+@pytest.mark.parametrize("host", ["0.0.0.0", "127.0.0.2"])
+def test_other_host_with_the_same_port_is_checked(configured_server, write_config, host):
+    server = configured_server
+    with socket.socket() as reservation:  # The kernel gives the port to no other test.
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("0.0.0.0", 0))
+        port = reservation.getsockname()[1]
+        write_config(metrics_listen=f"127.0.0.1:{port}")
+        restart_in_place(server)
+        write_config(metrics_listen=f"{host}:{port}")
+        with socket.create_server(("127.0.0.2", port)):
+            assert_restart_is_refused(server, "already in use")
+        restart_in_place(server)
+        socket.create_connection(("127.0.0.2", port)).close()
+
+
 def test_unusable_config_leaves_the_processes_serving(configured_server, config_path, tmp_path):
     server = configured_server
     shutil.copytree(server.data_directory, tmp_path / "copy", ignore=lambda *_: ["pagepool.sock"])

@@ -158,6 +158,23 @@ def test_killed_adoption_keeps_the_file_and_can_be_repeated(stopped_server, inpu
     assert input_path.read_bytes() == contents
 
 
+def test_backup_is_refused_during_an_adoption(stopped_server, input_path, tmp_path):
+    server = stopped_server
+    rule = server.failpoints.arm("volume_store.after_file_creation", Action.STOP)
+    command = [server.binary, "volume", "adopt", "heap", input_path]
+    arguments = ("backup", tmp_path / "backup", "--data-dir", server.data_directory)
+    with subprocess.Popen(
+        [*command, "--data-dir", server.data_directory],
+        env=os.environ | server.failpoints.environment,
+    ) as adoption:
+        try:
+            rule.wait_until_fired()
+            assert "in use by an offline" in run_cli(*arguments, expected_exit_code=3).stderr
+        finally:
+            adoption.kill()
+    run_cli(*arguments)
+
+
 @pytest.mark.parametrize("is_reverted", [False, True])
 @pytest.mark.parametrize(
     "failpoint",

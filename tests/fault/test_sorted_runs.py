@@ -15,6 +15,7 @@ from fault.disk_faults import (
 )
 from fault.process_faults import crash_and_restart, signal_role
 from fault.target_volume import TargetVolume
+from harness.binaries import run_cli
 from harness.load import VerifiedLoad
 from harness.pages import MIB, PAGE_SIZE_BYTES, make_page
 from harness.server import ServerExitedError
@@ -287,3 +288,13 @@ def test_start_is_refused_without_both_copies_of_an_index(server, volume):
         flip_bit(server.data_directory / "spare_index", offset_bytes)
     with pytest.raises(ServerExitedError, match="spare_index' lacks the checkpoint"):
         server.start()
+
+
+def test_salvage_repeats_the_read_of_an_index(file_system, server, volume):
+    write_run(server, volume)
+    server.stop()
+    (server.data_directory / "wal").unlink()
+    file_system.add_rule("read", "*/spare_index", "fail", errno.EIO, count=6)
+    run_cli("salvage", "--data-dir", server.data_directory)
+    server.start()
+    assert volume.find_damaged_pages() == []
