@@ -78,7 +78,8 @@ def run_chain_client(uri, record_path, kind_index, seed, has_disk_faults=False):
     """Any error but SQLITE_IOERR ends the process.
 
     A connection whose checkpoint could not write stays failed, so only with `has_disk_faults` does
-    the client open another, when a read after the rollback fails too.
+    the client open another, when a read after the rollback fails too. That can fail while the disk
+    has no power, which is recorded like any other failure.
     """
     parameters, synchronous, is_durable = CLIENT_KINDS[kind_index]
     generator = random.Random(seed)
@@ -107,8 +108,18 @@ def run_chain_client(uri, record_path, kind_index, seed, has_disk_faults=False):
                     connection.execute(f"PRAGMA wal_checkpoint({mode})").fetchall()
             time.sleep(generator.uniform(0, 0.02 if is_durable else 0.002))
 
+    def open_connection():
+        while True:
+            try:
+                return open_uri(uri + parameters)
+            except sqlite3.OperationalError as error:
+                if not has_disk_faults or error.sqlite_errorname != "SQLITE_CANTOPEN":
+                    raise
+                record_event("failed")
+                time.sleep(0.01)
+
     while True:
-        with open_uri(uri + parameters) as connection, handle_io_error(lambda: None):
+        with open_connection() as connection, handle_io_error(lambda: None):
             use_connection(connection)
 
 
