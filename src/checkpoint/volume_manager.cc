@@ -45,20 +45,6 @@ void free_space_for_record(const DataPaths& paths, const LogState& log) {
   }
 }
 
-// A logged record cannot be withdrawn, and every later write waits until the standbys apply it.
-Status check_standby_space(const SharedState& shared, std::string_view name,
-                           std::uint64_t added_page_count) {
-  const StandbySpace space = shared.header->group.standby_space.load();
-  if (space.address.get_text().empty() ||
-      count_volume_pages(shared) * shared.get_config().page_size_bytes +
-              estimate_volume_space(added_page_count * shared.get_config().page_size_bytes) <=
-          space.capacity_bytes) {
-    return {};
-  }
-  return make_system_error(ENOSPC, "cannot extend volume '{}' on member {}", name,
-                           space.address.get_text());
-}
-
 }  // namespace
 
 VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
@@ -90,6 +76,7 @@ VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const Data
 
 // Not while the operation waits for log space, or for writes that may need a checkpoint.
 VolumeId VolumeManager::get_excluded_volume() const {
+  if (stage_ == Stage::kDiscard) return operation_.preallocated_volume_id.load();
   const bool uses_files = stage_ == Stage::kAllocate || stage_ >= Stage::kClear;
   return uses_files ? operation_.record.id : 0;
 }
@@ -97,11 +84,15 @@ VolumeId VolumeManager::get_excluded_volume() const {
 Duration VolumeManager::run_step() {
   const std::optional<Status> result = task_.take_result();
   if (!result) return task_.is_pending() ? kMaxServiceSleep : advance_stage();
+  // That only wastes disk space.
+  if (stage_ >= Stage::kRelease && !*result) log_warning("{}", result->error().message);
   if (stage_ == Stage::kRelease) {
-    if (!*result) log_warning("{}", result->error().message);  // It only wastes disk space.
     finish_operation(std::exchange(result_, {}));
+  } else if (stage_ == Stage::kDiscard) {
+    operation_.preallocated_volume_id.store(0);
+    stage_ = Stage::kIdle;
   } else if (*result) {
-    submit_record();
+    finish_allocation();
   } else if (!is_full_disk_errno(result->error().system_errno) || !try_reclaim_space()) {
     cancel_operation(result->error());
   }
@@ -121,6 +112,11 @@ Duration VolumeManager::advance_stage() {
         reclaim_deadline_ = get_time() + kFailingSweepTimeout;
       if (spare_.is_reclaiming() && get_time() < reclaim_deadline_) return kMaxServiceSleep;
       stage_ = Stage::kAllocate;
+      break;
+    case Stage::kStandbys:
+      return wait_for_standbys();
+    case Stage::kDiscard:
+      discard_preallocation();
       break;
     case Stage::kLog:
       if (operation_.completed_number.load() < operation_.record_number) return kMaxServiceSleep;
@@ -160,6 +156,10 @@ Duration VolumeManager::start_next_request() {
                               ServiceId::kCheckpointer)) {
     channel_queue_.pop_front();
   }
+  if (operation_.preallocated_volume_id.load() != 0 && !needs_preallocation()) {
+    stage_ = Stage::kDiscard;
+    return Duration::zero();
+  }
   if (channel_queue_.empty()) return kMaxServiceSleep;
   operation_.channel_index = channel_queue_.front();
   const Mailbox& mailbox = shared_.channels[operation_.channel_index].mailbox;
@@ -175,6 +175,7 @@ Duration VolumeManager::start_next_request() {
   }
   // A WATCH can outlast a failover and a failback, and a copy's records hide what happened between.
   if (request.operation == VolumeOperation::kReplicate) operation_.rename_count.fetch_add(1);
+  operation_.preallocated_volume_id.store(0);
   operation_.kind = request.operation;
   operation_.was_live = shared_.volumes[get_volume_index(record->id)].status.load().id != 0;
   operation_.record = *record;
@@ -218,9 +219,15 @@ Result<VolumeRecord> VolumeManager::make_replicated_record(const VolumeRequest& 
   if (index >= shared_.volumes.size())
     return make_error(ErrorCode::kResourceExhausted, "the volume table is full");
   PAGEPOOL_TRY(shared_.extend_volumes(index));
+  const VolumeStatus local = shared_.volumes[index].status.load();
+  if (request.operation == VolumeOperation::kPreallocate && local.id != 0 &&
+      (local.id != request.volume_id || local.page_count >= request.page_count)) {
+    return make_error(ErrorCode::kConflict, "volume_index={} has volume_id={} with page_count={}",
+                      index, local.id, local.page_count);
+  }
   return VolumeRecord{
       request.volume_id, request.state, static_cast<std::uint32_t>(request.page_count),
-      request.sequence,  request.name,  shared_.volumes[index].status.load().page_count};
+      request.sequence,  request.name,  local.page_count};
 }
 
 bool VolumeManager::is_creation() const {
@@ -234,7 +241,7 @@ Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
   const VolumeOperation kind = request.operation;
   const FileStatus& files = shared_.header->log.files;
   if (files.stops_volume_operation(kind == kDelete)) return Failure(files.get_error());
-  if (kind == kReplicate) return make_replicated_record(request);
+  if (kind == kReplicate || kind == kPreallocate) return make_replicated_record(request);
   if (shared_.get_config().is_group_member &&
       (shared_.header->stream.mode.load().source != LogSource::kClients ||
        !shared_.header->stream.has_lock_epoch(request.lock_epoch))) {
@@ -260,8 +267,6 @@ Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
                       "volume '{}' cannot have page_count={}; the limit is {}", name, page_count,
                       kMaxPageCount);
   }
-  if (shared_.get_config().is_group_member && page_count > current.page_count)
-    PAGEPOOL_TRY(check_standby_space(shared_, name, page_count - current.page_count));
   return record;
 }
 
@@ -286,7 +291,7 @@ Duration VolumeManager::reserve_space() {
   PAGEPOOL_FAILPOINT("volume.before_commit");
   if (!*result) {
     finish_operation(*result);
-  } else if (get_added_blocks().end_index != 0) {
+  } else if (get_added_blocks().end_index != 0 && !preallocation_) {
     stage_ = Stage::kAllocate;
   } else if (operation_.record.frees_space()) {
     // At a thread limit it fails here, instead of keeping its disk space until the next start.
@@ -340,6 +345,68 @@ bool VolumeManager::try_reclaim_space() {
   reclaim_deadline_ = get_time() + kFailingSweepTimeout;
   stage_ = Stage::kReclaim;
   return true;
+}
+
+void VolumeManager::finish_allocation() {
+  const VolumeRecord& record = operation_.record;
+  if (operation_.kind == VolumeOperation::kPreallocate) {
+    operation_.preallocated_volume_id.store(record.id);
+    finish_operation({});
+    preallocation_ = VolumeStatus{record.id, record.page_count};
+  } else if (shared_.get_config().is_group_member && shared_.header->group.min_copy_count > 1 &&
+             operation_.kind != VolumeOperation::kReplicate && get_added_blocks().end_index != 0) {
+    auto& request = shared_.header->stream.preallocation_request;
+    request.store({request.get_version() + 1, record.id, record.page_count});
+    waker_.wake_service(ServiceId::kReplicator);
+    stage_ = Stage::kStandbys;
+  } else {
+    submit_record();
+  }
+}
+
+Duration VolumeManager::wait_for_standbys() {
+  const StreamState& stream = shared_.header->stream;
+  const PreallocationResult result = stream.preallocation_result.load();
+  if (stream.mode.load().source != LogSource::kClients) {
+    cancel_operation({ErrorCode::kReadOnly, kNotPrimaryMessage});
+  } else if (result.number != stream.preallocation_request.load().number) {
+    return kMaxServiceSleep;
+  } else if (result.code != ErrorCode::kOk) {
+    cancel_operation(
+        {result.code, fmt::format("cannot extend volume '{}' {}", operation_.record.name.get_text(),
+                                  result.text.get_text())});
+  } else {
+    submit_record();
+  }
+  return Duration::zero();
+}
+
+void VolumeManager::withdraw_preallocation_request() {
+  auto& request = shared_.header->stream.preallocation_request;
+  if (request.load().number == 0) return;
+  request.store({});
+  waker_.wake_service(ServiceId::kReplicator);
+}
+
+// Whether the next operation can be the record for which this process has preallocated.
+bool VolumeManager::needs_preallocation() const {
+  if (!preallocation_) return false;
+  if (channel_queue_.empty()) return shared_.header->stream.needs_preallocation.load();
+  const auto request =
+      read_control_request<VolumeRequest>(shared_.channels[channel_queue_.front()].mailbox);
+  return request.operation == VolumeOperation::kReplicate && request.state == VolumeState::kLive &&
+         request.volume_id == preallocation_->id &&
+         request.page_count == preallocation_->page_count;
+}
+
+// The volume table gives the size to keep, so this can be repeated at any time.
+void VolumeManager::discard_preallocation() {
+  preallocation_.reset();
+  const VolumeId id = operation_.preallocated_volume_id.load();
+  const std::optional<VolumeInfo> volume = volume_table_.get_volume(id);
+  start_release(
+      volume ? VolumeRecord{id, VolumeState::kLive, volume->page_count} : VolumeRecord{id},
+      Stage::kDiscard);
 }
 
 void VolumeManager::submit_record() {
@@ -425,9 +492,9 @@ void VolumeManager::clear_entries() {
   start_release(operation_.record);
 }
 
-void VolumeManager::start_release(const VolumeRecord& volume) {
+void VolumeManager::start_release(const VolumeRecord& volume, Stage stage) {
   PAGEPOOL_FAILPOINT("volume.before_release");
-  start_task(Stage::kRelease, [this, volume] {
+  start_task(stage, [this, volume] {
     return release_volume_space(paths_, volume, shared_.get_config().page_size_bytes);
   });
 }
@@ -447,6 +514,8 @@ void VolumeManager::finish_operation(const Status& result) {
   } else if (operation_.uncommitted_number.load() == operation_.record_number) {
     reply = {.code = ErrorCode::kOutcomeUnknown, .text = decltype(reply.text)(kSteppedDownMessage)};
   }
+  withdraw_preallocation_request();
+  preallocation_.reset();
   complete_control_request(shared_, waker_, operation_.channel_index, operation_.request_position,
                            reply);
   operation_.is_active.store(false);

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -21,10 +22,10 @@
 namespace pagepool {
 
 // Runs volume operations, one at a time, in the checkpointer. A creation or extension first
-// allocates its disk space, if necessary from the spare file. The wal_writer then orders, logs and
-// publishes the operation's record. After that a truncation or deletion clears the removed pages'
-// entries, and frees their page table nodes and their disk space. A rename waits for the writes
-// that were addressed to the old name.
+// allocates its disk space, if necessary from the spare file, and a primary has its standbys do the
+// same. The wal_writer then orders, logs and publishes the operation's record. After that a
+// truncation or deletion clears the removed pages' entries, and frees their page table nodes and
+// their disk space. A rename waits for the writes that were addressed to the old name.
 class VolumeManager {
  public:
   VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
@@ -43,11 +44,13 @@ class VolumeManager {
     kReserve,
     kAllocate,
     kReclaim,
+    kStandbys,
     kLog,
     kWorkerSteps,
     kFence,
     kClear,
-    kRelease
+    kRelease,
+    kDiscard  // Frees a preallocation, between two operations.
   };
 
   Duration advance_stage();
@@ -61,13 +64,18 @@ class VolumeManager {
   Duration reserve_space();
   void start_allocation();
   [[nodiscard]] bool try_reclaim_space();
+  void finish_allocation();
+  Duration wait_for_standbys();
+  void withdraw_preallocation_request();
+  [[nodiscard]] bool needs_preallocation() const;
+  void discard_preallocation();
   void submit_record();
   void handle_log_result();
   void mark_record_applied();
   [[nodiscard]] Error describe_log_failure() const;
   void record_worker_steps();
   void clear_entries();
-  void start_release(const VolumeRecord& volume);
+  void start_release(const VolumeRecord& volume, Stage stage = Stage::kRelease);
   void cancel_operation(const Error& error);
   void finish_operation(const Status& result);
   void start_task(Stage stage, std::function<Status()> function);
@@ -89,6 +97,8 @@ class VolumeManager {
   std::uint32_t reclaim_count_ = 0;  // Of the current operation.
   bool can_reclaim_ = false;         // When its last allocation began.
   TimePoint reclaim_deadline_;
+  // The size for which this process has preallocated. A successor trusts no earlier allocation.
+  std::optional<VolumeStatus> preallocation_;
   Status result_;  // The reply that follows Stage::kRelease.
   // The slot and step count of each worker that may have resolved the old name of a renamed volume.
   std::vector<std::pair<const ProcessSlot*, std::uint64_t>> worker_steps_;

@@ -6,6 +6,7 @@
 
 #include "base/page_key.h"
 #include "layout/channel.h"
+#include "layout/single_writer.h"
 #include "platform/atomic.h"
 
 namespace pagepool {
@@ -27,6 +28,19 @@ struct alignas(8) LogMode {
 
   std::uint32_t sequence;  // Increases with each change to or from LogSource::kStream.
   LogSource source;
+};
+
+// The size to which a primary is about to create or extend a volume. It is also a peer message.
+struct PreallocationRequest {
+  std::uint64_t number = 0;  // Unique within the primary's start. 0 withdraws the last request.
+  VolumeId volume_id = 0;
+  std::uint32_t page_count = 0;
+};
+
+struct PreallocationResult {
+  std::uint64_t number = 0;
+  ErrorCode code = ErrorCode::kOk;  // kOk once enough standbys for --min-copies have the space.
+  FixedString<1023> text;
 };
 
 // How the replicator of a group's member directs the wal_writer and the checkpointer. The
@@ -80,6 +94,12 @@ struct alignas(64) StreamState {
   // The wal_writer adds the page table nodes of that many keys, and then stores 0.
   Atomic<std::uint32_t> leaf_key_count;
   std::array<Atomic<PageKey>, 64> leaf_keys;
+
+  // On a primary. The checkpointer stores the request, and logs its record only after the result.
+  PublishedValue<PreallocationRequest> preallocation_request;
+  PublishedValue<PreallocationResult> preallocation_result;
+  // On a standby. Otherwise the checkpointer frees the space of VolumeOperation::kPreallocate.
+  Atomic<bool> needs_preallocation;
 
   // Hints: pages that failed their checksum, by PageKeyHash. Any reader stores one.
   std::array<Atomic<PageKey>, 16> damaged_keys;

@@ -62,7 +62,14 @@ using VolumeNameHashes = std::array<Atomic<std::uint32_t, Owner::kWalWriter>, 2>
 // Hints: 1 plus the index of each volume whose name hashes to this bucket, as far as they fit.
 using VolumeNameBucket = std::array<Atomic<std::uint32_t>, 8>;
 
-enum class VolumeOperation : std::uint8_t { kCreate, kResize, kRename, kDelete, kReplicate };
+enum class VolumeOperation : std::uint8_t {
+  kCreate,
+  kResize,
+  kRename,
+  kDelete,
+  kReplicate,
+  kPreallocate,  // Allocates the space that a kReplicate with the same fields needs; logs nothing.
+};
 
 // A control request for ServiceId::kCheckpointer. The reply's value is the volume's id.
 struct VolumeRequest {
@@ -104,6 +111,8 @@ struct VolumeOperationState {
   // Increases after each rename is published, and before its reply. A name that was resolved before
   // an increase may since belong to another volume.
   Atomic<std::uint32_t, Owner::kCheckpointer> rename_count;
+  // The volume whose files may have the space of a kPreallocate that no record uses yet, or 0.
+  Atomic<VolumeId, Owner::kCheckpointer> preallocated_volume_id;
 };
 
 }  // namespace pagepool

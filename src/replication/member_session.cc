@@ -37,6 +37,7 @@ Result<bool> MemberSession::handle_message(PeerMessage message) {
     PAGEPOOL_TRY(handle_stream_message(message));
   } else if (message.type == PeerMessageType::kPosition && !position_) {
     PAGEPOOL_ASSIGN(position_, take_fixed_part<MemberPosition>(message));
+    features_ = take_fixed_part<std::uint64_t>(message).value_or(0);
   } else if (message.type == PeerMessageType::kBatch && applier_) {
     if (context_.log.is_history_pending()) return false;
     PAGEPOOL_ASSIGN(const auto batch, decode_batch_message(message, context_.shared.get_config()));
@@ -76,6 +77,8 @@ Status MemberSession::handle_stream_message(PeerMessage message) {
       repairs_.handle_reply(page);
       return {};
     }
+    case PeerMessageType::kPreallocationReply:
+      return preallocation_.handle_reply(message);
     default:
       return make_message_error(message);
   }
@@ -127,10 +130,22 @@ Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited
       connection_.queue_message(encode_message(PeerMessageType::kSynchronized));
       has_sent_synchronized_ = true;
     }
+    // A member with the committed log has applied all earlier volume records.
+    const auto request = context_.shared.header->stream.preallocation_request.load();
+    if ((features_ & kPreallocationFeature) != 0 &&
+        (request.number == 0 || (is_awaited && get_progress(*recent).has_committed_log))) {
+      preallocation_.queue_request(connection_, request);
+    }
     std::ignore = repair_loader_.load_pages(
         [this](const StreamedPage& page) { rewrite_page(context_, page); });
   }
   return connection_.flush_output();
+}
+
+std::optional<Status> MemberSession::get_preallocation_result(std::uint64_t number) const {
+  // Release 0.4.0 allocates when it applies the record.
+  if (position_ && (features_ & kPreallocationFeature) == 0) return Status();
+  return preallocation_.get_result(number);
 }
 
 Lsn MemberSession::limit_commits(const RecentBatches& recent) {

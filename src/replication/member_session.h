@@ -6,6 +6,7 @@
 #include "replication/batch_sender.h"
 #include "replication/catch_up_throttle.h"
 #include "replication/page_comparison.h"
+#include "replication/volume_preallocation.h"
 
 namespace pagepool {
 
@@ -43,6 +44,8 @@ class MemberSession {
   void request_repair(PageKey key) {
     connection_.queue_message(PeerMessageType::kRepairRequest, key);
   }
+  // Returns the member's result for the current PreallocationRequest, once it has one.
+  [[nodiscard]] std::optional<Status> get_preallocation_result(std::uint64_t number) const;
 
  private:
   Result<bool> handle_message(PeerMessage message);
@@ -58,6 +61,7 @@ class MemberSession {
   RepairQueue& repairs_;
   Lsn min_reset_lsn_ = 0;  // Of the member's last kSkipRequest.
   std::optional<MemberPosition> position_;
+  std::uint64_t features_ = 0;
   std::optional<BatchApplier> applier_;
   Lsn first_lsn_ = 0;  // Of the stream; 0 until the member has been told.
   std::optional<BatchSender> sender_;
@@ -67,6 +71,7 @@ class MemberSession {
   CatchUpThrottle throttle_;
   DifferenceSender differences_{context_, repairs_};
   PageLoader repair_loader_{context_};
+  PreallocationRequester preallocation_;
 };
 
 }  // namespace pagepool

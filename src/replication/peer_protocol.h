@@ -25,7 +25,7 @@ enum class PeerMessageType : std::uint32_t {
   kHello = 1,       // PeerHello. The first message of the side that connects.
   kControl,         // The bytes of a ControlMessage.
   kControlReceipt,  // Empty.
-  kPosition,        // MemberPosition.
+  kPosition,        // MemberPosition, then the std::uint64_t kFeatures unless from 0.4.0.
   kFetch,           // Lsn: send the batches from there on.
   kResume,          // TermList: the member's log is a prefix of the primary's.
   kReset,           // ResetOrder, then one VolumeRecord per volume index.
@@ -42,7 +42,12 @@ enum class PeerMessageType : std::uint32_t {
   kRepairPage,      // As kCopiedPage.
   // Release 0.4.0 does not know the rest.
   kPassword,  // The sender's own, on a control connection that it has opened with another one.
+  kPreallocationRequest,  // PreallocationRequest. Only to a member with kPreallocationFeature.
+  kPreallocationReply,    // PreallocationReply, then the error message if it has failed.
 };
+
+inline constexpr std::uint64_t kPreallocationFeature = 1;
+inline constexpr std::uint64_t kFeatures = kPreallocationFeature;
 
 struct MessageHeader {
   PeerMessageType type;
@@ -73,6 +78,11 @@ struct ProgressReport {
 
   Lsn durable_lsn = 0;
   std::uint64_t is_copying = 0;
+};
+
+struct PreallocationReply {
+  std::uint64_t number = 0;
+  std::uint64_t is_disk_full = 0;
 };
 
 inline constexpr std::uint32_t kMaxComparedPageCount = 4096;

@@ -58,6 +58,7 @@ void PrimaryStream::run_step() {
     commit_batches();
   }
   request_repairs();
+  collect_preallocations();
   for (auto& [address, member] : members_) {
     if (member.session) {
       check_session(
@@ -78,6 +79,35 @@ void PrimaryStream::request_repairs() {
       if (is_source(member)) member.second.session->request_repair(key);
     }
   }
+}
+
+// The standbys that --min-copies does not need are removed if they cannot apply the record.
+void PrimaryStream::collect_preallocations() {
+  const std::uint64_t number = stream_.preallocation_request.load().number;
+  if (number == 0 || stream_.preallocation_result.load().number == number) return;
+  const std::size_t required_count = std::min<std::size_t>(
+      orders_.awaited.size(), context_.shared.header->group.min_copy_count - 1);
+  std::size_t success_count = 0;
+  std::size_t failure_count = 0;
+  PreallocationResult failure{.number = number};
+  for (const auto& [address, member] : members_) {
+    if (!member.is_awaited || !member.session) continue;
+    const std::optional<Status> result = member.session->get_preallocation_result(number);
+    if (!result) continue;
+    ++(*result ? success_count : failure_count);
+    if (*result) continue;
+    failure.code = result->error().code;
+    failure.text =
+        decltype(failure.text)(fmt::format("on member {}: {}", address, result->error().message));
+  }
+  if (success_count >= required_count) {
+    stream_.preallocation_result.store({.number = number});
+  } else if (orders_.awaited.size() - failure_count < required_count) {
+    stream_.preallocation_result.store(failure);
+  } else {
+    return;
+  }
+  context_.waker.wake_service(ServiceId::kCheckpointer);
 }
 
 void PrimaryStream::check_session(const MemberAddress& address, Member& member,

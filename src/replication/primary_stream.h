@@ -42,6 +42,7 @@ class PrimaryStream {
   void move_log_end(Lsn lsn);
   void commit_batches();
   void request_repairs();
+  void collect_preallocations();
   void update_source();
 
   StreamContext& context_;

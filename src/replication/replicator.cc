@@ -29,6 +29,7 @@ class Replicator final : public Service, public DataPath {
         context_{participant,         shared_,   waker,   paths, files,
                  std::move(identity), *network_, reader_, log_,  get_time()} {
     stream_.excluded_volume_id.store(0);
+    stream_.needs_preallocation.store(false);
     // A predecessor may have died between a request and its wake-up.
     for (ChannelIndex index = 0; index < kReplicatorChannelCount; ++index) {
       shared_.channels[index].owner_slot_index.store(participant.get_slot_index());

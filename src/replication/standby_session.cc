@@ -16,7 +16,8 @@ Status StandbySession::advance_stage() {
     case Stage::kSettling:
       context_.limit_sleep(kStreamPollInterval);
       if (!context_.log.is_settled()) break;
-      connection_.queue_message(PeerMessageType::kPosition, context_.log.get_position());
+      connection_.queue_message(PeerMessageType::kPosition, context_.log.get_position(),
+                                get_record_bytes(kFeatures));
       stage_ = Stage::kAwaitingOrder;
       break;
     case Stage::kAwaitingOrder:
@@ -103,6 +104,7 @@ Status StandbySession::advance_stream() {
       connection_, std::bind_front(&StandbySession::handle_stream_message, this)));
   if (copy_) return advance_copy();
   warmer_.run_step(connection_);
+  preallocation_.run_step(connection_);
   for (const PageKey key : damage_reports_.take_keys())
     connection_.queue_message(PeerMessageType::kRepairRequest, key);
   std::ignore = repair_loader_.load_pages([this](const StreamedPage& page) {
@@ -145,6 +147,9 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
       repair_loader_.add_page(key);
       return true;
     }
+    case PeerMessageType::kPreallocationRequest:
+      PAGEPOOL_TRY(preallocation_.handle_request(message));
+      return true;
     default:
       break;
   }

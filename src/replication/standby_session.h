@@ -8,6 +8,7 @@
 #include "replication/page_comparison.h"
 #include "replication/page_installer.h"
 #include "replication/page_repair.h"
+#include "replication/volume_preallocation.h"
 
 namespace pagepool {
 
@@ -50,6 +51,7 @@ class StandbySession {
   CacheWarmer warmer_{context_};
   DamageReports damage_reports_{context_};
   PageLoader repair_loader_{context_};
+  PreallocationResponder preallocation_{context_};
 };
 
 }  // namespace pagepool

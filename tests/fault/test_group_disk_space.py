@@ -7,9 +7,9 @@ import redis
 
 from harness.group import Group
 from harness.loop_device import mount_image
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page
 from harness.small_disk import MKFS_OPTIONS
+from harness.wait import wait_until
 
 
 def start_primary(create_member, standby_directory):
@@ -31,16 +31,35 @@ def test_volume_that_does_not_fit_on_a_needed_standby_is_refused(create_member, 
         assert client.set("second:1", make_page(1))
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError,
-    strict=True,
-    reason="a standby allocates only after the record is logged",
-)
-def test_failed_allocation_on_a_needed_standby_blocks_no_write(create_member, file_system):
+@pytest.mark.parametrize("command", [("VOLUME.CREATE", "large"), ("VOLUME.RESIZE", "main")])
+def test_failed_allocation_on_a_needed_standby_blocks_no_write(create_member, file_system, command):
     primary = start_primary(create_member, file_system.mount_directory)
     rule = file_system.add_rule("allocate", "*/volumes/*", "fail", errno.EDQUOT, count=None)
+    client = primary.connect(socket_timeout=20)
+    with pytest.raises(redis.ResponseError, match="on member .* quota exceeded"):
+        client.execute_command(*command, "8MiB")
+    assert client.set("main:1", make_page(1))
+    rule.remove()
+    client.execute_command(*command, "8MiB")
+    assert client.set(f"{command[1]}:1000", make_page(1000))
+
+
+def test_standby_frees_its_allocation_if_another_one_fails(create_member, file_system):
+    options = {"min_copies": 3, "volume": "main=1MiB"}
+    primary = create_member(init=True, **options).start()
+    healthy = create_member(**options).start()
+    failing = create_member(data_dir=file_system.mount_directory / "data", **options).start()
+    Group([primary, healthy, failing]).wait_until_in_sync()
+    primary.run_cli("promote")
+    (path,) = healthy.data_directory.glob("volumes/*.pages")
+    delay = file_system.add_rule("allocate", "*.pages", "delay", 60_000)
+    file_system.add_rule("allocate", "*.checksums", "fail", errno.EDQUOT, count=None)
     client = primary.connect()
-    client.connection.send_command("VOLUME.CREATE", "large", "8MiB")
-    rule.wait_until_fired()
-    with mark_bug_assertion(redis.TimeoutError):
-        primary.connect(socket_timeout=3).set("main:1", make_page(1))
+    client.connection.send_command("VOLUME.RESIZE", "main", "8MiB")
+    delay.wait_until_fired()
+    wait_until(lambda: path.stat().st_size == 8 << 20, "the allocation")
+    assert primary.connect().set("main:1", make_page(1))
+    delay.remove()
+    with pytest.raises(redis.ResponseError, match=f"on member {failing.address}"):
+        client.connection.read_response()
+    wait_until(lambda: path.stat().st_size == 1 << 20, "the release of the allocation")
