@@ -48,10 +48,12 @@ std::optional<Status> CheckpointCommitter::advance_commit() {
   if (!task_.is_pending()) {
     const SpareRecord record = runs_.make_spare_record(commit);
     collect_file_versions();
+    change_recorder_.collect_changes(commit.tail_lsn);
     task_.start(
         [this, lsn = commit.tail_lsn, record]() -> Status {
           PAGEPOOL_ASSIGN(const bool is_stored, persist_file_versions(paths_, unstored_versions_));
           if (is_stored) unstored_versions_.clear();
+          change_recorder_.persist_changes();
           return persist_log_tail(paths_, lsn, record);
         },
         wake_);

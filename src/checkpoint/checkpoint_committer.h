@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "checkpoint/change_recorder.h"
 #include "platform/background_task.h"
 #include "pool/run_table.h"
 #include "storage/manifest.h"
@@ -39,8 +40,9 @@ class CheckpointCommitter {
   RunTable runs_;
   const DataPaths& paths_;
   std::function<void()> wake_;
-  std::vector<std::uint64_t> collected_versions_;  // By volume index.
-  FileVersions unstored_versions_;                 // Belongs to the task while one is pending.
+  std::vector<std::uint64_t> collected_versions_;    // By volume index.
+  FileVersions unstored_versions_;                   // Belongs to the task while one is pending.
+  ChangeRecorder change_recorder_{shared_, paths_};  // Likewise.
   BackgroundTask task_;
 };
 

@@ -95,6 +95,10 @@ struct alignas(64) StreamState {
   Atomic<std::uint32_t> leaf_key_count;
   std::array<Atomic<PageKey>, 64> leaf_keys;
 
+  // How much of the log a member had when it left a group of in-sync members, or 0 if unknown.
+  // ChangedPages then needs no earlier change.
+  Atomic<Lsn> departure_lsn;
+
   // On a primary. The checkpointer stores the request, and logs its record only after the result.
   PublishedValue<PreallocationRequest> preallocation_request;
   PublishedValue<PreallocationResult> preallocation_result;

@@ -1,5 +1,7 @@
 #include "replication/member_log.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/log.h"
 #include "registry/channels.h"
@@ -138,6 +140,21 @@ bool is_log_prefix(const MemberPosition& position, const MemberPosition& other) 
   const TermStart start = position.history.terms.find_term(position.end_lsn);
   return start.term != 0 && position.end_lsn <= other.end_lsn &&
          other.history.terms.find_term(position.end_lsn) == start;
+}
+
+// They can only part where a term starts.
+Lsn find_common_lsn(const MemberPosition& position, const MemberPosition& other) {
+  const Lsn max_lsn = std::min(position.end_lsn, other.end_lsn);
+  Lsn common_lsn = 0;
+  const auto try_lsn = [&](Lsn lsn) {
+    if (lsn > common_lsn && lsn <= max_lsn && is_log_prefix({lsn, position.history}, other))
+      common_lsn = lsn;
+  };
+  try_lsn(max_lsn);
+  for (const MemberPosition* log : {&position, &other}) {
+    for (const TermStart& start : log->history.terms.terms) try_lsn(start.lsn);
+  }
+  return common_lsn;
 }
 
 }  // namespace pagepool

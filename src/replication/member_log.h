@@ -78,4 +78,7 @@ class MemberLog {
 // Whether the log of `other` starts with the whole log of `position`.
 [[nodiscard]] bool is_log_prefix(const MemberPosition& position, const MemberPosition& other);
 
+// Returns the highest LSN below which the two logs are known to be equal, or 0.
+[[nodiscard]] Lsn find_common_lsn(const MemberPosition& position, const MemberPosition& other);
+
 }  // namespace pagepool

@@ -88,11 +88,13 @@ void MemberSession::queue_order(const RecentBatches& recent) {
   const SharedState& shared = context_.shared;
   const TermHistory& history = context_.log.get_history();
   const Lsn end_lsn = position_->end_lsn;
-  const bool is_prefix = is_log_prefix(*position_, {recent.get_head_lsn(), history});
-  if (position_->history.is_copying == 0) prefix_position_ = is_prefix ? position_ : std::nullopt;
-  if (prefix_position_ && prefix_position_->history.instance_id == position_->history.instance_id &&
-      prefix_position_->end_lsn <= end_lsn) {
-    differences_.set_common_lsn(prefix_position_->end_lsn);
+  const MemberPosition own{recent.get_head_lsn(), history};
+  const bool is_prefix = is_log_prefix(*position_, own);
+  if (position_->history.is_copying == 0)
+    shared_history_ = {position_->history.instance_id, end_lsn, find_common_lsn(*position_, own)};
+  if (shared_history_ && shared_history_->instance_id == position_->history.instance_id &&
+      shared_history_->member_end_lsn <= end_lsn) {
+    differences_.set_shared_history(*shared_history_);
   }
   if (is_prefix && end_lsn >= std::max(min_resume_lsn_, history.first_lsn) &&
       recent.get_head_lsn() - end_lsn <= shared.get_config().log_block_count) {

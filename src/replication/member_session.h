@@ -14,14 +14,13 @@ namespace pagepool {
 class MemberSession {
  public:
   // The log file is known to lack a batch at or after each LSN below `min_resume_lsn`.
-  // `prefix_position` outlasts the session. It is the member's last one before a copy, if its log
-  // was then a prefix of the local one.
+  // `shared_history` outlasts the session. It is from the member's last position before a copy.
   MemberSession(StreamContext& context, const MemberAddress& address, Term term, Lsn min_resume_lsn,
-                std::optional<MemberPosition>& prefix_position, RepairQueue& repairs)
+                std::optional<SharedHistory>& shared_history, RepairQueue& repairs)
       : context_(context),
         connection_(context.connect_to_member(address, term)),
         min_resume_lsn_(min_resume_lsn),
-        prefix_position_(prefix_position),
+        shared_history_(shared_history),
         repairs_(repairs) {}
 
   // Each step calls both. `recent` is null until the term has begun.
@@ -57,7 +56,7 @@ class MemberSession {
   StreamContext& context_;
   PeerConnection connection_;
   Lsn min_resume_lsn_;
-  std::optional<MemberPosition>& prefix_position_;
+  std::optional<SharedHistory>& shared_history_;
   RepairQueue& repairs_;
   Lsn min_reset_lsn_ = 0;  // Of the member's last kSkipRequest.
   std::optional<MemberPosition> position_;

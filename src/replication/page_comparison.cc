@@ -1,5 +1,8 @@
 #include "replication/page_comparison.h"
 
+#include <algorithm>
+
+#include "pool/log_index.h"
 #include "pool/volume_table.h"
 
 namespace pagepool {
@@ -76,8 +79,9 @@ void DifferenceSender::find_differences(Request& request) {
     const PageVersion version = page_table.load_version(key);
     const PageVersion other = request.versions[index].get_version();
     if (version.lsn == kDamagedLsn) {
+      if (!load_changed_pages()) break;
       repairs_.add_key(key);
-      if (member_has_lost_versions()) continue;
+      if (is_member_version_current(key, other.lsn)) continue;
     }
     if ((version != other || other.lsn == kDamagedLsn) &&
         std::max(version.lsn, other.lsn) < end_lsn)
@@ -93,11 +97,44 @@ void DifferenceSender::find_differences(Request& request) {
   }
 }
 
-// Only recovery and a copy store kDamagedLsn, so the last write to such a page precedes both. A
-// member that left before then may have an older version, which it must not keep.
-bool DifferenceSender::member_has_lost_versions() const {
-  return common_lsn_ >= std::max<Lsn>(context_.shared.header->log.recovered_lsn,
-                                      context_.log.get_history().first_lsn);
+// Returns true once `changed_pages_` is available. Only recovery and a copy store kDamagedLsn, and
+// recovery replaces it for each page in the log. So only truncations matter beyond its tail.
+bool DifferenceSender::load_changed_pages() {
+  if (!changed_pages_) {
+    const LogState& log = context_.shared.header->log;
+    const Lsn common_lsn = history_.common_lsn;
+    std::vector<Truncation> truncations;
+    for (Lsn lsn = std::max(common_lsn, log.tail_lsn.load()); lsn < log.recovered_lsn; ++lsn) {
+      if (const auto truncation = LogIndex(context_.shared).find_truncation(lsn))
+        truncations.push_back(*truncation);
+    }
+    // What has left the log during that search must be in the file.
+    const Lsn tail_lsn = std::min<Lsn>(log.tail_lsn.load(), log.recovered_lsn);
+    const InstanceConfig& config = context_.shared.get_config();
+    changed_pages_ = std::make_shared<ChangedPages>(config.instance_id, config.log_block_count);
+    load_task_.start(
+        [=, pages = changed_pages_, &paths = context_.paths] {
+          if (common_lsn < tail_lsn) pages->load_file(paths.data_directory);
+          if (pages->get_end_lsn() < tail_lsn) pages->reset_range(tail_lsn);
+          pages->extend_range(tail_lsn, {}, truncations);
+          return Status();
+        },
+        context_.make_wake_function());
+  }
+  if (const std::optional<Status> result = load_task_.take_result(); result && !*result)
+    changed_pages_.reset();  // No thread was available.
+  return changed_pages_ && !load_task_.is_pending();
+}
+
+// For a page with kDamagedLsn. The member must not keep a version that the lost one has replaced.
+bool DifferenceSender::is_member_version_current(PageKey key, Lsn version) const {
+  const Lsn common_lsn = history_.common_lsn;
+  // Batches that only the member has logged may have written or truncated the page.
+  if (version >= common_lsn || (version == kUnwrittenLsn && history_.member_end_lsn != common_lsn))
+    return false;
+  return common_lsn >=
+             std::max(context_.log.get_history().first_lsn, changed_pages_->get_first_lsn()) &&
+         !changed_pages_->may_contain_page(key);
 }
 
 Status DifferenceSender::queue_pages(PeerConnection& connection, Lsn head_lsn) {
@@ -133,7 +170,7 @@ Status DifferenceSender::queue_pages(PeerConnection& connection, Lsn head_lsn) {
     connection.queue_message(PeerMessageType::kCompared, head_lsn);
     requests_.pop_front();
   }
-  context_.limit_sleep(pause);
+  if (!load_task_.is_pending() || pause != Duration::zero()) context_.limit_sleep(pause);
   return {};
 }
 

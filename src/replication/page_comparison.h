@@ -1,11 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "pacing/delay_budget.h"
 #include "replication/page_loader.h"
 #include "replication/page_repair.h"
+#include "storage/changed_pages.h"
 
 // A copy transfers only the pages whose version or checksum differs. The member sends its versions,
 // range by range, while the stream brings it every later change.
@@ -32,14 +35,20 @@ class VersionSender {
   Lsn required_lsn_ = 0;
 };
 
+// What a member's log had in common with the primary's before a copy began to change its disk.
+struct SharedHistory {
+  InstanceId instance_id{};  // The member's.
+  Lsn member_end_lsn = 0;
+  Lsn common_lsn = 0;
+};
+
 // The primary's side. It sends a page as damaged only after the in-sync members could not repair
 // it.
 class DifferenceSender {
  public:
   DifferenceSender(StreamContext& context, RepairQueue& repairs);
 
-  // Declares that the member's pages are those of the local log at `lsn`.
-  void set_common_lsn(Lsn lsn) { common_lsn_ = lsn; }
+  void set_shared_history(const SharedHistory& history) { history_ = history; }
   Status handle_request(PeerMessage message);
   Status queue_pages(PeerConnection& connection, Lsn head_lsn);
   [[nodiscard]] std::uint64_t get_sent_page_count() const { return sent_page_count_; }
@@ -54,7 +63,8 @@ class DifferenceSender {
   };
 
   void find_differences(Request& request);
-  [[nodiscard]] bool member_has_lost_versions() const;
+  [[nodiscard]] bool load_changed_pages();
+  [[nodiscard]] bool is_member_version_current(PageKey key, Lsn version) const;
 
   StreamContext& context_;
   RepairQueue& repairs_;
@@ -63,7 +73,10 @@ class DifferenceSender {
   std::deque<Request> requests_;
   std::optional<TimePoint> read_time_;  // Of the last step, if it left disk reads in flight.
   std::uint64_t sent_page_count_ = 0;
-  Lsn common_lsn_ = 0;
+  SharedHistory history_;
+  std::shared_ptr<ChangedPages>
+      changed_pages_;  // It belongs to `load_task_` while that is pending.
+  BackgroundTask load_task_;
 };
 
 }  // namespace pagepool

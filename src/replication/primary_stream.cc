@@ -21,6 +21,7 @@ PrimaryStream::PrimaryStream(StreamContext& context, const StreamOrders& orders)
       start_time_(context.now) {}
 
 void PrimaryStream::apply_orders() {
+  record_departure();
   std::erase_if(members_, [this](const auto& member) {
     return std::ranges::count(orders_.members, member.first) == 0;
   });
@@ -30,6 +31,16 @@ void PrimaryStream::apply_orders() {
     member->second.is_awaited = std::ranges::count(orders_.awaited, address) != 0;
   }
   update_source();
+}
+
+void PrimaryStream::record_departure() {
+  const GroupConfiguration configuration =
+      context_.shared.header->group.record.load().configuration;
+  if (std::ranges::count(configuration.get_members(), false, &GroupMember::is_in_sync) != 1) return;
+  for (const auto& [address, member] : members_) {
+    if (member.is_awaited && std::ranges::count(orders_.awaited, address) == 0)
+      stream_.departure_lsn.store(member.durable_lsn);
+  }
 }
 
 void PrimaryStream::update_source() {
@@ -47,7 +58,7 @@ void PrimaryStream::run_step() {
       check_session(address, member, make_error(ErrorCode::kTimeout, "the member is silent"));
     if (!member.session && context_.now >= member.retry_time) {
       member.session.emplace(context_, address, orders_.term, member.min_resume_lsn,
-                             member.prefix_position, repairs_);
+                             member.shared_history, repairs_);
       member.retry_time = context_.now + kReconnectDelay;
     }
     if (member.session) check_session(address, member, member.session->receive_messages());
@@ -219,6 +230,7 @@ void PrimaryStream::commit_batches() {
     const MemberProgress progress = get_progress(address);
     committed_lsn = std::min(committed_lsn, progress.durable_lsn);
     has_all_logs &= progress.has_committed_log;
+    if (progress.durable_lsn != 0) members_.at(address).durable_lsn = progress.durable_lsn;
   }
   for (auto& [address, member] : members_) {
     if (member.session && !member.is_awaited)

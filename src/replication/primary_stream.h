@@ -28,7 +28,8 @@ class PrimaryStream {
     TimePoint retry_time;
     TimePoint disconnection_time;
     Lsn min_resume_lsn = 0;
-    std::optional<MemberPosition> prefix_position;
+    Lsn durable_lsn = 0;  // The last one that it has reported while it was awaited.
+    std::optional<SharedHistory> shared_history;
     std::string last_error;
   };
 
@@ -43,6 +44,7 @@ class PrimaryStream {
   void commit_batches();
   void request_repairs();
   void collect_preallocations();
+  void record_departure();
   void update_source();
 
   StreamContext& context_;

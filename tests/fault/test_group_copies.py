@@ -20,14 +20,23 @@ OPTIONS = {"volume": "main=8MiB", "wal_size": "33MiB", "pool_size": "64MiB", "wo
 BLOCK_PAGES = range(512, 768)  # Their records are the third block of the checksum file.
 
 
-def damage_checksum_block(member):
-    member.execute_command("POOL.CHECKPOINT")
-    member.stop()
+def overwrite_checksum_block(member):
     (path,) = member.data_directory.glob("volumes/*.checksums")
     with path.open("r+b") as file:
         file.seek(2 * 4096)
         file.write(b"\xff" * 4096)
+
+
+def damage_checksum_block(member):
+    member.execute_command("POOL.CHECKPOINT")
+    member.stop()
+    overwrite_checksum_block(member)
     member.start()
+
+
+def read_operation_sequence(member):
+    """Returns that of the first catalog entry."""
+    return int.from_bytes((member.data_directory / "catalog.0").read_bytes()[28:32], "little")
 
 
 def overwrite_log(primary):
@@ -144,15 +153,62 @@ def test_returning_member_keeps_no_page_that_may_be_stale(late_member):
     assert "CORRUPT" in str(read_write_ids(late_member.connect(), [512])[0])
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError,
-    strict=True,
-    reason="a copy cannot tell a current page from a stale one if the primary has lost its version",
-)
-def test_returning_member_keeps_a_page_that_nobody_can_prove_current(late_member):
-    write_ids = read_write_ids(late_member.connect(), [513])
-    with mark_bug_assertion():
-        assert write_ids == [1]
+def test_returning_member_keeps_a_page_that_has_not_changed(late_member):
+    assert read_write_ids(late_member.connect(), [513, 514]) == [1, 0]
+
+
+@pytest.mark.parametrize("change", ["truncation", "logged truncation", "outdated list"])
+def test_returning_member_keeps_no_page_whose_change_set_no_bit(start_group, change):
+    group = start_group(copies=2, min_copies=1, **OPTIONS)
+    primary, member = group.wait_until_in_sync()
+    write_pages(primary.connect(), [512, 700])
+    member.stop()
+    overwrite_log(primary)
+    primary.execute_command("POOL.CHECKPOINT")
+    path = primary.data_directory / "changed_pages"
+    outdated_list = path.read_bytes()
+    if change == "outdated list":
+        write_pages(primary.connect(), [700], 2)
+    else:
+        for page_count in 600, 1024:
+            primary.execute_command("VOLUME.RESIZE", "main", page_count * 8192)
+    if change != "logged truncation":
+        primary.execute_command("POOL.CHECKPOINT")
+    else:
+        wait_until(lambda: read_operation_sequence(primary) == 4, "the catalog's update")
+    primary.kill_and_discard_pool()
+    if change == "outdated list":
+        path.write_bytes(outdated_list)
+    overwrite_checksum_block(primary)
+    primary.start()
+    promote_member(group, member.start())
+    unchanged_id, changed_id = read_write_ids(member.connect(), [512, 700])
+    assert changed_id == 0 or "CORRUPT" in str(changed_id)
+    assert unchanged_id == 1 or change == "outdated list"
+
+
+def test_former_primary_keeps_only_the_pages_of_the_common_log(forwarded_members):
+    member, standbys, _ = forwarded_members
+    write_pages(member.connect(), [512, 513, 514])
+    for standby in standbys:
+        standby.execute_command("POOL.CHECKPOINT")
+    command = ("SET", make_key(513), make_page(513, 2))
+    with depose_during_command(
+        forwarded_members, *command, batch_bytes=make_page(513, 2)[:64]
+    ) as successor:
+        write_pages(successor.connect(), [514], 3)
+        for standby in standbys:
+            standby.execute_command("POOL.CHECKPOINT")
+        for standby in standbys:
+            standby.kill_and_discard_pool()
+        for standby in standbys:
+            overwrite_checksum_block(standby)
+            standby.start()
+    wait_until_standby(member)
+    member.run_cli("promote")
+    unchanged_id, *other_ids = read_write_ids(member.connect(), [512, 513, 514])
+    assert unchanged_id == 1
+    assert all("CORRUPT" in str(write_id) for write_id in other_ids)
 
 
 def test_unreadable_page_delays_only_its_own_copy(create_member, file_system):
