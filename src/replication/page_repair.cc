@@ -36,7 +36,7 @@ bool rewrite_page(StreamContext& context, const StreamedPage& page) {
   if (page.version.lsn == kDamagedLsn || check_page_key(context.shared, page.key) != ErrorCode::kOk)
     return false;
   const PageVersion version = PageTable(context.shared).load_version(page.key);
-  if (version.lsn != kDamagedLsn && (version != page.version || page.image.empty())) return false;
+  if (version.lsn != kDamagedLsn && version != page.version) return false;
   static constexpr std::array<std::byte, kMaxPageSizeBytes> kUnwrittenImage{};
   const std::array pages{PageWrite{
       page.key, page.image.empty() ? kUnwrittenImage.data() : page.image.data(), version.lsn}};
