@@ -6,6 +6,6 @@
 
 **Fix.** Unless the member provably has every write, a forced term is stored with the LSN that `restore` would choose from the date. The member then completes a checkpoint and moves its log there. Moving first would
 give an old term the highest rank after a crash, and empty batches would take years. The promotion waits for that checkpoint, and returning members compare
-page versions. As after a restore, the ids of lost volumes are free again.
+page versions.
 
 **Test.** `test_forced_promotion_repeats_no_version` in `tests/fault/test_group_outdated_members.py`.

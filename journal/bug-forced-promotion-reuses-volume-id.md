@@ -7,7 +7,15 @@
 **Cause.** The copy rolled the member's volumes back while it ran, and its handles noticed only rollbacks between starts.
 
 **Fix.** Before a copy discards a log that is no prefix of the primary's, across a forced term, and frees a volume id or gives it another name, the member stores a *rollback epoch* in its `lock_epoch` file. Earlier handles then fail with
-`PROTOCOL_ERROR`, as after a restore. Those of the forced member continue. Skipping the lost ids is impossible, here and in a restore: an id has 15 bits that count the uses of its index, and
-the lost history can have used any of them.
+`PROTOCOL_ERROR`, as after a restore. Those of the forced member continue.
 
-**Test.** `test_volume_id_that_a_forced_promotion_lost_reaches_no_other_volume`.
+For ids that an application has stored, a restore and a forced promotion that may lose writes add a *marker* to the catalog: a free entry 64 indexes beyond the last used one, with a use
+count from 8,192 to 24,572 that follows from the date. New volumes take only higher indexes, and start at that count. The marker needs no new format, and
+backups and copies carry it. A copy to release 0.4.0 omits it, because that release aborts at a free entry beyond its catalog.
+
+No skip can be complete. An id has 32 bits, and a history of unknown length can have used each of them, in five days at 10,000 creations per second. To reach an id above the marker, it must have
+filled or exhausted 64 more indexes and then deleted over 8,000 volumes, or have had a marker of its own at that index, with a close count. A promotion on a disk that cannot extend the catalog logs an error and continues without a marker.
+
+**Cost.** 16 KiB more in each catalog file, and a second, empty checkpoint in the promotion.
+
+**Test.** `tests/fault/test_group_handles.py` and `VolumeIdsTest`.

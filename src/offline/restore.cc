@@ -14,6 +14,7 @@
 #include "recovery/replaced_files.h"
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
+#include "storage/volume_ids.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
 
@@ -161,6 +162,20 @@ Result<VolumeSummary> resume_restore(const RestoreOptions& options, const Backup
   return summary;
 }
 
+// Returns `entries` with the marker of VolumeIds.
+std::vector<CatalogEntry> skip_lost_volume_ids(std::span<const CatalogEntry> entries,
+                                               std::uint64_t start_epoch) {
+  VolumeIds ids;
+  for (const CatalogEntry& entry : entries) ids.record_id(entry.id, entry.is_live());
+  std::vector<CatalogEntry> result(entries.begin(), entries.end());
+  if (const std::optional<VolumeId> marker_id = ids.choose_marker_id(start_epoch)) {
+    const std::uint32_t index = get_volume_index(*marker_id);
+    result.resize(std::max<std::size_t>(result.size(), index + 1));
+    result[index] = {.id = *marker_id};
+  }
+  return result;
+}
+
 }  // namespace
 
 Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
@@ -179,7 +194,8 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
   PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness));
   PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness, log));
   if (log) PAGEPOOL_TRY(roll_forward(options, *log, reader, observer));
-  const std::span<const CatalogEntry> entries = reader.get_catalog().get_entries();
+  const std::vector<CatalogEntry> entries =
+      skip_lost_volume_ids(reader.get_catalog().get_entries(), manifest.instance.start_epoch);
   const std::vector<CatalogEntry> volumes = reader.get_catalog().list_volumes();
   reader.begin_pass(volumes, observer);
   const auto restore_volumes = [&]() -> Status {

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "storage/counter_bound.h"
+#include "storage/volume_ids.h"
 
 namespace pagepool {
 namespace {
@@ -173,11 +174,11 @@ void PrimaryStream::begin_term() {
 
 // Returns an LSN above every version that the members lost in a forced promotion can have assigned.
 Lsn PrimaryStream::choose_forced_lsn() {
-  const Lsn end_lsn = context_.log.get_end_lsn();
+  const Lsn end_lsn = context_.log.get_end_lsn() + 1;  // After skip_lost_volume_ids().
   const Result<std::uint64_t> tick = choose_counter_bound(
       {.lsn = end_lsn}, std::chrono::duration_cast<std::chrono::milliseconds>(get_unix_time()));
   if (!tick) log_error("page versions may repeat: {}", tick.error().message);
-  if (!tick) return end_lsn;
+  if (!tick) return context_.log.get_end_lsn();
   // At the same position of the ring, the log overwrites no batch that a roll-forward could use.
   // The date must pass that LSN first, so that a later forced promotion chooses a higher one.
   constexpr Duration kMaxAlignmentDelay = std::chrono::seconds(5);
@@ -195,11 +196,27 @@ void PrimaryStream::move_log_end(Lsn lsn) {
   LogState& log = context_.shared.header->log;
   if (const Lsn end_lsn = context_.log.get_end_lsn(); log.checkpointed_lsn.load() < end_lsn) {
     log.requested_checkpoint_lsn.store_maximum(end_lsn);
-  } else if (context_.now >= min_move_time_) {
+  } else if (skip_lost_volume_ids() && context_.now >= min_move_time_) {
     stream_.restart_origin_lsn.store(end_lsn);
     stream_.restart_lsn.store(lsn);
   }
   context_.waker.wake_service(ServiceId::kCheckpointer);
+}
+
+// Logs the marker of VolumeIds, once the log has space. Returns true after that attempt.
+bool PrimaryStream::skip_lost_volume_ids() {
+  if (marker_applier_) {
+    if (const Status status = marker_applier_->check_results(); !status)
+      log_error("volume ids may repeat: {}", status.error().message);
+    return true;
+  }
+  VolumeIds ids;
+  for (const VolumeSlot& slot : context_.shared.get_used_volumes())
+    ids.record_id(slot.last_id.load(), slot.status.load().id != 0);
+  marker_applier_.emplace(context_);
+  if (const auto marker_id = ids.choose_marker_id(orders_.term, context_.shared.volumes.size()))
+    marker_applier_->submit_volume_record({.id = *marker_id});
+  return false;
 }
 
 // Returns true once no member is known to have a continuation of the local log.

@@ -41,6 +41,7 @@ class PrimaryStream {
   [[nodiscard]] bool fetch_longest_log();
   [[nodiscard]] Lsn choose_forced_lsn();
   void move_log_end(Lsn lsn);
+  [[nodiscard]] bool skip_lost_volume_ids();
   void commit_batches();
   void request_repairs();
   void collect_preallocations();
@@ -55,7 +56,8 @@ class PrimaryStream {
   TimePoint start_time_;
   TimePoint min_move_time_;  // See choose_forced_lsn().
   bool has_appended_term_ = false;
-  std::optional<RecentBatches> recent_;  // Once the term has begun.
+  std::optional<BatchApplier> marker_applier_;  // See skip_lost_volume_ids().
+  std::optional<RecentBatches> recent_;         // Once the term has begun.
   DamageReports damage_reports_{context_};
 };
 

@@ -1,16 +1,30 @@
 """A group's forced promotion or refused restart, as the clients of its primary see it."""
 
 import ctypes
+import shutil
 
 import pytest
 import redis
 
 from fault.raw_connection import RawConnection
 from harness.background import BackgroundLoop
+from harness.binaries import run_cli
 from harness.group import Group, get_replication
 from harness.wait import wait_until
 from library.binding import Code, Handle, make_page
 from library.forked_call import call_in_child
+
+
+def create_volumes(server, prefix):
+    """Creates and deletes one volume, creates two more, and returns the three ids."""
+    volume_ids = set()
+    with Handle(server.socket_path) as handle:
+        for index in range(3):
+            name = f"{prefix}{index}".encode()
+            volume_ids.add(handle.query_value("create_volume", ctypes.c_uint32, name, 8).value)
+            if index == 0:
+                server.execute_command("VOLUME.DELETE", name)
+    return volume_ids
 
 
 @pytest.mark.parametrize("restarts_after_copy", [False, True])
@@ -50,6 +64,31 @@ def test_volume_id_that_a_forced_promotion_lost_reaches_no_other_volume(
         second.kill()
         first.run_cli("promote", "--force")
         assert handle.read_page(0) == make_page(0, 1)
+
+
+def test_forced_promotion_gives_no_new_volume_the_id_of_a_lost_one(start_group):
+    group = start_group(copies=2, min_copies=1, volume="main=1MiB")
+    first, second = group.wait_until_in_sync()
+    second.stop()
+    lost_ids = create_volumes(first, "lost")
+    first.stop()
+    second.start().run_cli("promote", "--force")
+    first.start()
+    group.wait_until_in_sync()
+    first.restart()
+    group.wait_until_in_sync()
+    first.run_cli("promote")
+    assert not lost_ids & create_volumes(first, "new")
+
+
+def test_restore_gives_no_new_volume_the_id_of_a_lost_one(start_server, tmp_path):
+    server = start_server(volume="main=1MiB")
+    server.run_cli("backup", tmp_path / "backup")
+    lost_ids = create_volumes(server, "lost")
+    server.stop()
+    shutil.rmtree(server.data_directory)
+    run_cli("restore", tmp_path / "backup", "--data-dir", server.data_directory)
+    assert not lost_ids & create_volumes(server.start(), "new")
 
 
 def test_refused_restart_of_the_primary_fails_no_request(file_system, create_member):
