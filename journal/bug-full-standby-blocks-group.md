@@ -4,9 +4,13 @@
 
 **Cause.** The primary logged the record after only its own allocation, and a logged record cannot be withdrawn.
 
-**Fix.** Partial. Each member measures every 200 ms how large its volumes could be, and reports that in its heartbeat. The primary refuses a creation or extension that
-does not fit on `--min-copies` members. If another program takes the space in between, or a quota applies, writes still wait until the standby has space. Closing that needs an
-allocation on the standbys before the record is logged, and so a new protocol version, with which 0.4.0 refuses to connect.
+**Fix.** The primary has its standbys allocate first, and logs the record once `--min-copies` members have the space. A standby keeps its allocation until
+the record, the primary's withdrawal or the end of the session, and writes continue meanwhile. It announces that ability after its position, where
+release 0.4.0 ignores it. A standby of that release, or one that restarts between the two steps, allocates with the record as before.
 
-**Test.** `test_volume_that_does_not_fit_on_a_needed_standby_is_refused` and, as an expected failure,
-`test_failed_allocation_on_a_needed_standby_blocks_no_write` in `tests/fault/test_group_disk_space.py`.
+A first fix compared the size with the free space in each heartbeat, which missed quotas and other programs. A trial allocation in a temporary file would have left
+the same race.
+
+**Cost.** One more round trip for each creation and extension, unless `--min-copies` is 1.
+
+**Test.** `tests/fault/test_group_disk_space.py`.

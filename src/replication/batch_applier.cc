@@ -5,6 +5,16 @@
 
 namespace pagepool {
 
+std::optional<VolumeRequest> find_failed_volume_request(const StreamContext& context) {
+  const Mailbox& mailbox = context.shared.channels[kStreamChannelIndex].mailbox;
+  const std::uint64_t count = mailbox.completed_count.load();
+  if (count == 0 || mailbox.reply.code == ErrorCode::kOk ||
+      mailbox.tags[(count - 1) % 2] != context.log.get_end_lsn()) {
+    return std::nullopt;
+  }
+  return read_control_request<VolumeRequest>(mailbox);
+}
+
 BatchApplier::BatchApplier(StreamContext& context)
     : context_(context),
       channel_(context.shared.channels[kStreamChannelIndex]),
@@ -71,7 +81,7 @@ Result<bool> BatchApplier::submit_pages(const StreamedBatch& batch) {
 
 void BatchApplier::submit_volume_record(const VolumeRecord& record) {
   submit_control_request(context_.shared, context_.waker, kStreamChannelIndex,
-                         ServiceId::kCheckpointer, /*tag=*/0,
+                         ServiceId::kCheckpointer, /*tag=*/context_.log.get_end_lsn(),
                          VolumeRequest{.operation = VolumeOperation::kReplicate,
                                        .volume_id = record.id,
                                        .page_count = record.page_count,

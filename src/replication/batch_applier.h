@@ -1,11 +1,16 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "access/page_writer.h"
 #include "replication/stream_context.h"
 
 namespace pagepool {
+
+// Returns the last request of a BatchApplier for a volume record, if it has failed and the log has
+// not moved since. Requires MemberLog::is_settled().
+[[nodiscard]] std::optional<VolumeRequest> find_failed_volume_request(const StreamContext& context);
 
 // Appends another member's batches to the local log, at the same LSNs. Their pages take the path
 // of a client's write, and their volume records that of a volume operation.

@@ -9,6 +9,15 @@ namespace {
 
 constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(100);
 
+// Release 0.4.0 aborts at a free entry beyond its catalog, such as a marker of VolumeIds.
+void remove_markers(std::span<VolumeRecord> volumes) {
+  for (std::uint32_t index = volumes.size(); index-- > 1;) {
+    const VolumeId previous_id = volumes[index - 1].id;
+    if (!volumes[index].is_live() && previous_id == get_volume_index(previous_id))
+      volumes[index] = {};
+  }
+}
+
 }  // namespace
 
 Status MemberSession::receive_messages() {
@@ -37,7 +46,7 @@ Result<bool> MemberSession::handle_message(PeerMessage message) {
     PAGEPOOL_TRY(handle_stream_message(message));
   } else if (message.type == PeerMessageType::kPosition && !position_) {
     PAGEPOOL_ASSIGN(position_, take_fixed_part<MemberPosition>(message));
-    features_ = take_fixed_part<std::uint64_t>(message).value_or(0);
+    details_ = take_fixed_part<PositionDetails>(message).value_or(PositionDetails());
   } else if (message.type == PeerMessageType::kBatch && applier_) {
     if (context_.log.is_history_pending()) return false;
     PAGEPOOL_ASSIGN(const auto batch, decode_batch_message(message, context_.shared.get_config()));
@@ -84,7 +93,7 @@ Status MemberSession::handle_stream_message(PeerMessage message) {
   }
 }
 
-void MemberSession::queue_order(const RecentBatches& recent) {
+void MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) {
   const SharedState& shared = context_.shared;
   const TermHistory& history = context_.log.get_history();
   const Lsn end_lsn = position_->end_lsn;
@@ -96,7 +105,8 @@ void MemberSession::queue_order(const RecentBatches& recent) {
       shared_history_->member_end_lsn <= end_lsn) {
     differences_.set_shared_history(*shared_history_);
   }
-  if (is_prefix && end_lsn >= std::max(min_resume_lsn_, history.first_lsn) &&
+  const bool needs_copy = !is_awaited && is_failed_allocation_obsolete();
+  if (is_prefix && !needs_copy && end_lsn >= std::max(min_resume_lsn_, history.first_lsn) &&
       recent.get_head_lsn() - end_lsn <= shared.get_config().log_block_count) {
     connection_.queue_message(PeerMessageType::kResume, history.terms);
     report_.is_copying = position_->history.is_copying;
@@ -112,9 +122,17 @@ void MemberSession::queue_order(const RecentBatches& recent) {
   std::vector<VolumeRecord> volumes;
   for (std::uint32_t index = 0; index < shared.get_used_volumes().size(); ++index)
     volumes.push_back(VolumeTable(shared).load_record(index));
+  if (details_.features == 0) remove_markers(volumes);
   connection_.queue_message(PeerMessageType::kReset, ResetOrder{published_lsn, history.terms},
                             std::as_bytes(std::span(volumes)));
   first_lsn_ = published_lsn;
+}
+
+// The log would repeat that allocation, but a copy gives each volume only its present size.
+bool MemberSession::is_failed_allocation_obsolete() const {
+  return details_.failed_page_count != 0 &&
+         check_page_key(context_.shared, {details_.failed_volume_id,
+                                          details_.failed_page_count - 1}) != ErrorCode::kOk;
 }
 
 Lsn MemberSession::get_term_lsn() const {
@@ -123,7 +141,7 @@ Lsn MemberSession::get_term_lsn() const {
 }
 
 Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited) {
-  if (recent != nullptr && position_ && first_lsn_ == 0) queue_order(*recent);
+  if (recent != nullptr && position_ && first_lsn_ == 0) queue_order(*recent, is_awaited);
   if (recent != nullptr && sender_) {
     PAGEPOOL_TRY(sender_->queue_batches(connection_, recent));
     PAGEPOOL_TRY(connection_.flush_output());
@@ -134,7 +152,7 @@ Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited
     }
     // A member with the committed log has applied all earlier volume records.
     const auto request = context_.shared.header->stream.preallocation_request.load();
-    if ((features_ & kPreallocationFeature) != 0 &&
+    if ((details_.features & kPreallocationFeature) != 0 &&
         (request.number == 0 || (is_awaited && get_progress(*recent).has_committed_log))) {
       preallocation_.queue_request(connection_, request);
     }
@@ -146,7 +164,7 @@ Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited
 
 std::optional<Status> MemberSession::get_preallocation_result(std::uint64_t number) const {
   // Release 0.4.0 allocates when it applies the record.
-  if (position_ && (features_ & kPreallocationFeature) == 0) return Status();
+  if (position_ && (details_.features & kPreallocationFeature) == 0) return Status();
   return preallocation_.get_result(number);
 }
 

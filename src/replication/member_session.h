@@ -49,7 +49,8 @@ class MemberSession {
  private:
   Result<bool> handle_message(PeerMessage message);
   Status handle_stream_message(PeerMessage message);
-  void queue_order(const RecentBatches& recent);
+  void queue_order(const RecentBatches& recent, bool is_awaited);
+  [[nodiscard]] bool is_failed_allocation_obsolete() const;
   // Returns where the gap at the start of this term ends.
   [[nodiscard]] Lsn get_term_lsn() const;
 
@@ -60,7 +61,7 @@ class MemberSession {
   RepairQueue& repairs_;
   Lsn min_reset_lsn_ = 0;  // Of the member's last kSkipRequest.
   std::optional<MemberPosition> position_;
-  std::uint64_t features_ = 0;
+  PositionDetails details_;
   std::optional<BatchApplier> applier_;
   Lsn first_lsn_ = 0;  // Of the stream; 0 until the member has been told.
   std::optional<BatchSender> sender_;

@@ -25,7 +25,7 @@ enum class PeerMessageType : std::uint32_t {
   kHello = 1,       // PeerHello. The first message of the side that connects.
   kControl,         // The bytes of a ControlMessage.
   kControlReceipt,  // Empty.
-  kPosition,        // MemberPosition, then the std::uint64_t kFeatures unless from 0.4.0.
+  kPosition,        // MemberPosition, then a PositionDetails unless it is from 0.4.0.
   kFetch,           // Lsn: send the batches from there on.
   kResume,          // TermList: the member's log is a prefix of the primary's.
   kReset,           // ResetOrder, then one VolumeRecord per volume index.
@@ -47,7 +47,6 @@ enum class PeerMessageType : std::uint32_t {
 };
 
 inline constexpr std::uint64_t kPreallocationFeature = 1;
-inline constexpr std::uint64_t kFeatures = kPreallocationFeature;
 
 struct MessageHeader {
   PeerMessageType type;
@@ -66,6 +65,13 @@ struct PeerHello {
 struct MemberPosition {
   Lsn end_lsn = 0;
   TermHistory history;
+};
+
+struct PositionDetails {
+  std::uint64_t features = 0;
+  // The volume record at the end of the member's log, if it has failed to apply it.
+  VolumeId failed_volume_id = 0;
+  std::uint32_t failed_page_count = 0;
 };
 
 struct ResetOrder {

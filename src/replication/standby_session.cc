@@ -16,8 +16,7 @@ Status StandbySession::advance_stage() {
     case Stage::kSettling:
       context_.limit_sleep(kStreamPollInterval);
       if (!context_.log.is_settled()) break;
-      connection_.queue_message(PeerMessageType::kPosition, context_.log.get_position(),
-                                get_record_bytes(kFeatures));
+      queue_position();
       stage_ = Stage::kAwaitingOrder;
       break;
     case Stage::kAwaitingOrder:
@@ -40,6 +39,14 @@ Status StandbySession::advance_stage() {
       return advance_stream();
   }
   return {};
+}
+
+void StandbySession::queue_position() {
+  const VolumeRequest failed = find_failed_volume_request(context_).value_or(VolumeRequest{});
+  const PositionDetails details{kPreallocationFeature, failed.volume_id,
+                                static_cast<std::uint32_t>(failed.page_count)};
+  connection_.queue_message(PeerMessageType::kPosition, context_.log.get_position(),
+                            get_record_bytes(details));
 }
 
 Result<bool> StandbySession::handle_order(PeerMessage message) {

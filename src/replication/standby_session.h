@@ -25,6 +25,7 @@ class StandbySession {
   enum class Stage : std::uint8_t { kSettling, kAwaitingOrder, kPreparing, kStreaming };
 
   Status advance_stage();
+  void queue_position();
   Result<bool> handle_order(PeerMessage message);
   Status begin_reset(PeerMessage message);
   Status advance_stream();

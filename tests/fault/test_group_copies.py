@@ -10,7 +10,7 @@ import redis
 
 from harness.binaries import run_cli
 from harness.forwarder import Forwarder
-from harness.group import Group, get_replication, pause_member
+from harness.group import Group, get_replication, pause_member, wait_until_confirmed
 from harness.loop_device import mount_image
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_key, make_page, read_write_ids, write_pages
@@ -37,6 +37,11 @@ def damage_checksum_block(member):
 def read_operation_sequence(member):
     """Returns that of the first catalog entry."""
     return int.from_bytes((member.data_directory / "catalog.0").read_bytes()[28:32], "little")
+
+
+def try_backup(member, directory):
+    shutil.rmtree(directory, ignore_errors=True)
+    return member.run_cli("backup", directory, expected_exit_code=None).returncode == 0
 
 
 def overwrite_log(primary):
@@ -431,15 +436,37 @@ def test_lost_versions_are_repaired_without_a_read(start_group, tmp_path, is_pro
     other.start()
     primary = member if is_promoted else other
     promote_member(group, primary)
-
-    def is_intact():
-        shutil.rmtree(tmp_path / "backup", ignore_errors=True)
-        return (
-            member.run_cli("backup", tmp_path / "backup", expected_exit_code=None).returncode == 0
-        )
-
-    wait_until(is_intact, "the repairs")
+    wait_until(lambda: try_backup(member, tmp_path / "backup"), "the repairs")
     other.kill()
     wait_until(lambda: get_replication(member)["waiting_for"], "the end of the lease")
     member.run_cli("promote", "--force")
     assert read_write_ids(member.connect(), BLOCK_PAGES) == [1] * len(BLOCK_PAGES)
+
+
+def test_lost_records_of_unwritten_pages_are_repaired_on_a_standby(start_group, tmp_path):
+    group = start_group(copies=2, min_copies=1, **OPTIONS)
+    primary, member = group.wait_until_in_sync()
+    write_pages(primary.connect(), [512])
+    damage_checksum_block(member)
+    wait_until(lambda: try_backup(member, tmp_path / "backup"), "the repairs")
+    promote_member(group, member)
+    assert read_write_ids(member.connect(), [512, 513]) == [1, 0]
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError,
+    strict=False,  # A checkpoint can come first.
+    reason="a successor counts each page in its log as changed since its predecessor left",
+)
+def test_former_primary_keeps_a_page_that_it_wrote_shortly_before_it_left(start_group):
+    group = start_group(copies=2, min_copies=1, **OPTIONS)
+    former, successor = group.wait_until_in_sync()
+    write_pages(former.connect(), [512])
+    wait_until_confirmed(successor, time.monotonic())
+    former.kill()
+    overwrite_log(Group([successor]).wait_for_primary())
+    damage_checksum_block(successor)
+    promote_member(group, former.start())
+    write_ids = read_write_ids(former.connect(), [512])
+    with mark_bug_assertion():
+        assert write_ids == [1]

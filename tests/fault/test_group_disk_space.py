@@ -1,11 +1,12 @@
 """A volume that does not fit on a standby fails without an effect on other requests."""
 
 import errno
+import time
 
 import pytest
 import redis
 
-from harness.group import Group
+from harness.group import Group, wait_until_confirmed
 from harness.loop_device import mount_image
 from harness.pages import make_page
 from harness.small_disk import MKFS_OPTIONS
@@ -63,3 +64,19 @@ def test_standby_frees_its_allocation_if_another_one_fails(create_member, file_s
     with pytest.raises(redis.ResponseError, match=f"on member {failing.address}"):
         client.connection.read_response()
     wait_until(lambda: path.stat().st_size == 1 << 20, "the release of the allocation")
+
+
+def test_standby_rejoins_once_the_volume_that_did_not_fit_is_deleted(
+    start_group, create_member, tmp_path
+):
+    with mount_image(tmp_path / "image", "200M", tmp_path / "disk", options=MKFS_OPTIONS["ext4"]):
+        group = start_group(copies=2, volume="main=1MiB")
+        small = create_member(data_dir=tmp_path / "disk/data").start()
+        Group([*group.members, small]).wait_until_in_sync()
+        primary = group.members[0]
+        primary.run_cli("promote")
+        primary.execute_command("VOLUME.CREATE", "large", "200MiB")
+        wait_until(lambda: "cannot apply a volume" in small.read_log(), "the failed allocation")
+        primary.execute_command("VOLUME.DELETE", "large")
+        wait_until_confirmed(small, time.monotonic())
+        small.kill()
