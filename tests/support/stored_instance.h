@@ -77,7 +77,7 @@ class StoredInstance {
                                 .metadata_backing = PageBacking::kSmallPages,
                                 .slot_capacity = 8,
                                 .channel_capacity = 64,
-                                .volume_capacity = 64,
+                                .volume_capacity = 1024,
                                 .page_table_node_capacity = 256,
                                 .hint_capacity = 64};
     memory_.assign(SharedState::compute_size(config) + 2 * kHugePageSizeBytes, std::byte{0});
