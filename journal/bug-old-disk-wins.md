@@ -13,9 +13,12 @@ uncommitted batch, but cannot claim.
 A member now stores each configuration before it proposes the next, and the only in-sync member changes the number once more before it serves. A key that is
 over one number ahead of its disk then proves that the disk is old, even if no other member has the writes. This adds one etcd request to such a start.
 
-While it takes writes alone, it also changes the number every 30 s. Still open: a copy from within the last two changes is not detected if no other
-member has a longer log. Those writes were on that disk only, so the start sees exactly what a crash at the time of the copy leaves. Closing that needs a
-write to etcd before each acknowledgement, but a group must serve while etcd is down.
+While it takes writes alone, it also changes the number every 30 s. A more recent copy is found by a host witness, which members now have too. It refuses
+no start: the file `group` records that the disk is an older copy, and such a disk claims only beside a confirmed in-sync one.
 
-**Test.** `test_only_in_sync_address_does_not_win_against_a_newer_log` and, as an expected failure, `test_recent_copy_of_the_only_in_sync_disk_does_not_serve` in
+Still open: a copy from within the last two changes returns together with the host's `/var/tmp`, or on another host, and there is no `--witness-file`. Those
+writes were on that host only, so the start sees exactly what a crash at the time of the copy leaves. Closing that needs a write to etcd before each
+acknowledgement, but a group must serve while etcd is down.
+
+**Test.** `test_only_in_sync_address_does_not_win_against_a_newer_log` and `test_recent_copy_of_the_only_in_sync_disk_does_not_serve`, whose second case is an expected failure, in
 `tests/fault/test_group_outdated_members.py`; `OutdatedMemberTest.OldDiskOfTheLastPrimaryDoesNotServe`; `SoleMemberTest`.

@@ -10,7 +10,7 @@ a random id. The primary skips a number for each new id at an in-sync address, a
 A restart of a needed standby therefore costs one write to etcd, which the primary must reach.
 No term begins while an in-sync follower has a longer log: the claimant fetches it, or resigns without trust after 2 s without progress.
 
-If a primary dies just after a standby has missed a number, and before its next heartbeat, that standby needs the comparison. Stored member ids were rejected: they need
+The other standbys keep their trust; see `bug-skipped-number-blocks-failover.md`. Stored member ids were rejected: they need
 a new format, and a restart would wait for the replaced host.
 
 **Test.** `test_replaced_host_that_continues_does_not_win` and `test_host_whose_copy_took_its_address_does_not_win` in `tests/fault/test_group_outdated_members.py`; `OutdatedMemberTest.ReplacedHostDoesNotTakeOver`.

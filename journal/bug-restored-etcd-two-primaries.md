@@ -15,11 +15,16 @@ A second cluster that was restored earlier has run long enough. So a server with
 arrived through it, and the primary makes one for that purpose. An old value that somebody writes shows in the key's count of writes, which then rises by more than
 its number. A member that has only ever used the second cluster misses the change that admits it.
 
-A restored key also lacks the members that joined later, so each free position counts as an unknown member. Still open: a fourth address has replaced a
-member, which returns with its old disk, and confirms the restored key to a standby that was cut off all along. Those two see exactly what they see
-when the primary is lost while etcd restarts, which must fail over. `promote --force` does not rely on such witnesses.
+A restored key also lacks the members that joined later, so each free position counts as an unknown member. A member that a fourth address has replaced can
+return with its old disk, and confirm the restored key to a standby that was cut off all along. `etcdctl snapshot restore` keeps the revision but begins a
+new Raft log, so the standby finds it by the index in `/metrics`, and then needs every listed member. So does a primary that loses a standby just then.
+An older copy of a member's disk, as its host witness shows, confirms nothing.
 
-**Test.** `test_restored_key_does_not_hide_a_member_that_it_lacks`, whose second case is an expected failure,
+Still open: the same with a copy of etcd's directory, which includes the Raft log, or without `/metrics`. Those two members see exactly what they see when the
+primary is lost while etcd restarts, which must fail over. Requiring one of them to store the replacement was rejected: a fourth address must be able to
+join the last member. `promote --force` does not rely on such witnesses.
+
+**Test.** `test_restored_key_does_not_hide_a_member_that_it_lacks`, whose third case is an expected failure,
 `test_member_that_has_missed_its_removal_distrusts_a_restored_key`, `test_second_etcd_gives_no_second_primary`,
 `test_standby_distrusts_an_old_value_that_it_had_not_read` and, for the failover that must remain,
 `test_standby_with_min_copies_1_takes_over_after_a_gap_in_its_connection_to_etcd` in `tests/fault/test_group_outdated_members.py`.

@@ -19,21 +19,25 @@ Spin finds a counterexample without each of these rules. The first draft of the 
 
 So a healthy group needs no etcd, but a member that restarts does.
 
-| Terms, log entries, crashes | States, without an error |
-|---|---|
-| 2, 1, 1 | 472,074 |
-| 3, 1, 1 | 3,554,928 |
-| 2, 2, 1 | 1,674,179 |
-| 2, 1, 2 | 2,214,346 |
+It has no error with three terms, with two log entries or with two crashes. One crash may return a disk to any earlier state, or empty it.
+A claimant may withdraw at any time, and a primary may give up its leases and collect new ones.
 
-One crash may return a disk to any earlier state, or empty it.
+`spec/group_restore.pml` omits leases and logs. In it etcd returns to a snapshot, alone, with one disk or with both in-sync hosts, or one disk is emptied.
+With three changes of the key it has 1,207,112 states and no error. It found `bug-deposed-primary-admits-empty-disk.md`.
+
+| Rule after a restart of etcd | Mutant |
+|---|---|
+| A disk that was only told a configuration does not confirm it | `WITHOUT_DISK_STATE` |
+| Removed members are needed unless an in-sync member still runs, or witnesses vouch for all in-sync disks | `WITHOUT_WITNESS_CHECK` |
+| An empty or older disk cannot stand in for such a member | `WITHOUT_EMPTY_DISK_CHECK` |
+| A primary needs them too before it admits a new start | `WITHOUT_ADMISSION_CHECK` |
 
 ## What the model leaves to the implementation
 
 - Catch-up is one step. A real one is not, and a member that crashes during it has a disk that is no prefix of any log. It must
   record that durably beforehand, and rank as empty.
 - Clocks appear only as the assumption that a grace period outlasts every earlier lease.
-- It does not check liveness, only that a failover is reachable. It omits a restored or empty etcd, and `promote --force`.
+- It does not check liveness, only that a failover is reachable. Both models omit `promote --force`, `--min-copies 1`, replaced hosts and a fourth address.
 
 ## From the model to the code
 
@@ -41,7 +45,7 @@ One crash may return a disk to any earlier state, or empty it.
 so no message needs a retransmission. An echoed timestamp shows that a report is fresh, and starts the lease. A proposal is repeated until
 a newer configuration number appears, which resolves every timed-out compare-and-swap in one way.
 
-These rules are not in the model:
+These rules are not in `group.pml`:
 
 | Rule | Reason |
 |---|---|

@@ -177,7 +177,13 @@ end:  // The bounds can leave no transition.
        :: else -> reset_memory(member, UNTRUSTED); terms[member] = group_term
        fi
      }
+  // Its leases end, or it gives them up in a switchover. It may then collect new ones.
+  :: d_step { leases[member] != 0 -> leases[member] = 0 }
   :: d_step { roles[member] == STANDBY -> roles[member] = CANDIDATE }
+  // A claimant withdraws. Its claim can still apply, and that term has no primary.
+  :: d_step {
+       HAS(awaiting_claimants, member) -> awaiting_claimants = awaiting_claimants & ~BIT(member)
+     }
   :: d_step {
        group_term < MAX_TERM && HAS(in_sync_members, member) && proposed_members[member] == 0 &&
        !HAS(awaiting_claimants, member) &&

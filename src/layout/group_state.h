@@ -70,6 +70,9 @@ struct StoreServer {
   std::uint64_t cluster_id = 0;
   std::uint64_t member_id = 0;
   std::uint64_t start_unix_time_ms = 0;
+  // Its Raft index minus its revision. Only the restore of a snapshot, which keeps the revision and
+  // begins a new log, lowers that, and makes it negative.
+  std::optional<std::int64_t> raft_index_offset{};
 };
 
 // What a member has observed of etcd since its instance started.
@@ -79,6 +82,7 @@ struct StoreHistory {
   // It may belong to a copy of the cluster, because no change of the key has arrived through it.
   bool has_unverified_server = false;
   std::optional<BootTime> rewrite_time;  // The key may have returned to an older value until then.
+  std::optional<BootTime> snapshot_restore_time;  // When a server last showed such a restore.
 };
 
 enum class GroupRole : std::uint8_t { kCatchingUp, kStandby, kPrimary };
@@ -144,6 +148,7 @@ struct GroupState {
   alignas(64) FixedString<kMaxGroupNameLength> name;
   MemberAddressText own_address;
   std::uint32_t min_copy_count;
+  bool has_host_witness;  // The next start checks the disk against one.
   // Requests wait until then for the end of `pagepool restart`, of this primary or of a standby
   // whose lease it needs. The replicator clears it once any member serves.
   Atomic<BootTime> resumption_deadline;

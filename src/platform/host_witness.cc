@@ -16,7 +16,6 @@
 namespace pagepool {
 namespace {
 
-constexpr const char* kMappedWitnessDirectory = "/dev/shm/";
 constexpr const char* kCopiedWitnessDirectory = "/var/tmp/";
 // Per user and directory. Nothing else removes the files of an instance that no longer exists.
 constexpr std::size_t kMaxWitnessFileCount = 1024;

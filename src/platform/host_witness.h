@@ -10,6 +10,8 @@
 
 namespace pagepool {
 
+inline constexpr const char* kMappedWitnessDirectory = "/dev/shm/";
+
 struct HostWitnessKey {
   std::string data_directory;  // It must exist.
   std::string instance_id;
@@ -21,6 +23,11 @@ struct HostWitnessRecord {
 };
 
 struct StoredHostWitness {
+  // No rollback of a disk can have changed that one.
+  [[nodiscard]] bool has_mapped_file() const {
+    return !paths.empty() && paths.front().starts_with(kMappedWitnessDirectory);
+  }
+
   HostWitnessRecord record;  // The newest one, or zeros.
   std::vector<std::string> paths;
 };

@@ -1,5 +1,8 @@
 #include "replication/member_directory.h"
 
+#include "base/checksum.h"
+#include "base/log.h"
+#include "recovery/replaced_files.h"
 #include "replication/membership/member_identity.h"
 #include "storage/durable_file.h"
 
@@ -84,6 +87,36 @@ Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOp
     PAGEPOOL_TRY(sync_directory(directory));
   }
   return instance;
+}
+
+HostWitnessKey make_member_witness_key(const OpenInstance& instance, const GroupOptions& group) {
+  const std::string address = format_socket_address(group.advertised_address);
+  HostWitnessKey key = make_host_witness_key(instance.paths, instance.record);
+  key.instance_id += fmt::format("-{:08x}", compute_crc32c(std::as_bytes(std::span(address))));
+  return key;
+}
+
+Status record_witness_check(const OpenInstance& instance, const GroupOptions& group, Lsn end_lsn,
+                            bool has_witness_file) {
+  const std::string& directory = instance.paths.data_directory;
+  PAGEPOOL_ASSIGN(const std::optional<StoredIdentity> stored, load_identity(directory));
+  if (!stored || stored->configuration.number == 0) return {};
+  const StoredHostWitness files = read_host_witness(make_member_witness_key(instance, group));
+  const HostWitnessRecord& witness = files.record;
+  const std::uint64_t previous_epoch = instance.record.start_epoch - 1;
+  StoredIdentity identity = *stored;
+  if (witness.acknowledged_lsn > end_lsn) {
+    log_warning(
+        "'{}' is an older copy: its log ends at lsn={}, but this host has acknowledged lsn={}",
+        directory, end_lsn, witness.acknowledged_lsn);
+    identity.disk_state = DiskState::kOutdated;
+  } else if (witness.epoch > previous_epoch && identity.disk_state == DiskState::kConfirmed) {
+    identity.disk_state = DiskState::kUnconfirmed;
+  }
+  // The file in /var/tmp can have returned to a snapshot with the data directory.
+  identity.is_witnessed &=
+      (files.has_mapped_file() && witness.epoch == previous_epoch) || has_witness_file;
+  return identity == *stored ? Status() : update_identity(directory, identity);
 }
 
 }  // namespace pagepool

@@ -5,6 +5,8 @@
 #include "recovery/borrowed_log_space.h"
 #include "recovery/instance_directory.h"
 #include "recovery/replaced_files.h"
+#include "replication/member_directory.h"
+#include "storage/witness.h"
 #include "supervisor/log_pipe.h"
 #include "supervisor/orphaned_processes.h"
 #include "supervisor/process_control.h"
@@ -56,20 +58,25 @@ void log_readiness(const ServerOptions& options, const Listeners& listeners,
 
 HostWitness create_host_witness(const RunningInstance& instance, Lsn acknowledged_lsn) {
   const InstanceRecord& record = instance.storage.record;
-  return HostWitness::create(make_host_witness_key(instance.storage.paths, record),
+  return HostWitness::create(instance.shared.get_config().is_group_member
+                                 ? make_member_witness_key(instance.storage, instance.group)
+                                 : make_host_witness_key(instance.storage.paths, record),
                              {record.start_epoch, acknowledged_lsn});
 }
 
-// A member has no host witness: it may return with an older disk, and then follows its group.
 Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
+  // The start creates a missing file, and reports an unreadable one.
+  const bool has_witness_file =
+      read_witness(options.instance.paths.witness_path).value_or(std::nullopt).has_value();
   PAGEPOOL_ASSIGN(RunningInstance instance, start_instance(options));
+  const OpenInstance& storage = instance.storage;
+  const Lsn end_lsn = instance.shared.header->log.recovered_lsn;
   if (instance.shared.get_config().is_group_member) {
-    PAGEPOOL_TRY(remove_host_witness(
-        make_host_witness_key(instance.storage.paths, instance.storage.record)));
-  } else {
-    instance.host_witness =
-        create_host_witness(instance, instance.shared.header->log.recovered_lsn);
+    PAGEPOOL_TRY(remove_host_witness(make_host_witness_key(storage.paths, storage.record)));
+    PAGEPOOL_TRY(record_witness_check(storage, instance.group, end_lsn, has_witness_file));
+    instance.shared.header->group.has_host_witness = true;
   }
+  instance.host_witness = create_host_witness(instance, end_lsn);
   return instance;
 }
 
@@ -137,7 +144,8 @@ Status run_server(ServerOptions options) {
   }
   std::optional<Handover>& handover = supervisor.get_handover();
   if (!handover) {
-    instance.host_witness.remove_mapped_file();
+    // A member's next start needs it; see StoredIdentity::is_witnessed.
+    if (!instance.shared.get_config().is_group_member) instance.host_witness.remove_mapped_file();
     return supervisor.get_result();
   }
   // A copy at this path in another mount namespace may have replaced it, which would fail the

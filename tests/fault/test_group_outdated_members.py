@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import socket
 import time
 from pathlib import Path
 
@@ -56,6 +57,30 @@ def collect_write_ids(members, duration_s=2.5):
     return write_ids
 
 
+def wait_for_write_ids(members):
+    """For an open bug, whose answer may take longer than collect_write_ids() waits."""
+    with contextlib.suppress(TimeoutError):
+        return wait_until(lambda: collect_write_ids(members, duration_s=0.1))
+    return set()
+
+
+def wait_for_primary_or_obstacle(members, obstacle):
+    """Returns whether a member serves. One with a shorter log may report that instead."""
+
+    def read_final_status():
+        for status in map(get_replication, members):
+            if status["role"] == "primary" or obstacle in (status["waiting_for"] or ""):
+                return status
+        return None
+
+    return wait_until(read_final_status, f"a primary, or: {obstacle}")["role"] == "primary"
+
+
+def mark_open_bug(*values, reason):
+    mark = pytest.mark.xfail(raises=BugAssertionError, strict=True, reason=reason)
+    return pytest.param(*values, marks=mark)
+
+
 def read_key(etcd):
     text = etcd.run_etcdctl("get", "--print-value-only", f"/pagepool/groups/{GROUP_NAME}")
     return json.loads(text.strip() or "null")
@@ -77,6 +102,13 @@ def save_disk(member):
             member.data_directory.with_name("snapshot"),
             ignore=shutil.ignore_patterns("*.sock", "segment"),
         )
+
+
+def remove_mapped_witness(member):
+    """As a reboot does."""
+    for path in member.list_host_witness_files():
+        if path.is_relative_to("/dev/shm"):
+            path.unlink()
 
 
 def restore_disk(member):
@@ -103,9 +135,11 @@ def test_empty_member_confirms_no_outdated_configuration(start_group, etcd):
 
 
 @pytest.fixture
-def rolled_back_members(start_group, etcd):
+def rolled_back_members(request, start_group, etcd):
     """etcd and the first two members have returned to the state before write 2, in which only they
-    were in sync. The third member has that write, and is stopped."""
+    were in sync. The third member has that write, and is stopped. The parameter is what has
+    returned: the "directory", by default the disks of the "host", or also its "memory"."""
+    scope = getattr(request, "param", "host")
     group = start_group()
     first, second, third = group.wait_until_in_sync()
     third.kill()
@@ -117,6 +151,11 @@ def rolled_back_members(start_group, etcd):
         member.kill()
     for member in first, second:
         save_disk(member)
+    witnesses = {
+        path: path.read_bytes()
+        for member in (first, second)
+        for path in member.list_host_witness_files()
+    }
     etcd.save_snapshot()
     for member in group.members:
         member.start()
@@ -126,7 +165,12 @@ def rolled_back_members(start_group, etcd):
         member.kill()
 
     etcd.restore_snapshot()
+    if scope != "directory":
+        for path, contents in witnesses.items():
+            path.write_bytes(contents)
     for member in first, second:
+        if scope == "host":
+            remove_mapped_witness(member)
         restore_disk(member)
         member.start()
     return first, second, third
@@ -135,15 +179,87 @@ def rolled_back_members(start_group, etcd):
 def test_rolled_back_disks_and_key_do_not_serve_without_the_newest_member(rolled_back_members):
     *others, newest = rolled_back_members
     assert collect_write_ids(others) == set()
-    wait_until_blocked(others[0], f"compare its log with that of {newest.address}")
+    for member in others:  # The host witnesses of their first start prove nothing.
+        member.restart(kill=True)
+    assert collect_write_ids(others) == set()
+    assert not wait_for_primary_or_obstacle(others, f"its log with that of {newest.address}")
     newest.start().run_cli("promote", "--force")
     assert read_write_id(Group(rolled_back_members).wait_until_in_sync()[0]) == 2
 
 
+@pytest.mark.parametrize("rolled_back_members", ["directory", "host"], indirect=True)
+def test_rolled_back_disks_and_key_do_not_serve_beside_an_emptied_member(rolled_back_members):
+    *others, newest = rolled_back_members
+    shutil.rmtree(newest.data_directory)
+    newest.start()
+    assert not wait_for_primary_or_obstacle(others, "has lost the disk that could tell")
+    assert collect_write_ids(rolled_back_members) == set()
+    assert any(
+        member.run_cli("promote", "--force", expected_exit_code=None).returncode == 0
+        for member in others
+    )
+    assert read_write_id(Group(rolled_back_members).wait_until_in_sync()[0]) == 1
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "stop",
+        "lost_key",
+        "power_loss_with_witness_file",
+        mark_open_bug("power_loss", reason="the hosts and etcd may have returned to a snapshot"),
+    ],
+)
+def test_in_sync_members_suffice_after_a_restart_with_etcd(create_member, etcd, tmp_path, fault):
+    group = Group([create_member(init=index == 0) for index in range(3)])
+    for member in group.members:
+        if fault == "power_loss_with_witness_file":
+            member.options["witness_file"] = tmp_path / f"witness.{member.port}"
+        member.start()
+    *members, third = group.wait_until_in_sync()
+    third.kill()
+    write_to_primary(members, 1)
+    (etcd.erase_data if fault == "lost_key" else etcd.kill)()
+    for member in members:
+        (member.stop if fault == "stop" else member.kill)()
+        if fault.startswith("power_loss"):
+            remove_mapped_witness(member)
+    etcd.start()
+    for member in members:
+        member.start()
+    if fault == "power_loss":
+        is_serving = wait_for_primary_or_obstacle(members, f"its log with that of {third.address}")
+        with mark_bug_assertion():
+            assert is_serving
+    assert read_write_id(group.wait_for_primary()) == 1
+
+
+@pytest.mark.parametrize(
+    "min_copies", [2, mark_open_bug(1, reason="the primary may have served alone")]
+)
+def test_standby_takes_over_if_etcd_restarts_while_the_primary_is_lost(
+    start_group, etcd, min_copies
+):
+    primary, *standbys = start_group(min_copies=min_copies).wait_until_in_sync()
+    for member in standbys:
+        wait_until_confirmed(member, time.monotonic())
+    etcd.kill()
+    primary.kill()
+    for member in standbys:
+        wait_until(lambda member=member: not get_replication(member)["primary_address"])
+    etcd.start()
+    if min_copies == 1:
+        is_serving = wait_for_primary_or_obstacle(standbys, "etcd may have been restored")
+        with mark_bug_assertion():
+            assert is_serving
+    assert Group(standbys).wait_for_primary()
+
+
+@pytest.mark.parametrize("rolled_back_members", ["memory"], indirect=True)
 def test_member_keeps_the_writes_that_its_primary_lacks(rolled_back_members):
     first, second, third = rolled_back_members
     group = Group(rolled_back_members)
-    # With an empty third member, nothing shows that the others have returned to an earlier state.
+    # Without the third disk, nothing shows that the others have returned to an earlier state.
     third.data_directory.rename(third.data_directory.with_name("snapshot"))
     third.start()
     while get_replication(group.wait_until_in_sync()[0])["term"] < 6:
@@ -386,6 +502,20 @@ def test_deposed_primary_distrusts_a_restored_key(forwarded_pair, etcd):
     wait_until_blocked(primary, "promote --force")
 
 
+def test_deposed_primary_repeats_no_removal_with_a_restored_key(forwarded_pair, etcd):
+    (primary, standby), member_links, etcd_links = forwarded_pair
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        etcd_links[0].target_port = silent_server.getsockname()[1]
+        for link in member_links:
+            link.target_port = None
+        write_to_primary([standby], 2)
+        standby.kill()
+        etcd.restore_snapshot()
+        etcd_links[0].target_port = etcd.port
+    wait_until(lambda: get_replication(primary)["etcd_reachable"])
+    assert collect_write_ids([primary]) == set()
+
+
 @pytest.mark.parametrize("moved_index", [0, 1], ids=["primary", "standby"])
 def test_second_etcd_gives_no_second_primary(request, forwarded_pair, etcd, tmp_path, moved_index):
     members, member_links, etcd_links = forwarded_pair
@@ -422,36 +552,38 @@ def test_standby_distrusts_an_old_value_that_it_had_not_read(forwarded_pair, cre
     assert collect_write_ids([standby]) == set()
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError,
-    strict=True,
-    reason="etcd records the writes of the only in-sync member only every 30 s",
+@pytest.mark.parametrize(
+    "has_witness",
+    [True, mark_open_bug(False, reason="etcd records the writes of one member only every 30 s")],
 )
-def test_recent_copy_of_the_only_in_sync_disk_does_not_serve(start_group):
+def test_recent_copy_of_the_only_in_sync_disk_does_not_serve(start_group, has_witness):
     (member,) = start_group(copies=1, min_copies=1).members
     write_to_primary([member], 1)
     save_disk(member)
     write_to_primary([member], 2)
     member.kill()
     restore_disk(member)
-    write_ids = collect_write_ids([member.start()])
-    with mark_bug_assertion():
-        assert write_ids == set()
+    if has_witness:
+        member.start().restart(kill=True)  # The first start replaces the witness.
+        wait_until_blocked(member, "this data directory is older")
+    else:
+        member.remove_host_witness()
+        write_ids = wait_for_write_ids([member.start()])
+        with mark_bug_assertion():
+            assert write_ids == set()
 
 
 @pytest.mark.parametrize(
-    "has_retired_member",
+    ("has_retired_member", "restores_directory"),
     [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                raises=BugAssertionError, strict=True, reason="two of three members confirm the key"
-            ),
-        ),
+        (False, False),
+        (True, False),
+        mark_open_bug(True, True, reason="two of three members confirm the key"),
     ],
 )
-def test_restored_key_does_not_hide_a_member_that_it_lacks(create_member, etcd, has_retired_member):
+def test_restored_key_does_not_hide_a_member_that_it_lacks(
+    create_member, etcd, has_retired_member, restores_directory
+):
     primary = create_member(init=True).start()
     voter = create_member()
     with Forwarder() as member_link, Forwarder(etcd.port) as etcd_link:
@@ -463,15 +595,16 @@ def test_restored_key_does_not_hide_a_member_that_it_lacks(create_member, etcd, 
             voter.kill()
         write_to_primary([primary], 1)
         wait_until_confirmed(survivor, time.monotonic() + 0.5)
-        etcd.save_snapshot()
+        (etcd.copy_directory if restores_directory else etcd.save_snapshot)()
         member_link.target_port = etcd_link.target_port = None
         successor = create_member().start()
         write_to_primary([primary], 2)
         primary.kill()
         successor.kill()
-        etcd.restore_snapshot()
+        (etcd.restore_directory if restores_directory else etcd.restore_snapshot)()
         member_link.target_port, etcd_link.target_port = survivor.port, etcd.port
-        write_ids = collect_write_ids([survivor, voter.start()])
+        collect = wait_for_write_ids if restores_directory else collect_write_ids
+        write_ids = collect([survivor, voter.start()])
     with mark_bug_assertion():
         assert write_ids == set()
 

@@ -4,6 +4,8 @@ import concurrent.futures
 import contextlib
 import errno
 import itertools
+import json
+import math
 import time
 
 import pytest
@@ -13,7 +15,14 @@ from harness.background import BackgroundLoop
 from harness.etcd_proxy import EtcdProxy
 from harness.failpoints import Action
 from harness.forwarder import Forwarder
-from harness.group import Group, GroupLoad, get_replication, pause_member, wait_until_confirmed
+from harness.group import (
+    GROUP_NAME,
+    Group,
+    GroupLoad,
+    get_replication,
+    pause_member,
+    wait_until_confirmed,
+)
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page, read_write_ids, write_pages
 from harness.processes import pause_processes
@@ -273,18 +282,38 @@ def test_forced_promotion_keeps_the_term_while_etcd_refuses_changes(start_group,
         assert Group([primary]).wait_for_primary()
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a claim without a reply may still apply"
-)
-def test_group_serves_if_etcd_fails_during_a_switchover(start_group, etcd):
+@pytest.mark.parametrize("change_count", [1, 2], ids=["probe", "claim"])
+def test_group_serves_if_etcd_fails_during_a_switchover(start_group, etcd, change_count):
     with EtcdProxy(etcd) as proxy:
-        members = start_group(copies=2, etcd=proxy.url).wait_until_in_sync()
-        proxy.remaining_change_count = 1
-        client = members[1].connect()
-        client.connection.send_command("POOL.PROMOTE")
-        wait_until(lambda: proxy.remaining_change_count < 0, "the refused claim")
-        with mark_bug_assertion(TimeoutError):
-            wait_until(lambda: get_replication(members[0])["primary_address"], timeout_s=2)
+        group = start_group(copies=2, etcd=proxy.url)
+        members = group.wait_until_in_sync()
+        with GroupLoad(group.addresses) as load:
+            proxy.remaining_change_count = change_count
+            client = members[1].connect()
+            client.connection.send_command("POOL.PROMOTE")
+            wait_until(lambda: proxy.remaining_change_count < 0, "the refused claim")
+            load.wait_for_writes()
+            proxy.remaining_change_count = math.inf
+            members[1].run_cli("promote")
+
+
+def test_restart_is_refused_while_etcd_refuses_changes(start_group, etcd):
+    with EtcdProxy(etcd) as proxy:
+        group = start_group(copies=2, etcd=proxy.url)
+        proxy.remaining_change_count = 0
+        for member in group.members:
+            assert "until etcd accepts" in member.run_cli("restart", expected_exit_code=3).stderr
+        proxy.remaining_change_count = math.inf
+        group.members[1].run_cli("restart")
+        group.wait_until_in_sync()
+
+
+def test_restart_with_the_etcd_of_another_group_is_refused(start_group, etcd):
+    (member,) = start_group(copies=1, min_copies=1).members
+    key_name = f"/pagepool/groups/{GROUP_NAME}"
+    key = json.loads(etcd.run_etcdctl("get", "--print-value-only", key_name))
+    etcd.run_etcdctl("put", key_name, json.dumps(key | {"group_id": 2}))
+    assert "group_id=2," in member.run_cli("restart", expected_exit_code=3).stderr
 
 
 def test_promotion_does_not_wait_for_the_stalled_disk_of_the_primary(

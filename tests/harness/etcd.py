@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 
+from harness.processes import pause_processes
 from harness.server import reserve_port
 from harness.wait import wait_until
 
@@ -74,6 +75,16 @@ class Etcd:
             self.erase_data()
         path = (source or self)._snapshot_path
         self.run_etcdctl("snapshot", "restore", path, *self._cluster_arguments)
+        self.start()
+
+    def copy_directory(self):
+        """Like a snapshot of its disk, which includes the Raft log."""
+        with pause_processes([self.process.pid]):
+            shutil.copytree(self.data_directory, self.data_directory.with_suffix(".copy"))
+
+    def restore_directory(self):
+        self.erase_data()
+        self.data_directory.with_suffix(".copy").rename(self.data_directory)
         self.start()
 
     def close(self):

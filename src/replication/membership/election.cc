@@ -109,6 +109,13 @@ std::string Membership::find_comparison_obstacle() const {
           record_.is_trusted ? "etcd may have been restored" : "no primary has confirmed this disk",
           address);
     }
+    if (peer.heartbeat.has_lost_disk() && is_report_required(address) &&
+        !is_in_sync(get_configuration(), address) && !has_store_outlasted_disk()) {
+      return fmt::format(
+          "etcd and the in-sync disks may be older copies, and {} has lost the disk that could "
+          "tell; run pagepool promote --force",
+          address);
+    }
     const bool is_longer = peer.heartbeat.log_rank > data_path_.get_log_rank();
     if (is_longer && is_in_sync(get_configuration(), address))
       return fmt::format("{} has a newer log", address);
@@ -120,8 +127,9 @@ std::string Membership::find_comparison_obstacle() const {
           address);
     }
   }
-  if (get_disk_state() != DiskState::kOutdated) return "";
-  return "this data directory is older than the one with which this address last served alone; "
+  if (get_disk_state() != DiskState::kOutdated || count_in_sync_witnesses() != 0) return "";
+  return "this data directory is older than the one with which this address last served, and no "
+         "other in-sync member has a current one; "
          "start with that directory, or run pagepool promote --force";
 }
 
@@ -172,6 +180,15 @@ void Membership::claim_term(const GroupConfiguration& base) {
   ++claim.term;
   claim.claim_id = record_.claim_id = random_() | 1;
   claim.primary_index = set_member(claim, own_address_, /*is_member_in_sync=*/true);
+}
+
+bool Membership::should_withdraw_claim() const {
+  // The operator may have started the other members since.
+  if (has_forced_proposal()) return !is_promotion_forced();
+  // The primary can serve without etcd once this member follows it again.
+  const Peer* primary = find_primary_peer();
+  return has_proposal() && !store_.is_available() && has_elapsed(claim_time_, kGracePeriod) &&
+         primary != nullptr && is_reachable(*primary) && primary->heartbeat.report.is_primary;
 }
 
 MemberAddress Membership::find_unranked_peer() const {

@@ -22,6 +22,9 @@ constexpr std::size_t kMaxEtcdReplyBytes = 4 * kMiB;  // The metrics have over 1
 // An HTTP proxy can keep a paused member's connection open while etcd is restored.
 constexpr Duration kMaxEtcdIdleTime = std::chrono::seconds(2);
 
+// No restore of etcd takes less time.
+constexpr Duration kMinEtcdRestoreTime = std::chrono::milliseconds(200);
+
 // `convert` is EVP_EncodeBlock or EVP_DecodeBlock.
 std::string convert_base64(std::string_view input, decltype(EVP_EncodeBlock)* convert) {
   std::string output(2 * input.size() + 4, '\0');
@@ -36,6 +39,13 @@ std::string convert_base64(std::string_view input, decltype(EVP_EncodeBlock)* co
 // The gateway sends 64-bit integers as strings, and omits those that are 0.
 Result<std::uint64_t> parse_integer_field(const Json& object, const char* name) {
   return parse_unsigned(object.value(name, "0"));
+}
+
+// Returns 0 if `metrics` lacks `name`.
+double parse_metric(const std::string& metrics, std::string_view name) {
+  const std::string prefix = fmt::format("\n{} ", name);
+  const std::size_t offset = metrics.find(prefix);
+  return offset == std::string::npos ? 0 : std::strtod(&metrics[offset + prefix.size()], nullptr);
 }
 
 }  // namespace
@@ -62,10 +72,11 @@ Result<StoredValue> EtcdConnection::run_request(const std::optional<StoredValue>
     const bool was_open = stream_.has_value();
     Result<StoredValue> value = run_transaction(replacement);
     if (value) {
-      if (!std::exchange(has_requested_metrics_, true)) read_server_start_time();
+      if (!std::exchange(has_requested_metrics_, true)) read_server_metrics();
       reply_time_ = std::chrono::steady_clock::now();
       value->server_uptime = reply_time_ - server_start_time_;
       value->server.start_unix_time_ms = server_start_unix_time_ms_;
+      value->server.raft_index_offset = raft_index_offset_;
       return value;
     }
     stream_.reset();
@@ -98,24 +109,25 @@ Status EtcdConnection::open_stream() {
 }
 
 // Without the metric, only this connection shows for how long the server has run.
-void EtcdConnection::read_server_start_time() {
-  constexpr std::string_view kMetricPrefix = "\nprocess_start_time_seconds ";
+void EtcdConnection::read_server_metrics() {
   constexpr double kRoundingErrorSeconds = 1;  // The metric is based on a boot time in seconds.
   server_start_time_ = std::chrono::steady_clock::now();
   server_start_unix_time_ms_ = 0;
+  raft_index_offset_.reset();
   // A proxy can close the connection on which it refuses this path.
   EtcdConnection probe(options_, endpoint_, key_);
   probe.options_.user.clear();
   probe.deadline_ = deadline_;
   if (!probe.open_stream()) return;
   const Result<HttpReply> reply = probe.exchange_messages("/metrics", /*body=*/"");
-  const std::size_t offset = reply ? reply->body.find(kMetricPrefix) : std::string::npos;
+  if (!reply) return;
+  const double raft_index = parse_metric(reply->body, "etcd_server_proposals_committed_total");
+  if (raft_index > 0 && raft_index < static_cast<double>(INT64_MAX))
+    raft_index_offset_ =
+        static_cast<std::int64_t>(static_cast<std::uint64_t>(raft_index) - store_revision_);
   std::tm date{};
-  if (offset == std::string::npos ||
-      ::strptime(reply->date.c_str(), "%a, %d %b %Y %T GMT", &date) == nullptr) {
-    return;
-  }
-  const double start_s = std::strtod(&reply->body[offset + kMetricPrefix.size()], nullptr);
+  if (::strptime(reply->date.c_str(), "%a, %d %b %Y %T GMT", &date) == nullptr) return;
+  const double start_s = parse_metric(reply->body, "process_start_time_seconds");
   const double uptime_s = static_cast<double>(::timegm(&date)) - start_s - kRoundingErrorSeconds;
   if (start_s > 0 && start_s < UINT32_MAX) {
     server_start_unix_time_ms_ = static_cast<std::uint64_t>(1000 * start_s);
@@ -129,8 +141,10 @@ Result<StoredValue> EtcdConnection::run_transaction(
   if (!stream_) PAGEPOOL_TRY(open_stream());
   const std::string key = convert_base64(key_, EVP_EncodeBlock);
   const Json read = {{"request_range", {{"key", key}}}};
+  const bool is_server_known = has_requested_metrics_ ||
+                               std::chrono::steady_clock::now() - reply_time_ < kMinEtcdRestoreTime;
   Json transaction;
-  if (replacement) {
+  if (replacement && (is_server_known || replacement->revision == make_write_probe().revision)) {
     transaction["compare"].push_back({{"key", key},
                                       {"target", "MOD"},
                                       {"result", "EQUAL"},
@@ -147,6 +161,7 @@ Result<StoredValue> EtcdConnection::run_transaction(
   const Json header = reply.value("header", Json::object());
   PAGEPOOL_ASSIGN(value.server.cluster_id, parse_integer_field(header, "cluster_id"));
   PAGEPOOL_ASSIGN(value.server.member_id, parse_integer_field(header, "member_id"));
+  PAGEPOOL_ASSIGN(store_revision_, parse_integer_field(header, "revision"));
   if (!range.contains("kvs")) return value;
   const Json& entry = range["kvs"].at(0);
   PAGEPOOL_ASSIGN(value.revision, parse_unsigned(entry.at("mod_revision").get<std::string>()));

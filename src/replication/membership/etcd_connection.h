@@ -29,7 +29,7 @@ class EtcdConnection {
   };
 
   Status open_stream();
-  void read_server_start_time();
+  void read_server_metrics();
   Result<StoredValue> run_transaction(const std::optional<StoredValue>& replacement);
   Result<nlohmann::json> post_json(const char* path, const nlohmann::json& body);
   // Sends GET if `body` is empty, and otherwise POST. The stream is closed unless a reply arrives.
@@ -41,8 +41,10 @@ class EtcdConnection {
   std::optional<Stream> stream_;
   std::string token_;
   Stream::TimePoint deadline_;
-  Stream::TimePoint server_start_time_;          // The server of `stream_` did not start later.
-  std::uint64_t server_start_unix_time_ms_ = 0;  // By its own clock, or 0.
+  Stream::TimePoint server_start_time_;            // The server of `stream_` did not start later.
+  std::uint64_t server_start_unix_time_ms_ = 0;    // By its own clock, or 0.
+  std::optional<std::int64_t> raft_index_offset_;  // See StoreServer.
+  std::uint64_t store_revision_ = 0;               // Of all keys, in the last reply.
   Stream::TimePoint reply_time_;
   bool has_requested_metrics_ = false;
 };

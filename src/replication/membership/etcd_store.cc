@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kEtcdTimeout = std::chrono::seconds(1);
 constexpr Duration kEtcdHedgeDelay = std::chrono::milliseconds(50);
 
+std::string get_group_key(const GroupOptions& options) {
+  return "/pagepool/groups/" + options.name;
+}
+
 // A request goes to the server that answered last, and after each kEtcdHedgeDelay or error to one
 // more. Repeating a compare-and-swap is harmless, so a lost server delays no failover.
 class EtcdStore final : public ConfigurationStore {
@@ -20,7 +24,7 @@ class EtcdStore final : public ConfigurationStore {
   EtcdStore(const GroupOptions& options, std::function<void()> on_result)
       : on_result_(std::move(on_result)) {
     for (const EtcdEndpoint& endpoint : options.etcd.endpoints) {
-      servers_.push_back({{options.etcd, endpoint, "/pagepool/groups/" + options.name}});
+      servers_.push_back({{options.etcd, endpoint, get_group_key(options)}});
     }
   }
 
@@ -83,6 +87,18 @@ class EtcdStore final : public ConfigurationStore {
 std::unique_ptr<ConfigurationStore> create_etcd_store(const GroupOptions& options,
                                                       std::function<void()> on_result) {
   return std::make_unique<EtcdStore>(options, std::move(on_result));
+}
+
+Result<StoredValue> probe_etcd_store(const GroupOptions& options) {
+  constexpr Duration kTotalProbeTimeout = std::chrono::seconds(6);
+  const std::vector<EtcdEndpoint>& endpoints = options.etcd.endpoints;
+  Result<StoredValue> value = make_error(ErrorCode::kInvalidArgument, "--etcd has no URL");
+  for (const EtcdEndpoint& endpoint : endpoints) {
+    value = EtcdConnection(options.etcd, endpoint, get_group_key(options))
+                .run_request(make_write_probe(), kTotalProbeTimeout / std::ssize(endpoints));
+    if (value) break;
+  }
+  return value;
 }
 
 }  // namespace pagepool

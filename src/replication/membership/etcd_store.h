@@ -13,4 +13,7 @@ namespace pagepool {
 [[nodiscard]] std::unique_ptr<ConfigurationStore> create_etcd_store(
     const GroupOptions& options, std::function<void()> on_result);
 
+// Blocks. Returns the key once a server has shown that etcd accepts changes, without making one.
+Result<StoredValue> probe_etcd_store(const GroupOptions& options);
+
 }  // namespace pagepool

@@ -37,6 +37,8 @@ std::string encode_heartbeat(const Heartbeat& heartbeat) {
   json["is_trusted"] = heartbeat.is_trusted;
   json["has_unverified_server"] = heartbeat.has_unverified_server;
   json["has_log_space"] = heartbeat.has_log_space;
+  json["is_witnessed"] = heartbeat.is_witnessed;
+  json["is_outdated"] = heartbeat.is_outdated;
   json["start_id"] = heartbeat.start_id;
   if (heartbeat.admitted_start_id) json["admitted_start_id"] = *heartbeat.admitted_start_id;
   return json.dump();
@@ -52,7 +54,9 @@ Result<Heartbeat> decode_heartbeat(std::string_view text) try {
                       .capacity_bytes = json.value("capacity_bytes", UINT64_MAX),
                       .min_copy_count = json.value("min_copy_count", UINT32_MAX),
                       .has_unverified_server = json.value("has_unverified_server", false),
-                      .has_log_space = json.value("has_log_space", true)};
+                      .has_log_space = json.value("has_log_space", true),
+                      .is_witnessed = json.value("is_witnessed", false),
+                      .is_outdated = json.value("is_outdated", false)};
   if (json.contains("log_rank")) heartbeat.log_rank = json["log_rank"].get<LogRank>();
   heartbeat.is_trusted = json.value("is_trusted", heartbeat.log_rank.value_or(LogRank{}).term != 0);
   heartbeat.start_id = json.value("start_id", heartbeat.timestamp.process_id);

@@ -30,11 +30,16 @@ struct MemberReport {
   bool is_primary = false;
   bool is_serving = false;
   bool is_blocked = false;    // A primary that lacks a lease and cannot remove its grantor.
-  bool has_resigned = false;  // It will never serve in this term again.
+  bool has_resigned = false;  // It holds no lease of this term, and waits for a claim.
   MemberAddress successor;    // For whom it has resigned; empty for any member.
 };
 
 struct Heartbeat {
+  // Whether its disk is empty or an older copy. An incomplete copy is neither.
+  [[nodiscard]] bool has_lost_disk() const {
+    return is_outdated || (log_rank > LogRank{} && log_rank->term == 0);
+  }
+
   MemberReport report;
   std::optional<LogRank> log_rank;
   Timestamp timestamp;
@@ -47,6 +52,8 @@ struct Heartbeat {
   bool is_trusted = false;             // See MembershipRecord.
   bool has_unverified_server = false;  // See StoreHistory.
   bool has_log_space = true;           // See DataPath.
+  bool is_witnessed = false;           // See StoredIdentity.
+  bool is_outdated = false;            // Its state is DiskState::kOutdated.
   std::uint64_t start_id = 0;          // See GroupState.
   // From a primary: the start that may follow it at the receiver's address, or 0 if it knows none.
   std::optional<std::uint64_t> admitted_start_id{};

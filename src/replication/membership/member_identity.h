@@ -13,7 +13,7 @@ namespace pagepool {
 enum class DiskState : std::uint8_t {
   kConfirmed,    // It had every committed batch at some time in that configuration.
   kUnconfirmed,  // The member has only been told of that configuration.
-  kOutdated,     // The only in-sync member has made changes that are not on this disk.
+  kOutdated,     // It is an older copy, as its host witness or the only in-sync member's key shows.
 };
 
 // The record in the file `group` of a member's data directory.
@@ -27,7 +27,8 @@ struct StoredIdentity {
   bool has_own_volumes = false;
   bool has_been_primary = false;  // In the term of `configuration`.
   DiskState disk_state = DiskState::kConfirmed;
-  std::uint8_t reserved = 0;
+  // At each start since the last confirmation, a witness has shown that the disk is no older copy.
+  bool is_witnessed = false;
   std::uint32_t confirmation_unix_time_s = 0;  // When it was last stored with trust, or 0.
 };
 

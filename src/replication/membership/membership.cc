@@ -69,8 +69,10 @@ std::optional<StoredIdentity> Membership::get_unsaved_identity() const {
       confirmation_time_ != BootTime() &&
       store_.get_restore_time() < confirmation_time_ - std::chrono::seconds(1) &&
       durable_identity_.confirmation_unix_time_s != get_unix_time_s();
+  const bool is_witnessed =
+      durable_identity_.is_witnessed || (record_.is_trusted && state_.has_host_witness);
   if (is_configuration_durable() && durable_identity_.disk_state == get_disk_state() &&
-      !needs_new_date) {
+      durable_identity_.is_witnessed == is_witnessed && !needs_new_date) {
     return std::nullopt;
   }
   StoredIdentity identity = durable_identity_;
@@ -78,6 +80,7 @@ std::optional<StoredIdentity> Membership::get_unsaved_identity() const {
   identity.founded_group_id = founded_group_id_;
   identity.has_been_primary = is_primary() || (is_term_durable() && identity.has_been_primary);
   identity.disk_state = get_disk_state();
+  identity.is_witnessed = is_witnessed;
   if (record_.is_trusted) identity.confirmation_unix_time_s = get_unix_time_s();
   return identity;
 }
@@ -108,16 +111,14 @@ void Membership::receive_heartbeat(const MemberAddress& sender, const Heartbeat&
   if (keeps_trust) set_trust(true);
   if (configuration.group_id != get_configuration().group_id) return;
   Peer& peer = peers_[sender];
-  const Timestamp& previous = peer.heartbeat.timestamp;
-  if (heartbeat.timestamp.process_id == previous.process_id &&
-      heartbeat.timestamp.time < previous.time) {
+  if (heartbeat.start_id == peer.heartbeat.start_id &&
+      heartbeat.timestamp.time < peer.heartbeat.timestamp.time) {
     return;
   }
   peer.needs_reply = heartbeat.report.is_primary && !is_primary();
   peer.heartbeat = heartbeat;
   peer.receive_time = inputs_.now;
-  if (heartbeat.log_rank > LogRank{} && heartbeat.log_rank->term == 0)
-    peer.empty_disk_time = inputs_.now;
+  if (heartbeat.has_lost_disk()) peer.empty_disk_time = inputs_.now;
   if (heartbeat.report.is_restarting) peer.restart_deadline = inputs_.now + kPrimaryRestartTimeout;
   peer.echoed_time =
       heartbeat.echo.process_id == process_id_ ? heartbeat.echo.time : BootTime::min();
@@ -179,6 +180,7 @@ void Membership::adopt_configuration(const GroupConfiguration& configuration) {
   if (!is_new_term) return;
   grace_start_time_ = inputs_.now;
   successor_.clear();
+  is_term_offered_ = false;
   if (is_primary()) begin_term();
 }
 
@@ -270,12 +272,13 @@ DiskState Membership::get_disk_state() const {
       count_in_sync_members(durable_identity_.configuration) == 1 &&
       count_in_sync_members(get_configuration()) == 1)
     return durable_identity_.disk_state;
+  if (is_primary()) return DiskState::kUnconfirmed;
   // A member stores each configuration before it proposes the next.
-  const bool has_missed_change =
-      durable_identity_.disk_state == DiskState::kOutdated ||
+  const bool has_missed_own_change =
+      get_configuration().get_primary() == own_address_ &&
+      count_in_sync_members(get_configuration()) == 1 &&
       get_configuration().number > durable_identity_.configuration.number + 1;
-  return has_missed_change && !is_primary() && get_configuration().get_primary() == own_address_ &&
-                 count_in_sync_members(get_configuration()) == 1
+  return has_missed_own_change || durable_identity_.disk_state == DiskState::kOutdated
              ? DiskState::kOutdated
              : DiskState::kUnconfirmed;
 }
@@ -306,15 +309,29 @@ bool Membership::has_running_witness() const {
          });
 }
 
+bool Membership::are_in_sync_disks_witnessed() const {
+  return std::ranges::all_of(get_configuration().get_members(), [&](const GroupMember& member) {
+    const auto peer = peers_.find(member.address.get_text());
+    return !member.is_in_sync || (peer == peers_.end() ? durable_identity_.is_witnessed
+                                                       : peer->second.heartbeat.is_witnessed);
+  });
+}
+
+// A copy from this member does not restore what an empty or older disk knew.
+bool Membership::is_informed_witness(std::string_view address) const {
+  const auto peer = peers_.find(address);
+  return is_witness(address) &&
+         (peer == peers_.end() ||
+          peer->second.empty_disk_time <= std::max(confirmation_time_, claim_time_));
+}
+
 bool Membership::has_enough_witnesses() const {
-  const std::uint32_t unknown_count =
-      std::ranges::count_if(get_configuration().get_members(), [&](const GroupMember& member) {
-        const auto peer = peers_.find(member.address.get_text());
-        // A copy from this member does not restore what that disk knew.
-        return !is_witness(member.address.get_text()) ||
-               (peer != peers_.end() &&
-                peer->second.empty_disk_time > std::max(confirmation_time_, claim_time_));
-      });
+  const std::uint32_t unknown_count = std::ranges::count_if(
+      get_configuration().get_members(),
+      [&](const GroupMember& member) { return !is_informed_witness(member.address.get_text()); });
+  // A witness may have been replaced by a fourth address since the snapshot.
+  if (store_.get_snapshot_restore_time() > std::max(confirmation_time_, claim_time_))
+    return unknown_count == 0;
   // An unknown member may have added others.
   const std::size_t unlisted_count =
       unknown_count == 0 ? 0 : kMaxMemberCount - get_configuration().member_count;
@@ -329,7 +346,7 @@ bool Membership::is_report_required(const MemberAddress& address) const {
   if (member == nullptr || member->is_in_sync) return member != nullptr;
   if (has_store_outlasted_disk()) return count_in_sync_witnesses() == 0;
   return count_in_sync_witnesses() < count_in_sync_members(get_configuration()) ||
-         !has_running_witness();
+         !(has_running_witness() || are_in_sync_disks_witnessed());
 }
 
 bool Membership::has_store_outlasted_disk() const {
@@ -406,6 +423,24 @@ bool Membership::has_lost_to_store() const {
          is_outvoted(get_configuration(), stored);
 }
 
+// An addition needs no such proof, and its member must be awaited until the outcome is known.
+bool Membership::is_proposal_outdated() const {
+  const auto is_added = [&](const GroupMember& member) {
+    return member.is_in_sync && !is_in_sync(get_configuration(), member.address.get_text());
+  };
+  return has_proposal() && !has_forced_proposal() && is_store_current() &&
+         store_.get_restore_time() > proposal_basis_time_ &&
+         std::ranges::none_of(record_.proposal.get_members(), is_added);
+}
+
+void Membership::withdraw_proposal() {
+  record_.proposal = {};
+  for (auto& [address, peer] : peers_) peer.proposed_start_id = 0;
+  if (is_primary()) return;
+  record_.claim_id = 0;
+  promotion_warning_.clear();
+}
+
 void Membership::make_decisions() {
   needs_store_reply_ = false;
   is_following_ = false;
@@ -416,13 +451,12 @@ void Membership::make_decisions() {
   }
   update_peers();
   update_trust();
+  const bool has_failed_claim = !is_primary() && should_withdraw_claim();
+  if (has_failed_claim) store_.start_write_probe(inputs_.now);
+  if (has_failed_claim || is_proposal_outdated()) withdraw_proposal();
+  if (!has_proposal())
+    proposal_basis_time_ = std::max(store_.get_reply_time(), store_.get_restore_time());
   if (is_primary()) return run_primary();
-  // The operator may have started the other members since. A restart forgets a claim in this way.
-  if (has_forced_proposal() && !is_promotion_forced()) {
-    record_.proposal = {};
-    record_.claim_id = 0;
-    promotion_warning_.clear();
-  }
   // A forced claim also replaces a key other than the one for which the log was complete.
   if (store_.is_available() && !is_store_current()) has_complete_log_ = false;
   update_following();
@@ -525,10 +559,10 @@ void Membership::send_heartbeats() {
       .is_following = is_following_,
       .requests_promotion =
           is_following_ && record_.is_trusted && is_store_current() && is_promotion_requested(),
-      .is_primary = is_primary(),
+      .is_primary = is_primary() && !is_term_offered_,
       .is_serving = is_serving_,
-      .is_blocked = is_primary() && is_blocked(),
-      .has_resigned = has_resigned(),
+      .is_blocked = is_primary() && !is_term_offered_ && is_blocked(),
+      .has_resigned = has_resigned() || is_term_offered_,
       .successor = successor_};
   const bool is_due = report != report_ || inputs_.now >= next_heartbeat_time_;
   if (report != report_) report_time_ = inputs_.now;
@@ -548,6 +582,8 @@ void Membership::send_heartbeats() {
                                    .is_trusted = record_.is_trusted,
                                    .has_unverified_server = store_.has_unverified_server(),
                                    .has_log_space = data_path_.has_log_space(),
+                                   .is_witnessed = durable_identity_.is_witnessed,
+                                   .is_outdated = get_disk_state() == DiskState::kOutdated,
                                    .start_id = state_.start_id.load(),
                                    .admitted_start_id = peer.admitted_start_id}));
   }

@@ -52,7 +52,7 @@ class Membership {
     // When this process sent the heartbeat that it echoes. The peer's report is newer than that.
     BootTime echoed_time = BootTime::min();
     bool needs_reply = false;
-    BootTime empty_disk_time = BootTime::min();  // When it last reported one.
+    BootTime empty_disk_time = BootTime::min();  // When it last reported one, or an older copy.
 
     // For a primary.
     BootTime lease_deadline = BootTime::min();
@@ -118,9 +118,12 @@ class Membership {
   [[nodiscard]] DiskState get_disk_state() const;
   // Whether that member's disk would have any later configuration in which it took part.
   [[nodiscard]] bool is_witness(std::string_view address) const;
+  [[nodiscard]] bool is_informed_witness(std::string_view address) const;
   [[nodiscard]] std::uint32_t count_in_sync_witnesses() const;
   // Whether an in-sync member has run since it was confirmed, so that its disk is no older copy.
   [[nodiscard]] bool has_running_witness() const;
+  // See StoredIdentity::is_witnessed.
+  [[nodiscard]] bool are_in_sync_disks_witnessed() const;
   // Whether the members that could know of a later configuration are too few to have served.
   [[nodiscard]] bool has_enough_witnesses() const;
   // Whether a rewrite of the key, or a claim without trust, needs that member's report.
@@ -140,6 +143,10 @@ class Membership {
   [[nodiscard]] bool is_outvoted(const GroupConfiguration& loser,
                                  const GroupConfiguration& winner) const;
   [[nodiscard]] bool has_lost_to_store() const;
+  // Whether the key may have been restored since the reply on which the proposal was based.
+  [[nodiscard]] bool is_proposal_outdated() const;
+  // It can still apply. The term of such a claim then has no primary, as after a restart.
+  void withdraw_proposal();
   void make_decisions();
   void apply_decisions();
   // Whether this primary has restarted and not yet claimed its next term.
@@ -167,6 +174,7 @@ class Membership {
   [[nodiscard]] bool has_enough_voters() const;
   [[nodiscard]] bool has_recent_store_reply() const;
   void claim_term(const GroupConfiguration& base);
+  [[nodiscard]] bool should_withdraw_claim() const;
   // Returns a reachable member that has not reported its log, or "".
   [[nodiscard]] MemberAddress find_unranked_peer() const;
   void force_promotion();
@@ -176,6 +184,8 @@ class Membership {
   void begin_term();
   void resign_term();
   void run_primary();
+  // Whether a stalled standby blocks the skip that the copy to its replacement waits for.
+  [[nodiscard]] bool is_skip_stalled() const;
   [[nodiscard]] bool is_follower(const Peer& peer) const;
   [[nodiscard]] std::uint32_t count_followers() const;
   // Whether the followers could serve without this member.
@@ -192,12 +202,16 @@ class Membership {
   // Returns true if the local disk blocks writes that the followers could serve.
   [[nodiscard]] bool check_disk_stall();
   void hand_over_term();
+  void continue_handover();
   [[nodiscard]] bool is_lagging(const MemberAddress& address, Duration timeout) const;
   [[nodiscard]] bool may_change_store() const;
   [[nodiscard]] bool may_propose() const;
   void propose_number(std::uint64_t increment);
   void propose_replacement();
   [[nodiscard]] bool needs_new_number() const;
+  [[nodiscard]] bool has_store_outlasted_lease(const Peer& peer) const;
+  // Whether no member that is missing can have served with the previous start at that address.
+  [[nodiscard]] bool may_admit(const Peer& peer) const;
   // Whether that member provably has not served in a term that a restored key lacks.
   [[nodiscard]] bool may_remove(const Peer& peer) const;
   // Whether that in-sync member has trust and was reachable when the term was claimed.
@@ -239,6 +253,7 @@ class Membership {
   MemberReport report_;   // The last one sent.
   BootTime report_time_;  // When it changed.
   BootTime resume_time_;  // When this process started, or continued after a pause.
+  BootTime proposal_basis_time_ = BootTime::min();  // Its rules allow for a restore until then.
   bool is_serving_ = false;
   BootTime confirmation_time_;  // See GroupStatus.
   // `pagepool restart` has started this instance from a primary, with the same disk.
@@ -260,7 +275,9 @@ class Membership {
   bool needs_removed_logs_ = false;
   MemberAddress joining_member_;  // Awaited, so that its addition can be proposed.
   MemberAddress successor_;       // Set from the start of a planned switchover.
-  BootTime handover_start_time_;
+  BootTime handover_start_time_;  // Of the switchover, and then of the offer.
+  // It reports a resignation, which it revokes if no claim follows.
+  bool is_term_offered_ = false;
   std::uint64_t handover_number_ = 0;     // Of the change that tests etcd before a resignation.
   std::optional<LogRank> progress_rank_;  // Before the term has begun.
   BootTime progress_time_;

@@ -28,6 +28,7 @@ void Membership::resign_term() {
   record_.claim_id = 0;
   record_.proposal = {};  // Whether it applies no longer matters to this member.
   record_.resigned_term = get_configuration().term;
+  is_term_offered_ = false;
   grace_start_time_ = comparison_start_time_ = inputs_.now;
 }
 
@@ -42,8 +43,10 @@ void Membership::run_primary() {
   const bool needs_new_term =
       data_path_.is_skip_pending() && is_log_complete() &&
       has_elapsed(std::max(compute_lease_deadline(), resume_time_), kGracePeriod);
-  if ((needs_new_term || (is_promotion_forced() && !is_alone_by_force)) && !is_serving_ &&
-      has_elapsed(term_start_time_, kGracePeriod)) {
+  const bool needs_resignation =
+      (!is_serving_ && (needs_new_term || (is_promotion_forced() && !is_alone_by_force))) ||
+      is_skip_stalled();
+  if (needs_resignation && has_elapsed(term_start_time_, kGracePeriod)) {
     needs_store_reply_ = !has_recent_store_reply();
     if (!needs_store_reply_) return resign_term();
   }
@@ -60,6 +63,20 @@ void Membership::run_primary() {
   if (may_propose() && needs_new_number()) propose_number(1);
   propose_addition();
   hand_over_term();
+}
+
+// A standby whose disk stalls still grants leases.
+bool Membership::is_skip_stalled() const {
+  const auto is_stalled = [&](const auto& entry) {
+    return is_in_sync(get_configuration(), entry.first) &&
+           data_path_.get_progress(entry.first).state != MemberProgress::State::kCopying &&
+           is_lagging(entry.first, kDiskStallTimeout);
+  };
+  const auto is_replacement = [&](const auto& entry) {
+    return !is_in_sync(get_configuration(), entry.first) && is_follower(entry.second);
+  };
+  return data_path_.is_skip_pending() && is_log_complete() &&
+         std::ranges::any_of(peers_, is_stalled) && std::ranges::any_of(peers_, is_replacement);
 }
 
 bool Membership::is_follower(const Peer& peer) const {
@@ -103,7 +120,10 @@ MemberAddress Membership::find_longer_log() const {
 bool Membership::check_term_start() {
   const std::optional<LogRank> rank = data_path_.get_log_rank();
   const MemberAddress address = find_longer_log();
-  if (std::exchange(progress_rank_, rank) != rank || has_begun_term() ||
+  // The log can store a part of the term's gap and then stall.
+  const bool is_term_stored =
+      has_begun_term() && (data_path_.is_synchronized() || !data_path_.is_log_stuck());
+  if (std::exchange(progress_rank_, rank) != rank || is_term_stored ||
       (address.empty() && !is_replaceable())) {
     progress_time_ = inputs_.now;
   }
@@ -127,7 +147,7 @@ void Membership::confirm_configuration() {
   if (is_known && is_configuration_durable()) record_.confirmed = get_configuration();
 }
 
-// A resignation is final, and only a claim in etcd ends the outage that it begins.
+// A switchover in which etcd refuses the claim stops the group until the offer has ended.
 bool Membership::probe_store() {
   if (!may_change_store()) return false;
   if (handover_number_ == get_configuration().number &&
@@ -149,19 +169,35 @@ bool Membership::check_disk_stall() {
   if (!has_elapsed(std::max(writable_time_, resume_time_), kMemberTimeout) &&
       !has_elapsed(std::max(durable_time_, resume_time_), kDiskStallTimeout))
     return false;
-  const std::uint32_t healthy_count = std::ranges::count_if(
-      peers_, [&](const auto& entry) { return is_healthy_follower(entry.first); });
+  // Only the successor must be current. Another member may lag because it needs the local disk.
+  const std::uint32_t healthy_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const auto& [address, peer] = entry;
+    return is_in_sync(get_configuration(), address)
+               ? is_healthy_follower(address)
+               : is_follower(peer) && peer.heartbeat.has_log_space;
+  });
   return healthy_count >= state_.min_copy_count;
+}
+
+// After an offer, every earlier lease has ended, and a member grants a new one only without a
+// claim.
+void Membership::continue_handover() {
+  const bool has_timed_out = has_elapsed(handover_start_time_, kGracePeriod);
+  if (!is_term_offered_ && (has_timed_out || data_path_.is_log_committed())) {
+    is_term_offered_ = true;
+    handover_start_time_ = inputs_.now;
+  } else if (has_timed_out) {
+    log_warning("continuing term {}, because {} has not claimed the next one",
+                get_configuration().term, successor_);
+    is_term_offered_ = false;
+    successor_.clear();
+    restart_timeouts();
+  }
 }
 
 // It does not wait for the local disk, whose stall may be the reason.
 void Membership::hand_over_term() {
-  if (!successor_.empty()) {
-    if (data_path_.is_log_committed() || has_elapsed(handover_start_time_, kGracePeriod)) {
-      resign_term();
-    }
-    return;
-  }
+  if (!successor_.empty()) return continue_handover();
   const bool needs_successor = check_disk_stall();
   for (const auto& [address, peer] : peers_) {
     const MemberReport& report = peer.heartbeat.report;
@@ -208,7 +244,7 @@ void Membership::propose_replacement() {
         (peer.admitted_start_id == 0 && heartbeat.start_id == find_trusted_start_id(address))) {
       peer.admitted_start_id = heartbeat.start_id;
     } else if (peer.admitted_start_id != heartbeat.start_id && is_current && is_reachable(peer) &&
-               may_change_store()) {
+               may_change_store() && may_admit(peer)) {
       peer.proposed_start_id = heartbeat.start_id;
       has_new_start = true;
     }
@@ -233,10 +269,22 @@ bool Membership::needs_new_number() const {
 }
 
 // The counterpart of is_log_complete(): a restored key also hides a claim from the old primary.
-bool Membership::may_remove(const Peer& peer) const {
+bool Membership::has_store_outlasted_lease(const Peer& peer) const {
   const BootTime follow_time =
       std::max(claim_time_ + kLeaseDuration, peer.lease_deadline) - kLeaseDuration;
-  return store_.get_restore_time() < follow_time || has_enough_witnesses();
+  return store_.get_restore_time() < follow_time;
+}
+
+// Each other in-sync member must grant a lease, or be removed.
+bool Membership::may_admit(const Peer& peer) const {
+  return has_store_outlasted_lease(peer) || std::ranges::all_of(peers_, [&](const auto& entry) {
+           return is_in_sync(get_configuration(), entry.first) ||
+                  !is_report_required(entry.first) || is_informed_witness(entry.first);
+         });
+}
+
+bool Membership::may_remove(const Peer& peer) const {
+  return has_store_outlasted_lease(peer) || has_enough_witnesses();
 }
 
 // No write waits before the term has begun, and this member's disk may be unable to store it.

@@ -68,14 +68,16 @@ void StoreView::record_server(StoreServer server, BootTime start_time) {
       (previous.cluster_id != 0 && server.cluster_id != previous.cluster_id) ||
       (is_same_member && previous.start_unix_time_ms != 0 &&
        server.start_unix_time_ms != previous.start_unix_time_ms);
+  if (!server.raft_index_offset) server.raft_index_offset = previous.raft_index_offset;
+  if (previous.raft_index_offset &&
+      server.raft_index_offset < std::min<std::int64_t>(*previous.raft_index_offset, 0))
+    history_.snapshot_restore_time = reply_time_;
   history_.server = server;
 }
 
 void StoreView::refresh_value(BootTime now, Duration max_age) {
-  constexpr std::uint64_t kUnreachableRevision = INT64_MAX;
   if (now < reply_time_ + max_age) return;
-  start_request(now,
-                is_probing_ ? std::optional(StoredValue{kUnreachableRevision, ""}) : std::nullopt);
+  start_request(now, is_probing_ ? std::optional(make_write_probe()) : std::nullopt);
 }
 
 void StoreView::start_write_probe(BootTime now) {

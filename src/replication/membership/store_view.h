@@ -31,6 +31,7 @@ class StoreView {
   // Whether the last request returned a configuration or a missing key.
   [[nodiscard]] bool is_available() const { return error_.empty(); }
   [[nodiscard]] const std::string& get_error() const { return error_; }
+  [[nodiscard]] BootTime get_reply_time() const { return reply_time_; }
   // When etcd last answered a compare-and-swap or a probe.
   [[nodiscard]] BootTime get_writable_time() const { return writable_time_; }
   // The key has not been restored or rewritten after this time.
@@ -38,6 +39,10 @@ class StoreView {
     if (has_unverified_server()) return BootTime::max();
     return std::max(history_.server_start_time.value_or(BootTime::max()),
                     history_.rewrite_time.value_or(BootTime::min()));
+  }
+  // See StoreHistory.
+  [[nodiscard]] BootTime get_snapshot_restore_time() const {
+    return history_.snapshot_restore_time.value_or(BootTime::min());
   }
   [[nodiscard]] bool has_unverified_server() const { return history_.has_unverified_server; }
   // Takes the last server for one of the group's cluster, without a change of the key.

@@ -7,6 +7,9 @@
 #include "recovery/replaced_files.h"
 #include "recovery/start_token.h"
 #include "replication/member_directory.h"
+#include "replication/membership/configuration.h"
+#include "replication/membership/etcd_store.h"
+#include "replication/membership/member_identity.h"
 #include "sizing/memory_budget.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
@@ -104,6 +107,26 @@ Status check_added_memory(const ServerOptions& options, const Manifest& manifest
                     format_size(pool_bytes), status.error().message);
 }
 
+// A started member takes part in its group only after a change of the key.
+Status check_group_store(const ServerOptions& options) {
+  if (options.group.name.empty()) return {};
+  const Result<StoredValue> value = probe_etcd_store(options.group);
+  if (!value) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{}; a restarted member cannot rejoin group {} until etcd accepts changes",
+                      value.error().message, options.group.name);
+  }
+  PAGEPOOL_ASSIGN(const auto identity, load_identity(options.instance.paths.data_directory));
+  if (value->revision == 0 || !identity) return {};
+  PAGEPOOL_ASSIGN(const GroupConfiguration stored, decode_configuration(value->text));
+  const GroupConfiguration& own = identity->configuration;
+  if (stored.claim_id == 0 || own.claim_id == 0 || stored.group_id == own.group_id) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid --etcd: its key has group_id={}, but the data directory belongs to "
+                    "group_id={}",
+                    stored.group_id, own.group_id);
+}
+
 }  // namespace
 
 Status check_successor_options(const ServerOptions& options, const Handover& handover) {
@@ -126,6 +149,7 @@ Status check_successor_options(const ServerOptions& options, const Handover& han
   PAGEPOOL_TRY(check_member_directory(options.instance, options.group));
   PAGEPOOL_TRY(check_added_memory(options, manifest, handover.uses_hugetlb));
   PAGEPOOL_TRY(check_new_listeners(options, handover.listeners));
+  PAGEPOOL_TRY(check_group_store(options));
   return record_password_changes(handover, options);
 }
 

@@ -263,6 +263,88 @@ TEST_P(OutdatedMemberTest, EarlierRestartOfEtcdPreventsNoFailover) {
   });
 }
 
+TEST_P(OutdatedMemberTest, GroupServesIfEtcdFailsAtAnyTimeOfASwitchover) {
+  run_seeds([](SimulatedGroup& group) {
+    const SimulatedGroup::Member& primary = group.members[group.find_primary()];
+    const SimulatedGroup::Member& standby = group.members[draw_standby(group)];
+    standby.state->promotion_deadline.store(standby.get_clock() + seconds(8));
+    group.run_until([&] { return !primary.is_serving(); });
+    group.run_for(milliseconds(group.random() % 80));
+    // Without its replies, a claim still applies.
+    const bool loses_requests = group.random() % 2 == 0;
+    for (int index = 0; index < kStoreIndex; ++index) {
+      group.is_cut[kStoreIndex][index] = true;
+      group.is_cut[index][kStoreIndex] = loses_requests;
+    }
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+    group.is_cut = {};
+    group.run_for(seconds(2));
+    EXPECT_TRUE(wait_until_healthy(group)) << group.describe_members();
+  });
+}
+
+TEST_P(OutdatedMemberTest, OlderCopyOfARemovedMemberConfirmsNoKey) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    const int standby = draw_standby(group);
+    SimulatedGroup::Member& third = group.members[3 - primary - standby];
+    group.stop_instance(third.index);
+    group.run_for(seconds(1));
+    const std::tuple snapshot(group.stored_value, third.log, third.identity);
+    isolate_member(group, standby);
+    group.start_instance(third.index);
+    group.run_for(seconds(2));
+    group.stop_instance(primary);
+    group.restore_store(std::get<StoredValue>(snapshot));
+    std::tie(std::ignore, third.log, third.identity) = snapshot;
+    third.identity.disk_state = DiskState::kOutdated;  // As record_witness_check() stores it.
+    group.start_instance(third.index);
+    group.is_cut = {};
+    group.run_for(seconds(3));
+  });
+}
+
+TEST_P(OutdatedMemberTest, DeposedPrimaryAdmitsNoEmptyDiskWithARestoredKey) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    const int standby = draw_standby(group);
+    const int third = 3 - primary - standby;
+    group.stop_instance(third);
+    group.run_for(seconds(1));
+    const StoredValue key = group.stored_value;
+    isolate_member(group, primary);
+    group.start_instance(third);
+    group.run_for(seconds(1));
+    ASSERT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+    group.stop_instance(third);
+    group.replace_host(standby);
+    group.restore_store(key);
+    group.is_cut = {};
+    group.run_for(seconds(3));
+    EXPECT_EQ(group.find_primary(), -1);
+    group.start_instance(third);
+    group.run_for(seconds(3));
+  });
+}
+
+TEST(SoleMemberTest, RemovalIsNotRepeatedWithARestoredKey) {
+  SimulatedGroup group(1, PlantedBug::kNone, /*min_copy_count=*/1);
+  ASSERT_TRUE(wait_until_healthy(group));
+  const int primary = group.find_primary();
+  group.stop_instance((primary + 1) % 3);
+  group.run_for(seconds(1));
+  const StoredValue key = group.stored_value;
+  isolate_member(group, primary);
+  group.run_for(seconds(1));
+  ASSERT_NE(group.members[primary].state->record.load().proposal.number, 0U);
+  ASSERT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  group.stop_instance((primary + 2) % 3);
+  group.restore_store(key);
+  group.is_cut = {};
+  group.run_for(seconds(3));
+  EXPECT_FALSE(group.has_stale_answer);
+}
+
 TEST(ForcedPromotionTest, WaitsForTheThirdVoteBesideAServingPrimary) {
   SimulatedGroup group(1, PlantedBug::kNone, /*min_copy_count=*/3);
   ASSERT_TRUE(wait_until_healthy(group));

@@ -90,10 +90,12 @@ class SimulatedGroup {
       if (group->is_cut[index][kStoreIndex] || (replacement && group->is_store_full)) return;
       group->events_.emplace(group->draw_arrival_time(), [=, this, id = ++request_id] {
         StoredValue& value = group->stored_value;
-        if (replacement && replacement->revision == value.revision) {
+        const bool is_server_known = store_reply_time > group->store_start_time;
+        if (replacement && replacement->revision == value.revision && is_server_known) {
           value = {++group->revision_, replacement->text};
         }
         if (id != request_id || group->is_cut[kStoreIndex][index]) return;
+        store_reply_time = group->now;
         store_result = StoredValue{value.revision, value.text, group->now - group->store_start_time,
                                    store_server};
         store_result_time = group->draw_arrival_time();
@@ -136,6 +138,7 @@ class SimulatedGroup {
     std::uint64_t request_id = 0;
     Result<StoredValue> store_result;
     Duration store_result_time{};
+    Duration store_reply_time{};
   };
 
   explicit SimulatedGroup(std::uint64_t seed, PlantedBug bug = PlantedBug::kNone,

@@ -1,0 +1,11 @@
+# A deposed primary served again beside an emptied standby
+
+**Found by** the model `spec/group_restore.pml`. The primary was cut off, and its only in-sync standby took over with the third member. Then etcd was restored,
+the standby returned with an empty or old disk, and the third member was down. The primary admitted that standby and served old pages.
+
+**Cause.** A claim and a removal asked whether the key may have been restored. The admission of a new start did not.
+
+**Fix.** Unless etcd has run since the last lease from that address, an admission needs the same members as a claim without trust. A member that returned
+with an older disk also counts as unknown after its copy. The cost: with one member dead, a standby that loses its disk while etcd restarts needs `promote --force`.
+
+**Test.** `OutdatedMemberTest.DeposedPrimaryAdmitsNoEmptyDiskWithARestoredKey`.
