@@ -15,10 +15,12 @@ Releases before 0.4.0 gave every adopted page version 1.
 A start replaces it with one of the 13 versions from 3 to 15, which no page has ever had, by the volume's catalog index. That
 needs no write, and all members of a group agree on it.
 
-Still open: two such volumes whose indexes differ by a multiple of 13. A unique version needs an unused LSN below the tail, and so
-a full checkpoint and an extra epoch before the start. A restart cannot wait for that, and a member must not do it alone. `volume
-export` and `volume adopt` give a volume its own version.
+If two such volumes would share a version, the first start of a single instance checkpoints, logs an empty batch, and stores one of
+its LSNs in the later volume's records. To find them, it reads the checksum files once more if the catalog has over 13 entries.
+
+Still open: two such volumes, whose indexes differ by a multiple of 13, in a group that release 0.4.0 created. Members must agree on
+every LSN, and no message of the group changes a version without a write. `volume export` and a new volume avoid it.
 
 ## Test
 
-`tests/e2e/test_old_page_records.py`; the case of 14 volumes is an expected failure.
+`tests/e2e/test_old_page_records.py`; the case of a group is an expected failure.

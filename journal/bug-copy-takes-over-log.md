@@ -21,3 +21,4 @@ file is still taken over; it holds no data.
 ## Test
 
 `test_copy_is_refused_the_log_of_a_stopped_original_that_it_cannot_find` in `tests/e2e/test_directory_copies.py`.
+The copy at the original's path is an expected failure there. Nothing is lost then: the copy has the original's writes.

@@ -1,4 +1,4 @@
-# A damaged last batch is discarded as torn (partly fixed)
+# A damaged last batch was discarded as torn
 
 Found by an independent test of the stated limits.
 
@@ -19,12 +19,21 @@ Until something records that a batch was durable, a checksum mismatch means an i
 - The [host witness](bug-rolled-back-directory-serves-old-pages.md) knows each acknowledged batch unless the host itself has
   crashed. Any damage to such a batch gives `CORRUPT` or a refused start.
 - A discarded batch is logged.
+- After a power loss, damaged sectors can be byte for byte what an interrupted write leaves. So a batch is acknowledged only once a
+  second synced write has stored its end in `wal_commit`. Damage that spares that file gives `CORRUPT` or a refused start. A failure of
+  that write counts as one of the log. If the file cannot be created, as on a full disk, the server warns and runs without it.
 
-Still open: larger damage, or the loss of both header copies, after a power loss within about 20 ms of the write. If the damaged
-sectors have their earlier contents, the disk is byte for byte what an interrupted write leaves, so no reader can decide. Refusing
-such a log would fail most starts after a power loss. Acknowledging a batch only once a second synced write records it would
-detect any damage that spares that record, at twice the latency of every write; that was not built.
+The record could have been the next batch, but that is adjacent to the damage, needs reserved log space, and a standby cannot append one.
+
+## Cost
+
+With the [read-back](bug-foreign-sync-discards-batch.md), by `pagepool bench --read-rate 0` on an idle 32-vCPU VM. Median and range of three alternating runs of 3 s:
+
+| `--wal-verification` | One client, p50 in ms | 20,000 writes/s, p50 in ms | 64 clients, 1,000 writes/s |
+|---|---|---|---|
+| `off` | 0.34 (0.33–0.36) | 0.75 (0.74–0.97) | 59 (57–60) |
+| `on` | 0.64 (0.56–0.72) | 1.34 (1.28–1.54) | 37 (35–38) |
 
 ## Test
 
-`tests/fault/test_damaged_log_end.py`; the loss of a whole block after a power loss is an expected failure.
+`tests/fault/test_damaged_log_end.py`.

@@ -1,13 +1,16 @@
-# Another program's failed sync discards a batch (open)
+# Another program's failed sync discarded a batch
 
 **Found by.** A review of the log.
 
 **How it showed.** On the fault file system, another process's `fdatasync` of `wal` failed between a batch's write and its sync, and
-discarded it. The write was acknowledged, and the next start was refused. No stale page was served.
+discarded it. The write was acknowledged, and the next start was refused.
 
-**Cause.** Only the other process gets the error, and the `wal_writer`'s own sync succeeds. To the server, the disk dropped a write.
+**Cause.** Linux reports a failed writeback to every descriptor of a file, but a direct write has none. It waits in the device's cache, and the
+error of a flush goes only to its caller, which can be any program on that device. So the test's model holds for a device that drops its cache
+then. `RWF_DSYNC` does not help: without FUA it is a write and a separate flush, too.
 
-**Fix.** Open; not attempted. The server cannot see that sync, so it would have to read every batch back. Reading back only the
-overlapping ones [raised the median write](damaged-log.md) from 1.0 to 1.5 ms.
+**Fix.** Every batch is read back after its sync, and written again if it differs. After a read error it is written and synced once more, and
+accepted if it stays unreadable, so that a bad sector does not stop all writes. A stuck read holds no log space.
+`--wal-verification off` opts out; the [cost](bug-damaged-last-batch-discarded.md#cost) includes a read of the log's whole bandwidth.
 
-**Test.** `tests/fault/test_foreign_log_sync.py`, an expected failure.
+**Test.** `tests/fault/test_foreign_log_sync.py`.

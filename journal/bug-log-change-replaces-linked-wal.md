@@ -7,7 +7,8 @@
 **Cause.** The new log was staged beside the link and renamed over it.
 
 **Fix.** A start, `restore` and `salvage` replace the target, and record its directory. A later test found that `restart` then refused
-the link's directory as a change; it now accepts either. A target with another name than `wal` is refused. A move to a new
+the link's directory as a change; it now accepts either. A target with another name than `wal` was at first refused; now `wal.new` is a link
+to its successor beside it. A move to a new
 `--wal-dir` removes the target with the link.
 
-**Test.** `test_change_of_a_linked_log_leaves_no_outdated_target` in `tests/e2e/test_log_replacement.py`.
+**Test.** The tests of links in `tests/e2e/test_log_replacement.py`.

@@ -19,3 +19,4 @@ an abandoned batch, or a stuck erasure, is still awaited: it could restore that 
 ## Test
 
 `test_writes_resume_beside_a_stuck_write_of_a_published_batch` in `tests/fault/test_late_log_writes.py`.
+The abandoned batch is an expected failure there.

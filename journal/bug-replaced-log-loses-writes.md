@@ -23,7 +23,7 @@ An older `spare`, `spare_index` or volume file fails its checksums or its file v
 of the log, or is refused. The [catalog](bug-older-catalog-deletes-volumes.md) had the same bug.
 
 A log that is rolled back after a crash, or replaced just before one, is refused by the
-[host witness](bug-rolled-back-directory-serves-old-pages.md), within its limits.
+[host witness](bug-rolled-back-directory-serves-old-pages.md), within its limits. So is one that ends below `wal_commit`.
 
 ## Test
 

@@ -10,4 +10,5 @@ succeeded, and the other pages of that volume were zeros.
 names no volume, so a volume of `serve --volume` is marked along with an adopted one. A volume
 record would be exact, but would need a new format.
 
-**Test.** `test_pages_adopted_after_the_backup_are_damaged` in `tests/e2e/test_restore_completeness.py`.
+**Test.** `test_pages_adopted_after_the_backup_are_damaged` in `tests/e2e/test_restore_completeness.py`. The needless `CORRUPT` of the other
+volume's unwritten pages is an expected failure there.

@@ -28,7 +28,8 @@ the record, so a restart first stores its own again.
 
 Still open: a rollback that includes the host's `/var/tmp` and `/dev/shm`, or a start on another host, without a surviving
 `--witness-file`. No fix is possible: that start has exactly the input of the correct start that followed the snapshot. After a power
-loss the copy can lack what the kernel had not written back; closing that needs a synced write to a second disk for each batch.
+loss the copy can lack what the kernel had not written back. `wal_commit` then still refuses older files, unless it is rolled back with them.
+Closing that too is possible, but was not built: it needs a synced write to `/var/tmp` for each batch, so that every write would wait for the system disk.
 
 ## Test
 

@@ -14,8 +14,8 @@ Only the log's record voided those images until the next run was written.
 ## Fix
 
 While spare space is in use, the catalog update also stores the truncation as a mark, which every release honors. An entry keeps
-its 6 newest marks that no later one implies. Members store none, because a copy can undo their truncation, and they cannot be
-salvaged.
+its 6 newest marks that no later one implies. Older ones, and those of members, are
+[inexact](bug-salvage-of-former-member-undoes-truncation.md).
 
 ## Test
 

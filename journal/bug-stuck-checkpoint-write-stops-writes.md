@@ -14,8 +14,8 @@ The tail moved only when all writes of a round had ended.
 
 If no transfer to a volume file has ended for 1 s while the log is filling, the round is abandoned like a failed one. Its files stay
 locked, and later rounds put all pages into sorted runs. So nothing newer is in the file when the late write lands. The same applies
-beside a stuck batch of the sweep, which is never abandoned, and beside the lock of a killed predecessor. Repeating the write was
-rejected, because the first could land after a newer version.
+beside a stuck batch of the sweep, which is never abandoned, and beside the lock of a killed predecessor. A requested checkpoint starts again
+after the stall. Repeating the write was rejected, because the first could land after a newer version.
 
 Four runs of 28 s with one stuck write, sync or read-back at a time, kills of the checkpointer and power losses lost none of
 471,616 page writes. In 38 of their 41 rounds of faults the slowest write took at most 0.8 s.
@@ -24,7 +24,7 @@ Still open, because no other place can take the pages or the record:
 
 - The spare space is full or disabled, or the stuck call is on the spare file, the catalog or the manifest. A checkpointer that is
   killed during a stuck sync sometimes keeps the spare file locked too.
-- A requested checkpoint, or an extension of the stuck volume, is pending. The tail cannot pass either without that volume's files.
+- An extension of the stuck volume is pending. The tail cannot pass it without that volume's files.
 
 ## Test
 

@@ -21,3 +21,5 @@ because the next update would overwrite the only good copy.
 ## Test
 
 The tests of unreadable blocks in `tests/fault/test_read_faults.py`.
+The manifest is an expected failure there. `salvage` stops at a checksum block that stays unreadable after it is rewritten, and
+succeeds on another disk; see `tests/fault/test_salvage_faults.py`.

@@ -21,6 +21,8 @@ constexpr std::uint32_t kMaxClientReadCount = kMaxFetchCount + kMaxMergedPageCou
 // If clients give up on this many reads and none ends, the whole device counts as stalled. Each
 // read keeps its buffer, so further ones start at growing intervals until one ends.
 constexpr std::uint32_t kMaxAbandonedCount = 4 * kMaxFetchCount;
+// With more overdue reads the device counts as stalled, and a third read of a page is of no use.
+constexpr std::uint32_t kMaxIsolatedOverdueCount = 8;
 // Enough for the reads in flight and those of the previous poll.
 constexpr std::uint32_t kMaxUnusedCount = 2 * kMaxFetchCount;
 // With the checkpointer's and the log's writes, this many reads fit a device queue of 128.
@@ -80,6 +82,8 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
   client.awaited_key_.reset();
   const std::uint64_t shared_sequence = std::exchange(client.shared_sequence_, 0);
   std::uint32_t overdue_count = 0;
+  const std::uint32_t max_repetition_count =
+      std::cmp_less_equal(overdue_count_, kMaxIsolatedOverdueCount) ? 2 : 1;
   bool is_pending = false;
   bool is_repeated = false;
   for (auto next = client.reads_.begin(); next != client.reads_.end();) {
@@ -90,7 +94,8 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
     client.demanded_sequence_ = read.sequence;
     if (fetch->state == Fetch::State::kPending) {
       fetch->should_cache |= should_cache;
-      is_pending |= read.state != DiskRead::State::kOverdue || ++overdue_count > 1;
+      is_pending |=
+          read.state != DiskRead::State::kOverdue || ++overdue_count > max_repetition_count;
     } else if (fetch->state == Fetch::State::kFinished &&
                (fetch->code == ErrorCode::kOk || read.poll_count == poll_count_ ||
                 get_time() - read.state_time < kFetchLifetime)) {

@@ -36,9 +36,7 @@ std::vector<Truncation> list_run_truncations(const SharedState& shared, Lsn firs
   // Bounds the duration of a step while the catalog cannot be written.
   constexpr Lsn kMaxScannedBlockCount = 1 << 20;
   std::vector<Truncation> truncations;
-  // A member's copy can undo a truncation, after which its mark would void current pages.
-  if (shared.get_config().is_group_member || shared.header->spare.allocated_bytes.load() == 0)
-    return truncations;
+  if (shared.header->spare.allocated_bytes.load() == 0) return truncations;
   const LogIndex log_index(shared);
   first_lsn = std::max(first_lsn, shared.header->log.tail_lsn.load());
   for (Lsn lsn = first_lsn; lsn < std::min(end_lsn, first_lsn + kMaxScannedBlockCount); ++lsn) {
@@ -159,7 +157,8 @@ void CatalogWriter::start_catalog_update() {
                                                  collected_lsn_)]() -> Status {
     PAGEPOOL_TRY(persist_file_versions(paths_, versions));
     PAGEPOOL_FAILPOINT("volume.before_catalog_update");
-    PAGEPOOL_TRY(catalog_->store_records(records_, truncations));
+    PAGEPOOL_TRY(
+        catalog_->store_records(records_, truncations, shared_.get_config().is_group_member));
     catalog_->persist_update_count(paths_, shared_.get_config().start_epoch);
     return {};
   });
@@ -169,7 +168,11 @@ void CatalogWriter::start_task(std::function<Status()> function) {
   task_.start(
       [this, function = std::move(function)]() -> Status {
         if (!catalog_) {
-          PAGEPOOL_ASSIGN(catalog_, Catalog::open(paths_, shared_.get_config().instance_id));
+          // Updates would raise the count of an older copy until a start accepts it.
+          PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths_));
+          PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open(paths_, shared_.get_config().instance_id));
+          PAGEPOOL_TRY(check_catalog_is_current(paths_, manifest, catalog));
+          catalog_ = std::move(catalog);
         }
         return function();
       },

@@ -33,6 +33,9 @@ class CheckpointGoal {
     return true;
   }
 
+  // The next update_progress() starts the request again.
+  void postpone_request() { end_lsn_ = 0; }
+
   [[nodiscard]] bool is_pending() const { return end_lsn_ != 0; }
   // Whether the request waits for the log position `lsn`.
   [[nodiscard]] bool includes_lsn(Lsn lsn) const { return lsn < end_lsn_; }

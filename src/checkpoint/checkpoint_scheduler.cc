@@ -54,7 +54,7 @@ Duration CheckpointScheduler::run_step(VolumeId excluded_volume_id) {
   advance_commit(now);
   // Until a predecessor's commit is published, shared memory does not show which space is in use.
   if (committer_.is_pending() && committing_job_ == Job::kNone) return kMaxServiceSleep;
-  while (goal_.update_progress(runs_.get_merged_lsn()))
+  while (!needs_bypass_ && goal_.update_progress(runs_.get_merged_lsn()))
     waker_.wake_service(ServiceId::kCoordinator);
   if (restart_log()) return std::chrono::milliseconds(1);
   if (now - sample_time_ >= kPacingInterval) sample_load(now);
@@ -136,7 +136,12 @@ bool CheckpointScheduler::is_behind() const {
 
 // From 0 while the log has slack, to 1 once somebody waits for checkpoints.
 double CheckpointScheduler::compute_urgency() const {
-  if (is_forced() || goal_.is_pending() || spare_.is_reclaiming()) return 1;
+  return goal_.is_pending() ? 1 : compute_log_urgency();
+}
+
+// The same without regard to a requested checkpoint.
+double CheckpointScheduler::compute_log_urgency() const {
+  if (log_.requested_tail_lsn.load() > log_.tail_lsn.load() || spare_.is_reclaiming()) return 1;
   const Lsn progress_lsn = std::max(log_.tail_lsn.load(), progress_.get_lsn());
   const InstanceConfig& config = shared_.get_config();
   const auto round_count = static_cast<double>(config.get_round_block_count());
@@ -188,10 +193,11 @@ bool CheckpointScheduler::can_bypass_volumes() const {
 
 // A stuck write can land at any time, so nothing else may be written to its file until it ends.
 // Rounds meanwhile put all pages into runs. The sweep is never abandoned, so a slow disk
-// progresses.
+// progresses. A requested checkpoint needs the volume files anyway, and so waits.
 void CheckpointScheduler::handle_volume_stall(TimePoint now) {
   needs_bypass_ = context_.writer.detect_stall(now) && policy_.allows_runs() &&
-                  !goal_.is_pending() && (needs_bypass_ || compute_urgency() > 0);
+                  (needs_bypass_ || compute_log_urgency() > 0);
+  if (needs_bypass_) goal_.postpone_request();
   if (!can_bypass_volumes() || !round_ || !round_->is_writing_in_place() || is_bypass_round_)
     return;
   if (sweep_.get_batch() == nullptr) context_.writer.abandon_volumes();

@@ -40,6 +40,7 @@ class CheckpointScheduler {
   [[nodiscard]] Lsn get_progress_lsn() const;
   [[nodiscard]] bool is_behind() const;
   [[nodiscard]] double compute_urgency() const;
+  [[nodiscard]] double compute_log_urgency() const;
   [[nodiscard]] bool delays_writers() const { return sample_time_ < writer_delay_end_time_; }
   [[nodiscard]] Duration acquire_budget(TimePoint now);
   [[nodiscard]] double count_due_images() const;

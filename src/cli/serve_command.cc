@@ -65,6 +65,9 @@ void add_storage_options(CLI::App& command, ServeArguments& arguments) {
   add_text_option(command, "--wal-dir", instance.paths.log_directory,
                   "Directory of the write-ahead log (default: unchanged, at first --data-dir)")
       ->type_name("DIR");
+  add_choice_option(
+      command, "--wal-verification", instance.verifies_log, {{"on", true}, {"off", false}},
+      "Read each log write back and record it in a second synced write before its reply");
   add_text_option(command, "--witness-file", instance.paths.witness_path,
                   "File on another file system that detects an outdated data directory")
       ->type_name("FILE");

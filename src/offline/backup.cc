@@ -22,6 +22,7 @@
 #include "recovery/initial_volumes.h"
 #include "recovery/instance_id.h"
 #include "recovery/replaced_files.h"
+#include "storage/commit_file.h"
 #include "storage/file_version.h"
 #include "storage/repeated_reads.h"
 #include "storage/term_history.h"
@@ -53,8 +54,7 @@ class Backup {
   Result<VolumeSummary> copy_instance() {
     PAGEPOOL_ASSIGN(pipeline_, IoPipeline::create());
     PAGEPOOL_ASSIGN(copy_lsn_, read_copy_lsn(source_));
-    PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn,
-                    check_host_witness(source_, follower_.get_manifest().instance));
+    PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn, read_acknowledged_lsn());
     while (true) {
       PAGEPOOL_ASSIGN(catalog_, read_catalog());
       is_overrun_ = false;
@@ -72,6 +72,19 @@ class Backup {
   }
 
  private:
+  Result<Lsn> read_acknowledged_lsn() const {
+    const InstanceRecord& instance = follower_.get_manifest().instance;
+    // A running server can still abandon a batch that the commit file has.
+    const Lsn commit_lsn =
+        backup_source_.start_token ? 0 : read_commit_lsn(source_, instance.start_epoch);
+    Result<Lsn> lsn = check_host_witness(source_, instance, UINT64_MAX, commit_lsn);
+    if (lsn) return lsn;
+    PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(source_));
+    if (manifest.instance.start_epoch != instance.start_epoch)
+      return make_restarted_source_error(source_);
+    return lsn;
+  }
+
   Result<Catalog> read_catalog() const {
     const Manifest& manifest = follower_.get_manifest();
     PAGEPOOL_ASSIGN(Catalog catalog,

@@ -1,11 +1,15 @@
 #include "offline/log_search.h"
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 
 #include "base/checksum.h"
 #include "platform/confined_path.h"
+#include "recovery/staged_log.h"
 #include "storage/durable_file.h"
+#include "storage/file_copy.h"
+#include "storage/repeated_reads.h"
 #include "storage/volume_reader.h"
 
 namespace pagepool {
@@ -170,6 +174,40 @@ class LogSearch {
   std::vector<BatchHeader> enclosing_headers_;  // Those whose images may include the next block.
 };
 
+Result<bool> is_log_copy(const File& log, std::uint64_t size_bytes, const std::string& copy_path) {
+  PAGEPOOL_ASSIGN(const File copy, File::open_path(copy_path, O_RDONLY));
+  if (copy.get_size().value_or(0) != size_bytes) return false;
+  std::vector<std::byte> expected(kMiB);
+  std::vector<std::byte> actual(kMiB);
+  for (std::uint64_t offset = 0; offset < size_bytes; offset += kMiB) {
+    const std::size_t count = std::min(kMiB, size_bytes - offset);
+    PAGEPOOL_TRY(read_or_zero_blocks(log, offset, std::span(expected).first(count)));
+    PAGEPOOL_TRY(copy.read_at(offset, std::span(actual).first(count)));
+    if (std::memcmp(expected.data(), actual.data(), count) != 0) return false;
+  }
+  return true;
+}
+
+// It replaces no file, but accepts the copy that an interrupted command has made.
+Status link_or_copy_file(const std::string& path, const std::string& new_path) {
+  Status linked = link_file(path, new_path);
+  const int system_errno = linked ? 0 : linked.error().system_errno;
+  if (system_errno != EEXIST && system_errno != EPERM && system_errno != EOPNOTSUPP &&
+      system_errno != ENOSYS) {
+    return linked;
+  }
+  PAGEPOOL_ASSIGN(const File log, File::open_path(path, O_RDONLY));
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, log.get_size());
+  if (system_errno == EEXIST) {
+    PAGEPOOL_ASSIGN(const bool is_copy, is_log_copy(log, size_bytes, new_path));
+    return is_copy ? Status() : linked;
+  }
+  return install_file(new_path, size_bytes, /*permissions=*/0600,
+                      [&](std::uint64_t offset_bytes, std::span<std::byte> bytes) {
+                        return read_or_zero_blocks(log, offset_bytes, bytes);
+                      });
+}
+
 }  // namespace
 
 LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
@@ -231,12 +269,15 @@ std::string format_lsn_range(LsnRange range) {
                      format_size((range.end_lsn - range.first_lsn) * kBlockSizeBytes));
 }
 
-Status retain_log_file(const std::string& path, std::uint64_t epoch,
+Status retain_log_file(const std::string& log_path, std::uint64_t epoch,
                        const VolumeObserver& observer) {
+  const std::string target = find_link_target(log_path);
+  if (!target.empty()) PAGEPOOL_TRY(check_recorded_path(target));
+  const std::string& path = target.empty() ? log_path : target;
   const std::string retained_path = fmt::format("{}.epoch-{}", path, epoch);
   std::error_code error;
   if (!std::filesystem::equivalent(path, retained_path, error))
-    PAGEPOOL_TRY(link_file(path, retained_path));
+    PAGEPOOL_TRY(link_or_copy_file(path, retained_path));
   observer.report_note(
       fmt::format("the old log is kept as '{}', which the server does not use", retained_path));
   return sync_directory(get_parent_directory(path));

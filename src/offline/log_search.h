@@ -38,8 +38,9 @@ struct LogRemainder {
 // Returns "from lsn=16 to lsn=48 (128 KiB of log)".
 [[nodiscard]] std::string format_lsn_range(LsnRange range);
 
-// Gives the log at `path` a second name, so that it outlasts its replacement.
-Status retain_log_file(const std::string& path, std::uint64_t epoch,
+// Gives the log at `path` a second name, so that it outlasts its replacement. On a file system
+// without hard links, that is a copy.
+Status retain_log_file(const std::string& log_path, std::uint64_t epoch,
                        const VolumeObserver& observer);
 
 }  // namespace pagepool

@@ -4,6 +4,7 @@
 
 #include "recovery/directory_copy.h"
 #include "recovery/replaced_files.h"
+#include "storage/commit_file.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 
@@ -68,6 +69,7 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
   Lsn durable_lsn = witness.epoch <= identity->epoch ? witness.durable_lsn : 0;
   const auto host = read_host_witness(make_host_witness_key(paths, backup.instance)).record;
   if (host.epoch == identity->epoch) durable_lsn = std::max(durable_lsn, host.acknowledged_lsn);
+  durable_lsn = std::max(durable_lsn, read_commit_lsn(paths, identity->epoch));
   log.remainder = search_log(log.ring, backup.lsn, durable_lsn);
   if (const std::uint32_t checksum = log.remainder.predecessor_checksum;
       checksum != 0 && backup.last_header_checksum != 0 &&

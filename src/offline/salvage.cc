@@ -24,6 +24,7 @@
 #include "recovery/log_replacement.h"
 #include "recovery/replaced_files.h"
 #include "recovery/version_recovery.h"
+#include "storage/commit_file.h"
 #include "storage/file_version.h"
 #include "storage/group_file.h"
 #include "storage/log_file.h"
@@ -90,6 +91,7 @@ class VolumeSalvage {
     for (const CatalogEntry& volume : volumes_) {
       if (catalog_.count_stored_pages(volume.id) == 0) continue;
       const std::span<PageVersion> versions = stored_versions_.get_versions(volume);
+      distrust_truncated_images(volume, summary.lsn, versions);
       PAGEPOOL_TRY(reader_.read_volume(volume.id, versions, [&](const PageChunk& chunk) {
         for (const std::uint32_t page_number : chunk.damaged_page_numbers) {
           if (std::exchange(versions[page_number], {kDamagedLsn}).lsn != kDamagedLsn)
@@ -153,6 +155,20 @@ class VolumeSalvage {
   [[nodiscard]] bool is_unverified(PageKey key) const {
     return stored_versions_.get_version(key).lsn == kDamagedLsn &&
            logged_versions_.get_version(key).lsn == kUnwrittenLsn;
+  }
+
+  // A truncation whose record is lost may have discarded the images in the runs. The log is
+  // complete below `complete_lsn`.
+  void distrust_truncated_images(const CatalogEntry& volume, Lsn complete_lsn,
+                                 std::span<PageVersion> versions) const {
+    for (const TruncationMark& mark : volume.marks) {
+      if (!mark.is_inexact() || mark.lsn < complete_lsn) continue;
+      for (std::size_t index = mark.get_page_count(); index < versions.size(); ++index) {
+        const PageKey key{volume.id, static_cast<std::uint32_t>(index)};
+        if (reader_.get_runs().find_image(key, versions[index].lsn))
+          versions[index] = {kDamagedLsn};
+      }
+    }
   }
 
   // A page whose newest image is damaged is outdated, unless the volume has the same bytes.
@@ -420,13 +436,18 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
       ring.header_tag = identity->header_tag;
   }
   PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load_remainder(paths, manifest));
-  PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn, check_host_witness(paths, record));
+  PAGEPOOL_ASSIGN(
+      const Lsn acknowledged_lsn,
+      check_host_witness(paths, record, UINT64_MAX,
+                         ring.file ? read_commit_lsn(instance.paths, record.start_epoch) : 0));
   // The log's volume records tell which checksum records are valid, and those can prove that the
   // log is longer.
   LogRemainder log;
+  Lsn proven_lsn = 0;
   for (Lsn durable_lsn =
            std::max({witness.durable_lsn, acknowledged_lsn, manifest.get_durable_lsn()});
        durable_lsn > log.end_lsn;) {
+    proven_lsn = durable_lsn;
     log = search_log(ring, manifest.tail_lsn, durable_lsn);
     PAGEPOOL_ASSIGN(const Catalog catalog, replay_catalog(options, record, log, {}));
     PAGEPOOL_ASSIGN(durable_lsn, VolumeSalvage(instance, catalog, {}).load_records(runs));
@@ -470,6 +491,8 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
     PAGEPOOL_TRY(retain_log_file(paths.get_log_path(), record.start_epoch, observer));
   }
   PAGEPOOL_TRY(upgrade_format(instance));
+  // A repetition must know this too, but the checksum records that prove it are overwritten.
+  PAGEPOOL_TRY(persist_progress_record(paths, record.start_epoch, {proven_lsn}));
   PAGEPOOL_TRY(salvage.erase_outdated_records());
   for (const CatalogEntry& volume : catalog.list_stored_volumes())
     PAGEPOOL_TRY(extend_checksum_file(paths, volume));

@@ -142,6 +142,13 @@ Status link_file(const std::string& old_path, const std::string& new_path) {
   return {};
 }
 
+Status create_symbolic_link(const std::string& target, const std::string& path) {
+  PAGEPOOL_ASSIGN(const ConfinedPath entry, confine_entry(path));
+  if (::symlinkat(target.c_str(), entry.directory_descriptor, entry.name.c_str()) != 0)
+    return make_system_error(errno, "cannot create the link '{}' to '{}'", path, target);
+  return {};
+}
+
 Status exchange_files(const std::string& first_path, const std::string& second_path) {
   PAGEPOOL_ASSIGN(const ConfinedPath first, confine_entry(first_path));
   PAGEPOOL_ASSIGN(const ConfinedPath second, confine_entry(second_path));

@@ -30,6 +30,7 @@ Status check_recorded_path(const std::string& path);
 
 // These use confine_entry().
 Status link_file(const std::string& old_path, const std::string& new_path);
+Status create_symbolic_link(const std::string& target, const std::string& path);
 Status exchange_files(const std::string& first_path, const std::string& second_path);
 // The directory must be empty.
 Status remove_directory(const std::string& path);

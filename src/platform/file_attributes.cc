@@ -44,6 +44,13 @@ Result<FileAttributes> get_file_attributes(const std::string& path) {
   return read_attributes(resolved.get_directory_descriptor(), resolved.name, /*flags=*/0, path);
 }
 
+bool is_file_unlinked(const File& file) {
+  struct statx status {};
+  return ::statx(file.get_descriptor(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK,
+                 &status) == 0 &&
+         status.stx_nlink == 0;
+}
+
 Status copy_file_owner(const FileAttributes& reference, const File& file) {
   if (reference.user_id == 0 || ::geteuid() != 0) return {};
   // Root in a container may lack CAP_CHOWN (EPERM), or a mapping for that user (EINVAL).

@@ -36,6 +36,9 @@ Result<FileAttributes> get_file_attributes(const File& file);
 // Describes what `path` names now, even if `path` itself is pinned. Follows symbolic links.
 Result<FileAttributes> get_file_attributes(const std::string& path);
 
+// Whether the kernel knows that `file` has no name any more. It does not block.
+[[nodiscard]] bool is_file_unlinked(const File& file);
+
 // Gives `file` the user and group of `reference` if this process is root and may do so.
 Status copy_file_owner(const FileAttributes& reference, const File& file);
 

@@ -7,6 +7,7 @@
 #include "platform/confined_path.h"
 #include "recovery/directory_copy.h"
 #include "recovery/replaced_files.h"
+#include "recovery/staged_log.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/log_scanner.h"
@@ -129,7 +130,7 @@ Status resolve_staged_log(StoppedInstance& instance, bool is_dry_run) {
   }
   if (is_dry_run) return {};
   // After a read error, the staged file could be the only log.
-  return check_log_file(log_path, record) ? remove_file(get_staging_path(log_path)) : Status();
+  return check_log_file(log_path, record) ? remove_staged_log(instance.paths) : Status();
 }
 
 Result<Lsn> find_log_end(const DataPaths& paths, const Manifest& manifest) {
@@ -251,7 +252,7 @@ Status create_instance(DataPaths paths, Manifest manifest,
   PAGEPOOL_FAILPOINT("creation.before_commit");
   PAGEPOOL_TRY(commit_staged_file(paths.get_manifest_path()));
   PAGEPOOL_FAILPOINT("creation.after_commit");
-  return commit_staged_file(paths.get_log_path());
+  return install_staged_log(paths);
 }
 
 Result<StoppedInstance> load_stopped_instance(const DataPaths& paths, bool is_dry_run) {
@@ -333,7 +334,7 @@ Status stage_log(const DataPaths& paths, InstanceRecord& record, ExistingLog exi
                                    : existing.error().code != ErrorCode::kNotFound;
   if (is_foreign && existing_log == ExistingLog::kRefuse) return make_log_exists_error(paths);
   PAGEPOOL_TRY(check_log_is_unshared(paths));
-  return create_log_file(get_staging_path(paths.get_log_path()), record, paths.data_directory);
+  return create_staged_log(paths, record);
 }
 
 Status commit_staged_log(StoppedInstance& instance) {
@@ -341,7 +342,7 @@ Status commit_staged_log(StoppedInstance& instance) {
   manifest.tail_lsn = std::max(manifest.tail_lsn, manifest.instance.epoch_start_lsn);
   PAGEPOOL_TRY(persist_log_tail(instance.paths, manifest.tail_lsn, manifest.spare));
   PAGEPOOL_FAILPOINT("log_replacement.after_tail");
-  return commit_staged_file(instance.paths.get_log_path());
+  return install_staged_log(instance.paths);
 }
 
 std::string find_nested_log_directory(const std::string& data_directory,

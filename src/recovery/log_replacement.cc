@@ -9,6 +9,7 @@
 #include "platform/confined_path.h"
 #include "platform/file_extents.h"
 #include "recovery/directory_copy.h"
+#include "recovery/staged_log.h"
 #include "recovery/start_history.h"
 #include "recovery/version_recovery.h"
 #include "storage/durable_file.h"
@@ -78,24 +79,13 @@ Status write_empty_batches(const std::string& log_path, const InstanceRecord& re
   return {};
 }
 
-// Returns an empty path unless `path` is a symbolic link to an existing file.
-std::filesystem::path find_link_target(const std::string& path) {
-  std::error_code error;
-  return std::filesystem::is_symlink(path, error) ? std::filesystem::canonical(path, error) : "";
-}
-
 }  // namespace
 
 Result<std::string> resolve_log_directory(const DataPaths& paths) {
   const std::filesystem::path target = find_link_target(paths.get_log_path());
   if (target.empty()) return paths.log_directory;
   const DataPaths resolved{paths.data_directory, target.parent_path()};
-  if (target != resolved.get_log_path()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "cannot replace the log '{}': it is a symbolic link to '{}'; rename that "
-                      "file to 'wal', and correct the link",
-                      paths.get_log_path(), target.string());
-  }
+  if (target != resolved.get_log_path()) return paths.log_directory;
   PAGEPOOL_TRY(check_recorded_path(target));
   return resolved.log_directory;
 }
@@ -124,7 +114,7 @@ Status merge_runs(StoppedInstance& instance) {
 
 // The LSN gets an empty batch, because a restore would take a gap in the log for lost writes. As in
 // a start, a new epoch first invalidates the batches that a crash has left after the end.
-Status allocate_unlogged_version(StoppedInstance& instance) {
+Status allocate_unlogged_version(StoppedInstance& instance, std::uint64_t block_count) {
   auto& [paths, manifest] = instance;
   InstanceRecord& record = manifest.instance;
   ++record.start_epoch;
@@ -135,8 +125,8 @@ Status allocate_unlogged_version(StoppedInstance& instance) {
   PAGEPOOL_TRY(persist_log_identity(paths.get_log_path(), record, paths.data_directory,
                                     identity.header_tag));
   PAGEPOOL_TRY(persist_instance_record(paths, record));
-  PAGEPOOL_TRY(write_empty_batches(paths.get_log_path(), record, /*block_count=*/1));
-  return persist_log_tail(paths, ++manifest.tail_lsn);
+  PAGEPOOL_TRY(write_empty_batches(paths.get_log_path(), record, block_count));
+  return persist_log_tail(paths, manifest.tail_lsn += block_count);
 }
 
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
@@ -162,7 +152,8 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
                    std::uint64_t block_count) {
   PAGEPOOL_ASSIGN(const std::string new_directory,
                   resolve_log_directory({instance.paths.data_directory, log_directory}));
-  const std::string old_path = instance.paths.get_log_path();
+  const DataPaths old_paths = instance.paths;
+  const std::string old_path = old_paths.get_log_path();
   log_info("replacing the log '{}' with one of {} in '{}'", old_path,
            format_size(block_count * kBlockSizeBytes), new_directory);
   PAGEPOOL_ASSIGN(instance.manifest.tail_lsn, checkpoint_log(instance));
@@ -189,7 +180,10 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
     PAGEPOOL_TRY(check_recorded_path(target));
     PAGEPOOL_TRY(remove_file(target));
   }
-  if (is_own_log || old_path.starts_with(data_directory + "/")) return remove_file(old_path);
+  if (is_own_log || old_path.starts_with(data_directory + "/")) {
+    PAGEPOOL_TRY(remove_file(old_paths.get_commit_path()));
+    return remove_file(old_path);
+  }
   log_warning(
       "the old log '{}' is kept, because it does not name '{}' as its data directory; "
       "remove it unless another copy of that directory uses it",

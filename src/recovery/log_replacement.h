@@ -26,14 +26,14 @@ Status merge_runs(StoppedInstance& instance);
 
 // After checkpoint_instance(), logs an empty batch at the tail and moves the tail past it. Its LSN
 // becomes the version of pages that enter the volume files without the log. A restore then reports
-// those pages as missing, so call it only once they are complete.
-Status allocate_unlogged_version(StoppedInstance& instance);
+// those pages as missing, so call it only once they are complete. It takes `block_count` LSNs.
+Status allocate_unlogged_version(StoppedInstance& instance, std::uint64_t block_count = 1);
 
 // Creates or empties the spare files of an instance without runs.
 Status reset_spare_files(const DataPaths& paths);
 
-// Returns the directory in which to replace the log of `paths`. If that is a symbolic link, it is
-// the directory of its target, so that the log stays on its disk.
+// Returns the directory in which to replace the log of `paths`. If that is a symbolic link to a
+// file named `wal`, it is the directory of that file.
 Result<std::string> resolve_log_directory(const DataPaths& paths);
 
 }  // namespace pagepool

@@ -10,6 +10,7 @@
 #include "pool/page_table.h"
 #include "pool/run_table.h"
 #include "pool/volume_table.h"
+#include "recovery/adopted_versions.h"
 #include "recovery/checksum_upgrade.h"
 #include "recovery/directory_copy.h"
 #include "recovery/first_file_versions.h"
@@ -19,6 +20,7 @@
 #include "recovery/start_token.h"
 #include "recovery/version_recovery.h"
 #include "storage/checksum_file.h"
+#include "storage/commit_file.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/reserve_file.h"
@@ -50,10 +52,7 @@ class SharedVersionTable final : public VersionTable {
     if (version.checksum == kCrc32cResidue) old_checksum_volume_ids_.insert(key.volume_id);
     // A copy from the primary can outdate a member's record without giving the page a version.
     if (version == kUnreadVersion && shared_.get_config().is_group_member) version = {kDamagedLsn};
-    // All adopted volumes shared one version. No other page has had one of those below kFirstLsn.
-    if (version.lsn == kAdoptedLsn)
-      version.lsn =
-          kDamagedLsn + 1 + get_volume_index(key.volume_id) % (kFirstLsn - kDamagedLsn - 1);
+    if (version.lsn == kAdoptedLsn) version.lsn = get_adopted_version(key.volume_id);
     return page_table_.restore_version(key, version);
   }
   [[nodiscard]] const std::set<VolumeId>& get_old_checksum_volume_ids() const {
@@ -238,6 +237,16 @@ Status begin_epoch(const DataPaths& paths, const InstanceRecord& record, HeaderT
                                               record.epoch_start_lsn, directory});
 }
 
+// It follows begin_epoch(), whose record then covers the previous LSN. A failure is not fatal,
+// because the instance must start on a full disk.
+void prepare_commit_file(const OpenInstance& instance, const InstanceRecord& record) {
+  const Status status = run_with_reserve(instance.paths, [&] {
+    return reset_commit_file(
+        instance.paths, {instance.header_tag.value, record.start_epoch, record.epoch_start_lsn});
+  });
+  if (!status) log_warning("{}", status.error().message);
+}
+
 }  // namespace
 
 std::vector<int> OpenInstance::list_writer_descriptors() const {
@@ -274,6 +283,7 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
     PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
   }
   PAGEPOOL_TRY(prepare_spare_files(instance, options));
+  PAGEPOOL_TRY(separate_adopted_versions(instance));
   convert_copy_on_write_files(instance.paths, has_new_volume_directory(instance.paths));
   ++record.start_epoch;
   PAGEPOOL_ASSIGN(const HeaderTag header_tag, choose_header_tag(instance.paths));
@@ -287,7 +297,8 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
                       std::move(pins),
                       options.volumes,
                       header_tag,
-                      options.is_restart};
+                      options.is_restart,
+                      options.verifies_log};
 }
 
 Status recover_instance(const OpenInstance& instance, const SharedState& shared) {
@@ -320,6 +331,7 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
                  record.start_epoch, instance.record.start_epoch);
   PAGEPOOL_TRY(
       run_with_reserve(paths, [&] { return begin_epoch(paths, record, instance.header_tag); }));
+  if (instance.verifies_log) prepare_commit_file(instance, record);
   if (record.get_format_version() >= kFileVersionFormatVersion) {
     store_first_file_versions(paths, shared);
     upgrade_page_checksums(paths, shared, versions.get_old_checksum_volume_ids());

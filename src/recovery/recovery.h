@@ -22,6 +22,7 @@ struct InstanceOptions {
   DataPaths paths;
   bool allow_creation = false;  // --init
   bool is_restart = false;      // This process has just served the instance.
+  bool verifies_log = true;     // --wal-verification
   // Without a value, an existing instance keeps its own, and a new one uses 8 KiB and 1 GiB.
   std::optional<std::uint32_t> page_size_bytes;
   std::optional<std::uint64_t> log_size_bytes;
@@ -52,6 +53,7 @@ struct OpenInstance {
   std::vector<InitialVolume> initial_volumes;
   HeaderTag header_tag;  // For the batches of this start.
   bool is_restart = false;
+  bool verifies_log = true;
 };
 
 // Locks and validates the data directory. Creates the instance if `options` allows it, and replaces

@@ -1,5 +1,7 @@
 #include "recovery/replaced_files.h"
 
+#include <algorithm>
+
 #include "platform/file_attributes.h"
 #include "storage/instance_files.h"
 
@@ -45,10 +47,13 @@ HostWitnessKey make_host_witness_key(const DataPaths& paths, const InstanceRecor
   return {paths.data_directory, format_instance_id(instance.instance_id)};
 }
 
-Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance,
-                               Lsn end_lsn) {
-  const auto [record, witness_paths] = read_host_witness(make_host_witness_key(paths, instance));
-  if (record.epoch < instance.start_epoch) return 0;
+Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance, Lsn end_lsn,
+                               Lsn commit_lsn) {
+  auto [record, witness_paths] = read_host_witness(make_host_witness_key(paths, instance));
+  if (record.epoch < instance.start_epoch) record = {instance.start_epoch, 0};
+  if (record.epoch == instance.start_epoch)
+    record.acknowledged_lsn = std::max(record.acknowledged_lsn, commit_lsn);
+  if (commit_lsn > end_lsn) witness_paths.push_back(paths.get_commit_path());
   if (record.epoch == instance.start_epoch && record.acknowledged_lsn <= end_lsn)
     return record.acknowledged_lsn;
   const std::string reason =
@@ -60,16 +65,6 @@ Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& ins
                     "files back or restore a backup; to accept stale pages, remove '{}'",
                     paths.data_directory, record.epoch, record.acknowledged_lsn, reason,
                     fmt::join(witness_paths, "' and '"));
-}
-
-Status check_catalog_is_current(const DataPaths& paths, const Manifest& manifest,
-                                const Catalog& catalog) {
-  if (catalog.count_updates() >= manifest.progress.catalog_update_count) return {};
-  return make_error(ErrorCode::kCorruption,
-                    "the catalog is truncated or an older copy: '{}' and '{}' have "
-                    "update_count={}, but had {}; put the current files back, or restore a backup",
-                    paths.get_catalog_path(0), paths.get_catalog_path(1), catalog.count_updates(),
-                    manifest.progress.catalog_update_count);
 }
 
 }  // namespace pagepool

@@ -25,16 +25,13 @@ Status check_no_file_is_saved(const DataPaths& paths);
 // Stores in the manifest how far the log of the running instance is durable. Blocks.
 Status persist_progress(const DataPaths& paths, const SharedState& shared);
 
-// Fails if `catalog`, which was read after `manifest`, is an older copy.
-Status check_catalog_is_current(const DataPaths& paths, const Manifest& manifest,
-                                const Catalog& catalog);
-
 [[nodiscard]] HostWitnessKey make_host_witness_key(const DataPaths& paths,
                                                    const InstanceRecord& instance);
 
 // Returns the end of the batches that this host acknowledged in instance.start_epoch, or 0 if it is
 // unknown. Fails if that exceeds `end_lsn`, or if the host has run a later epoch at this path.
+// `commit_lsn`, from read_commit_lsn(), counts like such an end.
 Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance,
-                               Lsn end_lsn = UINT64_MAX);
+                               Lsn end_lsn = UINT64_MAX, Lsn commit_lsn = 0);
 
 }  // namespace pagepool

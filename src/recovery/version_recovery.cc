@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "recovery/replaced_files.h"
+#include "storage/commit_file.h"
 #include "storage/file_version.h"
 #include "storage/log_summary.h"
 #include "storage/private_version_table.h"
@@ -113,7 +114,8 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
   ring.unstored_repair_lsns = unstored_repair_lsns;
   PAGEPOOL_ASSIGN(LogScan log, read_log(paths, manifest, ring, pipeline));
   PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn,
-                  check_host_witness(paths, manifest.instance, log.end_lsn));
+                  check_host_witness(paths, manifest.instance, log.end_lsn,
+                                     read_commit_lsn(paths, manifest.instance.start_epoch)));
   PAGEPOOL_ASSIGN(const Lsn replayed_lsn, find_torn_tail(ring, log, acknowledged_lsn));
   for (const auto& [header, checksum] : log.batches) {
     if (header.volume_record && header.lsn < replayed_lsn)

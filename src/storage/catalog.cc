@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <set>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
@@ -87,9 +88,17 @@ void CatalogEntry::assign_record(const VolumeRecord& record) {
 
 void CatalogEntry::add_mark(TruncationMark mark) {
   for (TruncationMark& other : marks) {
-    if (other.lsn <= mark.lsn && other.page_count >= mark.page_count) other = {};
+    if (other.lsn <= mark.lsn && other.get_page_count() >= mark.get_page_count() &&
+        (other.is_inexact() || !mark.is_inexact())) {
+      other = {};
+    }
   }
-  *std::ranges::min_element(marks, {}, &TruncationMark::lsn) = mark;
+  TruncationMark* const oldest = std::ranges::min_element(marks, {}, &TruncationMark::lsn);
+  const TruncationMark removed = std::exchange(*oldest, mark);
+  if (removed.lsn == 0) return;
+  TruncationMark& next = *std::ranges::min_element(marks, {}, &TruncationMark::lsn);
+  next.page_count =
+      std::min(next.get_page_count(), removed.get_page_count()) | TruncationMark::kInexactFlag;
 }
 
 Catalog::Catalog(const InstanceId& instance_id)
@@ -327,7 +336,7 @@ Status Catalog::store_entry(const CatalogEntry& entry) {
 }
 
 Status Catalog::store_records(std::span<const VolumeRecord> records,
-                              std::span<const Truncation> truncations) {
+                              std::span<const Truncation> truncations, bool is_member) {
   PAGEPOOL_TRY(repair_copies());
   std::set<std::uint32_t> block_indexes;
   for (const VolumeRecord& record : records) {
@@ -338,7 +347,9 @@ Status Catalog::store_records(std::span<const VolumeRecord> records,
     if (entries_[index].make_record() == old_record) continue;
     for (const Truncation& truncation : truncations) {
       if (truncation.volume_index == index && record.is_live())
-        entries_[index].add_mark({truncation.lsn, truncation.page_count});
+        entries_[index].add_mark(
+            {truncation.lsn,
+             truncation.page_count | (is_member ? TruncationMark::kInexactFlag : 0)});
     }
     ++sequences_[index];
     block_indexes.insert(index / kEntriesPerBlock);
@@ -347,6 +358,16 @@ Status Catalog::store_records(std::span<const VolumeRecord> records,
     for (const int copy_index : {1, 0}) stale_blocks_.push_back({block_index, copy_index});
   }
   return repair_copies();
+}
+
+Status check_catalog_is_current(const DataPaths& paths, const Manifest& manifest,
+                                const Catalog& catalog) {
+  if (catalog.count_updates() >= manifest.progress.catalog_update_count) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "the catalog is truncated or an older copy: '{}' and '{}' have "
+                    "update_count={}, but had {}; put the current files back, or restore a backup",
+                    paths.get_catalog_path(0), paths.get_catalog_path(1), catalog.count_updates(),
+                    manifest.progress.catalog_update_count);
 }
 
 }  // namespace pagepool

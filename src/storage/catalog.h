@@ -14,9 +14,17 @@
 
 namespace pagepool {
 
+struct Manifest;
+
 // Log records below `lsn` for pages at or above `page_count` are void. Unused if `lsn` is 0.
 // It voids the images in sorted runs even if the log with the truncation's record is lost.
 struct TruncationMark {
+  // In `page_count`, so that the mark voids nothing in any release. Such images only may be void.
+  static constexpr std::uint64_t kInexactFlag = std::uint64_t{1} << 63;
+
+  [[nodiscard]] bool is_inexact() const { return (page_count & kInexactFlag) != 0; }
+  [[nodiscard]] std::uint64_t get_page_count() const { return page_count & ~kInexactFlag; }
+
   Lsn lsn = 0;
   std::uint64_t page_count = 0;
 };
@@ -32,7 +40,8 @@ struct CatalogEntry {
     return {id, state, page_count, sequence, name, page_count};
   }
   void assign_record(const VolumeRecord& record);
-  // Call it in LSN order. It replaces the marks that `mark` implies, or else the oldest one.
+  // Call it in LSN order. It replaces the marks that `mark` implies, or else merges the two oldest
+  // into an inexact one.
   void add_mark(TruncationMark mark);
 
   VolumeId id = 0;  // In a free entry, the last id that this index had, or 0.
@@ -97,9 +106,10 @@ class Catalog {
   // object has the old entry, and restores it on disk before its next update.
   Status store_entry(const CatalogEntry& entry);
   // Stores the results of operations that are durable in the log. After an error each entry on disk
-  // is the old or the new one. Each changed entry gets marks for its `truncations`.
+  // is the old or the new one. Each changed entry gets marks for its `truncations`. Those of a
+  // member are inexact, because its copy can undo a truncation.
   Status store_records(std::span<const VolumeRecord> records,
-                       std::span<const Truncation> truncations = {});
+                       std::span<const Truncation> truncations = {}, bool is_member = false);
 
  private:
   struct BlockCopy {
@@ -125,5 +135,9 @@ class Catalog {
   std::vector<Truncation> unstored_truncations_;
   std::map<std::uint32_t, std::uint32_t> stored_page_counts_;  // By index of a replayed entry.
 };
+
+// Fails if `catalog`, which was read after `manifest`, is an older copy.
+Status check_catalog_is_current(const DataPaths& paths, const Manifest& manifest,
+                                const Catalog& catalog);
 
 }  // namespace pagepool

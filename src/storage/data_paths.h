@@ -28,6 +28,7 @@ using InstanceId = std::array<std::uint8_t, 16>;
 struct DataPaths {
   [[nodiscard]] std::string get_manifest_path() const { return data_directory + "/manifest"; }
   [[nodiscard]] std::string get_log_path() const { return log_directory + "/wal"; }
+  [[nodiscard]] std::string get_commit_path() const { return log_directory + "/wal_commit"; }
   [[nodiscard]] std::string get_catalog_path(int copy_index) const {
     return data_directory + "/catalog." + std::to_string(copy_index);
   }

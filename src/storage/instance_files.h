@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/changed_pages.h"
 #include "storage/data_paths.h"
 #include "storage/log_summary.h"
 
@@ -18,10 +19,16 @@ namespace pagepool {
 
 // The files whose loss loses no page.
 [[nodiscard]] inline std::vector<std::string> list_optional_files(const DataPaths& paths) {
-  return {paths.get_lock_path(),       paths.get_history_path(),
-          paths.get_hot_pages_path(),  get_log_summary_path(paths.data_directory),
-          paths.get_segment_path(),    paths.get_starts_path(),
-          paths.get_lock_epoch_path(), paths.get_initial_volumes_path()};
+  return {paths.get_lock_path(),
+          paths.get_history_path(),
+          paths.get_hot_pages_path(),
+          get_log_summary_path(paths.data_directory),
+          paths.get_segment_path(),
+          paths.get_starts_path(),
+          paths.get_lock_epoch_path(),
+          paths.get_initial_volumes_path(),
+          get_changed_pages_path(paths.data_directory),
+          paths.get_commit_path()};
 }
 
 }  // namespace pagepool

@@ -79,9 +79,8 @@ Status VolumeStore::store_replayed_entries(const Catalog& replayed) {
   if (!records.empty()) PAGEPOOL_FAILPOINT("volume_store.before_replayed_entries");
   PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths_));
   PAGEPOOL_ASSIGN(const bool is_member, is_member_directory(paths_));
-  // A member's copy can undo a truncation, after which its mark would void current pages.
-  if (is_member || manifest.spare.run_count == 0) return catalog_.store_records(records);
-  return catalog_.store_records(records, replayed.get_unstored_truncations());
+  if (manifest.spare.run_count == 0) return catalog_.store_records(records);
+  return catalog_.store_records(records, replayed.get_unstored_truncations(), is_member);
 }
 
 Status VolumeStore::initialize_files(VolumeId volume_id, std::uint32_t retained_page_count,

@@ -90,7 +90,8 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
        raise_wal_writer_priority();
        request_short_time_slice();
        return create_wal_writer(participant, waker, instance.storage.paths,
-                                instance.storage.header_tag, instance.host_witness);
+                                instance.storage.header_tag, instance.storage.verifies_log,
+                                instance.host_witness);
      },
      ProcessKind::kWalWriter,
      [](const SharedState& shared) {

@@ -48,6 +48,7 @@ std::shared_ptr<const EncodedBatch> BatchEncoder::encode_batch(const BatchRecord
   encoded->next_lsn = batch.next_lsn;
   encoded->header_checksum = encode_batch_header(header_, encoded->bytes, header_tag_);
   encoded->page_count = header_.pages.size();
+  encoded->is_empty = header_.pages.empty() && !header_.volume_record;
   pending_batches_.push_back(encoded);
   return encoded;
 }

@@ -18,6 +18,7 @@ struct EncodedBatch {
   Lsn next_lsn = 0;
   std::uint32_t header_checksum = 0;
   std::size_t page_count = 0;
+  bool is_empty = true;        // It has neither pages nor a volume record.
   std::span<std::byte> bytes;  // The start of `buffer`.
   AlignedBuffer buffer;
 };

@@ -1,6 +1,7 @@
 #include "wal/log_appender.h"
 
 #include <algorithm>
+#include <cstring>
 #include <system_error>
 
 #include "access/page_fetcher.h"
@@ -24,10 +25,13 @@ constexpr Duration kEraseRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
-LogAppender::LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine)
+LogAppender::LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine,
+                         bool verifies_log, CommitWriter commit_writer)
     : shared_(shared),
       log_(shared.header->log),
       log_file_(std::move(log_file)),
+      verifies_log_(verifies_log),
+      commit_writer_(std::move(commit_writer)),
       excluded_ranges_(log_, shared.get_config()),
       is_predecessor_io_excluded_(excluded_ranges_.try_add_range(
           {log_.oldest_in_flight_lsn.load(), log_.ordered_lsn.load()})),
@@ -41,9 +45,20 @@ Lsn LogAppender::get_durable_lsn() const {
   Lsn lsn = log_.durable_lsn.load();
   for (auto image = images_.lower_bound(lsn); image != images_.end() && image->second.is_durable;
        ++image) {
-    lsn = image->second.batch->next_lsn;
+    const EncodedBatch& batch = *image->second.batch;
+    if (!batch.is_empty && batch.next_lsn > commit_writer_.get_stored_lsn()) break;
+    lsn = batch.next_lsn;
   }
   return lsn;
+}
+
+void LogAppender::enqueue_commit_write(TimePoint now) {
+  Lsn lsn = 0;
+  for (auto image = images_.lower_bound(log_.durable_lsn.load());
+       image != images_.end() && image->second.is_durable; ++image) {
+    if (!image->second.batch->is_empty) lsn = image->second.batch->next_lsn;
+  }
+  commit_writer_.enqueue_write(*engine_, lsn, now);
 }
 
 // Whether a sync that started after `time` is in flight.
@@ -55,19 +70,22 @@ bool LogAppender::has_sync_since(TimePoint time) const {
 
 bool LogAppender::has_overdue_attempt(Lsn batch_lsn, TimePoint now) const {
   return std::ranges::any_of(attempts_, [=](const auto& element) {
-    return element.second.batch_lsn == batch_lsn &&
+    return element.second.batch_lsn == batch_lsn && !element.second.is_obsolete &&
            now - element.second.start_time >= kIoReissueDelay;
   });
 }
 
 void LogAppender::submit_writes(TimePoint now) {
+  if (now >= retry_time_ && log_.write_errno.load() == 0) enqueue_commit_write(now);
   std::uint32_t depth = 0;
+  bool is_first_unsynced = true;  // All earlier batches are durable or being read back.
   TimePoint wait_start_time;
   for (auto& [lsn, image] : images_) {
     if (image.is_durable) continue;
     image.start_time = image.start_time.value_or(now);
     if (++depth == 1) wait_start_time = *image.start_time;
-    const bool can_sync = depth == 1 && !has_sync_since(now - kIoReissueDelay);
+    const bool can_sync = is_first_unsynced && !has_sync_since(now - kIoReissueDelay);
+    is_first_unsynced &= image.read_count != 0;
     const bool is_overdue = depth <= kMaxReissuedBatchCount && image.in_flight_count == 1 &&
                             has_overdue_attempt(lsn, now);
     if ((image.in_flight_count != 0 && !is_overdue) || now < retry_time_) continue;
@@ -90,6 +108,7 @@ void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoin
   Attempt attempt{operation, batch_lsn, failure_count_, now, sync_tag};
   std::span<std::byte> buffer = image.batch->bytes;
   if (operation == IoOperation::kRead) {
+    ++image.read_count;
     attempt.read_back_buffer = AlignedBuffer(buffer.size());
     buffer = attempt.read_back_buffer.get_bytes();
   }
@@ -109,24 +128,25 @@ void LogAppender::process_completions(TimePoint now) {
 }
 
 void LogAppender::handle_completion(const IoCompletion& completion, TimePoint now) {
+  if (CommitWriter::owns_tag(completion.tag)) {
+    if (const int system_errno = commit_writer_.handle_completion(completion); system_errno != 0)
+      handle_failure(system_errno, commit_writer_.get_path(), failure_count_, now);
+    return;
+  }
   const Attempt attempt = std::move(attempts_.extract(completion.tag).mapped());
+  if (attempt.is_obsolete) return;
   BatchImage& image = images_.at(attempt.batch_lsn);
   --image.in_flight_count;
-  const std::span<const std::byte> stored_bytes = attempt.read_back_buffer.get_bytes();
-  int system_errno = completion.get_errno(
+  const int system_errno = completion.get_errno(
       attempt.operation == IoOperation::kSyncData ? 0 : image.batch->bytes.size());
-  if (system_errno == 0 &&
-      !std::equal(stored_bytes.begin(), stored_bytes.end(), image.batch->bytes.begin())) {
-    system_errno = EIO;
-  }
-  if (system_errno != 0) return handle_failure(system_errno, attempt, now);
+  if (attempt.operation == IoOperation::kRead)
+    return handle_read(image, attempt, system_errno, now);
+  if (system_errno != 0)
+    return handle_failure(system_errno, log_file_.get_path(), attempt.failure_count, now);
   if (attempt.failure_count != failure_count_) return;
   if (attempt.is_write())
     average_write_latency_ += (now - attempt.start_time - average_write_latency_) / 8;
   switch (attempt.operation) {
-    case IoOperation::kRead:
-      handle_matching_read(image, attempt.sync_tag, now);
-      break;
     case IoOperation::kWrite:
       image.first_sync_tag = image.first_sync_tag.value_or(next_tag_);
       break;
@@ -153,7 +173,8 @@ void LogAppender::mark_durable(BatchImage& image, TimePoint now) {
 // Nobody learns the result of a predecessor's sync.
 void LogAppender::handle_sync(Lsn batch_lsn, std::uint64_t sync_tag, TimePoint now) {
   BatchImage& image = images_.at(batch_lsn);
-  if (!image.has_predecessor_io && !has_sync_since(TimePoint::min())) mark_durable(image, now);
+  image.has_overlapped_sync = image.has_predecessor_io || has_sync_since(TimePoint::min());
+  if (!verifies_log_ && !image.has_overlapped_sync) mark_durable(image, now);
   if (!image.is_durable && sync_tag < image.first_counted_sync_tag) return;
   image.first_sync_tag.reset();
   if (image.is_durable) return;
@@ -171,11 +192,31 @@ std::uint32_t LogAppender::count_late_writes(Lsn batch_lsn) const {
   for (const auto& [tag, attempt] : attempts_) {
     // A durable write precedes its own sync.
     if (attempt.batch_lsn == batch_lsn && attempt.is_write() &&
-        (has_predecessor_io || sync_count > (attempt.is_sync() ? 1 : 0))) {
+        (verifies_log_ || has_predecessor_io || sync_count > (attempt.is_sync() ? 1 : 0))) {
       ++count;
     }
   }
   return count;
+}
+
+void LogAppender::handle_read(BatchImage& image, const Attempt& attempt, int system_errno,
+                              TimePoint now) {
+  --image.read_count;
+  if (system_errno != 0 && !image.has_overlapped_sync) {
+    // An unreadable sector is no sign of a discarded write, and must not stop all writes. The batch
+    // is written and synced once more instead.
+    if (attempt.failure_count == failure_count_ && std::exchange(image.was_unreadable, true))
+      mark_durable(image, now);
+    return;
+  }
+  const std::span<const std::byte> stored_bytes = attempt.read_back_buffer.get_bytes();
+  if (system_errno == 0 && !stored_bytes.empty() &&
+      std::memcmp(stored_bytes.data(), image.batch->bytes.data(), image.batch->bytes.size()) != 0) {
+    system_errno = EIO;
+  }
+  if (system_errno != 0)
+    return handle_failure(system_errno, log_file_.get_path(), attempt.failure_count, now);
+  if (attempt.failure_count == failure_count_) handle_matching_read(image, attempt.sync_tag, now);
 }
 
 void LogAppender::handle_matching_read(BatchImage& image, std::uint64_t sync_tag, TimePoint now) {
@@ -186,7 +227,8 @@ void LogAppender::handle_matching_read(BatchImage& image, std::uint64_t sync_tag
 
 // A failed sync may have discarded the data of any write that was in flight beside it, even one
 // that reports success. So every unpublished batch is written again.
-void LogAppender::handle_failure(int system_errno, const Attempt& attempt, TimePoint now) {
+void LogAppender::handle_failure(int system_errno, const std::string& path,
+                                 std::uint64_t start_failure_count, TimePoint now) {
   ++failure_count_;
   for (auto image = images_.lower_bound(log_.published_lsn.load()); image != images_.end();
        ++image) {
@@ -194,10 +236,9 @@ void LogAppender::handle_failure(int system_errno, const Attempt& attempt, TimeP
     image->second.first_sync_tag.reset();
     image->second.matching_read_count = 0;
   }
-  if (attempt.failure_count >= last_counted_failure_) {
+  if (start_failure_count >= last_counted_failure_) {
     last_counted_failure_ = failure_count_;
-    log_warning("cannot write '{}': {}", log_file_.get_path(),
-                std::generic_category().message(system_errno));
+    log_warning("cannot write '{}': {}", path, std::generic_category().message(system_errno));
     // ECANCELED means that io_uring could not create a thread, which says nothing about the disk.
     if (system_errno != ECANCELED && ++consecutive_failure_count_ == kMaxConsecutiveFailureCount)
       stop_errno_ = system_errno;
@@ -205,10 +246,16 @@ void LogAppender::handle_failure(int system_errno, const Attempt& attempt, TimeP
   retry_time_ = stop_errno_ == 0 ? now + kAppendRetryDelay : TimePoint::max();
 }
 
+// Requires that only reads are in flight, which change no block.
+LogAppender::ImageIterator LogAppender::remove_image(ImageIterator image) {
+  for (auto& [tag, attempt] : attempts_) attempt.is_obsolete |= attempt.batch_lsn == image->first;
+  return images_.erase(image);
+}
+
 void LogAppender::release_published_images(TimePoint now) {
   const Lsn published_lsn = log_.published_lsn.load();
   for (auto image = images_.begin(); image != images_.end() && image->first < published_lsn;) {
-    if (auto& [lsn, published] = *image; published.in_flight_count != 0) {
+    if (auto& [lsn, published] = *image; published.in_flight_count != published.read_count) {
       if (!published.is_excluded && has_overdue_attempt(lsn, now)) {
         published.is_excluded = excluded_ranges_.try_add_range(
             {lsn, lsn + published.batch->bytes.size() / kBlockSizeBytes});
@@ -217,7 +264,7 @@ void LogAppender::release_published_images(TimePoint now) {
       continue;
     }
     consecutive_failure_count_ = 0;
-    image = images_.erase(image);
+    image = remove_image(image);
   }
   if (has_predecessor_io_) has_predecessor_io_ = log_file_.is_locked_by_others().value_or(true);
   if (!has_predecessor_io_)
@@ -230,28 +277,35 @@ void LogAppender::release_published_images(TimePoint now) {
 }
 
 // A late write of an abandoned batch would replace the zeros, so they wait until there is none. One
-// of a published batch reaches only its own blocks, or blocks that an empty batch skips.
+// of a published batch reaches only its own blocks, or blocks that an empty batch skips. The commit
+// file is lowered first, because a start refuses a log that ends below it.
 bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
   if (const std::optional<Status> result = erase_task_.take_result(); result && *result) {
     stop_errno_ = 0;
     consecutive_failure_count_ = 0;
     retry_time_ = now;
+    commit_writer_.handle_reset();
     return true;
   }
   if (erase_task_.is_pending() || now < erase_time_) return false;
   const Lsn first_lsn = log_.published_lsn.load();
-  const auto abandoned = images_.lower_bound(first_lsn);
-  if ((has_predecessor_io_ && first_lsn < predecessor_end_lsn_) ||
-      std::any_of(abandoned, images_.end(),
-                  [](const auto& image) { return image.second.in_flight_count != 0; })) {
+  auto abandoned = images_.lower_bound(first_lsn);
+  if ((first_lsn < predecessor_end_lsn_ &&
+       (has_predecessor_io_ || commit_writer_.has_predecessor_io())) ||
+      commit_writer_.has_write_above(first_lsn) ||
+      std::any_of(abandoned, images_.end(), [](const auto& image) {
+        return image.second.in_flight_count != image.second.read_count;
+      })) {
     return false;
   }
-  images_.erase(abandoned, images_.end());
+  while (abandoned != images_.end()) abandoned = remove_image(abandoned);
   erase_time_ = now + kEraseRetryDelay;
   erase_task_.start(
       [this, first_lsn, end_lsn = log_.ordered_lsn.load(),
+       reset_commit_file = commit_writer_.prepare_reset(first_lsn),
        has_other_sync = has_predecessor_io_ || has_sync_since(TimePoint::min())]() -> Status {
         const std::uint64_t block_count = shared_.get_config().log_block_count;
+        if (first_lsn < end_lsn) PAGEPOOL_TRY(reset_commit_file());
         PAGEPOOL_TRY(erase_log_range(log_file_, block_count, first_lsn, end_lsn));
         return has_other_sync
                    ? check_log_range_is_erased(log_file_, block_count, first_lsn, end_lsn)
@@ -263,7 +317,7 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
 
 bool LogAppender::accepts_partial_batch() const {
   const std::int64_t unwritten_count = std::ranges::count_if(images_, [](const auto& image) {
-    return !image.second.is_durable && !image.second.first_sync_tag;
+    return !image.second.is_durable && !image.second.first_sync_tag && image.second.read_count == 0;
   });
   return unwritten_count < std::clamp<std::int64_t>(average_write_latency_ / kMinBatchInterval, 1,
                                                     kMaxPartialBatchCount);

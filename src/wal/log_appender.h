@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "layout/shared_state.h"
@@ -13,6 +14,7 @@
 #include "platform/file.h"
 #include "platform/io_engine.h"
 #include "wal/batch_encoder.h"
+#include "wal/commit_writer.h"
 #include "wal/excluded_ranges.h"
 
 namespace pagepool {
@@ -24,10 +26,14 @@ namespace pagepool {
 // is also read back. To keep that rare, many writes but only one sync are in flight. Each other
 // write of the same batch can supply its bytes once between the sync and the read, and so requires
 // one more sync and read.
+//
+// Another program's sync is invisible, and Linux reports a failed flush of the device only to its
+// caller. So `verifies_log` reads every batch back.
 class LogAppender {
  public:
   // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
-  LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine);
+  LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine,
+              bool verifies_log = false, CommitWriter commit_writer = {});
 
   // The next submit_writes() writes `batch`, so the caller records it in between.
   void append_batch(const std::shared_ptr<const EncodedBatch>& batch);
@@ -38,7 +44,8 @@ class LogAppender {
   // Reaps completions and advances LogState::oldest_in_flight_lsn.
   void process_completions(TimePoint now);
 
-  // Returns the LSN below which all batches are durable.
+  // Returns the LSN below which all batches are durable, and stored in the commit file unless
+  // they are empty.
   [[nodiscard]] Lsn get_durable_lsn() const;
   // Whether a batch that is not full should start now instead of collecting more writes.
   [[nodiscard]] bool accepts_partial_batch() const;
@@ -50,6 +57,7 @@ class LogAppender {
   // durably replaced them, so that no recovery applies them, and batches can be appended again.
   bool try_erase_abandoned_batches(TimePoint now);
 
+  [[nodiscard]] const File& get_log_file() const { return log_file_; }
   [[nodiscard]] const ExcludedRanges& get_excluded_ranges() const { return excluded_ranges_; }
   [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
 
@@ -58,12 +66,15 @@ class LogAppender {
     std::shared_ptr<const EncodedBatch> batch;
     std::optional<TimePoint> start_time;  // Of the first write.
     std::uint32_t in_flight_count = 0;
+    std::uint32_t read_count = 0;  // Of those in flight.
     // Set once a write has ended: a sync with at least this tag covers it.
     std::optional<std::uint64_t> first_sync_tag;
     bool has_predecessor_io = false;           // When any of its writes started.
     std::uint32_t late_write_count = 0;        // Other writes that may make a read-back match.
     std::uint32_t matching_read_count = 0;     // Since the last failure.
     std::uint64_t first_counted_sync_tag = 0;  // Earlier syncs preceded the last matching read.
+    bool has_overlapped_sync = false;          // A sync of this instance may have discarded it.
+    bool was_unreadable = false;
     bool is_durable = false;
     bool is_excluded = false;  // Published, with stuck I/O that `excluded_ranges_` covers.
   };
@@ -81,23 +92,32 @@ class LogAppender {
     TimePoint start_time;
     std::uint64_t sync_tag;  // For a read, of the sync that it verifies.
     AlignedBuffer read_back_buffer;
+    bool is_obsolete = false;  // A read whose image no longer exists.
   };
+
+  using ImageIterator = std::map<Lsn, BatchImage>::iterator;
 
   [[nodiscard]] bool has_sync_since(TimePoint time) const;
   [[nodiscard]] bool has_overdue_attempt(Lsn batch_lsn, TimePoint now) const;
   [[nodiscard]] std::uint32_t count_late_writes(Lsn batch_lsn) const;
   void enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now,
                        std::uint64_t sync_tag = 0);
+  void enqueue_commit_write(TimePoint now);
   void mark_durable(BatchImage& image, TimePoint now);
   void handle_sync(Lsn batch_lsn, std::uint64_t sync_tag, TimePoint now);
+  void handle_read(BatchImage& image, const Attempt& attempt, int system_errno, TimePoint now);
   void handle_matching_read(BatchImage& image, std::uint64_t sync_tag, TimePoint now);
   void handle_completion(const IoCompletion& completion, TimePoint now);
-  void handle_failure(int system_errno, const Attempt& attempt, TimePoint now);
+  void handle_failure(int system_errno, const std::string& path, std::uint64_t start_failure_count,
+                      TimePoint now);
+  ImageIterator remove_image(ImageIterator image);
   void release_published_images(TimePoint now);
 
   const SharedState& shared_;
   LogState& log_;
   File log_file_;
+  bool verifies_log_;
+  CommitWriter commit_writer_;
   std::map<Lsn, BatchImage> images_;           // Unpublished, or with a write in flight.
   std::map<std::uint64_t, Attempt> attempts_;  // By I/O tag.
   std::uint64_t next_tag_ = 0;

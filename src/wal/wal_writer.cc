@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "platform/file_attributes.h"
 #include "wal/batch_builder.h"
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
@@ -28,7 +29,8 @@ constexpr Duration kRateInterval = std::chrono::seconds(1);
 class WalWriter final : public Service {
  public:
   WalWriter(Participant& participant, Waker& waker, File log_file, std::unique_ptr<IoEngine> engine,
-            HeaderTag header_tag, const HostWitness& host_witness)
+            HeaderTag header_tag, bool verifies_log, CommitWriter commit_writer,
+            const HostWitness& host_witness)
       : shared_(participant.get_shared_state()),
         log_(shared_.header->log),
         log_block_count_(shared_.get_config().log_block_count),
@@ -37,7 +39,8 @@ class WalWriter final : public Service {
         builder_(shared_),
         publisher_(shared_, waker),
         encoder_(participant, header_tag),
-        appender_(shared_, std::move(log_file), std::move(engine)) {}
+        appender_(shared_, std::move(log_file), std::move(engine), verifies_log,
+                  std::move(commit_writer)) {}
 
   Duration run_step() override {
     const TimePoint now = get_time();
@@ -56,9 +59,7 @@ class WalWriter final : public Service {
       complete_batches();
     }
     take_listed_writes();
-    record_volume_operation(now);
-    Duration timeout = std::min(record_streamed_batches(now), record_batches(now));
-    if (try_open_list(now)) timeout = std::min(timeout, kListPollInterval);
+    const Duration timeout = has_unreported_log_removal() ? kMaxServiceSleep : record_requests(now);
     gate_.notify_replicator();
     submit_writes(now);
     update_block_rate(now);
@@ -75,6 +76,19 @@ class WalWriter final : public Service {
   }
 
  private:
+  // A write to such a log would be lost in a crash. It waits until the file_monitor rejects it.
+  [[nodiscard]] bool has_unreported_log_removal() const {
+    return counts_log_links_ && !log_.files.stops_writes() &&
+           is_file_unlinked(appender_.get_log_file());
+  }
+
+  // Returns how long the wal_writer can sleep.
+  Duration record_requests(TimePoint now) {
+    record_volume_operation(now);
+    const Duration timeout = std::min(record_streamed_batches(now), record_batches(now));
+    return try_open_list(now) ? std::min(timeout, kListPollInterval) : timeout;
+  }
+
   void resume_recorded_batches(TimePoint now) {
     publish_durable_batches();
     publisher_.wake_all_writers();
@@ -481,6 +495,8 @@ class WalWriter final : public Service {
   BatchEncoder encoder_;
   LogAppender appender_;
   const ExcludedRanges& excluded_ranges_ = appender_.get_excluded_ranges();
+  // False on a file system that reports no links for any file.
+  const bool counts_log_links_ = !is_file_unlinked(appender_.get_log_file());
   bool has_queue_controller_ = false;
   bool has_resumed_ = false;
   bool has_open_batch_ = false;
@@ -494,10 +510,20 @@ class WalWriter final : public Service {
   Lsn rate_start_lsn_ = 0;
 };
 
+CommitWriter open_commit_writer(const DataPaths& paths, const CommitRecord& record) {
+  Result<CommitWriter> writer = CommitWriter::open_file(paths, record);
+  if (writer) return std::move(*writer);
+  log_warning(
+      "{}; until a restart, damage to the last batch can pass for a torn write after a power loss",
+      writer.error().message);
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Waker& waker,
                                                    const DataPaths& paths, HeaderTag header_tag,
+                                                   bool verifies_log,
                                                    const HostWitness& host_witness) {
   PAGEPOOL_ASSIGN(File log_file, File::open_path(paths.get_log_path(), O_RDWR | O_DIRECT));
   PAGEPOOL_ASSIGN(const bool is_locked, log_file.try_lock(File::LockMode::kShared));
@@ -506,11 +532,14 @@ Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Wak
   }
   // Deep enough for two attempts per batch, beside attempts that are stuck.
   constexpr std::uint32_t kQueueDepth = 4 * kMaxUnpublishedBatchCount;
-  PAGEPOOL_ASSIGN(
-      auto engine,
-      create_io_engine(participant.get_shared_state().get_config().io_backend, kQueueDepth));
+  const InstanceConfig& config = participant.get_shared_state().get_config();
+  PAGEPOOL_ASSIGN(auto engine, create_io_engine(config.io_backend, kQueueDepth));
+  CommitWriter commit_writer =
+      verifies_log ? open_commit_writer(paths, {header_tag.value, config.start_epoch})
+                   : CommitWriter();
   return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine),
-                                     header_tag, host_witness);
+                                     header_tag, verifies_log, std::move(commit_writer),
+                                     host_witness);
 }
 
 }  // namespace pagepool

@@ -13,6 +13,7 @@ namespace pagepool {
 // must outlive it.
 Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Waker& waker,
                                                    const DataPaths& paths, HeaderTag header_tag,
+                                                   bool verifies_log,
                                                    const HostWitness& host_witness);
 
 }  // namespace pagepool

@@ -11,6 +11,7 @@ import pytest
 import redis
 
 from harness.binaries import run_cli
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import PAGE_SIZE_BYTES, read_write_ids, write_pages
 from harness.server import ServerExitedError
 
@@ -95,6 +96,17 @@ def test_copy_is_refused_the_log_of_a_stopped_original_that_it_cannot_find(
     with pytest.raises(ServerExitedError, match="but to its original"):
         create_instance("copy", wal_dir=log_name and directory / log_name).start()
     check_pages(create_instance("hidden/original").start())
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="it looks like a replaced disk")
+def test_copy_at_the_path_of_its_moved_original_leaves_it_the_log(directory, create_instance):
+    start_and_write(create_instance("visible/original", wal_dir=directory / "log")).stop()
+    (directory / "visible").rename(directory / "hidden")
+    copy_tree(directory / "hidden", directory / "visible")
+    with contextlib.suppress(ServerExitedError):
+        create_instance("visible/original").start().stop()
+    with mark_bug_assertion(ServerExitedError):
+        check_pages(create_instance("hidden/original").start())
 
 
 @pytest.mark.parametrize("log_name", [None, "original/nested", "log"])

@@ -6,6 +6,7 @@ import shutil
 import struct
 
 import pytest
+import redis
 
 from harness.binaries import run_cli
 from harness.log_file import SMALL_LOG_OPTIONS, log_page
@@ -56,7 +57,7 @@ def test_rollback_after_a_crash_is_refused_until_it_is_accepted(server, tmp_path
         assert re.search(f"{REFUSAL}|was durable up to", message)
     report = run_cli("salvage", "--dry-run", "--data-dir", server.data_directory).stdout
     assert "lost: the acknowledged writes" in report
-    for path in re.search("remove '(.*)' and '(.*)'", server.read_log()).groups():
+    for path in re.search("pages, remove '(.*)'", server.read_log())[1].split("' and '"):
         os.unlink(path)
     assert read_write_ids(server.start().connect(), [0]) == [1]
 
@@ -91,15 +92,15 @@ def test_earlier_start_is_refused_only_at_the_path_of_its_original(server, tmp_p
     run_cli("verify", "--data-dir", tmp_path / "copy")
 
 
-def test_write_to_a_replaced_log_is_missed_by_no_start(server):
+def test_replaced_log_takes_no_write_before_the_monitor_notices(server):
     log_path = server.data_directory / "wal"
     tree = server.list_process_tree()
     with pause_processes([process.pid for process in tree if "file_monitor" in process.name()]):
         os.rename(shutil.copy(log_path, log_path.with_name("copy")), log_path)
-        write_pages(server.connect(), [0], 2)
+        with pytest.raises(redis.RedisError):
+            write_pages(server.connect(socket_timeout=0.5), [0], 2)
         server.kill_and_discard_pool()
-    with pytest.raises(ServerExitedError, match=REFUSAL):
-        server.start()
+    assert read_write_ids(server.start().connect(), [0]) == [1]
 
 
 def test_restore_reports_the_writes_that_an_older_log_lacks(start_server, tmp_path):

@@ -3,6 +3,7 @@
 import pytest
 import redis
 
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.restarts import restart_in_place
 from library.binding import make_page
 from library.scenario import restore_server
@@ -67,3 +68,13 @@ def test_restart_without_the_recorded_ids_adds_a_volume_beside_a_resized_one(ser
     server.options["config"].write_text("volume = main=1MiB\nvolume = added=1MiB\n")
     restart_in_place(server)
     assert not any(server.execute_command("GET", "added:0"))
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="the name may also be a new one")
+def test_start_without_the_recorded_ids_does_not_create_a_renamed_volume(server):
+    server.execute_command("VOLUME.RENAME", "main", "renamed")
+    (server.data_directory / "initial_volumes").unlink()  # As in release 0.4.0.
+    server.restart()
+    volumes = server.execute_json_command("VOLUME.LIST")
+    with mark_bug_assertion():
+        assert len(volumes) == 1

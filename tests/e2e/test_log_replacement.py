@@ -112,15 +112,41 @@ def test_change_of_a_linked_log_leaves_no_outdated_target(
         assert not (tmp_path / "wal").exists()
 
 
-def test_restore_replaces_the_target_of_a_linked_log(start_server, tmp_path):
+@pytest.mark.parametrize("failpoint", [None, "before_commit", "after_commit"])
+def test_link_to_a_file_with_another_name_outlasts_a_new_log_size(
+    start_server, tmp_path, failpoint
+):
+    server = start_server(failpoints=failpoint is not None, **OPTIONS)
+    write_pages(server.connect(), [0], 1)
+    server.stop()
+    (tmp_path / "disk").mkdir()
+    link_path, target_path = server.data_directory / "wal", tmp_path / "disk/first.log"
+    link_path.symlink_to(link_path.rename(target_path))
+    server.options["wal_size"] = "33MiB"
+    if failpoint:
+        server.failpoints.arm(f"log_replacement.{failpoint}", Action.KILL)
+        with pytest.raises(ServerExitedError):
+            server.start()
+    write_pages(server.start().connect(), [1], 2)
+    server.restart(kill=True)
+    assert read_write_ids(server.connect(), [0, 1]) == [1, 2]
+    assert link_path.samefile(target_path)
+    assert target_path.stat().st_size >> 20 == 33
+    assert list(target_path.parent.iterdir()) == [target_path]
+    assert not (server.data_directory / "wal.new").is_symlink()
+
+
+@pytest.mark.parametrize("target_name", ["wal", "first.log"])
+def test_restore_replaces_the_target_of_a_linked_log(start_server, tmp_path, target_name):
     server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
     server.run_cli("backup", tmp_path / "backup")
     write_pages(server.connect(), [0], 1)
     server.stop()
     link_path = tmp_path / "log/wal"
-    link_path.symlink_to(link_path.rename(tmp_path / "wal"))
+    link_path.symlink_to(link_path.rename(tmp_path / target_name))
     shutil.rmtree(server.data_directory)
     paths = "--data-dir", server.data_directory, "--wal-dir", tmp_path / "log"
     run_cli("restore", tmp_path / "backup", *paths)
     assert read_write_ids(server.start().connect(), [0]) == [1]
-    assert link_path.samefile(tmp_path / "wal")
+    assert link_path.samefile(tmp_path / target_name)
+    assert not link_path.samefile(tmp_path / f"{target_name}.epoch-1")

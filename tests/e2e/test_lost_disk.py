@@ -15,6 +15,7 @@ import redis
 
 from harness.binaries import run_cli
 from harness.failpoints import Action
+from harness.log_file import remove_acknowledgement_records
 from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
 from harness.server import ServerExitedError
 from harness.wait import wait_until
@@ -107,7 +108,7 @@ def test_restore_rolls_forward_across_checkpoints_restarts_and_the_end_of_the_ri
     lose_data_directory(server)
     for lsn in (torn_version + 1, torn_version + 2):  # An empty batch may confirm that write.
         erase_log_block(log_path, lsn)
-    server.remove_host_witness()  # A torn write is never acknowledged.
+    remove_acknowledgement_records(server)  # A torn write is never acknowledged.
     old_log = log_path.read_bytes()
 
     assert "missing" not in run_restore().stdout

@@ -1,5 +1,6 @@
 """A start replaces the versions and checksums with which earlier releases confused two pages."""
 
+import os
 import shutil
 import struct
 
@@ -10,22 +11,17 @@ from harness.binaries import REPOSITORY_DIRECTORY
 from harness.checksum import compute_crc32c, compute_page_checksum
 from harness.log_file import SMALL_LOG_OPTIONS
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.page_records import store_page_record
 from harness.pages import make_page
 
 FIRST_VOLUME_ID = 1 << 17
 
 
 def store_page(directory, volume_id, page_number, page, version, checksum):
-    """Keeps the record's format version and its digit of the file version."""
     with (directory / f"volumes/{volume_id}.pages").open("r+b") as file:
         file.seek(page_number * len(page))
         file.write(page)
-    with (directory / f"volumes/{volume_id}.checksums").open("r+b") as file:
-        file.seek(16 * page_number + 7)
-        record = version.to_bytes(7, "little") + file.read(1) + struct.pack("<I", checksum)
-        check_value = page_number ^ compute_crc32c(record + struct.pack("<I", volume_id))
-        file.seek(16 * page_number)
-        file.write(record + struct.pack("<I", check_value))
+    store_page_record(directory / f"volumes/{volume_id}.checksums", page_number, version, checksum)
 
 
 def append_crc32c(body):
@@ -52,35 +48,60 @@ def test_old_page_that_ends_in_its_crc32c_is_told_from_another(create_server, is
         server.start().execute_command("GET", "main:3")
 
 
-@pytest.mark.parametrize(
-    "volume_count",
-    [
-        13,
-        pytest.param(
-            14,
-            marks=pytest.mark.xfail(
-                raises=BugAssertionError, strict=True, reason="only 13 versions are free"
-            ),
-        ),
-    ],
-)
-def test_volumes_that_an_earlier_release_adopted_have_different_versions(
-    start_server, volume_count
-):
-    volumes = [f"volume{index}=8KiB" for index in range(volume_count)]
-    server = start_server(**SMALL_LOG_OPTIONS | {"volume": volumes})
+def list_volume_options(volume_count):
+    return SMALL_LOG_OPTIONS | {"volume": [f"volume{index}=16KiB" for index in range(volume_count)]}
+
+
+def store_adopted_pages(server, volume_count):
+    """Stops `server`, and leaves page 0 of each volume as release 0.3.0 adopts it."""
     server.stop()
     checksum = compute_page_checksum(make_page(0))
     for index in range(volume_count):
         store_page(server.data_directory, FIRST_VOLUME_ID + index, 0, make_page(0), 1, checksum)
-    client = server.start().connect()
+    with (server.data_directory / "wal").open("r+b") as file:  # Earlier releases set no header tag.
+        for offset_bytes in -8192, -4096:
+            file.seek(offset_bytes, os.SEEK_END)
+            block = bytearray(file.read(4096))
+            block[-16:] = bytes(16)
+            struct.pack_into("<I", block, 8, compute_crc32c(bytes(block[12:])))
+            file.seek(offset_bytes, os.SEEK_END)
+            file.write(block)
+
+
+def read_adopted_versions(server, volume_count):
+    client = server.connect()
     replies = [
         client.execute_command("PAGE.GET", f"volume{index}:0") for index in range(volume_count)
     ]
     assert {page for page, _ in replies} == {make_page(0)}
-    client.execute_command("PAGE.SET", "volume0:0", make_page(0, 2), "IFVERSION", replies[0][1])
+    return [version for _, version in replies]
+
+
+@pytest.mark.parametrize("volume_count", [13, 14, 28])
+def test_volumes_that_an_earlier_release_adopted_have_different_versions(
+    start_server, volume_count
+):
+    server = start_server(**list_volume_options(volume_count))
+    last_name = f"volume{volume_count - 1}"
+    written_version = server.execute_command("PAGE.SET", f"{last_name}:1", make_page(1))
+    store_adopted_pages(server, volume_count)
+    versions = read_adopted_versions(server.start(), volume_count)
+    assert len({written_version, *versions}) == volume_count + 1
+    server.restart(kill=True)
+    assert read_adopted_versions(server, volume_count) == versions
+    assert server.execute_command("PAGE.GET", f"{last_name}:1") == [make_page(1), written_version]
+    command = "PAGE.SET", f"{last_name}:0", make_page(0, 2), "IFVERSION", versions[-1]
+    assert server.execute_command(*command) > max(versions)
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="a member assigns no version")
+def test_adopted_volumes_of_an_existing_group_have_different_versions(start_group):
+    group = start_group(copies=1, min_copies=1, **list_volume_options(14))
+    store_adopted_pages(group.members[0], 14)
+    group.members[0].start()
+    versions = read_adopted_versions(group.wait_for_primary(), 14)
     with mark_bug_assertion():
-        assert len({version for _, version in replies}) == volume_count
+        assert len(set(versions)) == 14
 
 
 def test_misdirected_read_gives_no_page_the_checksum_of_another(start_server, file_system):

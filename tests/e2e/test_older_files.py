@@ -1,5 +1,6 @@
 """No start or offline command accepts an older copy of a file, or ignores a saved one."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -7,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+import redis
 
 from harness.binaries import run_cli
 from harness.log_file import SMALL_LOG_OPTIONS, log_page, read_progress_lsn
@@ -73,6 +75,22 @@ def test_older_catalog_is_refused_after_a_kill(server):
         copy_path.rename(path)
     check_start_is_refused(server, "or an older copy")
     run_cli("salvage", "--data-dir", server.data_directory, expected_exit_code=1)
+    assert len(list(server.data_directory.glob("volumes/*.pages"))) == 2
+
+
+def test_updates_do_not_make_an_overwritten_catalog_current(server):
+    copies = [copy_file(server, f"catalog.{index}") for index in (0, 1)]
+    server.execute_command("VOLUME.CREATE", "second", "1MiB")
+    server.execute_command("POOL.CHECKPOINT")
+    server.restart()
+    for path, copy_path in copies:
+        with path.open("r+b") as file:  # The file_monitor would notice a truncation.
+            file.write(copy_path.read_bytes())
+    with contextlib.suppress(redis.ResponseError):
+        server.execute_command("VOLUME.RENAME", "main", "renamed")
+        server.execute_command("POOL.CHECKPOINT")
+    server.kill_and_discard_pool()
+    check_start_is_refused(server, "or an older copy")
     assert len(list(server.data_directory.glob("volumes/*.pages"))) == 2
 
 

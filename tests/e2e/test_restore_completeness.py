@@ -11,6 +11,7 @@ import pytest
 
 from harness.binaries import run_cli
 from harness.failpoints import Action
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page, read_write_ids, write_pages
 from harness.wait import wait_until
 
@@ -71,6 +72,22 @@ def test_pages_adopted_after_the_backup_are_damaged(start_server, tmp_path):
     client = server.start().connect()
     replies = read_write_ids(client, range(4), "heap") + read_write_ids(client, [0], "created")
     assert [str(reply)[:7] for reply in replies] == ["CORRUPT", "2", "CORRUPT", "0", "0"]
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="an adoption logs no volume id")
+def test_initial_volume_is_not_damaged_along_with_an_adopted_one(start_server, tmp_path):
+    server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
+    server.run_cli("backup", tmp_path / "backup")
+    server.stop()
+    (tmp_path / "input").write_bytes(make_page(0))
+    run_cli("volume", "adopt", "heap", tmp_path / "input", "--data-dir", server.data_directory)
+    server.options["volume"] = "added=16KiB"
+    write_pages(server.start().connect(), [1], 2, "added")
+    server.execute_command("VOLUME.RESIZE", "added", "24KiB")
+    run_cli("restore", tmp_path / "backup", *lose_data_directory(server), "--allow-damaged-pages")
+    write_ids = read_write_ids(server.start().connect(), [0, 1], "added")
+    with mark_bug_assertion():
+        assert write_ids == [0, 2]
 
 
 def test_refused_adoption_leaves_the_log_complete(start_server, tmp_path):

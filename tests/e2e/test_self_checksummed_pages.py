@@ -7,6 +7,7 @@ import redis
 
 from harness.binaries import run_cli
 from harness.checksum import compute_crc32c, compute_page_checksum
+from harness.log_file import remove_acknowledgement_records
 from harness.pages import PAGE_SIZE_BYTES, make_key
 
 
@@ -27,7 +28,7 @@ def test_recovery_discards_a_last_batch_with_a_stale_image(start_server):
     with (server.data_directory / "wal").open("r+b") as log:
         log.seek(log.read().index(new_page))
         log.write(stale_page + bytes(8 * PAGE_SIZE_BYTES))
-    server.remove_host_witness()
+    remove_acknowledgement_records(server)
 
     assert server.start().connect().get(make_key(0)) == old_page
 

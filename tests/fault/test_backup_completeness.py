@@ -3,11 +3,13 @@
 import errno
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 
 from harness.binaries import run_cli
+from harness.log_file import remove_acknowledgement_records
 from harness.pages import make_page, parse_write_id, write_pages
 from harness.processes import pause_processes
 from harness.wait import wait_until
@@ -162,7 +164,7 @@ def test_unsynced_batch_in_a_backup_survives_a_power_loss(
     server.connect().mset({f"main:{page}": make_page(page) for page in range(32)})
     end_lsn = server.execute_command("PAGE.GET", "main:31")[1] + 2
     server.kill_and_discard_pool()
-    server.remove_host_witness()
+    remove_acknowledgement_records(server)
     assert export_write_ids(server.data_directory, [0]) == [1]  # Waits for the killed processes.
     new_blocks = log_path.read_bytes()[: end_lsn * 4096]
     with log_path.open("r+b", buffering=0) as file:  # The state after a kill before the sync.
@@ -174,3 +176,24 @@ def test_unsynced_batch_in_a_backup_survives_a_power_loss(
     file_system.restore_power()
     assert export_write_ids(backup_directory, [0]) == [1]
     assert export_write_ids(server.data_directory, [0]) == [1]
+
+
+def test_backup_that_races_a_restart_does_not_blame_the_files(
+    file_system, start_server, backup_directory
+):
+    server = start_server(**OPTIONS, wal_dir=file_system.mount_directory)
+    rule = file_system.add_rule("read", "/wal", "delay", 60_000)  # It has read the manifest then.
+    with ThreadPoolExecutor(1) as executor:
+        backup = executor.submit(
+            run_cli,
+            "backup",
+            backup_directory,
+            *select_source(server),
+            expected_exit_code=None,
+        )
+        try:
+            rule.wait_until_fired()
+            server.restart()
+        finally:
+            rule.remove()
+        assert "was started during the backup" in backup.result().stderr

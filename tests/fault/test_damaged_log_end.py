@@ -1,8 +1,10 @@
 """Damage that makes the log look shorter is repaired or refused."""
 
 import contextlib
+import errno
 
 import pytest
+import redis
 
 from fault.disk_faults import flip_bit
 from harness.binaries import run_cli
@@ -12,8 +14,8 @@ from harness.log_file import (
     get_log_offset,
     log_page,
     read_progress_lsn,
+    remove_acknowledgement_records,
 )
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import MIB, make_key, make_page, read_write_ids, write_pages
 from harness.server import ServerExitedError
 from harness.wait import wait_until
@@ -27,13 +29,6 @@ def log_last_batch_and_crash(server, page_count):
     server.kill_and_discard_pool()
     erase_log_blocks(server.data_directory / "wal", lsn + 2)
     return lsn
-
-
-def check_page_is_not_stale(server):
-    with contextlib.suppress(ServerExitedError):
-        write_ids = read_write_ids(server.start().connect(), [0])
-        with mark_bug_assertion():
-            assert write_ids != [1]
 
 
 @pytest.mark.parametrize("page_count", [1, 100, 128, 1024])
@@ -52,7 +47,7 @@ def test_dry_run_of_salvage_leaves_a_repairable_log_unchanged(start_server, has_
     damaged_bytes = log_path.read_bytes()
     (server.data_directory / "wal.new").touch()
     if not has_host_witness:
-        server.remove_host_witness()
+        remove_acknowledgement_records(server)
     arguments = "salvage", "--data-dir", server.data_directory
     assert "needs no salvage" in run_cli(*arguments, "--dry-run", expected_exit_code=None).stderr
     next(server.data_directory.glob("volumes/*.checksums")).unlink()
@@ -100,12 +95,61 @@ def test_lost_header_of_the_last_batch_is_refused_after_a_crash(start_server):
         server.start()
 
 
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="it looks like a torn write")
-def test_lost_block_of_the_last_batch_gives_no_stale_page_after_a_power_loss(start_server):
-    server = start_server(**SMALL_LOG_OPTIONS)
-    erase_log_blocks(server.data_directory / "wal", log_last_batch_and_crash(server, 1))
+@pytest.mark.parametrize("damaged_part", ["header", "image"])
+def test_lost_block_of_the_last_batch_gives_no_stale_page_after_a_power_loss(
+    file_system, start_server, tmp_path, damaged_part
+):
+    server = start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory / "log")
+    log_page(server, 0, 1)
+    lsn = server.execute_command("PAGE.SET", make_key(0), make_page(0, 2))
+    file_system.cut_power(0)
+    server.kill_and_discard_pool()
+    file_system.restore_power()
     server.remove_host_witness()
-    check_page_is_not_stale(server)
+    for erased_lsn in lsn - 1 if damaged_part == "header" else lsn, lsn + 2:
+        erase_log_blocks(server.options["wal_dir"] / "wal", erased_lsn)
+    run_cli(
+        "backup", tmp_path / "backup", "--data-dir", server.data_directory, expected_exit_code=1
+    )
+    if damaged_part == "header":
+        with pytest.raises(ServerExitedError, match="wal_commit"):
+            server.start()
+    else:
+        assert "CORRUPT" in str(read_write_ids(server.start().connect(), [0])[0])
+
+
+def test_write_awaits_its_commit_record_and_repeats_a_stuck_one(file_system, start_server, request):
+    server = start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory)
+    rule = file_system.add_rule("write", "/wal_commit", "delay", 120_000, count=2)
+    request.addfinalizer(rule.remove)
+    write_pages(server.connect(socket_timeout=30), [0])
+    assert rule.get_fire_count() == 2
+
+
+def test_write_whose_commit_record_fails_is_erased_from_both_files(file_system, start_server):
+    server = start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory)
+    lsn = log_page(server, 0, 1)
+    stuck_rule = file_system.add_rule("write", "/wal_commit", "delay_reply", 120_000)
+    failure_rule = file_system.add_rule("write", "/wal_commit", "fail", errno.EIO, count=None)
+    with pytest.raises(redis.ResponseError, match="UNKNOWN"):
+        write_pages(server.connect(), [0], 2)
+    file_system.add_rule("write", "/wal", "fail", errno.EIO, count=None, skip_count=1)
+    stuck_rule.remove()
+    failure_rule.remove()
+    log_path = file_system.backing_directory / "wal"
+    wait_until(lambda: make_page(0, 2) not in log_path.read_bytes(), "the erasure")
+    server.kill_and_discard_pool()
+    assert f"lsn={lsn + 3}" in run_cli("verify", "--data-dir", server.data_directory).stdout
+
+
+def test_log_without_verification_needs_no_read_and_no_second_write(file_system, start_server):
+    server = start_server(
+        **SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory, wal_verification="off"
+    )
+    rule = file_system.add_rule("read", "/wal", "delay", 0, count=None)
+    log_page(server, 0, 1)
+    assert rule.get_fire_count() == 0
+    assert not (file_system.backing_directory / "wal_commit").exists()
 
 
 def test_damage_that_is_longer_than_the_lookahead_is_refused(start_server):

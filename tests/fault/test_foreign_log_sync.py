@@ -4,17 +4,11 @@ import contextlib
 import errno
 import os
 
-import pytest
-
 from harness.log_file import SMALL_LOG_OPTIONS, log_page
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
-from harness.pages import make_key, make_page, read_write_ids
-from harness.server import ServerExitedError
+from harness.pages import make_key, make_page, read_write_ids, write_pages
 from harness.wait import wait_until
 
 
-# Not strict: on a busy host, the first write is repeated before the sync fails.
-@pytest.mark.xfail(raises=BugAssertionError, strict=False, reason="the batch is not read back")
 def test_write_that_the_failed_sync_discards_is_repeated(start_server, file_system):
     server = start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory)
     rule = file_system.add_rule("write", "/wal", "delay", 5, count=None)  # Allows two in flight.
@@ -34,6 +28,23 @@ def test_write_that_the_failed_sync_discards_is_repeated(start_server, file_syst
     rule.remove()
     assert [client.connection.read_response() for client in clients] == [b"OK", b"OK"]
     server.kill_and_discard_pool()
-    with mark_bug_assertion(ServerExitedError):
-        server.start()
+    server.start()
     assert read_write_ids(server.connect(), [0, 1]) == [2, 2]
+
+
+def test_dropped_write_is_repeated_before_its_reply(start_server, file_system):
+    server = start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory)
+    log_page(server, 0, 1)
+    rule = file_system.add_rule("write", "/wal", "tear", 4096)
+    log_page(server, 0, 2)
+    assert rule.get_fire_count() == 1
+    server.kill_and_discard_pool()
+    assert read_write_ids(server.start().connect(), [0]) == [2]
+
+
+def test_stuck_read_back_does_not_hold_log_space(start_server, file_system, request):
+    server = start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory)
+    rule = file_system.add_rule("read", "/wal", "delay", 120_000)
+    request.addfinalizer(rule.remove)
+    write_pages(server.connect(socket_timeout=30), 5 * list(range(1024)))
+    assert rule.get_fire_count() == 1

@@ -10,6 +10,7 @@ import pytest
 import redis
 
 from harness.log_file import SMALL_LOG_OPTIONS, log_page
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page, read_write_ids, write_pages
 from harness.wait import wait_until
 
@@ -36,6 +37,18 @@ def test_writes_resume_beside_a_stuck_write_of_a_published_batch(file_system, se
     stuck_rule.remove()
     server.kill_and_discard_pool()
     assert read_write_ids(server.start().connect(), [0, 1]) == [2, 4]
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="it could restore that batch")
+def test_writes_resume_beside_a_stuck_write_of_an_abandoned_batch(file_system, server, request):
+    stuck_rule = file_system.add_rule("write", "*/wal", "delay", STUCK_DURATION_MS)
+    request.addfinalizer(stuck_rule.remove)
+    failure_rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+    with pytest.raises(redis.ResponseError, match="UNKNOWN"):
+        log_page(server, 0, 2)
+    failure_rule.remove()
+    with mark_bug_assertion(TimeoutError):
+        wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume", 2)
 
 
 def test_late_write_before_a_read_back_does_not_confirm_the_batch(file_system, server, request):

@@ -8,6 +8,7 @@ import redis
 from fault.disk_faults import flip_bit, restart_with_empty_pool
 from harness.binaries import run_cli
 from harness.log_file import SMALL_LOG_OPTIONS, get_log_offset, log_page
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import MIB, read_write_ids, write_pages
 from harness.server import ServerExitedError
 
@@ -93,6 +94,15 @@ def test_unreadable_block_of_the_history_does_not_stop_resizes(file_system, serv
     server.stop()
     file_system.add_rule("read", "*/history", "fail_at", 0, count=None)
     assert server.start().resize_pool("64MiB")["outcome"] == "committed"
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="an update needs both copies")
+def test_one_readable_copy_of_a_manifest_record_suffices(file_system, server):
+    store_pages_and_stop(server)
+    file_system.add_rule("read", "*/manifest", "fail_at", 0, count=None)
+    with mark_bug_assertion(ServerExitedError):
+        server.start()
+    assert read_write_ids(server.connect(), [0]) == [1]
 
 
 def test_read_error_beside_a_torn_copy_is_not_reported_as_corruption(file_system, server):

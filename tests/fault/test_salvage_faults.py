@@ -18,7 +18,9 @@ from harness.log_file import (
     erase_log_blocks,
     get_log_offset,
     log_page,
+    remove_acknowledgement_records,
 )
+from harness.page_records import store_page_record
 from harness.pages import read_write_ids, write_pages
 from harness.server import ServerExitedError
 from harness.spills import SPILLING_OPTIONS, wait_for_runs
@@ -84,6 +86,50 @@ def test_interrupted_salvage_does_not_make_older_volume_files_current(server):
         server.start().execute_command("GET", "main:0")
 
 
+def test_repeated_salvage_keeps_the_proof_of_a_lost_write(server):
+    first_lsn = log_page(server, 1, 2)
+    log_page(server, 0, 2)
+    lsn = log_page(server, 0, 3)
+    server.kill_and_discard_pool()
+    for erased_lsn in first_lsn - 1, lsn, lsn + 2:  # The last one is the idle log's empty batch.
+        erase_log_blocks(server.data_directory / "wal", erased_lsn)
+    remove_acknowledgement_records(server)
+    (path,) = server.data_directory.glob("volumes/*.checksums")
+    store_page_record(path, 0, lsn, 0)  # As when a checkpoint writes that block for another page.
+    interrupt_salvage(server, "salvage.after_volumes", "--allow-damaged-pages")
+    run_salvage(server, "--allow-damaged-pages", expected_exit_code=None)
+    assert "CORRUPT" in str(read_write_ids(server.start().connect(), [0])[0])
+
+
+def test_salvage_is_repeated_on_a_file_system_without_hard_links(file_system, start_server):
+    server = start_server(
+        **SMALL_LOG_OPTIONS, data_dir=file_system.mount_directory / "data", failpoints=True
+    )
+    lsn, _ = (log_page(server, page_number, 1) for page_number in range(2))
+    server.stop()
+    erase_log_blocks(server.data_directory / "wal", lsn - 1)
+    log_bytes = (server.data_directory / "wal").read_bytes()
+    interrupt_salvage(server, "salvage.after_volumes")
+    run_salvage(server)
+    is_retained = (server.data_directory / "wal.epoch-1").read_bytes() == log_bytes
+    assert is_retained
+    assert read_write_ids(server.start().connect(), [1]) == [1]
+
+
+def test_salvage_that_cannot_read_a_checksum_block_loses_nothing(file_system, start_server):
+    server = start_server(**SMALL_LOG_OPTIONS, data_dir=file_system.mount_directory / "data")
+    write_pages(server.connect(), [0, 600])
+    server.execute_command("POOL.CHECKPOINT")
+    write_pages(server.connect(), [1, 601], 2)
+    server.stop()
+    rule = file_system.add_rule("read", "*.checksums", "fail_at", 16 * 600, count=None)
+    result = run_salvage(server, "--keep-unverified-pages", expected_exit_code=1)
+    assert "Input/output error" in result.stderr
+    rule.remove()  # As after a move to another disk.
+    run_salvage(server, "--keep-unverified-pages")
+    assert read_write_ids(server.start().connect(), [0, 600, 1, 601]) == [1, 1, 2, 2]
+
+
 def test_damaged_image_is_reported_before_any_change(server):
     lsns = [log_page(server, page_number, 2) for page_number in range(3)]
     server.stop()
@@ -129,7 +175,7 @@ def test_restore_reports_an_unreadable_end_of_the_log(
     shutil.rmtree(server.data_directory)
     erase_log_blocks(server.options["wal_dir"] / "wal", lsn + 3)  # The idle log's empty batch.
     if not has_host_witness:
-        server.remove_host_witness()
+        remove_acknowledgement_records(server)
     paths = "--data-dir", server.data_directory, "--wal-dir", server.options["wal_dir"]
     rule = file_system.add_rule(
         "read", "*/wal", "fail_at", get_log_offset(lsn + block_index), count=None
@@ -140,9 +186,7 @@ def test_restore_reports_an_unreadable_end_of_the_log(
         expected = [f"from lsn={lsn} to lsn={lsn + 3}", "page main:0 is damaged"][block_index]
     assert expected in result.stderr
     rule.remove()
-    # The fault file system has no hard links, with which a restore keeps the old log.
-    server.options["wal_dir"] = shutil.move(server.options["wal_dir"], tmp_path / "log")
-    run_cli("restore", tmp_path / "backup", *paths[:-1], tmp_path / "log")
+    run_cli("restore", tmp_path / "backup", *paths)
     assert read_write_ids(server.start().connect(), [0]) == [2]
 
 
@@ -207,6 +251,38 @@ def test_salvage_keeps_a_truncation_of_pages_in_a_sorted_run(start_server, is_re
     (server.data_directory / "wal").unlink()
     run_salvage(server)
     assert read_write_ids(server.start().connect(), [510, 520]) == [1, 0]
+
+
+@pytest.mark.parametrize(("is_member", "truncation_count"), [(True, 1), (False, 7)])
+def test_salvage_serves_no_run_image_that_a_lost_truncation_discarded(
+    start_server, start_group, is_member, truncation_count
+):
+    options = SMALL_LOG_OPTIONS | SPILLING_OPTIONS
+    server = (
+        start_group(copies=1, min_copies=1, **options).members[0]
+        if is_member
+        else start_server(**options)
+    )
+    write_pages(server.connect(), range(0, 1000, 10))
+    wait_for_runs(server)
+    server.options["checkpoint_start_percent"] = 30
+    server.restart()
+    if is_member:
+        Group([server]).wait_for_primary()
+    for index in range(truncation_count):
+        for page_count in 512 + 20 * index, 1100 + index:
+            server.execute_command("VOLUME.RESIZE", "main", page_count * 8192)
+    catalog_path = server.data_directory / "catalog.0"
+    wait_until(
+        lambda: struct.unpack_from("<I", catalog_path.read_bytes(), 24) == (page_count,),
+        "the catalog",
+    )
+    server.stop()
+    for name in "wal", "group", "terms":
+        (server.data_directory / name).unlink(missing_ok=True)
+    run_salvage(server, "--keep-unverified-pages")
+    salvaged = start_server(**SMALL_LOG_OPTIONS, data_dir=server.data_directory)
+    assert read_write_ids(salvaged.connect(), [510, 520]) == [1, 0]
 
 
 def test_restore_applies_the_log_although_the_witness_is_of_an_earlier_restore(

@@ -9,6 +9,7 @@ import pytest
 from fault.process_faults import crash_and_restart, signal_role
 from fault.target_volume import TargetVolume
 from harness.load import VerifiedLoad
+from harness.log_file import log_page
 from harness.pages import MIB, read_write_ids
 from harness.recorder import MAX_REQUEST_DURATION_S
 from harness.resizer import Resizer
@@ -43,7 +44,7 @@ def test_thirty_second_wait_delays_no_client(
 
 
 def start_stuck_read(server, volume, rule):
-    """Reads pages until a miss and its repetition are both stuck in `rule`.
+    """Reads pages until a miss and both of its repetitions are stuck in `rule`.
 
     Returns a future for the write_id that this read returns.
     """
@@ -56,7 +57,7 @@ def start_stuck_read(server, volume, rule):
                 return write_id
 
     future = concurrent.futures.ThreadPoolExecutor().submit(read_until_stuck)
-    wait_until(lambda: rule.get_fire_count() == 2, "a read and its repetition")
+    wait_until(lambda: rule.get_fire_count() == 3, "a read and its repetitions")
     return future
 
 
@@ -67,7 +68,7 @@ def test_worker_killed_during_a_stuck_read_hands_over_its_clients(file_system, c
     server.execute_command("POOL.CHECKPOINT")
     with VerifiedLoad(server) as load, Resizer(load) as resizer:
         pattern = "*/" + volume.get_file_name("pages")
-        rule = file_system.add_rule("read", pattern, "delay", UNTIL_REMOVED_MS, count=2)
+        rule = file_system.add_rule("read", pattern, "delay", UNTIL_REMOVED_MS, count=3)
         stuck_read = start_stuck_read(server, volume, rule)
         signal_role(server, "worker", signal.SIGKILL)
         assert stuck_read.result(MAX_REQUEST_DURATION_S) == 1
@@ -84,11 +85,12 @@ def test_slow_read_completes_after_its_page_was_rewritten_and_evicted(
     server = create_fuse_server(pool_size="64MiB", wal_size="192MiB", checkpoint_start_percent=50)
     volume = TargetVolume(server.start(), page_count=10240)
     volume.write_pages(write_id=1)
+    log_page(server, 0, 1)  # No read-back of the log is still to come.
     pattern = "*/wal"
     if source == "volume":
         server.execute_command("POOL.CHECKPOINT")
         pattern = "*/" + volume.get_file_name("pages")
-    rule = file_system.add_rule("read", pattern, action, UNTIL_REMOVED_MS, count=2)
+    rule = file_system.add_rule("read", pattern, action, UNTIL_REMOVED_MS, count=3)
     stuck_read = start_stuck_read(server, volume, rule)
 
     volume.write_pages(write_id=2)

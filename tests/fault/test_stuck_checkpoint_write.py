@@ -57,6 +57,20 @@ def test_late_call_replaces_no_page_that_bypassed_it(start_stuck_server, operati
     assert read_write_ids(server.start().connect(), range(4096)) == 2048 * [2] + 2048 * [3]
 
 
+def test_writes_continue_while_a_requested_checkpoint_waits(start_stuck_server):
+    server, rule = start_stuck_server("write")
+    requester = server.connect()
+    requester.connection.send_command("POOL.CHECKPOINT")
+    client = server.connect(socket_timeout=20)
+    write_pages(client, range(4096), 2)
+    write_pages(client, range(2048, 4096), 3)
+    assert not requester.connection.can_read()
+    rule.remove()
+    requester.connection.read_response()
+    server.kill_and_discard_pool()
+    assert read_write_ids(server.start().connect(), range(4096)) == 2048 * [2] + 2048 * [3]
+
+
 @pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="no other space has the pages")
 def test_writes_continue_without_spare_space(start_stuck_server):
     server, _ = start_stuck_server("write", spare_size=0)

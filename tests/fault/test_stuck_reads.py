@@ -9,7 +9,6 @@ import pytest
 
 from fault.disk_faults import restart_with_empty_pool
 from fault.raw_connection import RawConnection
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_key, make_page, read_write_ids, write_pages
 from harness.wait import wait_until
 from library.binding import Code, Handle
@@ -54,7 +53,6 @@ def test_reads_are_repeated_although_all_of_a_worker_are_stuck(file_system, crea
     rule.remove()
 
 
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="a read is repeated only once")
 def test_miss_outlasts_a_stuck_read_and_its_stuck_repetition(file_system, start_server):
     server = start_server(data_dir=file_system.mount_directory / "data", workers=1)
     write_pages(server.connect(), [0])
@@ -63,10 +61,9 @@ def test_miss_outlasts_a_stuck_read_and_its_stuck_repetition(file_system, start_
     rule = file_system.add_rule("read", "*.pages", "delay", 60_000, count=2)
     with ThreadPoolExecutor(1) as executor:
         read = executor.submit(read_write_ids, server.connect(), [0])
-        wait_until(lambda: rule.get_fire_count() == 2, "a read and its repetition")
         try:
-            with mark_bug_assertion(TimeoutError):
-                assert read.result(timeout=1.5) == [1]
+            assert read.result(timeout=30) == [1]
+            assert rule.get_fire_count() == 2
         finally:
             rule.remove()
 
@@ -97,8 +94,9 @@ def test_any_number_of_stuck_reads_delays_no_other_connection(server_with_stuck_
         for connection, page_number in zip(connections, STUCK_PAGES, strict=True):
             connection.send_commands(("GET", make_key(page_number)))
         assert read_write_ids(client, [0], volume="other") == [1]
-        wait_until(lambda: rule.get_fire_count() == 2 * len(STUCK_PAGES), "each read's repetition")
+        wait_until(lambda: rule.get_fire_count() >= 2 * len(STUCK_PAGES), "each read's repetition")
         assert read_write_ids(client, [4], volume="other") == [1]
+        assert rule.get_fire_count() <= 2 * len(STUCK_PAGES) + 4  # Only the first get a third.
         rule.remove()
         replies = [connection.read_reply() for connection in connections]
         assert replies == [make_page(page_number) for page_number in STUCK_PAGES]

@@ -12,6 +12,7 @@ from harness.log_file import (
     encode_empty_batch,
     erase_log_blocks,
     log_page,
+    remove_acknowledgement_records,
     set_header_durable_lsn,
 )
 from harness.pages import make_key, make_page, read_write_ids
@@ -74,7 +75,7 @@ def test_discarded_batch_hides_no_later_write(server, tmp_path):
     erase_log_blocks(tmp_path / "log/wal", lost_lsn, discarded_lsn - lost_lsn)
     set_header_durable_lsn(tmp_path / "log/wal", discarded_lsn, lost_lsn)
     erase_log_blocks(tmp_path / "log/wal", discarded_lsn + 321)
-    server.remove_host_witness()
+    remove_acknowledgement_records(server)
 
     with pytest.raises(redis.ResponseError, match="CONFLICT"):  # It logs only a skip of versions.
         server.start().execute_command("PAGE.SET", make_key(0), make_page(0), "IFVERSION", 0)

@@ -2,6 +2,7 @@
 
 import fcntl
 import struct
+from pathlib import Path
 
 from harness.checksum import compute_crc32c
 from harness.pages import MIB, make_key, make_page
@@ -21,6 +22,12 @@ def erase_log_blocks(log_path, lsn, block_count=1):
         fcntl.lockf(file, fcntl.LOCK_EX, 1)  # Waits for the writes of a killed wal_writer.
         file.seek(get_log_offset(lsn))
         file.write(bytes(block_count * BLOCK_SIZE_BYTES))
+
+
+def remove_acknowledgement_records(server):
+    """Makes the last batch look as if the server had crashed before its reply."""
+    server.remove_host_witness()
+    (Path(server.options.get("wal_dir") or server.data_directory) / "wal_commit").unlink()
 
 
 def encode_empty_batch(instance_id, epoch, lsn, next_lsn):

@@ -76,6 +76,7 @@ ServerRun::ServerRun(Workload& workload, const InstanceConfig& config, const Gro
       options_{
           .instance = {.paths = {"/host/data", "/host/data"},
                        .allow_creation = true,
+                       .verifies_log = scheduler_.draw_boolean(0.5),
                        .page_size_bytes = kPageSizeBytes,
                        .log_size_bytes = config.log_block_count * kBlockSizeBytes,
                        .pool_bytes = 2 * config.extent_size_bytes,

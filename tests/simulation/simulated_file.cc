@@ -186,10 +186,15 @@ Result<FileAttributes> get_file_attributes(const File& file) {
 
 // The simulation has one user, and only the instance changes its files.
 Status copy_file_owner(const FileAttributes& /*reference*/, const File& /*file*/) { return {}; }
+bool is_file_unlinked(const File& /*file*/) { return false; }
 
 StoredHostWitness read_host_witness(const HostWitnessKey& /*key*/) { return {}; }
 
 Status check_recorded_path(const std::string& /*path*/) { return {}; }
+
+Status create_symbolic_link(const std::string& /*target*/, const std::string& path) {
+  return make_system_error(EPERM, "cannot create the link '{}'", path);
+}
 
 Result<PinnedPath> PinnedPath::create(const std::string& path, int flags) {
   PAGEPOOL_ASSIGN(File file, File::open_path(path, flags));

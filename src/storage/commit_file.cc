@@ -1,0 +1,78 @@
+#include "storage/commit_file.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "platform/aligned_buffer.h"
+#include "platform/file_extents.h"
+#include "storage/durable_file.h"
+#include "storage/encoding.h"
+#include "storage/log_file.h"
+#include "storage/repeated_reads.h"
+
+namespace pagepool {
+namespace {
+
+struct EncodedCommitRecord {
+  CommitRecord record;
+  std::uint32_t checksum;
+  std::uint32_t format_version;
+};
+
+}  // namespace
+
+void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot) {
+  std::ranges::fill(slot, std::byte{0});
+  store_record(
+      EncodedCommitRecord{record, compute_crc32c(get_record_bytes(record)), kFormatVersion}, slot);
+}
+
+Status reset_commit_slots(const File& file, const CommitRecord& record, CommitSlotSet busy_slots) {
+  const AlignedBuffer slots(kCommitFileSizeBytes);
+  for (std::uint32_t index = 0; index < kCommitSlotCount; ++index) {
+    encode_commit_record(record,
+                         slots.get_bytes().subspan(index * kBlockSizeBytes, kBlockSizeBytes));
+    PAGEPOOL_ASSIGN(const bool is_locked, file.is_locked_by_others(index / kSlotsPerCommitRange));
+    if (is_locked) busy_slots.set(index);
+  }
+  for (std::uint32_t first_index = 0; first_index < kCommitSlotCount;) {
+    std::uint32_t count = 0;
+    while (first_index + count < kCommitSlotCount && !busy_slots[first_index + count]) ++count;
+    if (count != 0) {
+      PAGEPOOL_TRY(write_durably(file, first_index * kBlockSizeBytes,
+                                 slots.get_bytes().first(count * kBlockSizeBytes)));
+    }
+    first_index += count + 1;
+  }
+  return {};
+}
+
+Status reset_commit_file(const DataPaths& paths, const CommitRecord& record) {
+  PAGEPOOL_ASSIGN(const File file,
+                  File::open_path(paths.get_commit_path(), O_RDWR | O_DIRECT | O_CREAT));
+  disable_copy_on_write(file);
+  PAGEPOOL_TRY(reset_commit_slots(file, record));
+  return sync_directory(paths.log_directory);
+}
+
+Lsn read_commit_lsn(const DataPaths& paths, std::uint64_t epoch) {
+  const Result<File> file = File::open_path(paths.get_commit_path(), O_RDONLY | O_DIRECT);
+  if (!file) return 0;
+  const Result<LogIdentity> identity = read_log_identity(paths.get_log_path());
+  if (!identity) return 0;
+  const AlignedBuffer slots(
+      std::min(kCommitFileSizeBytes, round_down(file->get_size().value_or(0), kBlockSizeBytes)));
+  if (slots.get_bytes().empty() || !read_or_zero_blocks(*file, 0, slots.get_bytes())) return 0;
+  Lsn lsn = 0;
+  for (std::size_t offset = 0; offset < slots.get_bytes().size(); offset += kBlockSizeBytes) {
+    const auto [record, checksum, format_version] =
+        load_record<EncodedCommitRecord>(slots.get_bytes().subspan(offset));
+    if (checksum == compute_crc32c(get_record_bytes(record)) && format_version == kFormatVersion &&
+        record.header_tag == identity->header_tag.value && record.epoch == epoch) {
+      lsn = std::max(lsn, record.durable_lsn);
+    }
+  }
+  return lsn;
+}
+
+}  // namespace pagepool

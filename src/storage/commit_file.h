@@ -1,0 +1,45 @@
+#pragma once
+
+#include <bitset>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/page_key.h"
+#include "base/result.h"
+#include "platform/aligned_buffer.h"
+#include "platform/file.h"
+#include "storage/data_paths.h"
+
+// The last batch of a log looks the same whether it is torn or damaged. So before a batch is
+// acknowledged, a second synced write stores its end in the commit file, in any one of the slots.
+namespace pagepool {
+
+// A slot is one block, and is not reused while a write to it is in flight. So each wal_writer has
+// its own range of slots, and the file lock with that range's index.
+inline constexpr std::uint32_t kCommitRangeCount = 8;
+inline constexpr std::uint32_t kSlotsPerCommitRange = 4;
+inline constexpr std::uint32_t kCommitSlotCount = kCommitRangeCount * kSlotsPerCommitRange;
+inline constexpr std::uint64_t kCommitFileSizeBytes = kCommitSlotCount * kBlockSizeBytes;
+
+struct CommitRecord {
+  std::uint64_t header_tag = 0;  // Identifies the log.
+  std::uint64_t epoch = 0;
+  Lsn durable_lsn = 0;
+};
+
+void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot);
+
+using CommitSlotSet = std::bitset<kCommitSlotCount>;
+
+// Durably stores `record` in all slots except `busy_slots` and those that others have locked.
+Status reset_commit_slots(const File& file, const CommitRecord& record,
+                          CommitSlotSet busy_slots = {});
+// The same for the file of `paths`, which it creates if necessary.
+Status reset_commit_file(const DataPaths& paths, const CommitRecord& record);
+
+// Returns the highest LSN that the commit file has for `epoch` of the log of `paths`, or 0. A
+// running server lowers it again before it abandons a batch.
+[[nodiscard]] Lsn read_commit_lsn(const DataPaths& paths, std::uint64_t epoch);
+
+}  // namespace pagepool

@@ -1,0 +1,89 @@
+#include "wal/commit_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "access/page_fetcher.h"
+
+namespace pagepool {
+
+Result<CommitWriter> CommitWriter::open_file(const DataPaths& paths, const CommitRecord& record) {
+  CommitWriter writer;
+  PAGEPOOL_ASSIGN(writer.file_, File::open_path(paths.get_commit_path(), O_RDWR | O_DIRECT));
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, writer.file_.get_size());
+  if (size_bytes < kCommitFileSizeBytes)  // As on a full disk.
+    return make_error(ErrorCode::kNotFound, "'{}' is incomplete", writer.get_path());
+  writer.record_ = record;
+  writer.buffer_ = AlignedBuffer(kSlotsPerCommitRange * kBlockSizeBytes);
+  writer.stored_lsn_ = 0;
+  return writer;
+}
+
+bool CommitWriter::try_lock_range() {
+  for (std::uint32_t index = 0; index < kCommitRangeCount && !first_slot_index_; ++index) {
+    if (file_.try_lock(File::LockMode::kExclusive, index).value_or(false))
+      first_slot_index_ = index * kSlotsPerCommitRange;
+  }
+  return first_slot_index_.has_value();
+}
+
+void CommitWriter::enqueue_write(IoEngine& engine, Lsn lsn, TimePoint now) {
+  const auto is_recent = [now](const std::optional<PendingWrite>& write) {
+    return write && now - write->start_time < kIoReissueDelay;
+  };
+  if (lsn <= stored_lsn_ || std::ranges::any_of(pending_writes_, is_recent) || !try_lock_range())
+    return;
+  requested_lsn_ = std::max(requested_lsn_, lsn);
+  for (std::uint32_t count = 0; count < kSlotsPerCommitRange; ++count) {
+    slot_index_ = (slot_index_ + 1) % kSlotsPerCommitRange;
+    if (pending_writes_[slot_index_]) continue;
+    pending_writes_[slot_index_] = PendingWrite{requested_lsn_, now};
+    const std::span<std::byte> slot =
+        buffer_.get_bytes().subspan(slot_index_ * kBlockSizeBytes, kBlockSizeBytes);
+    encode_commit_record({record_.header_tag, record_.epoch, requested_lsn_}, slot);
+    return engine.enqueue_request(
+        {.operation = IoOperation::kDurableWrite,
+         .descriptor = file_.get_descriptor(),
+         .offset_bytes = (first_slot_index_.value_or(0) + slot_index_) * kBlockSizeBytes,
+         .buffer = slot,
+         .tag = kFirstTag + slot_index_});
+  }
+}
+
+int CommitWriter::handle_completion(const IoCompletion& completion) {
+  const auto write = std::exchange(pending_writes_.at(completion.tag - kFirstTag), std::nullopt);
+  const int system_errno = completion.get_errno(kBlockSizeBytes);
+  if (write && system_errno == 0) stored_lsn_ = std::max(stored_lsn_, write->lsn);
+  return system_errno;
+}
+
+bool CommitWriter::has_write_above(Lsn lsn) const {
+  return std::ranges::any_of(pending_writes_,
+                             [lsn](const auto& write) { return write && write->lsn > lsn; });
+}
+
+bool CommitWriter::has_predecessor_io() const {
+  for (std::uint32_t index = 0; is_enabled() && index < kCommitRangeCount; ++index) {
+    if (file_.is_locked_by_others(index).value_or(true)) return true;
+  }
+  return false;
+}
+
+std::function<Status()> CommitWriter::prepare_reset(Lsn lsn) {
+  if (!is_enabled()) return [] { return Status(); };
+  if (!try_lock_range())  // The lock makes a successor wait for the reset.
+    return
+        [this]() -> Status { return make_error(ErrorCode::kBusy, "'{}' is locked", get_path()); };
+  CommitSlotSet busy_slots;
+  for (std::uint32_t index = 0; index < kSlotsPerCommitRange; ++index)
+    busy_slots[first_slot_index_.value_or(0) + index] = pending_writes_[index].has_value();
+  return [this, lsn, busy_slots] {
+    return reset_commit_slots(file_, {record_.header_tag, record_.epoch, lsn}, busy_slots);
+  };
+}
+
+void CommitWriter::handle_reset() {
+  if (is_enabled()) stored_lsn_ = requested_lsn_ = 0;
+}
+
+}  // namespace pagepool

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "platform/aligned_buffer.h"
+#include "platform/clock.h"
+#include "platform/file.h"
+#include "platform/io_engine.h"
+#include "storage/commit_file.h"
+
+namespace pagepool {
+
+// Stores in the commit file how far the log is durable, without blocking.
+class CommitWriter {
+ public:
+  CommitWriter() = default;  // Stores nothing, and regards every LSN as stored.
+  // `record` has the log's tag and epoch.
+  static Result<CommitWriter> open_file(const DataPaths& paths, const CommitRecord& record);
+
+  [[nodiscard]] Lsn get_stored_lsn() const { return stored_lsn_; }
+  [[nodiscard]] const std::string& get_path() const { return file_.get_path(); }
+
+  // Does nothing if `lsn` is stored, or while a write that is not overdue is in flight.
+  void enqueue_write(IoEngine& engine, Lsn lsn, TimePoint now);
+  [[nodiscard]] static bool owns_tag(std::uint64_t tag) { return tag >= kFirstTag; }
+  // Returns the errno value of the write.
+  int handle_completion(const IoCompletion& completion);
+
+  // Whether a write of this process can still store an LSN above `lsn`.
+  [[nodiscard]] bool has_write_above(Lsn lsn) const;
+  [[nodiscard]] bool has_predecessor_io() const;
+  // Returns a blocking function that lowers the stored LSNs to `lsn`. It requires that no write
+  // above `lsn` is in flight, and that none starts before handle_reset().
+  [[nodiscard]] std::function<Status()> prepare_reset(Lsn lsn);
+  void handle_reset();
+
+ private:
+  static constexpr std::uint64_t kFirstTag = std::uint64_t{1} << 62;
+
+  struct PendingWrite {
+    Lsn lsn;
+    TimePoint start_time;
+  };
+
+  [[nodiscard]] bool is_enabled() const { return file_.get_descriptor() >= 0; }
+
+  [[nodiscard]] bool try_lock_range();
+
+  File file_;
+  std::optional<std::uint32_t> first_slot_index_;  // Of the locked range.
+  CommitRecord record_;
+  AlignedBuffer buffer_;
+  std::array<std::optional<PendingWrite>, kSlotsPerCommitRange> pending_writes_;  // By slot.
+  std::uint32_t slot_index_ = 0;  // Of the last write.
+  Lsn requested_lsn_ = 0;         // No earlier write has a higher one.
+  Lsn stored_lsn_ = UINT64_MAX;
+};
+
+}  // namespace pagepool
