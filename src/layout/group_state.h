@@ -59,6 +59,7 @@ struct MembershipRecord {
   GroupConfiguration proposal;       // A compare-and-swap that may still apply.
   GroupConfiguration confirmed;      // A primary's newest that all in-sync members have saved.
   std::uint64_t claim_id = 0;        // The member is the primary while the configuration has it.
+  BootTime claim_time;               // When it last proposed a claim.
   std::uint64_t resigned_term = 0;
   bool has_read_store = false;
   bool is_trusted = false;  // It has every committed batch, and has seen each change since.
@@ -119,12 +120,6 @@ struct PromotionNotice {
   GroupMessageText text;
 };
 
-// The disk space for volumes on the fullest standby that a primary needs.
-struct StandbySpace {
-  MemberAddressText address;         // Empty if there is no such limit.
-  std::uint64_t capacity_bytes = 0;  // Its volumes' pages and the space that it can add to them.
-};
-
 // How long the standbys leave the next term to a primary that has announced `pagepool restart`.
 inline constexpr Duration kPrimaryRestartTimeout = std::chrono::seconds(3);
 
@@ -162,7 +157,6 @@ struct GroupState {
   PublishedValue<MembershipRecord> record;
   PublishedValue<StoreHistory> store_history;
   PublishedValue<GroupStatus> status;
-  PublishedValue<StandbySpace> standby_space;
 };
 
 }  // namespace pagepool

@@ -173,7 +173,7 @@ std::string Membership::find_claim_obstacle() const {
 void Membership::claim_term(const GroupConfiguration& base) {
   GroupConfiguration& claim = record_.proposal;
   needs_removed_logs_ = !base.is_forced && count_in_sync_witnesses() == 0;
-  claim_time_ = inputs_.now;
+  record_.claim_time = inputs_.now;
   has_complete_log_ = false;
   claim = base;
   claim.term_start_number = ++claim.number;
@@ -187,8 +187,9 @@ bool Membership::should_withdraw_claim() const {
   if (has_forced_proposal()) return !is_promotion_forced();
   // The primary can serve without etcd once this member follows it again.
   const Peer* primary = find_primary_peer();
-  return has_proposal() && !store_.is_available() && has_elapsed(claim_time_, kGracePeriod) &&
-         primary != nullptr && is_reachable(*primary) && primary->heartbeat.report.is_primary;
+  return has_proposal() && !store_.is_available() &&
+         has_elapsed(record_.claim_time, kGracePeriod) && primary != nullptr &&
+         is_reachable(*primary) && primary->heartbeat.report.is_primary;
 }
 
 MemberAddress Membership::find_unranked_peer() const {

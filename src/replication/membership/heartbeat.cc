@@ -32,7 +32,6 @@ std::string encode_heartbeat(const Heartbeat& heartbeat) {
   if (heartbeat.log_rank) json["log_rank"] = *heartbeat.log_rank;
   json["served_term"] = heartbeat.served_term;
   json["is_unconfirmed"] = heartbeat.is_unconfirmed;
-  json["capacity_bytes"] = heartbeat.capacity_bytes;
   json["min_copy_count"] = heartbeat.min_copy_count;
   json["is_trusted"] = heartbeat.is_trusted;
   json["has_unverified_server"] = heartbeat.has_unverified_server;
@@ -51,7 +50,6 @@ Result<Heartbeat> decode_heartbeat(std::string_view text) try {
                       .echo = decode_timestamp(json.at("echo")),
                       .served_term = json.value("served_term", Term{0}),
                       .is_unconfirmed = json.value("is_unconfirmed", false),
-                      .capacity_bytes = json.value("capacity_bytes", UINT64_MAX),
                       .min_copy_count = json.value("min_copy_count", UINT32_MAX),
                       .has_unverified_server = json.value("has_unverified_server", false),
                       .has_log_space = json.value("has_log_space", true),

@@ -45,9 +45,8 @@ struct Heartbeat {
   Timestamp timestamp;
   Timestamp echo;  // That of the last heartbeat from the receiver.
   // Release 0.4.0 does not send the rest.
-  Term served_term = 0;                       // See DataPath::get_served_term().
-  bool is_unconfirmed = false;                // Its state is not DiskState::kConfirmed.
-  std::uint64_t capacity_bytes = UINT64_MAX;  // See StandbySpace.
+  Term served_term = 0;         // See DataPath::get_served_term().
+  bool is_unconfirmed = false;  // Its state is not DiskState::kConfirmed.
   std::uint32_t min_copy_count = UINT32_MAX;
   bool is_trusted = false;             // See MembershipRecord.
   bool has_unverified_server = false;  // See StoreHistory.

@@ -322,7 +322,7 @@ bool Membership::is_informed_witness(std::string_view address) const {
   const auto peer = peers_.find(address);
   return is_witness(address) &&
          (peer == peers_.end() ||
-          peer->second.empty_disk_time <= std::max(confirmation_time_, claim_time_));
+          peer->second.empty_disk_time <= std::max(confirmation_time_, record_.claim_time));
 }
 
 bool Membership::has_enough_witnesses() const {
@@ -330,7 +330,7 @@ bool Membership::has_enough_witnesses() const {
       get_configuration().get_members(),
       [&](const GroupMember& member) { return !is_informed_witness(member.address.get_text()); });
   // A witness may have been replaced by a fourth address since the snapshot.
-  if (store_.get_snapshot_restore_time() > std::max(confirmation_time_, claim_time_))
+  if (store_.get_snapshot_restore_time() > std::max(confirmation_time_, record_.claim_time))
     return unknown_count == 0;
   // An unknown member may have added others.
   const std::size_t unlisted_count =
@@ -477,7 +477,6 @@ void Membership::apply_decisions() {
   if (record_ != state_.record.load()) state_.record.store(record_);
 
   if (is_primary()) {
-    state_.standby_space.store(find_standby_space());
     data_path_.set_orders(make_primary_orders());
   } else if (is_following_) {
     data_path_.set_orders({.role = StreamRole::kStandby,
@@ -577,7 +576,6 @@ void Membership::send_heartbeats() {
                                    .echo = peer.heartbeat.timestamp,
                                    .served_term = data_path_.get_served_term(),
                                    .is_unconfirmed = get_disk_state() != DiskState::kConfirmed,
-                                   .capacity_bytes = inputs_.capacity_bytes.value_or(UINT64_MAX),
                                    .min_copy_count = state_.min_copy_count,
                                    .is_trusted = record_.is_trusted,
                                    .has_unverified_server = store_.has_unverified_server(),

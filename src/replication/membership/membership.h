@@ -27,7 +27,6 @@ struct MembershipInputs {
   Duration unix_time{};        // It orders forced claims that do not know of each other.
   bool is_restarting = false;  // A restart or a stop is about to end this process.
   bool is_stopping = false;    // It is a stop.
-  std::optional<std::uint64_t> capacity_bytes;  // See StandbySpace.
 };
 
 // Decides which member is the primary and whom it awaits, by the rules of spec/group.pml. It does
@@ -224,7 +223,6 @@ class Membership {
   [[nodiscard]] bool may_serve() const;
   [[nodiscard]] BootTime compute_lease_deadline() const;
   [[nodiscard]] bool is_blocked() const;
-  [[nodiscard]] StandbySpace find_standby_space() const;
   [[nodiscard]] StreamOrders make_primary_orders() const;
 
   // status.cc
@@ -267,8 +265,7 @@ class Membership {
   bool needs_store_reply_ = false;  // It would claim a term if it had a recent one.
   std::string promotion_warning_;
 
-  BootTime claim_time_ = BootTime::min();  // When this process last proposed a claim.
-  bool has_complete_log_ = false;          // See StreamOrders.
+  bool has_complete_log_ = false;  // See StreamOrders.
   BootTime term_start_time_;
   // No in-sync disk was confirmed at the claim, so a removed member's further batches of the same
   // term may be committed ones.

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "platform/background_task.h"
-#include "replication/membership/capacity_sampler.h"
 #include "replication/membership/etcd_store.h"
 #include "replication/membership/membership.h"
 
@@ -32,7 +31,6 @@ class MembershipService final : public Service {
   Duration run_step() override {
     const TimePoint now = get_time();
     if (const std::optional<Status> status = file_task_.take_result()) finish_file_task(*status);
-    capacity_sampler_.run_step(now);
     const Duration sleep_limit =
         membership_ ? membership_->run_step(read_inputs(now)) : kMaxServiceSleep;
     if (!file_task_.is_pending() && now >= retry_time_) start_file_task();
@@ -49,8 +47,7 @@ class MembershipService final : public Service {
             .monotonic_time = now,
             .unix_time = get_unix_time(),
             .is_restarting = is_ending,
-            .is_stopping = is_ending && !is_restart_announced_,
-            .capacity_bytes = capacity_sampler_.get_capacity_bytes()};
+            .is_stopping = is_ending && !is_restart_announced_};
   }
 
   void start_file_task() {
@@ -90,7 +87,6 @@ class MembershipService final : public Service {
   std::function<void()> wake_replicator_;
   std::unique_ptr<ConfigurationStore> store_;
   MembershipOptions options_;
-  CapacitySampler capacity_sampler_{shared_, data_directory_};
   BackgroundTask file_task_;
   StoredIdentity identity_;  // The task uses it while it is pending.
   TimePoint retry_time_;

@@ -271,7 +271,7 @@ bool Membership::needs_new_number() const {
 // The counterpart of is_log_complete(): a restored key also hides a claim from the old primary.
 bool Membership::has_store_outlasted_lease(const Peer& peer) const {
   const BootTime follow_time =
-      std::max(claim_time_ + kLeaseDuration, peer.lease_deadline) - kLeaseDuration;
+      std::max(record_.claim_time + kLeaseDuration, peer.lease_deadline) - kLeaseDuration;
   return store_.get_restore_time() < follow_time;
 }
 
@@ -391,18 +391,6 @@ bool Membership::is_blocked() const {
       std::ranges::count_if(peers_, [&](const auto& entry) { return is_reachable(entry.second); });
   return has_elapsed(start_time, kMemberTimeout) &&
          (!store_.is_available() || 1 + reachable_count < state_.min_copy_count);
-}
-
-// The standbys with less space than that one can be removed.
-StandbySpace Membership::find_standby_space() const {
-  std::vector<StandbySpace> spaces;
-  for (const auto& [address, peer] : peers_) {
-    if (is_in_sync(get_configuration(), address))
-      spaces.push_back({MemberAddressText(address), peer.heartbeat.capacity_bytes});
-  }
-  std::ranges::sort(spaces, std::greater(), &StandbySpace::capacity_bytes);
-  spaces.resize(std::min<std::size_t>(spaces.size(), state_.min_copy_count - 1));
-  return spaces.empty() ? StandbySpace() : spaces.back();
 }
 
 StreamOrders Membership::make_primary_orders() const {

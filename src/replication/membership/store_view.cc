@@ -40,10 +40,12 @@ Status StoreView::accept_value(const StoredValue& value) {
                               (revision_ != 0 && value.write_count - write_count_ >
                                                      configuration_.number - previous_number);
     if (is_rewritten) history_.rewrite_time = reply_time_;
-    accept_server(reply_time_);
+    // A replacement process cannot tell whether its first value is a change.
+    if (has_value_) accept_server(reply_time_);
   }
   record_server(value.server, reply_time_ - value.server_uptime);
   shared_history_.store(history_);
+  has_value_ = true;
   revision_ = value.revision;
   write_count_ = value.write_count;
   return {};

@@ -63,6 +63,7 @@ class StoreView {
   ConfigurationStore& store_;
   PublishedValue<StoreHistory>& shared_history_;
   StoreHistory history_;
+  bool has_value_ = false;
   bool is_pending_ = false;
   bool is_write_request_ = false;
   bool is_probing_ = false;

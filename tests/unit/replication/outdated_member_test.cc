@@ -345,6 +345,33 @@ TEST(SoleMemberTest, RemovalIsNotRepeatedWithARestoredKey) {
   EXPECT_FALSE(group.has_stale_answer);
 }
 
+TEST_P(OutdatedMemberTest, ReplacedReplicatorKeepsAServerUnverified) {
+  run_seeds([](SimulatedGroup& group) {
+    SimulatedGroup::Member& standby = group.members[draw_standby(group)];
+    group.is_cut[group.find_primary()][kStoreIndex] = true;
+    for (const std::uint64_t cluster_id : {1, 2}) {
+      standby.store_server.cluster_id = cluster_id;
+      group.run_for(seconds(1));
+    }
+    group.replace_replicator(standby.index);
+    group.run_for(seconds(1));
+    EXPECT_TRUE(standby.state->store_history.load().has_unverified_server);
+  });
+}
+
+TEST_P(OutdatedMemberTest, ReplacedReplicatorOfAClaimantRemovesTheLostPrimary) {
+  run_seeds([](SimulatedGroup& group) {
+    const int primary = group.find_primary();
+    const int standby = draw_standby(group);
+    const SimulatedGroup::Member& claimant = group.members[3 - primary - standby];
+    group.is_cut[standby][kStoreIndex] = true;
+    group.stop_instance(primary);
+    group.run_until([&] { return claimant.orders.role == StreamRole::kPrimary; });
+    group.replace_replicator(claimant.index);
+    EXPECT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+  });
+}
+
 TEST(ForcedPromotionTest, WaitsForTheThirdVoteBesideAServingPrimary) {
   SimulatedGroup group(1, PlantedBug::kNone, /*min_copy_count=*/3);
   ASSERT_TRUE(wait_until_healthy(group));
