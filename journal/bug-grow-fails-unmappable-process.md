@@ -2,11 +2,16 @@
 
 **Found by** a comparison of P4 with the manual of the library.
 
-**Symptom.** After a grow, an attached process whose limits or credentials forbid the new mapping gets errors. They have no effect.
+**Symptom.** After a grow, an attached process whose limits or credentials forbid the new mapping got errors. They had no effect.
 
 **Cause.** The library accesses frames directly, and any page can be in the new memory.
 
-**Fix.** Open, and not attempted in code. Such a process would have to send its requests through a worker, which the library cannot do, and which gives no pin.
-Refusing the grow is no fix either: an idle process maps nothing until its next call, and can lower its limits after the commit.
+**Fix.** Such a process takes its frames from the first extent, which it mapped at its attach. To read a page in a frame that it cannot map, it evicts the page and reads it from the disk. It
+first waits for a deferred write in such a frame. Refusing the grow would be no fix: an idle process maps nothing until its next call, and can lower its limits after the commit.
 
-**Test.** `test_grow_fails_no_write_of_a_process_that_cannot_map_it`, an expected failure.
+**Cost.** Its hits in the new memory become misses, and move the page to the first extent. A page that others rewrite during each disk read is read again.
+
+**Not fixed.** An eviction needs the frame's descriptor, which takes one `mprotect`. If a seccomp filter refuses even that, reads of those pages still fail. After `setuid`, the miss fails like any other
+if the volume's file is not open.
+
+**Tests.** `tests/e2e/test_library_mapping_errors.py`, which has an expected failure for the first case.

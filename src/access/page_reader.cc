@@ -70,7 +70,7 @@ ReadResult PageReader::read_page(PageKey key, std::byte* destination, ReadMode m
       continue;
     }
     if (!mapping_.try_access_frame(observed.get_frame().index)) [[unlikely]] {
-      result = find_mapping_error();
+      result = evict_unmapped_frame(observed.get_frame().index);
       continue;
     }
     FrameDescriptor& descriptor = shared_.descriptors[observed.get_frame().index];
@@ -106,8 +106,8 @@ ReadResult PageReader::read_deferred_page(PageKey key, std::byte* destination, R
   // A page with a pending version exists, because its removal would be committed later.
   while (const auto page = deferred_pages_.find_page(key)) {
     if (!mapping_.try_access_frame(page->frame_index)) [[unlikely]] {
-      if (const std::optional<ReadResult> error = find_mapping_error()) return *error;
-      continue;
+      if (awaits_deferred_write(key, deferred_end_lsn)) return {ErrorCode::kBusy};
+      break;  // The versions from before the request are committed.
     }
     copy_shared_page(destination, mapping_.get_accessible_frame_data(page->frame_index),
                      page_size_bytes_);
@@ -135,6 +135,20 @@ std::optional<ReadResult> PageReader::find_mapping_error() {
   return ReadResult{.code = status.error().code,
                     .is_mapping_error = true,
                     .system_errno = status.error().system_errno};
+}
+
+// The disk has every cached page, so a process that cannot map its frame turns the hit into a miss.
+std::optional<ReadResult> PageReader::evict_unmapped_frame(FrameIndex index) {
+  if (!shared_.maps_all_nodes() || !mapping_.try_access_lone_descriptor(index))
+    return find_mapping_error();
+  if (const std::optional<FrameReference> frame = holder_.claim_frame(index)) {
+    holder_.free_last_frame(*frame);
+    return std::nullopt;
+  }
+  const FrameState state = shared_.descriptors[index].status.load().state;
+  if (state == FrameState::kFree || state == FrameState::kResident) return std::nullopt;
+  awaits_commit_ = true;  // Another process holds the frame, so the caller polls.
+  return ReadResult{ErrorCode::kBusy};
 }
 
 void PageReader::record_resident_read(PageKey key, FrameDescriptor& descriptor, ReadMode mode) {
@@ -265,7 +279,7 @@ ReadResult PageReader::pin_page(PageKey key, const std::byte*& page, Lsn& deferr
     }
     const FrameIndex frame_index = observed.get_frame().index;
     if (!mapping_.try_access_frame(frame_index)) [[unlikely]] {
-      result = find_mapping_error();
+      result = evict_unmapped_frame(frame_index);
       continue;
     }
     if (is_frame_reserved(shared_, frame_index, frames_per_extent_)) [[unlikely]] {

@@ -103,6 +103,7 @@ class PageReader {
   [[nodiscard]] std::optional<ReadResult> pin_stored_page(PageKey key, std::uint32_t pin_index,
                                                           const std::byte*& page);
   [[nodiscard]] std::optional<ReadResult> find_mapping_error();
+  [[nodiscard]] [[gnu::cold]] std::optional<ReadResult> evict_unmapped_frame(FrameIndex index);
   // Points `page` at the pin's private buffer, and returns that for the caller to fill.
   [[nodiscard]] std::byte* select_private_copy(std::uint32_t pin_index, const std::byte*& page);
   [[nodiscard]] ReadResult consume_fetch(Fetch& fetch, ReadMode mode);

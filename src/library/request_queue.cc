@@ -191,7 +191,7 @@ void RequestQueue::submit_write(Session& session) {
          is_conditional ? std::min(page.version, kAnyVersion - 1) : kAnyVersion});
   }
   const SubmitStatus submit_status = session.submit_write(page_writes_);
-  if (submit_status == SubmitStatus::kNoFrames) {
+  if (submit_status == SubmitStatus::kNoFrames && !session.get_shared_state().maps_all_nodes()) {
     const Status status = session.get_participant().get_mapping().check_access();
     if (!status && session.is_server_alive()) {
       return fail_requests(unsubmitted_write_, status.error().code,

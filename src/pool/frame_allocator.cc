@@ -42,7 +42,7 @@ std::optional<FrameReference> FrameAllocator::allocate_frame(PageEntry current_e
   const FrameIndex replaced_index =
       current_entry.is_resident() ? current_entry.get_frame().index : 0;
   if (!holder_.try_access_descriptors(std::max(frame_count - 1, replaced_index)))
-    return std::nullopt;
+    return allocate_mapped_frame();
   std::uint8_t usage_count = 0;
   if (current_entry.is_resident()) {  // A new version of a cached page counts as a hit.
     const FrameDescriptor& replaced = shared_.descriptors[current_entry.get_frame().index];
@@ -58,10 +58,21 @@ std::optional<FrameReference> FrameAllocator::allocate_frame(PageEntry current_e
   if (!frame) return std::nullopt;
   if (!holder_.try_access_frame(frame->index)) [[unlikely]] {
     holder_.free_last_frame(*frame);
-    return std::nullopt;
+    return allocate_mapped_frame();
   }
   reset_hints(frame->index, usage_count);
   if (!is_protected) put_on_probation(frame->index, frame_count);
+  return frame;
+}
+
+// For a process that cannot map what a grow has added. It has mapped the first extent at its
+// attach.
+std::optional<FrameReference> FrameAllocator::allocate_mapped_frame() {
+  if (!shared_.maps_all_nodes() ||
+      !holder_.try_access_frame(shared_.get_config().get_frame_count(/*extent_count=*/1) - 1))
+    return std::nullopt;
+  const std::optional<FrameReference> frame = evict_from_first_extent();
+  if (frame) reset_hints(frame->index, /*usage_count=*/0);
   return frame;
 }
 

@@ -40,6 +40,7 @@ class FrameAllocator {
   [[nodiscard]] std::optional<FrameReference> evict_from_probation(FrameIndex frame_count);
   [[nodiscard]] std::optional<FrameReference> evict_protected(FrameIndex frame_count);
   [[nodiscard]] std::optional<FrameReference> evict_from_first_extent();
+  [[nodiscard]] [[gnu::cold]] std::optional<FrameReference> allocate_mapped_frame();
   void reset_hints(FrameIndex index, std::uint8_t usage_count);
   void put_on_probation(FrameIndex index, FrameIndex frame_count);
   [[nodiscard]] bool is_on_probation(FrameIndex index, FrameIndex frame_count) const;

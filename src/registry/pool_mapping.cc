@@ -128,6 +128,11 @@ bool PoolMapping::map_descriptors(FrameIndex last_index) {
                           /*may_fail=*/role_ == Role::kAttached);
 }
 
+bool PoolMapping::try_access_lone_descriptor(FrameIndex index) {
+  const std::lock_guard lock(mutex_);
+  return finish_extension(extend_descriptors(count_required_extents(index)), /*may_fail=*/true);
+}
+
 Status PoolMapping::check_access() {
   if (!shared_.maps_all_nodes())
     return make_address_error("page table", shared_.nodes.size_bytes());

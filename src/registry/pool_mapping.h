@@ -25,7 +25,8 @@ struct AttachedChunk {
 // sooner is mapped on demand, so no resize depends on a process having changed its mapping.
 //
 // The limits or credentials of an attached process can keep it from mapping a chunk. It still
-// arrives at barriers, and only its requests fail. Any other process aborts, and is replaced.
+// arrives at barriers, and its requests use the first extent. Any other process aborts, and is
+// replaced.
 class PoolMapping {
  public:
   // `range` is an AddressRange for the largest pool; in an attached process it may be shorter. An
@@ -76,6 +77,10 @@ class PoolMapping {
     return last_index < accessible_descriptor_count_.load(std::memory_order_acquire) ||
            map_descriptors(last_index);
   }
+
+  // Makes only the descriptor of a frame accessible, so that a frame in a missing chunk can be
+  // evicted.
+  [[nodiscard]] [[gnu::cold]] bool try_access_lone_descriptor(FrameIndex index);
 
   [[nodiscard]] std::byte* get_frame_data(FrameIndex index) {
     if (index >= accessible_frame_count_.load(std::memory_order_acquire)) [[unlikely]] {

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import mmap
 import os
+import re
 import resource
 from pathlib import Path
 
@@ -13,7 +14,8 @@ import pytest
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import MIB, PAGE_SIZE_BYTES, split_batches
 from harness.seccomp import refuse_system_calls
-from library.binding import Batch, Code, Handle, get_last_error, make_page
+from library import forked_call
+from library.binding import Batch, Code, Handle, Operation, get_last_error, make_page
 from library.sqlite_client import start_child
 
 PAGE_NUMBERS = range(9000)  # More than the initial pool holds.
@@ -53,7 +55,7 @@ def access_page(handle, client, number):
     if (read_result := handle.try_call("read_pages", *read.arguments)) == Code.OK:
         assert read.has_sequence(1)
     else:
-        assert "cannot map" in get_last_error()
+        assert re.search("cannot map|Permission denied|Cannot allocate memory", get_last_error())
     pin_result = handle.try_call("pin_page", handle.volume_id, number, ctypes.byref(pin))
     if pin_result == Code.OK:
         assert ctypes.string_at(pin, PAGE_SIZE_BYTES) == make_page(number, 1)
@@ -96,21 +98,94 @@ def test_calls_succeed_or_fail_without_effect(start_server, restrict_process, ex
     assert server.get_status()["read_error_count"] == 0
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a write needs the whole pool mapped"
-)
-def test_grow_fails_no_write_of_a_process_that_cannot_map_it(start_server):
-    server = start_server(pool_size="64MiB", workers=1)
+def run_after_a_grow(server, restrict_process, use_handle):
+    """The grow's memory has most of PAGE_NUMBERS, and `handle` has not mapped it."""
 
-    def write_after_a_grow():
+    def run_application():
+        client = server.connect()
         with Handle(server.socket_path) as handle:
-            server.resize_pool("1088MiB")
-            refuse_mapping_calls()
-            is_refused = handle.try_write(0, 1) == Code.RESOURCE_EXHAUSTED
-            os._exit(errno.ENOMEM if is_refused else 0)
+            client.execute_command("POOL.RESIZE", "1088MiB")
+            for numbers in split_batches(PAGE_NUMBERS):
+                client.mset({f"main:{number}": make_page(number, 1) for number in numbers})
+            restrict_process()
+            use_handle(handle, client)
 
-    child = start_child(write_after_a_grow)
+    child = start_child(run_application)
     child.join()
-    assert child.exitcode in (0, errno.ENOMEM)
-    with mark_bug_assertion():
-        assert child.exitcode == 0
+    assert child.exitcode == 0
+    assert server.get_status()["read_error_count"] == 0
+
+
+def refuse_attaching_chunks():
+    refuse_system_calls(shmat=errno.ENOMEM)
+
+
+def test_grow_fails_no_write_of_a_process_that_cannot_map_it(start_server):
+    def write_pages(handle, client):
+        handle.write_pages(PAGE_NUMBERS[-2048:], 2)
+        assert handle.read_page(PAGE_NUMBERS[-1]) == make_page(PAGE_NUMBERS[-1], 2)
+        assert client.get(f"main:{PAGE_NUMBERS[-1]}") == make_page(PAGE_NUMBERS[-1], 2)
+
+    server = start_server(pool_size="64MiB", wal_size="256MiB", workers=1)
+    run_after_a_grow(server, refuse_mapping_calls, write_pages)
+
+
+def test_grow_fails_no_call_of_a_process_that_cannot_attach_its_chunks(start_server):
+    def access_pages(handle, client):
+        for number in PAGE_NUMBERS[::100]:
+            assert access_page(handle, client, number) == {Code.OK}
+            assert ctypes.string_at(handle.pin_page(number + 1), PAGE_SIZE_BYTES) == make_page(
+                number + 1, 1
+            )
+        assert handle.read_pages(PAGE_NUMBERS[-90:]).has_sequence(1)
+
+    server = start_server(pool_size="64MiB", wal_size="256MiB", workers=1)
+    run_after_a_grow(server, refuse_attaching_chunks, access_pages)
+
+
+def test_deferred_read_waits_for_a_write_in_a_chunk_that_it_cannot_attach(start_server):
+    server = start_server(pool_size="64MiB", wal_size="256MiB", workers=1, stall_timeout="60s")
+    numbers = PAGE_NUMBERS[-64:]
+
+    def read_pages(pipe):
+        with Handle(server.socket_path) as handle:
+            handle.call_function("set_commit_mode", 1)
+            refuse_attaching_chunks()
+            pipe.send("attached")
+            pipe.recv()
+            batch = handle.submit_request(Operation.READ, numbers)
+            pipe.send("submitted")
+            pipe.send((handle.poll_completions(-1), batch.has_sequence(2)))
+
+    with forked_call.start_child(read_pages) as (_, pipe), Handle(server.socket_path) as writer:
+        assert pipe.recv() == "attached"
+        server.resize_pool("1088MiB")
+        writer.write_pages(PAGE_NUMBERS, 1)
+        writer.call_function("set_commit_mode", 1)
+        writer.write_pages(numbers, 2)
+        pipe.send("written")
+        assert pipe.recv() == "submitted"
+        writer.call_function("flush_writes")
+        assert pipe.recv() == ({0: Code.OK}, True)
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="an eviction needs mprotect")
+def test_grow_fails_no_read_of_a_process_that_cannot_change_any_mapping(start_server):
+    server = start_server(pool_size="64MiB", wal_size="256MiB", workers=1)
+
+    def read_pages(pipe):
+        with Handle(server.socket_path) as handle:
+            pipe.send("attached")
+            pipe.recv()
+            refuse_mapping_calls()
+            batches = [Batch(handle.volume_id, numbers) for numbers in split_batches(PAGE_NUMBERS)]
+            pipe.send({handle.try_call("read_pages", *batch.arguments) for batch in batches})
+
+    with forked_call.start_child(read_pages) as (_, pipe), Handle(server.socket_path) as writer:
+        assert pipe.recv() == "attached"
+        server.resize_pool("1088MiB")
+        writer.write_pages(PAGE_NUMBERS, 1)
+        pipe.send("written")
+        results = pipe.recv()
+        with mark_bug_assertion():
+            assert results == {Code.OK}
