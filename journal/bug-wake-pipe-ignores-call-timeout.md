@@ -9,7 +9,7 @@
 **Fix.** A later call takes the reply with the wake pipe, which is now its only descriptor, so that unread replies do not exhaust the supervisor's limit. During a restart, a submission or poll
 waits only for the restart timeout, at least 20 ms. A synchronous call keeps its 5 s, because programs rely on a restart failing no request. The pause at a barrier and the wait for a full backlog end with the call's limit.
 
-**Not fixed.** In a recovery after a crash, a `--socket-path` outside the data directory already listens, so a submission or poll waits 5 s there too. A client cannot tell that from a busy supervisor,
-with which a shorter limit would fail every attach. `test_restart_timeout_applies_during_the_recovery_after_a_crash` shows it, as an expected failure.
+In a recovery after a crash, a `--socket-path` outside the data directory already listens, which looked like a busy supervisor. The socket's file now has the sticky bit until the recovery ends, and a
+handle with a restart timeout below 5 s does not connect meanwhile.
 
-**Test.** `test_submission_does_not_wait_for_a_paused_supervisor`, `test_restart_timeout_applies_during_a_restart_in_place` and `test_call_timeout_ends_the_pause_at_a_blocking_barrier`.
+**Test.** `test_submission_does_not_wait_for_a_paused_supervisor`, `test_restart_timeout_applies_during_a_restart_in_place`, `test_restart_timeout_applies_during_the_recovery_after_a_crash` and `test_call_timeout_ends_the_pause_at_a_blocking_barrier`.

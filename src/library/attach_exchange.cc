@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -54,6 +55,12 @@ Result<AttachGrant> receive_attach_reply(int socket, bool needs_wake_pipe, TimeP
                       message.size_bytes, message.descriptors.size());
   }
   return AttachGrant{reply, std::move(message.descriptors)};
+}
+
+bool is_server_starting(const std::string& socket_path) {
+  struct stat status {};
+  return ::stat(socket_path.c_str(), &status) == 0 && S_ISSOCK(status.st_mode) &&
+         (status.st_mode & S_ISVTX) != 0;
 }
 
 Result<AttachConnection> request_attach(const std::string& socket_path, Duration timeout,

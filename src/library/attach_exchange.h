@@ -34,6 +34,9 @@ struct AttachConnection {
 // The least time that a listening supervisor gets for a reply, unless it is restarting.
 inline constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 
+// Whether the socket already listens, but its server has not finished its recovery.
+[[nodiscard]] bool is_server_starting(const std::string& socket_path);
+
 // Fails with kUnavailable if the server is not running or stops meanwhile.
 Result<AttachConnection> request_attach(const std::string& socket_path, Duration timeout,
                                         const CallLimit& limit);

@@ -107,6 +107,9 @@ Result<Session*> Attachment::replace_session() try {
 
 Status Attachment::open_session(Duration timeout) {
   target_.server_implementation = nullptr;
+  if (target_.instance_id && timeout < kReplyTimeout && is_server_starting(target_.socket_path))
+    return make_attach_failure(target_.socket_path,
+                               {ErrorCode::kUnavailable, "the server has not finished its start"});
   // A synchronous call continues through `pagepool restart`, but an event loop must not block.
   const bool avoids_blocking = is_server_restarting_ && target_.call_limit.is_asynchronous;
   timeout = std::max(timeout, avoids_blocking ? kRestartReplyTimeout : kReplyTimeout);

@@ -80,13 +80,8 @@ std::vector<SocketAddress> list_addresses(const ServerOptions& options) {
   return addresses;
 }
 
-// Returns the file of a socket unless it already has the group and mode for `group_id`.
-Result<std::optional<File>> open_outdated_socket_file(const std::string& path,
-                                                      std::optional<std::uint32_t> group_id) {
-  PAGEPOOL_ASSIGN(const FileAttributes target, get_file_attributes(path));
-  const bool admits_group = (target.mode & S_IRWXG) != 0;
-  if (admits_group ? group_id == target.group_id : !group_id) return std::nullopt;
-  // Whoever owns the directory could have replaced the socket by a link.
+// Whoever owns the directory could have replaced the socket by a link.
+Result<File> open_socket_file(const std::string& path) {
   File file(FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)), path);
   PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(file));
   if (S_ISSOCK(attributes.mode) && attributes.link_count == 1) return file;
@@ -95,11 +90,33 @@ Result<std::optional<File>> open_outdated_socket_file(const std::string& path,
                     path);
 }
 
+std::string get_opened_path(const File& file) {
+  return fmt::format("/proc/self/fd/{}", file.get_descriptor());
+}
+
+// The sticky bit tells attached processes that nobody answers the socket yet.
+Status set_starting_flag(const File& socket_file, bool is_starting) {
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(socket_file));
+  const mode_t mode = (attributes.mode & ACCESSPERMS) | (is_starting ? S_ISVTX : 0);
+  if (::chmod(get_opened_path(socket_file).c_str(), mode) == 0) return {};
+  return make_system_error(errno, "cannot set the mode of socket {}", socket_file.get_path());
+}
+
+// Returns the file of a socket unless it already has the group and mode for `group_id`.
+Result<std::optional<File>> open_outdated_socket_file(const std::string& path,
+                                                      std::optional<std::uint32_t> group_id) {
+  PAGEPOOL_ASSIGN(const FileAttributes target, get_file_attributes(path));
+  const bool admits_group = (target.mode & S_IRWXG) != 0;
+  if (admits_group ? group_id == target.group_id : !group_id) return std::nullopt;
+  PAGEPOOL_ASSIGN(File file, open_socket_file(path));
+  return file;
+}
+
 // Without `group_id`, revokes the access that the previous start granted to an inherited socket.
 Status set_socket_group(const std::string& path, std::optional<std::uint32_t> group_id) {
   PAGEPOOL_ASSIGN(const std::optional<File> file, open_outdated_socket_file(path, group_id));
   if (!file) return {};
-  const std::string opened_path = fmt::format("/proc/self/fd/{}", file->get_descriptor());
+  const std::string opened_path = get_opened_path(*file);
   if (group_id && ::chown(opened_path.c_str(), -1, *group_id) != 0) {
     return make_system_error(
         errno,
@@ -213,10 +230,17 @@ Status Listeners::open_outside_data_directory(const ServerOptions& options) {
   }
   PAGEPOOL_ASSIGN(retirement_sockets, create_socket_pair(SOCK_STREAM));
   if (options.socket_path.empty() || is_socket_in_data_directory(options)) return {};
-  return open_unix_socket(options.instance.paths, options.socket_path, options.socket_group_id);
+  PAGEPOOL_TRY(
+      open_unix_socket(options.instance.paths, options.socket_path, options.socket_group_id));
+  if (options.instance.is_restart) return {};
+  if (auto file = open_socket_file(options.socket_path); file && set_starting_flag(*file, true))
+    starting_socket_file_ = std::move(*file);
+  return {};
 }
 
 Status Listeners::open_inside_data_directory(const ServerOptions& options) {
+  if (starting_socket_file_) PAGEPOOL_TRY(set_starting_flag(*starting_socket_file_, false));
+  starting_socket_file_.reset();
   const std::string default_path = options.instance.paths.get_socket_path();
   if (!options.socket_path.empty() && unix_sockets.empty()) {
     PAGEPOOL_TRY(

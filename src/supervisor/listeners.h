@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "platform/file.h"
 #include "platform/pinned_path.h"
 #include "server/socket_pair.h"
 #include "supervisor/restart/handover.h"
@@ -45,6 +47,7 @@ class Listeners {
 
   // By SavedListener::address, which several can share if its port is 0.
   std::multimap<std::string, FileDescriptor> inherited_sockets_;
+  std::optional<File> starting_socket_file_;  // Listens during the recovery.
 };
 
 // Fails unless a server that inherits `running_listeners` could listen as `options` says.

@@ -256,26 +256,21 @@ def test_call_timeout_ends_the_opening_of_a_file(file_system, server_with_stored
                 assert result_pipe.poll(1)
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a listening server gets 5 s for its reply"
-)
 def test_restart_timeout_applies_during_the_recovery_after_a_crash(start_server, tmp_path_factory):
     server = start_server(failpoints=True, socket_path=tmp_path_factory.mktemp("run") / "socket")
-    with Handle(server.socket_path) as handle, ThreadPoolExecutor(1) as executor:
+    with Handle(server.socket_path) as handle:
         handle.call_function("set_restart_timeout", 0)
+        handle.call_function("set_call_timeout", 4000)  # It would end a wait for the reply.
         server.kill()
         rule = server.failpoints.arm("recovery.before_epoch_commit", Action.STOP)
         server.launch()
-        rule.wait_until_fired()
+        supervisor = psutil.Process(rule.wait_until_fired())
+        wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED, "the stop")
         batch = Batch(handle.volume_id, [1])
-        call = executor.submit(
-            handle.try_call, "submit_request", Operation.READ, *batch.arguments, 0
-        )
-        try:
-            with mark_bug_assertion(TimeoutError):
-                assert call.result(timeout=1) == Code.UNAVAILABLE
-        finally:
-            server.kill()
+        result = handle.try_call("submit_request", Operation.READ, *batch.arguments, 0)
+        supervisor.resume()
+        assert result == Code.UNAVAILABLE
+        wait_until(lambda: handle.try_write(1, 1) == Code.OK, "the end of the recovery")
 
 
 def test_handle_notices_the_end_of_a_supervisor_whose_memory_was_reaped(server):
