@@ -17,8 +17,8 @@ struct StoredTermHistory {
 };
 
 // Returns the lock epoch of a history that release 0.4.0 has stored. Its primary_id is the start
-// epoch above a checksum of the instance id. Copies of a directory share that id, so two terms
-// count as one member's only if their start epochs increase.
+// epoch above a checksum of the instance id. Copies of a directory share that id, so any
+// earlier term can be another member's.
 std::uint64_t derive_lock_epoch(const TermHistory& history) {
   const auto get_own_start_epoch = [&](const TermStart& start) -> std::uint64_t {
     const std::uint64_t start_epoch = start.primary_id >> 32;
@@ -29,12 +29,8 @@ std::uint64_t derive_lock_epoch(const TermHistory& history) {
   const auto& terms = history.terms.terms;
   if (history.is_copying != 0 || get_own_start_epoch(terms.back()) == 0)
     return get_start_lock_epoch(history.start_epoch) + 1;
+  // Clients of the last term's start are current, unless that start may have had an earlier term.
   auto start = terms.rbegin();
-  while (start + 1 != terms.rend() && get_own_start_epoch(start[1]) != 0 &&
-         get_own_start_epoch(start[1]) < get_own_start_epoch(*start)) {
-    ++start;
-  }
-  // Clients of the start in which these terms began are current, unless it had an earlier own term.
   std::uint64_t lock_epoch =
       get_start_lock_epoch(get_own_start_epoch(*start)) + (terms.front().term != 0 ? 1 : 0);
   while (++start != terms.rend())

@@ -149,16 +149,23 @@ def test_ended_lock_epoch_does_not_return_without_the_group(start_group, is_file
 
 @pytest.mark.parametrize(
     ("primaries", "is_current"),
-    [("own", True), ("other own", True), ("own other own", False), ("own copy own", False)],
+    [
+        ("own", True),
+        ("other own", True),
+        ("own other own", False),
+        ("own copy own", False),
+        ("own later_copy restarted", False),
+    ],
 )
 def test_upgrade_ends_only_connections_from_before_a_failover(
     start_server, etcd, primaries, is_current
 ):
-    """`primaries` names the terms that release 0.4.0 has stored since the server's last start."""
+    """`primaries` names the terms that release 0.4.0 has stored since the connection's start."""
 
     def store_released_terms(block):
         own_id = compute_crc32c(bytes(block[INSTANCE_ID_OFFSET:][:16]))
         ids = {"own": start_epoch << 32 | own_id, "copy": 1 << 32 | own_id, "other": 1 << 32}
+        ids |= {"later_copy": ids["own"] + (1 << 32), "restarted": ids["own"] + (2 << 32)}
         split_last_term(block, [ids[name] for name in primaries.split()])
         struct.pack_into("<Q", block, TERMS_OFFSET + TERM_COUNT * TERM_FORMAT.size, 0)
 
@@ -168,6 +175,8 @@ def test_upgrade_ends_only_connections_from_before_a_failover(
     with connect_across_releases(server) as execute_statement:
         for statement in "BEGIN", UPDATE:
             assert execute_statement(statement, has_lock_epochs=False) == []
+        for _ in range(2 if "restarted" in primaries else 0):
+            server.restart()
         server.stop()
         rewrite_terms(server, store_released_terms)
         server.start()
