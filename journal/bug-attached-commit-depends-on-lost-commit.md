@@ -11,16 +11,20 @@ the transaction still committed.
 every commit checks them all. A deferred commit in the same instance reads them through its own handle, so it does not wait and the
 library orders it. Any other commit waits until they are durable.
 
-**Not fixed.** The `COMMIT` of a transaction that has only read pagepool databases succeeds, also if it has written an ordinary file. SQLite's only call to the VFS
-is then the release of the read lock.
+SQLite commits an ordinary file without a call to this VFS. So a connection that has a writable one reads only durable commits: it waits in each read, and at the read lock for
+its own cached commits. With `locking_mode=EXCLUSIVE` it defers none. That costs such a connection most of the parameter's speed. A transaction that began before the `ATTACH` is not covered.
+
+**Not fixed.** The `COMMIT` of a transaction that has written no file succeeds. In `vdbeCommit`, every step that can fail needs a write transaction; SQLite's only call to the VFS
+is the release of the read lock. Afterwards `sqlite3VdbeHalt` tests only the connection's out-of-memory flag. So no VFS can make it return `SQLITE_IOERR`.
 
 | Attempt | Result |
 |---|---|
 | Return an error from that call | Built. The VFS saw the loss, but SQLite discards the result |
 | Call `sqlite3_interrupt` there | Built. `COMMIT` ends without another check for it |
+| Compile a query of a failing virtual table there | Built. Only `SQLITE_NOMEM` reaches the application, which would not roll back and repeat as the manual asks |
 | A commit hook, or a virtual table's `xSync` | SQLite calls the first only after a write, and it would replace the application's. The second needs a write to that table |
 | Wait until the snapshot is durable | That is `commit=durable`, the default. The manual promises that deferred readers do not wait |
 
 A check could not protect the reader anyway: the same commits can be lost directly after its `COMMIT`.
 
-**Tests.** `test_commit_fails_if_it_has_read_a_lost_commit_of_another_database`, and the expected failure `test_read_only_commit_fails_if_it_has_read_a_lost_commit`.
+**Tests.** `test_commit_fails_if_it_has_read_a_lost_commit_of_another_database`, `test_ordinary_file_gets_no_row_of_a_commit_that_is_then_lost`, and the expected failure `test_read_only_commit_fails_if_it_has_read_a_lost_commit`.

@@ -6,9 +6,10 @@
 database has the transaction.
 
 **Cause.** Such a connection keeps its WAL index in SQLite's private memory, and has recorded the first commit there before the second fails. The VFS cannot reach that
-index, so it stores the commit that SQLite believes in.
+index, so it stored the commit that SQLite believed in.
 
-**Not fixed.** Discarding the frames and failing the connection was rejected without being built: SQLite makes no VFS call for cached pages in that mode, so the connection
-would return rows that were never stored.
+**Fix.** The frames are discarded, and that database fails until the connection is closed. SQLite makes no VFS call for cached pages in this mode, so the VFS also empties the cache: it calls
+`sqlite3_db_release_memory`, and compiles `PRAGMA cache_size = 0`, which frees the first page and those of open cursors at their release. Before SQLite 3.39, after a rollback of a schema change, or if an authorizer
+denies the pragma, the failed connection can still read those few pages.
 
-**Test.** `test_failed_commit_changes_no_database_with_a_private_index`, as an expected failure.
+**Test.** `test_failed_commit_changes_no_database_with_a_private_index`.

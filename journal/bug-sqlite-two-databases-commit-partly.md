@@ -21,14 +21,23 @@ instance, each now keeps its last pages in phase one, and the first phase two st
 | SQLite publishes a WAL commit in phase one | In the barrier between the two copies of the index header, the VFS restores the shared header and maps a private one. It publishes that after the write |
 | A kill between the write and the publication | The index is marked before, and the next holder of its write lock has it rebuilt. The extension of 0.4.0 ignores the mark |
 | SQLite releases the WAL's write lock before phase two | The VFS keeps it until then |
+| An exclusive connection keeps its journal file after a change to `MEMORY` | Only a journal that has received the super-journal's path stays out of the joint write |
 | Two other databases have a super-journal, so SQLite ignores failures in phase two | Its deletion makes the joint write, which empties it. An empty one counts as deleted |
 
 Invalidating the shared header during the write was rejected, because readers would wait, and fail beside a continuous writer. Refusing such commits would break working programs.
 
-**Cost.** Such a commit is never deferred. If its write fails, a connection with `locking_mode=EXCLUSIVE` must be reopened. If an error precedes the write, a database that entered
-WAL mode with that setting still commits alone, as does any in WAL mode if the error was not in a write of this VFS: SQLite cannot undo their phase one.
+**Fix over two instances.** No write reaches both, so the VFS runs a two-phase commit. Each database outside the first instance stores its last pages in a record, with the versions that
+they replace. The joint write also sets one decision volume per record, and the pages are applied after it. Whoever next excludes the writer finds a remaining record, waits for the
+other instance's writes, and applies or deletes it. The versions make that repeatable, and void the record if the extension of 0.4.0, which ignores it, has committed since.
 
-**Not fixed.** No write reaches two instances, and SQLite's WAL has no record that could refer a recovery to another file. With an ordinary file as the main database, a commit
-in WAL mode cannot see whether there is a super-journal, beside which a failed joint write would be acknowledged. It joins only if the connection's write locks exclude one.
+**Fix beside an ordinary main database.** SQLite ignores phase two's failures if it has a super-journal, so a joint write needs the certainty that no other VFS has one. If the write locks
+do not exclude it, the VFS looks for the file in the main database's directory. A pagepool journal with records also suffices, because it refuses such a commit.
 
-**Tests.** `test_commit_over_two_databases_is_atomic_without_syncs` and `tests/e2e/test_sqlite_joint_commit.py`, which has an expected failure for each of these two cases.
+**Cost.** Such a commit is never deferred. Over two instances it writes the pages twice, and takes four volume operations per record. Each transaction with a rollback journal, and each WAL
+write lock, looks up one more volume name. If a commit fails, a connection with `locking_mode=EXCLUSIVE` must be reopened. A database in WAL mode still commits alone if the error was not in a read or write of this VFS, such as `SQLITE_NOMEM`.
+
+**Not fixed.** An ordinary super-journal really exists. Nothing can report a failure after phase one, so each database must be stored in its own phase one, or the last must store all. But
+SQLite makes no call for an unchanged database, and shows no changes of one in WAL mode, so none knows that it is the last. The super-journal cannot be the decision either, because
+SQLite deletes it after a rollback too.
+
+**Tests.** `test_commit_over_two_databases_is_atomic_without_syncs` and `tests/e2e/test_sqlite_joint_commit.py`, which has an expected failure for that case.

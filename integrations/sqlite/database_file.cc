@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "sqlite/page_cache_eviction.h"
 #include "sqlite/super_journal_file.h"
 #include "sqlite/sync_level.h"
 #include "sqlite/wal_checksum.h"
@@ -157,19 +158,22 @@ void DatabaseFile::sync_file() {
 
 void DatabaseFile::sync_transaction(bool has_super_journal) {
   const std::function<void()> action = std::exchange(after_commit_sync_, {});
+  const bool has_record = std::exchange(has_super_journal_record_, false) && has_super_journal;
   cancel_joint_commit();
   require_recovered_database();
   commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
-  if (wal_ == nullptr && has_uncommitted_changes() && needs_joint_commit(has_super_journal))
+  if (wal_ == nullptr && has_uncommitted_changes() && !has_record &&
+      needs_joint_commit(has_super_journal))
     return prepare_database_commit();
   if (has_super_journal && journal_ != nullptr) journal_->flush_changes();
   sync_file();
   if (has_super_journal && action) action();
 }
 
-void DatabaseFile::join_transaction() {
-  joint_commit_.join_transaction(commits_.get_connection(),
-                                 lock_descriptor_.get_directory_status());
+void DatabaseFile::join_transaction() { joint_commit_.join_transaction(commits_.get_connection()); }
+
+PreparedWrite DatabaseFile::make_prepared_write(PreparedWrite::Target target) {
+  return {get_handle().make_independent_copy(), get_contents().get_bound_volume_id(), target};
 }
 
 // With a shared cache and locking_mode=EXCLUSIVE, another connection may have taken the lock.
@@ -180,10 +184,6 @@ bool DatabaseFile::needs_joint_commit(bool may_have_super_journal) {
     return false;
   SuperJournalFile* const super_journal = find_written_super_journal();
   if (super_journal == nullptr) return true;
-  if (journal_ != nullptr ||
-      !get_handle().is_same_instance(super_journal->get_handle().get_socket_path())) {
-    return false;
-  }
   super_journal->set_prepared_database(*this);
   return true;
 }
@@ -199,7 +199,14 @@ void DatabaseFile::prepare_database_commit() {
   journal.set_database(get_contents());
   journal.set_size(0);
   std::ranges::move(journal.copy_changes(), std::back_inserter(batch));
-  joint_commit_.prepare_database_pages(std::move(batch));
+  joint_commit_.prepare_database_pages(std::move(batch),
+                                       make_prepared_write(PreparedWrite::Target::kDatabase));
+}
+
+// With the EXCLUSIVE lock, the next transaction begins without DeferredCommits::prepare_snapshot().
+bool DatabaseFile::may_defer_commit() const {
+  return commits_.may_defer_commit() && (lock_.get_level() != SQLITE_LOCK_EXCLUSIVE ||
+                                         !has_ordinary_database(commits_.get_connection()));
 }
 
 // Frames have no effect without the header of their commit frame.
@@ -209,33 +216,40 @@ bool DatabaseFile::prepare_wal_commit(std::uint64_t frame_offset, bool may_defer
   const bool is_too_large = wal_->count_changed_pages() > joint_commit_.get_max_page_count();
   if (!may_defer || is_too_large) commits_.require_durable_writes();
   if (is_too_large) wal_->flush_changes_outside({frame_offset, frame_offset + kFrameHeaderBytes});
-  joint_commit_.prepare_wal_pages(wal_->copy_changes(), wal_index_ ? &*wal_index_ : nullptr);
+  joint_commit_.prepare_wal_pages(wal_->copy_changes(),
+                                  make_prepared_write(PreparedWrite::Target::kWal),
+                                  wal_index_ ? &*wal_index_ : nullptr);
   may_defer_joint_commit_ = may_defer;
   must_withhold_header_ = wal_index_.has_value();
   return true;
 }
 
 // Each index tracks its own deferred writes, so a write to several databases is durable.
-void DatabaseFile::write_joint_pages(std::span<pagepool_page> pages) {
+void DatabaseFile::write_joint_pages(ThreadHandle& coordinator, std::span<pagepool_page> pages) {
   require_usable_connection();
   if (may_defer_joint_commit_ && !joint_commit_.has_other_parts())
     return commits_.write_pages(pages);
   commits_.require_durable_writes();
   commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
-  write_pages_durably(get_handle(), pages);
+  write_pages_durably(coordinator, pages);
 }
 
-void DatabaseFile::commit_with_super_journal(const std::string& volume_name) {
+PageWriter DatabaseFile::get_joint_writer() {
+  return [this](std::span<pagepool_page> pages) { write_joint_pages(get_handle(), pages); };
+}
+
+void DatabaseFile::commit_with_super_journal(ThreadHandle& coordinator,
+                                             const std::string& volume_name) {
   run_change([&] {
     require_unaborted_commit();
     may_defer_joint_commit_ = false;
-    VolumeFile super_journal(get_handle(), volume_name);
+    VolumeFile super_journal(coordinator, volume_name);
     super_journal.set_size(0);
-    super_journal.flush_changes([this](std::span<pagepool_page> header_pages) {
-      joint_commit_.store_all_parts([&](std::span<pagepool_page> prepared_pages) {
+    super_journal.flush_changes([&](std::span<pagepool_page> header_pages) {
+      joint_commit_.store_all_parts(coordinator, [&](std::span<pagepool_page> prepared_pages) {
         std::vector<pagepool_page> pages(prepared_pages.begin(), prepared_pages.end());
         pages.push_back(header_pages.front());
-        write_joint_pages(pages);
+        write_joint_pages(coordinator, pages);
       });
     });
     if (has_prepared_commit())
@@ -253,7 +267,7 @@ void DatabaseFile::complete_joint_commit() {
   if (joint_commit_.get_state() == JointCommit::State::kNone) return;
   run_change([this] {
     require_unaborted_commit();
-    joint_commit_.store_all_parts(std::bind_front(&DatabaseFile::write_joint_pages, this));
+    joint_commit_.store_all_parts(get_handle(), get_joint_writer());
     finish_joint_commit();
   });
 }
@@ -265,10 +279,13 @@ void DatabaseFile::cancel_joint_commit() {
     joint_commit_.reset_state();
   if (joint_commit_.get_state() == JointCommit::State::kNone) return;
   run_change([this] {
+    // Phase two of an earlier database has failed after the write, and SQLite rolls this one back.
+    if (wal_ == nullptr && joint_commit_.get_state() == JointCommit::State::kStored)
+      throw SqliteError(SQLITE_IOERR_WRITE, "a stored commit cannot be rolled back");
     if (has_prepared_commit() && wal_ != nullptr)
-      joint_commit_.store_own_part(std::bind_front(&DatabaseFile::write_joint_pages, this));
+      joint_commit_.store_own_part(get_handle(), get_joint_writer());
     // The end of this rollback looks like a phase two.
-    if (has_prepared_commit() && journal_ != nullptr) joint_commit_.abort_parts();
+    if (has_prepared_commit() && journal_ != nullptr) abort_joint_commit();
     finish_joint_commit();
   });
 }
@@ -276,11 +293,14 @@ void DatabaseFile::cancel_joint_commit() {
 void DatabaseFile::abort_joint_commit() noexcept {
   if (lock_.is_inherited()) return;
   may_defer_joint_commit_ = false;
-  joint_commit_.abort_parts();
-  log_exceptions([this] {
-    joint_commit_.store_all_parts(std::bind_front(&DatabaseFile::write_joint_pages, this));
-  });
+  if (joint_commit_.abort_parts())
+    log_exceptions([this] { evict_failed_commit(commits_.get_connection()); });
   if (wal_ != nullptr) log_exceptions([this] { finish_joint_commit(); });
+}
+
+// The read can be in this database's phase one, after that of others.
+void DatabaseFile::report_failed_read() noexcept {
+  if (joint_commit_.follows_prepared_part(commits_.get_connection())) abort_joint_commit();
 }
 
 void DatabaseFile::finish_joint_commit() {
@@ -373,10 +393,12 @@ void DatabaseFile::prepare_pragma(const char* name, char* value) {
 }
 
 // SQLite finds the journal and the WAL by name, so they may now be those of another database.
-void DatabaseFile::require_original_name() {
-  if (!get_contents().has_lost_name()) return;
-  throw SqliteError(SQLITE_IOERR_LOCK,
-                    "the database's volume was renamed or replaced; open a new connection");
+void DatabaseFile::require_original_name(bool requires_volume) {
+  if (requires_volume ? get_contents().has_original_name() : !get_contents().has_lost_name())
+    return;
+  throw SqliteError(
+      SQLITE_IOERR_LOCK,
+      "the database's volume was deleted, renamed or replaced; open a new connection");
 }
 
 bool DatabaseFile::has_file(const std::string& volume_name) {
@@ -420,11 +442,19 @@ void DatabaseFile::require_unchanged_database() {
       "a restart after a log failure may have changed the database; repeat the transaction");
 }
 
+// SHARED excludes only a writer of the database. A private WAL index begins with EXCLUSIVE.
+void DatabaseFile::recover_prepared_write(int level) {
+  if (level == SQLITE_LOCK_SHARED)
+    make_prepared_write(PreparedWrite::Target::kDatabase).recover_record();
+  if (level == SQLITE_LOCK_EXCLUSIVE && !wal_index_)
+    make_prepared_write(PreparedWrite::Target::kWal).recover_record();
+}
+
 bool DatabaseFile::raise_lock(int level) {
   require_usable_connection();
   require_recovered_database();
   // The last connection to a database that was renamed without its WAL still checkpoints it.
-  if (!has_wal_under_its_name()) require_original_name();
+  if (!has_wal_under_its_name()) require_original_name(/*requires_volume=*/true);
   const int old_level = lock_.get_level();
   if (level == SQLITE_LOCK_RESERVED || wal_ != nullptr) require_decided_writes();
   if (!lock_.raise_level(level, /*is_wal_mode=*/wal_ != nullptr)) return false;
@@ -441,6 +471,7 @@ bool DatabaseFile::raise_lock(int level) {
     // The previous writer may have been killed with a request in flight: for the database before a
     // SHARED lock, and for its journal before a higher one.
     fence_writes();
+    recover_prepared_write(level);
     // A writer that was killed during this SHARED lock has not changed the database. Its journal
     // would later undo a commit that opens no journal.
     if (level == SQLITE_LOCK_RESERVED) delete_file(journal_name_);
@@ -573,7 +604,8 @@ void DatabaseFile::validate_wal_index(bool only_reads) {
   // The previous writer may have been killed with a request in flight.
   fence_writes();
   if (!only_reads) require_decided_writes();
-  if (!is_valid_in_this_start(wal_index_->get_valid_start_epoch())) {
+  if (make_prepared_write(PreparedWrite::Target::kWal).recover_record() ||
+      !is_valid_in_this_start(wal_index_->get_valid_start_epoch())) {
     // All rebuilds of an empty WAL give the same header, which would revive outdated page caches.
     if (wal_index_->has_frames() || wal_->open_stored_file().get_size() > kWalHeaderBytes)
       wal_index_->invalidate_header();
@@ -618,7 +650,9 @@ bool DatabaseFile::confirm_wal_lock(int index, int flags) {
   // records the new frames as copied. After a refusal it copies nothing.
   if (has_wal_checkpoint_lock_ && index == kFirstWalReadLockIndex && !is_shared)
     return wal_index_->get_salt() == checkpoint_salt_;
-  return index < kFirstWalReadLockIndex || !is_shared || validate_wal_index_for_reading();
+  if (index < kFirstWalReadLockIndex || !is_shared) return true;
+  return validate_wal_index_for_reading() &&
+         (commits_.has_snapshot() || commits_.prepare_snapshot());
 }
 
 // A snapshot lasts as long as a read transaction or a checkpoint. With locking_mode=EXCLUSIVE,
@@ -647,7 +681,8 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
   const bool is_release = (flags & SQLITE_SHM_UNLOCK) != 0;
   if (!is_release) {
     require_usable_connection();
-    require_original_name();
+    // Unlike a checkpoint, a transaction may never access the database's volume.
+    require_original_name((flags & SQLITE_SHM_SHARED) != 0 || commits_.has_snapshot());
   }
   if (wal_index_.value().is_inherited()) return true;
   // SQLite releases the write lock before it announces phase two.

@@ -37,6 +37,7 @@ class DatabaseFile final : public OpenFile {
   void finish_playback() noexcept override {
     if (wal_ == nullptr && has_prepared_commit()) joint_commit_.detach_part();
   }
+  void report_failed_read() noexcept override;
   int control_file(int opcode, void* argument) override;
 
   // Call it after each read: the result is valid only if this returns.
@@ -60,18 +61,29 @@ class DatabaseFile final : public OpenFile {
   void run_after_commit_sync(std::function<void()> action) {
     after_commit_sync_ = std::move(action);
   }
+  // For the current commit. With locking_mode=EXCLUSIVE, the mode MEMORY can have a journal file,
+  // but writes no such record.
+  void set_has_super_journal_record() { has_super_journal_record_ = true; }
   void set_wal(VolumeFile* wal);
   [[nodiscard]] bool is_in_wal_mode() const { return wal_ != nullptr; }
+  [[nodiscard]] bool has_journal_records() {
+    return journal_ != nullptr && journal_->get_size() != 0;
+  }
   [[nodiscard]] DeferredCommits& get_deferred_commits() { return commits_; }
 
+  [[nodiscard]] bool may_defer_commit() const;
   // Returns false unless the commit, whose last frame is at `frame_offset`, is a JointCommit.
   [[nodiscard]] bool prepare_wal_commit(std::uint64_t frame_offset, bool may_defer);
   [[nodiscard]] bool has_prepared_commit() const {
     return joint_commit_.get_state() == JointCommit::State::kPrepared;
   }
+  [[nodiscard]] bool has_failed_private_commit() const {
+    return wal_ != nullptr && !wal_index_ && has_undecided_commit();
+  }
   void sync_prepared_commit() { may_defer_joint_commit_ = false; }
-  // Stores all prepared parts, in a write that empties the super-journal `volume_name`.
-  void commit_with_super_journal(const std::string& volume_name);
+  // Stores all prepared parts, in a write that empties the super-journal `volume_name` of
+  // `coordinator`.
+  void commit_with_super_journal(ThreadHandle& coordinator, const std::string& volume_name);
   // For the calls of phase two.
   void complete_joint_commit();
   // For the calls which show that phase two will not come.
@@ -98,12 +110,15 @@ class DatabaseFile final : public OpenFile {
   void join_transaction();
   [[nodiscard]] bool needs_joint_commit(bool may_have_super_journal);
   void prepare_database_commit();
-  void write_joint_pages(std::span<pagepool_page> pages);
+  [[nodiscard]] PreparedWrite make_prepared_write(PreparedWrite::Target target);
+  void write_joint_pages(ThreadHandle& coordinator, std::span<pagepool_page> pages);
+  [[nodiscard]] PageWriter get_joint_writer();
+  void recover_prepared_write(int level);
   void require_unaborted_commit() const;
   void finish_joint_commit();
   void finish_wal_commit(bool is_stored);
   void refresh_unless_locked();
-  void require_original_name();
+  void require_original_name(bool requires_volume);
   [[nodiscard]] bool has_wal_under_its_name() const {
     return wal_ != nullptr && !wal_->has_lost_name();
   }
@@ -134,6 +149,7 @@ class DatabaseFile final : public OpenFile {
   bool is_spill_abandoned_ = false;    // The transaction of `spill_journal_` has failed.
   bool may_have_hot_journal_ = false;  // Which SQLite has not opened.
   std::function<void()> after_commit_sync_;
+  bool has_super_journal_record_ = false;
   std::optional<std::uint64_t>
       undecided_start_epoch_;  // What was read is valid only in this start.
   bool needs_fence_ = false;

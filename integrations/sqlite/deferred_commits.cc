@@ -7,23 +7,11 @@
 
 #include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
+#include "sqlite/written_databases.h"
 #include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
-
-// Returns 0 if the page does not exist.
-std::uint64_t read_page_version(const ThreadHandle::Call& handle, std::uint32_t volume_id,
-                                std::uint64_t page_number) {
-  const void* page = nullptr;
-  std::uint64_t version = 0;
-  const int result =
-      pagepool_pin_page_with_version(handle->get(), volume_id, page_number, &page, &version);
-  if (result == PAGEPOOL_OUT_OF_RANGE) return 0;
-  throw_on_error(result);
-  pagepool_unpin_page(handle->get(), page);
-  return version;
-}
 
 // Returns nothing unless `page` starts with the header of SQLite's "Database File Format".
 std::optional<std::uint32_t> find_schema_cookie(std::span<const std::byte> page) {
@@ -90,6 +78,15 @@ void DeferredCommits::add_connection(sqlite3* const* current_connection) {
   connections_.insert(connection);
 }
 
+// Waiting for newer commits would let a continuous writer make SQLite repeat its lock call forever.
+bool DeferredCommits::prepare_snapshot() {
+  reads_durably_ =
+      is_enabled_ && load_snapshot().write_number != 0 && has_ordinary_database(get_connection());
+  if (!reads_durably_ || is_intact(cached_snapshot_, durable_handle_)) return true;
+  cached_snapshot_ = {};
+  return false;
+}
+
 // In a shared cache, SQLITE_FCNTL_PDB can name the connection of another thread.
 void DeferredCommits::take_snapshot() {
   add_connection(current_connection_);
@@ -104,6 +101,7 @@ void DeferredCommits::extend_snapshot() {
 void DeferredCommits::set_snapshot(const std::optional<Snapshot>& snapshot) {
   snapshot_ = snapshot;
   if (!is_enabled_) return;
+  if (snapshot) cached_snapshot_ = *snapshot;
   const std::lock_guard guard(published_snapshot_->mutex);
   published_snapshot_->snapshot = snapshot.value_or(Snapshot{});
   published_snapshot_->table = published_snapshot_->snapshot.write_number != 0 ? table_ : nullptr;
@@ -113,6 +111,7 @@ void DeferredCommits::set_table(DeferredCommitTable* table) {
   private_table_.durable_count.store(private_table_.write_count.load());
   table_ = table != nullptr ? table : &private_table_;
   release_snapshot();
+  cached_snapshot_ = {};
   intact_start_epoch_.reset();
 }
 

@@ -51,6 +51,10 @@ class DeferredCommits {
   // Null selects a private table, for a connection that shares no index.
   void set_table(DeferredCommitTable* table);
 
+  // SQLite commits an ordinary file without calling this VFS, so a connection that has one reads
+  // only durable commits. Call this before its snapshot: it waits for those in its page cache.
+  // Returns false, once, if they are lost.
+  [[nodiscard]] bool prepare_snapshot();
   // A snapshot covers the writes until now. Take it after SQLite has read the index header.
   void take_snapshot();
   // Adds the writes until now, unless the index was reset since the snapshot was taken.
@@ -63,7 +67,7 @@ class DeferredCommits {
 
   // Only a snapshot of a connection with commit=deferred may contain writes that are not durable.
   [[nodiscard]] ThreadHandle& get_read_handle() {
-    return is_enabled_ && snapshot_ ? deferred_handle_ : durable_handle_;
+    return is_enabled_ && snapshot_ && !reads_durably_ ? deferred_handle_ : durable_handle_;
   }
   [[nodiscard]] ThreadHandle& get_commit_handle() {
     return is_enabled_ ? deferred_handle_ : durable_handle_;
@@ -136,6 +140,8 @@ class DeferredCommits {
   DeferredCommitTable private_table_{};
   DeferredCommitTable* table_ = &private_table_;
   std::optional<Snapshot> snapshot_;
+  Snapshot cached_snapshot_;  // The last one, whose pages SQLite may still have.
+  bool reads_durably_ = false;
   std::optional<std::uint32_t> schema_cookie_;
   bool has_changed_schema_ = false;  // Since finish_commit().
   bool has_commit_frame_ = false;

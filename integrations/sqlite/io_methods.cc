@@ -26,11 +26,13 @@ int close_file(sqlite3_file* slot) {
 }
 
 int read_file(sqlite3_file* slot, void* buffer, int size_bytes, sqlite3_int64 offset_bytes) {
-  return convert_exceptions(SQLITE_IOERR_READ, [&] {
+  const int result = convert_exceptions(SQLITE_IOERR_READ, [&] {
     const std::span destination(static_cast<std::byte*>(buffer), size_bytes);
     const std::size_t read_bytes = get_usable_file(slot).read_bytes(offset_bytes, destination);
     return read_bytes == destination.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
   });
+  if (result != SQLITE_OK && result != SQLITE_IOERR_SHORT_READ) get_file(slot).report_failed_read();
+  return result;
 }
 
 int write_file(sqlite3_file* slot, const void* buffer, int size_bytes, sqlite3_int64 offset_bytes) {

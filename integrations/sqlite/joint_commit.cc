@@ -2,34 +2,35 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <map>
-#include <tuple>
+#include <mutex>
+#include <utility>
 #include <vector>
 
 namespace pagepool::sqlite {
 
-// The databases of one instance that one connection may write.
+// The databases that one connection may write.
 struct JointCommit::Transaction {
-  using Key = std::tuple<sqlite3*, dev_t, ino_t>;
-
   // The caller holds table_mutex. The table is never destroyed: connections may close in atexit.
-  static std::map<Key, Transaction>& get_table() {
-    static auto* const kTable = new std::map<Key, Transaction>;
+  static std::map<sqlite3*, Transaction>& get_table() {
+    static auto* const kTable = new std::map<sqlite3*, Transaction>;
     return *kTable;
   }
 
-  Key key;
+  sqlite3* connection = nullptr;
   std::atomic<int> database_count = 0;
   std::vector<JointCommit*> parts;  // Those that are prepared or stored.
+  bool has_failed_private_index = false;
 };
 
-void JointCommit::join_transaction(sqlite3* connection, const struct stat& volume_directory) {
-  const Transaction::Key key(connection, volume_directory.st_dev, volume_directory.st_ino);
-  if (connection == nullptr || (transaction_ != nullptr && transaction_->key == key)) return;
+void JointCommit::join_transaction(sqlite3* connection) {
+  if (connection == nullptr || (transaction_ != nullptr && transaction_->connection == connection))
+    return;
   leave_transaction();
   const std::lock_guard guard(table_mutex);
-  transaction_ = &Transaction::get_table()[key];
-  transaction_->key = key;
+  transaction_ = &Transaction::get_table()[connection];
+  transaction_->connection = connection;
   ++transaction_->database_count;
 }
 
@@ -37,8 +38,8 @@ void JointCommit::leave_transaction() noexcept {
   if (transaction_ == nullptr) return;
   reset_state();
   const std::lock_guard guard(table_mutex);
-  if (--transaction_->database_count == 0)
-    Transaction::get_table().erase(Transaction::Key(transaction_->key));
+  sqlite3* const connection = transaction_->connection;
+  if (--transaction_->database_count == 0) Transaction::get_table().erase(connection);
   transaction_ = nullptr;
 }
 
@@ -56,16 +57,16 @@ std::size_t JointCommit::get_max_page_count() const {
   return std::max(page_count, kMinPageCount);
 }
 
-void JointCommit::prepare_database_pages(PageBatch batch) {
+void JointCommit::prepare_database_pages(PageBatch batch, PreparedWrite write) {
   reset_state();
   transaction_->parts.push_back(this);
   batch_ = std::move(batch);
+  write_ = std::move(write);
   state_ = State::kPrepared;
 }
 
-void JointCommit::prepare_wal_pages(PageBatch batch, WalIndex* index) {
-  prepare_database_pages(std::move(batch));
-  is_wal_ = true;
+void JointCommit::prepare_wal_pages(PageBatch batch, PreparedWrite write, WalIndex* index) {
+  prepare_database_pages(std::move(batch), std::move(write));
   wal_index_ = index;
 }
 
@@ -74,62 +75,91 @@ bool JointCommit::has_other_parts() const {
                              [this](const auto* part) { return part != this; });
 }
 
+bool JointCommit::follows_prepared_part(sqlite3* connection) const {
+  return transaction_ != nullptr && transaction_->connection == connection &&
+         state_ == State::kNone && has_other_parts();
+}
+
 void JointCommit::reset_state() noexcept {
   const State state = state_.exchange(State::kNone);
   if (state == State::kPrepared || state == State::kStored) std::erase(transaction_->parts, this);
   batch_.clear();
   is_detached_ = false;
-  is_wal_ = false;
+  write_.reset();
   wal_index_ = nullptr;
 }
 
 // SQLite's rollback evicts the pages of the frames that the index header lacks.
 void JointCommit::fail_part(State state) noexcept {
   if (wal_index_ != nullptr) wal_index_->unmask_header();
+  transaction_->has_failed_private_index |= is_wal() && wal_index_ == nullptr;
   std::erase(transaction_->parts, this);
   state_ = state;
 }
 
-void JointCommit::store_all_parts(const PageWriter& write_pages) {
+void JointCommit::store_all_parts(ThreadHandle& coordinator, const PageWriter& write_pages) {
   if (transaction_ == nullptr) return;
   std::vector<JointCommit*> parts = transaction_->parts;
   std::erase_if(parts, [this](const JointCommit* part) {
     return part->state_ != State::kPrepared || !includes_part(*part);
   });
-  store_parts(parts, write_pages);
+  store_parts(parts, coordinator, write_pages);
 }
 
-void JointCommit::store_own_part(const PageWriter& write_pages) {
-  store_parts(std::array{this}, write_pages);
+void JointCommit::store_own_part(ThreadHandle& coordinator, const PageWriter& write_pages) {
+  store_parts(std::array{this}, coordinator, write_pages);
 }
 
-void JointCommit::store_parts(std::span<JointCommit* const> parts, const PageWriter& write_pages) {
+// Returns the pages that decide the records.
+PageBatch JointCommit::store_records(std::span<JointCommit* const> parts,
+                                     const ThreadHandle& coordinator) try {
+  PageBatch decisions;
+  for (JointCommit* part : parts)
+    decisions.push_back(part->write_->store_record(coordinator, part->batch_));
+  return decisions;
+} catch (const std::exception&) {
+  for (JointCommit* part : parts) part->write_->delete_volumes();
+  throw;
+}
+
+void JointCommit::store_parts(std::span<JointCommit* const> parts, ThreadHandle& coordinator,
+                              const PageWriter& write_pages) {
+  std::vector<JointCommit*> remote_parts;
   try {
     std::vector<pagepool_page> pages;
     for (JointCommit* part : parts) {
-      for (PageImage& image : part->batch_)
-        pages.push_back({image.volume_id, image.page_number, image.bytes.data()});
+      if (part->batch_.empty()) continue;
+      if (coordinator.is_same_instance(part->write_->get_socket_path())) {
+        std::ranges::copy(list_pages(part->batch_), std::back_inserter(pages));
+      } else {
+        remote_parts.push_back(part);
+      }
     }
+    PageBatch decisions = store_records(remote_parts, coordinator);
+    std::ranges::copy(list_pages(decisions), std::back_inserter(pages));
     if (!pages.empty()) write_pages(pages);
+    for (JointCommit* part : remote_parts) part->write_->apply_pages(part->batch_);
   } catch (const std::exception&) {
     for (JointCommit* part : parts) part->fail_part(State::kUndecided);
     throw;
   }
   for (JointCommit* part : parts) part->state_ = State::kStored;
+  for (JointCommit* part : remote_parts) part->write_->delete_volumes();
 }
 
 // SQLite must not apply its journal to a stored part, because earlier databases have committed.
-void JointCommit::abort_parts() noexcept {
-  for (std::size_t count = transaction_ != nullptr ? transaction_->parts.size() : 0; count > 0;
-       --count) {
+bool JointCommit::abort_parts() noexcept {
+  if (transaction_ == nullptr) return false;
+  for (std::size_t count = transaction_->parts.size(); count > 0; --count) {
     JointCommit& part = *transaction_->parts[count - 1];
     if (!includes_part(part)) continue;
-    if (!part.is_wal_) {
+    if (!part.is_wal()) {
       part.fail_part(part.state_ == State::kStored ? State::kUndecided : State::kAborted);
-    } else if (part.state_ == State::kPrepared && part.wal_index_ != nullptr) {
-      part.fail_part(State::kAborted);
+    } else if (part.state_ == State::kPrepared) {
+      part.fail_part(part.wal_index_ != nullptr ? State::kAborted : State::kUndecided);
     }
   }
+  return std::exchange(transaction_->has_failed_private_index, false);
 }
 
 }  // namespace pagepool::sqlite

@@ -60,6 +60,7 @@ void JournalFile::finish_super_journal_record(std::uint64_t magic_offset) {
   std::string path(be32toh(trailer.path_length), '\0');
   get_contents().read_bytes(trailer_offset - path.size(), std::as_writable_bytes(std::span(path)));
   prepare_stored_path(get_handle(), get_contents(), path);
+  database_.set_has_super_journal_record();
   if (!get_contents().names_other_instance()) return store_journal_magic(magic_offset);
   // A backup of this instance lacks the super-journal, so there a complete record means a commit.
   database_.run_after_commit_sync([this, magic_offset] { store_journal_magic(magic_offset); });

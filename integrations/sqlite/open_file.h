@@ -47,6 +47,7 @@ class OpenFile {
   virtual void sync_file() {}
   // For xDeviceCharacteristics, which is the last call of each rollback from a journal.
   virtual void finish_playback() noexcept {}
+  virtual void report_failed_read() noexcept {}
   virtual int control_file(int /*opcode*/, void* /*argument*/) { return SQLITE_NOTFOUND; }
 
   [[nodiscard]] ThreadHandle& get_handle() { return handle_; }

@@ -90,7 +90,7 @@ void delete_super_journal(const FilePath& location, std::string_view full_path) 
   if (location.volume_name == last_closed_file.volume_name.get_text()) {
     handle.set_lock_epoch(last_closed_file.lock_epoch);
     if (DatabaseFile* const database = std::exchange(last_closed_file.prepared_database, nullptr)) {
-      database->commit_with_super_journal(location.volume_name);
+      database->commit_with_super_journal(handle, location.volume_name);
       return log_exceptions([&] { VolumeFile(handle, location.volume_name).delete_volume(); });
     }
   }

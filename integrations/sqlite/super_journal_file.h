@@ -57,7 +57,7 @@ class SuperJournalFile final : public OpenFile {
 
   [[nodiscard]] FilePath locate_journal(const std::string& stored_path);
   [[nodiscard]] bool has_original_databases();
-  // Makes the deletion of this file store the JointCommit of `database`, which is in its instance.
+  // Makes the deletion of this file store the JointCommit of `database`.
   void set_prepared_database(DatabaseFile& database) { prepared_database_ = &database; }
 
  private:

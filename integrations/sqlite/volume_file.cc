@@ -38,6 +38,37 @@ void write_pages_durably(ThreadHandle& handle, std::span<pagepool_page> pages) {
       [&] { return pagepool_write_pages(handle->get(), pages.data(), pages.size()); });
 }
 
+bool write_pages_if_unchanged(ThreadHandle& handle, std::span<pagepool_page> pages) {
+  bool is_changed = false;
+  repeat_until_known([&] {
+    const int result = pagepool_write_pages_if_unchanged(handle->get(), pages.data(), pages.size());
+    is_changed = result == PAGEPOOL_CONFLICT || result == PAGEPOOL_NOT_FOUND ||
+                 result == PAGEPOOL_OUT_OF_RANGE;
+    return is_changed ? PAGEPOOL_OK : result;
+  });
+  return !is_changed;
+}
+
+std::uint64_t read_page_version(const ThreadHandle::Call& handle, std::uint32_t volume_id,
+                                std::uint64_t page_number) {
+  const void* page = nullptr;
+  std::uint64_t version = 0;
+  const int result =
+      pagepool_pin_page_with_version(handle->get(), volume_id, page_number, &page, &version);
+  if (result == PAGEPOOL_OUT_OF_RANGE) return 0;
+  throw_on_error(result);
+  pagepool_unpin_page(handle->get(), page);
+  return version;
+}
+
+std::vector<pagepool_page> list_pages(PageBatch& batch) {
+  std::vector<pagepool_page> pages;
+  pages.reserve(batch.size());
+  for (PageImage& image : batch)
+    pages.push_back({image.volume_id, image.page_number, image.bytes.data()});
+  return pages;
+}
+
 VolumeFile::VolumeFile(ThreadHandle handle, std::string volume_name,
                        std::function<void()> before_spill)
     : handle_(std::move(handle)),
@@ -83,9 +114,7 @@ VolumeFile::Metadata& VolumeFile::get_metadata() {
 }
 
 void VolumeFile::require_database_name() {
-  if (database_ == nullptr ||
-      handle_->find_volume(database_->volume_name_) == database_->bound_volume_id_)
-    return;
+  if (database_ == nullptr || database_->has_original_name()) return;
   throw SqliteError(SQLITE_IOERR, "volume '" + database_->volume_name_ +
                                       "' was deleted, renamed or replaced; open a new connection");
 }

@@ -27,6 +27,13 @@ using PageWriter = std::function<void(std::span<pagepool_page>)>;
 
 // One atomic write, which is repeated if a restart of the server interrupts it.
 void write_pages_durably(ThreadHandle& handle, std::span<pagepool_page> pages);
+// The same, but returns false if a page has another version or no longer exists.
+[[nodiscard]] bool write_pages_if_unchanged(ThreadHandle& handle, std::span<pagepool_page> pages);
+// Returns 0 if the page does not exist.
+[[nodiscard]] std::uint64_t read_page_version(const ThreadHandle::Call& handle,
+                                              std::uint32_t volume_id, std::uint64_t page_number);
+// The result points into `batch`.
+[[nodiscard]] std::vector<pagepool_page> list_pages(PageBatch& batch);
 
 // A file of bytes in a volume: page 0 holds its size, and its contents start at page 1. Changes
 // stay in private memory until flush_changes() stores all of them in one atomic, durable write.
@@ -99,6 +106,10 @@ class VolumeFile {
   // Creates the volume unless it exists, and returns its id. The name is not looked up again, so
   // the deletion of the volume becomes an error.
   std::uint32_t bind_volume();
+  [[nodiscard]] std::uint32_t get_bound_volume_id() const { return bound_volume_id_.value(); }
+  [[nodiscard]] bool has_original_name() {
+    return handle_->find_volume(volume_name_) == bound_volume_id_;
+  }
   // Whether the volume of bind_volume() has another name, or another volume has its name.
   [[nodiscard]] bool has_lost_name();
   // A missing volume is no error.

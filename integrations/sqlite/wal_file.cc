@@ -115,7 +115,7 @@ void WalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte>
 // the WAL, a connection could therefore keep an outdated page cache. So the first commit is
 // durable.
 void WalFile::store_commit() {
-  const bool may_defer = commits_.may_defer_commit() && !is_first_commit_;
+  const bool may_defer = database_.may_defer_commit() && !is_first_commit_;
   if (!may_defer) commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
   if (database_.prepare_wal_commit(commit_frame_offset_.value(), may_defer)) return;
   if (!may_defer) return sync_file();

@@ -22,6 +22,7 @@ class WalFile final : public OpenFile {
   void require_decided_writes() override { database_.require_decided_writes(); }
   std::size_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> destination) override;
   void write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) override;
+  void report_failed_read() noexcept override { database_.report_failed_read(); }
   std::uint64_t get_size() override;
   void set_size(std::uint64_t size_bytes) override;
   void sync_file() override;

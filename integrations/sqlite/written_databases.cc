@@ -1,30 +1,92 @@
 #include "sqlite/written_databases.h"
 
+#include <algorithm>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <system_error>
+
 #include "sqlite/database_file.h"
 #include "sqlite/file_path.h"
 
 namespace pagepool::sqlite {
+namespace {
+
+bool has_database_names() { return sqlite3_libversion_number() >= 3'039'000; }
+
+const char* find_database_name(sqlite3* connection, int index) {
+  if (has_database_names()) return sqlite3_db_name(connection, index);
+  return index == 0 ? "main" : nullptr;
+}
+
+bool has_unix_vfs(sqlite3* connection, const char* name) {
+  sqlite3_vfs* vfs = nullptr;
+  sqlite3_file_control(connection, name, SQLITE_FCNTL_VFS_POINTER, &vfs);
+  return vfs != nullptr && std::string_view(vfs->zName).starts_with("unix");
+}
+
+// The super-journal exists throughout phase one, beside the main database. Returns true in doubt.
+bool may_have_super_journal_file(sqlite3* connection, const std::filesystem::path& main_path) {
+  if (!has_unix_vfs(connection, "main") ||
+      sqlite3_uri_parameter(sqlite3_db_filename(connection, "main"), "8_3_names") != nullptr) {
+    return true;
+  }
+  const std::string prefix = main_path.filename().string() + "-mj";
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(main_path.parent_path(), error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (entry->path().filename().string().starts_with(prefix)) return true;
+  }
+  return static_cast<bool>(error);
+}
+
+}  // namespace
+
+std::vector<AttachedFile> list_attached_files(sqlite3* connection, int min_state) {
+  std::vector<AttachedFile> files;
+  for (int index = 0; const char* const name = find_database_name(connection, index); ++index) {
+    if (sqlite3_txn_state(connection, name) < min_state) continue;
+    const char* const path = sqlite3_db_filename(connection, name);
+    if (path == nullptr || *path == '\0') continue;
+    files.push_back({name, OwnedPath::find_database(sqlite3_filename_wal(path))});
+  }
+  return files;
+}
+
+bool has_ordinary_database(sqlite3* connection) {
+  if (connection == nullptr) return false;
+  for (int index = 0; const char* const name = find_database_name(connection, index); ++index) {
+    const char* const path = sqlite3_db_filename(connection, name);
+    if (path != nullptr && *path != '\0' && !is_full_path(path) &&
+        sqlite3_db_readonly(connection, name) == 0)
+      return true;
+  }
+  return false;
+}
 
 // SQLite opens a super-journal through the VFS of the main database, unless that has no path, and
 // only for two databases with journal files.
 bool permits_joint_commit(sqlite3* connection, bool may_have_super_journal) {
-  constexpr int kFirstVersionWithDatabaseNames = 3'039'000;
   const char* const main_path = sqlite3_db_filename(connection, "main");
   if (main_path == nullptr) return false;  // The connection is being closed.
-  const bool may_use_other_vfs =
-      may_have_super_journal && *main_path != '\0' && !is_full_path(main_path);
-  if (sqlite3_libversion_number() < kFirstVersionWithDatabaseNames) return !may_use_other_vfs;
-  int own_count = 0;
-  int max_journal_count = 0;
-  for (int index = 0; const char* const name = sqlite3_db_name(connection, index); ++index) {
-    if (sqlite3_txn_state(connection, name) != SQLITE_TXN_WRITE) continue;
-    const char* const path = sqlite3_db_filename(connection, name);
-    if (*path == '\0') continue;
-    const DatabaseFile* const database = OwnedPath::find_database(sqlite3_filename_wal(path));
-    if (database != nullptr) ++own_count;
-    if (database == nullptr || !database->is_in_wal_mode()) ++max_journal_count;
+  if (has_database_names()) {
+    const std::vector<AttachedFile> files = list_attached_files(connection, SQLITE_TXN_WRITE);
+    const auto is_own = [](const AttachedFile& file) { return file.database != nullptr; };
+    const auto may_have_journal = [](const AttachedFile& file) {
+      return file.database == nullptr || !file.database->is_in_wal_mode();
+    };
+    // Such a journal refuses the path of another VFS, and so fails the commit in phase one.
+    const auto has_own_journal = [](const AttachedFile& file) {
+      return file.database != nullptr && file.database->has_journal_records();
+    };
+    if (std::ranges::count_if(files, is_own) < 2) return false;
+    if (std::ranges::count_if(files, may_have_journal) < 2 ||
+        std::ranges::any_of(files, has_own_journal)) {
+      return true;
+    }
   }
-  return own_count > 1 && (!may_use_other_vfs || max_journal_count < 2);
+  return !may_have_super_journal || *main_path == '\0' || is_full_path(main_path) ||
+         !may_have_super_journal_file(connection, main_path);
 }
 
 }  // namespace pagepool::sqlite

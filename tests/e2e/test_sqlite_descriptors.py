@@ -2,13 +2,24 @@
 
 import gc
 import os
+import signal
 import sqlite3
 import subprocess
 import sys
+import threading
 
 import pytest
 
-from library.sqlite_client import create_rows, get_revisions, open_database, start_child
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from library.scenario import pause_wal_writer, wait_for_pending_request
+from library.sqlite_client import (
+    create_rows,
+    get_revisions,
+    kill_child,
+    make_uri,
+    open_database,
+    start_child,
+)
 
 
 def replace_all_descriptors(directory):
@@ -34,7 +45,7 @@ def overlay_server(start_server, tmp_path_factory):
     options = f"lowerdir={lower},upperdir={upper},workdir={work}"
     subprocess.run(["mount", "-t", "overlay", "none", "-o", options, merged], check=True)
     try:
-        yield start_server(data_dir=merged / "data")
+        yield start_server(data_dir=merged / "data", stall_timeout="60s")
     finally:
         subprocess.run(["umount", "--lazy", merged], check=True)
 
@@ -124,3 +135,56 @@ def test_late_rollback_fails_the_commit_that_it_has_damaged(overlay_server, tmp_
         reader.executescript("PRAGMA journal_mode = wal; PRAGMA user_version")
         join_child(start_child(run_application))
         assert get_revisions(reader) == {0: 100}
+
+
+def test_failed_unlock_rolls_back_no_part_of_a_stored_commit(server, tmp_path):
+    def run_application():
+        with open_database(server) as connection:
+            connection.executescript(
+                f"ATTACH '{make_uri(server, 'other')}' AS other; PRAGMA journal_mode = memory"
+            )
+            for table in "main.items", "other.items":
+                create_rows(connection, 3, table)
+            connection.executescript(
+                "BEGIN EXCLUSIVE; UPDATE main.items SET revision = 1; "
+                "UPDATE other.items SET revision = 1"
+            )
+            replace_all_descriptors(tmp_path)
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                connection.commit()
+
+    join_child(start_child(run_application))
+    with open_database(server) as first, open_database(server, "other") as second:
+        assert get_revisions(first) == get_revisions(second) == {1: 3}
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="overlayfs releases the lock")
+def test_commit_keeps_its_lock_while_another_thread_closes_the_descriptors(
+    overlay_server, tmp_path
+):
+    def commit_in_a_thread():
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+        with open_database(overlay_server) as connection:
+            create_rows(connection, 3)
+            connection.executescript("BEGIN; UPDATE items SET revision = 1")
+            signal.raise_signal(signal.SIGSTOP)
+            threading.Thread(target=connection.commit).start()
+            signal.sigwait([signal.SIGUSR1])
+            replace_all_descriptors(tmp_path)
+            signal.raise_signal(signal.SIGSTOP)
+
+    child = start_child(commit_in_a_thread)
+    try:
+        os.waitid(os.P_PID, child.pid, os.WSTOPPED)
+        with (
+            open_database(overlay_server, timeout_seconds=0) as second,
+            pause_wal_writer(overlay_server),
+        ):
+            os.kill(child.pid, signal.SIGCONT)
+            wait_for_pending_request(overlay_server)
+            os.kill(child.pid, signal.SIGUSR1)
+            os.waitid(os.P_PID, child.pid, os.WSTOPPED)
+            with mark_bug_assertion(pytest.fail.Exception), pytest.raises(sqlite3.OperationalError):
+                second.execute("BEGIN IMMEDIATE")
+    finally:
+        kill_child(child)

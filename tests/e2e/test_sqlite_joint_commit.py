@@ -1,5 +1,6 @@
 """Transactions over several databases for which SQLite writes no super-journal."""
 
+import contextlib
 import os
 import random
 import signal
@@ -15,7 +16,7 @@ from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import PAGE_SIZE_BYTES
 from harness.processes import pause_processes
 from harness.wait import wait_until
-from library.scenario import SERVER_OPTIONS, pause_wal_writer
+from library.scenario import SERVER_OPTIONS, pause_wal_writer, wait_for_pending_request
 from library.sqlite_client import (
     advance_commit_until,
     assert_integrity,
@@ -26,6 +27,7 @@ from library.sqlite_client import (
     make_uri,
     open_database,
     open_uri,
+    query_value,
     start_child,
 )
 
@@ -50,6 +52,11 @@ def server(start_server):
     return start_server(**SERVER_OPTIONS, stall_timeout="60s")
 
 
+@pytest.fixture
+def second_server(start_server):
+    return start_server(**SERVER_OPTIONS, stall_timeout="60s")
+
+
 def attach_databases(connection, server, settings="", second_server=None):
     connection.executescript(
         f"""ATTACH '{make_uri(server, "first")}' AS first;
@@ -69,14 +76,19 @@ def get_common_revisions(connection):
     return revisions
 
 
+def begin_updates(connection, *arguments):
+    """`arguments` are for attach_databases()."""
+    attach_databases(connection, *arguments)
+    create_tables(connection, 10)
+    connection.executescript(UPDATES)
+
+
 def start_stopped_commit(main_uri, *arguments):
     """Returns a child, stopped before its commit. `arguments` are for attach_databases()."""
 
     def commit_after_stop():
         with open_uri(main_uri) as connection:
-            attach_databases(connection, *arguments)
-            create_tables(connection, 10)
-            connection.executescript(UPDATES)
+            begin_updates(connection, *arguments)
             signal.raise_signal(signal.SIGSTOP)
             connection.commit()
             signal.pause()
@@ -143,10 +155,7 @@ def test_large_commits_are_atomic_under_random_kills(server, mode):
             assert list(get_common_revisions(reader).values()) == [row_count]
 
 
-def fail_commit_in_second_database(connection, server, settings):
-    attach_databases(connection, server, settings)
-    create_tables(connection, 10)
-    connection.executescript(UPDATES)
+def fail_commit_in_second_database(connection, server):
     for name in get_volume_sizes(server):
         if name.startswith("second"):
             server.execute_command("VOLUME.DELETE", f"sqlite.{name}")
@@ -154,25 +163,68 @@ def fail_commit_in_second_database(connection, server, settings):
         connection.commit()
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="SQLite cannot undo a private index"
+@pytest.mark.parametrize(
+    ("statements", "has_open_cursor"),
+    [
+        ("PRAGMA first.user_version = 1", False),
+        ("", True),
+        ("SAVEPOINT discarded; CREATE TABLE scratch (value); ROLLBACK TO discarded", False),
+    ],
+    ids=["first_page", "open_cursor", "unloaded_schema"],
 )
-def test_failed_commit_changes_no_database_with_a_private_index(server):
+def test_failed_commit_changes_no_database_with_a_private_index(
+    server, statements, has_open_cursor
+):
+    """SQLite cannot undo that phase one, so the connection must return none of its pages."""
     with open_uri(":memory:") as connection:
-        fail_commit_in_second_database(connection, server, SETTINGS["private_index"])
-    with open_database(server, "first") as connection, mark_bug_assertion():
+        begin_updates(connection, server, SETTINGS["private_index"])
+        for statement in statements.split(";"):
+            connection.execute(statement)
+        if has_open_cursor:
+            cursor = connection.execute("SELECT revision FROM first.items")
+            assert cursor.fetchone() == (1,)
+        fail_commit_in_second_database(connection, server)
+        if has_open_cursor:
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                cursor.fetchall()
+            cursor.close()
+        for query in "SELECT revision FROM first.items LIMIT 1", "PRAGMA first.user_version":
+            with contextlib.suppress(sqlite3.OperationalError):
+                assert query_value(connection, query) == 0
+    with open_database(server, "first") as connection:
         assert get_revisions(connection) == {0: 10}
+        assert query_value(connection, "PRAGMA user_version") == 0
+        assert_integrity(connection)
 
 
-@pytest.mark.parametrize("mode", SETTINGS)
-def test_failure_of_the_second_database_rolls_the_first_back(server, mode):
-    expected_revision = 1 if mode == "private_index" else 0  # SQLite cannot undo that commit.
+@pytest.mark.parametrize(
+    ("mode", "instance_count"),
+    [(mode, 1) for mode in SETTINGS if mode != "private_index"] + [("wal", 2), ("memory", 2)],
+)
+def test_failure_of_the_second_database_rolls_the_first_back(
+    server, start_server, mode, instance_count
+):
+    second_server = start_server(**SERVER_OPTIONS) if instance_count == 2 else server
     with open_uri(":memory:") as connection:
-        fail_commit_in_second_database(connection, server, SETTINGS[mode])
-        assert get_revisions(connection, "first.items") == {expected_revision: 10}
+        begin_updates(connection, server, SETTINGS[mode], second_server)
+        fail_commit_in_second_database(connection, second_server)
+        assert get_revisions(connection, "first.items") == {0: 10}
         connection.execute("UPDATE first.items SET revision = 7 WHERE rowid = 1")
     with open_database(server, "first") as connection:
-        assert get_revisions(connection) == {expected_revision: 9, 7: 1}
+        assert get_revisions(connection) == {0: 9, 7: 1}
+
+
+def test_failed_read_of_the_second_database_rolls_the_first_back(server):
+    """The commit reads the last pages, to move them to the freed ones."""
+    with open_uri(":memory:") as connection:
+        attach_databases(connection, server, f"PRAGMA second.auto_vacuum = full; {WAL}")
+        create_tables(connection, 100)
+        connection.executescript(
+            """BEGIN; UPDATE first.items SET revision = 1;
+               DELETE FROM second.items WHERE rowid < 20; PRAGMA shrink_memory"""
+        )
+        fail_commit_in_second_database(connection, server)
+        assert get_revisions(connection, "first.items") == {0: 100}
 
 
 @pytest.mark.parametrize("locking_mode", ["normal", "exclusive"])
@@ -230,22 +282,104 @@ def test_commits_reuse_the_offsets_of_a_wal_that_another_connection_restarts(ser
             assert get_revisions(checkpointer) == get_common_revisions(writer) == {revision: 10}
 
 
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="no write reaches two instances")
-def test_wal_commit_over_two_instances_is_atomic(server, start_server):
-    arguments = server, WAL, start_server(**SERVER_OPTIONS)
-    kill_in_first_write(server, start_stopped_commit(":memory:", *arguments))
+def interrupt_commit_over_two_instances(writer, first, second, is_decided):
+    """Kills `writer`, and the server of its pending write, which decides or applies the record."""
+
+    def signal_wal_writer(server, signal_number):
+        os.kill(*server.get_pids("wal_writer"), signal_number)
+
+    waiting_server, other_server = second, first
+    signal_wal_writer(waiting_server, signal.SIGSTOP)
+    os.kill(writer.pid, signal.SIGCONT)
+    wait_for_pending_request(waiting_server)
+    for _ in range(2 if is_decided else 1):
+        waiting_server, other_server = other_server, waiting_server
+        signal_wal_writer(waiting_server, signal.SIGSTOP)
+        signal_wal_writer(other_server, signal.SIGCONT)
+        wait_for_pending_request(waiting_server)
+    kill_child(writer)
+    waiting_server.restart(kill=True)
+
+
+def list_protocol_volumes(*servers):
+    names = [name for server in servers for name in get_volume_sizes(server)]
+    return [name for name in names if name.startswith("sqlite-")]
+
+
+@pytest.mark.parametrize(
+    ("mode", "is_decided", "reader_settings"),
+    [
+        ("wal", False, ""),
+        ("wal", True, ""),
+        ("private_index", True, EXCLUSIVE),
+        ("delete", False, ""),
+        ("exclusive_off", True, ""),
+    ],
+    ids=["wal-undecided", "wal", "private_index", "delete-undecided", "exclusive_off"],
+)
+def test_commit_over_two_instances_is_atomic(
+    server, second_server, mode, is_decided, reader_settings
+):
+    writer = start_stopped_commit(":memory:", server, SETTINGS[mode], second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided)
+    assert len(list_protocol_volumes(server, second_server)) == 2
     with open_uri(":memory:") as reader:
-        attach_databases(reader, *arguments)
-        with mark_bug_assertion():
-            get_common_revisions(reader)
+        reader.execute(reader_settings)
+        attach_databases(reader, server, "", second_server)
+        assert get_common_revisions(reader) == {int(is_decided): 10}
+        assert list_protocol_volumes(server, second_server) == []
+        reader.executescript(f"{UPDATES}; COMMIT")
+        assert list_protocol_volumes(server, second_server) == []
+    with open_database(second_server, "second") as connection:
+        assert get_revisions(connection) == {is_decided + 1: 10}
 
 
-@pytest.mark.parametrize("journal_mode", ["wal", "memory"])
-def test_commit_is_atomic_with_one_that_has_a_super_journal(server, tmp_path, journal_mode):
+def test_open_connection_needs_the_instance_that_decides_a_commit(server, second_server):
+    writer = start_stopped_commit(":memory:", server, WAL, second_server)
+    with open_database(second_server, "second") as connection:
+        assert get_revisions(connection) == {0: 10}
+        interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
+        server.stop()
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            get_revisions(connection)
+        server.start()
+        assert get_revisions(connection) == {1: 10}
+
+
+def test_record_is_void_after_a_commit_that_has_ignored_it(server, second_server):
+    """The renamed record is as invisible as it is to the extension of release 0.4.0."""
+    writer = start_stopped_commit(":memory:", server, SETTINGS["exclusive_off"], second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
+    [record_name] = list_protocol_volumes(second_server)
+    second_server.execute_command("VOLUME.RENAME", record_name, "hidden")
+    with open_database(second_server, "second") as connection:
+        connection.execute("PRAGMA user_version = 7")
+        second_server.execute_command("VOLUME.RENAME", "hidden", record_name)
+        assert get_revisions(connection) == {0: 10}
+    assert list_protocol_volumes(server, second_server) == []
+
+
+def test_super_journal_decides_a_wal_in_another_instance(server, second_server):
+    settings = "PRAGMA second.journal_mode = wal"
+    writer = start_stopped_commit(make_uri(server), server, settings, second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=False)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server, "", second_server)
+        assert get_common_revisions(reader) == {0: 10}
+
+
+@pytest.mark.parametrize(
+    ("journal_mode", "earlier_settings"),
+    [("wal", ""), ("memory", ""), ("memory", f"{EXCLUSIVE}; PRAGMA first.user_version = 1")],
+    ids=["wal", "memory", "memory_with_an_open_journal"],
+)
+def test_commit_is_atomic_with_one_that_has_a_super_journal(
+    server, tmp_path, journal_mode, earlier_settings
+):
     """The write lock of the main database makes SQLite write a super-journal."""
-    settings = f"PRAGMA first.journal_mode = {journal_mode}"
+    settings = f"{earlier_settings}; PRAGMA first.journal_mode = {journal_mode}"
     writer = start_stopped_commit(make_uri(server), server, settings)
-    key = "sqlite.first-wal:0" if journal_mode == "wal" else "sqlite.first:1"
+    key = "sqlite.first-wal:0" if journal_mode == "wal" else "sqlite.first:2"
     old_page = server.execute_command("GET", key)
     [checkpointer_pid] = server.get_pids("checkpointer")
     with pause_processes([checkpointer_pid]):
@@ -276,8 +410,8 @@ def test_wal_commit_is_atomic_with_one_that_has_a_super_journal(server):
         get_common_revisions(reader)
 
 
-UNKNOWN_SUPER_JOURNAL = pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="another VFS may have a super-journal"
+ORDINARY_SUPER_JOURNAL = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="another VFS has a super-journal"
 )
 
 
@@ -286,11 +420,16 @@ UNKNOWN_SUPER_JOURNAL = pytest.mark.xfail(
     [
         WAL,
         SETTINGS["memory"],
-        pytest.param(f"{WAL}; PRAGMA second.journal_mode = memory", marks=UNKNOWN_SUPER_JOURNAL),
+        f"{WAL}; PRAGMA main.journal_mode = delete; PRAGMA second.journal_mode = memory",
+        pytest.param(
+            f"{WAL}; PRAGMA main.journal_mode = delete; ATTACH 'THIRD_PATH' AS third",
+            marks=ORDINARY_SUPER_JOURNAL,
+        ),
     ],
-    ids=["wal", "memory", "wal_and_memory"],
+    ids=["wal", "memory", "wal_and_memory", "two_ordinary_files"],
 )
 def test_commit_is_atomic_beside_an_ordinary_main_database(server, tmp_path, settings):
+    settings = settings.replace("THIRD_PATH", f"{tmp_path}/third.db")
     writer = start_stopped_commit(f"file:{tmp_path}/main.db", server, settings)
     kill_in_first_write(server, writer)
     with open_uri(":memory:") as reader:
@@ -298,3 +437,22 @@ def test_commit_is_atomic_beside_an_ordinary_main_database(server, tmp_path, set
         assert_integrity(reader)
         with mark_bug_assertion():
             assert get_common_revisions(reader) == {1: 10}
+
+
+def test_refused_super_journal_of_an_ordinary_file_changes_no_wal(server, tmp_path):
+    with open_uri(f"file:{tmp_path}/main.db") as connection:
+        begin_updates(connection, server, SETTINGS["wal_and_persist"])
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.commit()
+        assert get_common_revisions(connection) == {0: 10}
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="SQLite writes no super-journal")
+def test_wal_commit_is_refused_if_it_also_changes_an_ordinary_file(server, tmp_path):
+    with open_database(server) as connection:
+        connection.executescript(f"{WAL}; ATTACH 'file:{tmp_path}/plain.db?vfs=unix' AS plain")
+        for table in "main.items", "plain.items":
+            create_rows(connection, 10, table)
+        connection.executescript("BEGIN; DELETE FROM main.items; DELETE FROM plain.items")
+        with mark_bug_assertion(pytest.fail.Exception), pytest.raises(sqlite3.OperationalError):
+            connection.commit()

@@ -188,3 +188,13 @@ def test_database_is_not_taken_for_a_file_of_another(server, name):
         create_rows(connection, 1)
     with open_database(server, name) as connection:
         assert get_revisions(connection) == {0: 2}
+
+
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+def test_deleted_database_refuses_commits(server, journal_mode):
+    with open_database(server) as connection:
+        connection.execute(f"PRAGMA journal_mode = {journal_mode}")
+        create_rows(connection, 1)
+        server.execute_command("VOLUME.DELETE", "sqlite.test")
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.execute("UPDATE items SET revision = 1")

@@ -219,6 +219,25 @@ def test_commit_fails_if_it_has_read_a_lost_commit_of_another_database(
     assert get_revisions(writer, "copies") == {1: 40}
 
 
+@pytest.mark.parametrize("source", ["own commit", "exclusive commit", "other connection"])
+def test_ordinary_file_gets_no_row_of_a_commit_that_is_then_lost(
+    file_system, server, connect, writer, tmp_path, source
+):
+    copier = connect() if source == "other connection" else writer
+    if source == "exclusive commit":
+        copier.execute("PRAGMA locking_mode = exclusive")
+    copier.executescript(
+        f"ATTACH 'file:{tmp_path}/copy.db?vfs=unix' AS other; CREATE TABLE other.copies (revision)"
+    )
+    with (
+        lose_writes(file_system, server, "log failure"),
+        contextlib.suppress(sqlite3.OperationalError),
+    ):
+        set_revision(writer, 2)
+        copier.execute("INSERT INTO copies SELECT revision FROM items")
+    assert get_revisions(copier, "copies") in ({}, {1: 40})
+
+
 @pytest.mark.xfail(
     raises=BugAssertionError, strict=True, reason="SQLite calls no VFS method that can fail"
 )

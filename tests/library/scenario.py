@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.binaries import BUILD_DIRECTORY, run_cli
 from harness.processes import pause_processes, start_process
-from library.binding import Handle
+from harness.wait import wait_until
+from library.binding import Code, Handle
 
 MAIN_PAGE_COUNT = 16384
 # The volume fits in the initial pool, and is twice as large as the smallest one.
@@ -29,6 +30,13 @@ def fill_volume(server):
 def pause_wal_writer(server):
     """Keeps submitted writes from taking effect. It needs a long --stall-timeout."""
     return pause_processes(server.get_pids("wal_writer"))
+
+
+def wait_for_pending_request(server):
+    """The wal_writer of `server` is paused."""
+    with Handle(server.socket_path) as handle:
+        handle.call_function("set_call_timeout", 10)
+        wait_until(lambda: handle.try_call("wait_for_writes") == Code.TIMEOUT, "a request")
 
 
 def resize_repeatedly(server, resize_count):
