@@ -99,7 +99,7 @@ def test_calls_succeed_or_fail_without_effect(start_server, restrict_process, ex
 
 
 def run_after_a_grow(server, restrict_process, use_handle):
-    """The grow's memory has most of PAGE_NUMBERS, and `handle` has not mapped it."""
+    """The grow's last chunk has some of PAGE_NUMBERS, and `handle` has not mapped it."""
 
     def run_application():
         client = server.connect()
