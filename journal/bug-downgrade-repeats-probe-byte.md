@@ -8,4 +8,4 @@
 
 **Fix.** Such a connection is also marked as closing, which only 0.4.0 obeys.
 
-**Test.** None in the suite, which has no binary of 0.4.0.
+**Test.** `test_handover_makes_release_0_4_0_close_a_connection_with_a_probe` reads the record during a restart, since the suite has no binary of 0.4.0.

@@ -11,6 +11,7 @@
 #include "layout/frame.h"
 #include "layout/process_slot.h"
 #include "platform/atomic.h"
+#include "platform/clock.h"
 
 namespace pagepool {
 
@@ -50,7 +51,8 @@ struct PageCondition {
 
 struct WriteResult {
   // kOk, kConflict, kNotFound (volume), kOutOfRange, kResourceExhausted, kIo, kOutcomeUnknown,
-  // kReadOnly, kUnavailable (WriteDeferral::dependency_lsn), or kBusy (its consumed_count).
+  // kReadOnly, kUnavailable (WriteDeferral::dependency_lsn), or kBusy (its consumed_count or
+  // late_guard).
   ErrorCode code;
   // For kConflict, kNotFound and kOutOfRange. Condition i has the index page_count + i.
   std::uint16_t failed_page_index;
@@ -70,6 +72,16 @@ struct WriteResult {
 inline constexpr std::uint64_t kAnyLockEpoch = 0;
 inline constexpr std::uint64_t kStandaloneLockEpoch = 1;
 
+// From a worker's last check that the connection of a write was open. The write is overtaken if
+// another channel has since written one of its unconditional pages. It then fails with kBusy if
+// Channel::may_be_abandoned, or if the worker has stalled and so cannot have set that.
+struct LateWriteGuard {
+  Lsn checked_lsn = kAnyVersion;  // LogState::published_lsn before the check.
+  // The worker has stalled if the wal_writer had no notification at this time.
+  TimePoint deadline = TimePoint::max();
+  bool is_dry_run = false;  // The write fails in any case, with kBusy if it is valid.
+};
+
 struct WriteDeferral {
   bool is_deferred = false;
   // The write fails if this version, the oldest uncommitted one that it depends on, or a later one
@@ -78,6 +90,7 @@ struct WriteDeferral {
   std::uint64_t lock_epoch = kAnyLockEpoch;  // In any other, the write fails with kReadOnly.
   // The write fails if one of its channel at this position or a later one was lost.
   std::uint64_t consumed_count = std::numeric_limits<std::uint64_t>::max();
+  LateWriteGuard late_guard{};
 };
 
 // The state of the OrderingList, with its newest write unless `page_count` is 0.
@@ -172,6 +185,8 @@ struct alignas(64) Channel {
   // has a write or a volume operation of this channel.
   Atomic<std::uint64_t> lost_end_position;
   Atomic<Lsn> abandoned_end_lsn;
+  // Set by a worker if the connection has closed, or has sent a FIN that may be a close.
+  Atomic<bool> may_be_abandoned;
   alignas(64) std::array<WriteRequest, kChannelWriteCapacity> writes;
   // Of each deferred write: 0 at its submission, and WriteResult::lsn once it is visible.
   std::array<Atomic<Lsn>, kChannelWriteCapacity> early_versions;

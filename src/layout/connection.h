@@ -77,7 +77,7 @@ struct TransactionState {
   bool has_failed_watch;
 };
 
-inline constexpr std::uint64_t kUnknownFenceEpoch = UINT64_MAX;
+inline constexpr std::uint64_t kOutdatedFenceEpoch = UINT64_MAX;
 
 // Everything that a worker needs to resume a connection.
 struct ConnectionState {
@@ -90,8 +90,8 @@ struct ConnectionState {
   std::uint64_t consumed_write_count;
   std::uint64_t consumed_control_count;
   std::uint64_t lease_term;  // GroupState::serving_term before the unconsumed ones were submitted.
-  // In a group, 0 until the connection has an id or name by which it can be fenced. Then the lock
-  // epoch in which this member first served it, or kUnknownFenceEpoch before.
+  // In a group, 0 until the connection has an id or name by which it can be fenced. Then the
+  // result of load_fence_epoch() at that time.
   std::uint64_t fence_epoch;
   RequestState request;
   TransactionState transaction;

@@ -28,10 +28,11 @@ ConnectionTable ConnectionTable::open(std::span<std::byte> memory, const Instanc
   return table;
 }
 
-void ConnectionTable::initialize_connection(ChannelIndex index, const Channel& channel,
+void ConnectionTable::initialize_connection(ChannelIndex index, Channel& channel,
                                             const ConnectionOrigin& origin) const {
   ConnectionRecord& record = records[index];
   record.is_peer.store(false);
+  channel.may_be_abandoned.store(false);
   record.commits[0] = {.state = {.consumed_write_count = channel.submitted_count.load(),
                                  .consumed_control_count = channel.mailbox.submitted_count.load(),
                                  .access_level = origin.access_level}};

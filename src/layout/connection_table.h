@@ -51,7 +51,7 @@ struct ConnectionTable {
                                             const InstanceConfig& config);
 
   // Prepares the record of an accepted connection. `channel` has no incomplete request.
-  void initialize_connection(ChannelIndex index, const Channel& channel,
+  void initialize_connection(ChannelIndex index, Channel& channel,
                              const ConnectionOrigin& origin) const;
 
   // Returns the buffer memory of a closed connection to the kernel.

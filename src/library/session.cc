@@ -167,7 +167,10 @@ void Session::drain_wake_pipe() const {
 }
 
 void Session::submit_volume_request(VolumeRequest request) {
-  request.lock_epoch = lock_epoch_;
+  // After a call timeout, the request can wait through another member's term.
+  request.lock_epoch = lock_epoch_ != kAnyLockEpoch
+                           ? lock_epoch_
+                           : instance_->shared.header->stream.load_lock_epoch();
   submit_control_request(instance_->shared, instance_->waker, channel_index_,
                          ServiceId::kCheckpointer, /*tag=*/0, request);
 }

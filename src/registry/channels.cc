@@ -3,6 +3,9 @@
 #include <bit>
 #include <numeric>
 
+#include "layout/connection.h"
+#include "storage/lock_epoch.h"
+
 namespace pagepool {
 
 void notify_service(const SharedState& shared, const Waker& waker, ServiceId service,
@@ -39,6 +42,19 @@ Failure make_undecided_request_error() {
       ErrorCode::kIo,
       "the log cannot be written, so a request with an unknown outcome can still take "
       "effect at the next start; repeat the fence once writes resume");
+}
+
+std::uint64_t load_fence_epoch(const SharedState& shared) {
+  const ControlHeader& header = *shared.header;
+  const std::uint64_t epoch = header.stream.load_lock_epoch();
+  if (!shared.get_config().is_group_member ||
+      header.stream.mode.load().source != LogSource::kStream) {
+    return epoch;
+  }
+  // A primary that restarts has had the last term, so any other member's raises the epoch.
+  if (get_boot_time() < header.group.resumption_deadline.load())
+    return get_start_lock_epoch(shared.get_config().start_epoch);
+  return kOutdatedFenceEpoch;
 }
 
 std::span<const ChannelIndex> ReadyChannels::take_channels() {

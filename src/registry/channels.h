@@ -29,6 +29,10 @@ bool notify_pending_requests(const SharedState& shared, const Waker& waker,
 // The error of a client's fence that covers such a request.
 [[nodiscard]] Failure make_undecided_request_error();
 
+// Returns the last lock epoch that a connection may use if its client can fence it from now on, or
+// kOutdatedFenceEpoch if another member may be the primary already.
+[[nodiscard]] std::uint64_t load_fence_epoch(const SharedState& shared);
+
 // A service's source of channels that may have a new request.
 class ReadyChannels {
  public:

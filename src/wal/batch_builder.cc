@@ -1,8 +1,10 @@
 #include "wal/batch_builder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
+#include "pool/recent_writes.h"
 #include "pool/volume_table.h"
 #include "storage/log_format.h"
 #include "wal/batch_record.h"
@@ -16,7 +18,8 @@ BatchBuilder::ChannelCursor& BatchBuilder::get_cursor(ChannelIndex channel_index
 
 void BatchBuilder::add_unpublished_versions(const BatchedWrite& write) {
   visit_pages(shared_, write, [&](const StagedPage& page, Lsn lsn) {
-    const Lsn previous_lsn = std::exchange(unpublished_versions_[page.key], lsn);
+    const Lsn previous_lsn =
+        std::exchange(unpublished_versions_[page.key], {lsn, write.channel_index}).lsn;
     if (previous_lsn < write.result.lsn) return;
     Channel& channel = shared_.channels[write.channel_index];
     const Lsn page_index =
@@ -38,7 +41,7 @@ void BatchBuilder::forget_batch(const BatchRecord& batch) {
   if (batch.volume_record_number != 0) unpublished_volume_record_.reset();
   visit_logged_pages(shared_, batch, [this](const StagedPage& page, Lsn lsn) {
     const auto version = unpublished_versions_.find(page.key);
-    if (version != unpublished_versions_.end() && version->second == lsn) {
+    if (version != unpublished_versions_.end() && version->second.lsn == lsn) {
       unpublished_versions_.erase(version);
     }
   });
@@ -57,11 +60,13 @@ std::uint32_t BatchBuilder::count_pages(Lsn block_count) const {
 
 std::uint64_t BatchBuilder::poll_next_write() {
   if (reservation_ && reservation_->has_expired()) end_reservation();
+  const TimePoint previous_poll_time = std::exchange(poll_time_, get_time());
   const std::span<const ChannelIndex> channel_indexes = ready_channels_.take_channels();
   for (const ChannelIndex channel_index : channel_indexes) {
     if (!std::exchange(get_cursor(channel_index).is_queued, true)) {
       __builtin_prefetch(&shared_.channels[channel_index]);
       channel_queue_.push_back(channel_index);
+      cursors_[channel_index].absence_time = previous_poll_time;
     }
   }
   admission_queue_.add_waiters(channel_indexes);
@@ -112,10 +117,37 @@ ErrorCode BatchBuilder::check_key(PageKey key) const {
 Lsn BatchBuilder::get_newest_version(PageKey key) const {
   const auto unpublished = unpublished_versions_.find(key);
   return unpublished == unpublished_versions_.end() ? page_table_.load_lsn(key)
-                                                    : unpublished->second;
+                                                    : unpublished->second.lsn;
 }
 
-WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& request) {
+bool BatchBuilder::is_overtaken(ChannelIndex channel_index, const WriteRequest& request) const {
+  for (std::uint32_t page_index = 0; page_index < request.page_count; ++page_index) {
+    const StagedPage& page = shared_.channels[channel_index].get_page(request, page_index);
+    const Lsn version = get_newest_version(page.key);
+    if (page.expected_version != kAnyVersion || version < request.deferral.late_guard.checked_lsn)
+      continue;
+    if (const auto unpublished = unpublished_versions_.find(page.key);
+        unpublished != unpublished_versions_.end()) {
+      if (unpublished->second.channel_index != channel_index) return true;
+    } else if (const auto write = RecentWrites(shared_).find_write(version);
+               !write || write->channel_index != channel_index) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Whether the write could replace one that its client sent after it had given up on this one.
+bool BatchBuilder::may_be_late(ChannelIndex channel_index, const WriteRequest& request) const {
+  const LateWriteGuard& guard = request.deferral.late_guard;
+  return guard.checked_lsn != kAnyVersion &&
+         (shared_.channels[channel_index].may_be_abandoned.load() ||
+          cursors_[channel_index].absence_time > guard.deadline) &&
+         is_overtaken(channel_index, request);
+}
+
+WriteResult BatchBuilder::validate_write(ChannelIndex channel_index, const WriteRequest& request) {
+  Channel& channel = shared_.channels[channel_index];
   if (!shared_.header->stream.has_lock_epoch(request.deferral.lock_epoch))
     return {ErrorCode::kReadOnly};
   if (request.deferral.dependency_lsn < shared_.header->deferred.discarded_lsn.load())
@@ -145,6 +177,8 @@ WriteResult BatchBuilder::validate_write(Channel& channel, const WriteRequest& r
       return {ErrorCode::kConflict, failed_page_index, current_version};
     }
   }
+  if (request.deferral.late_guard.is_dry_run || may_be_late(channel_index, request))
+    return {ErrorCode::kBusy};
   return {ErrorCode::kOk};
 }
 
@@ -162,9 +196,8 @@ bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
     BatchedWrite& write = batch.writes[batch.write_count++];
     write = {.channel_index = channel_index,
              .position = cursors_[channel_index].batched_count++,
-             .result = rejection.code == ErrorCode::kOk
-                           ? validate_write(shared_.channels[channel_index], *request)
-                           : rejection};
+             .result = rejection.code == ErrorCode::kOk ? validate_write(channel_index, *request)
+                                                        : rejection};
     if (write.result.code == ErrorCode::kOk) {
       write.result.lsn =
           new_next_lsn - Lsn{request->page_count} * shared_.get_config().get_blocks_per_page();

@@ -62,6 +62,11 @@ class BatchBuilder {
   struct ChannelCursor {
     std::uint64_t batched_count = 0;
     bool is_queued = false;
+    TimePoint absence_time{};  // Of the last poll before the one that queued the channel.
+  };
+  struct UnpublishedVersion {
+    Lsn lsn = 0;
+    ChannelIndex channel_index = 0;
   };
 
   [[nodiscard]] ChannelCursor& get_cursor(ChannelIndex channel_index);
@@ -70,7 +75,9 @@ class BatchBuilder {
   [[nodiscard]] std::uint32_t count_pages(Lsn block_count) const;
   [[nodiscard]] ErrorCode check_key(PageKey key) const;
   [[nodiscard]] Lsn get_newest_version(PageKey key) const;
-  [[nodiscard]] WriteResult validate_write(Channel& channel, const WriteRequest& request);
+  [[nodiscard]] bool is_overtaken(ChannelIndex channel_index, const WriteRequest& request) const;
+  [[nodiscard]] bool may_be_late(ChannelIndex channel_index, const WriteRequest& request) const;
+  [[nodiscard]] WriteResult validate_write(ChannelIndex channel_index, const WriteRequest& request);
   void add_unpublished_versions(const BatchedWrite& write);
   void update_reservation(const BatchedWrite& write);
   void end_reservation();
@@ -81,7 +88,8 @@ class BatchBuilder {
   AdmissionQueue admission_queue_;
   std::deque<ChannelIndex> channel_queue_;
   std::vector<ChannelCursor> cursors_;  // By channel index.
-  std::unordered_map<PageKey, Lsn, PageKeyHash> unpublished_versions_;
+  std::unordered_map<PageKey, UnpublishedVersion, PageKeyHash> unpublished_versions_;
+  TimePoint poll_time_{};
   std::optional<VolumeRecord> unpublished_volume_record_;
   std::optional<ReadReservation> reservation_;
   std::vector<ChannelIndex> blocked_channels_;  // Taken from the queue until the reservation ends.

@@ -4,6 +4,7 @@
 
 #include "pool/page_table.h"
 #include "pool/volume_table.h"
+#include "registry/channels.h"
 #include "storage/log_format.h"
 #include "wal/batch_record.h"
 
@@ -52,8 +53,12 @@ void GroupGate::record_abandonment() {
 }
 
 bool GroupGate::accepts_volume_operation() const {
-  return shared_.header->volume_operation.kind == VolumeOperation::kReplicate ? !orders_batches()
-                                                                              : accepts_writes();
+  const VolumeOperationState& operation = shared_.header->volume_operation;
+  if (operation.kind == VolumeOperation::kReplicate) return !orders_batches();
+  // The operation's preparation can outlast another member's term.
+  const Mailbox& mailbox = shared_.channels[operation.channel_index].mailbox;
+  return accepts_writes() &&
+         stream_.has_lock_epoch(read_control_request<VolumeRequest>(mailbox).lock_epoch);
 }
 
 // A roll-forward can then tell the LSNs that a forced promotion has skipped from those of a copy.

@@ -6,6 +6,7 @@ import select
 import signal
 import socket
 import struct
+import time
 
 import pytest
 
@@ -59,6 +60,18 @@ def test_request_of_a_closed_connection_is_dropped(server, transport, command):
         wait_until(lambda: b"\nconnection_count:1\r" in new.execute_command("INFO"))
         # These are ordered behind any request that the closed connection has submitted.
         new.execute_pipeline(["VOLUME.CREATE", "other", 1], ["SET", "other:0", NEW_PAGE])
+        assert new.execute_command("GET", "main:0") == NEW_PAGE
+
+
+@pytest.mark.parametrize("transport", ["unix", "tcp"])
+def test_write_of_a_stalled_worker_does_not_replace_a_newer_one(server, transport):
+    with open_connection_pair(server, transport) as (old, new):
+        with delay_command(server, "write.before_submit", old, ["SET", "main:0", OLD_PAGE]):
+            time.sleep(0.02)  # A shorter delay does not count as a stall.
+            old.close()
+            assert new.execute_command("SET", "main:0", NEW_PAGE) == "OK"
+        wait_until(lambda: b"\nconnection_count:1\r" in new.execute_command("INFO"))
+        assert new.execute_command("SET", "main:1", NEW_PAGE) == "OK"
         assert new.execute_command("GET", "main:0") == NEW_PAGE
 
 

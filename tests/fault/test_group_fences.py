@@ -3,6 +3,8 @@
 import pytest
 
 from fault.raw_connection import RawConnection
+from harness.failpoints import Action
+from harness.group import Group
 from harness.pages import make_page, read_write_ids, write_pages
 
 
@@ -28,3 +30,36 @@ def test_identified_connection_does_not_outlive_another_primary(start_group, ide
         with pytest.raises(ConnectionError):
             connection.read_reply()
     assert read_write_ids(primary.connect(client_name="writer"), [0]) == [2]
+
+
+def test_connection_that_was_named_on_a_standby_does_not_outlive_its_promotion(start_group):
+    primary, standby = start_group(copies=2).wait_until_in_sync()
+    with RawConnection(standby) as connection:
+        assert connection.execute_command("CLIENT", "SETNAME", "writer") == "OK"
+        write_pages(primary.connect(), [0], 2)
+        standby.run_cli("promote")
+        assert connection.execute_command("SET", "main:0", make_page(0, 1)).startswith("READONLY")
+    assert read_write_ids(standby.connect(client_name="writer"), [0]) == [2]
+
+
+def test_volume_operations_do_not_outlive_another_primary(create_member, file_system):
+    data_directory = file_system.mount_directory / "data"
+    primary = create_member(init=True, data_dir=data_directory, failpoints=True).start()
+    standby = create_member().start()
+    group = Group([primary, standby])
+    assert group.wait_until_in_sync() == [primary, standby]
+    with RawConnection(primary) as active, RawConnection(primary) as queued:
+        delay = file_system.add_rule("allocate", "*.pages", "delay", 120_000)
+        active.send_commands(("VOLUME.CREATE", "other", "1MiB"))
+        delay.wait_until_fired()
+        rule = primary.failpoints.arm("worker.after_control_submit", Action.SLEEP)
+        queued.send_commands(("VOLUME.RESIZE", "main", 0))
+        rule.wait_until_fired()
+        standby.run_cli("promote")
+        write_pages(standby.connect(), [0], 2)
+        group.wait_until_in_sync()
+        primary.run_cli("promote")
+        delay.remove()
+        assert active.read_reply().startswith("READONLY")
+        assert queued.read_reply().startswith("READONLY")
+    assert read_write_ids(primary.connect(), [0]) == [2]

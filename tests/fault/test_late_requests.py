@@ -1,6 +1,7 @@
 """A request of a closed connection undoes no newer change, and one of a half-closed one runs."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import signal
@@ -8,8 +9,11 @@ import socket
 import ssl
 import termios
 import time
+from pathlib import Path
 
+import psutil
 import pytest
+import redis
 
 from e2e.test_tls import options  # noqa: F401
 from fault.raw_connection import RawConnection
@@ -241,3 +245,118 @@ def test_transaction_that_restores_a_page_gets_its_conflict(server, client):
             else:
                 connection.send_commands(*commands)
             assert [connection.read_reply() for _ in commands][-1].startswith("CONFLICT")
+
+
+@contextlib.contextmanager
+def overtake_pipeline(server, connection, transport):
+    """Submits a pipeline that writes page 0 after 8 other writes. The block ends the connection's
+    output. The wal_writer then orders another connection's later write of page 0 first."""
+
+    def submit_writes(connection, commands):
+        rule = server.failpoints.arm("worker.after_write_submit", Action.SLEEP, len(commands))
+        connection.send_commands(*commands)
+        rule.wait_until_fired()
+
+    commands = [("SET", "main:1", make_page(1, index)) for index in range(1, 11)]
+    commands[8] = WRITE
+    with open_connection(server, "tcp") as other:
+        with pause_processes(server.get_pids("wal_writer")):
+            submit_writes(connection, commands)
+            yield
+            wait_for_forwarded_close(server, transport)
+            assert other.execute_command("PING") == "PONG"
+            submit_writes(other, [("SET", "main:0", make_page(0, 2))])
+        assert other.read_reply() == "OK"
+
+
+@pytest.mark.parametrize("transport", ["tcp", "tls", "unix"])
+def test_begun_write_of_a_closed_connection_replaces_no_newer_one(server, client, transport):
+    with (
+        open_connection(server, transport) as connection,
+        overtake_pipeline(server, connection, transport),
+    ):
+        connection.close()
+    write_pages(client, [2], 1)
+    assert read_write_ids(client, [0, 1]) == [2, 8]
+
+
+def test_overtaken_pipeline_runs_in_order_after_a_half_close(server, client, transport):
+    with open_connection(server, transport) as connection:
+        with overtake_pipeline(server, connection, transport):
+            connection.shut_down_output()
+        assert [connection.read_reply() for _ in range(10)] == ["OK"] * 10
+    assert read_write_ids(client, [0, 1]) == [1, 10]
+
+
+def test_volume_command_before_a_half_close_gets_its_reply(server, client):
+    for index, (command, expected_reply) in enumerate(
+        [
+            (("VOLUME.RENAME", "main", "other0"), "ERR volume 'other0' already exists"),
+            (("VOLUME.RESIZE", "main", "64TiB"), "ERR volume 'main' cannot have page_count"),
+            (("VOLUME.RENAME", "main", "new"), "OK"),
+        ]
+    ):
+        with open_connection(server, "tls") as connection:
+            client.execute_command("VOLUME.CREATE", f"other{index}", "1MiB")
+            send_with_half_close(server, connection, "tls", [command])
+            assert connection.read_reply().startswith(expected_reply)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "failed_log",
+        "pipeline",
+        pytest.param(
+            "failing_log",
+            marks=pytest.mark.xfail(
+                raises=BugAssertionError, strict=True, reason="the probe rules out an error reply"
+            ),
+        ),
+    ],
+)
+def test_write_before_a_half_close_gets_its_error(start_server, options, file_system, scenario):  # noqa: F811
+    data_directory = file_system.mount_directory / "data"
+    server = start_server(
+        password="full-secret", workers=1, stall_timeout="1h", data_dir=data_directory, **options
+    )
+    client = server.connect()
+    with open_connection(server, "tls") as connection:
+        end_lsn = client.execute_command("PAGE.SET", "main:0", make_page(0, 2)) + len(PAGE) // 4096
+        wait_until(
+            lambda: server.get_status()["durable_lsn"] > end_lsn, "the idle log's last batch"
+        )
+        file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+        if scenario == "failed_log":
+            with pytest.raises(redis.ResponseError):
+                write_pages(client, [1], 2)
+        commands = [("PING",), WRITE] if scenario == "pipeline" else [WRITE]
+        send_with_half_close(server, connection, "tls", commands)
+        with mark_bug_assertion(ConnectionError):
+            assert [connection.read_reply() for _ in commands][-1].startswith(("IOERR", "UNKNOWN"))
+    server.kill()
+
+
+def test_handover_makes_release_0_4_0_close_a_connection_with_a_probe(server, client):
+    """That release ignores `sent_reply_type`, and would send the byte again."""
+    with open_connection(server, "tls") as connection, RawConnection(server, "unix") as control:
+        write_pages(client, [0], 2)
+        with contextlib.ExitStack() as stack:
+            proxy_pids = server.get_pids("tls_proxy")
+            with pause_processes(server.get_pids("worker")):
+                connection.send_commands(WRITE)
+                connection.shut_down_output()
+                wait_for_forwarded_close(server, "tls")
+                stack.enter_context(pause_processes(proxy_pids))
+                probe = server.failpoints.arm("worker.after_send", Action.SLEEP)
+            probe.wait_until_fired()
+            rule = server.failpoints.arm("restart.before_exec", Action.STOP)
+            control.send_commands(("POOL.RESTART",))
+            pid = rule.wait_until_fired()
+            wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
+            paths = Path(f"/proc/{pid}/fd").iterdir()
+            [record] = [path.read_bytes() for path in paths if "handover" in str(path.readlink())]
+            os.kill(pid, signal.SIGCONT)
+        assert b"sent_reply_type\x18+" in record  # CBOR, in which 0xf5 is true.
+        assert b"is_closing\xf5" in record
+        assert connection.read_reply() == "OK"

@@ -77,8 +77,11 @@ Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t ta
                                         std::uint32_t condition_count, char reply_type);
 // Whether this worker or a predecessor has submitted the write of the first request.
 [[nodiscard]] bool is_write_submitted(const Request& request);
-// Returns that write once it has completed, and null before.
-[[nodiscard]] const WriteRequest* consume_write(Request& request);
+// Returns nothing once that write has a result for the client, and the request's status before. If
+// it has failed with kBusy, so have all later ones. They are then consumed, and run again.
+[[nodiscard]] std::optional<CommandStatus> poll_write(Request& request);
+// Returns that write, after poll_write() has returned nothing.
+[[nodiscard]] const WriteRequest& consume_write(Request& request);
 // Both are for a valid write command.
 [[nodiscard]] std::size_t count_written_pages(Arguments arguments);
 CommandStatus write_acknowledgement(Request& request, Lsn first_version);
@@ -113,6 +116,8 @@ CommandResult run_info(Request& request);
 CommandResult run_with_lease(const ServerCommand& command, Request& request, bool is_queued);
 // Call it when a connection gets a name or learns its id.
 void record_fence_epoch(Request& request);
+// Returns the lock epoch after which a request that is submitted now must have no effect.
+[[nodiscard]] std::uint64_t get_request_lock_epoch(const Request& request);
 
 // group_commands.cc
 CommandResult run_role(Request& request);

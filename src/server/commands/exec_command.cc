@@ -174,15 +174,15 @@ class TransactionRun {
   }
 
   CommandResult handle_write_result() {
-    const WriteRequest* write = consume_write(request_);
-    if (write == nullptr) return CommandStatus::kWaitingForChannel;
-    const WriteResult& result = write->result;
+    if (const std::optional<CommandStatus> status = poll_write(request_)) return *status;
+    const WriteRequest& write = consume_write(request_);
+    const WriteResult& result = write.result;
     if (result.code == ErrorCode::kOk) return start_reply(result.lsn);
-    if (result.failed_page_index >= write->page_count + transaction_.watched_page_count) {
+    if (result.failed_page_index >= write.page_count + transaction_.watched_page_count) {
       return schedule_retry();
     }
-    if (result.failed_page_index >= write->page_count) return write_watch_failure();
-    const PageKey key = request_.get_channel().get_page(*write, result.failed_page_index).key;
+    if (result.failed_page_index >= write.page_count) return write_watch_failure();
+    const PageKey key = request_.get_channel().get_page(write, result.failed_page_index).key;
     return make_error(result.code, "the transaction failed as a whole: cannot write {}: {}",
                       describe_page(environment_.volumes, key),
                       describe_write_error(shared_, result));

@@ -110,21 +110,42 @@ bool may_reply_with_other_type(const Request& request) {
          std::ranges::any_of(request.environment.page_writes, is_conditional);
 }
 
+// The first byte of a reply rules out an error, so a write must first pass a dry run.
+Status request_own_probe(const Request& request, char reply_type, bool writes_pages) {
+  LateRequestState& late = request.context.late_request;
+  if (writes_pages && may_reply_with_other_type(request)) {
+    return make_error(ErrorCode::kConflict,
+                      "this connection has ended its output, and since its last reply another one "
+                      "has changed a page that the transaction writes; nothing was written");
+  }
+  late.is_dry_run = writes_pages && !late.has_passed_dry_run;
+  if (!late.is_dry_run) late.probe_byte = reply_type;
+  return {};
+}
+
 // Returns true once the peer's socket is known to be open.
-Result<bool> confirm_open_peer(const Request& request, char reply_type) {
+Result<bool> confirm_open_peer(const Request& request, char reply_type, bool writes_pages) {
   ConnectionContext& context = request.context;
+  LateRequestState& late = context.late_request;
   const ConnectionState& state = request.state;
-  if (state.sent_reply_type == 0 && request.get_record().origin.load().is_tcp() &&
+  const bool is_probed = state.sent_reply_type != 0 || late.is_last_byte_sent;
+  if (!is_probed && request.get_record().origin.load().is_tcp() &&
       is_local_peer_receiving(context.socket)) {
     return true;
   }
-  // The tls_proxy reads a single byte only after its client has acknowledged it.
-  const bool is_acknowledged =
-      state.output_begin == state.output_end && !has_unacknowledged_output(context.socket);
+  if (reply_type == 0) return false;
+  const bool is_acknowledged = !has_unacknowledged_output(context.socket);
   context.is_known_connected = false;
   PAGEPOOL_TRY(request.check_connection());
-  if (is_acknowledged && state.sent_reply_type == 0) context.late_request.probe_byte = reply_type;
-  return is_acknowledged && state.sent_reply_type != 0;
+  // The tls_proxy reads a single byte only after its client has acknowledged it.
+  if (const std::uint32_t unsent_bytes = state.output_end - state.output_begin; unsent_bytes != 0) {
+    late.withholds_last_byte = unsent_bytes > 1 || !is_acknowledged;
+    late.is_last_byte_sent = !late.withholds_last_byte;
+    return false;
+  }
+  if (is_acknowledged && !is_probed)
+    PAGEPOOL_TRY(request_own_probe(request, reply_type, writes_pages));
+  return is_acknowledged && is_probed;
 }
 
 Result<bool> check_contended_request(const Request& request, char reply_type, bool writes_pages) {
@@ -155,13 +176,16 @@ Result<bool> check_contended_request(const Request& request, char reply_type, bo
   const bool may_be_retried = is_duplicate || (is_search_due && !search_result.has_value() &&
                                                late.close_deadline != TimePoint());
   const bool needs_confirmation =
-      request.state.sent_reply_type != 0 ||
+      (reply_type != 0 && (request.state.sent_reply_type != 0 || late.is_probing)) ||
       (has_input_ended ? !late.is_half_close_confirmed
                        : may_be_retried && !may_reply_with_other_type(request));
   if (!late.is_waiting && needs_confirmation) {
-    PAGEPOOL_ASSIGN(const bool is_open, confirm_open_peer(request, reply_type));
+    PAGEPOOL_ASSIGN(const bool is_open, confirm_open_peer(request, reply_type, writes_pages));
+    if (reply_type != 0) late.is_probing = !is_open;
+    if (late.is_dry_run) return true;
     late.is_waiting = !is_open;
     late.is_half_close_confirmed = is_open && has_input_ended;
+    if (late.is_half_close_confirmed) request.get_channel().may_be_abandoned.store(false);
   }
   if (late.is_waiting) return false;
   late.close_deadline = {};
@@ -172,7 +196,7 @@ Result<bool> check_contended_request(const Request& request, char reply_type, bo
 }  // namespace
 
 Result<bool> check_late_write(const Request& request, char reply_type) {
-  request.context.late_request.is_waiting = false;
+  request.context.late_request.is_waiting = request.context.late_request.is_dry_run = false;
   const auto is_contended = [&](const PageWrite& page) {
     return is_contended_write(request, page);
   };
@@ -186,8 +210,25 @@ Result<bool> check_late_write(const Request& request, char reply_type) {
   return check_contended_request(request, reply_type, /*writes_pages=*/true);
 }
 
+LateWriteGuard make_late_write_guard(const Request& request) {
+  // It doubles with each rejection, so that a slow worker's write still succeeds.
+  constexpr Duration kSubmissionTimeout = std::chrono::milliseconds(5);
+  const LateRequestState& late = request.context.late_request;
+  return {late.checked_lsn,
+          late.check_time + kSubmissionTimeout * (1 << std::min(late.rejection_count, 16U)),
+          late.is_dry_run};
+}
+
+void record_rejected_write(const Request& request, const LateWriteGuard& guard) {
+  LateRequestState& late = request.context.late_request;
+  ++late.rejection_count;
+  late.has_passed_dry_run |= guard.is_dry_run;
+  late.next_search_time = {};
+  late.is_last_byte_sent = false;
+}
+
 Result<bool> check_late_volume_command(const Request& request) {
-  request.context.late_request.is_waiting = false;
+  request.context.late_request.is_waiting = request.context.late_request.is_dry_run = false;
   if (!has_volume_changed(request)) return true;
   return check_contended_request(request, '+', /*writes_pages=*/false);
 }
@@ -195,8 +236,14 @@ Result<bool> check_late_volume_command(const Request& request) {
 CommandStatus apply_reply_probe(Request& request, CommandStatus status,
                                 std::uint32_t reply_offset) {
   ConnectionState& state = request.state;
-  const char probe_byte = std::exchange(request.context.late_request.probe_byte, 0);
-  // With another status, a later write of the pipeline has requested the byte.
+  LateRequestState& late = request.context.late_request;
+  if (status == CommandStatus::kComplete) {
+    late.rejection_count = 0;
+    late.withholds_last_byte = late.is_last_byte_sent = false;
+    late.is_probing = late.has_passed_dry_run = false;
+  }
+  const char probe_byte = std::exchange(late.probe_byte, 0);
+  // With another status, the request has failed before its probe.
   if (probe_byte != 0 && status == CommandStatus::kPolling) {
     state.sent_reply_type = probe_byte;
     request.write_encoded({&probe_byte, 1});

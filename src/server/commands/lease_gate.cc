@@ -1,6 +1,7 @@
 // Keeps a member of a group from answering with pages or volumes that another member may have
 // changed. A committed write needs no lease: every member that can take over has it.
 
+#include "registry/channels.h"
 #include "server/commands/commands.h"
 #include "server/status/group_status.h"
 
@@ -33,10 +34,10 @@ CommandResult reject_request(Request& request) {
 }
 
 // Its client may have fenced it on another primary, whose CLIENT KILL cannot reach this member.
-bool has_outlived_other_primary(Request& request) {
-  if (request.state.fence_epoch == 0) return false;
-  record_fence_epoch(request);
-  return !request.environment.shared.header->stream.has_lock_epoch(request.state.fence_epoch);
+bool has_outlived_other_primary(const Request& request) {
+  const std::uint64_t epoch = request.state.fence_epoch;
+  return epoch != 0 && (epoch == kOutdatedFenceEpoch ||
+                        !request.environment.shared.header->stream.has_lock_epoch(epoch));
 }
 
 CommandResult close_outdated_connection(Request& request) {
@@ -50,11 +51,14 @@ CommandResult close_outdated_connection(Request& request) {
 }  // namespace
 
 void record_fence_epoch(Request& request) {
-  const ControlHeader& header = *request.environment.shared.header;
-  std::uint64_t& epoch = request.state.fence_epoch;
-  if (epoch != 0 && epoch != kUnknownFenceEpoch) return;
-  epoch =
-      header.group.serving_term.load() != 0 ? header.stream.load_lock_epoch() : kUnknownFenceEpoch;
+  if (request.state.fence_epoch == 0)
+    request.state.fence_epoch = load_fence_epoch(request.environment.shared);
+}
+
+std::uint64_t get_request_lock_epoch(const Request& request) {
+  if (!request.environment.shared.get_config().is_group_member) return kAnyLockEpoch;
+  const std::uint64_t epoch = request.state.fence_epoch;
+  return epoch != 0 ? epoch : request.environment.shared.header->stream.load_lock_epoch();
 }
 
 bool requires_lease(const ServerCommand& command, const Request& request) {
@@ -78,7 +82,7 @@ CommandResult run_with_lease(const ServerCommand& command, Request& request, boo
     state.lease_term = group.serving_term.load();
     const bool may_start = is_read ? state.lease_term != 0 : group.holds_lease(state.lease_term);
     if (!may_start && !(is_read && state.request.step_index != 0)) return reject_request(request);
-    if (state.request.step_index == 0 && has_outlived_other_primary(request))
+    if ((!is_read || state.request.step_index == 0) && has_outlived_other_primary(request))
       return close_outdated_connection(request);
   }
 

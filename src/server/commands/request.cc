@@ -29,11 +29,26 @@ std::string_view get_error_prefix(ErrorCode code) {
 }  // namespace
 
 Status Request::check_connection() const {
-  if (!context.is_known_connected && is_socket_disconnected(context.socket)) {
-    return make_error(ErrorCode::kUnavailable, "the connection is closed");
+  constexpr Duration kMaxCheckAge = std::chrono::milliseconds(1);
+  LateRequestState& late = context.late_request;
+  const TimePoint now = get_time();
+  if (context.is_known_connected && now < late.check_time + kMaxCheckAge) return {};
+  context.is_known_connected = false;
+  late.check_time = now;
+  late.checked_lsn = environment.shared.header->log.published_lsn.load();
+  if (has_peer_ended_output(context.socket)) {
+    if (is_socket_disconnected(context.socket))
+      return make_error(ErrorCode::kUnavailable, "the connection is closed");
+    record_input_end();
   }
   context.is_known_connected = true;
   return {};
+}
+
+void Request::record_input_end() const {
+  if (context.late_request.is_half_close_confirmed) return;
+  if (const auto origin = get_record().origin.load(); origin.is_tcp() || origin.is_tls())
+    get_channel().may_be_abandoned.store(true);
 }
 
 void Request::discard_output(std::uint32_t offset_bytes) {

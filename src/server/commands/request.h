@@ -79,8 +79,18 @@ struct LateRequestState {
   TimePoint close_deadline{};
   Lsn awaited_idle_lsn = kAnyVersion;
   TimePoint next_search_time{};  // Limits the searches for duplicates until the input ends.
-  char probe_byte = 0;           // For apply_reply_probe().
   bool is_half_close_confirmed = false;
+  // Of the last check_connection() that asked the kernel.
+  TimePoint check_time{};
+  Lsn checked_lsn = 0;
+  std::uint32_t rejection_count = 0;  // Of the first request's write, with kBusy.
+  // The steps of the first request's probe.
+  bool withholds_last_byte = false;  // Of the output. Reset before each batch of requests.
+  bool is_last_byte_sent = false;
+  bool is_probing = false;
+  bool is_dry_run = false;
+  bool has_passed_dry_run = false;
+  char probe_byte = 0;  // For apply_reply_probe().
 };
 
 // The state of a connection that is private to its worker. A successor creates it again.
@@ -107,6 +117,9 @@ struct Request {
   // Fails if the client has closed the connection. It may since have sent a newer write on another
   // one, so call this directly before a command takes effect.
   [[nodiscard]] Status check_connection() const;
+
+  // Call it when the client has ended its output, which over TCP and TLS may be a close.
+  void record_input_end() const;
 
   // Returns what a write that could not be submitted waits for.
   [[nodiscard]] CommandStatus get_submission_wait() const {

@@ -2,6 +2,7 @@
 #include "server/commands/control_request.h"
 #include "server/commands/late_write.h"
 #include "server/status/status_json.h"
+#include "storage/volume_store.h"
 
 namespace pagepool {
 namespace {
@@ -13,7 +14,8 @@ Result<VolumeName> parse_volume_name(std::string_view text) {
 
 Result<VolumeRequest> parse_volume_request(const Request& request, VolumeOperation operation) {
   const Arguments arguments = request.arguments;
-  VolumeRequest volume_request{.operation = operation};
+  VolumeRequest volume_request{.operation = operation,
+                               .lock_epoch = get_request_lock_epoch(request)};
   if (operation == VolumeOperation::kCreate) {
     PAGEPOOL_ASSIGN(volume_request.name, parse_volume_name(arguments[1]));
   } else {
@@ -31,12 +33,32 @@ Result<VolumeRequest> parse_volume_request(const Request& request, VolumeOperati
   return volume_request;
 }
 
+Status check_page_count(std::string_view name, std::uint64_t page_count) {
+  if (page_count <= UINT32_MAX) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "volume '{}' cannot have page_count={}; the limit is {}", name, page_count,
+                    UINT32_MAX);
+}
+
+// Returns the errors of the checkpointer that need no disk, which could not follow a probe.
+Status check_volume_request(VolumeTable& volumes, const VolumeRequest& request) {
+  const std::string_view current_name = request.current_name.get_text();
+  if (request.operation != VolumeOperation::kRename)
+    return check_page_count(current_name, request.page_count);
+  const std::string_view name = request.name.get_text();
+  PAGEPOOL_TRY(validate_volume_name(name));
+  if (name == current_name || !volumes.find_volume(name)) return {};
+  return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
+}
+
 CommandResult run_volume_operation(Request& request, VolumeOperation operation) {
   if (operation != VolumeOperation::kCreate &&
       request.get_channel().mailbox.submitted_count.load() ==
           request.state.consumed_control_count) {
-    PAGEPOOL_TRY(parse_volume_request(request, operation));
+    PAGEPOOL_ASSIGN(const VolumeRequest volume_request, parse_volume_request(request, operation));
     PAGEPOOL_ASSIGN(const bool may_submit, check_late_volume_command(request));
+    if (request.context.late_request.probe_byte != 0)
+      PAGEPOOL_TRY(check_volume_request(request.environment.volumes, volume_request));
     if (!may_submit) return CommandStatus::kPolling;
   }
   return run_control_request(

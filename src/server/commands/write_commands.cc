@@ -65,11 +65,16 @@ Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t ta
   CommandEnvironment& environment = request.environment;
   PAGEPOOL_FAILPOINT("worker.before_write_submit");
   PAGEPOOL_TRY(request.check_connection());
-  PAGEPOOL_ASSIGN(const bool may_submit, check_late_write(request, reply_type));
+  const bool is_first_request = tag == request.state.request_sequence;
+  PAGEPOOL_ASSIGN(const bool may_submit,
+                  check_late_write(request, is_first_request ? reply_type : '\0'));
   if (!may_submit) return SubmitStatus::kChannelFull;
   const SubmitStatus status =
       environment.writer.submit_write(request.channel_index, request.state.consumed_write_count,
-                                      environment.page_writes, tag, condition_count);
+                                      environment.page_writes, tag, condition_count,
+                                      {.lock_epoch = get_request_lock_epoch(request),
+                                       .consumed_count = request.state.consumed_write_count,
+                                       .late_guard = make_late_write_guard(request)});
   PAGEPOOL_FAILPOINT("worker.after_write_submit");
   return status;
 }
@@ -85,15 +90,27 @@ bool is_write_submitted(const Request& request) {
   return request.get_channel().submitted_count.load() != request.state.consumed_write_count;
 }
 
-const WriteRequest* consume_write(Request& request) {
+std::optional<CommandStatus> poll_write(Request& request) {
   Channel& channel = request.get_channel();
   ConnectionState& state = request.state;
-  if (channel.completed_count.load() == state.consumed_write_count) return nullptr;
+  const std::uint64_t completed_count = channel.completed_count.load();
+  if (completed_count == state.consumed_write_count) return CommandStatus::kWaitingForChannel;
+  const WriteRequest& write = channel.get_write(state.consumed_write_count);
+  if (write.result.code != ErrorCode::kBusy) return std::nullopt;
+  if (completed_count != channel.submitted_count.load()) return CommandStatus::kPolling;
+  state.consumed_write_count = completed_count;
+  record_rejected_write(request, write.deferral.late_guard);
+  return CommandStatus::kYielding;  // Commits the count before the next submission.
+}
+
+const WriteRequest& consume_write(Request& request) {
+  Channel& channel = request.get_channel();
+  ConnectionState& state = request.state;
   const WriteRequest& write = channel.get_write(state.consumed_write_count++);
   PAGEPOOL_CHECK(write.tag == state.request_sequence, "write tag={}, request_sequence={}",
                  write.tag, state.request_sequence);
   PAGEPOOL_FAILPOINT("worker.after_write_result");
-  return &write;
+  return write;
 }
 
 std::size_t count_written_pages(Arguments arguments) {
@@ -110,10 +127,10 @@ CommandResult run_write(Request& request) {
                     submit_write_command(request, request.state.request_sequence));
     if (status != SubmitStatus::kSubmitted) return request.get_submission_wait();
   }
-  const WriteRequest* write = consume_write(request);
-  if (write == nullptr) return CommandStatus::kWaitingForChannel;
-  if (write->result.code != ErrorCode::kOk) return convert_write_failure(request, *write);
-  return write_acknowledgement(request, write->result.lsn);
+  if (const std::optional<CommandStatus> status = poll_write(request)) return *status;
+  const WriteRequest& write = consume_write(request);
+  if (write.result.code != ErrorCode::kOk) return convert_write_failure(request, write);
+  return write_acknowledgement(request, write.result.lsn);
 }
 
 }  // namespace pagepool

@@ -42,21 +42,23 @@ void ClientConnection::run_batch() {
     log_error("closing connection {}: rejecting its request crashed a worker", channel_index_);
     return mark_closed();
   }
+  if (stream_.has_hangup()) make_request({}).record_input_end();
   receive_requests();
   const ReadTurn read_turn(read_client_);
   status_ = CommandStatus::kComplete;
   needs_input_ = false;
-  context_.is_known_connected = false;
+  context_.is_known_connected = context_.late_request.withholds_last_byte = false;
   for (int count = 0; count < kMaxBatchRequestCount && !state_.is_closing; ++count) {
     if (!run_first_request()) break;
   }
   if (needs_input_ || state_.is_closing) read_client_.release_reads();
-  if (stream_.has_unsent_output() && !stream_.is_output_blocked()) {
+  const std::uint32_t withheld_bytes = context_.late_request.withholds_last_byte ? 1 : 0;
+  if (stream_.has_unsent_output(withheld_bytes) && !stream_.is_output_blocked()) {
     blocked_time_ = {};
     has_sent_output_ = true;
     if (state_.transaction.phase != TransactionPhase::kQueuing) memory_hold_time_ = {};
   }
-  stream_.send_output();
+  stream_.send_output(withheld_bytes);
   if ((needs_input_ || is_spilling()) && stream_.is_readable() && get_receive_limit() == 0 &&
       !context_.buffer_permit.try_acquire(/*is_for_pipeline=*/is_spilling()) && !is_waiting()) {
     status_ = CommandStatus::kPolling;
@@ -163,6 +165,7 @@ bool ClientConnection::run_first_request() {
     state_.request = {};
     lookahead_.remove_request(parsed.size_bytes);
   }
+  lookahead_.remove_rejected_writes(request);
   // A read that a successor ran again could otherwise observe a later write of this connection.
   stream_.commit_state();
   if (status_ != CommandStatus::kComplete) return false;
@@ -239,6 +242,7 @@ void ClientConnection::advance_closing() {
 
 void ClientConnection::mark_closed() {
   context_.buffer_permit.release();
+  environment_.shared.channels[channel_index_].may_be_abandoned.store(true);
   record_.final_write_count.store(channel_.submitted_count.load());
   // A resize can take minutes, and changes no page.
   const bool changes_volume = has_control_request(channel_.mailbox, ServiceId::kCheckpointer);

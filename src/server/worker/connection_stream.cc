@@ -101,17 +101,19 @@ void ConnectionStream::compact_input() {
   commit_state();
 }
 
-void ConnectionStream::send_output() {
-  if (!has_unsent_output() || is_output_blocked_) return;
+void ConnectionStream::send_output(std::uint32_t withheld_bytes) {
+  if (!has_unsent_output(withheld_bytes) || is_output_blocked_) return;
   TransferRecord& transfer = get_commit().sent;
   PAGEPOOL_FAILPOINT("worker.before_send");
   const TransferStatus status = run_system_call(record_, [&] {
-    return send_bytes(socket_, output_.bytes.first(state_.output_end).subspan(state_.output_begin),
-                      transfer);
+    return send_bytes(
+        socket_,
+        output_.bytes.first(state_.output_end - withheld_bytes).subspan(state_.output_begin),
+        transfer);
   });
   PAGEPOOL_FAILPOINT("worker.after_send");
   advance_output(transfer.get_size_bytes());
-  is_output_blocked_ = has_unsent_output();
+  is_output_blocked_ = has_unsent_output(withheld_bytes);
   has_failed_ |= status == TransferStatus::kFailed;
 }
 

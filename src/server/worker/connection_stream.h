@@ -26,11 +26,13 @@ class ConnectionStream {
     return {input_.bytes.data() + state_.input_begin, state_.input_end - state_.input_begin};
   }
   [[nodiscard]] char* get_output_buffer() const { return output_.bytes.data(); }
-  [[nodiscard]] bool has_unsent_output() const { return state_.output_begin != state_.output_end; }
+  [[nodiscard]] bool has_unsent_output(std::uint32_t withheld_bytes = 0) const {
+    return state_.output_begin + withheld_bytes < state_.output_end;
+  }
 
   // Each makes at most one system call.
   void receive_input(std::uint32_t max_size_bytes);
-  void send_output();
+  void send_output(std::uint32_t withheld_bytes);  // Keeps that many at the end of the output.
 
   // Records edge-triggered events. `has_hangup` means that the peer sends nothing further.
   void set_readable(bool has_hangup) {
@@ -41,6 +43,7 @@ class ConnectionStream {
 
   [[nodiscard]] bool is_readable() const { return is_readable_; }
   [[nodiscard]] bool is_output_blocked() const { return is_output_blocked_; }
+  [[nodiscard]] bool has_hangup() const { return has_hangup_; }
   [[nodiscard]] bool has_input_ended() const { return has_input_ended_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 

@@ -49,6 +49,10 @@ void Lookahead::submit_writes(Request request, std::string_view input) {
   }
 }
 
+void Lookahead::remove_rejected_writes(const Request& request) {
+  if (submitted_write_count_ != 0 && !is_write_submitted(request)) *this = {};
+}
+
 void Lookahead::prefetch_reads(const Request& request, std::string_view input) {
   const ConnectionState& state = request.state;
   const std::tuple position(state.request_sequence, state.request.step_index, input.size());

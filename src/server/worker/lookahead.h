@@ -30,6 +30,9 @@ class Lookahead {
     submitted_bytes_ -= size_bytes;
   }
 
+  // Call it after each run of the first request, which may have consumed all submitted writes.
+  void remove_rejected_writes(const Request& request);
+
  private:
   // The input is known to start with this many submitted writes.
   std::uint64_t submitted_write_count_ = 0;

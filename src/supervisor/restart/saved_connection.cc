@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "pool/volume_table.h"
+#include "registry/channels.h"
 
 namespace pagepool {
 namespace {
@@ -82,6 +83,7 @@ std::vector<SavedWrite> save_writes(Channel& channel, const ConnectionState& sta
        position < channel.completed_count.load(); ++position) {
     const WriteRequest& write = channel.get_write(position);
     const WriteResult& result = write.result;
+    if (result.code == ErrorCode::kBusy) break;  // It runs again, with the writes after it.
     const PageKey failed_key = channel.get_page(write, result.failed_page_index).key;
     writes.push_back(
         {.request_index = static_cast<std::uint32_t>(write.tag - state.request_sequence),
@@ -185,8 +187,9 @@ void restore_connection(const RunningInstance& instance, ChannelIndex index,
       .input_end = saved.input.size_bytes,
       .output_end = saved.output.size_bytes,
       // Release 0.4.0 saves none.
-      .fence_epoch =
-          saved.fence_epoch == 0 && !saved.name.empty() ? kUnknownFenceEpoch : saved.fence_epoch,
+      .fence_epoch = saved.fence_epoch == 0 && !saved.name.empty()
+                         ? load_fence_epoch(instance.shared)
+                         : saved.fence_epoch,
       .request = {.step_index = saved.step_index, .operand = saved.operand},
       .transaction = restore_transaction(instance.shared, channel, saved.transaction),
       .access_level = saved.access_level,
