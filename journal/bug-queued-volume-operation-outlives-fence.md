@@ -7,6 +7,5 @@
 **Cause.** The connection's lock epoch was checked only before the submission.
 
 **Fix.** Each write and volume operation of a RESP connection, and each volume operation of a handle, carries the epoch. The wal_writer checks it when it orders the record, and rejects an older one with `READONLY`.
-An `EXEC` that has waited for a read is checked again too.
 
 **Test.** `test_volume_operations_do_not_outlive_another_primary`.

@@ -6,6 +6,6 @@
 
 **Cause.** Heartbeats pass through the proxy, which was killed after 2 s. A lease lasts 800 ms.
 
-**Fix.** In such a group it is killed after about 0.2 s. Its TLS clients therefore lose their connections after a shorter stop than before.
+**Fix.** It is resumed after about 0.2 s; see `bug-tls-connections-end-with-proxy.md`.
 
 **Test.** `test_stopped_proxy_of_a_standby_fails_no_read_of_the_primary`.

@@ -4,9 +4,11 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <csignal>
 
 #include "platform/background_task.h"
@@ -77,7 +79,8 @@ bool are_threads_fenced(const ReleaserState& state) {
   ::_exit(0);
 }
 
-// The releaser's parent. It only sleeps, so a kill ends it whatever the other threads do.
+// The releaser's parent. It only sleeps, so a kill ends it whatever the other threads do. A second
+// releaser could inherit their locks, so after the death of the first the process is replaced.
 void run_releaser_parent(ReleaserState& state, const std::function<void()>& close_descriptors) {
   state.parent_liveness.acquire();
   wait_for_futex_flag(
@@ -87,6 +90,9 @@ void run_releaser_parent(ReleaserState& state, const std::function<void()>& clos
   state.clone_errno = pid < 0 ? errno : 0;
   set_futex_flag(state.has_cloned);
   if (pid < 0) return;
+  while (::waitpid(static_cast<int>(pid), nullptr, 0) < 0 && errno == EINTR) {
+  }
+  ::kill(state.pid, SIGKILL);
   while (true) ::pause();
 }
 

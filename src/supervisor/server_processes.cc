@@ -296,6 +296,18 @@ void ServerProcesses::kill_child(int pid) {
   send_kill_signal(pid);
 }
 
+bool ServerProcesses::end_auxiliary_stall(int pid) {
+  const Child* child = find_child(pid);
+  if (child == nullptr) return false;
+  if (child->name != kTlsProxyName) {
+    kill_child(pid);
+    return true;
+  }
+  ::kill(pid, SIGCONT);
+  log_warning("resumed {} {}: it was stopped", child->name, pid);
+  return false;
+}
+
 void ServerProcesses::kill_children(const std::function<bool(std::string_view)>& is_selected) {
   for (const auto& [pid, child] : children_) {
     if (is_selected(child.name)) kill_child(pid);

@@ -39,6 +39,10 @@ class ServerProcesses {
   // Sends SIGKILL. The exit is then not reported as a crash.
   void kill_child(int pid);
 
+  // Kills a stopped auxiliary process, but resumes the tls_proxy, whose connections would end with
+  // it. Returns true after a kill.
+  bool end_auxiliary_stall(int pid);
+
   // Sends SIGKILL to every child for whose name `is_selected` returns true.
   void kill_children(const std::function<bool(std::string_view)>& is_selected);
 

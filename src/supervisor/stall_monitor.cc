@@ -34,7 +34,6 @@ StallMonitor::StallMonitor(const RunningInstance& instance, Waker& waker,
       processes_(processes),
       router_(router),
       handles_(handles),
-      has_tls_peers_(shared_.get_config().is_group_member && !instance.group.peer_ca_path.empty()),
       watchdog_(shared_.get_config().stall_timeout,
                 [this](std::uint32_t index) { return sample_thread(get_thread_id(index)); }) {}
 
@@ -103,11 +102,10 @@ void StallMonitor::observe_auxiliaries() {
   for (std::uint32_t index = 0; index < kFirstSlotIndex; ++index) {
     const int pid = server_.auxiliary_processes[index].pid.load();
     if (const ServerProcesses::Child* child = processes_.find_child(pid)) {
-      const bool delays_leases =
-          child->is_stopped && has_tls_peers_ && child->name == kTlsProxyName;
+      const bool delays_requests = child->is_stopped && child->name == kTlsProxyName;
       observations_.push_back({index, static_cast<std::uint32_t>(pid), child->continue_count,
                                ProcessKind::kAuxiliary, /*has_work=*/child->is_stopped,
-                               delays_leases, child->is_stopped});
+                               delays_requests, child->is_stopped});
     }
   }
 }
@@ -186,7 +184,7 @@ void StallMonitor::kill_stalled_process(const Stall& stall) {
                   format_duration(stall.duration));
   if (stall.process.kind == ProcessKind::kAuxiliary) {
     const AuxiliaryProcess& process = server_.auxiliary_processes[stall.process.index];
-    processes_.kill_child(process.pid.load());
+    if (!processes_.end_auxiliary_stall(process.pid.load())) return;
     server_.kill_count.add_as_owner(1);
     return log_warning("killed {} {}: reason_code=stall_timeout; {}", process.role.get_text(),
                        process.pid.load(), explanation);

@@ -48,7 +48,6 @@ class StallMonitor {
   ServerProcesses& processes_;
   ConnectionRouter& router_;
   const AttachedHandles& handles_;
-  bool has_tls_peers_;
   Watchdog watchdog_;
   CoreDumps core_dumps_{shared_, waker_, processes_};
   std::vector<ProcessObservation> observations_;

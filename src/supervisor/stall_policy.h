@@ -60,8 +60,7 @@ struct StallPolicy {
       {.is_service = true, .is_killed_early_if_stopped = true},
       // kAttached: it belongs to the user, so only a resize that is still waiting justifies a kill.
       {.min_timeout = kAttachedStallTimeout, .keeps_work_until_progress = false},
-      // kAuxiliary: a kill of the tls_proxy closes connections, but must precede the end of a
-      // lease.
+      // kAuxiliary: the tls_proxy is resumed instead, before the end of a lease.
       {.min_timeout = kAttachedStallTimeout,
        .is_killed_early_if_stopped = true,
        .early_kill_delay = std::chrono::milliseconds(150)},

@@ -8,7 +8,7 @@ import pytest
 
 from harness.group import Group, get_replication
 from harness.pages import read_write_ids, write_pages
-from harness.server import is_process_alive, reserve_port
+from harness.server import reserve_port
 from harness.wait import wait_until
 
 
@@ -51,4 +51,5 @@ def test_stopped_proxy_of_a_standby_fails_no_read_of_the_primary(members):
     client = Group([primary]).wait_for_primary().connect()
     [pid] = standby.get_pids("tls_proxy")
     os.kill(pid, signal.SIGSTOP)
-    wait_until(lambda: client.get("main:0") and not is_process_alive(pid), "the kill")
+    wait_until(lambda: client.get("main:0") and "resumed tls_proxy" in standby.read_log())
+    assert client.get("main:0")

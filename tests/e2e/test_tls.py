@@ -97,6 +97,13 @@ def test_unusable_key_or_missing_password_prevents_the_start(create_server, tmp_
             create_server(**options | changes).start()
 
 
+def test_connection_outlives_a_stop_of_the_proxy(server):
+    with RawConnection(server, "tls") as connection:
+        assert connection.execute_command("AUTH", "full-secret") == "OK"
+        os.kill(server.get_pids("tls_proxy")[0], signal.SIGSTOP)
+        assert connection.execute_command("PING") == "PONG"
+
+
 @pytest.mark.xfail(
     raises=BugAssertionError, strict=True, reason="the TLS state dies with its proxy"
 )

@@ -11,6 +11,7 @@ import pytest
 import redis
 
 from harness.cgroups import freeze_process
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import MIB, PAGE_SIZE_BYTES
 from harness.processes import get_pool_memory_bytes
 from harness.restarts import restart_in_place
@@ -83,6 +84,22 @@ def test_server_without_capabilities_kills_a_stalled_process_of_another_user(sta
         assert server.resize_pool("64MiB")["killed_pids"] == [child.pid]
         child.join(30)
         assert child.exitcode == -signal.SIGKILL
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="no credential of the server matches the process"
+)
+def test_server_without_capabilities_kills_a_process_that_changed_its_user(start_server):
+    def stop_as_other_user(handle):
+        os.setresuid(65534, 0, 65534)
+        stop_with_a_held_frame(handle)
+
+    server = start_server(command_prefix=WITHOUT_CAP_KILL)
+    with (
+        start_stopped_process(server, stop_as_other_user) as child,
+        mark_bug_assertion(redis.ResponseError),
+    ):
+        assert server.resize_pool("64MiB")["killed_pids"] == [child.pid]
 
 
 def test_crash_of_the_server_signals_no_process_of_another_user(start_server):

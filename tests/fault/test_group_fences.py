@@ -1,11 +1,13 @@
 """A fence on one member of a group also holds for the connections of the others."""
 
+import psutil
 import pytest
 
 from fault.raw_connection import RawConnection
 from harness.failpoints import Action
 from harness.group import Group
 from harness.pages import make_page, read_write_ids, write_pages
+from harness.wait import wait_until
 
 
 @pytest.mark.parametrize("identification", [("SETNAME", "writer"), ("ID",)], ids=["name", "id"])
@@ -62,4 +64,23 @@ def test_volume_operations_do_not_outlive_another_primary(create_member, file_sy
         delay.remove()
         assert active.read_reply().startswith("READONLY")
         assert queued.read_reply().startswith("READONLY")
+    assert read_write_ids(primary.connect(), [0]) == [2]
+
+
+def test_begun_transaction_does_not_outlive_another_primary(start_group):
+    group = start_group(copies=2, failpoints=True, stall_timeout="1h")
+    primary, standby = group.wait_until_in_sync()
+    with RawConnection(primary) as connection:
+        connection.execute_command("CLIENT", "SETNAME", "writer")
+        connection.execute_pipeline(("MULTI",), ("SET", "main:0", make_page(0, 1)))
+        rule = primary.failpoints.arm("worker.before_write_submit", Action.STOP)
+        connection.send_commands(("EXEC",))
+        worker = psutil.Process(rule.wait_until_fired())
+        wait_until(lambda: worker.status() == psutil.STATUS_STOPPED)
+        standby.run_cli("promote")
+        write_pages(standby.connect(), [0], 2)
+        group.wait_until_in_sync()
+        primary.run_cli("promote")
+        worker.resume()
+        assert connection.read_reply().startswith("READONLY")
     assert read_write_ids(primary.connect(), [0]) == [2]

@@ -144,3 +144,18 @@ def test_volume_write_in_flight_keeps_its_lock(file_system, create_fuse_server):
     client.connection.read_response()
     server.execute_command("POOL.CHECKPOINT")
     check_pages_survive_a_crash(server)
+
+
+def test_service_is_replaced_after_the_death_of_its_releaser(server, client):
+    """Without a releaser, it would keep its file locks in a later uninterruptible sleep."""
+
+    def list_releasers(excluded_pid=None):
+        pids = set(server.get_pids("checkpointer")) - {excluded_pid}
+        return [child for pid in pids for child in psutil.Process(pid).children()]
+
+    [releaser] = wait_until(list_releasers)
+    old_pid = releaser.ppid()
+    releaser.kill()
+    wait_until(lambda: list_releasers(old_pid), "a successor with a releaser", timeout_s=10)
+    write_pages(client, [0])
+    client.execute_command("POOL.CHECKPOINT")

@@ -1,6 +1,8 @@
 // Three members of a group on three hosts. Their clients share one history, in which an outage
 // lasts for the whole run: any request may fail, but no answer may be wrong.
 
+#include <utility>
+
 #include "base/log.h"
 #include "server/status/group_status.h"
 #include "simulation/disk.h"
@@ -28,10 +30,28 @@ void run_member_resize_client(Workload& workload) {
     ++scheduler.counters["resizes COMMITTED"];
 }
 
+// Lets the current process read the clock of another host. It is not preempted meanwhile.
+class ScopedHostClock {
+ public:
+  explicit ScopedHostClock(std::size_t host_index)
+      : previous_index_(std::exchange(process_.host_index, host_index)) {}
+  ScopedHostClock(const ScopedHostClock&) = delete;
+  ~ScopedHostClock() { process_.host_index = previous_index_; }
+
+ private:
+  ScopedAtomicSection section_;
+  Process& process_ = get_scheduler().get_current_process();
+  std::size_t previous_index_;
+};
+
 class GroupScenario {
  public:
   void run() {
     workload_.history.allows_failover = true;
+    if (scheduler_.draw_boolean(0.3)) {
+      for (const Host& host : hosts_)
+        network_.clock_drift_percents[host.index] = scheduler_.draw_element({0, 5, 20});
+    }
     workload_.history.allows_io_errors = scheduler_.draw_boolean(0.2);
     workload_.max_think_time = scheduler_.draw_element<Duration>({1ms, 10ms, 100ms});
     workload_.select_instance = [this] { select_primary(); };
@@ -65,7 +85,7 @@ class GroupScenario {
              !get_shared_state().header->restart.has_reached(RestartStage::kDraining);
     }
     [[nodiscard]] GroupSnapshot get_snapshot() const {
-      const ScopedAtomicSection section;
+      const ScopedHostClock clock(index);
       return take_group_snapshot(get_shared_state());
     }
     [[nodiscard]] bool is_primary() const {
@@ -189,8 +209,9 @@ class GroupScenario {
   }
 
   static void request_promotion(Host& host) {
-    if (host.is_running())
-      host.get_shared_state().header->group.promotion_deadline.store(get_boot_time() + 2s);
+    if (!host.is_running()) return;
+    const ScopedHostClock clock(host.index);
+    host.get_shared_state().header->group.promotion_deadline.store(get_boot_time() + 2s);
   }
 
   void fail_log(Host& host) {

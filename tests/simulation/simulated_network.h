@@ -18,6 +18,8 @@ struct Network {
   // By sender and receiver. A stream repeats its lost segments, and fails after 5 s.
   std::array<std::array<bool, kHostCount + 1>, kHostCount + 1> is_cut{};
   double long_delay_probability = 0;
+  // By host: how much faster than get_time() its boot time and its Unix time advance.
+  std::array<int, kHostCount + 1> clock_drift_percents{};
   std::uint64_t reset_count = 0;
   StoredValue etcd_value;
   std::uint64_t etcd_revision = 0;

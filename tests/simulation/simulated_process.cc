@@ -8,6 +8,7 @@
 #include "platform/wait.h"
 #include "simulation/descriptors.h"
 #include "simulation/simulated_memory.h"
+#include "simulation/simulated_network.h"
 
 namespace pagepool {
 
@@ -33,9 +34,13 @@ Futex& get_futex(const void* address) {
 
 TimePoint get_time() { return get_scheduler().get_time(); }
 
-BootTime get_boot_time() { return BootTime(get_time().time_since_epoch()); }
+BootTime get_boot_time() {
+  const Duration time = get_time().time_since_epoch();
+  const std::size_t host_index = get_scheduler().get_host_index();
+  return BootTime(time + time / 100 * simulation::get_network().clock_drift_percents[host_index]);
+}
 
-Duration get_unix_time() { return get_time().time_since_epoch(); }
+Duration get_unix_time() { return get_boot_time().time_since_epoch(); }
 
 void sleep_for(Duration duration) { get_scheduler().sleep_for(duration); }
 

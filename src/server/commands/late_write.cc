@@ -36,10 +36,13 @@ bool is_contended_write(const Request& request, const PageWrite& page) {
 }
 
 // Whether a retry may be missing from RecentWrites, because of its age or a restart. A pipeline
-// that has been writing since idle_lsn is not late, however old that is.
+// that has been writing since idle_lsn is not late, however old that is. A request with a probe has
+// been checked before the restart.
 bool has_unrecorded_writes(const Request& request) {
   const SharedState& shared = request.environment.shared;
   const Lsn idle_lsn = request.get_record().idle_lsn.load();
+  if (request.state.sent_reply_type != 0 || request.context.late_request.written_lsn >= idle_lsn)
+    return false;
   Channel& channel = request.get_channel();
   const std::uint64_t write_count = channel.completed_count.load();
   if (write_count != 0) {

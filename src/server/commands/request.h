@@ -83,6 +83,7 @@ struct LateRequestState {
   // Of the last check_connection() that asked the kernel.
   TimePoint check_time{};
   Lsn checked_lsn = 0;
+  Lsn written_lsn = 0;                // Of the last consumed write that succeeded.
   std::uint32_t rejection_count = 0;  // Of the first request's write, with kBusy.
   // The steps of the first request's probe.
   bool withholds_last_byte = false;  // Of the output. Reset before each batch of requests.

@@ -110,6 +110,8 @@ const WriteRequest& consume_write(Request& request) {
   PAGEPOOL_CHECK(write.tag == state.request_sequence, "write tag={}, request_sequence={}",
                  write.tag, state.request_sequence);
   PAGEPOOL_FAILPOINT("worker.after_write_result");
+  if (write.result.code == ErrorCode::kOk)
+    request.context.late_request.written_lsn = write.result.lsn;
   return write;
 }
 

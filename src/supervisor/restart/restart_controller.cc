@@ -244,7 +244,7 @@ Result<bool> RestartController::drain_requests() {
   // The next supervisor does not watch the remaining processes.
   for (const AuxiliaryProcess& process : server_.auxiliary_processes) {
     const ServerProcesses::Child* child = processes_.find_child(process.pid.load());
-    if (child != nullptr && child->is_stopped) processes_.kill_child(process.pid.load());
+    if (child != nullptr && child->is_stopped) processes_.end_auxiliary_stall(process.pid.load());
   }
   return true;
 }
