@@ -101,7 +101,7 @@ class DataPath {
   // kDiskStallTimeout without any progress of the log or of checkpoints.
   [[nodiscard]] virtual bool is_log_stuck() const = 0;
 
-  // Checkpoints succeed, and a new term could begin without waiting for one.
+  // Checkpoints succeed, and are not behind or leave enough space for a new term.
   [[nodiscard]] virtual bool has_log_space() const = 0;
 
   // Returns why this standby refuses to copy the pages of its primary, or "".

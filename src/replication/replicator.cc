@@ -94,9 +94,15 @@ class Replicator final : public Service, public DataPath {
   [[nodiscard]] bool has_log_space() const override {
     const LogState& log = shared_.header->log;
     const InstanceConfig& config = shared_.get_config();
+    const std::uint64_t round_count = config.get_round_block_count();
+    // Checkpoints leave that much in the log on purpose, and free it on demand.
+    const std::uint64_t paced_count =
+        config.log_block_count * config.checkpoint_start_percent / 100 + round_count;
+    const Lsn tail_lsn = log.tail_lsn.load();
     return log.checkpoint_errno.load() == 0 &&
-           log_.get_end_lsn() + get_term_gap(config) + config.get_round_block_count() <
-               log.tail_lsn.load() + config.get_writable_block_count();
+           (log_.get_end_lsn() <= tail_lsn + paced_count ||
+            log_.get_end_lsn() + get_term_gap(config) + round_count <
+                tail_lsn + config.get_writable_block_count());
   }
 
   [[nodiscard]] std::string get_copy_obstacle() const override {
