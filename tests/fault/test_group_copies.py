@@ -139,6 +139,7 @@ def late_member(request, start_group):
     group = start_group(copies=2, min_copies=1, **OPTIONS)
     primary, member = group.wait_until_in_sync()
     write_pages(primary.connect(), [512, 513], 1)
+    wait_until_confirmed(member, time.monotonic())
     member.stop()
     write_pages(primary.connect(), [512], 2)
     overwrite_log(primary)
@@ -167,6 +168,7 @@ def test_returning_member_keeps_no_page_whose_change_set_no_bit(start_group, cha
     group = start_group(copies=2, min_copies=1, **OPTIONS)
     primary, member = group.wait_until_in_sync()
     write_pages(primary.connect(), [512, 700])
+    wait_until_confirmed(member, time.monotonic())
     member.stop()
     overwrite_log(primary)
     primary.execute_command("POOL.CHECKPOINT")
@@ -195,6 +197,8 @@ def test_returning_member_keeps_no_page_whose_change_set_no_bit(start_group, cha
 def test_former_primary_keeps_only_the_pages_of_the_common_log(forwarded_members):
     member, standbys, _ = forwarded_members
     write_pages(member.connect(), [512, 513, 514])
+    for standby in standbys:
+        wait_until_confirmed(standby, time.monotonic())
     for standby in standbys:
         standby.execute_command("POOL.CHECKPOINT")
     command = ("SET", make_key(513), make_page(513, 2))
