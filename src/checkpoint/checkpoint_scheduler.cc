@@ -284,7 +284,8 @@ double CheckpointScheduler::count_due_images() const {
   const bool is_requested = goal_.is_pending() && !goal_.includes_lsn(log_.tail_lsn.load());
   const bool is_unlimited =
       is_requested || spare_.has_excess() || (round_ && policy_.awaits_sweep()) ||
-      (round_ && round_->is_waiting_for_sweep()) || (includes_slack && !policy_.expects_runs());
+      (round_ && round_->is_waiting_for_sweep()) || (includes_slack && !policy_.expects_runs()) ||
+      batch_failure_.system_errno != 0;  // Only a successful batch clears that error.
   return is_unlimited ? kUnlimitedShare : sweep_.count_due_images(round_.get(), includes_slack);
 }
 

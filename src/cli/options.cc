@@ -156,4 +156,13 @@ std::string normalize_directory(const std::string& path) {
   return (std::filesystem::weakly_canonical(std::filesystem::absolute(path)) / "").parent_path();
 }
 
+void normalize_directories(DataPaths& paths) {
+  if (!paths.data_directory.empty()) {
+    paths.configured_directory =
+        (std::filesystem::absolute(paths.data_directory) / "").lexically_normal().parent_path();
+  }
+  paths.data_directory = normalize_directory(paths.data_directory);
+  paths.log_directory = normalize_directory(paths.log_directory);
+}
+
 }  // namespace pagepool

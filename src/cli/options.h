@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "client/client.h"
 #include "platform/socket.h"
+#include "storage/data_paths.h"
 
 // Typed options. A subcommand that needs no others does not have to include CLI11.
 //
@@ -67,5 +68,6 @@ void require_option(CLI::Option* option);
 
 // Returns an absolute path without a trailing slash, so that equal directories compare equal.
 [[nodiscard]] std::string normalize_directory(const std::string& path);
+void normalize_directories(DataPaths& paths);
 
 }  // namespace pagepool

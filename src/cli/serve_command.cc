@@ -160,8 +160,7 @@ Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& a
     PAGEPOOL_TRY(apply_config_file(command, arguments.config_path));
   ServerOptions options = arguments.options;
   DataPaths& paths = options.instance.paths;
-  paths.data_directory = normalize_directory(paths.data_directory);
-  paths.log_directory = normalize_directory(paths.log_directory);
+  normalize_directories(paths);
   for (const std::string& text : arguments.volumes) {
     PAGEPOOL_ASSIGN(options.instance.volumes.emplace_back(), parse_volume(text));
   }

@@ -77,11 +77,6 @@ void add_stale_member_flag(CLI::App& command, bool& allow_stale_pages) {
            "Accept a member of a group that may lack acknowledged writes, such as a stopped one");
 }
 
-void normalize_directories(DataPaths& paths) {
-  paths.data_directory = normalize_directory(paths.data_directory);
-  paths.log_directory = normalize_directory(paths.log_directory);
-}
-
 Result<ServerStatus> query_server_status(const ClientOptions& client) {
   PAGEPOOL_ASSIGN(const auto reply, run_control_command(client, {"POOL.STATUS"}));
   const auto get_text = [](const nlohmann::ordered_json& object, const char* key) {

@@ -6,7 +6,9 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/units.h"
 #include "fleet/host_status.h"
+#include "platform/clock.h"
 
 namespace pagepool {
 namespace {
@@ -78,6 +80,37 @@ ordered_json summarize_groups(const ordered_json& hosts) {
   return groups;
 }
 
+// Returns nothing if the host does not answer, since a restart can change its address or password.
+std::optional<HostStatus> query_host_status(const ClientOptions& host) {
+  const Result<ordered_json> reply = run_control_command(host, {"POOL.STATUS"});
+  if (!reply) return std::nullopt;
+  const Result<HostStatus> status = parse_host_status(*reply);
+  return status ? std::optional(*status) : std::nullopt;
+}
+
+bool is_active_member(const HostStatus& status) {
+  return !status.group.empty() && (status.role == "primary" || status.role == "standby");
+}
+
+// The restart of a member that was the primary or a standby ends when it is one again.
+Result<ordered_json> restart_host(const ClientOptions& host) {
+  constexpr Duration kRejoinTimeout = std::chrono::seconds(15);
+  const std::optional<HostStatus> previous = query_host_status(host);
+  PAGEPOOL_ASSIGN(ordered_json reply, restart_server(host));
+  if (!previous || !is_active_member(*previous)) return reply;
+  for (const TimePoint deadline = get_time() + kRejoinTimeout;;
+       sleep_for(std::chrono::milliseconds(20))) {
+    const std::optional<HostStatus> status = query_host_status(host);
+    if (!status || status->group.empty() || is_active_member(*status)) return reply;
+    if (get_time() < deadline) continue;
+    return make_error(ErrorCode::kIo,
+                      "the server has restarted, but has not rejoined group {} after {}: role={} "
+                      "waiting_for={}",
+                      status->group, format_duration(kRejoinTimeout), status->role,
+                      status->waiting_for);
+  }
+}
+
 }  // namespace
 
 ordered_json collect_fleet_status(const Fleet& fleet, std::size_t concurrency_limit) {
@@ -111,7 +144,7 @@ ordered_json restart_fleet(const Fleet& fleet, std::size_t concurrency_limit,
         has_finished_host.wait(lock, [&] { return finished_count != 0 || &host == fleet.data(); });
         if (has_failure) return ordered_json{{"outcome", "skipped"}};
         lock.unlock();
-        Result<ordered_json> reply = restart_server(host);
+        Result<ordered_json> reply = restart_host(host);
         lock.lock();
         has_failure |= !reply;
         report_progress(++finished_count);

@@ -435,7 +435,10 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
     if (const auto identity = read_log_identity(instance.paths.get_log_path()))
       ring.header_tag = identity->header_tag;
   }
-  PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load_remainder(paths, manifest));
+  const bool allows_read_errors =
+      options.is_dry_run || options.allow_damaged_pages || options.keep_unverified_pages;
+  PAGEPOOL_ASSIGN(const StoredRuns runs,
+                  StoredRuns::load_remainder(paths, manifest, allows_read_errors));
   PAGEPOOL_ASSIGN(
       const Lsn acknowledged_lsn,
       check_host_witness(paths, record, UINT64_MAX,

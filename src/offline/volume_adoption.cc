@@ -9,9 +9,11 @@
 #include "offline/sqlite_adoption.h"
 #include "offline/user_file.h"
 #include "platform/confined_path.h"
+#include "platform/host_witness.h"
 #include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
 #include "recovery/log_replacement.h"
+#include "recovery/replaced_files.h"
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
 #include "storage/group_file.h"
@@ -204,6 +206,11 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
     PAGEPOOL_TRY(copy_file_owner(owner, pages));
     return allocate_unlogged_version(instance);
   }));
+  // The input's name is removed next, so a start must not accept the files from before.
+  const InstanceRecord& record = instance.manifest.instance;
+  HostWitness::create(make_host_witness_key(paths, record),
+                      {record.start_epoch, instance.manifest.tail_lsn})
+      .remove_mapped_file();
   PAGEPOOL_FAILPOINT("adoption.after_commit");
   return finish_move(options.input_path, pages_path);
 }

@@ -24,7 +24,7 @@ constexpr std::size_t kMaxWitnessFileCount = 1024;
 struct WitnessName {
   FileAttributes owner;  // Root acts for the owner of the data directory.
   std::string user_prefix;
-  std::string file_name;
+  std::vector<std::string> file_names;  // Hard links of one file, for each path of the directory.
 };
 
 Result<WitnessName> make_witness_name(const HostWitnessKey& key) {
@@ -35,8 +35,13 @@ Result<WitnessName> make_witness_name(const HostWitnessKey& key) {
   const std::string path = std::filesystem::canonical(key.data_directory, error);
   if (error) return make_system_error(error.value(), "cannot resolve '{}'", key.data_directory);
   name.user_prefix = fmt::format("pagepool-witness-{}-", name.owner.user_id);
-  name.file_name = fmt::format("{}{}-{:08x}", name.user_prefix, key.instance_id,
-                               compute_crc32c(std::as_bytes(std::span(path))));
+  const auto add_file_name = [&](const std::string& directory) {
+    name.file_names.push_back(fmt::format("{}{}-{:08x}", name.user_prefix, key.instance_id,
+                                          compute_crc32c(std::as_bytes(std::span(directory)))));
+  };
+  add_file_name(path);
+  if (!key.configured_directory.empty() && key.configured_directory != path)
+    add_file_name(key.configured_directory);
   return name;
 }
 
@@ -78,10 +83,23 @@ Status install_witness_file(const File& file, const std::string& path, const Fil
   return make_system_error(errno, "cannot replace '{}'", path);
 }
 
+void log_witness_failure(const Error& error) {
+  log_warning("{}; without --witness-file, a rollback of the data directory can go undetected",
+              error.message);
+}
+
+// Returns the paths in `directory`, whether or not they exist.
+std::vector<std::string> list_witness_paths(const std::string& directory, const WitnessName& name) {
+  std::vector<std::string> paths;
+  paths.reserve(name.file_names.size());
+  for (const std::string& file_name : name.file_names) paths.push_back(directory + file_name);
+  return paths;
+}
+
 Result<File> create_witness_file(const std::string& directory, const HostWitnessKey& key,
                                  const HostWitnessRecord& record) {
   PAGEPOOL_ASSIGN(const WitnessName name, make_witness_name(key));
-  const std::string path = directory + name.file_name;
+  const std::string path = directory + name.file_names.front();
   std::string staging_path = path + ".XXXXXX";
   FileDescriptor descriptor(::mkostemp(staging_path.data(), O_CLOEXEC));
   if (!descriptor.is_valid()) return make_system_error(errno, "cannot create '{}'", path);
@@ -90,13 +108,16 @@ Result<File> create_witness_file(const std::string& directory, const HostWitness
     ::unlink(staging_path.c_str());
     return Failure(status.error());
   }
+  if (name.file_names.size() > 1) {
+    const std::string link_path = directory + name.file_names.back();
+    if (::link(path.c_str(), staging_path.c_str()) != 0 ||
+        ::rename(staging_path.c_str(), link_path.c_str()) != 0) {
+      log_witness_failure(make_system_error(errno, "cannot create '{}'", link_path).value());
+      ::unlink(staging_path.c_str());
+    }
+  }
   remove_oldest_witness_files(directory, name);
   return File(FileDescriptor(file.release_descriptor()), path);
-}
-
-void log_witness_failure(const Error& error) {
-  log_warning("{}; without --witness-file, a rollback of the data directory can go undetected",
-              error.message);
 }
 
 }  // namespace
@@ -105,6 +126,8 @@ HostWitness HostWitness::create(const HostWitnessKey& key, HostWitnessRecord rec
   HostWitness witness;
   const Result<File> mapped = create_witness_file(kMappedWitnessDirectory, key, record);
   if (!mapped) log_witness_failure(mapped.error());
+  if (const Result<WitnessName> name = make_witness_name(key); mapped && name)
+    witness.mapped_paths_ = list_witness_paths(kMappedWitnessDirectory, *name);
   if (const Status status = mapped ? witness.map_file(*mapped) : witness.map_file({}); !status)
     log_witness_failure(status.error());
   if (Result<File> copy = create_witness_file(kCopiedWitnessDirectory, key, record)) {
@@ -126,7 +149,6 @@ Status HostWitness::map_file(const File& file) {
   if (address == MAP_FAILED) return make_system_error(errno, "cannot map the host witness");
   mapping_ = {static_cast<MappedRecord*>(address),
               [](MappedRecord* record) { ::munmap(record, sizeof(MappedRecord)); }};
-  mapped_path_ = file.get_path();
   return {};
 }
 
@@ -141,9 +163,9 @@ Status HostWitness::update_copy() const {
 }
 
 void HostWitness::remove_mapped_file() const {
-  if (!mapped_path_.empty() && update_copy() &&
+  if (!mapped_paths_.empty() && update_copy() &&
       get_file_attributes(copy_).value_or(FileAttributes()).link_count != 0) {
-    ::unlink(mapped_path_.c_str());
+    for (const std::string& path : mapped_paths_) ::unlink(path.c_str());
   }
 }
 
@@ -151,8 +173,10 @@ StoredHostWitness read_host_witness(const HostWitnessKey& key) {
   StoredHostWitness stored;
   const Result<WitnessName> name = make_witness_name(key);
   if (!name) return stored;
-  for (const char* directory : {kMappedWitnessDirectory, kCopiedWitnessDirectory}) {
-    const Result<File> file = open_witness_file(directory + name->file_name, name->owner.user_id);
+  std::vector<std::string> paths = list_witness_paths(kMappedWitnessDirectory, *name);
+  std::ranges::copy(list_witness_paths(kCopiedWitnessDirectory, *name), std::back_inserter(paths));
+  for (const std::string& path : paths) {
+    const Result<File> file = open_witness_file(path, name->owner.user_id);
     HostWitnessRecord record;
     if (!file || !file->read_at(0, std::as_writable_bytes(std::span(&record, 1)))) continue;
     stored.paths.push_back(file->get_path());

@@ -15,6 +15,8 @@ inline constexpr const char* kMappedWitnessDirectory = "/dev/shm/";
 struct HostWitnessKey {
   std::string data_directory;  // It must exist.
   std::string instance_id;
+  // Another path of that directory, or empty. Its links may lead to an older copy later.
+  std::string configured_directory;
 };
 
 struct HostWitnessRecord {
@@ -64,7 +66,7 @@ class HostWitness {
   Status map_file(const File& file);
 
   std::shared_ptr<MappedRecord> mapping_;
-  std::string mapped_path_;
+  std::vector<std::string> mapped_paths_;
   File copy_;
 };
 

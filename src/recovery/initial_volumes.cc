@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "storage/durable_file.h"
+#include "storage/repeated_reads.h"
 #include "storage/reserve_file.h"
 #include "storage/space_reservation.h"
 
@@ -20,7 +21,7 @@ Result<InitialVolumeIds> read_initial_volume_ids(const DataPaths& paths) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(paths.get_initial_volumes_path(), O_RDONLY));
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
   std::string text(std::min(size_bytes, kMaxInitialVolumeFileBytes), ' ');
-  PAGEPOOL_TRY(file.read_at(0, std::as_writable_bytes(std::span(text))));
+  PAGEPOOL_TRY(read_with_retries(file, 0, std::as_writable_bytes(std::span(text))));
   InitialVolumeIds ids;
   std::istringstream lines(text);
   for (std::string name, id_text; std::getline(std::getline(lines, name, ':'), id_text);) {
@@ -48,11 +49,16 @@ bool may_have_lost_name(const Catalog& catalog, const std::vector<InitialVolume>
   });
 }
 
+// Whether the file exists, but cannot be read or parsed.
+bool is_unusable(const Result<InitialVolumeIds>& ids) {
+  return !ids && ids.error().code != ErrorCode::kNotFound;
+}
+
 bool needs_creation(const std::string& name, const std::vector<InitialVolume>& volumes,
                     const Catalog& catalog, const Result<InitialVolumeIds>& ids, bool is_restart) {
   if (catalog.find_volume(name) != nullptr) return false;
   // Release 0.4.0 records no ids, so the previous start may have had this name.
-  if (!ids) return !is_restart || !may_have_lost_name(catalog, volumes);
+  if (!ids) return (!is_restart && !is_unusable(ids)) || !may_have_lost_name(catalog, volumes);
   const auto entry = ids->find(name);
   if (entry == ids->end()) return true;
   return !is_restart && entry->second != 0 && catalog.find_volume(entry->second) == nullptr;
@@ -64,6 +70,7 @@ Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
                               std::uint32_t page_size_bytes,
                               const std::vector<InitialVolume>& volumes, bool is_restart) {
   const Result<InitialVolumeIds> previous_ids = read_initial_volume_ids(paths);
+  if (is_unusable(previous_ids)) log_warning("{}", previous_ids.error().message);
   InitialVolumeIds ids = previous_ids.value_or(InitialVolumeIds());
   for (const auto& [name, size_bytes] : volumes) {
     if (needs_creation(name, volumes, store.get_catalog(), previous_ids, is_restart)) {
@@ -81,7 +88,9 @@ Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
           name);
     }
   }
-  if (previous_ids && ids == *previous_ids) return {};
+  // An unreadable file may become readable again.
+  if (previous_ids ? ids == *previous_ids : is_media_errno(previous_ids.error().system_errno))
+    return {};
   const Status status =
       run_with_reserve(paths, [&] { return write_initial_volume_ids(paths, ids); });
   if (!status)
@@ -91,7 +100,10 @@ Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
 
 Status copy_initial_volume_ids(const DataPaths& source, const DataPaths& target) {
   const Result<InitialVolumeIds> ids = read_initial_volume_ids(source);
-  return ids ? write_initial_volume_ids(target, *ids) : Status();
+  if (ids) return write_initial_volume_ids(target, *ids);
+  if (!is_media_errno(ids.error().system_errno)) return {};
+  return make_error(ErrorCode::kIo, "{}; if that persists, remove the file and restart the server",
+                    ids.error().message);
 }
 
 std::uint64_t estimate_initial_volume_space(const DataPaths& paths, const Catalog& catalog,

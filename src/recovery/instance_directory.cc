@@ -209,11 +209,15 @@ Result<LockedDirectory> lock_directory(const DataPaths& paths, bool allow_creati
     return locked.error().code == ErrorCode::kTimeout ? make_locked_error(paths)
                                                       : Failure(locked.error());
   }
-  PAGEPOOL_ASSIGN(const bool is_restarting, directory.lock.is_locked_by_others(kRestartLockIndex));
-  if (is_restarting && !is_restart) return make_locked_error(paths);
+  const auto check_no_restart = [&]() -> Status {
+    PAGEPOOL_ASSIGN(const bool is_locked, directory.lock.is_locked_by_others(kRestartLockIndex));
+    return is_locked && !is_restart ? make_locked_error(paths) : Status();
+  };
+  PAGEPOOL_TRY(check_no_restart());
   PAGEPOOL_ASSIGN(directory.writer_lock, File::open_path(paths.get_lock_path(), O_RDWR));
   PAGEPOOL_TRY(wait_for_lock(directory.writer_lock, kWriterLockIndex));
   PAGEPOOL_TRY(lock_directory_inode(directory.pin.get_file(), paths));
+  PAGEPOOL_TRY(check_no_restart());  // Its exec may be what ended that wait.
   // A killed creation may have renamed the manifest without syncing the directory.
   PAGEPOOL_TRY(sync_directory(paths.data_directory));
   PAGEPOOL_ASSIGN(directory.has_instance, inspect_directory(paths, allow_creation));

@@ -44,7 +44,8 @@ Status persist_progress(const DataPaths& paths, const SharedState& shared) {
 }
 
 HostWitnessKey make_host_witness_key(const DataPaths& paths, const InstanceRecord& instance) {
-  return {paths.data_directory, format_instance_id(instance.instance_id)};
+  return {paths.data_directory, format_instance_id(instance.instance_id),
+          paths.configured_directory};
 }
 
 Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance, Lsn end_lsn,

@@ -58,6 +58,8 @@ struct DataPaths {
   std::string data_directory;
   std::string log_directory;
   std::string witness_path;  // Empty if there is no witness file.
+  // --data-dir before its symbolic links were resolved, or empty.
+  std::string configured_directory;
 };
 
 }  // namespace pagepool

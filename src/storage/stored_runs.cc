@@ -63,14 +63,18 @@ Result<StoredRuns> StoredRuns::load(const DataPaths& paths, const Manifest& mani
   return runs;
 }
 
-Result<StoredRuns> StoredRuns::load_remainder(const DataPaths& paths, const Manifest& manifest) {
+Result<StoredRuns> StoredRuns::load_remainder(const DataPaths& paths, const Manifest& manifest,
+                                              bool allows_read_errors) {
   StoredRuns runs(manifest);
   if (manifest.spare.run_count == 0) return runs;
   for (const Status& status : {runs.open_images(paths), runs.load_indexes(paths)}) {
-    if (!status && status.error().code != ErrorCode::kCorruption &&
-        status.error().code != ErrorCode::kIo) {
-      return Failure(status.error());
-    }
+    if (status || status.error().code == ErrorCode::kCorruption) continue;
+    if (status.error().code != ErrorCode::kIo) return Failure(status.error());
+    if (allows_read_errors) continue;
+    return make_error(ErrorCode::kIo,
+                      "{}; repair the disk, or pass --allow-damaged-pages to give up the writes "
+                      "in the runs that cannot be read",
+                      status.error().message);
   }
   return runs;
 }

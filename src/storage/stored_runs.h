@@ -25,7 +25,9 @@ class StoredRuns {
   // Fails with kCorruption if a run is missing. Beside a server, it may just have been merged.
   static Result<StoredRuns> load(const DataPaths& paths, const Manifest& manifest);
   // Loads the runs that are newer than any lost index. find_image() omits their lost images.
-  static Result<StoredRuns> load_remainder(const DataPaths& paths, const Manifest& manifest);
+  // With `allows_read_errors`, what cannot be read counts as lost.
+  static Result<StoredRuns> load_remainder(const DataPaths& paths, const Manifest& manifest,
+                                           bool allows_read_errors);
 
   // Drops what the sweep has merged according to `record`, a later one of the same epoch.
   void advance_sweep(const SpareRecord& record);

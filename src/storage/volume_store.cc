@@ -136,6 +136,9 @@ Status VolumeStore::import_volume(VolumeId volume_id, std::string_view name,
   }
   if (status) {
     ids_.record_id(volume_id, /*is_live=*/true);
+    // `create_files` can have raised the epoch.
+    if (const Result<Manifest> manifest = read_manifest(paths_))
+      start_epoch_ = manifest->instance.start_epoch;
     catalog_.persist_update_count(paths_, start_epoch_);
   } else if (status.error().code != ErrorCode::kOutcomeUnknown) {
     std::ignore = remove_volume_files(paths_, volume_id);  // Otherwise the next start removes them.

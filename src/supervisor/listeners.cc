@@ -260,6 +260,19 @@ Status Listeners::open_unix_socket(const DataPaths& paths, const std::string& pa
   return set_socket_group(path, group_id);
 }
 
+std::vector<SavedListener> Listeners::list_saved_listeners() const {
+  std::vector<SavedListener> listeners = open_listeners;
+  for (const PinnedPath& file : socket_files) {
+    const Result<FileAttributes> actual = get_file_attributes(file.get_path());
+    if (!actual || actual->is_same_file(file.get_attributes())) continue;
+    const std::string address = format_listener_address({.path = file.get_path()});
+    for (SavedListener& listener : listeners) {
+      if (listener.address == address) listener.address.clear();
+    }
+  }
+  return listeners;
+}
+
 void Listeners::close_sockets() {
   // The files go first: once a socket is closed, the next server may replace its file.
   for (const PinnedPath& file : socket_files) std::ignore = remove_file(file.get_path());

@@ -28,6 +28,8 @@ class Listeners {
   // Call it once the data directory exists and is locked.
   Status open_inside_data_directory(const ServerOptions& options);
 
+  // A socket whose file was replaced has no address, so no successor inherits it.
+  [[nodiscard]] std::vector<SavedListener> list_saved_listeners() const;
   void close_sockets();
 
   std::vector<FileDescriptor> unix_sockets;

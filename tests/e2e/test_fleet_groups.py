@@ -1,11 +1,16 @@
 """`fleet up` and `fleet autoscale` with groups that are started a second time."""
 
+import concurrent.futures
 import shutil
+import signal
+
+import psutil
 
 from e2e.local_fleet import start_fleet
-from harness.binaries import BUILD_DIRECTORY, run_cli
+from harness.binaries import BUILD_DIRECTORY, query_json, run_cli
+from harness.failpoints import Action
 from harness.pages import read_write_ids, write_pages
-from harness.processes import start_process
+from harness.processes import pause_processes, start_process
 from harness.wait import wait_until
 
 
@@ -46,3 +51,21 @@ def test_autoscaler_reports_a_group_that_was_recreated_empty(start_group, etcd, 
         for member in group.members:
             member.start()
         wait_until(lambda: "regression" in events_path.read_text(), "the regression event")
+
+
+def test_fleet_restart_ends_at_a_member_that_does_not_rejoin(start_group, etcd, tmp_path):
+    primary, *standbys = start_group(failpoints=True).wait_until_in_sync()
+    hosts_path = tmp_path / "hosts.txt"
+    hosts_path.write_text("".join(f"{member.address}\n" for member in [*standbys, primary]))
+    rule = standbys[0].failpoints.arm("restart.after_exec", Action.STOP)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        command = "fleet", "restart", "--hosts", hosts_path
+        report = executor.submit(query_json, *command, expected_exit_code=1)
+        rule.wait_until_fired()
+        supervisor = psutil.Process(standbys[0].process.pid)
+        wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED, "the failpoint")
+        with pause_processes([etcd.process.pid]):
+            supervisor.send_signal(signal.SIGCONT)
+            hosts = report.result()["hosts"]
+    assert [host["outcome"] for host in hosts] == ["error", "skipped", "skipped"]
+    assert "has not rejoined" in hosts[0]["message"]

@@ -145,3 +145,21 @@ def test_rollback_of_the_host_too_gives_no_stale_page(server, tmp_path):
     write_ids = read_write_ids(server.start().connect(), [0])
     with mark_bug_assertion():
         assert write_ids != [1]
+
+
+def test_link_that_is_changed_to_an_older_copy_is_refused(start_server, tmp_path):
+    link_path = tmp_path / "link"
+    (tmp_path / "current").mkdir()
+    link_path.symlink_to("current")
+    server = start_server(**SMALL_LOG_OPTIONS, data_dir=link_path)
+    server.stop()
+    copy_files(tmp_path / "current", tmp_path / "snapshot")
+    write_pages(server.start().connect(), [0], 2)
+    server.stop()
+    link_path.unlink()
+    link_path.symlink_to("snapshot")
+    with pytest.raises(ServerExitedError, match=REFUSAL):
+        server.start()
+    link_path.unlink()
+    link_path.symlink_to("current")
+    assert read_write_ids(server.start().connect(), [0]) == [2]

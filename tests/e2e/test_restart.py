@@ -156,8 +156,12 @@ def test_restart_applies_the_config_file(configured_server, write_config, tmp_pa
     assert metrics.getresponse().status == 200
 
 
-def test_restart_creates_a_removed_socket_file_again(server):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_restart_creates_a_removed_socket_file_again(server, is_replaced):
     server.socket_path.unlink()
+    if is_replaced:
+        with socket.socket(socket.AF_UNIX) as other_socket:
+            other_socket.bind(str(server.socket_path))
     restart_in_place(server)
     run_cli("status", "--server", server.socket_path)
 

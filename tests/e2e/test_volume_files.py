@@ -158,6 +158,19 @@ def test_killed_adoption_keeps_the_file_and_can_be_repeated(stopped_server, inpu
     assert input_path.read_bytes() == contents
 
 
+@pytest.mark.parametrize("pattern", ["catalog.?", "*"])
+def test_start_refuses_the_files_from_before_an_adoption(stopped_server, input_path, pattern):
+    server = stopped_server
+    paths = filter(lambda path: path.is_file(), server.data_directory.glob(pattern))
+    old_contents = {path: path.read_bytes() for path in paths}
+    assert "WARNING" not in run_volume_command(server, "adopt", "heap", input_path).stderr
+    for path, contents in old_contents.items():
+        path.write_bytes(contents)
+    with pytest.raises(ServerExitedError, match="older copy"):
+        server.start()
+    assert len(list(server.data_directory.glob("volumes/*.pages"))) == 2
+
+
 def test_backup_is_refused_during_an_adoption(stopped_server, input_path, tmp_path):
     server = stopped_server
     rule = server.failpoints.arm("volume_store.after_file_creation", Action.STOP)

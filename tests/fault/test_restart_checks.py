@@ -2,6 +2,7 @@
 
 import errno
 import json
+import signal
 import time
 
 import psutil
@@ -21,8 +22,9 @@ from harness.binaries import BUILD_DIRECTORY, run_cli
 from harness.cgroups import create_cgroup
 from harness.failpoints import Action
 from harness.pages import MIB, make_page, read_write_ids, write_pages
-from harness.processes import pause_processes
+from harness.processes import pause_processes, start_process
 from harness.restarts import install_binary, restart_in_place
+from harness.wait import wait_until
 
 # ruff: noqa: F811
 
@@ -180,3 +182,30 @@ def test_failing_checkpoints_refuse_the_restart(file_system, start_server, tmp_p
         server.execute_command("POOL.RESTART")
     assert read_write_ids(server.connect(), [0]) == [1]
     rule.remove()
+
+
+@pytest.mark.parametrize("error_count", [1, None])
+def test_read_error_does_not_create_a_renamed_volume(file_system, start_server, error_count):
+    server = start_server(data_dir=file_system.mount_directory / "data")
+    server.execute_command("VOLUME.RENAME", "main", "renamed")
+    server.stop()
+    rule = file_system.add_rule("read", "*/initial_volumes", "fail", errno.EIO, count=error_count)
+    with pytest.raises(redis.ResponseError, match="main"):
+        server.start().execute_command("GET", "main:0")
+    assert rule.get_fire_count() > 0
+
+
+def test_waiting_command_is_refused_during_a_restart_without_the_lock_file(start_server):
+    server = start_server(failpoints=True)
+    lock_path = server.data_directory / "lock"
+    lock_path.unlink()
+    rule = server.failpoints.arm("restart.after_exec", Action.SLEEP, sleep_duration_ms=1000)
+    arguments = "verify", "--data-dir", server.data_directory
+    with start_process(server.binary, *arguments) as command, RawConnection(server) as connection:
+        wait_until(lock_path.exists, "the command's lock file")
+        command.send_signal(signal.SIGSTOP)
+        connection.send_commands(("POOL.RESTART",))
+        with pause_processes([rule.wait_until_fired()]):
+            command.send_signal(signal.SIGCONT)
+            assert command.wait() == 3
+        assert json.loads(connection.read_reply())["outcome"] == "restarted"

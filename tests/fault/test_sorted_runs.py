@@ -294,7 +294,23 @@ def test_salvage_repeats_the_read_of_an_index(file_system, server, volume):
     write_run(server, volume)
     server.stop()
     (server.data_directory / "wal").unlink()
+    rule = file_system.add_rule("read", "*/spare_index", "fail", errno.EIO, count=None)
+    result = run_cli("salvage", "--data-dir", server.data_directory, expected_exit_code=1)
+    assert "runs that cannot be read" in result.stderr
+    rule.remove()
     file_system.add_rule("read", "*/spare_index", "fail", errno.EIO, count=6)
     run_cli("salvage", "--data-dir", server.data_directory)
     server.start()
     assert volume.find_damaged_pages() == []
+
+
+def test_failed_sweep_is_repeated_although_it_is_no_longer_due(file_system, server, volume):
+    write_run(server, volume)
+    # The failed round makes the sweep due, but only until its repetition succeeds.
+    file_system.add_rule("sync", "*.pages", "fail_slowly", 700)
+    file_system.add_rule("sync", "*/spare", "fail", errno.EIO)
+    volume.write_pages(3, RUN_PAGES)
+    wait_until(lambda: server.get_status()["failed_checkpoint_count"] >= 2, "both failures")
+    wait_for_empty_log(server)
+    wait_until(lambda: not server.get_status()["checkpoint_error"], "the end of the error", 15)
+    assert find_damaged_pages_on_disk(server, volume) == []

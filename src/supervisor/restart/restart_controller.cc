@@ -280,7 +280,7 @@ Handover RestartController::describe_instance() const {
           .has_attached_processes = std::ranges::any_of(shared_.get_used_slots(), is_attached_slot),
           .max_worker_count =
               std::max<std::uint32_t>(acceptor_.get_max_worker_count(), options_.worker_count),
-          .listeners = listeners_.open_listeners,
+          .listeners = listeners_.list_saved_listeners(),
           .tls_supervisor_descriptor = listeners_.tls_proxy_sockets.local_end.get(),
           .tls_proxy_descriptor = listeners_.tls_proxy_sockets.remote_end.get()};
 }
