@@ -19,6 +19,7 @@ from library.binding import Batch, Code, Handle, Operation, get_last_error, make
 from library.sqlite_client import start_child
 
 PAGE_NUMBERS = range(9000)  # More than the initial pool holds.
+SMALL_GROW_SIZE = "192MiB"  # Its frame descriptors are accessible with those of the initial pool.
 
 
 def exhaust_addresses():
@@ -98,26 +99,22 @@ def test_calls_succeed_or_fail_without_effect(start_server, restrict_process, ex
     assert server.get_status()["read_error_count"] == 0
 
 
-def run_after_a_grow(server, restrict_process, use_handle):
-    """The grow's last chunk has some of PAGE_NUMBERS, and `handle` has not mapped it."""
+def run_after_a_grow(server, pool_size, use_handle):
+    """The new memory has the last of PAGE_NUMBERS, and `handle` cannot map it."""
 
     def run_application():
         client = server.connect()
         with Handle(server.socket_path) as handle:
-            client.execute_command("POOL.RESIZE", "1088MiB")
+            client.execute_command("POOL.RESIZE", pool_size)
             for numbers in split_batches(PAGE_NUMBERS):
                 client.mset({f"main:{number}": make_page(number, 1) for number in numbers})
-            restrict_process()
+            refuse_mapping_calls()
             use_handle(handle, client)
 
     child = start_child(run_application)
     child.join()
     assert child.exitcode == 0
     assert server.get_status()["read_error_count"] == 0
-
-
-def refuse_attaching_chunks():
-    refuse_system_calls(shmat=errno.ENOMEM)
 
 
 def test_grow_fails_no_write_of_a_process_that_cannot_map_it(start_server):
@@ -127,10 +124,10 @@ def test_grow_fails_no_write_of_a_process_that_cannot_map_it(start_server):
         assert client.get(f"main:{PAGE_NUMBERS[-1]}") == make_page(PAGE_NUMBERS[-1], 2)
 
     server = start_server(pool_size="64MiB", wal_size="256MiB", workers=1)
-    run_after_a_grow(server, refuse_mapping_calls, write_pages)
+    run_after_a_grow(server, "1088MiB", write_pages)
 
 
-def test_grow_fails_no_call_of_a_process_that_cannot_attach_its_chunks(start_server):
+def test_grow_fails_no_call_of_a_process_that_cannot_map_its_frames(start_server):
     def access_pages(handle, client):
         for number in PAGE_NUMBERS[::100]:
             assert access_page(handle, client, number) == {Code.OK}
@@ -140,17 +137,17 @@ def test_grow_fails_no_call_of_a_process_that_cannot_attach_its_chunks(start_ser
         assert handle.read_pages(PAGE_NUMBERS[-90:]).has_sequence(1)
 
     server = start_server(pool_size="64MiB", wal_size="256MiB", workers=1)
-    run_after_a_grow(server, refuse_attaching_chunks, access_pages)
+    run_after_a_grow(server, SMALL_GROW_SIZE, access_pages)
 
 
-def test_deferred_read_waits_for_a_write_in_a_chunk_that_it_cannot_attach(start_server):
+def test_deferred_read_waits_for_a_write_in_a_frame_that_it_cannot_map(start_server):
     server = start_server(pool_size="64MiB", wal_size="256MiB", workers=1, stall_timeout="60s")
     numbers = PAGE_NUMBERS[-64:]
 
     def read_pages(pipe):
         with Handle(server.socket_path) as handle:
             handle.call_function("set_commit_mode", 1)
-            refuse_attaching_chunks()
+            refuse_mapping_calls()
             pipe.send("attached")
             pipe.recv()
             batch = handle.submit_request(Operation.READ, numbers)
@@ -159,7 +156,7 @@ def test_deferred_read_waits_for_a_write_in_a_chunk_that_it_cannot_attach(start_
 
     with forked_call.start_child(read_pages) as (_, pipe), Handle(server.socket_path) as writer:
         assert pipe.recv() == "attached"
-        server.resize_pool("1088MiB")
+        server.resize_pool(SMALL_GROW_SIZE)
         writer.write_pages(PAGE_NUMBERS, 1)
         writer.call_function("set_commit_mode", 1)
         writer.write_pages(numbers, 2)

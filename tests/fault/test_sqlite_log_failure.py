@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.binaries import BUILD_DIRECTORY
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.wait import wait_until
 from library.binding import Code, Handle, Operation
 from library.forked_call import start_child
@@ -137,3 +138,21 @@ def test_failed_commit_is_applied_to_both_databases(file_system, start_server, j
         with apply_failed_commit_at_next_start(file_system, server, writer):
             assert get_revisions(writer) == get_revisions(writer, "others") == {0: 10}
         assert get_revisions(writer) == get_revisions(writer, "others") == {1: 10}
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="a rollback needs the log")
+def test_reads_continue_beside_a_hot_journal(file_system, start_server):
+    server = start_server(wal_dir=file_system.mount_directory / "log", stall_timeout="1h")
+
+    def store_part_of_a_transaction(pipe):
+        with open_database(server) as connection:
+            create_rows(connection, 12_000)
+            connection.executescript("BEGIN; UPDATE items SET revision = 1")
+            pipe.send("stored")
+            pipe.recv()
+
+    with start_child(store_part_of_a_transaction) as (_, pipe):
+        assert pipe.recv() == "stored"
+    file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+    with open_database(server) as connection, mark_bug_assertion(sqlite3.OperationalError):
+        assert get_revisions(connection) == {0: 12_000}
