@@ -14,23 +14,22 @@ Reading the code gave these suspicions. Those that were real have their own `bug
 | A deferred flush confirms a lost write after a smaller log | Directed test | Right outcome |
 | The WAL index has no layout version | The extensions of two releases on one index, 2,808 commits with faults | No fault; assertions pin the offsets |
 | A SQLite checkpoint gives `SQLITE_LOCKED` | The same load on ordinary files | It occurs there too |
-| One transient `SQLITE_CORRUPT` with `journal_mode=MEMORY` | Four runs of 50 s, two with its seed | Not reproduced; the cause is unknown |
+| One transient `SQLITE_CORRUPT` with `journal_mode=MEMORY` | Four runs of 50 s, two with its seed, and 57 independent loads in all modes | Not reproduced; the cause is unknown |
 | The restart's lock check with many volumes | 16,564 volumes | The drain took 0.24 s |
 | A drifting clock in a group | Unit tests only | Right at 20%; stale reads beyond the documented 25% |
-| Another program's failed sync of the log | Its `fdatasync` failed between a batch's write and sync, then a kill | **Real.** The disk drops the acknowledged batch, and the next start is refused. Only reading every batch back would prevent it; not built |
-| A replaced or removed file before the monitor's next check | A replaced log, a paused monitor, a write and a kill | **Real.** Such writes are acknowledged for up to 100 ms. The start is now refused |
 | An unreadable log image is given up | `test_unreadable_log.py` | `CORRUPT`, never stale; no other copy exists |
 | A new volume lost its file | Reading only; earlier, 2,000 seeds | The removal lock is in place |
 | A truncation or rename in a gap of the log | Reading only | The record no longer exists. Any gap needs `--allow-stale-pages`, which names this |
-| A repeated `salvage` serves pages that one run marks damaged | Seen twice after power cuts | The first run overwrites the proof. The second serves an earlier version, which its report allows |
+| `salvage` with a checksum block that stays unreadable | Directed test | It stops, and succeeds once the block is readable |
+| An interrupted `adopt --pad` changes its input | Reproduced | The file has the zeros that the option asks for, and the adoption can be repeated |
 
 These were real:
 
 | Area | `bug-NAME.md` |
 |---|---|
-| Log and files | long-damage-shortens-log, stale-batch-loses-writes, log-change-misses-dropped-write, log-change-replaces-linked-wal, older-catalog-deletes-volumes, read-error-accepts-older-volume-files, rolled-back-directory-serves-old-pages, restart-recreates-renamed-volume |
-| Offline commands and fleet | backup-ignores-misplaced-checksums, backup-keeps-unsynced-batch, interrupted-salvage-accepts-old-files, failed-salvage-wins-election, roll-forward-mixes-histories, delayed-grow-exceeds-budget |
-| Groups | members-share-client-ids, late-forced-claim, warm-up-in-copy-rewrites-intact-pages, etcd-without-metrics-blocks-failover, stopped-clock-extends-lease (open) |
+| Log and files | long-damage-shortens-log, stale-batch-loses-writes, log-change-misses-dropped-write, log-change-replaces-linked-wal, older-catalog-deletes-volumes, read-error-accepts-older-volume-files, rolled-back-directory-serves-old-pages, restart-recreates-renamed-volume, foreign-sync-discards-batch, removed-log-takes-writes, overwritten-catalog-becomes-current |
+| Offline commands and fleet | backup-ignores-misplaced-checksums, backup-keeps-unsynced-batch, interrupted-salvage-accepts-old-files, failed-salvage-wins-election, roll-forward-mixes-histories, delayed-grow-exceeds-budget, repeated-salvage-serves-earlier-version, restart-makes-backup-blame-files, restore-needs-hard-links, backup-beside-adopt-loses-file |
+| Groups | members-share-client-ids, late-forced-claim, warm-up-in-copy-rewrites-intact-pages, etcd-without-metrics-blocks-failover, password-change-stops-group, restart-without-etcd-stops-group, stopped-clock-extends-lease (open) |
 | Library | started-copy-decides-writes, old-library-closes-new-descriptors, outdated-starts-file-fails-handles, reaped-supervisor-appears-alive, sqlite-failback-loses-commits |
 | SQLite | savepoint-leaves-frames-without-checksums, exclusive-connection-keeps-old-snapshot, inherited-exclusive-connection-deletes-journal, closed-descriptor-loses-lock-on-overlayfs, batch-atomic-build-tears-large-commit, shim-without-connection-crashes |
 | RESP | watch-misses-unanswered-rename, failed-watch-leaves-exec-unguarded |
@@ -42,8 +41,6 @@ These were real:
 | A full log on a capped disk | 16.5 MiB/s, 33 MiB of log, 60 MiB of spare space, 28 s, no kills | Slowest write at 800 pages/s: `auto` 0.89 s, `in-place` 0.24 s, `sequential` 6.7 s. At 920: `auto` 0.76 and 0.10 s. The default keeps 2 s |
 | Write gaps in partitions | Cuts of 3.5 s, one run each | 0.30 s for one standby; 3.6 s if no two members could serve |
 | A slow standby | 2 MiB/s under a light load | Gaps up to 0.03 s; the load may have been too low |
-| A password changed one member at a time | Reproduced | Nobody serves between the second and third restart. Accepting the old password would undo its revocation |
 | A group without one in-sync log, or without etcd | Reasoning only | Serving would let old disks win, or allow two primaries |
 
-Not tried: a killed service's file locks, a stuck or replaced manifest in a commit, volume operations on a full btrfs, the backlog in a grow on 32 CPUs,
-both catalogs overwritten while the server runs, a backup beside `adopt`, `salvage` or a restart, and `salvage` on a file system without hard links.
+Not tried: a killed service's file locks, a stuck or replaced manifest in a commit, volume operations on a full btrfs, the backlog in a grow on 32 CPUs.
