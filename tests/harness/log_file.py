@@ -27,7 +27,8 @@ def erase_log_blocks(log_path, lsn, block_count=1):
 def remove_acknowledgement_records(server):
     """Makes the last batch look as if the server had crashed before its reply."""
     server.remove_host_witness()
-    (Path(server.options.get("wal_dir") or server.data_directory) / "wal_commit").unlink()
+    log_directory = Path(server.options.get("wal_dir") or server.data_directory)
+    (log_directory / "wal_commit").unlink(missing_ok=True)
 
 
 def encode_empty_batch(instance_id, epoch, lsn, next_lsn):
