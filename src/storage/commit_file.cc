@@ -1,6 +1,8 @@
 #include "storage/commit_file.h"
 
 #include <algorithm>
+#include <string>
+#include <tuple>
 
 #include "base/checksum.h"
 #include "platform/aligned_buffer.h"
@@ -48,11 +50,16 @@ Status reset_commit_slots(const File& file, const CommitRecord& record, CommitSl
 }
 
 Status reset_commit_file(const DataPaths& paths, const CommitRecord& record) {
-  PAGEPOOL_ASSIGN(const File file,
-                  File::open_path(paths.get_commit_path(), O_RDWR | O_DIRECT | O_CREAT));
+  const std::string path = paths.get_commit_path();
+  // A copy on btrfs would need new space for each write.
+  if (const Result<File> old_file = File::open_path(path, O_RDONLY);
+      old_file && is_copy_on_write(*old_file))
+    PAGEPOOL_TRY(remove_file(path));
+  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT));
   disable_copy_on_write(file);
-  PAGEPOOL_TRY(reset_commit_slots(file, record));
-  return sync_directory(paths.log_directory);
+  const Status status = reset_commit_slots(file, record);
+  if (!status && is_full_disk_errno(status.error().system_errno)) std::ignore = remove_file(path);
+  return status ? sync_directory(paths.log_directory) : status;
 }
 
 Lsn read_commit_lsn(const DataPaths& paths, std::uint64_t epoch) {

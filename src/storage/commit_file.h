@@ -35,7 +35,8 @@ using CommitSlotSet = std::bitset<kCommitSlotCount>;
 // Durably stores `record` in all slots except `busy_slots` and those that others have locked.
 Status reset_commit_slots(const File& file, const CommitRecord& record,
                           CommitSlotSet busy_slots = {});
-// The same for the file of `paths`, which it creates if necessary.
+// The same for the file of `paths`, which it creates if necessary. Without disk space for it, it
+// removes the file, so that the log's writes do not fail too.
 Status reset_commit_file(const DataPaths& paths, const CommitRecord& record);
 
 // Returns the highest LSN that the commit file has for `epoch` of the log of `paths`, or 0. A
