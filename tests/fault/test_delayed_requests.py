@@ -8,6 +8,7 @@ import socket
 import struct
 import time
 
+import psutil
 import pytest
 
 from fault.process_faults import restart_after_crash
@@ -30,6 +31,7 @@ def delay_command(server, failpoint_name, connection, command):
     rule = server.failpoints.arm(failpoint_name, Action.STOP)
     connection.send_commands(command)
     pid = rule.wait_until_fired()
+    wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED, "the stop")
     yield
     os.kill(pid, signal.SIGCONT)
 

@@ -73,7 +73,7 @@ def test_begun_transaction_does_not_outlive_another_primary(start_group):
     with RawConnection(primary) as connection:
         connection.execute_command("CLIENT", "SETNAME", "writer")
         connection.execute_pipeline(("MULTI",), ("SET", "main:0", make_page(0, 1)))
-        rule = primary.failpoints.arm("worker.before_write_submit", Action.STOP)
+        rule = primary.failpoints.arm("write.before_submit", Action.STOP)
         connection.send_commands(("EXEC",))
         worker = psutil.Process(rule.wait_until_fired())
         wait_until(lambda: worker.status() == psutil.STATUS_STOPPED)

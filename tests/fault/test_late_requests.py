@@ -356,7 +356,7 @@ def test_handover_makes_release_0_4_0_close_a_connection_with_a_probe(server, cl
             wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
             paths = Path(f"/proc/{pid}/fd").iterdir()
             [record] = [path.read_bytes() for path in paths if "handover" in str(path.readlink())]
-            os.kill(pid, signal.SIGCONT)
+        os.kill(pid, signal.SIGCONT)
         assert b"sent_reply_type\x18+" in record  # CBOR, in which 0xf5 is true.
         assert b"is_closing\xf5" in record
         assert connection.read_reply() == "OK"
