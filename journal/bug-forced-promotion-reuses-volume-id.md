@@ -9,7 +9,7 @@
 **Fix.** Before a copy discards a log that is no prefix of the primary's, across a forced term, and frees a volume id or gives it another name, the member stores a *rollback epoch* in its `lock_epoch` file. Earlier handles then fail with
 `PROTOCOL_ERROR`, as after a restore. Those of the forced member continue.
 
-For ids that an application has stored, a restore and a forced promotion that may lose writes add a *marker* to the catalog: a free entry 64 indexes beyond the last used one, with a use
+For ids that an application has stored, a restore, and a salvage or forced promotion that may lose writes add a *marker* to the catalog: a free entry 64 indexes beyond the last used one, with a use
 count from 8,192 to 24,572 that follows from the date. New volumes take only higher indexes, and start at that count. The marker needs no new format, and
 backups and copies carry it. A copy to release 0.4.0 omits it, because that release aborts at a free entry beyond its catalog.
 

@@ -30,6 +30,7 @@
 #include "storage/log_file.h"
 #include "storage/private_version_table.h"
 #include "storage/repeated_reads.h"
+#include "storage/volume_ids.h"
 #include "storage/volume_reader.h"
 #include "storage/volume_store.h"
 
@@ -365,6 +366,19 @@ Status extend_checksum_file(const DataPaths& paths, const CatalogEntry& volume) 
   return files.checksums.write_at(offset_bytes, block.get_bytes());
 }
 
+// See VolumeIds. The lost part of the log may have created volumes.
+Status store_volume_id_marker(const DataPaths& paths, const InstanceId& instance_id,
+                              std::uint64_t seed) {
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open(paths, instance_id));
+  VolumeIds ids;
+  for (const CatalogEntry& entry : catalog.get_entries()) ids.record_id(entry.id, entry.is_live());
+  const std::optional<VolumeId> marker_id = ids.choose_marker_id(seed);
+  if (!marker_id) return {};
+  PAGEPOOL_TRY(catalog.repair_copies());
+  PAGEPOOL_TRY(catalog.reserve_index(get_volume_index(*marker_id)));
+  return catalog.store_entry({.id = *marker_id});
+}
+
 void report_missing_writes(const LogRemainder& log, const VolumeObserver& observer) {
   for (const LsnRange& gap : log.gaps) {
     observer.report_note(
@@ -470,7 +484,8 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
                                          !log.has_unreadable_end &&
                                          check_log_file(instance.paths.get_log_path(), record) &&
                                          !check_volume_files_exist(paths, catalog);
-  if (!is_recoverable && !lacks_only_checksum_files) report_missing_writes(log, observer);
+  const bool may_lack_writes = !is_recoverable && !lacks_only_checksum_files;
+  if (may_lack_writes) report_missing_writes(log, observer);
   if (options.is_dry_run) return summary;
   if (summary.damaged_page_count != 0 && !options.allow_damaged_pages &&
       !options.keep_unverified_pages) {
@@ -500,6 +515,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   for (const CatalogEntry& volume : catalog.list_stored_volumes())
     PAGEPOOL_TRY(extend_checksum_file(paths, volume));
   PAGEPOOL_TRY(VolumeStore::open(paths, catalog));
+  if (may_lack_writes) PAGEPOOL_TRY(store_volume_id_marker(paths, record.instance_id, tick));
   summary.damaged_page_count = 0;
   Lsn new_lsn = tick * kLsnsPerTick;  // One per volume, because a rename can swap volumes.
   for (const CatalogEntry& volume : catalog.list_volumes()) {

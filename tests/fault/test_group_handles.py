@@ -9,6 +9,7 @@ import redis
 from fault.raw_connection import RawConnection
 from harness.background import BackgroundLoop
 from harness.binaries import run_cli
+from harness.failpoints import Action
 from harness.group import Group, get_replication
 from harness.wait import wait_until
 from library.binding import Code, Handle, make_page
@@ -88,6 +89,16 @@ def test_restore_gives_no_new_volume_the_id_of_a_lost_one(start_server, tmp_path
     server.stop()
     shutil.rmtree(server.data_directory)
     run_cli("restore", tmp_path / "backup", "--data-dir", server.data_directory)
+    assert not lost_ids & create_volumes(server.start(), "new")
+
+
+def test_salvage_gives_no_new_volume_the_id_of_a_lost_one(start_server):
+    server = start_server(volume="main=1MiB", failpoints=True)
+    server.failpoints.arm("volume.before_catalog_update", Action.SLEEP, sleep_duration_ms=60_000)
+    lost_ids = create_volumes(server, "lost")
+    server.kill()
+    (server.data_directory / "wal").unlink()
+    run_cli("salvage", "--data-dir", server.data_directory)
     assert not lost_ids & create_volumes(server.start(), "new")
 
 
