@@ -350,8 +350,10 @@ bool Membership::is_report_required(const MemberAddress& address) const {
 }
 
 bool Membership::has_store_outlasted_disk() const {
-  const Duration age =
-      inputs_.unix_time - std::chrono::seconds(durable_identity_.confirmation_unix_time_s);
+  const std::chrono::seconds unix_time(durable_identity_.confirmation_unix_time_s);
+  // The local date may have been set back since. That of etcd is rounded.
+  if (store_.get_server_start_unix_time() > unix_time + std::chrono::seconds(1)) return false;
+  const Duration age = inputs_.unix_time - unix_time;
   return durable_identity_.confirmation_unix_time_s != 0 && age >= Duration::zero() &&
          is_store_current() && store_.get_restore_time() < inputs_.now - age;
 }

@@ -40,6 +40,10 @@ class StoreView {
     return std::max(history_.server_start_time.value_or(BootTime::max()),
                     history_.rewrite_time.value_or(BootTime::min()));
   }
+  // By the clock of the last server, or 0.
+  [[nodiscard]] Duration get_server_start_unix_time() const {
+    return std::chrono::milliseconds(history_.server.start_unix_time_ms);
+  }
   // See StoreHistory.
   [[nodiscard]] BootTime get_snapshot_restore_time() const {
     return history_.snapshot_restore_time.value_or(BootTime::min());

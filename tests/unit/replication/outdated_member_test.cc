@@ -372,6 +372,30 @@ TEST_P(OutdatedMemberTest, ReplacedReplicatorOfAClaimantRemovesTheLostPrimary) {
   });
 }
 
+TEST_P(OutdatedMemberTest, DateThatWasSetBackHidesNoRestoreOfEtcd) {
+  run_seeds([](SimulatedGroup& group) {
+    SimulatedGroup::Member& first = group.members[group.find_primary()];
+    const int third = draw_standby(group);
+    const int second = 3 - first.index - third;
+    group.stop_instance(third);
+    group.run_for(seconds(1));
+    const StoredValue key = group.stored_value;
+    group.stop_instance(first.index);
+    group.start_instance(third);
+    ASSERT_LT(measure_write_gap(group), seconds(3)) << group.describe_members();
+
+    group.stop_instance(third);
+    group.run_for(seconds(2));
+    group.replace_host(second);
+    group.restore_store(key);
+    first.store_server.start_unix_time_ms = group.now / milliseconds(1);
+    group.run_for(seconds(2));
+    first.unix_time_offset = seconds(first.identity.confirmation_unix_time_s) - group.now;
+    group.start_instance(first.index);
+    group.run_for(seconds(3));
+  });
+}
+
 TEST(ForcedPromotionTest, WaitsForTheThirdVoteBesideAServingPrimary) {
   SimulatedGroup group(1, PlantedBug::kNone, /*min_copy_count=*/3);
   ASSERT_TRUE(wait_until_healthy(group));

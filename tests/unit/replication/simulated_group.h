@@ -117,6 +117,7 @@ class SimulatedGroup {
     SimulatedGroup* group = nullptr;
     int index = 0;
     int clock_percent = 100;
+    Duration unix_time_offset{};
     Log log;  // These two are its disk.
     StoredIdentity identity;
     std::unique_ptr<GroupState> state;  // Null while the instance is stopped.
@@ -340,7 +341,7 @@ class SimulatedGroup {
       }
       member.membership->run_step({.now = member.get_clock(),
                                    .monotonic_time = TimePoint(now),
-                                   .unix_time = now,
+                                   .unix_time = now + member.unix_time_offset,
                                    .is_restarting = member.is_restarting});
       if (member.orders.role == StreamRole::kPrimary) stream_log(member);
     }
