@@ -41,6 +41,10 @@ These were real:
 | A full log on a capped disk | 16.5 MiB/s, 33 MiB of log, 60 MiB of spare space, 28 s, no kills | Slowest write at 800 pages/s: `auto` 0.89 s, `in-place` 0.24 s, `sequential` 6.7 s. At 920: `auto` 0.76 and 0.10 s. The default keeps 2 s |
 | Write gaps in partitions | Cuts of 3.5 s, one run each | 0.30 s for one standby; 3.6 s if no two members could serve |
 | A slow standby | 2 MiB/s under a light load | Gaps up to 0.03 s; the load may have been too low |
-| A group without one in-sync log, or without etcd | Reasoning only | Serving would let old disks win, or allow two primaries |
+| A stuck or failing manifest write in a commit | Each for 6 s, with a timeout of 3 s | No reply meanwhile; the slowest write and read took 0.04 s, and it committed 0.02 and 1.2 s after the disk recovered. Only a failing disk causes it |
+| A killed service's file locks | A checkpointer killed in a stuck `fallocate`; a killed `releaser` | 200 MiB were written meanwhile, and the creation completed once the call returned. A service without its releaser is now replaced. A stuck creation, rename or removal was not tried: the fault file system cannot delay them |
+| A group without one in-sync log | All three killed, two started | Both wait and name the third; it served 0.1 s after that one returned. Serving earlier would let old disks win |
+| A standby's death while etcd is down | etcd paused, one standby killed and started again | Writes wait and reads get `READONLY`, also after the standby's return; served 0.1 s after etcd resumed. Its removal could not be recorded, so it could later win without the newer writes |
+| A volume creation that needs the spare space | Full disks of 512 MiB, three file systems | 0.55 to 0.85 s. The time is that of one sweep, and grows with the runs |
 
-Not tried: a killed service's file locks, a stuck or replaced manifest in a commit, volume operations on a full btrfs, the backlog in a grow on 32 CPUs.
+Not tried: volume operations on a full btrfs, and the backlog in a grow on 32 CPUs.

@@ -157,10 +157,8 @@ std::string normalize_directory(const std::string& path) {
 }
 
 void normalize_directories(DataPaths& paths) {
-  if (!paths.data_directory.empty()) {
-    paths.configured_directory =
-        (std::filesystem::absolute(paths.data_directory) / "").lexically_normal().parent_path();
-  }
+  if (!paths.data_directory.empty())
+    paths.configured_directory = std::filesystem::absolute(paths.data_directory);
   paths.data_directory = normalize_directory(paths.data_directory);
   paths.log_directory = normalize_directory(paths.log_directory);
 }

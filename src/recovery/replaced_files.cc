@@ -1,6 +1,7 @@
 #include "recovery/replaced_files.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "platform/file_attributes.h"
 #include "storage/instance_files.h"
@@ -44,8 +45,12 @@ Status persist_progress(const DataPaths& paths, const SharedState& shared) {
 }
 
 HostWitnessKey make_host_witness_key(const DataPaths& paths, const InstanceRecord& instance) {
+  std::error_code error;
+  const std::filesystem::path configured = std::filesystem::absolute(
+      paths.configured_directory.empty() ? paths.data_directory : paths.configured_directory,
+      error);
   return {paths.data_directory, format_instance_id(instance.instance_id),
-          paths.configured_directory};
+          (configured / "").lexically_normal().parent_path()};
 }
 
 Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance, Lsn end_lsn,

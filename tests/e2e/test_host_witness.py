@@ -160,6 +160,8 @@ def test_link_that_is_changed_to_an_older_copy_is_refused(start_server, tmp_path
     link_path.symlink_to("snapshot")
     with pytest.raises(ServerExitedError, match=REFUSAL):
         server.start()
+    result = run_cli("backup", tmp_path / "backup", "--data-dir", link_path, expected_exit_code=1)
+    assert REFUSAL in result.stderr
     link_path.unlink()
     link_path.symlink_to("current")
     assert read_write_ids(server.start().connect(), [0]) == [2]
