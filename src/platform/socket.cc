@@ -101,6 +101,12 @@ bool is_loopback_endpoint(const Endpoint& endpoint) {
   return ntohl(endpoint.ipv4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
+// Shortens an IPv4-mapped host in the format below to that IPv4 host.
+std::string unmap_kernel_host(const std::string& host) {
+  const std::string prefix = fmt::format("{:024X}", htonl(0xFFFF));
+  return host.starts_with(prefix) ? host.substr(prefix.size()) : host;
+}
+
 // Returns the host as the 8 or 32 hexadecimal digits of /proc/net/tcp and /proc/net/tcp6.
 Result<std::string> format_kernel_host(const SocketAddress& address) {
   PAGEPOOL_ASSIGN(const std::vector<Endpoint> endpoints, resolve_address(address));
@@ -110,7 +116,7 @@ Result<std::string> format_kernel_host(const SocketAddress& address) {
   std::string host;
   for (const std::uint32_t word : endpoint.ipv6.sin6_addr.s6_addr32)
     host += fmt::format("{:08X}", word);
-  return host;
+  return unmap_kernel_host(host);
 }
 
 std::vector<std::string> list_listening_hosts(std::uint16_t port) {
@@ -125,7 +131,7 @@ std::vector<std::string> list_listening_hosts(std::uint16_t port) {
   std::string state;
   while (table >> index >> local >> remote >> state) {
     if (state == kListenState && local.ends_with(port_suffix))
-      hosts.push_back(local.substr(0, local.size() - port_suffix.size()));
+      hosts.push_back(unmap_kernel_host(local.substr(0, local.size() - port_suffix.size())));
     table.ignore(INT_MAX, '\n');
   }
   return hosts;
@@ -210,7 +216,8 @@ Result<FileDescriptor> listen_on_address(const SocketAddress& address) {
 }
 
 Result<bool> has_conflicting_listener(const SocketAddress& address,
-                                      std::span<const SocketAddress> closed_listeners) {
+                                      std::span<const SocketAddress> closed_listeners,
+                                      std::span<const SocketAddress> added_listeners) {
   std::vector<std::string> other_hosts = list_listening_hosts(address.port);
   for (const SocketAddress& listener : closed_listeners) {
     PAGEPOOL_ASSIGN(const std::string closed_host, format_kernel_host(listener));
@@ -220,6 +227,10 @@ Result<bool> has_conflicting_listener(const SocketAddress& address,
   const auto is_wildcard = [](const std::string& text) {
     return text.find_first_not_of('0') == std::string::npos;
   };
+  for (const SocketAddress& listener : added_listeners) {
+    PAGEPOOL_ASSIGN(other_hosts.emplace_back(), format_kernel_host(listener));
+    if (is_wildcard(other_hosts.back()) && other_hosts.back().size() > host.size()) return true;
+  }
   // Our IPv6 wildcard includes IPv4. Another one that did so could not share the port with ours.
   return std::ranges::any_of(other_hosts, [&](const std::string& other) {
     return other == host || (is_wildcard(host) && host.size() >= other.size()) ||

@@ -38,10 +38,11 @@ Result<bool> is_loopback_address(const SocketAddress& address);
 // replaces a socket file on which nobody listens, and no other file.
 Result<FileDescriptor> listen_on_address(const SocketAddress& address);
 
-// Returns whether a TCP listener would keep `address` in use once `closed_listeners` are closed.
-// One of those must be listening on the same port.
+// Returns whether a TCP listener would keep `address` in use once `closed_listeners`, of which
+// there must be one, are closed and `added_listeners` are opened. All have the same port.
 Result<bool> has_conflicting_listener(const SocketAddress& address,
-                                      std::span<const SocketAddress> closed_listeners);
+                                      std::span<const SocketAddress> closed_listeners,
+                                      std::span<const SocketAddress> added_listeners);
 
 // Returns the local port of a TCP socket, which the kernel chooses when the address has port 0.
 Result<std::uint16_t> get_local_port(int socket);

@@ -135,19 +135,23 @@ bool can_inherit_listener(const SavedListener& listener, const SocketAddress& ad
          (!address.is_unix() || std::filesystem::is_socket(address.path, error));
 }
 
-// Removes the `unused_listeners` that have the port of `address`. They will be closed, but the
-// port cannot be bound before that, so only the host is.
+// The `unused_listeners` will be closed, but their ports cannot be bound before that, so only the
+// host is. `added_listeners` are the new addresses before this one.
 Result<FileDescriptor> probe_address(SocketAddress address,
-                                     std::vector<SavedListener>& unused_listeners) {
+                                     std::span<const SavedListener> unused_listeners,
+                                     std::vector<SocketAddress> added_listeners) {
+  const auto has_other_port = [&](const SocketAddress& other) {
+    return other.port == 0 || other.port != address.port;
+  };
   std::vector<SocketAddress> closed_listeners;
-  std::erase_if(unused_listeners, [&](const SavedListener& listener) {
+  for (const SavedListener& listener : unused_listeners) {
     const Result<SocketAddress> closed = parse_socket_address(listener.address);
-    if (!closed || closed->is_unix() || closed->port != address.port) return false;
-    closed_listeners.push_back(*closed);
-    return true;
-  });
+    if (closed && !has_other_port(*closed)) closed_listeners.push_back(*closed);
+  }
   if (closed_listeners.empty()) return listen_on_address(address);
-  PAGEPOOL_ASSIGN(const bool is_in_use, has_conflicting_listener(address, closed_listeners));
+  std::erase_if(added_listeners, has_other_port);
+  PAGEPOOL_ASSIGN(const bool is_in_use,
+                  has_conflicting_listener(address, closed_listeners, added_listeners));
   if (is_in_use)
     return make_system_error(EADDRINUSE, "cannot listen on {}", format_socket_address(address));
   address.port = 0;
@@ -166,8 +170,11 @@ Status check_new_listeners(const ServerOptions& options,
            }) != 0;
   });
   std::vector<FileDescriptor> sockets;
+  std::vector<SocketAddress> added_listeners;
   for (const SocketAddress& address : new_addresses) {
-    PAGEPOOL_ASSIGN(sockets.emplace_back(), probe_address(address, unused_listeners));
+    PAGEPOOL_ASSIGN(sockets.emplace_back(),
+                    probe_address(address, unused_listeners, added_listeners));
+    added_listeners.push_back(address);
     if (address.is_unix()) PAGEPOOL_TRY(remove_file(address.path));
   }
   if (!options.listen_address.host.empty() && !options.passwords.is_any_set()) {

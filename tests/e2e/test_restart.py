@@ -172,20 +172,39 @@ def assert_restart_is_refused(server, expected_error):
     assert server.get_pids() == pids
 
 
-@pytest.mark.parametrize("host", ["0.0.0.0", "127.0.0.2"])
-def test_other_host_with_the_same_port_is_checked(configured_server, write_config, host):
-    server = configured_server
-    with socket.socket() as reservation:  # The kernel gives the port to no other test.
+@pytest.fixture
+def port():
+    """A port that the kernel gives to no other test, on any host."""
+    with socket.socket() as reservation:
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("0.0.0.0", 0))
-        port = reservation.getsockname()[1]
-        write_config(metrics_listen=f"127.0.0.1:{port}")
-        restart_in_place(server)
-        write_config(metrics_listen=f"{host}:{port}")
-        with socket.create_server(("127.0.0.2", port)):
-            assert_restart_is_refused(server, "already in use")
-        restart_in_place(server)
-        socket.create_connection(("127.0.0.2", port)).close()
+        yield reservation.getsockname()[1]
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "127.0.0.2"])
+def test_other_host_with_the_same_port_is_checked(configured_server, write_config, port, host):
+    server = configured_server
+    write_config(metrics_listen=f"127.0.0.1:{port}")
+    restart_in_place(server)
+    write_config(metrics_listen=f"{host}:{port}")
+    with socket.create_server(("127.0.0.2", port)):
+        assert_restart_is_refused(server, "already in use")
+    dual_stack = {"family": socket.AF_INET6, "dualstack_ipv6": True}
+    with socket.create_server(("::ffff:127.0.0.2", port), **dual_stack):
+        assert_restart_is_refused(server, "already in use")
+    restart_in_place(server)
+    socket.create_connection(("127.0.0.2", port)).close()
+
+
+def test_wildcard_address_can_be_split(configured_server, write_config, port):
+    server = configured_server
+    write_config(metrics_listen=f"0.0.0.0:{port}")
+    restart_in_place(server)
+    write_config(listen=f"127.0.0.2:{port}", metrics_listen=f"127.0.0.2:{port}")
+    assert_restart_is_refused(server, "already in use")
+    write_config(listen=f"127.0.0.1:{port}")
+    run_cli("restart", "--server", server.socket_path)
+    run_cli("status", "--server", f"127.0.0.1:{port}")
 
 
 def test_unusable_config_leaves_the_processes_serving(configured_server, config_path, tmp_path):
