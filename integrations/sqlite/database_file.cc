@@ -311,6 +311,8 @@ void DatabaseFile::finish_joint_commit() {
   if (state == JointCommit::State::kAborted) return discard_transaction();
   if (state != JointCommit::State::kStored) return;
   get_contents().forget_copied_changes();
+  // The joint write has emptied the journal. If its deletion fails, SQLite reads it again.
+  if (journal_ != nullptr) journal_->discard_changes();
   if (spill_journal_) spill_journal_->commit_transaction();
   spill_journal_.reset();
 }
@@ -604,8 +606,15 @@ void DatabaseFile::validate_wal_index(bool only_reads) {
   // The previous writer may have been killed with a request in flight.
   fence_writes();
   if (!only_reads) require_decided_writes();
-  if (make_prepared_write(PreparedWrite::Target::kWal).recover_record() ||
-      !is_valid_in_this_start(wal_index_->get_valid_start_epoch())) {
+  bool is_record_applied = false;
+  try {
+    is_record_applied = make_prepared_write(PreparedWrite::Target::kWal).recover_record();
+  } catch (const PreparedWrite::UndecidedError&) {
+    if (!only_reads) throw;
+    // No database shows that commit yet. Each later transaction reads the decision again.
+    return wal_index_->set_valid_start_epoch(WalIndex::kNoStartEpoch);
+  }
+  if (is_record_applied || !is_valid_in_this_start(wal_index_->get_valid_start_epoch())) {
     // All rebuilds of an empty WAL give the same header, which would revive outdated page caches.
     if (wal_index_->has_frames() || wal_->open_stored_file().get_size() > kWalHeaderBytes)
       wal_index_->invalidate_header();

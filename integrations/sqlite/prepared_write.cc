@@ -93,16 +93,26 @@ void PreparedWrite::delete_volumes() noexcept {
   log_exceptions([this] { VolumeFile(handle_, record_name_).delete_volume(); });
 }
 
-bool PreparedWrite::has_committed_decision() try {
-  // The decision's write can be in flight or undecided.
-  throw_on_error(pagepool_wait_for_writes(decision_->coordinator->get()));
-  return VolumeFile(decision_->coordinator, decision_->volume_name).get_size() != 0;
-} catch (const std::exception& error) {
-  throw SqliteError(
-      SQLITE_IOERR,
-      fmt::format("the server at {} decides an unfinished commit of this database, and cannot be "
-                  "asked: {}; start it, or delete volume '{}' to roll this database back",
-                  decision_->coordinator.get_socket_path(), error.what(), record_name_));
+bool PreparedWrite::has_committed_decision() {
+  const std::string& socket_path = decision_->coordinator.get_socket_path();
+  try {
+    // The decision's write can be in flight or undecided.
+    const int result = pagepool_wait_for_writes(decision_->coordinator->get());
+    if (result != PAGEPOOL_IO_ERROR) throw_on_error(result);
+    if (VolumeFile(decision_->coordinator, decision_->volume_name).get_size() != 0) return true;
+    if (result == PAGEPOOL_OK) return false;
+  } catch (const std::exception& error) {
+    throw SqliteError(
+        SQLITE_IOERR,
+        fmt::format("the server at {} decides an unfinished commit of this database, and cannot be "
+                    "asked: {}; start it, or if its data is lost, delete volume '{}' to roll this "
+                    "database back",
+                    socket_path, error.what(), record_name_));
+  }
+  throw UndecidedError(
+      SQLITE_IOERR, fmt::format("the server at {} decides an unfinished commit of this database, "
+                                "and its log cannot be written; repair its disk",
+                                socket_path));
 }
 
 bool PreparedWrite::apply_record(VolumeFile& record) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
 
 // The two-phase commit of one database's part of a JointCommit that another instance, the
@@ -17,6 +18,11 @@ namespace pagepool::sqlite {
 class PreparedWrite {
  public:
   enum class Target : std::uint8_t { kDatabase, kWal };
+
+  // The decision is not set, but the coordinator's next start can still set it.
+  struct UndecidedError : SqliteError {
+    using SqliteError::SqliteError;
+  };
 
   PreparedWrite(ThreadHandle handle, std::uint32_t database_id, Target target);
 

@@ -10,10 +10,11 @@ import pytest
 
 from harness.binaries import BUILD_DIRECTORY
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.processes import pause_processes
 from harness.wait import wait_until
 from library.binding import Code, Handle, Operation
 from library.forked_call import start_child
-from library.scenario import pause_wal_writer
+from library.scenario import SERVER_OPTIONS, pause_wal_writer, wait_for_pending_request
 from library.sqlite_client import (
     assert_integrity,
     create_rows,
@@ -156,3 +157,93 @@ def test_reads_continue_beside_a_hot_journal(file_system, start_server):
     file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
     with open_database(server) as connection, mark_bug_assertion(sqlite3.OperationalError):
         assert get_revisions(connection) == {0: 12_000}
+
+
+def start_faulty_server(file_system, start_server):
+    wal_directory = file_system.mount_directory / "log"
+    return start_server(**SERVER_OPTIONS, wal_dir=wal_directory, stall_timeout="1h")
+
+
+def resume_writes(server, failure_rule):
+    failure_rule.remove()
+    wait_until(lambda: not server.get_status()["write_error"], "writes to resume")
+
+
+def test_exclusive_connection_keeps_a_joint_commit_whose_journal_deletion_fails(
+    file_system, start_server
+):
+    server = start_faulty_server(file_system, start_server)
+    row_count = 9000  # The UPDATE stores the journal, whose volume has room for the rest.
+    with open_database(server) as writer, open_database(server) as reader:
+        writer.executescript(
+            f"PRAGMA journal_mode = wal; ATTACH '{make_uri(server, 'other')}' AS other"
+        )
+        create_rows(writer, 10)
+        create_rows(writer, row_count, "other.others")
+        writer.executescript(
+            """PRAGMA other.locking_mode = exclusive;
+               BEGIN; UPDATE items SET revision = 1; UPDATE others SET revision = 1"""
+        )
+        with ThreadPoolExecutor() as executor, pause_processes(server.get_pids("checkpointer")):
+            commit = executor.submit(writer.commit)
+            wait_until(lambda: get_revisions(reader) == {1: 10}, "the joint write")
+            rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+        assert "disk I/O error" in str(commit.exception())
+        resume_writes(server, rule)
+        assert get_revisions(writer, "others") == {1: row_count}
+    with open_database(server, "other") as reader:
+        assert get_revisions(reader, "others") == {1: row_count}
+
+
+def fail_commit_over_two_instances(file_system, coordinator, participant):
+    """Fails the next write of the log on `file_system` once the record is stored.
+
+    Returns the rule.
+    """
+    with open_database(coordinator) as writer, ThreadPoolExecutor() as executor:
+        writer.executescript(
+            f"ATTACH '{make_uri(participant)}' AS other; PRAGMA journal_mode = wal"
+        )
+        for table in "main.items", "other.items":
+            create_rows(writer, 10, table)
+        writer.executescript(
+            "BEGIN; UPDATE main.items SET revision = 1; UPDATE other.items SET revision = 1"
+        )
+        with contextlib.ExitStack() as participant_pause:
+            participant_pause.enter_context(pause_wal_writer(participant))
+            commit = executor.submit(writer.commit)
+            wait_for_pending_request(participant)
+            with pause_wal_writer(coordinator):
+                participant_pause.close()
+                wait_for_pending_request(coordinator)
+                rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+        assert "disk I/O error" in str(commit.exception())
+    return rule
+
+
+def test_wal_reads_continue_while_the_log_of_the_deciding_instance_fails(file_system, start_server):
+    coordinator = start_faulty_server(file_system, start_server)
+    participant = start_server(**SERVER_OPTIONS, stall_timeout="1h")
+    rule = fail_commit_over_two_instances(file_system, coordinator, participant)
+    with open_database(coordinator) as first, open_database(participant) as second:
+        assert get_revisions(first) == get_revisions(second) == {0: 10}
+        with Handle(coordinator.socket_path) as handle:
+            # The decision is refused instead if an empty batch has failed before it.
+            if handle.try_call("wait_for_writes") == Code.IO_ERROR:
+                with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                    second.execute("PRAGMA user_version = 1")
+        resume_writes(coordinator, rule)
+        assert get_revisions(first) == get_revisions(second)
+        second.execute("PRAGMA user_version = 2")
+        assert_integrity(second)
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="the record needs the log")
+def test_reads_continue_beside_a_decided_record(file_system, start_server):
+    coordinator = start_server(**SERVER_OPTIONS, stall_timeout="1h")
+    participant = start_faulty_server(file_system, start_server)
+    fail_commit_over_two_instances(file_system, coordinator, participant)
+    with open_database(coordinator) as first, open_database(participant) as second:
+        assert get_revisions(first) == {1: 10}
+        with mark_bug_assertion(sqlite3.OperationalError):
+            assert get_revisions(second) == {1: 10}
