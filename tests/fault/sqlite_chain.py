@@ -74,12 +74,14 @@ def handle_io_error(action):
         action()
 
 
-def run_chain_client(uri, record_path, kind_index, seed, has_disk_faults=False):
+def run_chain_client(
+    uri, record_path, kind_index, seed, has_disk_faults=False, has_power_loss=False
+):
     """Any error but SQLITE_IOERR ends the process.
 
     A connection whose checkpoint could not write stays failed, so only with `has_disk_faults` does
-    the client open another, when a read after the rollback fails too. That can fail while the disk
-    has no power, which is recorded like any other failure.
+    the client open another, when a read after the rollback fails too. With `has_power_loss` that
+    can fail, which is recorded like any other failure.
     """
     parameters, synchronous, is_durable = CLIENT_KINDS[kind_index]
     generator = random.Random(seed)
@@ -113,7 +115,7 @@ def run_chain_client(uri, record_path, kind_index, seed, has_disk_faults=False):
             try:
                 return open_uri(uri + parameters)
             except sqlite3.OperationalError as error:
-                if not has_disk_faults or error.sqlite_errorname != "SQLITE_CANTOPEN":
+                if not has_power_loss or error.sqlite_errorname != "SQLITE_CANTOPEN":
                     raise
                 record_event("failed")
                 time.sleep(0.01)

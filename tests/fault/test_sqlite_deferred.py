@@ -419,7 +419,7 @@ def test_chain_of_commits_survives_random_faults(
 
     def start_client(kind_index):
         arguments = uri, record_path, kind_index, next(seeds), fault in LOSS_FAULTS
-        return start_child(run_chain_client, *arguments)
+        return start_child(run_chain_client, *arguments, fault == "power loss")
 
     def wait_for_progress():
         start_time = time.monotonic()
