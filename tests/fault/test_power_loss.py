@@ -19,12 +19,16 @@ from harness.wait import wait_until
 SEEDS = range(4)
 
 
-@pytest.mark.parametrize(("operation", "seed"), [("write", 1), *[("sync", seed) for seed in SEEDS]])
+# The many writes are divided among three cases, which keeps each far below the timeout.
+@pytest.mark.parametrize(
+    ("operation", "seed", "first_count", "step"),
+    [("write", 1, index, 3) for index in range(3)] + [("sync", seed, 0, 1) for seed in SEEDS],
+)
 def test_power_loss_at_each_step_of_the_first_start(
-    file_system, create_fuse_server, operation, seed
+    file_system, create_fuse_server, operation, seed, first_count, step
 ):
     server = create_fuse_server(volume="main=1MiB", pool_size="64MiB", workers=1)
-    for skip_count in itertools.count():
+    for skip_count in itertools.count(first_count, step):
         shutil.rmtree(server.data_directory, ignore_errors=True)
         rule = file_system.add_rule(operation, "*", "cut_power", seed, skip_count=skip_count)
         with contextlib.suppress(ServerExitedError):
@@ -38,7 +42,7 @@ def test_power_loss_at_each_step_of_the_first_start(
         write_pages(client, [1], write_id=7)
         assert read_write_ids(client, range(128)) == [0, 7] + [0] * 126
         server.kill()
-    assert skip_count >= 3
+    assert skip_count >= first_count + 3 * step
 
 
 @pytest.mark.parametrize("pattern", ["*/manifest", "*/history"])
