@@ -19,7 +19,7 @@ from harness.processes import (
 )
 from harness.server import is_process_alive
 from harness.wait import wait_until
-from library.binding import Code, Handle, get_last_error, make_page
+from library.binding import Handle, make_page
 from library.sqlite_client import start_child
 
 CHUNK_PAGE_COUNT = 1024 * MIB // PAGE_SIZE_BYTES
@@ -98,7 +98,7 @@ def test_grow_beyond_the_segment_limit_is_refused(start_server):
     assert server.get_status()["restart_count"] == 0
 
 
-def test_process_that_may_not_attach_a_new_chunk_gets_errors_until_it_may(server):
+def test_process_that_may_not_attach_a_new_chunk_keeps_reading_and_writing(server):
     def access_pages():
         with Handle(server.socket_path) as handle:
             handle.write_pages([0], 1)
@@ -107,16 +107,13 @@ def test_process_that_may_not_attach_a_new_chunk_gets_errors_until_it_may(server
             os.seteuid(65534)
             client.execute_command("POOL.RESIZE", TWO_CHUNK_BYTES)
             # While another process changes its mapping, this one need not attempt the attach.
-            result = handle.try_write(1, 2)
-            assert result in (Code.OK, Code.PERMISSION_DENIED)
-            assert (client.get("main:1") == make_page(1, 2)) == (result == Code.OK)
+            handle.write_pages([1], 2)
+            assert client.get("main:1") == make_page(1, 2)
             wait_until(
                 lambda: not json.loads(client.execute_command("POOL.STATUS"))["is_remapping"]
             )
-            result = handle.try_call("write_page", handle.volume_id, 0, make_page(0, 2))
-            assert result == Code.PERMISSION_DENIED
-            assert "--socket-group" in get_last_error()
-            assert handle.read_page(0) == make_page(0, 1)
+            handle.write_pages([0], 2)
+            assert handle.read_page(0) == client.get("main:0") == make_page(0, 2)
             os.seteuid(0)
             handle.write_pages([0], 3)
             assert handle.read_page(0) == make_page(0, 3)
