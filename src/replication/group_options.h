@@ -30,7 +30,7 @@ struct GroupOptions {
   std::uint64_t min_copy_count = 2;
   bool may_create_group = false;
   std::string peer_password;  // The full password, which all members share.
-  // The one that a restart last replaced, if any. It is tried on other members, but never accepted.
+  // Those that restarts have replaced, newest first. They are tried on others, but never accepted.
   std::vector<std::string> previous_peer_passwords;
   std::string peer_ca_path;  // If set, the advertised addresses are those of TLS listeners.
   bool allows_plaintext_peers = false;  // Without TLS, also beyond loopback.

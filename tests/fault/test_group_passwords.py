@@ -29,8 +29,8 @@ def test_group_serves_between_the_restarts_of_a_password_change(
     group = Group(members)
     members = group.wait_until_in_sync()
     for index, member in enumerate(members if is_primary_first else members[::-1]):
-        for _ in range(2 if index == 0 else 1):  # The second restart changes no password.
-            restart_with_password(member, "new")
+        for password in ["mistyped", "new", "new"] if index == 0 else ["new"]:
+            restart_with_password(member, password)
             restart_time = time.monotonic()
             for other in members:
                 wait_until_confirmed(other, restart_time)

@@ -59,8 +59,13 @@ Status record_password_changes(const Handover& handover, const ServerOptions& op
 std::vector<std::string> list_previous_peer_passwords(const Handover& handover,
                                                       const ServerOptions& options) {
   if (handover.release == kReleaseWithoutPasswords || options.group.name.empty()) return {};
-  if (handover.passwords.full == options.passwords.full) return handover.previous_peer_passwords;
-  return {handover.passwords.full};
+  // Each can cost a connection attempt.
+  constexpr std::size_t kMaxPasswordCount = 4;
+  std::vector<std::string> passwords = handover.previous_peer_passwords;
+  passwords.insert(passwords.begin(), handover.passwords.full);
+  std::erase(passwords, options.passwords.full);
+  if (passwords.size() > kMaxPasswordCount) passwords.resize(kMaxPasswordCount);
+  return passwords;
 }
 
 PasswordChanges take_password_changes(const Handover& handover, const ServerOptions& options) {
