@@ -11,7 +11,7 @@
 
 For ids that an application has stored, a restore, and a salvage or forced promotion that may lose writes add a *marker* to the catalog: a free entry 64 indexes beyond the last used one, with a use
 count from 8,192 to 24,572 that follows from the date. New volumes take only higher indexes, and start at that count. The marker needs no new format, and
-backups and copies carry it. A copy to release 0.4.0 omits it, because that release aborts at a free entry beyond its catalog.
+backups and copies carry it. For release 0.4.0, see `bug-marker-aborts-old-member.md`.
 
 No skip can be complete. An id has 32 bits, and a history of unknown length can have used each of them, in five days at 10,000 creations per second. To reach an id above the marker, it must have
 filled or exhausted 64 more indexes and then deleted over 8,000 volumes, or have had a marker of its own at that index, with a close count. A promotion on a disk that cannot extend the catalog logs an error and continues without a marker.

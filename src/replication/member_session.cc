@@ -1,5 +1,7 @@
 #include "replication/member_session.h"
 
+#include <algorithm>
+
 #include "pool/volume_table.h"
 #include "replication/cache_warmer.h"
 #include "replication/page_repair.h"
@@ -9,13 +11,13 @@ namespace {
 
 constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(100);
 
-// Release 0.4.0 aborts at a free entry beyond its catalog, such as a marker of VolumeIds.
-void remove_markers(std::span<VolumeRecord> volumes) {
-  for (std::uint32_t index = volumes.size(); index-- > 1;) {
-    const VolumeId previous_id = volumes[index - 1].id;
-    if (!volumes[index].is_live() && previous_id == get_volume_index(previous_id))
-      volumes[index] = {};
-  }
+// Release 0.4.0 aborts at a free entry beyond its catalog, which only a live entry extends.
+bool ends_with_free_entry_after_gap(std::span<const VolumeRecord> volumes) {
+  const auto is_unused = [](const VolumeRecord& record) {
+    return record.id == get_volume_index(record.id);
+  };
+  while (!volumes.empty() && is_unused(volumes.back())) volumes = volumes.first(volumes.size() - 1);
+  return std::ranges::any_of(volumes, is_unused) && !volumes.back().is_live();
 }
 
 }  // namespace
@@ -93,7 +95,7 @@ Status MemberSession::handle_stream_message(PeerMessage message) {
   }
 }
 
-void MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) {
+Status MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) {
   const SharedState& shared = context_.shared;
   const TermHistory& history = context_.log.get_history();
   const Lsn end_lsn = position_->end_lsn;
@@ -111,28 +113,36 @@ void MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) {
     connection_.queue_message(PeerMessageType::kResume, history.terms);
     report_.is_copying = position_->history.is_copying;
     first_lsn_ = end_lsn;
-    return;
+    return {};
   }
   report_.is_copying = 1;
   const Lsn published_lsn = context_.log.get_end_lsn();
   // A later skip may be unable to commit until this member has completed its copy.
   if (published_lsn < std::max(min_reset_lsn_, get_term_lsn()) ||
-      !recent.has_stable_volumes(published_lsn))
-    return context_.limit_sleep(kStreamPollInterval);
+      !recent.has_stable_volumes(published_lsn)) {
+    context_.limit_sleep(kStreamPollInterval);
+    return {};
+  }
   std::vector<VolumeRecord> volumes;
   for (std::uint32_t index = 0; index < shared.get_used_volumes().size(); ++index)
     volumes.push_back(VolumeTable(shared).load_record(index));
-  if (details_.features == 0) remove_markers(volumes);
+  if (details_.features == 0 && ends_with_free_entry_after_gap(volumes)) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "it runs release 0.4.0, which cannot copy the volume ids of a restore or "
+                      "forced promotion; upgrade that member");
+  }
   connection_.queue_message(PeerMessageType::kReset, ResetOrder{published_lsn, history.terms},
                             std::as_bytes(std::span(volumes)));
   first_lsn_ = published_lsn;
+  return {};
 }
 
 // The log would repeat that allocation, but a copy gives each volume only its present size.
 bool MemberSession::is_failed_allocation_obsolete() const {
-  return details_.failed_page_count != 0 &&
-         check_page_key(context_.shared, {details_.failed_volume_id,
-                                          details_.failed_page_count - 1}) != ErrorCode::kOk;
+  if (details_.failed_page_count == 0) return false;
+  const PageKey last_key{details_.failed_volume_id, details_.failed_page_count - 1};
+  return check_page_key(context_.shared, last_key) != ErrorCode::kOk ||
+         count_volume_pages(context_.shared) < details_.failed_total_page_count;
 }
 
 Lsn MemberSession::get_term_lsn() const {
@@ -141,7 +151,8 @@ Lsn MemberSession::get_term_lsn() const {
 }
 
 Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited) {
-  if (recent != nullptr && position_ && first_lsn_ == 0) queue_order(*recent, is_awaited);
+  if (recent != nullptr && position_ && first_lsn_ == 0)
+    PAGEPOOL_TRY(queue_order(*recent, is_awaited));
   if (recent != nullptr && sender_) {
     PAGEPOOL_TRY(sender_->queue_batches(connection_, recent));
     PAGEPOOL_TRY(connection_.flush_output());

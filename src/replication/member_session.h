@@ -49,7 +49,7 @@ class MemberSession {
  private:
   Result<bool> handle_message(PeerMessage message);
   Status handle_stream_message(PeerMessage message);
-  void queue_order(const RecentBatches& recent, bool is_awaited);
+  Status queue_order(const RecentBatches& recent, bool is_awaited);
   [[nodiscard]] bool is_failed_allocation_obsolete() const;
   // Returns where the gap at the start of this term ends.
   [[nodiscard]] Lsn get_term_lsn() const;

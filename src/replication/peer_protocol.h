@@ -72,6 +72,7 @@ struct PositionDetails {
   // The volume record at the end of the member's log, if it has failed to apply it.
   VolumeId failed_volume_id = 0;
   std::uint32_t failed_page_count = 0;
+  std::uint64_t failed_total_page_count = 0;  // Of all volumes after that record.
 };
 
 struct ResetOrder {

@@ -1,6 +1,7 @@
 #include "replication/standby_session.h"
 
 #include "base/log.h"
+#include "pool/volume_table.h"
 
 namespace pagepool {
 
@@ -42,9 +43,14 @@ Status StandbySession::advance_stage() {
 }
 
 void StandbySession::queue_position() {
-  const VolumeRequest failed = find_failed_volume_request(context_).value_or(VolumeRequest{});
-  const PositionDetails details{kPreallocationFeature, failed.volume_id,
-                                static_cast<std::uint32_t>(failed.page_count)};
+  PositionDetails details{.features = kPreallocationFeature};
+  if (const std::optional<VolumeRequest> failed = find_failed_volume_request(context_)) {
+    const auto local = VolumeTable(context_.shared).get_volume(failed->volume_id);
+    details.failed_volume_id = failed->volume_id;
+    details.failed_page_count = static_cast<std::uint32_t>(failed->page_count);
+    details.failed_total_page_count =
+        count_volume_pages(context_.shared) - (local ? local->page_count : 0) + failed->page_count;
+  }
   connection_.queue_message(PeerMessageType::kPosition, context_.log.get_position(),
                             get_record_bytes(details));
 }

@@ -39,7 +39,7 @@ def test_failed_allocation_on_a_needed_standby_blocks_no_write(create_member, fi
     client = primary.connect(socket_timeout=20)
     with pytest.raises(redis.ResponseError, match="on member .* quota exceeded"):
         client.execute_command(*command, "8MiB")
-    assert client.set("main:1", make_page(1))
+    assert primary.connect(socket_timeout=3).set("main:1", make_page(1))
     rule.remove()
     client.execute_command(*command, "8MiB")
     assert client.set(f"{command[1]}:1000", make_page(1000))
@@ -66,8 +66,9 @@ def test_standby_frees_its_allocation_if_another_one_fails(create_member, file_s
     wait_until(lambda: path.stat().st_size == 1 << 20, "the release of the allocation")
 
 
-def test_standby_rejoins_once_the_volume_that_did_not_fit_is_deleted(
-    start_group, create_member, tmp_path
+@pytest.mark.parametrize("deleted_name", ["first", "second"])
+def test_standby_rejoins_once_a_deletion_makes_the_volumes_fit(
+    start_group, create_member, tmp_path, deleted_name
 ):
     with mount_image(tmp_path / "image", "200M", tmp_path / "disk", options=MKFS_OPTIONS["ext4"]):
         group = start_group(copies=2, volume="main=1MiB")
@@ -75,8 +76,9 @@ def test_standby_rejoins_once_the_volume_that_did_not_fit_is_deleted(
         Group([*group.members, small]).wait_until_in_sync()
         primary = group.members[0]
         primary.run_cli("promote")
-        primary.execute_command("VOLUME.CREATE", "large", "200MiB")
+        for name in "first", "second":
+            primary.execute_command("VOLUME.CREATE", name, "64MiB")
         wait_until(lambda: "cannot apply a volume" in small.read_log(), "the failed allocation")
-        primary.execute_command("VOLUME.DELETE", "large")
+        primary.execute_command("VOLUME.DELETE", deleted_name)
         wait_until_confirmed(small, time.monotonic())
         small.kill()
