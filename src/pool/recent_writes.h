@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "layout/shared_state.h"
 
@@ -43,15 +44,32 @@ class RecentWrites {
     return Write{element >> kHashShift, static_cast<std::uint16_t>(element)};
   }
 
-  // Whether `predicate` holds for a write from `first_lsn` up to the one with `last_version`.
-  template <typename Predicate>
-  [[nodiscard]] bool has_write(Lsn first_lsn, Lsn last_version, const Predicate& predicate) const {
+  // Whether another channel than `channel_index` has written one of `sorted_hashes`, which is not
+  // empty, from `first_lsn` up to `last_version`. Each connection with a backlog searches the whole
+  // ring, so an element outside the range of the hashes costs only one comparison.
+  [[nodiscard]] bool has_write(Lsn first_lsn, Lsn last_version,
+                               std::span<const std::uint64_t> sorted_hashes,
+                               ChannelIndex channel_index) const {
     if (last_version < first_lsn) return false;
-    const Lsn count = std::min<Lsn>(
-        last_version / blocks_per_page_ - first_lsn / blocks_per_page_ + 1, elements_.size());
-    for (Lsn index = 0; index < count; ++index) {
-      const std::optional<Write> write = find_write(last_version - index * blocks_per_page_);
-      if (write && predicate(*write)) return true;
+    const Lsn last_position = last_version / blocks_per_page_;
+    const Lsn count =
+        std::min<Lsn>(last_position - first_lsn / blocks_per_page_ + 1, elements_.size());
+    const std::uint64_t min_element = sorted_hashes.front() << kHashShift;
+    const std::uint64_t max_distance = ((sorted_hashes.back() + 1) << kHashShift) - 1 - min_element;
+    for (Lsn position = last_position + 1 - count; position <= last_position;) {
+      const auto tail = elements_.subspan(position % elements_.size());
+      const auto segment = tail.first(std::min<Lsn>(tail.size(), last_position + 1 - position));
+      for (const Atomic<std::uint64_t>& element : segment) {
+        if (element.load() - min_element > max_distance) [[likely]]
+          continue;
+        const std::optional<Write> write =
+            find_write((position + (&element - segment.data())) * blocks_per_page_);
+        if (write && write->channel_index != channel_index &&
+            std::ranges::binary_search(sorted_hashes, write->hash)) {
+          return true;
+        }
+      }
+      position += segment.size();
     }
     return false;
   }

@@ -211,8 +211,8 @@ def test_coordinator_death_while_a_pin_blocks_the_shrink(start_server, sampled_m
     # The pages reach into half of the removed range, so the pins exceed their limit.
     with VerifiedLoad(server, page_count=12288) as load, AttachedProcess(load) as process:
         process.call_agent("pin_pages", list(range(0, load.page_count, 64)))
-        # With --drain-mode checkpoint, the timeout would otherwise include writing these 96 MiB.
-        server.execute_command("POOL.CHECKPOINT")
+        if sampled_modes["drain_mode"] == "checkpoint":
+            server.execute_command("POOL.CHECKPOINT")  # Or the timeout would include these 96 MiB.
         assert server.resize_pool("64MiB", "TIMEOUT", 2000)["outcome"] == "committed"
         assert rule.fire_count == 1
         assert process.wait(30) == -signal.SIGKILL

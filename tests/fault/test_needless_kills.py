@@ -118,11 +118,14 @@ def test_dump_is_truncated_once_writes_wait_for_its_locks(file_system, create_se
     assert f"killed checkpointer {pid}, which truncates its core dump" in server.read_log()
 
 
-@pytest.mark.parametrize("scenario", ["stall_in_call", "hold_pins"])
+@pytest.mark.parametrize(
+    ("scenario", "pin_timeout_action"),
+    [("stall_in_call", "refuse"), ("hold_pins", "kill"), ("hold_pins", "refuse")],
+)
 def test_shrink_passes_an_attached_process_that_dumps_core(
-    file_system, start_server, dump_delay, scenario
+    file_system, start_server, dump_delay, scenario, pin_timeout_action
 ):
-    server = start_server(**SERVER_OPTIONS)
+    server = start_server(**SERVER_OPTIONS, pin_timeout_action=pin_timeout_action)
     fill_volume(server)
     with start_driver(server, scenario, cwd=file_system.mount_directory) as driver:
         allow_core_dump(driver.pid)

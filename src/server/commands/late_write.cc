@@ -78,11 +78,8 @@ std::optional<bool> search_superseded_duplicate(const Request& request, bool has
   }
   if (hashes.empty()) return std::nullopt;
   std::ranges::sort(hashes);
-  return RecentWrites(shared).has_write(request.get_record().idle_lsn.load(), last_version,
-                                        [&](const RecentWrites::Write& write) {
-                                          return write.channel_index != request.channel_index &&
-                                                 std::ranges::binary_search(hashes, write.hash);
-                                        });
+  return RecentWrites(shared).has_write(request.get_record().idle_lsn.load(), last_version, hashes,
+                                        request.channel_index);
 }
 
 // A retransmitted request is at least TCP's minimum timeout late, and its FIN follows only after it
