@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <random>
 #include <utility>
 #include <vector>
@@ -21,6 +22,8 @@ struct RecordHeader {
   std::uint64_t decision_id;
   std::array<char, kSocketPathFieldBytes> coordinator_socket_path;
   std::array<char, kSocketPathFieldBytes> own_socket_path;
+  CreationTime directory_creation_time;
+  std::uint64_t generation;
 };
 
 // The page's bytes follow.
@@ -38,6 +41,16 @@ std::string get_decision_name(std::uint64_t decision_id) {
 std::uint64_t generate_decision_id() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+// A restore creates another directory, as a move or a failover does. But unlike a move it raises
+// the generation, and unlike a failover it gives the lock epoch of a standalone instance.
+bool is_restored_record(ThreadHandle& handle, const RecordHeader& header) {
+  std::uint64_t lock_epoch = 0;
+  return get_directory_creation_time(handle->get()) != header.directory_creation_time &&
+         handle->get_info().generation > header.generation &&
+         pagepool_get_lock_epoch(handle->get(), &lock_epoch) == PAGEPOOL_OK &&
+         lock_epoch == PAGEPOOL_STANDALONE_LOCK_EPOCH;
 }
 
 }  // namespace
@@ -59,6 +72,8 @@ PageImage PreparedWrite::store_record(const ThreadHandle& coordinator, PageBatch
     handle_->read_page(database_id_, 1, batch.back().bytes.data());
   }
   RecordHeader header{.decision_id = generate_decision_id()};
+  header.directory_creation_time = get_directory_creation_time(handle_->get());
+  header.generation = handle_->get_info().generation;
   coordinator.get_socket_path().copy(header.coordinator_socket_path.data(),
                                      kSocketPathFieldBytes - 1);
   get_socket_path().copy(header.own_socket_path.data(), kSocketPathFieldBytes - 1);
@@ -138,6 +153,12 @@ bool PreparedWrite::recover_record() try {
   bool is_applied = false;
   if (record.read_bytes(0, std::as_writable_bytes(std::span(&header, 1))) == sizeof(header)) {
     header.coordinator_socket_path.back() = header.own_socket_path.back() = '\0';
+    // The backups of two instances are from different instants, so each is restored by itself.
+    if (is_restored_record(handle_, header) &&
+        !std::filesystem::exists(header.coordinator_socket_path.data())) {
+      delete_volumes();
+      return false;
+    }
     decision_ = Decision{ThreadHandle(header.coordinator_socket_path.data()),
                          get_decision_name(header.decision_id)};
     is_applied = has_committed_decision() && apply_record(record);

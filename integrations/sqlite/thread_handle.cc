@@ -10,7 +10,6 @@
 #include <system_error>
 #include <tuple>
 
-#include "platform/creation_time.h"
 #include "storage/lock_epoch.h"
 
 namespace pagepool::sqlite {
@@ -71,12 +70,6 @@ SocketIdentity get_socket_identity(const std::string& socket_path) {
   return {status.st_dev, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
-CreationTime get_directory_creation_time(pagepool_handle* handle) {
-  const Result<CreationTime> time = get_creation_time(open_volume_directory(handle).get());
-  if (!time) throw std::runtime_error(time.error().message);
-  return *time;
-}
-
 std::pair<dev_t, ino_t> get_directory_inode(pagepool_handle* handle) {
   const FileDescriptor directory = open_volume_directory(handle);
   struct stat status {};
@@ -98,6 +91,12 @@ FileDescriptor open_volume_directory(pagepool_handle* handle) {
   int descriptor = -1;
   throw_on_error(pagepool_open_lock_descriptor(handle, &descriptor));
   return FileDescriptor(descriptor);
+}
+
+CreationTime get_directory_creation_time(pagepool_handle* handle) {
+  const Result<CreationTime> time = get_creation_time(open_volume_directory(handle).get());
+  if (!time) throw std::runtime_error(time.error().message);
+  return *time;
 }
 
 ThreadHandle::ThreadHandle(const std::string& socket_path) {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "platform/clock.h"
+#include "platform/creation_time.h"
 #include "platform/file_descriptor.h"
 
 namespace pagepool::sqlite {
@@ -16,6 +17,7 @@ namespace pagepool::sqlite {
 inline constinit std::mutex table_mutex;
 
 [[nodiscard]] FileDescriptor open_volume_directory(pagepool_handle* handle);
+[[nodiscard]] CreationTime get_directory_creation_time(pagepool_handle* handle);
 
 struct ServerHandles;
 

@@ -25,19 +25,35 @@ bool has_unix_vfs(sqlite3* connection, const char* name) {
   return vfs != nullptr && std::string_view(vfs->zName).starts_with("unix");
 }
 
-// The super-journal exists throughout phase one, beside the main database. Returns true in doubt.
+// Returns true if `is_match` accepts an entry of `directory`, or if that cannot be listed.
+template <typename Predicate>
+bool may_have_entry(const std::filesystem::path& directory, Predicate is_match) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (is_match(entry->path())) return true;
+  }
+  return static_cast<bool>(error);
+}
+
+// The super-journal is open throughout phase one, beside the main database, whereas that of a
+// failed commit only remains there. Returns true in doubt.
 bool may_have_super_journal_file(sqlite3* connection, const std::filesystem::path& main_path) {
   if (!has_unix_vfs(connection, "main") ||
       sqlite3_uri_parameter(sqlite3_db_filename(connection, "main"), "8_3_names") != nullptr) {
     return true;
   }
   const std::string prefix = main_path.filename().string() + "-mj";
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(main_path.parent_path(), error);
-       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    if (entry->path().filename().string().starts_with(prefix)) return true;
-  }
-  return static_cast<bool>(error);
+  const auto has_prefix = [&](const std::filesystem::path& path) {
+    return path.filename().string().starts_with(prefix);
+  };
+  const auto may_link_to_prefix = [&](const std::filesystem::path& link_path) {
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(link_path, error);
+    return error ? error != std::errc::no_such_file_or_directory : has_prefix(target);
+  };
+  return may_have_entry(main_path.parent_path(), has_prefix) &&
+         may_have_entry("/proc/thread-self/fd", may_link_to_prefix);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import shutil
 import signal
 import sqlite3
 import struct
@@ -346,6 +347,36 @@ def test_open_connection_needs_the_instance_that_decides_a_commit(server, second
         assert get_revisions(connection) == {1: 10}
 
 
+@pytest.mark.parametrize("mode", ["wal", "memory"])
+def test_restored_backup_discards_a_record_without_the_deciding_instance(
+    server, second_server, create_server, tmp_path, mode
+):
+    writer = start_stopped_commit(":memory:", server, SETTINGS[mode], second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
+    server.stop()
+    second_server.run_cli("backup", tmp_path / "backup")
+    copy = create_server()
+    run_cli("restore", tmp_path / "backup", "--data-dir", copy.data_directory)
+    with open_database(copy.start(), "second") as connection:
+        assert get_revisions(connection) == {0: 10}
+        assert_integrity(connection)
+    assert list_protocol_volumes(copy) == []
+
+
+def test_moved_data_directory_needs_the_instance_that_decides_a_commit(server, second_server):
+    writer = start_stopped_commit(":memory:", server, WAL, second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
+    server.stop()
+    second_server.stop()
+    volume_directory = second_server.data_directory / "volumes"
+    shutil.copytree(volume_directory.rename(volume_directory.with_name("old")), volume_directory)
+    with open_database(second_server.start(), "second") as connection:
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            get_revisions(connection)
+        server.start()
+        assert get_revisions(connection) == {1: 10}
+
+
 def test_record_is_void_after_a_commit_that_has_ignored_it(server, second_server):
     """The renamed record is as invisible as it is to the extension of release 0.4.0."""
     writer = start_stopped_commit(":memory:", server, SETTINGS["exclusive_off"], second_server)
@@ -429,6 +460,7 @@ ORDINARY_SUPER_JOURNAL = pytest.mark.xfail(
     ids=["wal", "memory", "wal_and_memory", "two_ordinary_files"],
 )
 def test_commit_is_atomic_beside_an_ordinary_main_database(server, tmp_path, settings):
+    (tmp_path / "main.db-mj0123459AB").touch()  # A refused commit leaves such a file.
     settings = settings.replace("THIRD_PATH", f"{tmp_path}/third.db")
     writer = start_stopped_commit(f"file:{tmp_path}/main.db", server, settings)
     kill_in_first_write(server, writer)
