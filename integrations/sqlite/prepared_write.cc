@@ -59,8 +59,7 @@ PreparedWrite::PreparedWrite(ThreadHandle handle, std::uint32_t database_id, Tar
     : handle_(std::move(handle)),
       database_id_(database_id),
       target_(target),
-      record_name_(fmt::format("sqlite-prepared.{}{}", database_id,
-                               target == Target::kWal ? kSqliteWalSuffix : "")) {}
+      record_name_(get_sqlite_record_name(database_id, target == Target::kWal)) {}
 
 PageImage PreparedWrite::store_record(const ThreadHandle& coordinator, PageBatch batch) {
   // The extension of 0.4.0 ignores the record. Its commit changes page 1, which voids the record.

@@ -57,6 +57,7 @@ Result<OfflineReader> OfflineReader::open_backup(const std::string& backup_direc
                       paths.get_checksums_path(newer_pages.front().key.volume_id), backup.lsn);
   }
   reader.summary_.lsn = backup.lsn;
+  reader.is_backup_ = true;
   return reader;
 }
 

@@ -28,6 +28,7 @@ class OfflineReader {
   Status apply_log(const std::string& log_directory, const InstanceRecord& instance,
                    const LogRemainder& log, bool is_complete, const VolumeObserver& observer);
 
+  [[nodiscard]] bool is_backup() const { return is_backup_; }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   [[nodiscard]] std::uint64_t get_page_size() const { return page_size_bytes_; }
   [[nodiscard]] const VolumeSummary& get_summary() const { return summary_; }
@@ -55,6 +56,7 @@ class OfflineReader {
 
   LockedDirectory directory_;
   DataPaths paths_;
+  bool is_backup_ = false;
   Catalog catalog_;
   std::uint32_t page_size_bytes_ = 0;
   PrivateVersionTable versions_;

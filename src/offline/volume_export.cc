@@ -118,6 +118,25 @@ Status resolve_super_journal(OfflineReader& reader, const SqliteFileHeader& head
   return {};
 }
 
+// A backup's record is ignored, as it is after a restore without the deciding instance.
+Status check_prepared_records(const OfflineReader& reader, const CatalogEntry& volume,
+                              const VolumeObserver& observer) {
+  for (const bool is_wal : {false, true}) {
+    const std::string record_name = get_sqlite_record_name(volume.id, is_wal);
+    if (reader.get_catalog().find_volume(record_name) == nullptr) continue;
+    if (!reader.is_backup()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot export volume '{}': another instance decides the transaction in "
+                        "'{}'; read the database once while both servers run",
+                        volume.name.get_text(), record_name);
+    }
+    observer.report_note(fmt::format(
+        "the export may lack the unfinished transaction in '{}', which another instance decides",
+        record_name));
+  }
+  return {};
+}
+
 // The last element is `volume` itself. A SQLite database is complete only with its journal and WAL.
 Result<std::vector<OutputFile>> plan_export(const ExportOptions& options, OfflineReader& reader,
                                             const CatalogEntry& volume) {
@@ -230,6 +249,7 @@ Result<VolumeSummary> export_volume(const ExportOptions& options, const VolumeOb
     return make_error(ErrorCode::kNotFound, "'{}' has no volume '{}'", options.paths.data_directory,
                       options.volume_name);
   }
+  PAGEPOOL_TRY(check_prepared_records(reader, *volume, observer));
   PAGEPOOL_ASSIGN(const std::vector<OutputFile> files, plan_export(options, reader, *volume));
   std::vector<CatalogEntry> volumes;
   std::ranges::transform(files, std::back_inserter(volumes), &OutputFile::volume);

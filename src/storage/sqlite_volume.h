@@ -54,4 +54,9 @@ struct SqliteJournalTrailer {
   return std::string(kSqliteVolumePrefix).append(full_path.substr(full_path.rfind('/') + 1));
 }
 
+// The record of a commit over two instances that changes a database or its WAL.
+[[nodiscard]] inline std::string get_sqlite_record_name(std::uint32_t database_id, bool is_wal) {
+  return "sqlite-prepared." + std::to_string(database_id) + (is_wal ? kSqliteWalSuffix : "");
+}
+
 }  // namespace pagepool

@@ -363,6 +363,25 @@ def test_restored_backup_discards_a_record_without_the_deciding_instance(
     assert list_protocol_volumes(copy) == []
 
 
+@pytest.mark.parametrize("mode", ["wal", "memory"])
+def test_export_refuses_a_record_unless_it_is_in_a_backup(server, second_server, tmp_path, mode):
+    def export_database(directory, **options):
+        path = tmp_path / "second.db"
+        return run_cli(
+            "volume", "export", "sqlite.second", path, "--data-dir", directory, **options
+        )
+
+    writer = start_stopped_commit(":memory:", server, SETTINGS[mode], second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
+    second_server.run_cli("backup", tmp_path / "backup")
+    second_server.stop()
+    result = export_database(second_server.data_directory, expected_exit_code=1)
+    assert "read the database once while both servers run" in result.stderr
+    assert "may lack the unfinished transaction" in export_database(tmp_path / "backup").stdout
+    with open_uri(f"file:{tmp_path}/second.db") as exported:
+        assert get_revisions(exported) == {0: 10}
+
+
 def test_moved_data_directory_needs_the_instance_that_decides_a_commit(server, second_server):
     writer = start_stopped_commit(":memory:", server, WAL, second_server)
     interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
@@ -451,13 +470,14 @@ ORDINARY_SUPER_JOURNAL = pytest.mark.xfail(
     [
         WAL,
         SETTINGS["memory"],
+        f"{WAL}; PRAGMA second.journal_mode = memory",
         f"{WAL}; PRAGMA main.journal_mode = delete; PRAGMA second.journal_mode = memory",
         pytest.param(
             f"{WAL}; PRAGMA main.journal_mode = delete; ATTACH 'THIRD_PATH' AS third",
             marks=ORDINARY_SUPER_JOURNAL,
         ),
     ],
-    ids=["wal", "memory", "wal_and_memory", "two_ordinary_files"],
+    ids=["wal", "memory", "wal_and_memory", "delete_wal_and_memory", "two_ordinary_files"],
 )
 def test_commit_is_atomic_beside_an_ordinary_main_database(server, tmp_path, settings):
     (tmp_path / "main.db-mj0123459AB").touch()  # A refused commit leaves such a file.

@@ -260,7 +260,7 @@ def test_restart_timeout_applies_during_the_recovery_after_a_crash(start_server,
     server = start_server(failpoints=True, socket_path=tmp_path_factory.mktemp("run") / "socket")
     with Handle(server.socket_path) as handle:
         handle.call_function("set_restart_timeout", 0)
-        handle.call_function("set_call_timeout", 4000)  # It would end a wait for the reply.
+        handle.call_function("set_call_timeout", 1000)  # It would end a wait for the reply.
         server.kill()
         rule = server.failpoints.arm("recovery.before_epoch_commit", Action.STOP)
         server.launch()
