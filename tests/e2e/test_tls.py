@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 
+import psutil
 import pytest
 import redis
 
@@ -12,6 +13,8 @@ from fault.raw_connection import RawConnection
 from harness.binaries import run_cli
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page
+from harness.processes import pause_processes
+from harness.restarts import restart_in_place
 from harness.server import ServerExitedError
 from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
@@ -113,3 +116,18 @@ def test_connection_outlives_the_proxy(server):
         os.kill(server.get_pids("tls_proxy")[0], signal.SIGKILL)
         with mark_bug_assertion(OSError):
             assert connection.execute_command("PING") == "PONG"
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="the next supervisor does not watch that proxy"
+)
+def test_connection_outlives_a_stop_of_the_proxy_from_before_a_restart(server):
+    with RawConnection(server, "tls") as connection:
+        assert connection.execute_command("AUTH", "full-secret") == "OK"
+        [pid] = server.get_pids("tls_proxy")
+        restart_in_place(server)
+        connection.socket.settimeout(2)
+        with pause_processes([pid]):
+            wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED, "the stop")
+            with mark_bug_assertion(TimeoutError):
+                assert connection.execute_command("PING") == "PONG"
