@@ -75,9 +75,10 @@ class Backup {
   Result<Lsn> read_acknowledged_lsn() const {
     const InstanceRecord& instance = follower_.get_manifest().instance;
     // A running server can still abandon a batch that the commit file has.
-    const Lsn commit_lsn =
-        backup_source_.start_token ? 0 : read_commit_lsn(source_, instance.start_epoch);
-    Result<Lsn> lsn = check_host_witness(source_, instance, UINT64_MAX, commit_lsn);
+    const StoredCommit commit = backup_source_.start_token
+                                    ? StoredCommit()
+                                    : read_stored_commit(source_, instance.start_epoch);
+    Result<Lsn> lsn = check_host_witness(source_, instance, UINT64_MAX, commit);
     if (lsn) return lsn;
     PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(source_));
     if (manifest.instance.start_epoch != instance.start_epoch)

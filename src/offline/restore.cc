@@ -191,7 +191,8 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
     PAGEPOOL_ASSIGN(options.paths.log_directory, resolve_log_directory(options.paths));
   }
   if (directory.has_instance) return resume_restore(options, backup, observer);
-  PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness));
+  PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness,
+                                                     requested_options.paths.log_directory));
   PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness, log));
   if (log) PAGEPOOL_TRY(roll_forward(options, *log, reader, observer));
   const std::vector<CatalogEntry> entries =

@@ -36,7 +36,8 @@ std::vector<std::string> list_missing_ranges(const SurvivingLog& log, const Back
 
 Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
                                                        const BackupRecord& backup,
-                                                       const WitnessRecord& witness) {
+                                                       const WitnessRecord& witness,
+                                                       const std::string& link_directory) {
   if (paths.log_directory.empty()) return std::nullopt;
   const std::string path = paths.get_log_path();
   const auto refuse_log = [&](const std::string& reason) {
@@ -69,7 +70,8 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
   Lsn durable_lsn = witness.epoch <= identity->epoch ? witness.durable_lsn : 0;
   const auto host = read_host_witness(make_host_witness_key(paths, backup.instance)).record;
   if (host.epoch == identity->epoch) durable_lsn = std::max(durable_lsn, host.acknowledged_lsn);
-  durable_lsn = std::max(durable_lsn, read_commit_lsn(paths, identity->epoch));
+  durable_lsn =
+      std::max(durable_lsn, read_stored_commit(paths, identity->epoch, link_directory).lsn);
   log.remainder = search_log(log.ring, backup.lsn, durable_lsn);
   if (const std::uint32_t checksum = log.remainder.predecessor_checksum;
       checksum != 0 && backup.last_header_checksum != 0 &&

@@ -20,8 +20,10 @@ struct SurvivingLog {
 };
 
 // Returns nothing if paths.log_directory has no log. Refuses one that an instance still uses.
+// `link_directory` is --wal-dir before resolve_log_directory().
 Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
                                                        const BackupRecord& backup,
-                                                       const WitnessRecord& witness);
+                                                       const WitnessRecord& witness,
+                                                       const std::string& link_directory);
 
 }  // namespace pagepool

@@ -455,8 +455,9 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
                   StoredRuns::load_remainder(paths, manifest, allows_read_errors));
   PAGEPOOL_ASSIGN(
       const Lsn acknowledged_lsn,
-      check_host_witness(paths, record, UINT64_MAX,
-                         ring.file ? read_commit_lsn(instance.paths, record.start_epoch) : 0));
+      check_host_witness(
+          paths, record, UINT64_MAX,
+          ring.file ? read_stored_commit(instance.paths, record.start_epoch) : StoredCommit()));
   // The log's volume records tell which checksum records are valid, and those can prove that the
   // log is longer.
   LogRemainder log;

@@ -55,7 +55,9 @@ Result<std::vector<VolumeId>> find_colliding_volumes(const StoppedInstance& inst
   });
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create());
   AdoptedVolumeFinder finder;
-  PAGEPOOL_TRY(load_checksum_files(paths, volumes, manifest.tail_lsn, finder, pipeline));
+  // The log may also have truncated one.
+  PAGEPOOL_TRY(load_checksum_files(paths, volumes, manifest.tail_lsn, finder, pipeline,
+                                   /*reports_damage=*/false));
   return list_colliding_ids(finder.get_volume_ids());
 }
 

@@ -54,12 +54,12 @@ HostWitnessKey make_host_witness_key(const DataPaths& paths, const InstanceRecor
 }
 
 Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance, Lsn end_lsn,
-                               Lsn commit_lsn) {
+                               const StoredCommit& commit) {
   auto [record, witness_paths] = read_host_witness(make_host_witness_key(paths, instance));
   if (record.epoch < instance.start_epoch) record = {instance.start_epoch, 0};
   if (record.epoch == instance.start_epoch)
-    record.acknowledged_lsn = std::max(record.acknowledged_lsn, commit_lsn);
-  if (commit_lsn > end_lsn) witness_paths.push_back(paths.get_commit_path());
+    record.acknowledged_lsn = std::max(record.acknowledged_lsn, commit.lsn);
+  if (commit.lsn > end_lsn) witness_paths.push_back(commit.path);
   if (record.epoch == instance.start_epoch && record.acknowledged_lsn <= end_lsn)
     return record.acknowledged_lsn;
   const std::string reason =

@@ -5,6 +5,7 @@
 #include "layout/shared_state.h"
 #include "platform/host_witness.h"
 #include "storage/catalog.h"
+#include "storage/commit_file.h"
 #include "storage/manifest.h"
 
 // An older copy of the log or of the catalog is valid in itself. These functions record and check
@@ -30,8 +31,8 @@ Status persist_progress(const DataPaths& paths, const SharedState& shared);
 
 // Returns the end of the batches that this host acknowledged in instance.start_epoch, or 0 if it is
 // unknown. Fails if that exceeds `end_lsn`, or if the host has run a later epoch at this path.
-// `commit_lsn`, from read_commit_lsn(), counts like such an end.
+// `commit` counts like such an end.
 Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance,
-                               Lsn end_lsn = UINT64_MAX, Lsn commit_lsn = 0);
+                               Lsn end_lsn = UINT64_MAX, const StoredCommit& commit = {});
 
 }  // namespace pagepool

@@ -115,7 +115,7 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
   PAGEPOOL_ASSIGN(LogScan log, read_log(paths, manifest, ring, pipeline));
   PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn,
                   check_host_witness(paths, manifest.instance, log.end_lsn,
-                                     read_commit_lsn(paths, manifest.instance.start_epoch)));
+                                     read_stored_commit(paths, manifest.instance.start_epoch)));
   PAGEPOOL_ASSIGN(const Lsn replayed_lsn, find_torn_tail(ring, log, acknowledged_lsn));
   for (const auto& [header, checksum] : log.batches) {
     if (header.volume_record && header.lsn < replayed_lsn)

@@ -40,14 +40,14 @@ class ChecksumLoader {
     return {};
   }
 
-  Result<std::vector<VersionedPage>> finish_loading() {
+  Result<std::vector<VersionedPage>> finish_loading(bool reports_damage) {
     for (const auto& [key, version] : misplaced_pages_) {
       const Lsn stored_lsn = table_.get_version(key).lsn;
       if (stored_lsn != kDamagedLsn && stored_lsn < version.lsn) {
         PAGEPOOL_TRY(store_version(key, version));
       }
     }
-    if (damaged_page_count_ != 0) {
+    if (reports_damage && damaged_page_count_ != 0) {
       log_warning(
           "the checksum records of {} pages are damaged; 'pagepool verify' names the "
           "pages that are unreadable",
@@ -118,13 +118,13 @@ class ChecksumLoader {
 Result<std::vector<VersionedPage>> load_checksum_files(const DataPaths& paths,
                                                        std::span<const CatalogEntry> volumes,
                                                        Lsn tail_lsn, VersionTable& table,
-                                                       IoPipeline& pipeline) {
+                                                       IoPipeline& pipeline, bool reports_damage) {
   ChecksumLoader loader(tail_lsn, table);
   for (const CatalogEntry& volume : volumes) {
     if (volume.page_count != 0) PAGEPOOL_TRY(loader.enqueue_volume(paths, volume, pipeline));
   }
   PAGEPOOL_TRY(pipeline.wait_until_idle());
-  return loader.finish_loading();
+  return loader.finish_loading(reports_damage);
 }
 
 }  // namespace pagepool

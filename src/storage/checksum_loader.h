@@ -27,6 +27,7 @@ struct VersionedPage {
 Result<std::vector<VersionedPage>> load_checksum_files(const DataPaths& paths,
                                                        std::span<const CatalogEntry> volumes,
                                                        Lsn tail_lsn, VersionTable& table,
-                                                       IoPipeline& pipeline);
+                                                       IoPipeline& pipeline,
+                                                       bool reports_damage = true);
 
 }  // namespace pagepool

@@ -6,10 +6,12 @@
 
 #include "base/checksum.h"
 #include "platform/aligned_buffer.h"
+#include "platform/file_attributes.h"
 #include "platform/file_extents.h"
 #include "storage/durable_file.h"
 #include "storage/encoding.h"
 #include "storage/log_file.h"
+#include "storage/manifest.h"
 #include "storage/repeated_reads.h"
 
 namespace pagepool {
@@ -21,6 +23,39 @@ struct EncodedCommitRecord {
   std::uint32_t format_version;
 };
 
+Lsn read_commit_lsn(const DataPaths& paths, std::uint64_t header_tag, std::uint64_t epoch) {
+  const Result<File> file = File::open_path(paths.get_commit_path(), O_RDONLY | O_DIRECT);
+  if (!file) return 0;
+  const AlignedBuffer slots(
+      std::min(kCommitFileSizeBytes, round_down(file->get_size().value_or(0), kBlockSizeBytes)));
+  if (slots.get_bytes().empty() || !read_or_zero_blocks(*file, 0, slots.get_bytes())) return 0;
+  Lsn lsn = 0;
+  for (std::size_t offset = 0; offset < slots.get_bytes().size(); offset += kBlockSizeBytes) {
+    const auto [record, checksum, format_version] =
+        load_record<EncodedCommitRecord>(slots.get_bytes().subspan(offset));
+    if (checksum == compute_crc32c(get_record_bytes(record)) && format_version == kFormatVersion &&
+        record.header_tag == header_tag && record.epoch == epoch) {
+      lsn = std::max(lsn, record.durable_lsn);
+    }
+  }
+  return lsn;
+}
+
+std::string find_recorded_log_directory(const DataPaths& paths) {
+  const Result<Manifest> manifest = read_manifest(paths);
+  if (!manifest) return paths.log_directory;
+  const std::string recorded(manifest->instance.log_directory.get_text());
+  return recorded.empty() ? paths.data_directory : recorded;
+}
+
+// The original of a copy has the same tag and epoch, and may have later writes.
+bool has_other_log(const DataPaths& previous, const DataPaths& paths) {
+  const Result<FileAttributes> previous_log = get_file_attributes(previous.get_log_path());
+  if (!previous_log) return previous_log.error().code != ErrorCode::kNotFound;
+  const Result<FileAttributes> log = get_file_attributes(paths.get_log_path());
+  return !log || !log->is_same_file(*previous_log);
+}
+
 }  // namespace
 
 void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot) {
@@ -29,17 +64,18 @@ void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot)
       EncodedCommitRecord{record, compute_crc32c(get_record_bytes(record)), kFormatVersion}, slot);
 }
 
-Status reset_commit_slots(const File& file, const CommitRecord& record, CommitSlotSet busy_slots) {
+Status reset_commit_slots(const File& file, const CommitRecord& record,
+                          CommitSlotSet skipped_slots) {
   const AlignedBuffer slots(kCommitFileSizeBytes);
   for (std::uint32_t index = 0; index < kCommitSlotCount; ++index) {
     encode_commit_record(record,
                          slots.get_bytes().subspan(index * kBlockSizeBytes, kBlockSizeBytes));
     PAGEPOOL_ASSIGN(const bool is_locked, file.is_locked_by_others(index / kSlotsPerCommitRange));
-    if (is_locked) busy_slots.set(index);
+    if (is_locked) skipped_slots.set(index);
   }
   for (std::uint32_t first_index = 0; first_index < kCommitSlotCount;) {
     std::uint32_t count = 0;
-    while (first_index + count < kCommitSlotCount && !busy_slots[first_index + count]) ++count;
+    while (first_index + count < kCommitSlotCount && !skipped_slots[first_index + count]) ++count;
     if (count != 0) {
       PAGEPOOL_TRY(write_durably(file, first_index * kBlockSizeBytes,
                                  slots.get_bytes().first(count * kBlockSizeBytes)));
@@ -62,24 +98,18 @@ Status reset_commit_file(const DataPaths& paths, const CommitRecord& record) {
   return status ? sync_directory(paths.log_directory) : status;
 }
 
-Lsn read_commit_lsn(const DataPaths& paths, std::uint64_t epoch) {
-  const Result<File> file = File::open_path(paths.get_commit_path(), O_RDONLY | O_DIRECT);
-  if (!file) return 0;
+StoredCommit read_stored_commit(const DataPaths& paths, std::uint64_t epoch,
+                                const std::string& link_directory) {
   const Result<LogIdentity> identity = read_log_identity(paths.get_log_path());
-  if (!identity) return 0;
-  const AlignedBuffer slots(
-      std::min(kCommitFileSizeBytes, round_down(file->get_size().value_or(0), kBlockSizeBytes)));
-  if (slots.get_bytes().empty() || !read_or_zero_blocks(*file, 0, slots.get_bytes())) return 0;
-  Lsn lsn = 0;
-  for (std::size_t offset = 0; offset < slots.get_bytes().size(); offset += kBlockSizeBytes) {
-    const auto [record, checksum, format_version] =
-        load_record<EncodedCommitRecord>(slots.get_bytes().subspan(offset));
-    if (checksum == compute_crc32c(get_record_bytes(record)) && format_version == kFormatVersion &&
-        record.header_tag == identity->header_tag.value && record.epoch == epoch) {
-      lsn = std::max(lsn, record.durable_lsn);
-    }
-  }
-  return lsn;
+  if (!identity) return {};
+  const std::uint64_t header_tag = identity->header_tag.value;
+  if (const Lsn lsn = read_commit_lsn(paths, header_tag, epoch); lsn != 0)
+    return {lsn, paths.get_commit_path()};
+  const DataPaths previous{paths.data_directory, link_directory.empty()
+                                                     ? find_recorded_log_directory(paths)
+                                                     : link_directory};
+  if (previous.log_directory == paths.log_directory || has_other_log(previous, paths)) return {};
+  return {read_commit_lsn(previous, header_tag, epoch), previous.get_commit_path()};
 }
 
 }  // namespace pagepool

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 
 #include "base/page_key.h"
 #include "base/result.h"
@@ -32,15 +33,22 @@ void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot)
 
 using CommitSlotSet = std::bitset<kCommitSlotCount>;
 
-// Durably stores `record` in all slots except `busy_slots` and those that others have locked.
+// Durably stores `record` in all slots except `skipped_slots` and those that others have locked.
 Status reset_commit_slots(const File& file, const CommitRecord& record,
-                          CommitSlotSet busy_slots = {});
+                          CommitSlotSet skipped_slots = {});
 // The same for the file of `paths`, which it creates if necessary. Without disk space for it, it
 // removes the file, so that the log's writes do not fail too.
 Status reset_commit_file(const DataPaths& paths, const CommitRecord& record);
 
+struct StoredCommit {
+  Lsn lsn = 0;
+  std::string path;
+};
+
 // Returns the highest LSN that the commit file has for `epoch` of the log of `paths`, or 0. A
-// running server lowers it again before it abandons a batch.
-[[nodiscard]] Lsn read_commit_lsn(const DataPaths& paths, std::uint64_t epoch);
+// running server lowers it again before it abandons a batch. The file of a moved or linked log can
+// be in the directory that the manifest names, or in `link_directory`.
+[[nodiscard]] StoredCommit read_stored_commit(const DataPaths& paths, std::uint64_t epoch,
+                                              const std::string& link_directory = "");
 
 }  // namespace pagepool

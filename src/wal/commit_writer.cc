@@ -38,6 +38,7 @@ void CommitWriter::enqueue_write(IoEngine& engine, Lsn lsn, TimePoint now) {
     slot_index_ = (slot_index_ + 1) % kSlotsPerCommitRange;
     if (pending_writes_[slot_index_]) continue;
     pending_writes_[slot_index_] = PendingWrite{requested_lsn_, now};
+    slot_lsns_[slot_index_] = requested_lsn_;
     const std::span<std::byte> slot =
         buffer_.get_bytes().subspan(slot_index_ * kBlockSizeBytes, kBlockSizeBytes);
     encode_commit_record({record_.header_tag, record_.epoch, requested_lsn_}, slot);
@@ -69,16 +70,19 @@ bool CommitWriter::has_predecessor_io() const {
   return false;
 }
 
-std::function<Status()> CommitWriter::prepare_reset(Lsn lsn) {
+std::function<Status()> CommitWriter::prepare_reset(Lsn lsn, bool includes_predecessors) {
   if (!is_enabled()) return [] { return Status(); };
   if (!try_lock_range())  // The lock makes a successor wait for the reset.
     return
         [this]() -> Status { return make_error(ErrorCode::kBusy, "'{}' is locked", get_path()); };
-  CommitSlotSet busy_slots;
-  for (std::uint32_t index = 0; index < kSlotsPerCommitRange; ++index)
-    busy_slots[first_slot_index_.value_or(0) + index] = pending_writes_[index].has_value();
-  return [this, lsn, busy_slots] {
-    return reset_commit_slots(file_, {record_.header_tag, record_.epoch, lsn}, busy_slots);
+  CommitSlotSet skipped_slots;
+  if (!includes_predecessors) skipped_slots.set();
+  for (std::uint32_t index = 0; index < kSlotsPerCommitRange; ++index) {
+    skipped_slots[first_slot_index_.value_or(0) + index] =
+        pending_writes_[index] || (!includes_predecessors && slot_lsns_[index] <= lsn);
+  }
+  return [this, lsn, skipped_slots] {
+    return reset_commit_slots(file_, {record_.header_tag, record_.epoch, lsn}, skipped_slots);
   };
 }
 

@@ -34,8 +34,9 @@ class CommitWriter {
   [[nodiscard]] bool has_write_above(Lsn lsn) const;
   [[nodiscard]] bool has_predecessor_io() const;
   // Returns a blocking function that lowers the stored LSNs to `lsn`. It requires that no write
-  // above `lsn` is in flight, and that none starts before handle_reset().
-  [[nodiscard]] std::function<Status()> prepare_reset(Lsn lsn);
+  // above `lsn` is in flight, and that none starts before handle_reset(). It writes only the slots
+  // that this process may have raised, unless `includes_predecessors`.
+  [[nodiscard]] std::function<Status()> prepare_reset(Lsn lsn, bool includes_predecessors);
   void handle_reset();
 
  private:
@@ -55,8 +56,9 @@ class CommitWriter {
   CommitRecord record_;
   AlignedBuffer buffer_;
   std::array<std::optional<PendingWrite>, kSlotsPerCommitRange> pending_writes_;  // By slot.
-  std::uint32_t slot_index_ = 0;  // Of the last write.
-  Lsn requested_lsn_ = 0;         // No earlier write has a higher one.
+  std::array<Lsn, kSlotsPerCommitRange> slot_lsns_{};  // The last that each was to store.
+  std::uint32_t slot_index_ = 0;                       // Of the last write.
+  Lsn requested_lsn_ = 0;                              // No earlier write has a higher one.
   Lsn stored_lsn_ = UINT64_MAX;
 };
 

@@ -302,7 +302,8 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
   erase_time_ = now + kEraseRetryDelay;
   erase_task_.start(
       [this, first_lsn, end_lsn = log_.ordered_lsn.load(),
-       reset_commit_file = commit_writer_.prepare_reset(first_lsn),
+       reset_commit_file =
+           commit_writer_.prepare_reset(first_lsn, first_lsn < predecessor_end_lsn_),
        has_other_sync = has_predecessor_io_ || has_sync_since(TimePoint::min())]() -> Status {
         const std::uint64_t block_count = shared_.get_config().log_block_count;
         if (first_lsn < end_lsn) PAGEPOOL_TRY(reset_commit_file());

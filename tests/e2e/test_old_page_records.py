@@ -9,10 +9,12 @@ import redis
 
 from harness.binaries import REPOSITORY_DIRECTORY
 from harness.checksum import compute_crc32c, compute_page_checksum
+from harness.failpoints import Action
 from harness.log_file import SMALL_LOG_OPTIONS
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.page_records import store_page_record
 from harness.pages import make_page
+from harness.wait import wait_until
 
 FIRST_VOLUME_ID = 1 << 17
 
@@ -58,7 +60,12 @@ def store_adopted_pages(server, volume_count):
     checksum = compute_page_checksum(make_page(0))
     for index in range(volume_count):
         store_page(server.data_directory, FIRST_VOLUME_ID + index, 0, make_page(0), 1, checksum)
-    with (server.data_directory / "wal").open("r+b") as file:  # Earlier releases set no header tag.
+    clear_header_tag(server)
+
+
+def clear_header_tag(server):
+    """Earlier releases set none."""
+    with (server.data_directory / "wal").open("r+b") as file:
         for offset_bytes in -8192, -4096:
             file.seek(offset_bytes, os.SEEK_END)
             block = bytearray(file.read(4096))
@@ -92,6 +99,17 @@ def test_volumes_that_an_earlier_release_adopted_have_different_versions(
     assert server.execute_command("PAGE.GET", f"{last_name}:1") == [make_page(1), written_version]
     command = "PAGE.SET", f"{last_name}:0", make_page(0, 2), "IFVERSION", versions[-1]
     assert server.execute_command(*command) > max(versions)
+
+
+def test_search_for_adopted_volumes_takes_no_truncation_for_damage(start_server):
+    server = start_server(**list_volume_options(14), failpoints=True)
+    server.failpoints.arm("volume.before_catalog_update", Action.SLEEP, sleep_duration_ms=60_000)
+    server.execute_command("VOLUME.RESIZE", "volume3", 0)
+    path = server.data_directory / f"volumes/{FIRST_VOLUME_ID + 3}.checksums"
+    wait_until(lambda: path.stat().st_size == 0, "the truncation of the file")
+    server.kill_and_discard_pool()
+    clear_header_tag(server)
+    assert "are damaged" not in server.start().read_log()
 
 
 @pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="a member assigns no version")

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import shutil
 
 import pytest
 import redis
@@ -140,6 +141,39 @@ def test_write_whose_commit_record_fails_is_erased_from_both_files(file_system, 
     wait_until(lambda: make_page(0, 2) not in log_path.read_bytes(), "the erasure")
     server.kill_and_discard_pool()
     assert f"lsn={lsn + 3}" in run_cli("verify", "--data-dir", server.data_directory).stdout
+
+
+def test_unwritable_unused_commit_slot_does_not_prevent_a_resumption(file_system, start_server):
+    server = start_server(**SMALL_LOG_OPTIONS, wal_dir=file_system.mount_directory)
+    log_page(server, 0, 1)
+    file_system.add_rule("write", "/wal_commit", "fail_at", 20 * 4096, count=None)
+    rule = file_system.add_rule("write", "/wal", "fail", errno.EIO, count=None)
+    with pytest.raises(redis.ResponseError, match="UNKNOWN"):
+        write_pages(server.connect(), [0], 2)
+    rule.remove()
+    wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume")
+    write_pages(server.connect(), [0], 3)
+
+
+@pytest.mark.parametrize("is_linked", [False, True], ids=["moved", "linked"])
+def test_commit_file_counts_for_a_log_in_another_directory(start_server, tmp_path, is_linked):
+    server = start_server(**SMALL_LOG_OPTIONS, wal_dir=tmp_path / "log")
+    server.run_cli("backup", tmp_path / "backup")
+    lsn = log_page(server, 0, 1)
+    server.kill_and_discard_pool()
+    server.remove_host_witness()
+    erase_log_blocks(tmp_path / "log/wal", lsn - 1, 4)
+    target_path = (tmp_path / "log/wal").rename(tmp_path / "wal")
+    if is_linked:
+        (tmp_path / "log/wal").symlink_to(target_path)
+        paths = "--data-dir", server.data_directory, "--wal-dir", tmp_path / "log"
+        shutil.rmtree(server.data_directory)
+        result = run_cli("restore", tmp_path / "backup", *paths, expected_exit_code=1)
+        assert "both lack the writes" in result.stderr
+    else:
+        server.options["wal_dir"] = tmp_path
+        with pytest.raises(ServerExitedError, match="log/wal_commit"):
+            server.start()
 
 
 def test_log_without_verification_needs_no_read_and_no_second_write(file_system, start_server):

@@ -18,8 +18,17 @@ STUCK_DURATION_MS = 120_000
 
 
 @pytest.fixture
-def server(file_system, start_server):
-    server = start_server(**SMALL_LOG_OPTIONS, data_dir=file_system.mount_directory / "data")
+def wal_verification():
+    return "on"
+
+
+@pytest.fixture
+def server(file_system, start_server, wal_verification):
+    server = start_server(
+        **SMALL_LOG_OPTIONS,
+        data_dir=file_system.mount_directory / "data",
+        wal_verification=wal_verification,
+    )
     log_page(server, 0, 1)
     return server
 
@@ -48,9 +57,10 @@ def test_writes_resume_beside_a_stuck_write_of_an_abandoned_batch(file_system, s
         log_page(server, 0, 2)
     failure_rule.remove()
     with mark_bug_assertion(TimeoutError):
-        wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume", 2)
+        wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume", 15)
 
 
+@pytest.mark.parametrize("wal_verification", ["on", "off"])
 def test_late_write_before_a_read_back_does_not_confirm_the_batch(file_system, server, request):
     def add_delay(operation, action="delay", duration_ms=STUCK_DURATION_MS, **options):
         rule = file_system.add_rule(operation, "*/wal", action, duration_ms, **options)

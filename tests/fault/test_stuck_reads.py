@@ -62,8 +62,8 @@ def test_miss_outlasts_a_stuck_read_and_its_stuck_repetition(file_system, start_
     with ThreadPoolExecutor(1) as executor:
         read = executor.submit(read_write_ids, server.connect(), [0])
         try:
-            assert read.result(timeout=30) == [1]
-            assert rule.get_fire_count() == 2
+            wait_until(lambda: rule.get_fire_count() == 2, "a read and its repetition")
+            assert read.result(timeout=1.5) == [1]
         finally:
             rule.remove()
 
