@@ -5,7 +5,7 @@ the standby returned with an empty or old disk, and the third member was down. T
 
 **Cause.** A claim and a removal asked whether the key may have been restored. The admission of a new start did not.
 
-**Fix.** Unless etcd has run since the last lease from that address, an admission needs the same members as a claim without trust. A member that returned
+**Fix.** Unless etcd has run since the last lease from that address, the admission of an empty or older disk needs the same members as a claim without trust. A member that returned
 with an older disk also counts as unknown after its copy. The cost: with one member dead, a standby that loses its disk while etcd restarts needs `promote --force`.
 
 **Test.** `OutdatedMemberTest.DeposedPrimaryAdmitsNoEmptyDiskWithARestoredKey`.

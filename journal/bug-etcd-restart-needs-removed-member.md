@@ -6,7 +6,7 @@ With one member dead, a restart of the other two needed `promote --force` if etc
 **Cause.** Nothing told these disks from older copies, beside which the dead member might have newer writes.
 
 **Fix.** Members have host witnesses. The in-sync members suffice if each disk was checked, at every start since its last confirmation, against a witness that
-no snapshot of the host's disks includes: the file in `/dev/shm`, or `--witness-file`. One such disk is not enough, because the other can have served with the dead member.
+no snapshot of the host's disks includes: the files in `/dev/shm`, or `--witness-file` if each write needs an in-sync member. One such disk is not enough, because the other can have served with the dead member.
 
 **Still open.** In each row, the running members have the same disks, memory and replies of etcd in both histories, so no rule can serve in only the first.
 They wait for the missing member or `promote --force`, and `waiting_for` says so.

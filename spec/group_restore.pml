@@ -137,7 +137,7 @@ inline exchange_message(member, other) {
      }
   :: d_step {
        HAS(serving, member) && MAY_CHANGE_KEY(member) && HAS(IN_SYNC(member) & ~admitted, other) &&
-       AGREES(other, member) && MAY_ADMIT(member) ->
+       AGREES(other, member) && (!HAS(emptied, other) || MAY_ADMIT(member)) ->
        admitted = admitted | BIT(other);
        change_key(member, IN_SYNC(member))
      }

@@ -1,8 +1,11 @@
 #include "replication/member_directory.h"
 
+#include <algorithm>
+#include <span>
+
 #include "base/checksum.h"
 #include "base/log.h"
-#include "recovery/replaced_files.h"
+#include "replication/membership/configuration.h"
 #include "replication/membership/member_identity.h"
 #include "storage/durable_file.h"
 
@@ -89,34 +92,64 @@ Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOp
   return instance;
 }
 
-HostWitnessKey make_member_witness_key(const OpenInstance& instance, const GroupOptions& group) {
-  const std::string address = format_socket_address(group.advertised_address);
-  HostWitnessKey key = make_host_witness_key(instance.paths, instance.record);
-  key.instance_id += fmt::format("-{:08x}", compute_crc32c(std::as_bytes(std::span(address))));
+HostWitnessKey make_member_witness_key(const std::string& data_directory,
+                                       const SharedState& shared) {
+  const std::string_view address = shared.header->group.own_address.get_text();
+  return {data_directory,
+          fmt::format("{}-{:08x}", format_instance_id(shared.get_config().instance_id),
+                      compute_crc32c(std::as_bytes(std::span(address))))};
+}
+
+HostWitnessKey make_configuration_witness_key(const std::string& data_directory,
+                                              const SharedState& shared) {
+  HostWitnessKey key = make_member_witness_key(data_directory, shared);
+  key.instance_id += "-configuration";
   return key;
 }
 
-Status record_witness_check(const OpenInstance& instance, const GroupOptions& group, Lsn end_lsn,
-                            bool has_witness_file) {
-  const std::string& directory = instance.paths.data_directory;
-  PAGEPOOL_ASSIGN(const std::optional<StoredIdentity> stored, load_identity(directory));
-  if (!stored || stored->configuration.number == 0) return {};
-  const StoredHostWitness files = read_host_witness(make_member_witness_key(instance, group));
+Status update_configuration_witness(const std::string& data_directory, const SharedState& shared,
+                                    std::uint64_t number) {
+  const StoredHostWitness files =
+      read_host_witness(make_configuration_witness_key(data_directory, shared));
+  if (!files.has_mapped_file()) return {};
+  PAGEPOOL_ASSIGN(const File file, File::open_path(files.paths.front(), O_WRONLY | O_NOFOLLOW));
+  const HostWitnessRecord record{number, 0};
+  return file.write_at(0, std::as_bytes(std::span(&record, 1)));
+}
+
+Result<WitnessedProgress> record_witness_check(const std::string& data_directory,
+                                               const SharedState& shared, bool has_witness_file) {
+  const Lsn end_lsn = shared.header->log.recovered_lsn;
+  PAGEPOOL_ASSIGN(const std::optional<StoredIdentity> stored, load_identity(data_directory));
+  if (!stored || stored->configuration.number == 0) return WitnessedProgress{end_lsn, 0};
+  const StoredHostWitness files =
+      read_host_witness(make_member_witness_key(data_directory, shared));
+  const StoredHostWitness configuration_files =
+      read_host_witness(make_configuration_witness_key(data_directory, shared));
   const HostWitnessRecord& witness = files.record;
-  const std::uint64_t previous_epoch = instance.record.start_epoch - 1;
+  const std::uint64_t previous_epoch = shared.get_config().start_epoch - 1;
+  const std::uint64_t number = stored->configuration.number;
+  const bool lacks_configuration = configuration_files.record.epoch > number;
   StoredIdentity identity = *stored;
   if (witness.acknowledged_lsn > end_lsn) {
     log_warning(
         "'{}' is an older copy: its log ends at lsn={}, but this host has acknowledged lsn={}",
-        directory, end_lsn, witness.acknowledged_lsn);
+        data_directory, end_lsn, witness.acknowledged_lsn);
     identity.disk_state = DiskState::kOutdated;
-  } else if (witness.epoch > previous_epoch && identity.disk_state == DiskState::kConfirmed) {
+  } else if ((witness.epoch > previous_epoch || lacks_configuration) &&
+             identity.disk_state == DiskState::kConfirmed) {
     identity.disk_state = DiskState::kUnconfirmed;
   }
-  // The file in /var/tmp can have returned to a snapshot with the data directory.
+  // The files in /var/tmp can have returned to a snapshot with the data directory.
+  const bool has_mapped_witnesses = files.has_mapped_file() && witness.epoch == previous_epoch &&
+                                    configuration_files.has_mapped_file();
+  // --witness-file has no configuration, so it suffices only if each write needs an in-sync member.
+  const bool can_others_serve = kMaxMemberCount - count_in_sync_members(stored->configuration) >=
+                                shared.header->group.min_copy_count;
   identity.is_witnessed &=
-      (files.has_mapped_file() && witness.epoch == previous_epoch) || has_witness_file;
-  return identity == *stored ? Status() : update_identity(directory, identity);
+      !lacks_configuration && (has_mapped_witnesses || (has_witness_file && !can_others_serve));
+  if (identity != *stored) PAGEPOOL_TRY(update_identity(data_directory, identity));
+  return WitnessedProgress{std::max(end_lsn, witness.acknowledged_lsn), number};
 }
 
 }  // namespace pagepool

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <cstdint>
+#include <string>
+
+#include "layout/shared_state.h"
 #include "platform/host_witness.h"
 #include "recovery/recovery.h"
 #include "replication/group_options.h"
@@ -14,12 +18,25 @@ Status check_member_directory(const InstanceOptions& options, const GroupOptions
 Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOptions& group);
 
 // A member starts with an older disk too, so its host witness is not the one that recovery checks.
-[[nodiscard]] HostWitnessKey make_member_witness_key(const OpenInstance& instance,
-                                                     const GroupOptions& group);
+[[nodiscard]] HostWitnessKey make_member_witness_key(const std::string& data_directory,
+                                                     const SharedState& shared);
+// An idle member's log shows no rollback, so a second witness has the number of its stored
+// configuration, in the place of the epoch.
+[[nodiscard]] HostWitnessKey make_configuration_witness_key(const std::string& data_directory,
+                                                            const SharedState& shared);
+// Call it after that configuration is stored. Blocks.
+Status update_configuration_witness(const std::string& data_directory, const SharedState& shared,
+                                    std::uint64_t number);
 
-// Stores in the identity file what the host witness shows about the disk, whose recovered log ends
-// at `end_lsn`. `has_witness_file` means that recovery has checked it against --witness-file.
-Status record_witness_check(const OpenInstance& instance, const GroupOptions& group, Lsn end_lsn,
-                            bool has_witness_file);
+// What the new witnesses of a member begin with.
+struct WitnessedProgress {
+  Lsn acknowledged_lsn = 0;  // An older disk does not lower it.
+  std::uint64_t configuration_number = 0;
+};
+
+// Stores in the identity file what the host witnesses show about the recovered disk.
+// `has_witness_file` means that recovery has checked it against --witness-file.
+Result<WitnessedProgress> record_witness_check(const std::string& data_directory,
+                                               const SharedState& shared, bool has_witness_file);
 
 }  // namespace pagepool

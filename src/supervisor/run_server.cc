@@ -58,10 +58,11 @@ void log_readiness(const ServerOptions& options, const Listeners& listeners,
 
 HostWitness create_host_witness(const RunningInstance& instance, Lsn acknowledged_lsn) {
   const InstanceRecord& record = instance.storage.record;
-  return HostWitness::create(instance.shared.get_config().is_group_member
-                                 ? make_member_witness_key(instance.storage, instance.group)
-                                 : make_host_witness_key(instance.storage.paths, record),
-                             {record.start_epoch, acknowledged_lsn});
+  return HostWitness::create(
+      instance.shared.get_config().is_group_member
+          ? make_member_witness_key(instance.storage.paths.data_directory, instance.shared)
+          : make_host_witness_key(instance.storage.paths, record),
+      {record.start_epoch, acknowledged_lsn});
 }
 
 Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
@@ -70,13 +71,18 @@ Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
       read_witness(options.instance.paths.witness_path).value_or(std::nullopt).has_value();
   PAGEPOOL_ASSIGN(RunningInstance instance, start_instance(options));
   const OpenInstance& storage = instance.storage;
-  const Lsn end_lsn = instance.shared.header->log.recovered_lsn;
+  Lsn acknowledged_lsn = instance.shared.header->log.recovered_lsn;
   if (instance.shared.get_config().is_group_member) {
     PAGEPOOL_TRY(remove_host_witness(make_host_witness_key(storage.paths, storage.record)));
-    PAGEPOOL_TRY(record_witness_check(storage, instance.group, end_lsn, has_witness_file));
+    const std::string& directory = storage.paths.data_directory;
+    PAGEPOOL_ASSIGN(const WitnessedProgress progress,
+                    record_witness_check(directory, instance.shared, has_witness_file));
+    acknowledged_lsn = progress.acknowledged_lsn;
+    std::ignore = HostWitness::create(make_configuration_witness_key(directory, instance.shared),
+                                      {progress.configuration_number, 0});
     instance.shared.header->group.has_host_witness = true;
   }
-  instance.host_witness = create_host_witness(instance, end_lsn);
+  instance.host_witness = create_host_witness(instance, acknowledged_lsn);
   return instance;
 }
 

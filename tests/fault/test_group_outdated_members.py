@@ -73,7 +73,12 @@ def wait_for_primary_or_obstacle(members, obstacle):
                 return status
         return None
 
-    return wait_until(read_final_status, f"a primary, or: {obstacle}")["role"] == "primary"
+    if wait_until(read_final_status, f"a primary, or: {obstacle}")["role"] == "primary":
+        return True
+    for member in members:
+        with pytest.raises(redis.ReadOnlyError):
+            member.execute_command("GET", "main:0")
+    return False
 
 
 def mark_open_bug(*values, reason):
@@ -253,6 +258,55 @@ def test_standby_takes_over_if_etcd_restarts_while_the_primary_is_lost(
         with mark_bug_assertion():
             assert is_serving
     assert Group(standbys).wait_for_primary()
+
+
+@pytest.mark.parametrize("crashed_index", [0, 1], ids=["primary", "standby"])
+def test_member_that_crashes_with_etcd_is_admitted(start_group, etcd, crashed_index):
+    *members, third = start_group().wait_until_in_sync()
+    third.kill()
+    write_to_primary(members, 1)
+    etcd.kill()
+    members[crashed_index].kill()
+    etcd.start()
+    if crashed_index == 0:
+        # The standby's claim must precede that of the former primary.
+        wait_until_blocked(members[1], "etcd may have been restored")
+    members[crashed_index].start()
+    assert read_write_id(Group(members).wait_for_primary()) == 1
+
+
+def test_start_with_an_older_disk_does_not_lower_the_witness(start_group):
+    (member,) = start_group(copies=1, min_copies=1).members
+    snapshot_path = member.data_directory.with_name("snapshot")
+    for write_id in 1, 2:
+        write_to_primary([member], write_id)
+        save_disk(member)
+        snapshot_path.rename(snapshot_path.with_suffix(f".{write_id}"))
+    write_to_primary([member], 3)
+    for write_id in 1, 2:
+        member.kill()
+        snapshot_path.with_suffix(f".{write_id}").rename(snapshot_path)
+        restore_disk(member)
+        wait_until_blocked(member.start(), "this data directory is older")
+
+
+def test_older_disk_of_an_idle_member_needs_the_removed_one(start_group, etcd):
+    group = start_group(copies=2, min_copies=1)
+    first, second = group.wait_until_in_sync()
+    second.kill()
+    write_to_primary([first], 1)
+    save_disk(first)
+    etcd.save_snapshot()
+    wait_until_confirmed(second.start(), time.monotonic())
+    # `first` follows only once its disk has the new term. No page is written.
+    second.run_cli("promote")
+    group.wait_until_in_sync()
+    first.kill()
+    write_to_primary([second], 2)
+    second.kill()
+    restore_disk(first)
+    etcd.restore_snapshot()
+    wait_until_blocked(first.start(), f"compare its log with that of {second.address}")
 
 
 @pytest.mark.parametrize("rolled_back_members", ["memory"], indirect=True)

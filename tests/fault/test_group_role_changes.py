@@ -292,6 +292,8 @@ def test_group_serves_if_etcd_fails_during_a_switchover(start_group, etcd, chang
             client = members[1].connect()
             client.connection.send_command("POOL.PROMOTE")
             wait_until(lambda: proxy.remaining_change_count < 0, "the refused claim")
+            # The offer lasts 1 s, and the claimant withdraws 1 s after its claim.
+            wait_until(lambda: get_replication(members[0])["primary_address"], timeout_s=3)
             load.wait_for_writes()
             proxy.remaining_change_count = math.inf
             members[1].run_cli("promote")

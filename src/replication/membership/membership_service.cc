@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "platform/background_task.h"
+#include "replication/member_directory.h"
 #include "replication/membership/etcd_store.h"
 #include "replication/membership/membership.h"
 
@@ -54,9 +55,13 @@ class MembershipService final : public Service {
     if (!membership_) return file_task_.start([this] { return read_identity(); }, wake_replicator_);
     if (const std::optional<StoredIdentity> identity = membership_->get_unsaved_identity()) {
       identity_ = *identity;
-      file_task_.start([this] { return update_identity(data_directory_, identity_); },
-                       wake_replicator_);
+      file_task_.start([this] { return write_identity(); }, wake_replicator_);
     }
+  }
+
+  Status write_identity() {
+    PAGEPOOL_TRY(update_identity(data_directory_, identity_));
+    return update_configuration_witness(data_directory_, shared_, identity_.configuration.number);
   }
 
   Status read_identity() {

@@ -277,6 +277,8 @@ bool Membership::has_store_outlasted_lease(const Peer& peer) const {
 
 // Each other in-sync member must grant a lease, or be removed.
 bool Membership::may_admit(const Peer& peer) const {
+  // That disk would have the later term. It need not have this member's last change.
+  if (peer.heartbeat.log_rank && !peer.heartbeat.has_lost_disk()) return true;
   return has_store_outlasted_lease(peer) || std::ranges::all_of(peers_, [&](const auto& entry) {
            return is_in_sync(get_configuration(), entry.first) ||
                   !is_report_required(entry.first) || is_informed_witness(entry.first);
