@@ -260,19 +260,20 @@ def test_standby_takes_over_if_etcd_restarts_while_the_primary_is_lost(
     assert Group(standbys).wait_for_primary()
 
 
-@pytest.mark.parametrize("crashed_index", [0, 1], ids=["primary", "standby"])
-def test_member_that_crashes_with_etcd_is_admitted(start_group, etcd, crashed_index):
-    *members, third = start_group().wait_until_in_sync()
+def test_member_that_crashes_with_etcd_is_admitted(start_group, etcd):
+    primary, standby, third = start_group().wait_until_in_sync()
     third.kill()
-    write_to_primary(members, 1)
+    write_to_primary([primary, standby], 1)
+    term = get_replication(standby)["term"]
     etcd.kill()
-    members[crashed_index].kill()
+    primary.kill()
     etcd.start()
-    if crashed_index == 0:
-        # The standby's claim must precede that of the former primary.
-        wait_until_blocked(members[1], "etcd may have been restored")
-    members[crashed_index].start()
-    assert read_write_id(Group(members).wait_for_primary()) == 1
+    with Forwarder() as etcd_link:
+        primary.options["etcd"] = f"http://{etcd_link.address}"
+        primary.start()
+        wait_until(lambda: get_replication(standby)["term"] > term, "the standby's claim")
+        etcd_link.target_port = etcd.port
+        assert read_write_id(Group([primary, standby]).wait_for_primary()) == 1
 
 
 def test_start_with_an_older_disk_does_not_lower_the_witness(start_group):
@@ -298,15 +299,17 @@ def test_older_disk_of_an_idle_member_needs_the_removed_one(start_group, etcd):
     save_disk(first)
     etcd.save_snapshot()
     wait_until_confirmed(second.start(), time.monotonic())
-    # `first` follows only once its disk has the new term. No page is written.
-    second.run_cli("promote")
-    group.wait_until_in_sync()
+    # `first` removes it again only once its disk has that addition. No page is written.
+    second.kill()
+    wait_until(lambda: sum(row["in_sync"] for row in get_replication(first)["members"]) == 1)
+    wait_until_confirmed(second.start(), time.monotonic())
     first.kill()
     write_to_primary([second], 2)
     second.kill()
     restore_disk(first)
     etcd.restore_snapshot()
-    wait_until_blocked(first.start(), f"compare its log with that of {second.address}")
+    assert collect_write_ids([first.start()]) == set()
+    wait_until_blocked(first, f"compare its log with that of {second.address}")
 
 
 @pytest.mark.parametrize("rolled_back_members", ["memory"], indirect=True)

@@ -48,6 +48,7 @@ class GroupScenario {
  public:
   void run() {
     workload_.history.allows_failover = true;
+    if (!restores_etcd_) network_.etcd_uptime = 24h;  // It then never restarts.
     if (scheduler_.draw_boolean(0.3)) {
       for (const Host& host : hosts_)
         network_.clock_drift_percents[host.index] = scheduler_.draw_element({0, 5, 20});

@@ -197,6 +197,7 @@ Result<StoredValue> run_etcd_request(const std::optional<StoredValue>& replaceme
       if (replacement && replacement->revision == network.etcd_value.revision)
         network.etcd_value = {++network.etcd_revision, replacement->text};
       if (network.is_cut[kEtcdHostIndex][host_index]) return;
+      network.etcd_value.server_uptime = network.etcd_uptime;
       scheduler.schedule_event(draw_network_delay(), [response, value = network.etcd_value] {
         response->value = value;
         response->waiters.wake_threads();
