@@ -28,3 +28,19 @@ cache to take over. The gaps are those of a light checked load on three local me
 
 Every median lies within the range of 9318024. One run had requests of up to 24 ms, against 7 ms; the cause is unknown. SQLite and the production
 scale have not been compared.
+
+## With `--wal-verification`
+
+The same method, with 53e24a3, which reads each batch back and records it with a second synced write.
+
+| Measure | 9318024 | 53e24a3 |
+|---|---|---|
+| Read p99.9 during resizes, ms | 0.79, 0.69, 0.67 | 1.03, 0.98, 1.15 |
+| Write median during resizes, ms | 0.42, 0.44, 0.43 | 0.95, 0.93, 1.00 |
+| Write p99.9 during resizes, ms | 2.3, 1.7, 2.2 | 2.4, 2.4, 3.5 |
+| Thousand writes per second | 154, 156, 153 | 79, 80, 76 |
+| First answer after a crash, s | 0.20, 0.17, 0.16 | 0.17, 0.20, 0.20 |
+| Write gap after a kill of the primary, s | 0.98 to 1.04 | 1.01 to 1.04 |
+| Of a standby, s | 0.26 to 0.31 | 0.27 to 0.30 |
+
+Writes take twice as long, and their peak rate is halved. The option was not turned off in these runs, so its share of that is not measured here.

@@ -46,5 +46,6 @@ These were real:
 | A group without one in-sync log | All three killed, two started | Both wait and name the third; it served 0.1 s after that one returned. Serving earlier would let old disks win |
 | A standby's death while etcd is down | etcd paused, one standby killed and started again | Writes wait and reads get `READONLY`, also after the standby's return; served 0.1 s after etcd resumed. Its removal could not be recorded, so it could later win without the newer writes |
 | A volume creation that needs the spare space | Full disks of 512 MiB, three file systems | 0.55 to 0.85 s. The time is that of one sweep, and grows with the runs |
+| The backlog in a grow through RESP | The production load on 32 CPUs, three runs of 0.4.0 | It begins before the grow, for lack of CPU headroom. The slowest request took 1.4 s with 0.1 CPUs stolen, and 9.6 and 12.9 s with over 1 |
 
-Not tried: volume operations on a full btrfs, and the backlog in a grow on 32 CPUs.
+Not tried: volume operations on a full btrfs.

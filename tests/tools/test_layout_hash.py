@@ -29,7 +29,7 @@ def compute_hash(source_directory, script_path):
             "std::uint16_t owner_slot_index;\n  FrameState state;",
             True,
         ),
-        ("layout/volume.h", "kCreate, kResize", "kResize, kCreate", True),
+        ("layout/volume.h", "kCreate,\n  kResize", "kResize,\n  kCreate", True),
         ("layout/shared_state.cc", "config.hint_capacity", "2 * config.hint_capacity", True),
         ("base/page_key.h", "kLsnBitCount = 51", "kLsnBitCount = 50", True),
         ("layout/channel.h", "struct Mailbox {", "// A comment.\nstruct Mailbox\n{", False),
