@@ -479,8 +479,12 @@ ORDINARY_SUPER_JOURNAL = pytest.mark.xfail(
     ],
     ids=["wal", "memory", "wal_and_memory", "delete_wal_and_memory", "two_ordinary_files"],
 )
-def test_commit_is_atomic_beside_an_ordinary_main_database(server, tmp_path, settings):
-    (tmp_path / "main.db-mj0123459AB").touch()  # A refused commit leaves such a file.
+@pytest.mark.parametrize("has_leftover", [False, True])
+def test_commit_is_atomic_beside_an_ordinary_main_database(
+    server, tmp_path, settings, has_leftover
+):
+    if has_leftover:
+        (tmp_path / "main.db-mj0123459AB").touch()  # A refused commit leaves such a file.
     settings = settings.replace("THIRD_PATH", f"{tmp_path}/third.db")
     writer = start_stopped_commit(f"file:{tmp_path}/main.db", server, settings)
     kill_in_first_write(server, writer)

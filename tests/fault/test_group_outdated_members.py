@@ -264,6 +264,7 @@ def test_member_that_crashes_with_etcd_is_admitted(start_group, etcd):
     primary, standby, third = start_group().wait_until_in_sync()
     third.kill()
     write_to_primary([primary, standby], 1)
+    wait_until_confirmed(standby, time.monotonic() + 0.1)  # An empty batch follows the write.
     term = get_replication(standby)["term"]
     etcd.kill()
     primary.kill()
@@ -274,6 +275,20 @@ def test_member_that_crashes_with_etcd_is_admitted(start_group, etcd):
         wait_until(lambda: get_replication(standby)["term"] > term, "the standby's claim")
         etcd_link.target_port = etcd.port
         assert read_write_id(Group([primary, standby]).wait_for_primary()) == 1
+
+
+def test_standby_that_crashes_with_etcd_is_admitted(start_group, etcd):
+    primary, standby, third = start_group().wait_until_in_sync()
+    third.kill()
+    write_to_primary([primary, standby], 1)
+    etcd.kill()
+    standby.kill()
+    etcd.start()
+    standby.start()
+    group = Group([primary, standby])
+    group.wait_until_in_sync()
+    write_to_primary(group.members, 2)
+    assert read_write_id(group.wait_for_primary()) == 2
 
 
 def test_start_with_an_older_disk_does_not_lower_the_witness(start_group):
