@@ -49,6 +49,15 @@ ResizePhase get_next_phase(const ResizeOperation& operation) {
   return phase == kRelease ? kRecord : static_cast<ResizePhase>(static_cast<int>(phase) + 1);
 }
 
+// The next start takes the extents below both the usable and the committed size for populated. The
+// rollback of a grow of a partly populated pool can include some.
+ExtentRange exclude_adoptable_extents(const SharedState& shared, ExtentRange extents) {
+  const std::uint32_t committed_count = shared.header->barrier.committed.load().extent_count;
+  const std::uint32_t adoptable_count =
+      std::min(committed_count, shared.header->mapping.usable_extent_count.load());
+  return {std::clamp(adoptable_count, extents.first, extents.end), extents.end};
+}
+
 }  // namespace
 
 ResizeMachine::ResizeMachine(Participant& participant, Waker& waker, const DataPaths& paths,
@@ -331,7 +340,8 @@ void ResizeMachine::publish_commit() {
 // discards its copy of one, because the page's entry has changed.
 void ResizeMachine::lower_usable_size() {
   const ExtentRange extents = get_removed_extents();
-  record_retained_extents(shared_, extents);
+  record_retained_extents(
+      shared_, stalled_process_pages_ ? exclude_adoptable_extents(shared_, extents) : extents);
   if (stalled_process_pages_) return;
   shared_.header->mapping.usable_extent_count.store(extents.first);
   mapping_pacer_.publish_bounds(extents.first, extents.end);
@@ -341,7 +351,10 @@ void ResizeMachine::plan_release(ExtentRange extents) {
   add_predecessor_wait();
   plan_.push_back({"release_memory", [this, extents] {
                      return std::make_unique<ReleaseActivity>(
-                         participant_, extents, stalled_process_pages_.value_or(HugePageSet()));
+                         participant_,
+                         stalled_process_pages_ ? exclude_adoptable_extents(shared_, extents)
+                                                : extents,
+                         stalled_process_pages_.value_or(HugePageSet()));
                    }});
 }
 
