@@ -73,6 +73,26 @@ TEST(MembershipFaultTest, RecoversFromARestoreOfEtcdBetweenTwoClaims) {
   for (const std::uint64_t seed : {5858, 5893}) run_seed(seed);
 }
 
+// Drift shows only if the standbys are much faster than the primary, but the fastest member wins
+// the first election.
+void isolate_slowest_primary(SimulatedGroup& group) {
+  SimulatedGroup::Member& slowest =
+      *std::ranges::min_element(group.members, {}, &SimulatedGroup::Member::clock_percent);
+  slowest.state->promotion_deadline.store(slowest.get_clock() + seconds(2));
+  group.run_for(seconds(2));
+  isolate_member(group, slowest.index);
+  group.run_for(seconds(2));
+}
+
+TEST(MembershipFaultTest, ToleratedDriftGivesNoStaleAnswer) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SimulatedGroup group(seed);
+    ASSERT_TRUE(wait_until_healthy(group));
+    isolate_slowest_primary(group);
+    EXPECT_FALSE(group.has_stale_answer) << "seed " << seed;
+  }
+}
+
 TEST(MembershipFaultTest, FindsEachPlantedBug) {
   for (const PlantedBug bug :
        {PlantedBug::kIgnoredLease, PlantedBug::kEqualRanks, PlantedBug::kFastClock}) {
@@ -80,8 +100,12 @@ TEST(MembershipFaultTest, FindsEachPlantedBug) {
     for (std::uint64_t seed = 1; seed <= 500 && !is_found; ++seed) {
       SimulatedGroup group(seed, bug);
       wait_until_healthy(group);
-      inject_random_faults(group);
-      wait_until_healthy(group);
+      if (bug == PlantedBug::kFastClock) {
+        isolate_slowest_primary(group);
+      } else {
+        inject_random_faults(group);
+        wait_until_healthy(group);
+      }
       is_found = group.has_stale_answer;
     }
     EXPECT_TRUE(is_found) << "bug " << static_cast<int>(bug);
