@@ -81,8 +81,9 @@ def test_shrink_kills_no_holder_of_one_pin_and_frees_the_rest_at_their_exit(star
     with VerifiedLoad(server) as load:
         with contextlib.ExitStack() as stack:
             processes = [stack.enter_context(AttachedProcess(load)) for _ in range(20)]
+            # The load wrote these pages last, to frames above 64 MiB.
             for index, process in enumerate(processes):
-                process.call_agent("pin_pages", [load.page_count - 1 - index])
+                process.call_agent("pin_pages", [load.shared_page_count - 1 - index])
             assert server.resize_pool("64MiB", "TIMEOUT", 20000)["killed_pids"] == []
             allocated_bytes, pending_bytes = get_memory(server)
             assert 0 < pending_bytes == allocated_bytes - 64 * MIB <= 20 * HUGE_PAGE_BYTES
