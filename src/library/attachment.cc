@@ -78,6 +78,9 @@ Result<Session*> Attachment::replace_session() try {
     if (status && session_->is_server_alive()) {
       requests_.add_attach_wait(start_time);
       attach_time_ = get_time();
+      // A call that ended during the attach must not submit a write.
+      if (target_.call_limit.get_deadline() <= attach_time_)
+        return target_.call_limit.make_failure();
       return session_.get();
     }
     if (status) continue;

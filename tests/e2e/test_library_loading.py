@@ -1,8 +1,10 @@
 """The library follows an upgrade whatever the other threads of its process do."""
 
+import contextlib
 import ctypes
 import os
 import shutil
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +15,7 @@ import pytest
 
 from harness.binaries import BUILD_DIRECTORY
 from harness.failpoints import Action
+from harness.processes import pause_processes, pause_supervisor
 from harness.wait import wait_until
 from library.binding import Code, Handle
 from library.forked_call import call_in_child, start_child
@@ -177,6 +180,35 @@ def test_call_limit_continues_in_the_library_of_the_server(
         pipe.recv()
         rule.remove()
         assert pipe.recv() == expected
+    assert not any(server.execute_command("GET", "main:0"))
+
+
+def test_interrupted_write_is_not_submitted_when_its_attach_succeeds(start_server):
+    server = start_server(stall_timeout="1h")
+
+    def write_after_restart(pipe):
+        with Handle(server.socket_path) as handle:
+            # The C handler runs during the call, and a Python handler only after it.
+            interrupt = ctypes.CFUNCTYPE(None, ctypes.c_int)(
+                lambda _: handle.call_function("interrupt_call")
+            )
+            ctypes.CDLL(None).signal(signal.SIGUSR1, interrupt)
+            pipe.send("attached")
+            pipe.recv()
+            pipe.send(handle.try_write(0, 1))
+
+    with start_child(write_after_restart) as (child, pipe), contextlib.ExitStack() as stack:
+        pipe.recv()
+        server.restart()
+        with pause_supervisor(server):
+            pipe.send("restarted")
+            wait_until(lambda: "poll" in Path(f"/proc/{child.pid}/wchan").read_text(), "an attach")
+            stack.enter_context(pause_processes([child.pid]))
+            wait_until(lambda: psutil.Process(child.pid).status() == psutil.STATUS_STOPPED)
+        with Handle(server.socket_path):  # The child's earlier request now has its reply.
+            os.kill(child.pid, signal.SIGUSR1)
+        stack.close()
+        assert pipe.recv() == Code.INTERRUPTED
     assert not any(server.execute_command("GET", "main:0"))
 
 
