@@ -14,7 +14,7 @@ import redis
 
 from harness.binaries import REPOSITORY_DIRECTORY
 from harness.pages import MIB, make_page, read_write_ids, write_pages
-from harness.processes import pause_processes
+from harness.processes import pause_supervisor
 from harness.server import ServerExitedError
 from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
@@ -139,14 +139,15 @@ def test_replacement_is_reported_and_left_unchanged(server, directory, name):
         assert set(read_write_ids(server.start().connect(), PAGE_NUMBERS)) == {1}
 
 
-def test_replaced_manifest_is_not_written_before_the_change_is_noticed(server, directory):
+def test_replaced_manifest_is_not_written_before_the_change_is_noticed(server, client, directory):
     path = server.data_directory / "manifest"
     contents = path.read_bytes()
-    with pause_processes(server.get_pids("file_monitor")):
+    client.ping()
+    with pause_supervisor(server):  # It would replace the stopped file_monitor.
         (directory / "other").write_bytes(contents)
         (directory / "other").rename(path)
         with pytest.raises(redis.ResponseError, match="the checkpoint failed"):
-            server.execute_command("POOL.CHECKPOINT")
+            client.execute_command("POOL.CHECKPOINT")
     assert path.read_bytes() == contents
 
 
@@ -190,7 +191,7 @@ def test_truncated_manifest_is_saved_for_the_next_start(server):
 @pytest.mark.parametrize("name", REQUIRED_FILES)
 def test_file_that_is_overwritten_between_two_checks_is_reported(server, directory, name):
     contents = (directory / name).read_bytes()
-    with pause_processes(server.get_pids("file_monitor")):
+    with pause_supervisor(server):  # It would replace the stopped file_monitor.
         (directory / name).write_bytes(contents)
     check_writes_stop(server, f"{name}' was truncated or overwritten")
 

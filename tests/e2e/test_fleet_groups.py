@@ -23,6 +23,9 @@ def test_second_fleet_up_serves_the_pages_of_its_group(tmp_path_factory):
     directory = tmp_path_factory.mktemp("fleet")
     with start_fleet(directory, 1, "--copies", 2, keep_data=True) as first:
         write_pages(connect_to_primary(first), [0])
+        # While a client keeps its connection open, bind() gives that port to no other test.
+        clients = [first.connect_client(index) for index in range(2)]
+        assert all(client.ping() for client in clients)
     arguments = ("--count", 1, "--copies", 2, "--data-dir", directory, "--first-port", 1024)
     assert "must keep port" in run_cli("fleet", "up", *arguments, expected_exit_code=1).stderr
     with start_fleet(directory, 1, "--copies", 2) as second:

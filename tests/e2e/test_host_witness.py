@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import signal
 import struct
 
 import pytest
@@ -12,7 +13,7 @@ from harness.binaries import run_cli
 from harness.log_file import SMALL_LOG_OPTIONS, log_page
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
-from harness.processes import pause_processes
+from harness.processes import find_file_monitor_pid
 from harness.server import ServerExitedError
 from harness.wait import wait_until
 
@@ -94,12 +95,12 @@ def test_earlier_start_is_refused_only_at_the_path_of_its_original(server, tmp_p
 
 def test_replaced_log_takes_no_write_before_the_monitor_notices(server):
     log_path = server.data_directory / "wal"
-    tree = server.list_process_tree()
-    with pause_processes([process.pid for process in tree if "file_monitor" in process.name()]):
-        os.rename(shutil.copy(log_path, log_path.with_name("copy")), log_path)
-        with pytest.raises(redis.RedisError):
-            write_pages(server.connect(socket_timeout=0.5), [0], 2)
-        server.kill_and_discard_pool()
+    copy_path = shutil.copy(log_path, log_path.with_name("copy"))
+    os.kill(wait_until(lambda: find_file_monitor_pid(server), "a file_monitor"), signal.SIGSTOP)
+    os.rename(copy_path, log_path)
+    with pytest.raises(redis.RedisError):
+        write_pages(server.connect(socket_timeout=0.5), [0], 2)
+    server.kill_and_discard_pool()
     assert read_write_ids(server.start().connect(), [0]) == [1]
 
 

@@ -224,7 +224,8 @@ def test_killed_salvage_keeps_the_runs_after_a_lost_index(start_server, loss, lo
 @pytest.mark.parametrize("name", ["spare", "spare_index"])
 @pytest.mark.parametrize("change", ["halved", "overwritten"])
 def test_truncation_of_a_file_that_grew_stops_writes(start_server, name, change):
-    server = start_server(**OPTIONS, volume="main=3MiB")
+    # After --stall-timeout, the supervisor would replace the stopped file_monitor.
+    server = start_server(**OPTIONS, volume="main=3MiB", stall_timeout="60s")
     path = server.data_directory / name
     if change == "halved":
         write_pages(server.connect(), [0])

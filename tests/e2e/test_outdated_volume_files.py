@@ -11,7 +11,7 @@ import redis
 from harness.binaries import REPOSITORY_DIRECTORY, run_cli
 from harness.failpoints import Action
 from harness.pages import MIB, PAGE_SIZE_BYTES, make_page, read_write_ids, write_pages
-from harness.processes import pause_processes, pause_supervisor
+from harness.processes import pause_supervisor
 from harness.server import ServerExitedError
 from harness.server_log import wait_for_log
 from harness.wait import wait_until
@@ -134,11 +134,13 @@ def test_only_salvage_accepts_outdated_files(server, tmp_path, option):
 def test_running_server_reports_outdated_files_and_no_checkpoint_hides_them(server, mode):
     old_files = read_volume_files(server)
     update_in_place(server)
-    with pause_processes(server.get_pids("file_monitor")):
+    client = server.connect()
+    client.ping()
+    with pause_supervisor(server):  # It would replace the stopped file_monitor.
         write_files(old_files, mode)
-        write_pages(server.connect(), [0], write_id=3)
+        write_pages(client, [0], write_id=3)
         with pytest.raises(redis.ResponseError, match="the checkpoint failed"):
-            server.execute_command("POOL.CHECKPOINT")
+            client.execute_command("POOL.CHECKPOINT")
     wait_until(lambda: server.get_status()["file_error"], "file_error", 1.0)
     with pytest.raises(redis.ResponseError, match="checksums' was truncated or overwritten"):
         write_pages(server.connect(), [0], write_id=4)

@@ -74,11 +74,17 @@ def test_sleeping_worker_that_a_debugger_stops_is_replaced(start_server):
 @pytest.mark.parametrize("supervisor_resumes_first", [True, False])
 def test_pause_of_the_whole_instance_kills_nobody(server, supervisor_resumes_first):
     pids = server.get_pids()
-    groups = [pids[1:], pids[:1]] if supervisor_resumes_first else [pids[:1], pids[1:]]
     with VerifiedLoad(server, page_count=256) as load:
-        with load.expect_outage(allows_disconnect=False), pause_processes(groups[0]):
-            with pause_processes(groups[1]):
-                time.sleep(2.5)
+        with (
+            load.expect_outage(allows_disconnect=False),
+            contextlib.ExitStack() as supervisor_pause,
+            contextlib.ExitStack() as children_pause,
+        ):
+            # A running supervisor would kill a stopped child that delays a request.
+            supervisor_pause.enter_context(pause_processes(pids[:1]))
+            children_pause.enter_context(pause_processes(pids[1:]))
+            time.sleep(2.5)
+            (supervisor_pause if supervisor_resumes_first else children_pause).close()
             time.sleep(0.3)
         time.sleep(1.2)
     assert server.get_pids() == pids
@@ -131,7 +137,9 @@ def test_crash_loop_is_slowed_down_and_ends_with_its_cause(server, tmp_path):
     os.kill(server.get_pids("wal_writer")[0], signal.SIGKILL)
     time.sleep(1)
     assert 2 <= server.get_status()["restart_count"] < 40
+    wait_until(lambda: server.get_status()["file_error"], "the report of the missing log")
     moved_path.rename(log_path)
+    wait_until(lambda: server.get_status()["file_error"] is None, "the end of that report")
     write_pages(server.connect(), [1])
 
 

@@ -69,8 +69,9 @@ def start_commit(server, other_uri):
     return start_child(run_script_and_pause, server, script)
 
 
-def crash_during_commit(server, other_uri, observed_server, observed_name):
-    """Kills `server` at its first volume operation after `observed_name` has been stored."""
+def start_blocked_commit(server, other_uri, observed_server, observed_name):
+    """Returns a writer that has stored `observed_name`. The checkpointer of `server` stays stopped,
+    so the writer cannot complete another volume operation there."""
     key = f"sqlite.{observed_name}:1"
     old_page = observed_server.execute_command("GET", key)
     [checkpointer_pid] = server.get_pids("checkpointer")
@@ -78,11 +79,16 @@ def crash_during_commit(server, other_uri, observed_server, observed_name):
     def is_stored():
         return observed_server.execute_command("GET", key) != old_page
 
-    with pause_processes([checkpointer_pid]):
-        writer = start_commit(server, other_uri)
-        advance_commit_until(is_stored, server, checkpointer_pid)
-        kill_child(writer)
-        server.kill()
+    os.kill(checkpointer_pid, signal.SIGSTOP)
+    writer = start_commit(server, other_uri)
+    advance_commit_until(is_stored, server, checkpointer_pid)
+    return writer
+
+
+def crash_during_commit(server, other_uri, observed_server, observed_name):
+    """Kills `server` at its first volume operation after `observed_name` has been stored."""
+    kill_child(start_blocked_commit(server, other_uri, observed_server, observed_name))
+    server.kill()
 
 
 def delete_super_journal(server):
@@ -180,10 +186,11 @@ def test_partly_stored_database_does_not_depend_on_another_instance(server, star
     create_database(other_server, "test", 40_000)
     client = other_server.connect()
     old_page = client.get("sqlite.test:100")
-    writer = start_commit(server, make_uri(other_server))
+    writer = start_blocked_commit(server, make_uri(other_server), server, "test")
     while client.get("sqlite.test:100") == old_page:
         assert writer.is_alive()
     kill_child(writer)
+    server.restart(kill=True)  # Discards the super-journal's deletion, if it was submitted.
     delete_super_journal(server)
     assert read_revisions(other_server, "test") in ({0: 40_000}, {1: 40_000})
 
