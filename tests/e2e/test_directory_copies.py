@@ -261,3 +261,22 @@ def test_commands_run_by_root_leave_files_to_the_owner_of_the_directory(director
     assert [path for path in paths if path.stat().st_uid != SERVICE_USER_ID] == []
     check_pages(server.start(user=SERVICE_USER_ID))
     assert server.execute_command("GET", "adopted:0") == b"x" * PAGE_SIZE_BYTES
+
+
+def test_start_by_the_real_path_advances_the_witness_of_a_link(start_server, tmp_path):
+    link_path, real_path, copy_path = (tmp_path / name for name in ("link", "real", "copy"))
+    real_path.mkdir()
+    link_path.symlink_to(real_path)
+    server = start_server(**SMALL_INSTANCE, data_dir=link_path)
+    server.stop()
+    subprocess.run(["cp", "-a", real_path, copy_path], check=True)
+    writer = start_server(**SMALL_INSTANCE, data_dir=real_path)
+    write_pages(writer.connect(), [0], 2)
+    writer.stop()
+    link_path.unlink()
+    link_path.symlink_to(copy_path)
+    with pytest.raises(ServerExitedError, match="older copy"):
+        server.start()
+    link_path.unlink()
+    link_path.symlink_to(real_path)
+    assert read_write_ids(server.start().connect(), [0]) == [2]
