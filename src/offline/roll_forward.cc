@@ -1,6 +1,7 @@
 #include "offline/roll_forward.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "recovery/directory_copy.h"
 #include "recovery/replaced_files.h"
@@ -48,7 +49,10 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
   };
   PAGEPOOL_TRY(check_file_is_not_saved(path));
   const Result<LogIdentity> identity = read_log_identity(path);
-  if (!identity && identity.error().code == ErrorCode::kNotFound) return std::nullopt;
+  if (!identity && identity.error().code == ErrorCode::kNotFound) {
+    if (std::error_code error; !std::filesystem::is_symlink(path, error)) return std::nullopt;
+    return refuse_log("it is a symbolic link to a missing file, whose disk may be unmounted");
+  }
   if (!identity) return refuse_log(identity.error().message);
   if (identity->instance_id != backup.instance.instance_id) {
     return refuse_log("it belongs to another instance than the backup");

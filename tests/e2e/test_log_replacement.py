@@ -150,3 +150,21 @@ def test_restore_replaces_the_target_of_a_linked_log(start_server, tmp_path, tar
     assert read_write_ids(server.start().connect(), [0]) == [1]
     assert link_path.samefile(tmp_path / target_name)
     assert not link_path.samefile(tmp_path / f"{target_name}.epoch-1")
+
+
+def test_restore_refuses_a_linked_log_whose_target_is_missing(start_server, tmp_path):
+    server = start_server(wal_dir=tmp_path / "log", volume="main=1MiB", wal_size="33MiB")
+    server.run_cli("backup", tmp_path / "backup")
+    write_pages(server.connect(), [0], 2)
+    server.stop()
+    shutil.rmtree(server.data_directory)
+    link_path, disk_path = tmp_path / "log/wal", tmp_path / "disk"
+    (tmp_path / "unmounted").mkdir()
+    link_path.rename(tmp_path / "unmounted/wal")
+    link_path.symlink_to(disk_path / "wal")
+    options = "--data-dir", server.data_directory, "--wal-dir", tmp_path / "log"
+    result = run_cli("restore", tmp_path / "backup", *options, expected_exit_code=1)
+    assert "symbolic link" in result.stderr
+    (tmp_path / "unmounted").rename(disk_path)
+    run_cli("restore", tmp_path / "backup", *options)
+    assert read_write_ids(server.start().connect(), [0]) == [2]
