@@ -31,6 +31,15 @@ bool is_same_file(const std::string& first_path, const std::string& second_path)
   return fs::equivalent(first_path, second_path, error);
 }
 
+Status check_input_is_unused(const std::string& path) {
+  PAGEPOOL_ASSIGN(const bool is_in_use, is_file_in_use(path));
+  if (!is_in_use) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "cannot adopt '{}': another process locks it or has it open for writing; stop that process",
+      path);
+}
+
 struct AdoptionInput {
   std::uint64_t volume_size_bytes = 0;
   bool is_vfs_database = false;
@@ -71,10 +80,7 @@ Result<AdoptionInput> inspect_input(const AdoptionOptions& options, const DataPa
         "it is a file of this instance, of another one or of a backup; use 'volume export' to copy "
         "a volume");
   }
-  PAGEPOOL_ASSIGN(const bool is_in_use, is_file_in_use(path));
-  if (is_in_use) {
-    return refuse_input("another process locks it or has it open for writing; stop that process");
-  }
+  PAGEPOOL_TRY(check_input_is_unused(path));
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR));
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
   PAGEPOOL_ASSIGN(const bool is_vfs_database,
@@ -126,8 +132,44 @@ bool is_unchanged_copy(const AdoptionOptions& options, const DataPaths& paths,
          is_sqlite_database_copy(options.input_path, reader, volume);
 }
 
-// The mode changes last: until then, the file is still reachable outside the volume directory.
-Status finish_move(const std::string& input_path, const std::string& pages_path) {
+// Fails if a program has used the old name of the file of `volume` since an interrupted adoption.
+Status check_linked_input(const std::string& path, OfflineReader& reader,
+                          const CatalogEntry& volume, const VolumeObserver& observer) {
+  PAGEPOOL_TRY(check_input_is_unused(path));
+  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDONLY));
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
+  reader.begin_pass({&volume, 1}, {.report_progress = observer.report_progress});
+  PAGEPOOL_TRY(reader.read_volume(volume, [](const PageChunk&) { return Status(); }));
+  if (size_bytes <= volume.page_count * reader.get_page_size() &&
+      reader.get_summary().damaged_page_count == 0) {
+    return file.sync_data();
+  }
+  return make_error(ErrorCode::kAlreadyExists,
+                    "cannot adopt '{0}': it has changed since an interrupted adoption made it the "
+                    "file of volume '{1}'; delete that volume, which keeps '{0}', and repeat the "
+                    "command",
+                    path, volume.name.get_text());
+}
+
+// Empties the log. Both copies of the catalog are then current and durable.
+Result<VolumeStore> open_checkpointed_store(StoppedInstance& instance) {
+  PAGEPOOL_TRY(upgrade_format(instance));
+  PAGEPOOL_TRY(checkpoint_instance(instance));
+  PAGEPOOL_ASSIGN(const Catalog stored_catalog,
+                  Catalog::open_read_only(instance.paths, instance.manifest.instance.instance_id));
+  return VolumeStore::open(instance.paths, stored_catalog);
+}
+
+// Needs an empty log. The mode changes last: until then, the file is still reachable outside the
+// volume directory.
+Status finish_move(const StoppedInstance& instance, const std::string& input_path,
+                   const std::string& pages_path) {
+  // Without the input, a start must not accept the files from before.
+  const InstanceRecord& record = instance.manifest.instance;
+  HostWitness::create(make_host_witness_key(instance.paths, record),
+                      {record.start_epoch, instance.manifest.tail_lsn})
+      .remove_mapped_file();
+  PAGEPOOL_FAILPOINT("adoption.after_commit");
   if (Status removed = remove_file(input_path); !removed) {
     return make_error(
         removed.error().code,
@@ -162,12 +204,17 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
 
   if (const CatalogEntry* existing = reader->get_catalog().find_volume(options.volume_name)) {
     const std::string pages_path = paths.get_pages_path(existing->id);
-    if ((is_same_file(options.input_path, pages_path) ||
-         is_unchanged_copy(options, paths, *reader, *existing)) &&
-        !is_same_file(get_parent_directory(options.input_path), paths.get_volume_directory())) {
-      return finish_move(options.input_path, pages_path);
+    const bool is_linked = is_same_file(options.input_path, pages_path);
+    if ((!is_linked && !is_unchanged_copy(options, paths, *reader, *existing)) ||
+        is_same_file(get_parent_directory(options.input_path), paths.get_volume_directory())) {
+      return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists",
+                        options.volume_name);
     }
-    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", options.volume_name);
+    if (is_linked)
+      PAGEPOOL_TRY(check_linked_input(options.input_path, *reader, *existing, observer));
+    reader.reset();
+    PAGEPOOL_TRY(open_checkpointed_store(instance));
+    return finish_move(instance, options.input_path, pages_path);
   }
 
   PAGEPOOL_ASSIGN(const AdoptionInput input, inspect_input(options, paths, *reader, observer));
@@ -177,12 +224,8 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
   reader.reset();  // The checkpoint allocates its own table of page versions.
   PAGEPOOL_ASSIGN(const std::uint32_t page_count,
                   count_volume_pages(input.volume_size_bytes, page_size_bytes));
-  PAGEPOOL_TRY(upgrade_format(instance));
-  PAGEPOOL_TRY(checkpoint_instance(instance));
+  PAGEPOOL_ASSIGN(VolumeStore store, open_checkpointed_store(instance));
   const Lsn lsn = instance.manifest.tail_lsn;
-  PAGEPOOL_ASSIGN(const Catalog stored_catalog,
-                  Catalog::open_read_only(paths, instance.manifest.instance.instance_id));
-  PAGEPOOL_ASSIGN(VolumeStore store, VolumeStore::open(paths, stored_catalog));
   PAGEPOOL_ASSIGN(const VolumeId id, store.choose_volume_id());
   const std::string pages_path = paths.get_pages_path(id);
   PAGEPOOL_TRY(store.import_volume(id, options.volume_name, page_count, [&]() -> Status {
@@ -206,13 +249,7 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
     PAGEPOOL_TRY(copy_file_owner(owner, pages));
     return allocate_unlogged_version(instance);
   }));
-  // The input's name is removed next, so a start must not accept the files from before.
-  const InstanceRecord& record = instance.manifest.instance;
-  HostWitness::create(make_host_witness_key(paths, record),
-                      {record.start_epoch, instance.manifest.tail_lsn})
-      .remove_mapped_file();
-  PAGEPOOL_FAILPOINT("adoption.after_commit");
-  return finish_move(options.input_path, pages_path);
+  return finish_move(instance, options.input_path, pages_path);
 }
 
 }  // namespace pagepool

@@ -67,7 +67,8 @@ class SpaceReservation {
     // An interrupted allocation can leave blocks past the end. Extent trees count as allocated too.
     const bool is_oversized = attributes.size_bytes > size_bytes ||
                               attributes.allocated_bytes > size_bytes + size_bytes / 128 + kMiB;
-    if (is_oversized)
+    // Another link is the input of an interrupted adoption, to which its program may have appended.
+    if (is_oversized && attributes.link_count <= 1)
       log_reservation_error(truncate_file(path, std::min(size_bytes, attributes.size_bytes)));
     if (is_oversized || has_shared_blocks_ || attributes.allocated_bytes < size_bytes)
       reserve_file(path, /*is_volume_file=*/true);

@@ -1,5 +1,6 @@
 #include "storage/volume_files.h"
 
+#include "platform/file_attributes.h"
 #include "storage/durable_file.h"
 
 namespace pagepool {
@@ -73,8 +74,11 @@ Status release_volume_space(const DataPaths& paths, const VolumeRecord& volume,
                             std::uint32_t page_size_bytes) {
   const auto files = LockedVolumeFiles::open(paths, volume.id);
   if (files) {
-    // Truncation frees the space even while other processes keep the files open.
-    PAGEPOOL_TRY(files->truncate_pages(volume.page_count, page_size_bytes));
+    // Truncation frees the space even while other processes keep the files open. Another link is
+    // the input of an interrupted adoption, which a deletion must keep.
+    PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(files->pages));
+    if (volume.is_live() || attributes.link_count <= 1)
+      PAGEPOOL_TRY(files->truncate_pages(volume.page_count, page_size_bytes));
   } else if (volume.is_live() || files.error().code != ErrorCode::kNotFound) {
     return Failure(files.error());
   }

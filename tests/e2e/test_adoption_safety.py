@@ -11,7 +11,8 @@ import pytest
 
 from harness.binaries import run_cli
 from harness.failpoints import Action
-from harness.pages import make_page, write_pages
+from harness.pages import PAGE_SIZE_BYTES, make_page, write_pages
+from harness.wait import wait_until
 from library.sqlite_client import open_database
 
 OPTIONS = {"volume": "main=1MiB", "wal_size": "33MiB", "pool_size": "64MiB", "workers": 1}
@@ -63,14 +64,52 @@ def test_member_of_a_group_adopts_nothing(start_group, input_path):
     assert "changed outside its group" not in group.members[0].read_log()
 
 
-def test_killed_adoption_is_repeated_without_a_start(start_server, input_path):
+def kill_adoption(start_server, input_path, failpoint="catalog.after_copy_write"):
+    """Returns the stopped server. By default only catalog.0 has the volume `heap`."""
     server = start_server(failpoints=True, **OPTIONS)
     server.stop()
-    server.failpoints.arm("volume_store.after_file_creation", Action.KILL)
+    server.failpoints.arm(failpoint, Action.KILL)
     command = [server.binary, "volume", "adopt", "heap", input_path]
     environment = os.environ | server.failpoints.environment
     killed = subprocess.run([*command, "--data-dir", server.data_directory], env=environment)
     assert killed.returncode == -signal.SIGKILL
+    return server
+
+
+def test_repeated_adoption_completes_the_catalog(start_server, input_path):
+    server = kill_adoption(start_server, input_path)
+    run_adopt(server, "heap", input_path)
+    with (server.data_directory / "catalog.0").open("r+b") as file:
+        file.write(bytes(4096))
+    assert server.start().execute_command("GET", "heap:0") == make_page(0)
+
+
+@pytest.mark.parametrize("mode", ["r+b", "ab"], ids=["overwritten", "appended"])
+def test_repeated_adoption_keeps_a_changed_file(start_server, input_path, mode):
+    server = kill_adoption(start_server, input_path)
+    with input_path.open(mode) as file:
+        assert "locks it" in run_adopt(server, "heap", input_path, expected_exit_code=1).stderr
+        file.write(make_page(1))
+    contents = input_path.read_bytes()
+    assert "has changed" in run_adopt(server, "heap", input_path, expected_exit_code=1).stderr
+    server.start().execute_command("VOLUME.DELETE", "heap")
+    server.execute_command("POOL.CHECKPOINT")
+    server.stop()
+    run_adopt(server, "heap", input_path)
+    page_count = len(contents) // PAGE_SIZE_BYTES
+    assert b"".join(server.start().execute_command("PAGE.SCAN", "heap", 0, page_count)) == contents
+
+
+def test_deletion_of_a_partly_adopted_volume_keeps_the_file(start_server, input_path):
+    server = kill_adoption(start_server, input_path).start()
+    server.execute_command("VOLUME.DELETE", "heap")
+    server.execute_command("POOL.CHECKPOINT")
+    wait_until(lambda: input_path.stat().st_nlink == 1, "the removal of the volume's file")
+    assert input_path.read_bytes() == make_page(0)
+
+
+def test_killed_adoption_is_repeated_without_a_start(start_server, input_path):
+    server = kill_adoption(start_server, input_path, "volume_store.after_file_creation")
     other_path = input_path.with_name("other")
     other_path.hardlink_to(input_path)
     assert "hard links" in run_adopt(server, "heap", input_path, expected_exit_code=1).stderr
