@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import subprocess
+import time
 
 import psutil
 import pytest
@@ -13,7 +14,7 @@ import redis
 
 from harness.background import BackgroundLoop
 from harness.binaries import BUILD_DIRECTORY, run_cli
-from harness.group import GroupLoad
+from harness.group import GroupLoad, force_longest_log, wait_until_confirmed
 from harness.pages import make_key, make_page, write_pages
 from harness.processes import pause_processes
 from harness.server import send_signal
@@ -78,7 +79,7 @@ def test_uncommitted_write_and_deletion_of_a_former_primary_are_undone(start_gro
     for member in standbys:
         member.start()
     # Restarted members otherwise wait for the log of every in-sync member.
-    standbys[0].run_cli("promote", "--force")
+    force_longest_log(standbys)
     assert group.wait_until_in_sync()[0].execute_command("GET", make_key(0)) == make_page(0)
     primary.start()
     check_member(group, primary)
@@ -89,7 +90,9 @@ def test_backup_of_a_member_fails_if_a_copy_overlaps_it(start_group, tmp_path):
     group = start_group(wal_size="64MiB")
     primary, member, _ = group.wait_until_in_sync()
     write_pages(primary.connect(), range(PAGE_COUNT))
+    wait_until_confirmed(member, time.monotonic())  # It is removed if it delays a write.
     member.execute_command("POOL.CHECKPOINT")
+    group.wait_until_in_sync()
     directory = tmp_path / "backup"
     command = [BUILD_DIRECTORY / "pagepool", "backup", directory, "--server", member.address]
     with subprocess.Popen([*command, "--max-rate", "8MiB"], stderr=subprocess.PIPE) as backup:

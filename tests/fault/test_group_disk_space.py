@@ -77,6 +77,8 @@ def test_standby_rejoins_once_a_deletion_makes_the_volumes_fit(
         primary = group.members[0]
         primary.run_cli("promote")
         for name in "first", "second":
+            # The other standby is removed if it applies a creation later than `small`.
+            wait_until_confirmed(group.members[1], time.monotonic())
             primary.execute_command("VOLUME.CREATE", name, "64MiB")
         wait_until(lambda: "cannot apply a volume" in small.read_log(), "the failed allocation")
         primary.execute_command("VOLUME.DELETE", deleted_name)

@@ -81,11 +81,12 @@ def test_deferred_write_of_a_deposed_primary_is_never_flushed(group):
     with Handle(primary.socket_path) as writer, Handle(primary.socket_path) as reader:
         for handle in writer, reader:
             handle.call_function("set_commit_mode", 1)
-            handle.call_function("set_call_timeout", 100)
         for member in standbys:
             member.kill()
         lost_version = writer.write_pages([1], 5).get_versions()[0]
         assert reader.read_page(1) == make_page(1, 5)
+        for handle in writer, reader:
+            handle.call_function("set_call_timeout", 100)
         assert writer.try_call("flush_writes") == reader.try_call("flush_writes") == Code.TIMEOUT
         with pause_processes([process.pid for process in primary.list_process_tree()]):
             for member in standbys:

@@ -409,11 +409,17 @@ def test_replaced_host_that_continues_does_not_win(create_member, other_count, m
 def test_forced_promotion_beside_the_serving_primary_loses_no_write(start_group):
     group = start_group(copies=2, min_copies=1)
     with GroupLoad(group.addresses, client_count=4) as load:
-        for _ in range(6):
-            assert (
-                "acknowledged after"
-                not in group.wait_until_in_sync()[1].run_cli("promote", "--force").stdout
-            )
+        promotion_count = 0
+        while promotion_count < 6:
+            log_sizes = {member: len(member.read_log()) for member in group.members}
+            primary, standby = group.wait_until_in_sync()
+            result = standby.run_cli("promote", "--force", expected_exit_code=None)
+            assert "acknowledged after" not in result.stdout
+            if result.returncode == 0:
+                promotion_count += 1
+            else:  # Only a standby that has meanwhile been removed for a slow write may refuse.
+                assert "serves or has a newer log" in result.stderr
+                assert f"removing {standby.address}" in primary.read_log()[log_sizes[primary] :]
             load.wait_for_writes()
 
 
@@ -700,11 +706,14 @@ def test_primary_whose_clock_stopped_in_a_pause_serves_no_stale_page(create_memb
     Group([primary, standby]).wait_until_in_sync()
     write_to_primary([primary], 1)
     client = primary.connect()
-    replicator_pids = primary.get_pids("replicator")
-    other_pids = {process.pid for process in primary.list_process_tree()} - set(replicator_pids)
+    assert client.ping()  # A worker has the connection.
+    worker_pids = primary.get_pids("worker")
+    # The supervisor would replace the stopped replicator, whose successor ends the lease.
+    other_pids = [row.pid for row in primary.list_process_tree() if row.pid not in worker_pids]
+    wait_until_confirmed(standby, time.monotonic())  # It is removed if it delays a write.
     pause_time = time.monotonic()
-    with pause_processes(replicator_pids):
-        with pause_processes(other_pids):
+    with pause_processes(other_pids):
+        with pause_processes(worker_pids):
             write_to_primary([standby], 2)
             offset_path.write_text(f"{pause_time - time.monotonic():+}")
         write_ids = []

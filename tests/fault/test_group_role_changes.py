@@ -8,6 +8,7 @@ import json
 import math
 import time
 
+import psutil
 import pytest
 import redis
 
@@ -46,6 +47,8 @@ def test_watch_notices_a_rename_on_another_primary(start_group):
 def test_promotion_without_etcd_leaves_the_primary_serving(start_group, etcd):
     primary, standby = start_group(copies=2).wait_until_in_sync()
     with pause_processes([etcd.process.pid]):
+        # Its other threads run until the main thread has handled the signal.
+        wait_until(lambda: psutil.Process(etcd.process.pid).status() == psutil.STATUS_STOPPED)
         with pytest.raises(redis.TimeoutError):
             standby.connect(socket_timeout=2).execute_command("POOL.PROMOTE")
         assert Group([primary]).wait_for_primary()
@@ -85,10 +88,13 @@ def test_primary_with_a_stuck_log_write_is_replaced(start_group, create_member, 
 def test_standbys_do_not_wait_for_a_primary_that_has_stopped(start_group):
     group = start_group()
     primary, *standbys = group.wait_until_in_sync()
+    term = get_replication(primary)["term"]
     primary.stop()
     time.sleep(2)  # Between the grace period of 1 s and the 3 s of a restart.
-    for member in standbys:
-        assert "lease may not have ended" not in (get_replication(member)["waiting_for"] or "")
+    for status in map(get_replication, standbys):
+        # A member that is storing the next term reports the lease of that term's primary.
+        if status["term"] == term:
+            assert "lease may not have ended" not in (status["waiting_for"] or "")
     assert group.wait_for_primary()
 
 

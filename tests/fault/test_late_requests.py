@@ -343,7 +343,10 @@ def test_handover_makes_release_0_4_0_close_a_connection_with_a_probe(server, cl
         write_pages(client, [0], 2)
         with contextlib.ExitStack() as stack:
             proxy_pids = server.get_pids("tls_proxy")
-            with pause_processes(server.get_pids("worker")):
+            worker = psutil.Process(*server.get_pids("worker"))
+            # It must have passed worker.after_send for that reply.
+            wait_until(lambda: worker.status() == psutil.STATUS_SLEEPING)
+            with pause_processes([worker.pid]):
                 connection.send_commands(WRITE)
                 connection.shut_down_output()
                 wait_for_forwarded_close(server, "tls")

@@ -43,6 +43,16 @@ def pause_member(member):
     return pause_processes([process.pid for process in member.list_process_tree()])
 
 
+def force_longest_log(members):
+    """Runs promote --force on the first of `members` whose log is not shorter than another's."""
+    for member in members[:-1]:
+        result = member.run_cli("promote", "--force", expected_exit_code=None)
+        if result.returncode == 0:
+            return
+        assert "has a newer log" in result.stderr
+    members[-1].run_cli("promote", "--force")
+
+
 class Group:
     """`members` are servers with --group. They need not be running."""
 
