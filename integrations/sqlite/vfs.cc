@@ -1,4 +1,7 @@
+#include <unistd.h>
+
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "sqlite/file_path.h"
@@ -47,9 +50,20 @@ std::unique_ptr<OpenFile> create_file(const char* full_path, int flags) {
   throw SqliteError(SQLITE_CANTOPEN, "unsupported kind of file: " + path.volume_name);
 }
 
+// SQLite leaves this to the VFS. The children of fork() would otherwise repeat each other's
+// super-journal names, WAL salts and values of random().
+void reseed_after_fork() {
+  static constinit std::atomic<pid_t> seeded_pid = 0;
+  const pid_t pid = ::getpid();
+  if (seeded_pid == pid) return;
+  sqlite3_randomness(0, nullptr);
+  seeded_pid = pid;
+}
+
 int open_file(sqlite3_vfs* /*vfs*/, const char* full_path, sqlite3_file* slot, int flags,
               int* output_flags) {
   slot->pMethods = nullptr;
+  reseed_after_fork();
   if (full_path == nullptr || (flags & SQLITE_OPEN_DELETEONCLOSE) != 0) {
     return system_vfs->xOpen(system_vfs, nullptr, slot, flags, output_flags);
   }

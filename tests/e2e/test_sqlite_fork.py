@@ -12,6 +12,7 @@ from library.sqlite_client import (
     create_rows,
     get_revisions,
     open_database,
+    query_value,
     start_child,
 )
 
@@ -58,3 +59,20 @@ def test_commit_is_complete_after_a_child_has_used_the_transaction(
         with open_database(server, f"case{index}") as reader:
             assert get_revisions(reader) == {2: 100}, (script, statements, commits_first)
             assert_integrity(reader)
+
+
+def test_children_do_not_repeat_random_numbers(server):
+    """The name of a super-journal comes from the same generator."""
+    query = "SELECT randomblob(16)"
+
+    def insert_random_value():
+        with open_database(server) as connection:
+            connection.execute(f"INSERT INTO tokens {query}")
+
+    with open_database(server) as connection:
+        connection.executescript(f"CREATE TABLE tokens AS {query} AS value")
+    for child in [start_child(insert_random_value) for _ in range(2)]:
+        child.join()
+        assert child.exitcode == 0
+    with open_database(server) as connection:
+        assert query_value(connection, "SELECT count(DISTINCT value) FROM tokens") == 3
