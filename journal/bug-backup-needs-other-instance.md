@@ -6,7 +6,9 @@
 
 **Cause.** The prepared record exists during most of such a commit, and its recovery always asked the deciding instance.
 
-**Fix.** The record identifies its directory and generation. A restored instance discards it if the deciding instance's socket is missing.
-A moved or copied directory with the same generation, and another member of the group, still refuse and name the remedy, because there a rollback could split the transaction.
+**Fix.** `restore` marks the record unless it applies the log. The instance then discards it if the deciding instance's socket is missing.
 
-**Tests.** `test_restored_backup_discards_a_record_without_the_deciding_instance` and `test_moved_data_directory_needs_the_instance_that_decides_a_commit`.
+**Not fixed.** Nothing tells a copied directory from a moved one. Both, and another member of the group, still refuse and name the remedy, because there a rollback could split the transaction.
+
+**Tests.** `test_restored_backup_discards_a_record_without_the_deciding_instance`, `test_moved_data_directory_needs_the_instance_that_decides_a_commit`, and
+`test_copied_data_directory_rolls_back_without_the_deciding_instance` as an expected failure.

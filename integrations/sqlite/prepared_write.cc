@@ -22,8 +22,7 @@ struct RecordHeader {
   std::uint64_t decision_id;
   std::array<char, kSocketPathFieldBytes> coordinator_socket_path;
   std::array<char, kSocketPathFieldBytes> own_socket_path;
-  CreationTime directory_creation_time;
-  std::uint64_t generation;
+  CreationTime coordinator_creation_time;  // Of its volume directory.
 };
 
 // The page's bytes follow.
@@ -43,14 +42,29 @@ std::uint64_t generate_decision_id() {
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
-// A restore creates another directory, as a move or a failover does. But unlike a move it raises
-// the generation, and unlike a failover it gives the lock epoch of a standalone instance.
-bool is_restored_record(ThreadHandle& handle, const RecordHeader& header) {
-  std::uint64_t lock_epoch = 0;
-  return get_directory_creation_time(handle->get()) != header.directory_creation_time &&
-         handle->get_info().generation > header.generation &&
-         pagepool_get_lock_epoch(handle->get(), &lock_epoch) == PAGEPOOL_OK &&
-         lock_epoch == PAGEPOOL_STANDALONE_LOCK_EPOCH;
+// The result points into `contents`, the bytes of a record.
+std::vector<pagepool_page> list_record_pages(std::span<std::byte> contents,
+                                             std::size_t page_size_bytes) {
+  std::vector<pagepool_page> pages;
+  for (std::size_t offset = sizeof(RecordHeader);
+       offset + sizeof(RecordEntry) + page_size_bytes <= contents.size();
+       offset += sizeof(RecordEntry) + page_size_bytes) {
+    RecordEntry entry{};
+    std::memcpy(&entry, &contents[offset], sizeof(entry));
+    pages.push_back({static_cast<std::uint32_t>(entry.volume_id), entry.page_number,
+                     &contents[offset + sizeof(entry)], entry.replaced_version});
+  }
+  return pages;
+}
+
+// Whether the pages of a record were applied, or a later commit has made it void.
+bool has_outdated_version(ThreadHandle& handle, std::span<const pagepool_page> pages) {
+  return std::ranges::any_of(pages, [&](const pagepool_page& page) {
+    std::uint64_t page_count = 0;
+    return pagepool_get_volume_size(handle->get(), page.volume_id, &page_count) ==
+               PAGEPOOL_NOT_FOUND ||
+           read_page_version(*handle, page.volume_id, page.page_number) != page.version;
+  });
 }
 
 }  // namespace
@@ -71,18 +85,18 @@ PageImage PreparedWrite::store_record(const ThreadHandle& coordinator, PageBatch
     handle_->read_page(database_id_, 1, batch.back().bytes.data());
   }
   RecordHeader header{.decision_id = generate_decision_id()};
-  header.directory_creation_time = get_directory_creation_time(handle_->get());
-  header.generation = handle_->get_info().generation;
   coordinator.get_socket_path().copy(header.coordinator_socket_path.data(),
                                      kSocketPathFieldBytes - 1);
   get_socket_path().copy(header.own_socket_path.data(), kSocketPathFieldBytes - 1);
   decision_ = Decision{coordinator, get_decision_name(header.decision_id)};
+  header.coordinator_creation_time = get_directory_creation_time(decision_->coordinator->get());
   VolumeFile decision(coordinator, decision_->volume_name);
   decision.set_size(1);
   PageImage decision_header = decision.copy_changes().front();
 
   VolumeFile record(handle_, record_name_);
   record.delete_volume();
+  record.set_names_other_instance();
   record.write_bytes(0, std::as_bytes(std::span(&header, 1)));
   for (const PageImage& image : batch) {
     const RecordEntry entry{image.volume_id, image.page_number,
@@ -129,38 +143,44 @@ bool PreparedWrite::has_committed_decision() {
                                 socket_path));
 }
 
-bool PreparedWrite::apply_record(VolumeFile& record) {
-  const std::size_t page_size_bytes = handle_->get_info().page_size_bytes;
-  std::vector<std::byte> contents(record.get_size());
-  record.read_bytes(0, contents);
-  std::vector<pagepool_page> pages;
-  for (std::size_t offset = sizeof(RecordHeader);
-       offset + sizeof(RecordEntry) + page_size_bytes <= contents.size();
-       offset += sizeof(RecordEntry) + page_size_bytes) {
-    RecordEntry entry{};
-    std::memcpy(&entry, &contents[offset], sizeof(entry));
-    pages.push_back({static_cast<std::uint32_t>(entry.volume_id), entry.page_number,
-                     &contents[offset + sizeof(entry)], entry.replaced_version});
-  }
-  return write_pages_if_unchanged(handle_, pages);
+// The decision volume is created before the record. So its absence means a rollback only in the
+// directory that had it: another instance or an older copy may have taken the socket path.
+bool PreparedWrite::has_original_coordinator(CreationTime creation_time) {
+  return decision_->coordinator->find_volume(decision_->volume_name) ||
+         (creation_time != CreationTime() &&
+          creation_time == get_directory_creation_time(decision_->coordinator->get()));
 }
 
 bool PreparedWrite::recover_record() try {
   if (!handle_->find_volume(record_name_)) return false;
   VolumeFile record(handle_, record_name_);
-  RecordHeader header{};
+  std::vector<std::byte> contents(record.get_size());
+  record.read_bytes(0, contents);
   bool is_applied = false;
-  if (record.read_bytes(0, std::as_writable_bytes(std::span(&header, 1))) == sizeof(header)) {
+  if (RecordHeader header{}; contents.size() >= sizeof(header)) {
+    std::memcpy(&header, contents.data(), sizeof(header));
     header.coordinator_socket_path.back() = header.own_socket_path.back() = '\0';
+    const char* const socket_path = header.coordinator_socket_path.data();
     // The backups of two instances are from different instants, so each is restored by itself.
-    if (is_restored_record(handle_, header) &&
-        !std::filesystem::exists(header.coordinator_socket_path.data())) {
+    const bool is_restored = !record.names_other_instance();
+    if (is_restored && !std::filesystem::exists(socket_path)) {
       delete_volumes();
       return false;
     }
-    decision_ = Decision{ThreadHandle(header.coordinator_socket_path.data()),
-                         get_decision_name(header.decision_id)};
-    is_applied = has_committed_decision() && apply_record(record);
+    decision_ = Decision{ThreadHandle(socket_path), get_decision_name(header.decision_id)};
+    std::vector<pagepool_page> pages =
+        list_record_pages(contents, handle_->get_info().page_size_bytes);
+    if (has_committed_decision()) {
+      is_applied = write_pages_if_unchanged(handle_, pages);
+    } else if (!is_restored && !has_original_coordinator(header.coordinator_creation_time) &&
+               !has_outdated_version(handle_, pages)) {
+      throw SqliteError(
+          SQLITE_IOERR,
+          fmt::format("the server at {} has another data directory than the one that decides an "
+                      "unfinished commit of this database; start that one there, or if its data is "
+                      "lost, delete volume '{}' to roll this database back",
+                      socket_path, record_name_));
+    }
     // This instance may be a copy, whose original still needs the decision.
     if (get_socket_path() != header.own_socket_path.data()) decision_.reset();
   }

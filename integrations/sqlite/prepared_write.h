@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "platform/creation_time.h"
 #include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
 
@@ -46,7 +47,7 @@ class PreparedWrite {
   };
 
   [[nodiscard]] bool has_committed_decision();
-  [[nodiscard]] bool apply_record(VolumeFile& record);
+  [[nodiscard]] bool has_original_coordinator(CreationTime creation_time);
 
   ThreadHandle handle_;
   std::uint32_t database_id_;

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
+#include <vector>
 
+#include "base/checksum.h"
 #include "offline/counter_bound.h"
 #include "offline/offline_reader.h"
 #include "offline/roll_forward.h"
@@ -14,6 +17,7 @@
 #include "recovery/replaced_files.h"
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
+#include "storage/sqlite_volume.h"
 #include "storage/volume_ids.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"
@@ -105,6 +109,31 @@ Status restore_volume(const RestoreOptions& options, OfflineReader& reader,
   }));
   PAGEPOOL_TRY(pages.sync_data());
   return create_checksum_file(options.paths, volume.id, reader.get_versions(volume), file_version);
+}
+
+// The backups of two instances are from different instants, so the record of a SQLite commit over
+// both may be discarded without the instance that decides it. This marks it, after
+// restore_volume().
+Status mark_sqlite_record(const DataPaths& paths, OfflineReader& reader, const CatalogEntry& volume,
+                          Lsn tail_lsn) {
+  const std::span<const PageVersion> old_versions = reader.get_versions(volume);
+  if (!volume.name.get_text().starts_with(kSqliteRecordPrefix) || old_versions.empty() ||
+      old_versions.front().lsn == kDamagedLsn) {
+    return {};
+  }
+  std::vector<std::byte> page(reader.get_page_size());
+  PAGEPOOL_TRY(reader.read_bytes(volume, 0, page));
+  SqliteFileHeader header;
+  std::memcpy(&header, page.data(), sizeof(header));
+  if (header.magic != kSqliteFileMagic) return {};
+  header.names_other_instance = 0;
+  std::memcpy(page.data(), &header, sizeof(header));
+  PAGEPOOL_ASSIGN(const File pages, File::open_path(paths.get_pages_path(volume.id), O_WRONLY));
+  PAGEPOOL_TRY(pages.write_at(0, page));
+  PAGEPOOL_TRY(pages.sync_data());
+  std::vector<PageVersion> versions(old_versions.begin(), old_versions.end());
+  versions.front() = {tail_lsn - 1, compute_page_checksum(page)};
+  return create_checksum_file(paths, volume.id, versions, tail_lsn);
 }
 
 // The file exists from before a restore commits its instance until its last step.
@@ -204,6 +233,7 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
     FileVersions file_versions;
     for (const CatalogEntry& volume : volumes) {
       PAGEPOOL_TRY(restore_volume(options, reader, volume, manifest.tail_lsn));
+      if (!log) PAGEPOOL_TRY(mark_sqlite_record(options.paths, reader, volume, manifest.tail_lsn));
       file_versions[get_volume_index(volume.id)] = manifest.tail_lsn;
     }
     const std::string path = get_staging_path(options.paths.get_manifest_path());

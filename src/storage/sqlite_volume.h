@@ -28,7 +28,8 @@ struct SqliteFileHeader {
 
   std::array<char, 16> magic{};
   std::uint64_t size_bytes = 0;
-  // 1 in a journal or super-journal that contains the path of a file in another instance.
+  // 1 in a journal or super-journal that contains the path of a file in another instance, and in
+  // the record of a commit over two instances until a restore without the log.
   std::uint64_t names_other_instance = 0;
   // The volume id of the database, in itself, its journal and its WAL. In a super-journal, a hash
   // of those of all its databases. Adoptions and releases before 0.5.0 store 0.
@@ -54,9 +55,11 @@ struct SqliteJournalTrailer {
   return std::string(kSqliteVolumePrefix).append(full_path.substr(full_path.rfind('/') + 1));
 }
 
+inline constexpr const char* kSqliteRecordPrefix = "sqlite-prepared.";
+
 // The record of a commit over two instances that changes a database or its WAL.
 [[nodiscard]] inline std::string get_sqlite_record_name(std::uint32_t database_id, bool is_wal) {
-  return "sqlite-prepared." + std::to_string(database_id) + (is_wal ? kSqliteWalSuffix : "");
+  return kSqliteRecordPrefix + std::to_string(database_id) + (is_wal ? kSqliteWalSuffix : "");
 }
 
 }  // namespace pagepool
