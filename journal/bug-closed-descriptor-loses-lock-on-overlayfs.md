@@ -6,13 +6,19 @@
 
 **Cause.** A mapping keeps the open file description, and so its locks. On overlayfs it refers to the underlying file instead. The descriptor was verified only for new locks.
 
-**Fix.** On overlayfs, each read, write and lock first verifies the descriptor, which costs one system call. A connection no longer clears a slot of the lock table that another has taken.
-SQLite's rollback erases the index entries beyond the last commit without calling the VFS, so the following release of a lost write lock fails the commit of the current writer.
-A commit between that erasure and the release, or a close by another thread between a check and its write, is not detected.
+**Fix.** On overlayfs, a connection that takes a lock for writing starts a thread, which moves to a descriptor table of its own with `close_range` and keeps only that descriptor. It sleeps until the lock is
+released, so a database has at most one for its writer and one for its checkpoint. Without such a lock, the descriptor is verified before and after each read.
 
-**Not fixed.** Only a lock that survives the close would end both cases. io_uring, which could hold the description, is usually forbidden in containers. A prototype sent it to a socket under a pending AIO poll, and kept
-the lock in 20 of 20 runs. It was not adopted: held per connection, each counts against the user's limit on descriptors in flight, beyond which no program of that user can pass one. Held per transaction, it needs two
-new descriptors, which the other thread can close or reuse too. The library's manual excludes such a close during a call on every file system.
+| Alternative | Why not |
+|---|---|
+| io_uring holds the description | It is usually forbidden in containers |
+| A socket under a pending AIO poll holds it | A prototype kept the lock in 20 of 20 runs. Per connection, each counts against the user's limit on descriptors in flight. Per transaction, it needs two new descriptors, which the other thread can close or reuse too |
+| One thread per connection | A pool of connections would exhaust a container's thread limit |
 
-**Tests.** `test_transaction_is_never_overwritten_after_its_descriptor_is_closed` and `test_late_rollback_fails_the_commit_that_it_has_damaged`, and the expected failure
-`test_commit_keeps_its_lock_while_another_thread_closes_the_descriptors`.
+**Cost.** On overlayfs only: one thread per write transaction, and two system calls per read. On a busy 8-core VM, an empty write transaction in WAL mode took a median of 0.36 to 0.49 ms in three runs, against 0.013 ms.
+
+**Not fixed.** If the thread cannot start or `close_range` is refused, the transaction continues, because refusing would fail programs that never close a descriptor. Each write then first verifies the descriptor, and
+the release of a lost write lock fails the commit of the current writer, whose index entries SQLite's rollback has erased. A close by another thread between a check and its write is not detected.
+Nor is one in the few instructions in which a reader sets a read mark of the WAL index.
+
+**Tests.** `tests/e2e/test_sqlite_descriptors.py`. `test_commit_keeps_its_lock_while_another_thread_closes_the_descriptors` has an expected failure for a refused `close_range`.

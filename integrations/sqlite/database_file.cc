@@ -14,13 +14,9 @@
 namespace pagepool::sqlite {
 namespace {
 
-// The locks of xShmLock, as SQLite's "WAL-mode File Format" numbers them. Those below the read
-// locks are for writing, checkpointing and recovery.
-constexpr int kWalWriteLockIndex = 0;
-constexpr int kWalCheckpointLockIndex = 1;
-constexpr int kFirstWalReadLockIndex = 3;
-
-constexpr std::uint64_t kChangeCounterOffset = 24;  // In the database header.
+// In the database header.
+constexpr std::uint64_t kWriteVersionOffset = 18;
+constexpr std::uint64_t kChangeCounterOffset = 24;
 
 }  // namespace
 
@@ -436,6 +432,7 @@ void DatabaseFile::require_decided_writes() {
 }
 
 void DatabaseFile::require_unchanged_database() {
+  lock_descriptor_.require_locks();
   if (!undecided_start_epoch_ || undecided_start_epoch_ == get_handle()->get_info().start_epoch) {
     return;
   }

@@ -47,6 +47,7 @@ bool DatabaseLock::raise_level(int level, bool is_wal_mode) {
   }
   if (level == SQLITE_LOCK_EXCLUSIVE && !wait_until_unlocked(kSharedByte, writer_timeout))
     return false;
+  if (level >= SQLITE_LOCK_RESERVED) descriptor_.retain_locks(LockDescriptor::kDatabase);
   level_ = level;
   return true;
 }
@@ -59,6 +60,7 @@ void DatabaseLock::lower_level(int level) {
     } else {
       descriptor_.unlock_bytes(kReservedByte, kEndByte - kReservedByte);
     }
+    descriptor_.end_retention(LockDescriptor::kDatabase);
   }
   level_ = level;
 }

@@ -9,8 +9,11 @@
 #include <mutex>
 #include <set>
 #include <system_error>
+#include <tuple>
+#include <utility>
 
 #include "platform/clock.h"
+#include "sqlite/sqlite_error.h"
 #include "storage/data_paths.h"
 
 namespace pagepool::sqlite {
@@ -27,6 +30,7 @@ void LockDescriptor::install_fork_handlers() {
   const auto close_descriptors = [] {
     for (LockDescriptor* descriptor : *all_descriptors) {
       descriptor->mapping_ = nullptr;
+      std::ignore = descriptor->holder_.release();
       descriptor->close_descriptor();
       if (descriptor->child_handler_) descriptor->child_handler_();
     }
@@ -57,6 +61,8 @@ void LockDescriptor::set_child_handler(std::function<void()> handler) {
 
 void LockDescriptor::close_descriptor() {
   descriptor_.reset();
+  holder_.reset();
+  write_targets_.reset();
   if (mapping_ != nullptr) ::munmap(std::exchange(mapping_, nullptr), 1);
   may_have_locks_ = false;
 }
@@ -96,9 +102,13 @@ void LockDescriptor::open_descriptor() {
   require_success(::madvise(mapping_, 1, MADV_DONTFORK) == 0, "cannot exclude a mapping from fork");
 }
 
+// Each read transaction comes here twice, and this call costs a fraction of the guard's two.
+bool LockDescriptor::has_original_descriptor() const {
+  return is_open() && ::lseek(descriptor_.get_unverified(), 0, SEEK_CUR) == marker_offset_;
+}
+
 void LockDescriptor::verify_descriptor() {
-  // Each read transaction comes here twice, and this call costs a fraction of the guard's two.
-  if (is_open() && ::lseek(descriptor_.get_unverified(), 0, SEEK_CUR) == marker_offset_) return;
+  if (has_original_descriptor()) return;
   if (may_have_locks_) {
     throw std::runtime_error(
         "the application has closed the descriptor that holds this connection's locks; open a new "
@@ -107,9 +117,32 @@ void LockDescriptor::verify_descriptor() {
   open_descriptor();
 }
 
+void LockDescriptor::retain_locks(WriteTarget target) {
+  if (!is_on_overlayfs_) return;
+  if (!holder_) {
+    std::unique_ptr<DescriptorHolder> holder;
+    log_exceptions(
+        [&] { holder = std::make_unique<DescriptorHolder>(descriptor_.get_unverified()); });
+    verify_descriptor();  // Otherwise the holder may have another file.
+    holder_ = std::move(holder);
+  }
+  write_targets_[target] = true;
+}
+
+void LockDescriptor::end_retention(WriteTarget target) noexcept {
+  write_targets_[target] = false;
+  // After a close, the locks remain as on other file systems, so that the commit's phase two
+  // succeeds.
+  if (holder_ && write_targets_.none() && has_original_descriptor()) holder_.reset();
+}
+
+void LockDescriptor::require_locks() {
+  if (is_on_overlayfs_ && may_have_locks_ && !holder_) verify_descriptor();
+}
+
 void LockDescriptor::require_current_file() {
   if (!is_open()) return;
-  if (is_on_overlayfs_ && may_have_locks_) verify_descriptor();
+  require_locks();
   const std::uint64_t start_epoch = handle_->get_info().start_epoch;
   if (start_epoch == verified_start_epoch_) return;
   const std::string name = get_pages_file_name(volume_id_);

@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <bitset>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "platform/file_descriptor.h"
+#include "sqlite/descriptor_holder.h"
 #include "sqlite/thread_handle.h"
 
 namespace pagepool::sqlite {
@@ -27,9 +30,12 @@ inline constexpr off_t kFirstLivenessOffset = off_t{4} << 32;
 //
 // The application may close the descriptor. A mapping of the file then keeps the locks, which
 // cannot be changed any more: every method throws until unlock_all_bytes() opens the file again.
-// On overlayfs the mapping refers to the underlying file, so the locks are lost.
+// On overlayfs the mapping refers to the underlying file, so the locks are lost, except between
+// retain_locks() and end_retention().
 class LockDescriptor {
  public:
+  enum WriteTarget : std::uint8_t { kDatabase, kWalIndex, kWriteTargetCount };
+
   LockDescriptor(ThreadHandle handle, std::uint32_t volume_id);
   LockDescriptor(const LockDescriptor&) = delete;
   LockDescriptor& operator=(const LockDescriptor&) = delete;
@@ -47,6 +53,14 @@ class LockDescriptor {
   // Opens the descriptor if it is not open, and throws if it was closed with locks.
   void verify_descriptor();
 
+  // Call the first after taking a lock that permits writes to `target`, and the second after
+  // releasing the last one. A write cannot be undone once its lock turns out to be lost. If no
+  // DescriptorHolder can be created, only require_locks() protects it.
+  void retain_locks(WriteTarget target);
+  void end_retention(WriteTarget target) noexcept;
+  // Throws if the locks are lost.
+  void require_locks();
+
   // Throws if the server has since started with a copy of the file, which new connections would
   // lock, or if the locks are lost.
   void require_current_file();
@@ -63,6 +77,7 @@ class LockDescriptor {
   static void install_fork_handlers();
 
  private:
+  [[nodiscard]] bool has_original_descriptor() const;
   void open_descriptor();
   void close_descriptor();  // The caller holds table_mutex.
   // Call verify_descriptor() first.
@@ -74,6 +89,8 @@ class LockDescriptor {
   void* mapping_ = nullptr;  // Refers to the same open file description, and is not inherited.
   off_t marker_offset_ = 0;  // The file offset of that description, which nothing else uses.
   bool is_on_overlayfs_ = false;
+  std::unique_ptr<DescriptorHolder> holder_;
+  std::bitset<kWriteTargetCount> write_targets_;
   bool may_have_locks_ = false;
   struct stat directory_status_ {};
   struct stat file_status_ {};

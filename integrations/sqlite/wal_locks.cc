@@ -1,5 +1,6 @@
 #include "sqlite/wal_locks.h"
 
+#include <algorithm>
 #include <span>
 
 #include "sqlite/sqlite_error.h"
@@ -41,6 +42,7 @@ WalLocks::~WalLocks() {
   // After fork() it belongs to the parent.
   if (descriptor_.is_open() && connection_->load() >> SQLITE_SHM_NLOCK == id_)
     connection_->store(0);
+  descriptor_.end_retention(LockDescriptor::kWalIndex);
 }
 
 void WalLocks::record_write_lock(int index) {
@@ -98,10 +100,18 @@ void WalLocks::release_lock(int index) {
   if (table_.exclusive_owner_ids[index].load() == id_) table_.exclusive_owner_ids[index].store(0);
 }
 
+bool WalLocks::permits_writes() const {
+  const auto owner_ids = std::span(table_.exclusive_owner_ids).first(kFirstWalReadLockIndex);
+  return std::any_of(owner_ids.begin(), owner_ids.end(),
+                     [this](const auto& owner_id) { return owner_id.load() == id_; });
+}
+
 bool WalLocks::change_locks(int first_index, int lock_count, int flags) {
   const int end_index = first_index + lock_count;
+  const bool is_for_writing = first_index < kFirstWalReadLockIndex;
   const auto release_locks = [&] {
     for (int index = first_index; index < end_index; ++index) release_lock(index);
+    if (is_for_writing && !permits_writes()) descriptor_.end_retention(LockDescriptor::kWalIndex);
   };
   if ((flags & SQLITE_SHM_UNLOCK) != 0) {
     release_locks();
@@ -113,6 +123,7 @@ bool WalLocks::change_locks(int first_index, int lock_count, int flags) {
       is_locked = (flags & SQLITE_SHM_SHARED) != 0 ? acquire_shared_lock(index)
                                                    : acquire_exclusive_lock(index);
     }
+    if (is_locked && is_for_writing) descriptor_.retain_locks(LockDescriptor::kWalIndex);
   } catch (const std::exception&) {
     release_locks();
     throw;

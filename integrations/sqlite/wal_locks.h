@@ -11,6 +11,12 @@
 
 namespace pagepool::sqlite {
 
+// The locks of xShmLock, as SQLite's "WAL-mode File Format" numbers them. Those below the read
+// locks are for writing, checkpointing and recovery.
+inline constexpr int kWalWriteLockIndex = 0;
+inline constexpr int kWalCheckpointLockIndex = 1;
+inline constexpr int kFirstWalReadLockIndex = 3;
+
 // The locks of one WAL index, in shared memory. All-zero bytes represent no connection.
 struct WalLockTable {
   // A connection id above SQLITE_SHM_NLOCK bits, one for each shared lock that it holds; or 0.
@@ -53,6 +59,7 @@ class WalLocks {
   [[nodiscard]] bool acquire_shared_lock(int index);
   [[nodiscard]] bool acquire_exclusive_lock(int index);
   void release_lock(int index);
+  [[nodiscard]] bool permits_writes() const;
 
   WalLockTable& table_;
   LockDescriptor& descriptor_;

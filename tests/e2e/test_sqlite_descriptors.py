@@ -1,5 +1,7 @@
 """An application that closes the descriptors of the VFS, as a daemon does."""
 
+import contextlib
+import errno
 import gc
 import os
 import signal
@@ -7,10 +9,12 @@ import sqlite3
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import pytest
 
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
+from harness.seccomp import refuse_system_calls
 from library.scenario import pause_wal_writer, wait_for_pending_request
 from library.sqlite_client import (
     create_rows,
@@ -48,6 +52,11 @@ def overlay_server(start_server, tmp_path_factory):
         yield start_server(data_dir=merged / "data", stall_timeout="60s")
     finally:
         subprocess.run(["umount", "--lazy", merged], check=True)
+
+
+def refuse_descriptor_holder():
+    """On overlayfs, a write transaction then loses its locks with its descriptor."""
+    refuse_system_calls(close_range=errno.ENOSYS)
 
 
 def join_child(child):
@@ -89,9 +98,12 @@ def test_connection_without_a_lock_keeps_working(server, tmp_path):
 
 
 @pytest.mark.parametrize("journal_mode", ["delete", "wal"])
-@pytest.mark.parametrize("server_fixture", ["server", "overlay_server"])
+@pytest.mark.parametrize(
+    ("server_fixture", "has_holder"),
+    [("server", False), ("overlay_server", False), ("overlay_server", True)],
+)
 def test_transaction_is_never_overwritten_after_its_descriptor_is_closed(
-    request, server_fixture, tmp_path, journal_mode
+    request, server_fixture, has_holder, tmp_path, journal_mode
 ):
     server = request.getfixturevalue(server_fixture)
 
@@ -103,6 +115,8 @@ def test_transaction_is_never_overwritten_after_its_descriptor_is_closed(
         return True
 
     def run_application():
+        if not has_holder:
+            refuse_descriptor_holder()
         update = "UPDATE items SET revision = revision + 1"
         with open_database(server) as first:
             first.execute(f"PRAGMA journal_mode = {journal_mode}")
@@ -121,6 +135,7 @@ def test_transaction_is_never_overwritten_after_its_descriptor_is_closed(
 
 def test_late_rollback_fails_the_commit_that_it_has_damaged(overlay_server, tmp_path):
     def run_application():
+        refuse_descriptor_holder()
         update = "PRAGMA cache_size = 2; BEGIN; UPDATE items SET revision = 1"
         with open_database(overlay_server) as first, open_database(overlay_server) as second:
             create_rows(first, 100)
@@ -158,13 +173,55 @@ def test_failed_unlock_rolls_back_no_part_of_a_stored_commit(server, tmp_path):
         assert get_revisions(first) == get_revisions(second) == {1: 3}
 
 
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="overlayfs releases the lock")
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+def test_descriptor_holder_lasts_for_one_write_transaction(overlay_server, tmp_path, journal_mode):
+    def list_held_paths():
+        """Omits the main thread and those of io_uring, which share the process's table."""
+        with open(tmp_path / "marker", "w") as marker:
+            paths = []
+            for thread_id in os.listdir("/proc/self/task"):
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    directory = Path(f"/proc/self/task/{thread_id}/fd")
+                    if not (directory / str(marker.fileno())).exists():
+                        paths += [os.readlink(link) for link in directory.iterdir()]
+            return paths
+
+    def run_application():
+        with open_database(overlay_server) as connection:
+            connection.execute(f"PRAGMA journal_mode = {journal_mode}")
+            create_rows(connection, 3)
+            connection.executescript("BEGIN; UPDATE items SET revision = 1")
+            [held_path] = list_held_paths()
+            assert held_path.endswith(".pages")
+            if (child_pid := os.fork()) == 0:
+                connection.close()  # It must not wait for the parent's thread.
+                os._exit(0)
+            assert os.waitpid(child_pid, 0)[1] == 0
+            connection.commit()
+            assert get_revisions(connection) == {1: 3}
+            assert list_held_paths() == []
+
+    join_child(start_child(run_application))
+
+
+NO_DESCRIPTOR_HOLDER = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="overlayfs releases a lock that no thread holds"
+)
+
+
+@pytest.mark.parametrize(
+    ("journal_mode", "has_holder"),
+    [("delete", True), ("wal", True), pytest.param("delete", False, marks=NO_DESCRIPTOR_HOLDER)],
+)
 def test_commit_keeps_its_lock_while_another_thread_closes_the_descriptors(
-    overlay_server, tmp_path
+    overlay_server, tmp_path, journal_mode, has_holder
 ):
     def commit_in_a_thread():
+        if not has_holder:
+            refuse_descriptor_holder()
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
         with open_database(overlay_server) as connection:
+            connection.execute(f"PRAGMA journal_mode = {journal_mode}")
             create_rows(connection, 3)
             connection.executescript("BEGIN; UPDATE items SET revision = 1")
             signal.raise_signal(signal.SIGSTOP)
