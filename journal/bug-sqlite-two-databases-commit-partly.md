@@ -34,10 +34,14 @@ other instance's writes, and applies or deletes it. The versions make that repea
 do not exclude it, the VFS looks for the file in the main database's directory. A pagepool journal with records also suffices, because it refuses such a commit.
 
 **Cost.** Such a commit is never deferred. Over two instances it writes the pages twice, and takes four volume operations per record. Each transaction with a rollback journal, and each WAL
-write lock, looks up one more volume name. If a commit fails, a connection with `locking_mode=EXCLUSIVE` must be reopened. A database in WAL mode still commits alone if the error was not in a read or write of this VFS, such as `SQLITE_NOMEM`.
+write lock, looks up one more volume name. If a commit fails, a connection with `locking_mode=EXCLUSIVE` must be reopened.
+
+**Fix for an error outside this VFS,** such as `SQLITE_NOMEM` in a later database. SQLite cannot undo the phase one of a WAL, but its next snapshot reloads the cache if the index has another header. So a prepared
+commit is discarded if its read lock ends before phase two. It still commits alone if the connection writes again while an open cursor keeps that snapshot, or with `locking_mode=EXCLUSIVE`. SQLite then builds on those frames.
 
 **Not fixed.** An ordinary super-journal really exists. Nothing can report a failure after phase one, so each database must be stored in its own phase one, or the last must store all. But
 SQLite makes no call for an unchanged database, and shows no changes of one in WAL mode, so none knows that it is the last. The super-journal cannot be the decision either, because
-SQLite deletes it after a rollback too.
+SQLite deletes it after a rollback too. A store in phase two would report a failed write as a successful commit, and a refusal in the first
+database would fail each `BEGIN IMMEDIATE` that changes only one.
 
-**Tests.** `test_commit_over_two_databases_is_atomic_without_syncs` and `tests/e2e/test_sqlite_joint_commit.py`, which has an expected failure for that case.
+**Tests.** `test_commit_over_two_databases_is_atomic_without_syncs` and `tests/e2e/test_sqlite_joint_commit.py`, which has expected failures for that case and for the open cursor.

@@ -6,6 +6,9 @@
 
 **Cause.** The VFS took any file with that prefix for the current commit's super-journal, and so made no joint write.
 
-**Fix.** The process must also have such a file open. Without `/proc`, or if the main database has another VFS than `unix`, the doubt remains.
+**Fix.** The process must also have such a file open. Without `/proc`, the VFS compares each descriptor below the process's limit with that file.
 
-**Test.** `test_commit_is_atomic_beside_an_ordinary_main_database`.
+**Not fixed.** The doubt remains if that limit exceeds 1,048,576, and if the main database has another VFS than `unix` or the parameter `8_3_names`, because the super-journal's place or name is then unknown.
+A joint write beside a real super-journal would be worse: SQLite would report a failed commit as successful.
+
+**Tests.** `test_commit_is_atomic_beside_an_ordinary_main_database`, and `test_commit_is_atomic_beside_a_leftover_super_journal_without_proc`, which has an expected failure for `8_3_names`.

@@ -1,6 +1,7 @@
 #include "sqlite/database_file.h"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 #include <utility>
 
@@ -69,10 +70,30 @@ std::uint64_t DatabaseFile::get_size() {
   return OpenFile::get_size();
 }
 
+// A commit first writes the header with a new change counter, which a rollback keeps. Other format
+// versions mean a new database or PRAGMA journal_mode, which SQLite applies to all databases.
+bool DatabaseFile::is_commit_header(std::span<const std::byte> page) {
+  std::array<std::byte, kChangeCounterOffset + sizeof(std::uint32_t)> old_header{};
+  get_contents().read_bytes(0, old_header);
+  return page.size() >= old_header.size() &&
+         page[kWriteVersionOffset] == old_header[kWriteVersionOffset] &&
+         !std::ranges::equal(page.first(old_header.size()).subspan(kChangeCounterOffset),
+                             std::span(old_header).subspan(kChangeCounterOffset));
+}
+
+// SQLite can release the mutex of a shared cache while it takes that of another database.
+void DatabaseFile::refuse_mixed_commit() {
+  if (connection_count_ == 1 && has_changed_ordinary_file(commits_.get_connection(), *this))
+    throw SqliteError(SQLITE_IOERR_WRITE, kMixedTransactionMessage);
+}
+
 void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
   cancel_joint_commit();
   require_recovered_database();
-  if (wal_ == nullptr) return get_contents().write_bytes(offset_bytes, source);
+  if (wal_ == nullptr) {
+    if (offset_bytes == 0 && is_commit_header(source)) refuse_mixed_commit();
+    return get_contents().write_bytes(offset_bytes, source);
+  }
   commits_.require_durable_snapshot();  // With synchronous=OFF, no sync precedes a checkpoint.
   refresh_unless_locked();
   // Here SQLite can still be told of a full disk.
@@ -208,6 +229,7 @@ bool DatabaseFile::may_defer_commit() const {
 // Frames have no effect without the header of their commit frame.
 bool DatabaseFile::prepare_wal_commit(std::uint64_t frame_offset, bool may_defer) {
   if (has_wal_write_lock_) wal_index_->get_locks().require_sole_writer();
+  refuse_mixed_commit();
   if (!needs_joint_commit(/*may_have_super_journal=*/true)) return false;
   const bool is_too_large = wal_->count_changed_pages() > joint_commit_.get_max_page_count();
   if (!may_defer || is_too_large) commits_.require_durable_writes();
@@ -268,7 +290,7 @@ void DatabaseFile::complete_joint_commit() {
   });
 }
 
-// If the commit has failed outside this VFS, SQLite keeps it in a WAL, as it does with files.
+// If the commit has failed outside this VFS, SQLite's snapshot of a WAL still includes it.
 void DatabaseFile::cancel_joint_commit() {
   // Half of a frame at the offset of an earlier commit frame looks like the end of a commit.
   if (has_prepared_commit() && std::exchange(must_withhold_header_, false))
@@ -365,6 +387,7 @@ int DatabaseFile::control_file(int opcode, void* argument) {
           get_contents().has_lost_name() && !has_wal_under_its_name() ? 1 : 0;
       return SQLITE_OK;
     case SQLITE_FCNTL_PDB:
+      ++connection_count_;
       commits_.add_connection(static_cast<sqlite3**>(argument));
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
@@ -695,6 +718,12 @@ bool DatabaseFile::change_wal_locks(int first_index, int lock_count, int flags) 
   if (is_release && first_index == kWalWriteLockIndex && has_prepared_commit()) {
     has_postponed_unlock_ = true;
     return true;
+  }
+  // The snapshot ends without a phase two. The next one finds another header, and reloads its
+  // cache.
+  if (is_release && first_index >= kFirstWalReadLockIndex && has_prepared_commit() &&
+      has_postponed_unlock_) {
+    joint_commit_.abort_own_part();
   }
   log_exceptions([this] { cancel_joint_commit(); });
   wal_index_->unmask_header();  // A checkpoint ends by releasing locks.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <exception>
 #include <optional>
 
@@ -99,6 +100,8 @@ class DatabaseFile final : public OpenFile {
 
  private:
   [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
+  [[nodiscard]] bool is_commit_header(std::span<const std::byte> page);
+  void refuse_mixed_commit();
   void prepare_spill() override;
   void abandon_changes() noexcept override;
   void discard_transaction() noexcept;
@@ -158,6 +161,7 @@ class DatabaseFile final : public OpenFile {
   bool has_closed_wal_ = false;  // Since SQLite last validated its page cache.
   std::optional<WalIndex> wal_index_;
   DeferredCommits commits_;
+  std::atomic<std::uint64_t> connection_count_ = 0;  // That have ever shared this object.
   JointCommit joint_commit_;
   bool may_defer_joint_commit_ = false;
   bool must_withhold_header_ = false;

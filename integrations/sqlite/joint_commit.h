@@ -50,6 +50,9 @@ class JointCommit {
   // For a part that a rollback has prepared. Other databases then neither store nor abort it.
   void detach_part() noexcept { is_detached_ = true; }
 
+  // For a prepared part with a shared WAL index, whose transaction SQLite has ended.
+  void abort_own_part() noexcept { fail_part(State::kAborted); }
+
   // Stores the prepared parts of all databases, or of this one. `write_pages` writes to
   // `coordinator`. A failure leaves them undecided.
   void store_all_parts(ThreadHandle& coordinator, const PageWriter& write_pages);

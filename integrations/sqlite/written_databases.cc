@@ -1,6 +1,12 @@
 #include "sqlite/written_databases.h"
 
+#include <sys/resource.h>
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -8,6 +14,7 @@
 
 #include "sqlite/database_file.h"
 #include "sqlite/file_path.h"
+#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
@@ -23,6 +30,41 @@ bool has_unix_vfs(sqlite3* connection, const char* name) {
   sqlite3_vfs* vfs = nullptr;
   sqlite3_file_control(connection, name, SQLITE_FCNTL_VFS_POINTER, &vfs);
   return vfs != nullptr && std::string_view(vfs->zName).starts_with("unix");
+}
+
+// SQLite writes the journal's header at a transaction's first change, its magic possibly later, and
+// removes it at the end. BEGIN IMMEDIATE alone changes an empty file, so that does not count.
+bool has_journal_header(sqlite3* connection, const char* name) {
+  struct Header {
+    std::array<std::uint8_t, kSqliteJournalMagic.size()> magic;
+    std::uint32_t record_count;
+    std::uint32_t checksum_nonce;
+    std::uint32_t original_page_count;
+  };
+  sqlite3_file* journal = nullptr;  // In WAL mode, this is the WAL.
+  sqlite3_file_control(connection, name, SQLITE_FCNTL_JOURNAL_POINTER, &journal);
+  Header header{};
+  return journal != nullptr && journal->pMethods != nullptr &&
+         journal->pMethods->xRead(journal, &header, sizeof(header), 0) == SQLITE_OK &&
+         (header.magic == kSqliteJournalMagic || header.magic == Header{}.magic) &&
+         header.original_page_count != 0;
+}
+
+// Tests each possible descriptor. Returns true in doubt.
+bool may_be_open(const std::filesystem::path& path) {
+  constexpr rlim_t kMaxDescriptorCount = rlim_t{1} << 20;
+  struct stat expected {};
+  if (::stat(path.c_str(), &expected) != 0) return errno != ENOENT;
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur > kMaxDescriptorCount) return true;
+  for (int descriptor = 0; descriptor < static_cast<int>(limit.rlim_cur); ++descriptor) {
+    struct stat actual {};
+    if (::fstat(descriptor, &actual) == 0 && actual.st_dev == expected.st_dev &&
+        actual.st_ino == expected.st_ino) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Returns true if `is_match` accepts an entry of `directory`, or if that cannot be listed.
@@ -52,8 +94,13 @@ bool may_have_super_journal_file(sqlite3* connection, const std::filesystem::pat
     const std::filesystem::path target = std::filesystem::read_symlink(link_path, error);
     return error ? error != std::errc::no_such_file_or_directory : has_prefix(target);
   };
-  return may_have_entry(main_path.parent_path(), has_prefix) &&
-         may_have_entry("/proc/thread-self/fd", may_link_to_prefix);
+  if (!may_have_entry(main_path.parent_path(), has_prefix)) return false;
+  constexpr const char* kDescriptorDirectory = "/proc/thread-self/fd";
+  if (std::error_code error; std::filesystem::exists(kDescriptorDirectory, error))
+    return may_have_entry(kDescriptorDirectory, may_link_to_prefix);
+  return may_have_entry(main_path.parent_path(), [&](const std::filesystem::path& path) {
+    return has_prefix(path) && may_be_open(path);
+  });
 }
 
 }  // namespace
@@ -78,6 +125,17 @@ bool has_ordinary_database(sqlite3* connection) {
       return true;
   }
   return false;
+}
+
+bool has_changed_ordinary_file(sqlite3* connection, const DatabaseFile& database) {
+  if (!has_ordinary_database(connection)) return false;
+  const std::vector<AttachedFile> files = list_attached_files(connection, SQLITE_TXN_WRITE);
+  // The rollback of a hot journal precedes the write transaction.
+  if (std::ranges::count(files, &database, &AttachedFile::database) == 0) return false;
+  return std::ranges::any_of(files, [&](const AttachedFile& file) {
+    return file.database == nullptr && has_unix_vfs(connection, file.name) &&
+           has_journal_header(connection, file.name);
+  });
 }
 
 // SQLite opens a super-journal through the VFS of the main database, unless that has no path, and

@@ -1,12 +1,15 @@
 """Transactions over several databases for which SQLite writes no super-journal."""
 
 import contextlib
+import ctypes
 import os
 import random
+import resource
 import shutil
 import signal
 import sqlite3
 import struct
+import subprocess
 import time
 from pathlib import Path
 
@@ -17,7 +20,12 @@ from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import PAGE_SIZE_BYTES
 from harness.processes import pause_processes
 from harness.wait import wait_until
-from library.scenario import SERVER_OPTIONS, pause_wal_writer, wait_for_pending_request
+from library.scenario import (
+    SERVER_OPTIONS,
+    pause_wal_writer,
+    restore_server,
+    wait_for_pending_request,
+)
 from library.sqlite_client import (
     advance_commit_until,
     assert_integrity,
@@ -84,10 +92,11 @@ def begin_updates(connection, *arguments):
     connection.executescript(UPDATES)
 
 
-def start_stopped_commit(main_uri, *arguments):
+def start_stopped_commit(main_uri, *arguments, prepare_child=lambda: None):
     """Returns a child, stopped before its commit. `arguments` are for attach_databases()."""
 
     def commit_after_stop():
+        prepare_child()
         with open_uri(main_uri) as connection:
             begin_updates(connection, *arguments)
             signal.raise_signal(signal.SIGSTOP)
@@ -226,6 +235,50 @@ def test_failed_read_of_the_second_database_rolls_the_first_back(server):
         )
         fail_commit_in_second_database(connection, server)
         assert get_revisions(connection, "first.items") == {0: 100}
+
+
+SNAPSHOT_OUTLASTS_COMMIT = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="SQLite keeps the commit in an open snapshot"
+)
+
+
+@pytest.mark.parametrize(
+    "has_open_cursor", [False, pytest.param(True, marks=SNAPSHOT_OUTLASTS_COMMIT)]
+)
+def test_lack_of_memory_in_the_second_database_rolls_the_first_back(server, has_open_cursor):
+    """The commit needs memory to move the last pages to the freed ones. No VFS call fails."""
+
+    def fail_commit():
+        library = ctypes.CDLL("libsqlite3.so.0")
+        library.sqlite3_memory_used.restype = ctypes.c_int64
+        settings = f"PRAGMA second.auto_vacuum = full; PRAGMA second.cache_spill = off; {WAL}"
+        with open_uri(":memory:") as connection:
+            attach_databases(connection, server, settings)
+            create_rows(connection, 500, "second.filler")
+            create_tables(connection, 1000)
+            connection.executescript(
+                """PRAGMA secure_delete = off; BEGIN; UPDATE first.items SET revision = 1;
+                   DELETE FROM second.filler; PRAGMA shrink_memory"""
+            )
+            cursor = connection.execute("SELECT revision FROM first.items")
+            if not has_open_cursor:
+                cursor.close()
+            library.sqlite3_hard_heap_limit64(ctypes.c_int64(library.sqlite3_memory_used() + 30000))
+            with pytest.raises(MemoryError):
+                connection.commit()
+            library.sqlite3_hard_heap_limit64(ctypes.c_int64(0))
+            connection.execute("UPDATE first.items SET revision = revision + 7 WHERE rowid = 1")
+            cursor.close()
+
+    child = start_child(fail_commit)
+    child.join()
+    assert child.exitcode == 0
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        assert_integrity(reader)
+        assert get_revisions(reader, "second.items") == {0: 1000}
+        with mark_bug_assertion():
+            assert get_revisions(reader, "first.items") == {0: 999, 7: 1}
 
 
 @pytest.mark.parametrize("locking_mode", ["normal", "exclusive"])
@@ -382,18 +435,96 @@ def test_export_refuses_a_record_unless_it_is_in_a_backup(server, second_server,
         assert get_revisions(exported) == {0: 10}
 
 
+def move_volume_directory(server):
+    """Gives it another inode, as a move to another file system does."""
+    directory = server.data_directory / "volumes"
+    shutil.copytree(directory.rename(directory.with_name("old")), directory)
+
+
+def assert_recovery_waits_for_start(coordinator, participant, replacement=None):
+    """The commit is decided. `replacement` runs at the socket path of the stopped `coordinator`."""
+    with open_database(participant, "second") as connection:
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            get_revisions(connection)
+        if replacement:
+            replacement.stop()
+        coordinator.start()
+        assert get_revisions(connection) == {1: 10}
+
+
 def test_moved_data_directory_needs_the_instance_that_decides_a_commit(server, second_server):
     writer = start_stopped_commit(":memory:", server, WAL, second_server)
     interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
     server.stop()
     second_server.stop()
-    volume_directory = second_server.data_directory / "volumes"
-    shutil.copytree(volume_directory.rename(volume_directory.with_name("old")), volume_directory)
-    with open_database(second_server.start(), "second") as connection:
-        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
-            get_revisions(connection)
-        server.start()
-        assert get_revisions(connection) == {1: 10}
+    move_volume_directory(second_server)
+    second_server.start().resize_pool("192MiB")  # It raises the generation, as a restore does.
+    assert_recovery_waits_for_start(server, second_server)
+
+
+def test_restore_with_the_log_needs_the_instance_that_decides_a_commit(
+    server, start_server, tmp_path
+):
+    second = start_server(**SERVER_OPTIONS, stall_timeout="60s", wal_dir=tmp_path / "log")
+    writer = start_stopped_commit(":memory:", server, WAL, second)
+    interrupt_commit_over_two_instances(writer, server, second, is_decided=True)
+    second.run_cli("backup", tmp_path / "backup")
+    server.stop()
+    second.stop()
+    shutil.rmtree(second.data_directory)
+    paths = ("--data-dir", second.data_directory, "--wal-dir", tmp_path / "log")
+    run_cli("restore", tmp_path / "backup", *paths)
+    assert_recovery_waits_for_start(server, second.start())
+    second.stop()
+    shutil.rmtree(tmp_path / "log")
+
+
+def test_backups_of_both_instances_complete_a_decided_commit(server, second_server, tmp_path):
+    writer = start_stopped_commit(":memory:", server, WAL, second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
+    for name, instance in ("first", server), ("second", second_server):
+        instance.run_cli("backup", tmp_path / name)
+        restore_server(instance, tmp_path / name)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server, "", second_server)
+        assert get_common_revisions(reader) == {1: 10}
+
+
+def test_another_instance_at_the_socket_path_decides_no_commit(server, second_server, start_server):
+    writer = start_stopped_commit(":memory:", server, WAL, second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=True)
+    server.stop()
+    replacement = start_server(**SERVER_OPTIONS, socket_path=server.socket_path)
+    assert_recovery_waits_for_start(server, second_server, replacement)
+
+
+def test_moved_instance_still_decides_a_rollback(server, second_server):
+    writer = start_stopped_commit(":memory:", server, WAL, second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=False)
+    server.stop()
+    move_volume_directory(server)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server.start(), "", second_server)
+        assert get_common_revisions(reader) == {0: 10}
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a copy cannot be told from a moved directory"
+)
+def test_copied_data_directory_rolls_back_without_the_deciding_instance(
+    server, second_server, create_server
+):
+    writer = start_stopped_commit(":memory:", server, WAL, second_server)
+    interrupt_commit_over_two_instances(writer, server, second_server, is_decided=False)
+    server.stop()
+    second_server.stop()
+    copy = create_server(**SERVER_OPTIONS)
+    subprocess.run(["cp", "-a", second_server.data_directory, copy.data_directory], check=True)
+    with (
+        open_database(copy.start(), "second") as connection,
+        mark_bug_assertion(sqlite3.OperationalError),
+    ):
+        assert get_revisions(connection) == {0: 10}
 
 
 def test_record_is_void_after_a_commit_that_has_ignored_it(server, second_server):
@@ -495,6 +626,40 @@ def test_commit_is_atomic_beside_an_ordinary_main_database(
             assert get_common_revisions(reader) == {1: 10}
 
 
+def hide_proc_file_system():
+    clone_newns, recursive_and_private = 0x20000, 0x44000
+    libc = ctypes.CDLL(None)
+    assert libc.unshare(clone_newns) == 0
+    assert libc.mount(None, b"/", None, ctypes.c_ulong(recursive_and_private), None) == 0
+    assert libc.mount(b"none", b"/proc", b"tmpfs", ctypes.c_ulong(0), None) == 0
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 4096), hard_limit))
+
+
+UNKNOWN_SUPER_JOURNAL = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="the super-journal's name is unknown"
+)
+
+
+@pytest.mark.parametrize(
+    "parameter", ["", pytest.param("8_3_names=1", marks=UNKNOWN_SUPER_JOURNAL)]
+)
+def test_commit_is_atomic_beside_a_leftover_super_journal_without_proc(server, tmp_path, parameter):
+    (tmp_path / "main.db-mj0123459AB").touch()
+    writer = start_stopped_commit(
+        f"file:{tmp_path}/main.db?{parameter}",
+        server,
+        "PRAGMA first.journal_mode = wal; PRAGMA second.journal_mode = memory",
+        prepare_child=hide_proc_file_system,
+    )
+    kill_in_first_write(server, writer)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        assert_integrity(reader)
+        with mark_bug_assertion():
+            assert get_common_revisions(reader) == {1: 10}
+
+
 def test_refused_super_journal_of_an_ordinary_file_changes_no_wal(server, tmp_path):
     with open_uri(f"file:{tmp_path}/main.db") as connection:
         begin_updates(connection, server, SETTINGS["wal_and_persist"])
@@ -503,12 +668,64 @@ def test_refused_super_journal_of_an_ordinary_file_changes_no_wal(server, tmp_pa
         assert get_common_revisions(connection) == {0: 10}
 
 
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="SQLite writes no super-journal")
-def test_wal_commit_is_refused_if_it_also_changes_an_ordinary_file(server, tmp_path):
-    with open_database(server) as connection:
-        connection.executescript(f"{WAL}; ATTACH 'file:{tmp_path}/plain.db?vfs=unix' AS plain")
-        for table in "main.items", "plain.items":
-            create_rows(connection, 10, table)
-        connection.executescript("BEGIN; DELETE FROM main.items; DELETE FROM plain.items")
-        with mark_bug_assertion(pytest.fail.Exception), pytest.raises(sqlite3.OperationalError):
+@contextlib.contextmanager
+def open_beside_ordinary_file(server, tmp_path, is_pagepool_main):
+    """Yields a connection, and the schema names of its pagepool database and its ordinary file."""
+    uris = [f"file:{tmp_path}/plain.db?vfs=unix", make_uri(server)]
+    with open_uri(uris[is_pagepool_main]) as connection:
+        connection.execute("ATTACH ? AS other", [uris[not is_pagepool_main]])
+        yield connection, *(("main", "other") if is_pagepool_main else ("other", "main"))
+
+
+NO_ROLLBACK_JOURNAL = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="no journal shows the ordinary file's changes"
+)
+
+
+@pytest.mark.parametrize(
+    ("pagepool_mode", "ordinary_mode", "is_pagepool_main"),
+    [
+        ("wal", "delete", True),
+        ("wal", "persist", False),
+        ("memory", "truncate", False),
+        ("off", "delete", True),
+        ("delete", "memory", True),
+        pytest.param("wal", "wal", False, marks=NO_ROLLBACK_JOURNAL),
+    ],
+)
+def test_commit_is_refused_if_it_also_changes_an_ordinary_file(
+    server, tmp_path, pagepool_mode, ordinary_mode, is_pagepool_main
+):
+    with open_beside_ordinary_file(server, tmp_path, is_pagepool_main) as (connection, *names):
+        for name, mode in zip(names, [pagepool_mode, ordinary_mode], strict=True):
+            connection.execute(f"PRAGMA {name}.journal_mode = {mode}")
+            create_rows(connection, 10, f"{name}.items")
+        connection.executescript("BEGIN; DELETE FROM main.items; DELETE FROM other.items")
+        with (
+            mark_bug_assertion(pytest.fail.Exception),
+            pytest.raises(sqlite3.OperationalError, match="disk I/O error"),
+        ):
             connection.commit()
+        for name in names:
+            connection.execute(f"UPDATE {name}.items SET revision = 1 WHERE rowid = 1")
+            assert get_revisions(connection, f"{name}.items") == {0: 9, 1: 1}
+        assert_integrity(connection)
+
+
+@pytest.mark.parametrize("is_pagepool_main", [True, False])
+@pytest.mark.parametrize("mode", ["wal", "memory"])
+def test_write_lock_on_an_unchanged_ordinary_file_refuses_no_commit(
+    server, tmp_path, mode, is_pagepool_main
+):
+    with open_beside_ordinary_file(server, tmp_path, is_pagepool_main) as (connection, own, plain):
+        connection.executescript(f"PRAGMA {own}.journal_mode = {mode}; PRAGMA {own}.cache_size = 2")
+        create_rows(connection, 100, f"{own}.items")
+        update = f"BEGIN IMMEDIATE; UPDATE {own}.items SET revision = revision + 1"
+        connection.executescript(f"{update}; COMMIT")  # It initializes the empty file.
+        for ordinary_mode in "delete", "persist", "truncate", "memory":
+            connection.executescript(
+                f"""PRAGMA {plain}.journal_mode = {ordinary_mode}; PRAGMA {plain}.user_version = 1;
+                    {update}; COMMIT; {update}; PRAGMA {plain}.user_version = 2; ROLLBACK"""
+            )
+        connection.executescript(f"{WAL}; {update}; COMMIT")
+        assert get_revisions(connection, f"{own}.items") == {6: 100}
