@@ -175,7 +175,10 @@ def test_overwrite_between_the_read_and_write_of_the_first_block_is_detected(sta
             client.connection.read_response()
     wait_for_log(server, "was overwritten: it has guard_version")
     wait_until(lambda: server.get_status()["file_error"], "file_error")
+    wait_for_log(server, "saved the overwritten")
     server.kill()
+    [saved_path] = server.data_directory.glob("volumes/*.saved")
+    saved_path.unlink()  # It refuses a start too, with another message.
     check_start_is_refused(server)
 
 
