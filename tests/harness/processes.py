@@ -5,12 +5,15 @@ import ctypes
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import psutil
 
 from harness.binaries import BUILD_DIRECTORY
 from harness.wait import wait_until
+
+_min_segment_times = {}  # Unix times by creator pid.
 
 
 @contextlib.contextmanager
@@ -37,11 +40,23 @@ def pause_processes(pids):
         yield
 
 
+def start_segment_creator(command, **popen_options):
+    """Starts a process for which list_segments() omits the segments of earlier ones with its pid.
+
+    Such a segment remains while any test process has it attached, as an idle SQLite handle does.
+    """
+    min_time = int(time.time()) - 1  # The kernel's coarse clock can be in the previous second.
+    process = subprocess.Popen(command, **popen_options)
+    _min_segment_times[process.pid] = min_time
+    return process
+
+
 def list_segments(creator_pid):
     """Returns the rows of /proc/sysvipc/shm for the segments of `creator_pid`."""
     header, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
     segments = [dict(zip(header, map(int, row), strict=True)) for row in rows]
-    return [segment for segment in segments if segment["cpid"] == creator_pid]
+    min_time = _min_segment_times.get(creator_pid, 0)
+    return [row for row in segments if row["cpid"] == creator_pid and row["ctime"] >= min_time]
 
 
 def list_chunks(creator_pid):

@@ -13,6 +13,7 @@ import redis
 from harness.binaries import BUILD_DIRECTORY, FAILPOINT_BUILD_DIRECTORY, run_cli
 from harness.checksum import compute_crc32c
 from harness.failpoints import Failpoints
+from harness.processes import start_segment_creator
 from harness.wait import wait_until
 
 DEFAULT_OPTIONS = {
@@ -93,7 +94,7 @@ class Server:
         environment = os.environ | (self.failpoints.environment if self.failpoints else {})
         with self.log_path.open("ab") as log_file:
             defaults = {"stdout": log_file, "stderr": log_file, "env": environment}
-            self.process = subprocess.Popen(
+            self.process = start_segment_creator(
                 self.build_command(), stdin=subprocess.DEVNULL, **defaults | popen_options
             )
 
