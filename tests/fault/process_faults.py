@@ -5,11 +5,15 @@ import json
 import random
 import signal
 
+import psutil
+
 from harness.cgroups import create_cgroup
 from harness.server import is_process_alive, send_signal
 from harness.wait import wait_until
 
 POOL_ROLES = ("worker", "wal_writer", "checkpointer", "coordinator")
+SPARE_COUNT = 2
+SPARE_THREAD_COUNT = 14  # The main thread, the parent of the lock releaser, and 12 reserved ones.
 
 
 class ProcessKiller:
@@ -48,6 +52,25 @@ def stop_by_freezer(pid):
             yield
         finally:
             path.write_text(thawed)
+
+
+def wait_for_spares(server):
+    """Returns their pids. A server answers before its spares have their names and threads."""
+
+    def find_spare_pids():
+        pids = [
+            child.pid
+            for child in psutil.Process(server.process.pid).children()
+            if child.name() == "pp:spare" and child.num_threads() >= SPARE_THREAD_COUNT
+        ]
+        return pids if len(pids) == SPARE_COUNT else None
+
+    return wait_until(find_spare_pids, "the spare processes")
+
+
+def wait_for_stop(pid):
+    """A SIGCONT before this returns can precede the SIGSTOP of a failpoint that has fired."""
+    wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED, f"the stop of {pid}")
 
 
 def wait_for_exit(*pids):

@@ -14,7 +14,7 @@ from fault.process_faults import stop_by_freezer, wait_for_exit
 from harness.failpoints import Action
 from harness.load import VerifiedLoad
 from harness.pages import read_write_ids, write_pages
-from harness.processes import start_process
+from harness.processes import pause_supervisor, start_process
 from harness.resizer import Resizer
 from harness.server_log import wait_for_log
 
@@ -92,9 +92,12 @@ def test_service_that_outlives_an_external_kill_is_replaced(file_system, start_s
     file_path = file_system.mount_directory / "blocker"
     rule = server.failpoints.arm("wal_writer.after_record", Action.READ_FILE, file_path=file_path)
     client = server.connect(socket_timeout=10)
-    client.connection.send_command("SET", "main:0", bytes(8192))
-    delay.wait_until_fired()
-    os.kill(rule.wait_until_fired(), signal.SIGKILL)
+    client.ping()
+    # The watchdog's first sample must follow the kill: its second is due at stall_timeout / 8.
+    with pause_supervisor(server):
+        client.connection.send_command("SET", "main:0", bytes(8192))
+        delay.wait_until_fired()
+        os.kill(rule.wait_until_fired(), signal.SIGKILL)
     assert client.connection.read_response() == b"OK"
     delay.remove()
     wait_for_log(server, "wal_writer .* reason_code=signal_9")
@@ -108,10 +111,11 @@ def test_worker_that_is_stopped_while_it_awaits_a_read_is_replaced(file_system, 
     server.start()
     [pid] = server.get_pids("worker")
     client = server.connect()
-    delay = file_system.add_rule("read", "*/wal", "delay", 400)
+    delay = file_system.add_rule("read", "*/wal", "delay", 120_000, count=None)
     client.connection.send_command("GET", "main:0")
     delay.wait_until_fired()
     with stop_by_debugger(pid):
+        delay.remove()
         wait_for_log(server, f"killed worker {pid}")
     assert len(client.connection.read_response()) == 8192
 

@@ -7,6 +7,7 @@ import pytest
 import redis
 
 from fault.process_faults import signal_role
+from harness.log_file import wait_for_idle_marker
 from harness.pages import read_write_ids, write_pages
 from harness.wait import wait_until
 
@@ -23,6 +24,7 @@ def test_writes_resume_and_survive_a_crash(
     server = create_fuse_server().start()
     client = server.connect()
     write_pages(client, range(3))
+    wait_for_idle_marker(server, client.execute_command("PAGE.GET", "main:2")[1] + 2)
     rule = file_system.add_rule("write", "*/wal", "fail", error_number, count=None)
     with pytest.raises(redis.ResponseError, match=r"UNKNOWN.*the log cannot be written"):
         write_pages(client, [0, 1], write_id=2)

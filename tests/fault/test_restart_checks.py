@@ -16,7 +16,7 @@ from e2e.test_local_access import (  # noqa: F401
     start_group_server,
 )
 from e2e.test_restart import assert_restart_is_refused, config_path  # noqa: F401
-from fault.process_faults import stop_by_freezer, wait_for_exit
+from fault.process_faults import stop_by_freezer, wait_for_exit, wait_for_spares, wait_for_stop
 from fault.raw_connection import RawConnection
 from harness.binaries import BUILD_DIRECTORY, run_cli
 from harness.cgroups import create_cgroup
@@ -54,8 +54,7 @@ def test_stuck_io_refuses_the_restart(file_system, start_server, operation, patt
 
 def test_frozen_spare_refuses_the_restart(server):
     write_pages(server.connect(), [0])
-    children = psutil.Process(server.process.pid).children()
-    with stop_by_freezer(next(child.pid for child in children if child.name() == "pp:spare")):
+    with stop_by_freezer(wait_for_spares(server)[0]):
         assert_restart_is_blocked(server)
     restart_in_place(server)
 
@@ -135,6 +134,7 @@ def test_time_without_attempts_does_not_fail_a_transaction(start_server):
         rule = server.failpoints.arm("worker.before_write_submit", Action.STOP)
         transaction.send_commands(("EXEC",))
         worker = psutil.Process(rule.wait_until_fired())
+        wait_for_stop(worker.pid)
         assert writer.execute_command("SET", "main:0", make_page(0, 1)) == "OK"
         rule = server.failpoints.arm("worker.before_write_submit", Action.STOP)
         worker.resume()

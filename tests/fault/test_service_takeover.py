@@ -11,6 +11,7 @@ import pytest
 from fault.process_faults import stop_by_freezer, wait_for_exit
 from harness.failpoints import Action
 from harness.load import VerifiedLoad
+from harness.log_file import log_page
 from harness.pages import read_write_ids, write_pages
 from harness.wait import wait_until
 
@@ -87,10 +88,11 @@ def test_resizes_continue(file_system, start_server, name):
 
 def test_late_log_write_hits_only_skipped_blocks(file_system, create_fuse_server):
     server = create_fuse_server(wal_size=f"{WAL_SIZE_MIB}MiB", checkpoint_start_percent=80).start()
-    write_pages(server.connect(), [0])
+    log_page(server, 0, 1)
     [pid] = server.get_pids("wal_writer")
     delay = file_system.add_rule("write", "*/wal", "delay", 120_000, count=1)
-    server.connect().connection.send_command("SET", "main:1000", bytes(8192))
+    client = server.connect()  # The server drops the write of a closed connection.
+    client.connection.send_command("SET", "main:1000", bytes(8192))
     delay.wait_until_fired()
     os.kill(pid, signal.SIGKILL)
     write_three_laps(server)

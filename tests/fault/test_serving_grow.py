@@ -47,8 +47,9 @@ def stop_serving_grow(server, *arguments):
 
 def cancel_grow(server, coordinator):
     connection = server.connect().connection
+    submission = server.failpoints.arm("worker.after_control_submit", Action.SLEEP)
     connection.send_command("POOL.CANCEL")
-    server.get_status()
+    submission.wait_until_fired()
     coordinator.resume()
     assert b"rolled_back" in connection.read_response()
 

@@ -10,7 +10,7 @@ import psutil
 import pytest
 import redis
 
-from fault.process_faults import POOL_ROLES, signal_role, wait_for_exit
+from fault.process_faults import POOL_ROLES, signal_role, wait_for_exit, wait_for_spares
 from harness.failpoints import Action
 from harness.load import VerifiedLoad
 from harness.pages import ZERO_PAGE
@@ -114,6 +114,7 @@ def test_scans_and_clients_that_never_read_delay_nobody(start_server, modes):
 @pytest.mark.parametrize("order", [1, -1], ids=["supervisor_first", "supervisor_last"])
 def test_pausing_the_instance_for_ten_seconds_kills_nobody(start_server, sampled_modes, order):
     server = start_server(**sampled_modes)
+    wait_for_spares(server)
     processes = server.list_process_tree()
     with VerifiedLoad(server) as load, Resizer(load, interval_s=0) as resizer:
         resizer.wait_for_steps(2)

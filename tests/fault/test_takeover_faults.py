@@ -18,6 +18,7 @@ from fault.target_volume import TargetVolume
 from harness import pages
 from harness.failpoints import Action, discover_failpoint_names
 from harness.load import VerifiedLoad
+from harness.log_file import wait_for_idle_marker
 from harness.pages import MIB, PAGE_SIZE_BYTES, ZERO_PAGE
 from harness.processes import get_pool_memory_bytes, list_chunks, list_segments
 from harness.restarts import restart_in_place
@@ -39,7 +40,9 @@ def stall_timeout():
 def server(start_server, stall_timeout):
     # That coordinator must not hold requests at a barrier.
     server = start_server(failpoints=True, stall_timeout=stall_timeout, barrier_mode="concurrent")
+    lsn = server.get_status()["durable_lsn"]
     server.execute_command("VOLUME.CREATE", "filler", "128MiB")
+    wait_for_idle_marker(server, lsn + 1)
     return server
 
 
@@ -190,7 +193,8 @@ def test_takeover_serves_no_wrong_page_after_damage_to_a_file(server, file_name)
 def test_deferred_write_that_was_never_logged_is_not_taken_over(server, is_cached):
     with Handle(server.socket_path) as writer:
         if is_cached:
-            writer.write_pages([1], 1)
+            [lsn] = writer.write_pages([1], 1).get_versions()
+            wait_for_idle_marker(server, lsn + 2)
         writer.call_function("set_commit_mode", 1)
         rule = server.failpoints.arm("wal_writer.after_record", Action.STOP, count=10**6)
         writer.write_pages([1], 2)

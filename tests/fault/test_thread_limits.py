@@ -17,6 +17,7 @@ import psutil
 import pytest
 import redis
 
+from fault.process_faults import wait_for_spares
 from harness.cgroups import create_cgroup
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
@@ -102,14 +103,9 @@ def test_killed_processes_are_replaced_once_fork_succeeds(server, client, role):
     assert_write_id(server, 2)
 
 
-def list_spare_pids(server):
-    children = psutil.Process(server.process.pid).children()
-    return [process.pid for process in children if process.name() == "pp:spare"]
-
-
 @pytest.mark.parametrize("roles", [("wal_writer", "worker"), ("checkpointer", "coordinator")])
 def test_spares_replace_two_roles_without_a_fork(server, roles):
-    spare_pids = list_spare_pids(server)
+    spare_pids = wait_for_spares(server)
     client = server.connect(socket_timeout=2)
     forbid_threads(server)
     for pid in [pid for role in roles for pid in server.get_pids(role)]:
@@ -131,9 +127,10 @@ def replace_without_threads(start_server, role, io_backend="aio"):
             [pid] = server.get_pids(role)
             server.resize_pool("192MiB")  # It waits for the threads of the start.
             server.execute_command("POOL.CHECKPOINT")
+            spare_pids = wait_for_spares(server)
             limit_path = cgroup.directory / "pids.max"
             limit_path.write_text("0")
-            for victim_pid in [*list_spare_pids(server), pid]:
+            for victim_pid in [*spare_pids, pid]:
                 victim = psutil.Process(victim_pid)
                 processes = [victim, *victim.children()]
                 victim.kill()
@@ -212,7 +209,7 @@ def test_fleet_command_needs_no_thread(server):
 
 @pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="only two spares are forked")
 def test_wal_writer_is_replaced_without_a_spare_or_a_fork(server):
-    pids = list_spare_pids(server) + server.get_pids("wal_writer")
+    pids = wait_for_spares(server) + server.get_pids("wal_writer")
     client = server.connect(socket_timeout=2)
     forbid_threads(server)
     for pid in pids:

@@ -40,12 +40,17 @@ def encode_empty_batch(instance_id, epoch, lsn, next_lsn):
     return 2 * header.ljust(BLOCK_SIZE_BYTES // 2, b"\0")
 
 
+def wait_for_idle_marker(server, end_lsn):
+    """Waits for the empty batch at `end_lsn`, which could otherwise trigger the next fault."""
+    wait_until(lambda: server.get_status()["durable_lsn"] > end_lsn, "the idle log's empty batch")
+
+
 def log_page(server, page_number, write_id):
     """Writes one page, waits for the empty batch that follows it, and returns the image's LSN."""
     lsn = server.execute_command(
         "PAGE.SET", make_key(page_number), make_page(page_number, write_id)
     )
-    wait_until(lambda: server.get_status()["durable_lsn"] > lsn + 2, "the idle log's empty batch")
+    wait_for_idle_marker(server, lsn + 2)
     return lsn
 
 
