@@ -20,8 +20,9 @@ class DeferredPublisher : DeferredPages {
   void answer_writes(std::vector<SlotIndex>& slot_indexes);
 
   // Call it for each version that has entered the page table, before its frame becomes evictable.
+  // A former primary can get a version from its group that is below those it has discarded.
   void remove_page(Lsn lsn) {
-    if (lsn < state_.end_lsn.load()) state_.first_lsn.store(lsn + 1);
+    if (lsn < state_.end_lsn.load()) state_.first_lsn.store_maximum(lsn + 1);
   }
 
   // Call it before the frames of abandoned writes are freed, while the OrderingList is empty.
