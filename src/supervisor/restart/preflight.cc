@@ -22,6 +22,8 @@
 namespace pagepool {
 namespace {
 
+constexpr std::string_view kReleaseWithoutWitness = "0.4.0";
+
 Status require_unchanged(std::string_view option, bool is_unchanged) {
   if (is_unchanged) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -60,6 +62,20 @@ Status check_volumes(const DataPaths& paths, const InstanceRecord& record,
       format_size(added_bytes), format_size(space.free_bytes));
 }
 
+// Release 0.4.0 ignores the host witness, so it may serve files that the start would refuse. A
+// later release replaces the witness before its hand-over.
+Status check_host_witness_epoch(const DataPaths& paths, const InstanceRecord& record,
+                                const Handover& handover) {
+  if (handover.release != kReleaseWithoutWitness) return {};
+  const StoredHostWitness witness = read_host_witness(make_host_witness_key(paths, record));
+  if (witness.record.epoch < record.start_epoch) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "this host has served another copy of '{}' with epoch={}; to keep the files of "
+                    "the running server, which have epoch={}, remove '{}'",
+                    paths.data_directory, witness.record.epoch, record.start_epoch,
+                    fmt::join(witness.paths, "' and '"));
+}
+
 Result<Manifest> check_storage(const InstanceOptions& options, const Handover& handover) {
   DataPaths paths = options.paths;
   PAGEPOOL_ASSIGN(Manifest manifest, read_manifest(paths));
@@ -79,6 +95,7 @@ Result<Manifest> check_storage(const InstanceOptions& options, const Handover& h
                        resolve_log_directory(options.paths).value_or("") == paths.log_directory));
   PAGEPOOL_TRY(require_unchanged("--witness-file", paths.witness_path == handover.witness_path));
   PAGEPOOL_TRY(check_no_file_is_saved(paths));
+  PAGEPOOL_TRY(check_host_witness_epoch(paths, record, handover));
   PAGEPOOL_TRY(check_witness_is_unshared(paths));
   PAGEPOOL_TRY(
       check_witness_is_writable(paths.witness_path, {record.instance_id, record.start_epoch}));
