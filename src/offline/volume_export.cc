@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "base/failpoint.h"
 #include "base/log.h"
 #include "offline/backup_completeness.h"
 #include "offline/offline_reader.h"
@@ -210,24 +211,34 @@ Status write_chunk(const ExportOptions& options, const OutputFile& file, const P
 // Appends each path that it creates to `created_paths`.
 Status write_files(const ExportOptions& options, OfflineReader& reader,
                    std::span<const OutputFile> files, std::vector<std::string>& created_paths) {
+  std::vector<File> outputs;
+  outputs.reserve(files.size());
   for (const OutputFile& file : files) {
+    PAGEPOOL_FAILPOINT("export.before_file_write");
     // A kill leaves nothing of a file without a name, but not every file system has such files.
     Result<File> opened = File::open_path(get_parent_directory(file.path), O_WRONLY | O_TMPFILE);
     const bool is_staged = !opened;
     if (is_staged)
       opened = File::open_path(get_staging_path(file.path), O_WRONLY | O_CREAT | O_EXCL);
-    PAGEPOOL_ASSIGN(const File output, std::move(opened));
+    if (!opened) return Failure(opened.error());
+    const File& output = outputs.emplace_back(std::move(*opened));
     if (is_staged) created_paths.push_back(output.get_path());
     PAGEPOOL_TRY(output.set_size(file.size_bytes));
     PAGEPOOL_TRY(reader.read_volume(file.volume, [&](const PageChunk& chunk) {
       return write_chunk(options, file, chunk, reader.get_page_size(), output);
     }));
     PAGEPOOL_TRY(output.sync_data());
-    PAGEPOOL_TRY(is_staged ? rename_to_unused_path(output.get_path(), file.path)
-                           : link_to_unused_path(output, file.path));
-    if (is_staged) created_paths.pop_back();
-    created_paths.push_back(file.path);
-    PAGEPOOL_TRY(sync_directory(get_parent_directory(file.path)));
+  }
+  // No file gets its name before all are complete.
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    const std::string& path = files[index].path;
+    const std::string staging_path = get_staging_path(path);
+    PAGEPOOL_TRY(outputs[index].get_path() == staging_path
+                     ? rename_to_unused_path(staging_path, path)
+                     : link_to_unused_path(outputs[index], path));
+    std::erase(created_paths, staging_path);
+    created_paths.push_back(path);
+    PAGEPOOL_TRY(sync_directory(get_parent_directory(path)));
   }
   return {};
 }

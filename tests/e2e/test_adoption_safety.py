@@ -156,3 +156,16 @@ def test_failed_export_leaves_only_the_files_of_others(start_server, file_system
     assert export.returncode == (-9 if event == "kill" else 1)
     expected = [] if event in ("signal", "kill") else [b"other"]
     assert [entry.read_bytes() for entry in tmp_path.iterdir()] == expected
+
+
+def test_killed_export_of_a_database_leaves_no_wal(start_server, tmp_path):
+    server = start_server(failpoints=True, **OPTIONS)
+    with open_database(server) as database:
+        database.executescript("PRAGMA journal_mode = WAL; CREATE TABLE orders(id)")
+        server.run_cli("backup", tmp_path / "backup")
+    server.failpoints.arm("export.before_file_write", Action.KILL, skip_count=1)
+    command = [server.binary, "volume", "export", "sqlite.test", tmp_path / "output"]
+    environment = os.environ | server.failpoints.environment
+    killed = subprocess.run([*command, "--data-dir", tmp_path / "backup"], env=environment)
+    assert killed.returncode == -signal.SIGKILL
+    assert list(tmp_path.glob("output*")) == []
