@@ -115,6 +115,7 @@ def test_upgrade_from_a_release_that_passes_on_no_password_revokes_a_changed_one
     clients = {name: server.connect(password=name) for name in names}
     for name, password in zip(names, new_passwords, strict=True):
         (tmp_path / name).write_text(password)
+    server.remove_host_witness()  # Release 0.4.0 has none.
     (tmp_path / "converter").write_text(RECORD_CONVERTER_TEXT)
     (tmp_path / "converter").chmod(0o700)
     install_binary(server, tmp_path / "converter")
