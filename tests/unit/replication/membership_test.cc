@@ -44,7 +44,8 @@ void inject_random_faults(SimulatedGroup& group, bool restarts_store = false) {
           group.start_instance(restored_member.index);
         }};
     faults[group.random() % faults.size()]();
-    group.run_for(milliseconds(group.random() % (group.random() % 2 == 0 ? 100 : 2000)));
+    const std::uint64_t duration_draw = group.random();
+    group.run_for(milliseconds(duration_draw % (group.random() % 2 == 0 ? 100 : 2000)));
   }
   group.is_cut = {};
   group.has_long_delays = false;

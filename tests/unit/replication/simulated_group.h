@@ -264,7 +264,8 @@ class SimulatedGroup {
 
  private:
   Duration draw_arrival_time() {
-    return now + milliseconds(random() % (has_long_delays && random() % 8 == 0 ? 3000 : 10));
+    const std::uint64_t delay_draw = random();
+    return now + milliseconds(delay_draw % (has_long_delays && random() % 8 == 0 ? 3000 : 10));
   }
 
   [[nodiscard]] bool is_streaming(int primary, int standby) const {
