@@ -27,4 +27,4 @@ A log that is rolled back after a crash, or replaced just before one, is refused
 
 ## Test
 
-`tests/e2e/test_older_files.py` and `tests/e2e/test_host_witness.py`.
+`tests/e2e/test_older_files.py`, `tests/e2e/test_host_witness.py` and, for a power loss, `tests/fault/test_host_witness_syncs.py`.

@@ -14,7 +14,9 @@ The snapshot is consistent, and nothing outside it knew better.
 ## Fix
 
 Every single instance now has a host witness, keyed by user, instance and path. The `wal_writer` stores each batch's end in a mapped
-file in `/dev/shm` before it publishes the batch, which costs one store. The `file_monitor` copies it to `/var/tmp` for reboots.
+file in `/dev/shm` before it publishes the batch, which costs one store. A thread of the `wal_writer` writes it to `/var/tmp` and syncs that, and the batch
+is published only then. At first the copy was not synced, so a power loss hid a rollback of up to half a minute. A batch that the witness has is never abandoned.
+A member waits only while it is the only one in sync, because otherwise the members compare their logs.
 A deliberate rollback now needs those files removed. Copies at one path in mount namespaces that share both directories also share
 the record, so a restart first stores its own again.
 
@@ -22,15 +24,20 @@ the record, so a restart first stores its own again.
 |---|---|
 | The old control segment | It ends with its last attached process, and the rollback replaces the file that names it |
 | Mapping the file in `/var/tmp` | A store can wait for that disk |
+| Syncing it beside `wal_commit` | A batch can still be abandoned then, and the start after a power loss would be refused |
+| Waiting for that sync without a limit | A stuck system disk would delay writes beyond 2 s |
 | A default `--witness-file` | It keeps the 500 ms, and refuses each new instance at a reused path |
 | A key without the path | It refuses every copy |
 | A witness for members | One with an old disk must start, so that it can copy |
 
 Still open: a rollback that includes the host's `/var/tmp` and `/dev/shm`, or a start on another host, without a surviving
-`--witness-file`. No fix is possible: that start has exactly the input of the correct start that followed the snapshot. After a power
-loss the copy can lack what the kernel had not written back. `wal_commit` then still refuses older files, unless it is rolled back with them.
-Closing that too is possible, but was not built: it needs a synced write to `/var/tmp` for each batch, so that every write would wait for the system disk.
+`--witness-file`. No fix is possible: that start has exactly the input of the correct start that followed the snapshot. Nor does a write wait
+for a sync that fails or takes over 50 ms, or with `--wal-verification off`. A rollback to such writes goes undetected if the power fails before their sync.
+
+## Cost
+
+Each write waits for a third sync. A stuck sync delays a stop by 10 s, and `pagepool restart` is refused meanwhile.
 
 ## Test
 
-`tests/e2e/test_host_witness.py`. `test_rollback_of_the_host_too_gives_no_stale_page` is an expected failure.
+`tests/e2e/test_host_witness.py` and `tests/fault/test_host_witness_syncs.py`. `test_rollback_of_the_host_too_gives_no_stale_page` is an expected failure.

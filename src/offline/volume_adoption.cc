@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <tuple>
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
@@ -166,9 +167,10 @@ Status finish_move(const StoppedInstance& instance, const std::string& input_pat
                    const std::string& pages_path) {
   // Without the input, a start must not accept the files from before.
   const InstanceRecord& record = instance.manifest.instance;
-  HostWitness::create(make_host_witness_key(instance.paths, record),
-                      {record.start_epoch, instance.manifest.tail_lsn})
-      .remove_mapped_file();
+  const HostWitness witness = HostWitness::create(make_host_witness_key(instance.paths, record),
+                                                  {record.start_epoch, instance.manifest.tail_lsn});
+  std::ignore = witness.sync_copy(/*includes_name=*/true);
+  witness.remove_mapped_file();
   PAGEPOOL_FAILPOINT("adoption.after_commit");
   if (Status removed = remove_file(input_path); !removed) {
     return make_error(

@@ -170,14 +170,29 @@ Status HostWitness::map_file(const File& file) {
   return {};
 }
 
-Status HostWitness::update_copy() const {
+Status HostWitness::write_copy() const {
+  const HostWitnessRecord record{mapping_->epoch, get_acknowledged_lsn()};
+  return copy_.write_at(0, std::as_bytes(std::span(&record, 1)));
+}
+
+Status HostWitness::update_copy(std::uint64_t min_lsn) const {
   if (!mapping_) return {};
-  const HostWitnessRecord record{mapping_->epoch, mapping_->acknowledged_lsn.load()};
-  if (HostWitnessRecord stored; copy_.read_at(0, std::as_writable_bytes(std::span(&stored, 1))) &&
-                                stored.acknowledged_lsn == record.acknowledged_lsn) {
+  if (HostWitnessRecord stored;
+      copy_.read_at(0, std::as_writable_bytes(std::span(&stored, 1))) &&
+      (stored.acknowledged_lsn == get_acknowledged_lsn() || stored.acknowledged_lsn >= min_lsn)) {
     return {};
   }
-  return copy_.write_at(0, std::as_bytes(std::span(&record, 1)));
+  return write_copy();
+}
+
+// It always writes, because a failed sync leaves the cached page clean.
+Status HostWitness::sync_copy(bool includes_name) const {
+  if (!has_copy()) return {};
+  PAGEPOOL_TRY(write_copy());
+  PAGEPOOL_TRY(copy_.sync_data());
+  if (!includes_name) return {};
+  const Result<File> directory = File::open_path(kCopiedWitnessDirectory, O_RDONLY | O_DIRECTORY);
+  return directory ? directory->sync_data() : Status();  // It may lack read permission.
 }
 
 void HostWitness::remove_mapped_file() const {

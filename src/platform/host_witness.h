@@ -49,11 +49,19 @@ class HostWitness {
     if (mapping_) mapping_->acknowledged_lsn.store_release(lsn);
   }
 
-  // Writes the copy, without a sync, if it differs. A child needs get_copy_descriptor() for that.
-  Status update_copy() const;
+  [[nodiscard]] std::uint64_t get_acknowledged_lsn() const {
+    return mapping_ ? mapping_->acknowledged_lsn.load() : 0;
+  }
+
+  // Writes the copy, without a sync, if it differs and is below `min_lsn`. A child needs
+  // get_copy_descriptor() for that.
+  Status update_copy(std::uint64_t min_lsn = UINT64_MAX) const;
+  // Writes and syncs the copy, and with `includes_name` its directory.
+  Status sync_copy(bool includes_name) const;
   // For a clean stop. Removes the file in /dev/shm once the copy is current.
   void remove_mapped_file() const;
 
+  [[nodiscard]] bool has_copy() const { return mapping_ && get_copy_descriptor() >= 0; }
   // Returns -1 without a copy.
   [[nodiscard]] int get_copy_descriptor() const { return copy_.get_descriptor(); }
 
@@ -64,6 +72,7 @@ class HostWitness {
   };
 
   Status map_file(const File& file);
+  Status write_copy() const;
 
   std::shared_ptr<MappedRecord> mapping_;
   std::vector<std::string> mapped_paths_;

@@ -144,6 +144,8 @@ ProcessDefinition define_service(const RunningInstance& instance, const ServiceD
                                instance.list_common_descriptors()};
   std::ranges::copy(instance.storage.list_writer_descriptors(),
                     std::back_inserter(definition.descriptors));
+  if (service.id == ServiceId::kWalWriter && instance.host_witness.has_copy())
+    definition.descriptors.push_back(instance.host_witness.get_copy_descriptor());
   if (service.id == ServiceId::kReplicator)
     definition.descriptors.push_back(instance.peer_sockets.remote_end.get());
   definition.has_lock_releaser = true;

@@ -61,6 +61,13 @@ bool GroupGate::accepts_volume_operation() const {
          stream_.has_lock_epoch(read_control_request<VolumeRequest>(mailbox).lock_epoch);
 }
 
+bool GroupGate::is_only_copy() const {
+  if (!is_group_member_) return true;
+  if (!orders_batches()) return false;
+  const MembershipRecord record = shared_.header->group.record.load();
+  return std::ranges::count_if(record.configuration.get_members(), &GroupMember::is_in_sync) == 1;
+}
+
 // A roll-forward can then tell the LSNs that a forced promotion has skipped from those of a copy.
 Lsn GroupGate::get_header_durable_lsn(Lsn lsn) const {
   const Lsn origin_lsn =

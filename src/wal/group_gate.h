@@ -36,6 +36,8 @@ class GroupGate {
   [[nodiscard]] bool accepts_writes() const { return source_ == LogSource::kClients; }
   [[nodiscard]] bool accepts_volume_operation() const;
   [[nodiscard]] Lsn get_skip_lsn() const { return is_group_member_ ? stream_.skip_lsn.load() : 0; }
+  // Whether no other in-sync member has the batches that this one orders.
+  [[nodiscard]] bool is_only_copy() const;
   // Returns BatchHeader::durable_lsn for a batch at `lsn`.
   [[nodiscard]] Lsn get_header_durable_lsn(Lsn lsn) const;
 

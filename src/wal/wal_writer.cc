@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "platform/file_attributes.h"
+#include "platform/host_witness_syncer.h"
 #include "wal/batch_builder.h"
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
@@ -24,6 +25,7 @@ constexpr Duration kIdleMarkerDelay = std::chrono::milliseconds(20);
 constexpr Duration kFullLogTimeout = std::chrono::seconds(1);
 // A write in the OrderingList that nobody flushes waits this long for the wal_writer.
 constexpr Duration kListPollInterval = std::chrono::milliseconds(1);
+constexpr Duration kWitnessPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kRateInterval = std::chrono::seconds(1);
 
 class WalWriter final : public Service {
@@ -36,6 +38,7 @@ class WalWriter final : public Service {
         log_block_count_(shared_.get_config().log_block_count),
         waker_(waker),
         host_witness_(host_witness),
+        verifies_log_(verifies_log),
         builder_(shared_),
         publisher_(shared_, waker),
         encoder_(participant, header_tag),
@@ -47,6 +50,7 @@ class WalWriter final : public Service {
     const WaitTicket ticket(shared_.get_waiter(ServiceId::kWalWriter));
     if (!has_queue_controller_)
       has_queue_controller_ = start_disk_queue_controller(shared_, waker_).has_value();
+    if (!witness_syncer_ && host_witness_.has_copy()) start_witness_syncer();
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
     if (shared_.get_config().is_group_member) follow_replicator(now);
     appender_.process_completions(now);
@@ -68,7 +72,8 @@ class WalWriter final : public Service {
     // The next deferred write is likely to follow at once, and its client may hold a latch.
     if (std::exchange(has_answered_early_, false) && ticket.spin_for_wake())
       return Duration::zero();
-    return std::min(timeout, admission_queue.get_expiry_time() - now);
+    return std::min({timeout, admission_queue.get_expiry_time() - now,
+                     awaits_witness_ ? kWitnessPollInterval : timeout});
   }
 
   void append_io_descriptors(std::vector<int>& descriptors) const override {
@@ -76,6 +81,12 @@ class WalWriter final : public Service {
   }
 
  private:
+  void start_witness_syncer() {
+    witness_syncer_ = HostWitnessSyncer::start(host_witness_, [&waker = waker_] {
+                        waker.wake_service(ServiceId::kWalWriter);
+                      }).value_or(nullptr);
+  }
+
   // A write to such a log would be lost in a crash. It waits until the file_monitor rejects it.
   [[nodiscard]] bool has_unreported_log_removal() const {
     return counts_log_links_ && !log_.files.stops_writes() &&
@@ -91,6 +102,7 @@ class WalWriter final : public Service {
 
   void resume_recorded_batches(TimePoint now) {
     publish_durable_batches();
+    publish_witnessed_batches();  // The predecessor may have published a part of the first.
     publisher_.wake_all_writers();
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
     head_lsn_ = log_.published_lsn.load();
@@ -136,6 +148,7 @@ class WalWriter final : public Service {
   }
 
   void stop_writes(int system_errno) {
+    publish_witnessed_batches();  // A start refuses a log that ends below the host witness.
     close_batch(get_time());
     encoder_.copy_images();
     gate_.record_abandonment();
@@ -224,10 +237,13 @@ class WalWriter final : public Service {
   void publish_durable_batches() {
     const std::uint64_t durable_count =
         gate_.count_publishable_batches(log_.durable_batch_count.load());
-    for (std::uint64_t number = log_.published_batch_count.load(); number < durable_count;) {
+    std::uint64_t number = log_.published_batch_count.load();
+    update_host_witness(number, durable_count);
+    for (awaits_witness_ = false; number < durable_count;) {
       const BatchRecord& batch = get_batch_record(log_, number);
-      if (batch.write_count != 0 || batch.volume_record_number != 0)
-        host_witness_.store_acknowledged_lsn(batch.next_lsn);
+      awaits_witness_ = witness_syncer_ && has_requests(batch) &&
+                        witness_syncer_->is_pending(batch.next_lsn, get_time());
+      if (awaits_witness_) return;
       log_.durable_lsn.store_release(batch.next_lsn);
       builder_.forget_batch(batch);
       const bool is_committed = gate_.is_committed(number);
@@ -235,6 +251,30 @@ class WalWriter final : public Service {
       publisher_.install_batch(batch);
       publisher_.acknowledge_batch(batch, is_committed);
       log_.published_batch_count.store_release(++number);
+    }
+  }
+
+  // Waits for the batches that the host witness already has, at most twice kWitnessSyncTimeout.
+  void publish_witnessed_batches() {
+    while (awaits_witness_) {
+      sleep_for(kListPollInterval);
+      publish_durable_batches();
+    }
+  }
+
+  [[nodiscard]] static bool has_requests(const BatchRecord& batch) {
+    return batch.write_count != 0 || batch.volume_record_number != 0;
+  }
+
+  void update_host_witness(std::uint64_t first_number, std::uint64_t end_number) {
+    for (std::uint64_t number = first_number; number < end_number; ++number) {
+      const BatchRecord& batch = get_batch_record(log_, number);
+      if (!has_requests(batch) || batch.next_lsn <= witness_lsn_) continue;
+      witness_lsn_ = batch.next_lsn;
+      host_witness_.store_acknowledged_lsn(witness_lsn_);
+      if (witness_syncer_)
+        witness_syncer_->request_sync(witness_lsn_, verifies_log_ && gate_.is_only_copy(),
+                                      get_time());
     }
   }
 
@@ -488,6 +528,10 @@ class WalWriter final : public Service {
   std::uint64_t log_block_count_;
   Waker& waker_;
   const HostWitness& host_witness_;
+  std::shared_ptr<HostWitnessSyncer> witness_syncer_;  // Null without a copy or a thread.
+  Lsn witness_lsn_ = 0;                                // The last one that this process has stored.
+  bool verifies_log_;
+  bool awaits_witness_ = false;  // The next batch is unpublished only for that reason.
   GroupGate gate_{shared_, waker_};
   BatchBuilder builder_;
   OrderingListOwner list_{shared_};

@@ -8,6 +8,7 @@
 #include "platform/extent_cache.h"
 #include "platform/file_extents.h"
 #include "platform/host_witness.h"
+#include "platform/host_witness_syncer.h"
 #include "platform/pinned_path.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
@@ -189,6 +190,11 @@ Status copy_file_owner(const FileAttributes& /*reference*/, const File& /*file*/
 bool is_file_unlinked(const File& /*file*/) { return false; }
 
 StoredHostWitness read_host_witness(const HostWitnessKey& /*key*/) { return {}; }
+
+Result<std::shared_ptr<HostWitnessSyncer>> HostWitnessSyncer::start(
+    const HostWitness& /*witness*/, std::function<void()> /*on_completion*/) {
+  return make_error(ErrorCode::kNotFound, "the simulation has no host witness");
+}
 
 Status check_recorded_path(const std::string& /*path*/) { return {}; }
 

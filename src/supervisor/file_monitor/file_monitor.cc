@@ -327,8 +327,10 @@ void run_file_monitor(const OpenInstance& storage, const FileBaseline& baseline,
   while (true) {
     monitor.check_files();
     resumer.check_supervisor(kFileCheckInterval);
-    std::ignore = host_witness.update_copy();
+    // Only while the wal_writer lags, so that no older LSN replaces one that it is about to sync.
+    const Lsn witness_lsn = host_witness.get_acknowledged_lsn();
     sleep_for(kFileCheckInterval);
+    std::ignore = host_witness.update_copy(witness_lsn);
   }
 }
 
