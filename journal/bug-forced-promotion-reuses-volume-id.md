@@ -14,8 +14,11 @@ count from 8,192 to 24,572 that follows from the date. New volumes take only hig
 backups and copies carry it. For release 0.4.0, see `bug-marker-aborts-old-member.md`.
 
 No skip can be complete. An id has 32 bits, and a history of unknown length can have used each of them, in five days at 10,000 creations per second. To reach an id above the marker, it must have
-filled or exhausted 64 more indexes and then deleted over 8,000 volumes, or have had a marker of its own at that index, with a close count. A promotion on a disk that cannot extend the catalog logs an error and continues without a marker.
+filled or exhausted 64 more indexes and then deleted over 8,000 volumes, or have had a marker of its own at that index, with a close count. Two markers must share 16,381 use counts, and the second cannot know the first.
 
-**Cost.** 16 KiB more in each catalog file, and a second, empty checkpoint in the promotion.
+At first a promotion that could not extend the catalog continued without a marker. It now takes the space from the file `reserve`, and otherwise waits until the catalog can be written.
 
-**Test.** `tests/fault/test_group_handles.py` and `VolumeIdsTest`.
+**Cost.** 16 KiB more in each catalog file, and a second, empty checkpoint in the promotion. Nobody serves while the promoted member cannot write its catalog.
+
+**Test.** `tests/fault/test_group_handles.py`, `tests/fault/test_group_metadata_faults.py` and `VolumeIdsTest`. `test_second_restore_reuses_no_volume_id_of_the_first`
+in `tests/fault/test_open_remainders.py` is an expected failure.

@@ -11,6 +11,7 @@
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
 #include "storage/manifest.h"
+#include "storage/reserve_file.h"
 
 namespace pagepool {
 namespace {
@@ -57,9 +58,11 @@ CatalogWriter::CatalogWriter(const SharedState& shared, Waker& waker, const Data
   }
 }
 
-std::optional<Status> CatalogWriter::reserve_index(std::uint32_t volume_index) {
+std::optional<Status> CatalogWriter::reserve_index(std::uint32_t volume_index,
+                                                   bool may_use_reserve) {
   if (volume_index < reserved_index_count_) return Status();
   if (!reservation_result_) requested_index_ = volume_index;
+  may_use_reserve_ = may_use_reserve;
   return std::exchange(reservation_result_, std::nullopt);
 }
 
@@ -117,9 +120,12 @@ Duration CatalogWriter::run_step() {
   }
   if (task_.is_pending()) return kMaxServiceSleep;
   if (requested_index_) {
-    start_task([this, index = *requested_index_] {
-      const Status repaired = catalog_->repair_copies();
-      return repaired ? catalog_->reserve_index(index) : repaired;
+    start_task([this, index = *requested_index_, may_use_reserve = may_use_reserve_] {
+      const auto extend_catalog = [&] {
+        const Status repaired = catalog_->repair_copies();
+        return repaired ? catalog_->reserve_index(index) : repaired;
+      };
+      return may_use_reserve ? run_with_reserve(paths_, extend_catalog) : extend_catalog();
     });
     return kMaxServiceSleep;
   }

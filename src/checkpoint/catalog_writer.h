@@ -31,7 +31,8 @@ class CatalogWriter {
   Duration run_step();
 
   // Succeeds once the catalog has space for `volume_index` and no thread of a predecessor runs.
-  [[nodiscard]] std::optional<Status> reserve_index(std::uint32_t volume_index);
+  [[nodiscard]] std::optional<Status> reserve_index(std::uint32_t volume_index,
+                                                    bool may_use_reserve);
   [[nodiscard]] std::optional<Status> store_records_below(Lsn lsn);
   // Succeeds once a record that adds `blocks` to the volume keeps the backlog within its limits, or
   // the volume has no backlog.
@@ -77,6 +78,7 @@ class CatalogWriter {
   VolumeId awaited_volume_id_ = 0;
   std::uint32_t reserved_index_count_ = 0;
   std::optional<std::uint32_t> requested_index_;
+  bool may_use_reserve_ = false;  // For `requested_index_`.
   std::optional<Status> reservation_result_;
   BackgroundTask task_;
 

@@ -284,7 +284,8 @@ Duration VolumeManager::reserve_space() {
   std::optional<Status> result = Status();
   // A copy also logs the free entries of the primary, which this catalog may not have yet.
   if (!operation_.record.frees_space() || !operation_.was_live) {
-    result = catalog_writer_.reserve_index(index);
+    // A forced promotion waits for such an entry, so it must fit on a full disk.
+    result = catalog_writer_.reserve_index(index, /*may_use_reserve=*/!operation_.record.is_live());
     if (result && *result) result = catalog_writer_.limit_backlog(index, get_added_blocks());
   }
   if (!result) return kMaxServiceSleep;

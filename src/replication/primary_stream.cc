@@ -203,13 +203,20 @@ void PrimaryStream::move_log_end(Lsn lsn) {
   context_.waker.wake_service(ServiceId::kCheckpointer);
 }
 
-// Logs the marker of VolumeIds, once the log has space. Returns true after that attempt.
+// Logs the marker of VolumeIds, once the log has space. Returns true once that has succeeded.
 bool PrimaryStream::skip_lost_volume_ids() {
+  constexpr Duration kMarkerRetryDelay = std::chrono::milliseconds(200);
   if (marker_applier_) {
-    if (const Status status = marker_applier_->check_results(); !status)
-      log_error("volume ids may repeat: {}", status.error().message);
-    return true;
+    const Status status = marker_applier_->check_results();
+    if (status) return true;
+    if (marker_retry_time_ == TimePoint()) {
+      log_error("the forced promotion waits until it can skip the ids of lost volumes: {}",
+                status.error().message);
+    }
+    marker_applier_.reset();
+    marker_retry_time_ = context_.now + kMarkerRetryDelay;
   }
+  if (context_.now < marker_retry_time_) return false;
   VolumeIds ids;
   for (const VolumeSlot& slot : context_.shared.get_used_volumes())
     ids.record_id(slot.last_id.load(), slot.status.load().id != 0);

@@ -55,6 +55,7 @@ class PrimaryStream {
   std::map<MemberAddress, Member> members_;
   TimePoint start_time_;
   TimePoint min_move_time_;  // See choose_forced_lsn().
+  TimePoint marker_retry_time_;
   bool has_appended_term_ = false;
   std::optional<BatchApplier> marker_applier_;  // See skip_lost_volume_ids().
   std::optional<RecentBatches> recent_;         // Once the term has begun.
