@@ -62,10 +62,13 @@ Supervisor::Supervisor(const ServerOptions& options, const RunningInstance& inst
     result_ = Failure(watch.error());
   }
   phase_deadline_ = get_time() + kHistoryLoadTimeout;
-  // After a failover, a fence can name an id of another member.
+  // After a failover, a fence can name an id of another member, or of this one's previous disk.
   const std::string_view address = shared_.header->group.own_address.get_text();
-  server_.client_id_epoch.store(shared_.get_config().start_epoch +
-                                compute_crc32c(std::as_bytes(std::span(address))));
+  const InstanceConfig& config = shared_.get_config();
+  const std::uint32_t instance_checksum =
+      config.is_group_member ? compute_crc32c(std::as_bytes(std::span(config.instance_id))) : 0;
+  server_.client_id_epoch.store(
+      config.start_epoch + compute_crc32c(std::as_bytes(std::span(address)), instance_checksum));
   if (environment_.predecessor && environment_.predecessor->was_primary)
     shared_.header->group.resumption_deadline.store(get_boot_time() + kPrimaryRestartTimeout);
   if (result_ && environment_.predecessor)
