@@ -1,6 +1,7 @@
 #include "replication/member_directory.h"
 
 #include <algorithm>
+#include <cstddef>
 #include <span>
 
 #include "base/checksum.h"
@@ -66,6 +67,11 @@ Result<MemberDirectory> inspect_member_directory(const InstanceOptions& options,
   return MemberDirectory{.has_identity = identity.has_value(), .has_own_volumes = has_own_volumes};
 }
 
+Status write_witness_field(const File& witness, std::size_t offset_bytes, std::uint64_t value) {
+  if (witness.get_descriptor() < 0) return {};
+  return witness.write_at(offset_bytes, std::as_bytes(std::span(&value, 1)));
+}
+
 }  // namespace
 
 Status check_member_directory(const InstanceOptions& options, const GroupOptions& group) {
@@ -107,14 +113,20 @@ HostWitnessKey make_configuration_witness_key(const std::string& data_directory,
   return key;
 }
 
-Status update_configuration_witness(const std::string& data_directory, const SharedState& shared,
-                                    std::uint64_t number) {
+Result<File> open_configuration_witness(const std::string& data_directory,
+                                        const SharedState& shared) {
   const StoredHostWitness files =
       read_host_witness(make_configuration_witness_key(data_directory, shared));
-  if (!files.has_mapped_file()) return {};
-  PAGEPOOL_ASSIGN(const File file, File::open_path(files.paths.front(), O_WRONLY | O_NOFOLLOW));
-  const HostWitnessRecord record{number, 0};
-  return file.write_at(0, std::as_bytes(std::span(&record, 1)));
+  if (!files.has_mapped_file()) return File();
+  return File::open_path(files.paths.front(), O_WRONLY | O_NOFOLLOW);
+}
+
+Status update_configuration_witness(const File& witness, std::uint64_t number) {
+  return write_witness_field(witness, offsetof(HostWitnessRecord, epoch), number);
+}
+
+Status record_unstored_addition(const File& witness, std::uint64_t number) {
+  return write_witness_field(witness, offsetof(HostWitnessRecord, acknowledged_lsn), number);
 }
 
 Result<WitnessedProgress> record_witness_check(const std::string& data_directory,
@@ -146,8 +158,10 @@ Result<WitnessedProgress> record_witness_check(const std::string& data_directory
   // --witness-file has no configuration, so it suffices only if each write needs an in-sync member.
   const bool can_others_serve = kMaxMemberCount - count_in_sync_members(stored->configuration) >=
                                 shared.header->group.min_copy_count;
-  identity.is_witnessed &=
-      !lacks_configuration && (has_mapped_witnesses || (has_witness_file && !can_others_serve));
+  // The added member may have served since, in a term that a restored key lacks.
+  const bool lacks_addition = configuration_files.record.acknowledged_lsn > number;
+  identity.is_witnessed &= !lacks_configuration && !lacks_addition &&
+                           (has_mapped_witnesses || (has_witness_file && !can_others_serve));
   if (identity != *stored) PAGEPOOL_TRY(update_identity(data_directory, identity));
   return WitnessedProgress{std::max(end_lsn, witness.acknowledged_lsn), number};
 }

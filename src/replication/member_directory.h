@@ -4,6 +4,7 @@
 #include <string>
 
 #include "layout/shared_state.h"
+#include "platform/file.h"
 #include "platform/host_witness.h"
 #include "recovery/recovery.h"
 #include "replication/group_options.h"
@@ -24,9 +25,13 @@ Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOp
 // configuration, in the place of the epoch.
 [[nodiscard]] HostWitnessKey make_configuration_witness_key(const std::string& data_directory,
                                                             const SharedState& shared);
-// Call it after that configuration is stored. Blocks.
-Status update_configuration_witness(const std::string& data_directory, const SharedState& shared,
-                                    std::uint64_t number);
+// Returns its file in /dev/shm, which is not open if there is none. Blocks.
+Result<File> open_configuration_witness(const std::string& data_directory,
+                                        const SharedState& shared);
+// Call it after that configuration is stored.
+Status update_configuration_witness(const File& witness, std::uint64_t number);
+// Records, in the place of the LSN, a configuration that adds an in-sync member to the stored one.
+Status record_unstored_addition(const File& witness, std::uint64_t number);
 
 // What the new witnesses of a member begin with.
 struct WitnessedProgress {

@@ -470,7 +470,22 @@ void Membership::make_decisions() {
   if (!needs_store_reply_) claim_term(get_configuration());
 }
 
+void Membership::report_unstored_addition() {
+  const auto is_added = [&](const GroupMember& member) {
+    return member.is_in_sync &&
+           !is_in_sync(durable_identity_.configuration, member.address.get_text());
+  };
+  for (const GroupConfiguration* configuration : {&record_.configuration, &record_.proposal}) {
+    if (options_.on_unstored_addition && configuration->number > reported_addition_number_ &&
+        std::ranges::any_of(configuration->get_members(), is_added)) {
+      reported_addition_number_ = configuration->number;
+      options_.on_unstored_addition(reported_addition_number_);
+    }
+  }
+}
+
 void Membership::apply_decisions() {
+  report_unstored_addition();
   const bool is_ready = is_primary() && may_serve();
   if (state_.serving_term.load() != 0 && !is_ready) {
     state_.serving_term.store(0);

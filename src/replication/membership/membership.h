@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <random>
 #include <string>
@@ -19,6 +20,9 @@ struct MembershipOptions {
   std::uint32_t page_size_bytes = 0;
   std::uint64_t log_size_bytes = 0;
   std::uint64_t random_seed = 0;  // Different in each process.
+  // Gets the number of a configuration that adds an in-sync member to the one on the disk, before
+  // this member sends it to anybody. It must not block.
+  std::function<void(std::uint64_t)> on_unstored_addition{};
 };
 
 struct MembershipInputs {
@@ -147,6 +151,7 @@ class Membership {
   // It can still apply. The term of such a claim then has no primary, as after a restart.
   void withdraw_proposal();
   void make_decisions();
+  void report_unstored_addition();
   void apply_decisions();
   // Whether this primary has restarted and not yet claimed its next term.
   [[nodiscard]] bool is_resuming() const;
@@ -246,6 +251,7 @@ class Membership {
 
   MembershipRecord record_;
   StoredIdentity durable_identity_;
+  std::uint64_t reported_addition_number_ = 0;
   std::uint64_t founded_group_id_;
   std::map<MemberAddress, Peer, std::less<>> peers_;
   MemberReport report_;   // The last one sent.

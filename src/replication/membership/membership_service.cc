@@ -27,7 +27,11 @@ class MembershipService final : public Service {
                  .log_size_bytes = shared.get_config().log_block_count * kBlockSizeBytes,
                  .random_seed = (std::uint64_t{shared.get_config().start_token} << 32) +
                                 (static_cast<std::uint64_t>(::getpid()) << 40) +
-                                get_boot_time().time_since_epoch().count()} {}
+                                get_boot_time().time_since_epoch().count(),
+                 .on_unstored_addition = [this](std::uint64_t number) {
+                   if (const Status status = record_unstored_addition(witness_, number); !status)
+                     log_warning("{}", status.error().message);
+                 }} {}
 
   Duration run_step() override {
     const TimePoint now = get_time();
@@ -61,7 +65,7 @@ class MembershipService final : public Service {
 
   Status write_identity() {
     PAGEPOOL_TRY(update_identity(data_directory_, identity_));
-    return update_configuration_witness(data_directory_, shared_, identity_.configuration.number);
+    return update_configuration_witness(witness_, identity_.configuration.number);
   }
 
   Status read_identity() {
@@ -70,6 +74,7 @@ class MembershipService final : public Service {
       return make_error(ErrorCode::kNotFound, "{} is missing", get_identity_path(data_directory_));
     }
     identity_ = *identity;
+    PAGEPOOL_ASSIGN(witness_, open_configuration_witness(data_directory_, shared_));
     return {};
   }
 
@@ -94,6 +99,7 @@ class MembershipService final : public Service {
   MembershipOptions options_;
   BackgroundTask file_task_;
   StoredIdentity identity_;  // The task uses it while it is pending.
+  File witness_;             // Of the configuration. It is set before `membership_`.
   TimePoint retry_time_;
   bool is_restart_announced_ = shared_.header->group.status.load().is_restart_acknowledged;
   std::optional<Membership> membership_;
