@@ -20,7 +20,7 @@ return with its old disk, and confirm the restored key to a standby that was cut
 new Raft log, so the standby finds it by the index in `/metrics`, and then needs every listed member. So does a primary that loses a standby just then.
 An older copy of a member's disk, as its host witness shows, confirms nothing.
 
-Still open: the same with a copy of etcd's directory, which includes the Raft log, or without `/metrics`. Those two members see exactly what they see when the
+Still open: the same with a copy of etcd's directory, which includes the Raft log, or without `/metrics`, or [after more Raft entries](bug-etcd-activity-hides-snapshot-restore.md). Those two members see exactly what they see when the
 primary is lost while etcd restarts, which must fail over. Requiring one of them to store the replacement was rejected: a fourth address must be able to
 join the last member. `promote --force` does not rely on such witnesses.
 

@@ -69,12 +69,14 @@ class Etcd:
     def save_snapshot(self):
         self.run_etcdctl("snapshot", "save", self._snapshot_path)
 
-    def restore_snapshot(self, source=None):
-        """Starts from the snapshot of `source`, by default this server."""
+    def restore_snapshot(self, source=None, cluster_token=None):
+        """Starts from the snapshot of `source`, by default this server. A `cluster_token` gives the
+        cluster another id."""
         if self.process:
             self.erase_data()
         path = (source or self)._snapshot_path
-        self.run_etcdctl("snapshot", "restore", path, *self._cluster_arguments)
+        token_flags = [f"--initial-cluster-token={cluster_token}"] if cluster_token else []
+        self.run_etcdctl("snapshot", "restore", path, *self._cluster_arguments, *token_flags)
         self.start()
 
     def copy_directory(self):

@@ -66,13 +66,16 @@ void StoreView::record_server(StoreServer server, BootTime start_time) {
   history_.server_start_time = start_time;
   if (is_same_member && server.start_unix_time_ms == 0)
     server.start_unix_time_ms = previous.start_unix_time_ms;
+  const bool is_other_cluster =
+      previous.cluster_id != 0 && server.cluster_id != previous.cluster_id;
   history_.has_unverified_server |=
-      (previous.cluster_id != 0 && server.cluster_id != previous.cluster_id) ||
-      (is_same_member && previous.start_unix_time_ms != 0 &&
-       server.start_unix_time_ms != previous.start_unix_time_ms);
+      is_other_cluster || (is_same_member && previous.start_unix_time_ms != 0 &&
+                           server.start_unix_time_ms != previous.start_unix_time_ms);
   if (!server.raft_index_offset) server.raft_index_offset = previous.raft_index_offset;
-  if (previous.raft_index_offset &&
-      server.raft_index_offset < std::min<std::int64_t>(*previous.raft_index_offset, 0))
+  // Restarts and leases raise the offset again, but another cluster id stays.
+  if (is_other_cluster ||
+      (previous.raft_index_offset &&
+       server.raft_index_offset < std::min<std::int64_t>(*previous.raft_index_offset, 0)))
     history_.snapshot_restore_time = reply_time_;
   history_.server = server;
 }
