@@ -21,3 +21,4 @@ If the connection is still open, the worker checks and submits them again, with 
 **Open.** The client gives up within those 5 ms, or its worker stalls after the notification while the write waits in the wal_writer's queue. A volume command that has begun is not checked again.
 
 **Tests.** `test_begun_write_of_a_closed_connection_replaces_no_newer_one`, `test_overtaken_pipeline_runs_in_order_after_a_half_close` and `test_write_of_a_stalled_worker_does_not_replace_a_newer_one`.
+`test_begun_truncation_of_a_closed_connection_discards_no_newer_write` in `tests/fault/test_open_remainders.py` is an expected failure.

@@ -8,4 +8,4 @@ member started with the date of its last confirmation. Those two served old page
 **Fix.** etcd's own start time must precede the stored date too. That does not help without `/metrics`, or if both dates are set back: the member then sees what it
 would see after a crash at that date.
 
-**Test.** `OutdatedMemberTest.DateThatWasSetBackHidesNoRestoreOfEtcd`.
+**Test.** `OutdatedMemberTest.DateThatWasSetBackHidesNoRestoreOfEtcd`. The case without `/metrics`, `test_date_that_was_set_back_hides_no_restore_of_etcd` in `tests/fault/test_open_remainders.py`, is an expected failure.
