@@ -63,6 +63,7 @@ void PrimaryStream::run_step() {
       member.retry_time = context_.now + kReconnectDelay;
     }
     if (member.session) check_session(address, member, member.session->receive_messages());
+    record_failed_allocation(member);
   }
   if (!recent_) begin_term();
   if (recent_) {
@@ -134,6 +135,13 @@ void PrimaryStream::check_session(const MemberAddress& address, Member& member,
   if (error.code == ErrorCode::kOutOfRange) member.min_resume_lsn = context_.log.get_end_lsn();
   if (member.session->get_logged_lsn() != 0) member.disconnection_time = context_.now;
   member.session.reset();
+}
+
+void PrimaryStream::record_failed_allocation(Member& member) const {
+  const MemberPosition* position = member.session ? member.session->get_position() : nullptr;
+  if (position == nullptr) return;
+  const Lsn lsn = member.session->has_failed_allocation() ? position->end_lsn : 0;
+  if (std::exchange(member.failed_lsn, lsn) != lsn) member.failure_time = context_.now;
 }
 
 // A successor that does not find `primary_term` starts again, before anything was streamed.
@@ -293,6 +301,11 @@ MemberProgress PrimaryStream::get_progress(const MemberAddress& address) const {
     const RecentBatches::Batch* batch = recent_->find_batch(recent_->get_released_lsn());
     progress.wait_start_time = std::min(member->second.disconnection_time,
                                         batch != nullptr ? batch->capture_time : TimePoint::max());
+  }
+  // A record of an earlier term has no capture time, and each new session would restart the wait.
+  if (const Lsn lsn = member->second.failed_lsn;
+      lsn != 0 && std::max(progress.durable_lsn, member->second.durable_lsn) <= lsn) {
+    progress.wait_start_time = std::min(progress.wait_start_time, member->second.failure_time);
   }
   return progress;
 }
