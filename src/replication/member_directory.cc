@@ -118,7 +118,7 @@ Result<File> open_configuration_witness(const std::string& data_directory,
   const StoredHostWitness files =
       read_host_witness(make_configuration_witness_key(data_directory, shared));
   if (!files.has_mapped_file()) return File();
-  return File::open_path(files.paths.front(), O_WRONLY | O_NOFOLLOW);
+  return File::open_path(files.paths.front(), O_RDWR | O_NOFOLLOW);
 }
 
 Status update_configuration_witness(const File& witness, std::uint64_t number) {
@@ -126,6 +126,10 @@ Status update_configuration_witness(const File& witness, std::uint64_t number) {
 }
 
 Status record_unstored_addition(const File& witness, std::uint64_t number) {
+  if (HostWitnessRecord stored; witness.get_descriptor() >= 0 &&
+                                witness.read_at(0, std::as_writable_bytes(std::span(&stored, 1)))) {
+    number = std::max(number, stored.acknowledged_lsn);
+  }
   return write_witness_field(witness, offsetof(HostWitnessRecord, acknowledged_lsn), number);
 }
 
@@ -158,12 +162,13 @@ Result<WitnessedProgress> record_witness_check(const std::string& data_directory
   // --witness-file has no configuration, so it suffices only if each write needs an in-sync member.
   const bool can_others_serve = kMaxMemberCount - count_in_sync_members(stored->configuration) >=
                                 shared.header->group.min_copy_count;
-  // The added member may have served since, in a term that a restored key lacks.
-  const bool lacks_addition = configuration_files.record.acknowledged_lsn > number;
-  identity.is_witnessed &= !lacks_configuration && !lacks_addition &&
-                           (has_mapped_witnesses || (has_witness_file && !can_others_serve));
+  // An added member may have served since, in a term that a restored key lacks.
+  const std::uint64_t known_number =
+      std::max(configuration_files.record.epoch, configuration_files.record.acknowledged_lsn);
+  identity.is_witnessed &=
+      known_number <= number && (has_mapped_witnesses || (has_witness_file && !can_others_serve));
   if (identity != *stored) PAGEPOOL_TRY(update_identity(data_directory, identity));
-  return WitnessedProgress{std::max(end_lsn, witness.acknowledged_lsn), number};
+  return WitnessedProgress{std::max(end_lsn, witness.acknowledged_lsn), number, known_number};
 }
 
 }  // namespace pagepool

@@ -37,6 +37,7 @@ Status record_unstored_addition(const File& witness, std::uint64_t number);
 struct WitnessedProgress {
   Lsn acknowledged_lsn = 0;  // An older disk does not lower it.
   std::uint64_t configuration_number = 0;
+  std::uint64_t known_number = 0;  // See record_unstored_addition(). Nothing lowers it.
 };
 
 // Stores in the identity file what the host witnesses show about the recovered disk.

@@ -79,7 +79,7 @@ Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
                     record_witness_check(directory, instance.shared, has_witness_file));
     acknowledged_lsn = progress.acknowledged_lsn;
     std::ignore = HostWitness::create(make_configuration_witness_key(directory, instance.shared),
-                                      {progress.configuration_number, 0});
+                                      {progress.configuration_number, progress.known_number});
     instance.shared.header->group.has_host_witness = true;
   }
   instance.host_witness = create_host_witness(instance, acknowledged_lsn);

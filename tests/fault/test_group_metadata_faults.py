@@ -1,4 +1,4 @@
-"""A member that cannot write its catalog or its file `group`, or loses them, answers correctly."""
+"""A member cannot store a volume or the group's configuration, or loses what it has stored."""
 
 import errno
 import shutil
@@ -10,9 +10,12 @@ from fault.test_group_handles import create_volumes
 from fault.test_group_outdated_members import (
     collect_write_ids,
     read_write_id,
+    restore_disk,
+    save_disk,
     wait_for_primary_or_obstacle,
     write_to_primary,
 )
+from harness.forwarder import Forwarder
 from harness.group import Group, get_replication, wait_until_blocked, wait_until_confirmed
 from harness.log_file import SMALL_LOG_OPTIONS
 from harness.loop_device import mount_image
@@ -106,3 +109,57 @@ def test_member_with_an_emptied_directory_repeats_no_client_id(create_member):
         member.stop()
         shutil.rmtree(member.data_directory)
     assert len(epochs) > 1
+
+
+def test_start_with_an_older_disk_does_not_lower_the_configuration_witness(start_group, etcd):
+    group = start_group(copies=2, **OPTIONS)
+    first, second = group.wait_until_in_sync()
+    second.kill()
+    write_to_primary([first], 1)
+    snapshot_path = first.data_directory.with_name("snapshot")
+    for index in range(2):
+        if index == 1:
+            first.restart()
+            write_to_primary([first], 1)
+        save_disk(first)
+        snapshot_path.rename(snapshot_path.with_suffix(f".{index}"))
+    etcd.save_snapshot()
+    wait_until_confirmed(second.start(), time.monotonic())
+    # `first` removes it again only once its disk has that addition.
+    second.kill()
+    wait_until(lambda: sum(row["in_sync"] for row in get_replication(first)["members"]) == 1)
+    wait_until_confirmed(second.start(), time.monotonic())
+    first.kill()
+    write_to_primary([second], 2)
+    second.kill()
+    etcd.restore_snapshot()
+    for index in range(2):
+        snapshot_path.with_suffix(f".{index}").rename(snapshot_path)
+        restore_disk(first)
+        assert collect_write_ids([first.start()]) == set()
+        wait_until_blocked(first, "promote --force")
+        first.kill()
+
+
+def test_new_term_removes_a_standby_that_lacks_the_space_for_an_earlier_volume(
+    create_member, etcd, file_system
+):
+    with Forwarder(etcd.port) as etcd_link:
+        options = SMALL_LOG_OPTIONS | {"etcd": f"http://{etcd_link.address}"}
+        healthy = [create_member(init=index == 0, **options).start() for index in range(2)]
+        full = create_member(data_dir=file_system.mount_directory / "data", **options).start()
+        group = Group([*healthy, full])
+        group.wait_until_in_sync()
+        healthy[0].run_cli("promote")
+        group.wait_until_in_sync()
+        file_system.add_rule("allocate", "*/volumes/*", "fail", errno.EDQUOT, count=None)
+        etcd_link.target_port = None  # So that no removal precedes the next term.
+        with healthy[0].connect() as client:
+            client.connection.send_command("VOLUME.CREATE", "large", "8MiB")
+            wait_until(lambda: "cannot apply a volume operation" in full.read_log())
+            for member in group.members:
+                member.kill()
+        etcd_link.target_port = etcd.port
+        for member in group.members:
+            member.start()
+        write_to_primary(healthy, 1)

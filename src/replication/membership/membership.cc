@@ -476,6 +476,8 @@ void Membership::report_unstored_addition() {
            !is_in_sync(durable_identity_.configuration, member.address.get_text());
   };
   for (const GroupConfiguration* configuration : {&record_.configuration, &record_.proposal}) {
+    // A forced proposal that is withdrawn would leave a number that no later change reaches.
+    if (configuration == &record_.proposal && has_forced_proposal()) continue;
     if (options_.on_unstored_addition && configuration->number > reported_addition_number_ &&
         std::ranges::any_of(configuration->get_members(), is_added)) {
       reported_addition_number_ = configuration->number;
