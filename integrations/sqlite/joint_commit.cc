@@ -21,7 +21,7 @@ struct JointCommit::Transaction {
   sqlite3* connection = nullptr;
   std::atomic<int> database_count = 0;
   std::vector<JointCommit*> parts;  // Those that are prepared or stored.
-  bool has_failed_private_index = false;
+  bool has_failed_wal = false;
 };
 
 void JointCommit::join_transaction(sqlite3* connection) {
@@ -89,10 +89,11 @@ void JointCommit::reset_state() noexcept {
   wal_index_ = nullptr;
 }
 
-// SQLite's rollback evicts the pages of the frames that the index header lacks.
+// SQLite's rollback evicts the pages of the frames that the index header lacks. Those that the
+// commit has truncated have no frames, and need evict_failed_commit().
 void JointCommit::fail_part(State state) noexcept {
   if (wal_index_ != nullptr) wal_index_->unmask_header();
-  transaction_->has_failed_private_index |= is_wal() && wal_index_ == nullptr;
+  transaction_->has_failed_wal |= is_wal();
   std::erase(transaction_->parts, this);
   state_ = state;
 }
@@ -159,7 +160,7 @@ bool JointCommit::abort_parts() noexcept {
       part.fail_part(part.wal_index_ != nullptr ? State::kAborted : State::kUndecided);
     }
   }
-  return std::exchange(transaction_->has_failed_private_index, false);
+  return std::exchange(transaction_->has_failed_wal, false);
 }
 
 }  // namespace pagepool::sqlite

@@ -58,8 +58,8 @@ class JointCommit {
   void store_all_parts(ThreadHandle& coordinator, const PageWriter& write_pages);
   void store_own_part(ThreadHandle& coordinator, const PageWriter& write_pages);
   // For a failure that SQLite will see, after which it rolls back all databases. It cannot undo the
-  // phase one of a private WAL index, so such parts become undecided. Returns true if one has,
-  // since the last call.
+  // phase one of a private WAL index, so such parts become undecided. Returns true if the part
+  // of any WAL has failed since the last call.
   [[nodiscard]] bool abort_parts() noexcept;
 
  private:

@@ -224,6 +224,32 @@ def test_failure_of_the_second_database_rolls_the_first_back(
         assert get_revisions(connection) == {0: 9, 7: 1}
 
 
+@pytest.mark.parametrize(
+    ("settings", "has_open_cursor"),
+    [("PRAGMA first.wal_checkpoint(TRUNCATE)", False), (EXCLUSIVE, False), ("", True)],
+    ids=["empty_wal", "exclusive", "open_cursor"],
+)
+def test_failed_commit_leaves_no_truncated_page_in_the_cache(server, settings, has_open_cursor):
+    """The changed pages that auto_vacuum cuts off have no frames, so no rollback evicts them."""
+    with open_uri(":memory:") as connection:
+        attach_databases(connection, server, f"PRAGMA first.auto_vacuum = full; {WAL}")
+        create_tables(connection, 100)
+        connection.executescript(
+            f"""{settings}; BEGIN; DELETE FROM first.items WHERE rowid > 50;
+                UPDATE second.items SET revision = 1"""
+        )
+        cursor = connection.execute("SELECT revision FROM first.items")
+        if not has_open_cursor:
+            cursor.close()
+        fail_commit_in_second_database(connection, server)
+        assert get_revisions(connection, "first.items") == {0: 100}
+        cursor.close()
+        connection.execute("UPDATE first.items SET revision = 2")
+    with open_database(server, "first") as connection:
+        assert get_revisions(connection) == {2: 100}
+        assert_integrity(connection)
+
+
 def test_failed_read_of_the_second_database_rolls_the_first_back(server):
     """The commit reads the last pages, to move them to the freed ones."""
     with open_uri(":memory:") as connection:
