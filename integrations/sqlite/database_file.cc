@@ -19,6 +19,8 @@ namespace {
 constexpr std::uint64_t kWriteVersionOffset = 18;
 constexpr std::uint64_t kChangeCounterOffset = 24;
 
+constinit std::atomic<bool> has_any_shared_cache = false;
+
 }  // namespace
 
 DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name,
@@ -194,10 +196,14 @@ PreparedWrite DatabaseFile::make_prepared_write(PreparedWrite::Target target) {
 }
 
 // With a shared cache and locking_mode=EXCLUSIVE, another connection may have taken the lock.
+// The later databases have then not joined yet, and only SQLite's list shows them.
 bool DatabaseFile::needs_joint_commit(bool may_have_super_journal) {
   join_transaction();
-  if (!joint_commit_.has_other_databases() ||
-      !permits_joint_commit(commits_.get_connection(), may_have_super_journal))
+  sqlite3* const connection = commits_.get_connection();
+  const bool may_have_other_databases =
+      joint_commit_.has_other_databases() ||
+      (has_any_shared_cache && connection != nullptr && has_database_names());
+  if (!may_have_other_databases || !permits_joint_commit(connection, may_have_super_journal))
     return false;
   SuperJournalFile* const super_journal = find_written_super_journal();
   if (super_journal == nullptr) return true;
@@ -311,7 +317,7 @@ void DatabaseFile::cancel_joint_commit() {
 void DatabaseFile::abort_joint_commit() noexcept {
   if (lock_.is_inherited()) return;
   may_defer_joint_commit_ = false;
-  if (joint_commit_.abort_parts())
+  if (joint_commit_.abort_parts(commits_.get_connection()))
     log_exceptions([this] { evict_failed_commit(commits_.get_connection()); });
   if (wal_ != nullptr) log_exceptions([this] { finish_joint_commit(); });
 }
@@ -387,7 +393,7 @@ int DatabaseFile::control_file(int opcode, void* argument) {
           get_contents().has_lost_name() && !has_wal_under_its_name() ? 1 : 0;
       return SQLITE_OK;
     case SQLITE_FCNTL_PDB:
-      ++connection_count_;
+      if (++connection_count_ > 1) has_any_shared_cache = true;
       commits_.add_connection(static_cast<sqlite3**>(argument));
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
@@ -560,7 +566,7 @@ void DatabaseFile::set_wal(VolumeFile* wal) {
   if (!wal_index_) commits_.set_table(nullptr);
 }
 
-void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
+void* DatabaseFile::map_wal_index(int region_index, int region_bytes) try {
   require_usable_connection();
   if (!wal_index_) {
     wal_index_.emplace(lock_descriptor_, get_handle().get_lock_epoch());
@@ -568,6 +574,10 @@ void* DatabaseFile::map_wal_index(int region_index, int region_bytes) {
     undecided_start_epoch_.reset();  // The locks of the index have their own fences.
   }
   return wal_index_->get_region(region_index, region_bytes);
+} catch (const std::exception&) {
+  // SQLite indexes the frames of a commit after it has written them.
+  has_prepared_commit() ? abort_joint_commit() : report_failed_read();
+  throw;
 }
 
 void DatabaseFile::prepare_wal_index_barrier() {

@@ -51,10 +51,12 @@ int sync_file(sqlite3_file* slot, int /*flags*/) {
 }
 
 int get_file_size(sqlite3_file* slot, sqlite3_int64* size_bytes) {
-  return convert_exceptions(SQLITE_IOERR_FSTAT, [&] {
+  const int result = convert_exceptions(SQLITE_IOERR_FSTAT, [&] {
     *size_bytes = static_cast<sqlite3_int64>(get_usable_file(slot).get_size());
     return SQLITE_OK;
   });
+  if (result != SQLITE_OK) get_file(slot).report_failed_read();
+  return result;
 }
 
 int lock_file(sqlite3_file* slot, int level) {
@@ -100,10 +102,14 @@ int map_wal_index(sqlite3_file* slot, int region_index, int region_bytes, int /*
 }
 
 int change_wal_locks(sqlite3_file* slot, int first_index, int lock_count, int flags) {
-  return convert_exceptions(SQLITE_IOERR_SHMLOCK, [&] {
+  const int result = convert_exceptions(SQLITE_IOERR_SHMLOCK, [&] {
     return get_database_file(slot).change_wal_locks(first_index, lock_count, flags) ? SQLITE_OK
                                                                                     : SQLITE_BUSY;
   });
+  // A phase one that restarts the WAL takes another read lock.
+  if (result != SQLITE_OK && result != SQLITE_BUSY && (flags & SQLITE_SHM_UNLOCK) == 0)
+    get_file(slot).report_failed_read();
+  return result;
 }
 
 void order_memory_accesses(sqlite3_file* slot) {

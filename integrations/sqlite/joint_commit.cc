@@ -5,6 +5,7 @@
 #include <iterator>
 #include <map>
 #include <mutex>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -75,9 +76,18 @@ bool JointCommit::has_other_parts() const {
                              [this](const auto* part) { return part != this; });
 }
 
+JointCommit::Transaction* JointCommit::find_transaction(sqlite3* connection) const {
+  if (transaction_ == nullptr || transaction_->connection == connection) return transaction_;
+  const std::lock_guard guard(table_mutex);
+  const auto entry = Transaction::get_table().find(connection);
+  // Another thread could erase one without parts.
+  if (entry == Transaction::get_table().end() || entry->second.parts.empty()) return nullptr;
+  return &entry->second;
+}
+
 bool JointCommit::follows_prepared_part(sqlite3* connection) const {
-  return transaction_ != nullptr && transaction_->connection == connection &&
-         state_ == State::kNone && has_other_parts();
+  const Transaction* const transaction = find_transaction(connection);
+  return transaction != nullptr && state_ == State::kNone && !transaction->parts.empty();
 }
 
 void JointCommit::reset_state() noexcept {
@@ -148,11 +158,19 @@ void JointCommit::store_parts(std::span<JointCommit* const> parts, ThreadHandle&
   for (JointCommit* part : remote_parts) part->write_->delete_volumes();
 }
 
+bool JointCommit::abort_parts(sqlite3* connection) noexcept {
+  Transaction* const transaction = find_transaction(connection);
+  // Without a part, this database has nothing to do with another connection's transaction.
+  if (transaction != transaction_ && state_ != State::kNone)
+    std::ignore = abort_parts_of(transaction_);
+  return abort_parts_of(transaction);
+}
+
 // SQLite must not apply its journal to a stored part, because earlier databases have committed.
-bool JointCommit::abort_parts() noexcept {
-  if (transaction_ == nullptr) return false;
-  for (std::size_t count = transaction_->parts.size(); count > 0; --count) {
-    JointCommit& part = *transaction_->parts[count - 1];
+bool JointCommit::abort_parts_of(Transaction* transaction) noexcept {
+  if (transaction == nullptr) return false;
+  for (std::size_t count = transaction->parts.size(); count > 0; --count) {
+    JointCommit& part = *transaction->parts[count - 1];
     if (!includes_part(part)) continue;
     if (!part.is_wal()) {
       part.fail_part(part.state_ == State::kStored ? State::kUndecided : State::kAborted);
@@ -160,7 +178,7 @@ bool JointCommit::abort_parts() noexcept {
       part.fail_part(part.wal_index_ != nullptr ? State::kAborted : State::kUndecided);
     }
   }
-  return std::exchange(transaction_->has_failed_wal, false);
+  return std::exchange(transaction->has_failed_wal, false);
 }
 
 }  // namespace pagepool::sqlite

@@ -60,7 +60,7 @@ class JointCommit {
   // For a failure that SQLite will see, after which it rolls back all databases. It cannot undo the
   // phase one of a private WAL index, so such parts become undecided. Returns true if the part
   // of any WAL has failed since the last call.
-  [[nodiscard]] bool abort_parts() noexcept;
+  [[nodiscard]] bool abort_parts(sqlite3* connection) noexcept;
 
  private:
   struct Transaction;
@@ -73,6 +73,10 @@ class JointCommit {
   [[nodiscard]] bool includes_part(const JointCommit& part) const {
     return &part == this || !part.is_detached_;
   }
+  // Returns that of `connection`, or null. In a shared cache it can differ from `transaction_`
+  // until this database's phase one.
+  [[nodiscard]] Transaction* find_transaction(sqlite3* connection) const;
+  [[nodiscard]] bool abort_parts_of(Transaction* transaction) noexcept;
   void fail_part(State state) noexcept;
 
   Transaction* transaction_ = nullptr;

@@ -19,8 +19,6 @@
 namespace pagepool::sqlite {
 namespace {
 
-bool has_database_names() { return sqlite3_libversion_number() >= 3'039'000; }
-
 const char* find_database_name(sqlite3* connection, int index) {
   if (has_database_names()) return sqlite3_db_name(connection, index);
   return index == 0 ? "main" : nullptr;
@@ -104,6 +102,8 @@ bool may_have_super_journal_file(sqlite3* connection, const std::filesystem::pat
 }
 
 }  // namespace
+
+bool has_database_names() { return sqlite3_libversion_number() >= 3'039'000; }
 
 std::vector<AttachedFile> list_attached_files(sqlite3* connection, int min_state) {
   std::vector<AttachedFile> files;

@@ -18,6 +18,9 @@ struct AttachedFile {
   DatabaseFile* database;  // Null in another VFS.
 };
 
+// Whether this version of SQLite can list a connection's databases.
+[[nodiscard]] bool has_database_names();
+
 // Returns those whose sqlite3_txn_state() is at least `min_state`. Before SQLite 3.39, which cannot
 // list the names, it considers only the main database.
 [[nodiscard]] std::vector<AttachedFile> list_attached_files(sqlite3* connection, int min_state);

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import itertools
 import os
 import random
 import resource
@@ -248,6 +249,59 @@ def test_failed_commit_leaves_no_truncated_page_in_the_cache(server, settings, h
     with open_database(server, "first") as connection:
         assert get_revisions(connection) == {2: 100}
         assert_integrity(connection)
+
+
+@pytest.mark.parametrize("settings", ["", "PRAGMA first.locking_mode = exclusive"])
+def test_failed_lock_of_the_second_database_rolls_the_first_back(server, settings):
+    """The first write to an empty WAL takes another read lock, which a rename fails."""
+    with open_uri(":memory:") as connection:
+        attach_databases(connection, server, WAL)
+        create_tables(connection, 10)
+        connection.executescript(f"{settings}; PRAGMA second.wal_checkpoint(TRUNCATE); {UPDATES}")
+        server.execute_command("VOLUME.RENAME", "sqlite.second", "sqlite.renamed")
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.commit()
+        assert get_revisions(connection, "first.items") == {0: 10}
+    with open_database(server, "first") as connection:
+        assert get_revisions(connection) == {0: 10}
+
+
+@contextlib.contextmanager
+def begin_updates_in_shared_cache(server, journal_mode):
+    """Yields a connection whose transaction takes no lock, because another has kept them."""
+    with open_uri(":memory:") as owner, open_uri(":memory:") as connection:
+        for name, user in itertools.product(["first", "second"], [owner, connection]):
+            user.execute(f"ATTACH '{make_uri(server, name)}&cache=shared' AS {name}")
+        owner.execute(f"PRAGMA journal_mode = {journal_mode}")
+        create_tables(owner, 10)
+        owner.executescript(f"{EXCLUSIVE}; {UPDATES}; COMMIT")
+        connection.executescript(UPDATES)
+        yield connection
+
+
+@pytest.mark.parametrize("journal_mode", ["wal", "memory"])
+def test_commit_is_atomic_with_the_locks_of_another_connection(server, journal_mode):
+    def commit_after_stop():
+        with begin_updates_in_shared_cache(server, journal_mode) as connection:
+            signal.raise_signal(signal.SIGSTOP)
+            connection.commit()
+            signal.pause()
+
+    writer = start_child(commit_after_stop)
+    os.waitid(os.P_PID, writer.pid, os.WSTOPPED)
+    kill_in_first_write(server, writer)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        assert get_common_revisions(reader) == {2: 10}
+
+
+@pytest.mark.parametrize("journal_mode", ["wal", "memory"])
+def test_failed_commit_is_undone_with_the_locks_of_another_connection(server, journal_mode):
+    with begin_updates_in_shared_cache(server, journal_mode) as connection:
+        fail_commit_in_second_database(connection, server)
+        assert get_revisions(connection, "first.items") == {1: 10}
+    with open_database(server, "first") as connection:
+        assert get_revisions(connection) == {1: 10}
 
 
 def test_failed_read_of_the_second_database_rolls_the_first_back(server):
