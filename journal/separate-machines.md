@@ -115,7 +115,7 @@ The last two rows of both tables also have the cheaper population of
 
 It ran d35598b, and replayed each host's rate, seed and schedule of process faults from the first run's
 records. The first run had not recorded its disk throttle or the times of its network faults, so we chose
-those again. [Performance](../docs/performance.md#fleet) has the result. None of the 33 saturated hosts
+those again. [Performance](../docs/performance.md#faults) has the result. None of the 33 saturated hosts
 exceeded 2 s, against five and four before.
 
 One host at half of the rates did: for 19 s it served about half of its load, and the backlog reached

@@ -217,9 +217,9 @@ int pagepool_poll_completions(pagepool_handle* handle, pagepool_completion* comp
  * has work to do. The handle owns it. It survives a server restart, but not fork(). */
 int pagepool_get_poll_descriptor(pagepool_handle* handle, int* descriptor);
 
-/* Volumes. An id stays valid across restarts and renames, and is never reused. After a restore or
- * a forced promotion, the handles that can know a lost volume fail with PAGEPOOL_PROTOCOL_ERROR,
- * and new volumes skip the lost ids; docs/library.md has the limit. */
+/* Volumes. An id stays valid across restarts and renames, and is never reused. After a restore,
+ * a salvage or a forced promotion, the handles that can know a lost volume fail with
+ * PAGEPOOL_PROTOCOL_ERROR, and new volumes skip the lost ids; docs/library.md has the limit. */
 
 int pagepool_open_volume(pagepool_handle* handle, const char* name, uint32_t* volume_id);
 int pagepool_create_volume(pagepool_handle* handle, const char* name, uint64_t page_count,
