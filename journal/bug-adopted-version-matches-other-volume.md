@@ -21,6 +21,10 @@ its LSNs in the later volume's records. To find them, it reads the checksum file
 Still open: two such volumes, whose indexes differ by a multiple of 13, in a group that release 0.4.0 created. Members must agree on
 every LSN, and no message of the group changes a version without a write. `volume export` and a new volume avoid it.
 
+A build that let members replace those versions like a single instance failed in an upgrade of one member at a time. Each one's empty batches made its log differ from the primary's,
+so it copied, and got the shared version back. The members agreed only if all stopped and started together at one LSN. The primary would have to write those volumes again
+through the log, or log a record that release 0.4.0 cannot apply; there was no time for either.
+
 ## Test
 
 `tests/e2e/test_old_page_records.py`; the case of a group is an expected failure.
