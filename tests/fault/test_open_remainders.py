@@ -119,10 +119,21 @@ def test_date_that_was_set_back_hides_no_restore_of_etcd(start_group, etcd, tmp_
         second.start()
         first.start()
         wait_until(lambda: get_replication(first)["etcd_reachable"])
-        staging_path = offset_path.with_suffix(".new")
-        staging_path.write_text(f"{confirmation_time - 2 - time.time():+}")
-        staging_path.rename(offset_path)
-        assert_no_old_page([first, second])
+
+        def read_after_date_change():
+            staging_path = offset_path.with_suffix(".new")
+            staging_path.write_text(f"{confirmation_time - 2 - time.time():+}")
+            staging_path.rename(offset_path)
+            with contextlib.suppress(TimeoutError):
+                return wait_until(lambda: collect_write_ids([first, second], 0.1), timeout_s=8)
+            return set()
+
+        # A new connection to etcd after that date needs another change.
+        write_ids = set()
+        with contextlib.suppress(TimeoutError):
+            write_ids = wait_until(read_after_date_change, timeout_s=60)
+    with mark_bug_assertion():
+        assert 1 not in write_ids
 
 
 @expect_failure("--witness-file has no number of the configuration")
@@ -135,9 +146,11 @@ def test_idle_host_that_returns_to_a_snapshot_does_not_serve_with_a_replaced_mem
         member.start()
     idle, replaced, third = remove_third_member(group)
     replaced.kill()
+    # The fourth member's copy skips an LSN. The crash precedes the next update of --witness-file.
+    paths = idle.options["witness_file"], *idle.list_host_witness_files()
+    host_files = {path: path.read_bytes() for path in paths}
     save_disk(idle)
     etcd.save_snapshot()
-    host_files = {path: path.read_bytes() for path in idle.list_host_witness_files()}
 
     successors = [third.start(), create_member(**SMALL_LOG_OPTIONS).start()]
     Group([idle, *successors]).wait_until_in_sync()
