@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <set>
+#include <vector>
 
 #include "base/failpoint.h"
 #include "base/log.h"
@@ -10,6 +11,7 @@
 #include "storage/file_version.h"
 #include "storage/group_file.h"
 #include "storage/manifest.h"
+#include "storage/term_history.h"
 
 namespace pagepool {
 namespace {
@@ -68,7 +70,7 @@ Status VolumeStore::store_replayed_entries(const Catalog& replayed) {
   std::vector<VolumeRecord> records;
   for (const CatalogEntry& entry : replayed.list_replayed_entries()) {
     if (get_volume_index(entry.id) >= catalog_.get_entries().size())
-      return make_truncated_catalog_error(paths_, entry.id);
+      PAGEPOOL_TRY(reserve_copied_entry(entry));
     if (entry.is_live()) {
       PAGEPOOL_TRY(
           initialize_files(entry.id, replayed.count_stored_pages(entry.id), entry.page_count));
@@ -81,6 +83,18 @@ Status VolumeStore::store_replayed_entries(const Catalog& replayed) {
   PAGEPOOL_ASSIGN(const bool is_member, is_member_directory(paths_));
   if (manifest.spare.run_count == 0) return catalog_.store_records(records);
   return catalog_.store_records(records, replayed.get_unstored_truncations(), is_member);
+}
+
+// The copy of release 0.4.0 logs the primary's free entries without reserving them, and cannot
+// complete after that. Any other logged entry beyond the catalog proves that it lost entries.
+Status VolumeStore::reserve_copied_entry(const CatalogEntry& entry) {
+  const Result<Lsn> copy_lsn = read_copy_lsn(paths_);
+  const bool is_copying = !copy_lsn && copy_lsn.error().code == ErrorCode::kBusy;
+  if (entry.is_live() || !is_copying) return make_truncated_catalog_error(paths_, entry.id);
+  // In the extended catalog, the files of a lost entry would be orphans.
+  PAGEPOOL_TRY(list_file_volume_ids());
+  PAGEPOOL_TRY(catalog_.repair_copies());
+  return catalog_.reserve_index(get_volume_index(entry.id));
 }
 
 Status VolumeStore::initialize_files(VolumeId volume_id, std::uint32_t retained_page_count,
@@ -146,11 +160,8 @@ Status VolumeStore::import_volume(VolumeId volume_id, std::string_view name,
   return status;
 }
 
-Status VolumeStore::remove_orphan_files() {
-  for (const CatalogEntry& volume : catalog_.list_volumes()) {
-    if (volume.is_truncated())
-      PAGEPOOL_TRY(release_volume_space(paths_, volume.make_record(), page_size_bytes_));
-  }
+Result<std::vector<VolumeId>> VolumeStore::list_file_volume_ids() const {
+  std::vector<VolumeId> ids;
   PAGEPOOL_ASSIGN(const auto names, list_directory(paths_.get_volume_directory()));
   for (const std::string& name : names) {
     const auto id =
@@ -159,6 +170,18 @@ Status VolumeStore::remove_orphan_files() {
     // Creation reserves the catalog entry first, so this file proves that the catalog lost entries.
     if (get_volume_index(id) >= catalog_.get_entries().size())
       return make_truncated_catalog_error(paths_, id);
+    ids.push_back(id);
+  }
+  return ids;
+}
+
+Status VolumeStore::remove_orphan_files() {
+  for (const CatalogEntry& volume : catalog_.list_volumes()) {
+    if (volume.is_truncated())
+      PAGEPOOL_TRY(release_volume_space(paths_, volume.make_record(), page_size_bytes_));
+  }
+  PAGEPOOL_ASSIGN(const std::vector<VolumeId> ids, list_file_volume_ids());
+  for (const VolumeId id : ids) {
     if (catalog_.find_volume(id) == nullptr) PAGEPOOL_TRY(remove_volume_files(paths_, id));
   }
   // A removed hard link must not reappear as the file of a volume that only the log has.

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "storage/catalog.h"
@@ -42,10 +43,13 @@ class VolumeStore {
       : paths_(std::move(paths)), page_size_bytes_(page_size_bytes), catalog_(std::move(catalog)) {}
 
   Status store_replayed_entries(const Catalog& replayed);
+  Status reserve_copied_entry(const CatalogEntry& entry);
   // Makes the files of a volume durable, with all pages from `retained_page_count` on unwritten.
   // It allocates no pages, because the disk may have filled since the operation was logged.
   Status initialize_files(VolumeId volume_id, std::uint32_t retained_page_count,
                           std::uint32_t page_count) const;
+  // Returns the volume id of each file, and fails if the catalog has no entry for one.
+  [[nodiscard]] Result<std::vector<VolumeId>> list_file_volume_ids() const;
   Status remove_orphan_files();
 
   DataPaths paths_;

@@ -1,3 +1,4 @@
+#include "storage/term_history.h"
 #include "unit/offline/stored_instance_test.h"
 
 namespace pagepool {
@@ -54,6 +55,26 @@ TEST_F(VolumeStoreTest, IgnoresATornCatalogExtensionButNotATruncatedCatalog) {
   EXPECT_EQ(open_store().get_catalog().list_volumes().size(), 21U);
   for (const int copy_index : {0, 1})
     fs::resize_file(paths.get_catalog_path(copy_index), kBlockSizeBytes);
+  EXPECT_THAT(get_error_message(restart()), HasSubstr("the catalog is truncated"));
+}
+
+// The copy of release 0.4.0 logs such an entry without extending the catalog.
+TEST_F(VolumeStoreTest, StoresAFreeEntryBeyondTheCatalogOnlyDuringACopy) {
+  constexpr VolumeId kFreeId = 8192 * kVolumeId + 65;
+  append_record({kFreeId, VolumeState::kFree});
+  EXPECT_THAT(get_error_message(restart()), HasSubstr("the catalog is truncated"));
+  require_value(prepare_term_history(paths, require_value(read_manifest(paths)).instance));
+  EXPECT_THAT(get_error_message(restart()), HasSubstr("the catalog is truncated"));
+
+  require_value(persist_term_history(paths, {.is_copying = 1}));
+  const std::string lost_volume_path = paths.get_pages_path(kVolumeId + 20);
+  require_value(File::open_path(lost_volume_path, O_WRONLY | O_CREAT));
+  EXPECT_THAT(get_error_message(restart()), HasSubstr("the catalog is truncated"));
+  ASSERT_TRUE(fs::remove(lost_volume_path));
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(open_store().get_catalog().get_entries()[65].id, kFreeId);
+
+  append_creation(kVolumeId + 100, "live", 0);
   EXPECT_THAT(get_error_message(restart()), HasSubstr("the catalog is truncated"));
 }
 
