@@ -223,7 +223,14 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
   PAGEPOOL_ASSIGN(const auto log, open_surviving_log(options.paths, backup, witness,
                                                      requested_options.paths.log_directory));
   PAGEPOOL_ASSIGN(const Manifest manifest, make_manifest(options, backup, witness, log));
-  if (log) PAGEPOOL_TRY(roll_forward(options, *log, reader, observer));
+  if (log) {
+    PAGEPOOL_TRY(roll_forward(options, *log, reader, observer));
+  } else if (!options.paths.log_directory.empty()) {
+    observer.report_note(fmt::format(
+        "not restored: any write from lsn={} on, because '{}' has no log; if its disk is "
+        "unmounted, mount it, empty '{}' and restore again before clients connect",
+        backup.lsn, options.paths.log_directory, options.paths.data_directory));
+  }
   const std::vector<CatalogEntry> entries =
       skip_lost_volume_ids(reader.get_catalog().get_entries(), manifest.instance.start_epoch);
   const std::vector<CatalogEntry> volumes = reader.get_catalog().list_volumes();

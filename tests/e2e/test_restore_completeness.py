@@ -140,3 +140,21 @@ def test_log_of_another_history_is_refused(
     result = run_cli("restore", tmp_path / "backup", *options, expected_exit_code=1)
     assert "differ from those of the backup" in result.stderr
     shutil.rmtree(directory)
+
+
+def test_restore_reports_that_its_log_directory_has_no_log(start_server, tmp_path):
+    server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
+    server.run_cli("backup", tmp_path / "backup")
+    write_pages(server.connect(), [0])
+    arguments = ("restore", tmp_path / "backup", *lose_data_directory(server))
+    (tmp_path / "log").rename(tmp_path / "unmounted")
+    (tmp_path / "log").mkdir()
+    assert "not restored: any write from lsn=" in run_cli(*arguments).stdout
+    assert read_write_ids(server.start().connect(), [0]) == [0]
+
+    # The remedy that the message names.
+    lose_data_directory(server)
+    shutil.rmtree(tmp_path / "log")
+    (tmp_path / "unmounted").rename(tmp_path / "log")
+    assert "not restored" not in run_cli(*arguments, "--allow-stale-pages").stdout
+    assert read_write_ids(server.start().connect(), [0]) == [1]
