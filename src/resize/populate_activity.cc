@@ -58,8 +58,13 @@ Status PopulateActivity::check_remaining_memory() {
   if (auto& available_bytes = limits.cgroup_available_bytes) {
     *available_bytes -= std::min(*available_bytes, page_table_bytes);
   }
-  return check_pool_memory(shared_.get_config(), limits, population_->count_remaining_extents(),
-                           process_count);
+  // The extents below both the usable and the committed size have kept their memory.
+  const std::uint32_t end_extent = operation_.get_changed_extents().end;
+  const std::uint32_t committed_count = shared_.header->barrier.committed.load().extent_count;
+  const std::uint32_t kept_count = std::min({initial_usable_count_, committed_count, end_extent});
+  return check_pool_memory(
+      config_, limits, std::min(population_->count_remaining_extents(), end_extent - kept_count),
+      process_count);
 }
 
 // Each increment costs every busy process one mapping change. So it ends at the end of its chunk,

@@ -43,11 +43,13 @@ class CoordinatorTest : public PoolFixture {
     start_coordinator();
   }
 
-  void start_coordinator() {
+  // `prepare_process` runs in the child.
+  void start_coordinator(const std::function<void()>& prepare_process = [] {}) {
     coordinator_slot_index_ = *reserve_slot(shared_, Role::kCoordinator, 0, -1);
     coordinator_pid_ = ::fork();
     PAGEPOOL_CHECK(coordinator_pid_ >= 0, "fork: errno={}", errno);
     if (coordinator_pid_ != 0) return;
+    prepare_process();
     PoolMapping mapping(shared_, pool_range_);
     Participant participant(shared_, mapping, coordinator_slot_index_);
     run_service(**create_coordinator(participant, waker_, paths_), ServiceId::kCoordinator,

@@ -1,11 +1,16 @@
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 
 #include <filesystem>
+#include <fstream>
 #include <random>
 
+#include "pool/free_frames.h"
 #include "pool/pins.h"
 #include "resize/kill_requests.h"
+#include "sizing/memory_budget.h"
 #include "unit/resize/coordinator_fixture.h"
 
 namespace pagepool {
@@ -183,6 +188,30 @@ TEST_F(CoordinatorTest, PopulatesWhatTheStartLeftOutWithoutANewGeneration) {
   expect_pool(1, 8);
   EXPECT_EQ(count_cached_pages(), kExtentFrameCount);
   EXPECT_EQ(get_history().size(), 0);
+}
+
+// A delayed rollback of a grow leaves this state if the start had populated only one extent.
+TEST_F(CoordinatorTest, NeedsNoMemoryForTheExtentsThatARollbackKept) {
+  if (::geteuid() != 0) GTEST_SKIP() << "a mount namespace needs root";
+  start_instance(32);
+  kill_coordinator();
+  set_allocation_limit(shared_, kExtentFrameCount);
+  {
+    const ScopedStep step(*participant_);
+    FrameHolder holder(*participant_);
+    for (FrameIndex index = kExtentFrameCount; index < page_count_; ++index)
+      ASSERT_TRUE(holder.retire_frame(index, /*target=*/std::nullopt));
+  }
+  const std::string path = directory_.get_path() + "/meminfo";
+  std::ofstream(path) << "MemAvailable: " << add_memory_reserve(kExtentBytes) / kKiB << " kB\n";
+  start_coordinator([&] {
+    PAGEPOOL_CHECK(::unshare(CLONE_NEWNS) == 0 &&
+                       ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+                       ::mount(path.c_str(), "/proc/meminfo", nullptr, MS_BIND, nullptr) == 0,
+                   "cannot replace /proc/meminfo: errno={}", errno);
+  });
+  wait_until([&] { return shared_.header->allocator.allocation_limit.load() == page_count_; });
+  expect_pool(1, 32);
 }
 
 TEST_F(CoordinatorTest, ProcessArrivesInItsFirstStepAfterARollback) {
