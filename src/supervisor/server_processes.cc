@@ -5,6 +5,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "platform/text_file.h"
 #include "registry/slots.h"
 #include "resize/kill_requests.h"
 #include "server/socket_pair.h"
@@ -18,6 +19,14 @@ constexpr std::size_t kMaxWorkersPerStart = 32;  // About 10 ms of forks.
 constexpr std::size_t kSpareProcessCount = 2;    // P4 covers two stalls on one request's path.
 // A process that fails later than this after its start is not part of a crash loop.
 constexpr Duration kMinHealthyLifetime = std::chrono::seconds(1);
+
+// The tls_proxy from before a restart keeps its connections, and is a child without a record.
+void resume_retired_tls_proxy(int pid) {
+  const std::string name = read_text_file(fmt::format("/proc/{}/comm", pid)).value_or("");
+  if (name != fmt::format("pp:{}\n", kTlsProxyName)) return;
+  ::kill(pid, SIGCONT);
+  log_warning("resumed {} {} from before a restart: it was stopped", kTlsProxyName, pid);
+}
 
 }  // namespace
 
@@ -211,9 +220,12 @@ std::vector<SlotIndex> ServerProcesses::reap_children() {
   std::vector<SlotIndex> ended_slots;
   while (const std::optional<ChildEvent> event = take_child_event()) {
     const auto entry = children_.find(event->pid);
-    if (entry == children_.end()) continue;  // As pid 1 of a container, it also reaps orphans.
-    Child& child = entry->second;
     const bool is_stopped = event->type == ChildEventType::kStopped;
+    if (entry == children_.end()) {  // As pid 1 of a container, it also reaps orphans.
+      if (is_stopped) resume_retired_tls_proxy(event->pid);
+      continue;
+    }
+    Child& child = entry->second;
     if (is_stopped || event->type == ChildEventType::kContinued) {
       // A second stop implies a continuation that the kernel no longer reports.
       if (std::exchange(child.is_stopped, is_stopped)) ++child.continue_count;

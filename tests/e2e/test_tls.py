@@ -4,7 +4,6 @@ import os
 import signal
 import socket
 
-import psutil
 import pytest
 import redis
 
@@ -118,16 +117,11 @@ def test_connection_outlives_the_proxy(server):
             assert connection.execute_command("PING") == "PONG"
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="the next supervisor does not watch that proxy"
-)
 def test_connection_outlives_a_stop_of_the_proxy_from_before_a_restart(server):
     with RawConnection(server, "tls") as connection:
         assert connection.execute_command("AUTH", "full-secret") == "OK"
         [pid] = server.get_pids("tls_proxy")
         restart_in_place(server)
-        connection.socket.settimeout(2)
         with pause_processes([pid]):
-            wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED, "the stop")
-            with mark_bug_assertion(TimeoutError):
-                assert connection.execute_command("PING") == "PONG"
+            wait_for_log(server, f"resumed tls_proxy {pid} ")
+            assert connection.execute_command("PING") == "PONG"
