@@ -20,7 +20,7 @@ after the stall. Repeating the write was rejected, because the first could land 
 Four runs of 28 s with one stuck write, sync or read-back at a time, kills of the checkpointer and power losses lost none of
 471,616 page writes. In 38 of their 41 rounds of faults the slowest write took at most 0.8 s.
 
-Still open, because no other place can take the pages or the record:
+Still open, and not attempted for lack of time, because no other place can take the pages or the record:
 
 - The spare space is full or disabled, or the stuck call is on the spare file, the catalog or the manifest. A checkpointer that is
   killed during a stuck sync sometimes keeps the spare file locked too.
@@ -28,4 +28,4 @@ Still open, because no other place can take the pages or the record:
 
 ## Test
 
-`tests/fault/test_stuck_checkpoint_write.py`; the case without spare space is an expected failure.
+`tests/fault/test_stuck_checkpoint_write.py`; the cases without spare space and with an extension are expected failures.

@@ -78,6 +78,15 @@ def test_writes_continue_without_spare_space(start_stuck_server):
         write_pages(server.connect(socket_timeout=3), range(4096))
 
 
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="the tail needs that file")
+def test_writes_continue_after_an_extension_of_the_stuck_volume(start_stuck_server):
+    server, _ = start_stuck_server("write")
+    with mark_bug_assertion(redis.TimeoutError):
+        client = server.connect(socket_timeout=3)
+        client.execute_command("VOLUME.RESIZE", "main", "40MiB")
+        write_pages(client, 2 * list(range(4096)))
+
+
 def test_writes_continue_beside_a_stuck_allocation_of_spare_space(
     file_system, start_server, request
 ):
