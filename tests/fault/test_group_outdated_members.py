@@ -406,6 +406,13 @@ def test_replaced_host_that_continues_does_not_win(create_member, other_count, m
         assert wait_until(lambda: collect_write_ids(members, duration_s=0.5)) == {2}
 
 
+def assert_removal_without_switchover(primary, standby, log_offset):
+    """A slow standby can be removed before its promotion, but not once the switchover has begun."""
+    removal = f"removing {standby.address} "
+    wait_until(lambda: removal in primary.read_log()[log_offset:], removal)
+    assert f"handing the group over to {standby.address}\n" not in primary.read_log()[log_offset:]
+
+
 def test_forced_promotion_beside_the_serving_primary_loses_no_write(start_group):
     group = start_group(copies=2, min_copies=1)
     with GroupLoad(group.addresses, client_count=4) as load:
@@ -417,9 +424,9 @@ def test_forced_promotion_beside_the_serving_primary_loses_no_write(start_group)
             assert "acknowledged after" not in result.stdout
             if result.returncode == 0:
                 promotion_count += 1
-            else:  # Only a standby that has meanwhile been removed for a slow write may refuse.
+            else:
                 assert "serves or has a newer log" in result.stderr
-                assert f"removing {standby.address}" in primary.read_log()[log_sizes[primary] :]
+                assert_removal_without_switchover(primary, standby, log_sizes[primary])
             load.wait_for_writes()
 
 
