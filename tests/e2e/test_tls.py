@@ -122,6 +122,7 @@ def test_connection_outlives_a_stop_of_the_proxy_from_before_a_restart(server):
         assert connection.execute_command("AUTH", "full-secret") == "OK"
         [pid] = server.get_pids("tls_proxy")
         restart_in_place(server)
+        connection.socket.settimeout(2)
         with pause_processes([pid]):
-            wait_for_log(server, f"resumed tls_proxy {pid} ")
             assert connection.execute_command("PING") == "PONG"
+            wait_for_log(server, f"resumed tls_proxy {pid} ")
