@@ -1,11 +1,16 @@
 """A member cannot store a volume or the group's configuration, or loses what it has stored."""
 
 import errno
+import os
+import re
 import shutil
+import signal
 import time
 
+import psutil
 import pytest
 
+from fault.raw_connection import RawConnection
 from fault.test_group_handles import create_volumes
 from fault.test_group_outdated_members import (
     collect_write_ids,
@@ -15,10 +20,12 @@ from fault.test_group_outdated_members import (
     wait_for_primary_or_obstacle,
     write_to_primary,
 )
+from harness.failpoints import Action
 from harness.forwarder import Forwarder
 from harness.group import Group, get_replication, wait_until_blocked, wait_until_confirmed
 from harness.log_file import SMALL_LOG_OPTIONS
 from harness.loop_device import mount_image
+from harness.pages import PAGE_SIZE_BYTES, make_page
 from harness.small_disk import MKFS_OPTIONS, SmallDisk
 from harness.wait import wait_until
 
@@ -163,3 +170,26 @@ def test_new_term_removes_a_standby_that_lacks_the_space_for_an_earlier_volume(
         for member in group.members:
             member.start()
         write_to_primary(healthy, 1)
+
+
+def test_restart_of_the_primary_waits_for_its_last_empty_batch(create_member, file_system):
+    """Otherwise a standby has the longer log, and takes over after 3 s."""
+    options = OPTIONS | {"failpoints": True, "stall_timeout": "1h"}
+    member = create_member(init=True, data_dir=file_system.mount_directory / "data", **options)
+    Group([member.start()]).wait_for_primary()
+    client = member.connect()
+    failpoint = member.failpoints.arm("restart.before_drain", Action.STOP)
+    with RawConnection(member) as connection:
+        connection.send_commands(("POOL.RESTART",))
+        supervisor = psutil.Process(failpoint.wait_until_fired())
+        wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+        # The page is written, and then the empty batch that follows it fails twice.
+        rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=2, skip_count=1)
+        end_lsn = (
+            client.execute_command("PAGE.SET", "main:1", make_page(1, 1)) + PAGE_SIZE_BYTES // 4096
+        )
+        rule.wait_until_fired()
+        os.kill(supervisor.pid, signal.SIGCONT)
+        assert b"restarted" in connection.read_reply()
+    recovery = wait_until(lambda: re.search(r"epoch=2 .* durable_lsn=(\d+)", member.read_log()))
+    assert int(recovery[1]) > end_lsn

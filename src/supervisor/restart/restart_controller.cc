@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kResizeEndTimeout = std::chrono::seconds(60);
 constexpr Duration kPreflightTimeout = std::chrono::seconds(10);
 constexpr Duration kAnnouncementTimeout = std::chrono::seconds(1);
+constexpr Duration kEmptyBatchTimeout = std::chrono::milliseconds(500);
 constexpr Duration kMinDrainTimeout = std::chrono::seconds(1);
 constexpr std::size_t kMaxPreflightOutputBytes = 1024;
 
@@ -209,6 +210,15 @@ bool RestartController::is_announcement_complete() const {
          get_time() - attempt_.wait_start_time >= attempt_.timeout;
 }
 
+// No fence covers an empty batch. If only the standbys had it, the next start could claim no term.
+bool RestartController::awaits_empty_batch() const {
+  const LogState& log = shared_.header->log;
+  return shared_.get_config().is_group_member && !attempt_.has_killed_services &&
+         shared_.header->group.serving_term.load() != 0 &&
+         log.durable_batch_count.load() < log.recorded_batch_count.load() &&
+         get_time() - attempt_.wait_start_time < kEmptyBatchTimeout;
+}
+
 Result<bool> RestartController::drain_requests() {
   const auto slots = shared_.get_used_slots();
   if (std::ranges::any_of(slots, is_running_worker_slot) || router_.has_assigned_connections())
@@ -223,6 +233,7 @@ Result<bool> RestartController::drain_requests() {
   if (!attempt_.fence->is_complete())
     return continue_waiting("writes_pending",
                             "the submitted writes or volume operations have not completed");
+  if (awaits_empty_batch()) return false;
 
   if (!std::exchange(attempt_.has_killed_services, true))
     processes_.suspend_roles(ends_with_instance);

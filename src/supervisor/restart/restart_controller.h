@@ -43,6 +43,7 @@ class RestartController {
   Result<bool> check_preconditions();
   Result<bool> run_preflight();
   [[nodiscard]] bool is_announcement_complete() const;
+  [[nodiscard]] bool awaits_empty_batch() const;
   Result<bool> drain_requests();
   // Returns false, or after the deadline an error that says what `subject` has not done.
   Result<bool> continue_waiting(std::string_view reason_code, std::string_view subject) const;
