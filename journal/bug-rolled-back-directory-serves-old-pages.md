@@ -36,7 +36,8 @@ for a sync that fails or takes over 50 ms, or with `--wal-verification off`. A r
 
 ## Cost
 
-Each write waits for a third sync. A stuck sync delays a stop by 10 s, and `pagepool restart` is refused meanwhile.
+Each write waits for a third sync. For one client of an unoptimized build on a busy machine, three alternating runs had medians of 5.0 to 6.4 ms instead of 4.1 to 4.7 ms.
+A stuck sync delays a stop by 10 s, and `pagepool restart` is refused meanwhile.
 
 ## Test
 
