@@ -37,8 +37,6 @@ class MemberSession {
 
   [[nodiscard]] MemberProgress get_progress(const RecentBatches& recent) const;
   // Also during a copy, when it does not count. 0 before the first report.
-  // Whether the member's log ends before a volume record that it has failed to allocate.
-  [[nodiscard]] bool has_failed_allocation() const { return details_.failed_page_count != 0; }
   [[nodiscard]] Lsn get_logged_lsn() const { return report_.durable_lsn; }
   // For a member that is not awaited. Returns up to which LSN batches may commit.
   [[nodiscard]] Lsn limit_commits(const RecentBatches& recent);

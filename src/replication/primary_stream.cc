@@ -63,7 +63,6 @@ void PrimaryStream::run_step() {
       member.retry_time = context_.now + kReconnectDelay;
     }
     if (member.session) check_session(address, member, member.session->receive_messages());
-    record_failed_allocation(member);
   }
   if (!recent_) begin_term();
   if (recent_) {
@@ -133,15 +132,12 @@ void PrimaryStream::check_session(const MemberAddress& address, Member& member,
     log_warning("the stream to member {} ended: {}", address, error.message);
   }
   if (error.code == ErrorCode::kOutOfRange) member.min_resume_lsn = context_.log.get_end_lsn();
-  if (member.session->get_logged_lsn() != 0) member.disconnection_time = context_.now;
+  if (const Lsn lsn = member.session->get_logged_lsn(); lsn != 0) {
+    member.disconnection_time = context_.now;
+    if (recent_ && lsn < recent_->get_head_lsn() && std::exchange(member.failed_lsn, lsn) != lsn)
+      member.failure_time = context_.now;
+  }
   member.session.reset();
-}
-
-void PrimaryStream::record_failed_allocation(Member& member) const {
-  const MemberPosition* position = member.session ? member.session->get_position() : nullptr;
-  if (position == nullptr) return;
-  const Lsn lsn = member.session->has_failed_allocation() ? position->end_lsn : 0;
-  if (std::exchange(member.failed_lsn, lsn) != lsn) member.failure_time = context_.now;
 }
 
 // A successor that does not find `primary_term` starts again, before anything was streamed.

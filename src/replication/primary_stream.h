@@ -29,7 +29,7 @@ class PrimaryStream {
     TimePoint disconnection_time;
     Lsn min_resume_lsn = 0;
     Lsn durable_lsn = 0;  // The last one that it has reported while it was awaited.
-    // Of the volume record at which each of its sessions has failed since `failure_time`, or 0.
+    // Of the batch before which each of its sessions has ended since `failure_time`, or 0.
     Lsn failed_lsn = 0;
     TimePoint failure_time;
     std::optional<SharedHistory> shared_history;
@@ -40,7 +40,6 @@ class PrimaryStream {
     return stream_.synchronized_term.load() == orders_.term;
   }
   void check_session(const MemberAddress& address, Member& member, const Status& status);
-  void record_failed_allocation(Member& member) const;
   void begin_term();
   [[nodiscard]] bool fetch_longest_log();
   [[nodiscard]] Lsn choose_forced_lsn();

@@ -148,21 +148,25 @@ def test_start_with_an_older_disk_does_not_lower_the_configuration_witness(start
         first.kill()
 
 
+@pytest.mark.parametrize(
+    ("size", "fault"), [("8MiB", ("allocate", "*/volumes/*")), (0, ("write", "*/catalog.*"))]
+)
 def test_new_term_removes_a_standby_that_lacks_the_space_for_an_earlier_volume(
-    create_member, etcd, file_system
+    create_member, etcd, file_system, size, fault
 ):
     with Forwarder(etcd.port) as etcd_link:
-        options = SMALL_LOG_OPTIONS | {"etcd": f"http://{etcd_link.address}"}
+        volumes = ["main=1MiB", *(f"volume{index}=0" for index in range(15))]  # One catalog block.
+        options = SMALL_LOG_OPTIONS | {"etcd": f"http://{etcd_link.address}", "volume": volumes}
         healthy = [create_member(init=index == 0, **options).start() for index in range(2)]
         full = create_member(data_dir=file_system.mount_directory / "data", **options).start()
         group = Group([*healthy, full])
         group.wait_until_in_sync()
         healthy[0].run_cli("promote")
         group.wait_until_in_sync()
-        file_system.add_rule("allocate", "*/volumes/*", "fail", errno.EDQUOT, count=None)
+        file_system.add_rule(*fault, "fail", errno.EDQUOT, count=None)
         etcd_link.target_port = None  # So that no removal precedes the next term.
         with healthy[0].connect() as client:
-            client.connection.send_command("VOLUME.CREATE", "large", "8MiB")
+            client.connection.send_command("VOLUME.CREATE", "new", size)
             wait_until(lambda: "cannot apply a volume operation" in full.read_log())
             for member in group.members:
                 member.kill()
