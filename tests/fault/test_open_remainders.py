@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import errno
 import json
 import os
 import shutil
@@ -16,6 +17,7 @@ import redis
 from e2e.test_wrong_clock import make_environment
 from fault.raw_connection import RawConnection
 from fault.test_group_handles import create_volumes
+from fault.test_group_metadata_faults import MARKER_FAILURE, lose_volumes
 from fault.test_group_outdated_members import (
     collect_write_ids,
     mark_open_bug,
@@ -38,6 +40,7 @@ from harness.group import (
 from harness.log_file import SMALL_LOG_OPTIONS
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
+from harness.server import ServerExitedError
 from harness.wait import wait_until
 
 
@@ -237,3 +240,34 @@ def test_leases_do_not_hide_a_restore_of_etcd(create_member, etcd, has_new_token
             wait_until_blocked(survivor, "etcd may have been restored")
         else:
             assert_no_old_page(members)
+
+
+@expect_failure("without a catalog entry, a new volume could get the id of a lost one")
+def test_forced_promotion_serves_if_the_reserve_gives_no_space(create_member, file_system):
+    member, _ = lose_volumes(create_member, file_system.mount_directory)
+    file_system.add_rule("write", "*/catalog.*", "fail", errno.ENOSPC, count=None)
+    with RawConnection(member) as connection:
+        connection.send_commands(("POOL.PROMOTE", "FORCE"))
+        wait_until(
+            lambda: (
+                MARKER_FAILURE in member.read_log() or get_replication(member)["role"] == "primary"
+            )
+        )
+        role = get_replication(member)["role"]
+    with mark_bug_assertion():
+        assert role == "primary"
+
+
+@expect_failure("the witness has only a checksum of the link's path")
+def test_start_of_a_former_target_does_not_outdate_the_link(start_server, tmp_path):
+    link_path = tmp_path / "current"
+    (tmp_path / "old").mkdir()
+    link_path.symlink_to("old")
+    server = start_server(**SMALL_LOG_OPTIONS, data_dir=link_path)
+    server.stop()
+    shutil.copytree(tmp_path / "old", tmp_path / "new", ignore=shutil.ignore_patterns("*.sock"))
+    link_path.unlink()
+    link_path.symlink_to("new")
+    start_server(**SMALL_LOG_OPTIONS, data_dir=tmp_path / "old").stop()
+    with mark_bug_assertion(ServerExitedError):
+        server.start()

@@ -43,7 +43,8 @@ std::string Membership::describe_primary_wait() const {
         address);
   if (is_sole_claim(get_configuration())) return "etcd to confirm the new term";
   if (!promotion_warning_.empty() && !has_begun_term())
-    return "a checkpoint, after which the forced promotion takes effect: " + promotion_warning_;
+    return "a checkpoint and a catalog entry, after which the forced promotion takes effect: " +
+           promotion_warning_;
   if (may_serve()) return "the in-sync members to receive this member's log";
   return fmt::format("--min-copies {} in-sync members: {}", state_.min_copy_count, remedy);
 }
