@@ -7,6 +7,6 @@
 **Cause.** The calling thread makes these system calls itself.
 
 **Not fixed.** The library starts no thread and installs no signal handler, so only io_uring could open the file asynchronously. The kernel would then install a descriptor between two calls, when the
-application may close or reuse any number, and before the library could mark it as its own.
+application may close or reuse any number, and before the library could mark it as its own. This is reasoning; there was no time to try it.
 
 **Test.** `test_call_timeout_ends_the_opening_of_a_file`, as an expected failure.

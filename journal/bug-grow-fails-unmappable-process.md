@@ -12,6 +12,6 @@ first waits for a deferred write in such a frame. Refusing the grow would be no 
 **Cost.** Its hits in the new memory become misses, and move the page to the first extent. A page that others rewrite during each disk read is read again.
 
 **Not fixed.** An eviction needs the frame's descriptor, which takes one `mprotect`. If a seccomp filter refuses even that, reads of those pages still fail. After `setuid`, the miss fails like any other
-if the volume's file is not open.
+if the volume's file is not open. There was no time to try a fix for either.
 
 **Tests.** `tests/e2e/test_library_mapping_errors.py`, which has an expected failure for the first case.

@@ -6,6 +6,6 @@
 
 **Cause.** SQLite rolls a hot journal back before it reads, and that needs writes.
 
-**Not fixed, and not attempted.** Each connection would have to keep the restored pages in private memory, and report a rollback that the disk does not have.
+**Not fixed, and not attempted.** Each connection would have to keep the restored pages in private memory, and report a rollback that the disk does not have. There was no time for that.
 
 **Test.** `test_reads_continue_beside_a_hot_journal`, as an expected failure.
