@@ -1,14 +1,20 @@
 #include "platform/host_witness_syncer.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <chrono>
+#include <climits>
 #include <condition_variable>
 #include <mutex>
+#include <string>
+#include <tuple>
 #include <utility>
 
 #include "base/log.h"
 #include "base/units.h"
 #include "platform/background_task.h"
+#include "platform/descriptor_table.h"
 
 namespace pagepool {
 namespace {
@@ -25,7 +31,9 @@ class ThreadedWitnessSyncer final : public HostWitnessSyncer {
     if (is_awaited && awaited_lsn_ <= synced_lsn_) progress_time_ = now;
     requested_lsn_ = lsn;
     if (is_awaited) awaited_lsn_ = lsn;
+    const std::string error = std::exchange(unlogged_error_, {});
     lock.unlock();
+    if (!error.empty()) log_warning("{}; writes do not wait for the host witness", error);
     if (is_awaited || is_idle) request_added_.notify_one();
   }
 
@@ -50,12 +58,10 @@ class ThreadedWitnessSyncer final : public HostWitnessSyncer {
       is_name_durable |= status.has_value();
       std::unique_lock lock(mutex_);
       const bool is_awaited = awaited_lsn_ > synced_lsn_;
-      const bool had_failed = std::exchange(has_failed_, !status);
+      if (!std::exchange(has_failed_, !status) && !status) unlogged_error_ = status.error().message;
       if (status) synced_lsn_ = lsn;
       progress_time_ = get_time();
       lock.unlock();
-      if (!status && !had_failed)
-        log_warning("{}; writes do not wait for the host witness", status.error().message);
       if (is_awaited) on_completion();
     }
   }
@@ -75,6 +81,7 @@ class ThreadedWitnessSyncer final : public HostWitnessSyncer {
   std::uint64_t awaited_lsn_ = 0;
   std::uint64_t synced_lsn_ = 0;
   bool has_failed_ = false;
+  std::string unlogged_error_;  // The thread has no descriptor of the log.
   TimePoint progress_time_;
   TimePoint next_report_time_;  // Not guarded: the thread does not use it.
 };
@@ -82,9 +89,12 @@ class ThreadedWitnessSyncer final : public HostWitnessSyncer {
 }  // namespace
 
 Result<std::shared_ptr<HostWitnessSyncer>> HostWitnessSyncer::start(
-    const HostWitness& witness, std::function<void()> on_completion) {
+    const HostWitness& witness, int wake_descriptor, std::function<void()> on_completion) {
   const auto syncer = std::make_shared<ThreadedWitnessSyncer>();
-  PAGEPOOL_TRY(start_thread([syncer, &witness, notify = std::move(on_completion)] {
+  PAGEPOOL_TRY(start_thread([syncer, &witness, wake_descriptor, notify = std::move(on_completion)] {
+    // A stuck sync outlives a kill, and would keep the locks of the instance's files.
+    if (::close_range(INT_MAX, INT_MAX, CLOSE_RANGE_UNSHARE) == 0)
+      std::ignore = close_other_descriptors({witness.get_copy_descriptor(), wake_descriptor});
     syncer->run_syncs(witness, notify);
   }));
   return std::shared_ptr<HostWitnessSyncer>(syncer);

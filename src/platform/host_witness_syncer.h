@@ -17,9 +17,11 @@ inline constexpr Duration kWitnessSyncTimeout = std::chrono::milliseconds(50);
 // for that. No method waits for I/O.
 class HostWitnessSyncer {
  public:
-  // Requires a witness with a copy. `on_completion` runs on the thread after each awaited sync.
+  // Requires a witness with a copy. `on_completion` runs on the thread after each awaited sync,
+  // and can use only `wake_descriptor`.
   // `witness` and whatever that function refers to must outlive the process.
   static Result<std::shared_ptr<HostWitnessSyncer>> start(const HostWitness& witness,
+                                                          int wake_descriptor,
                                                           std::function<void()> on_completion);
   virtual ~HostWitnessSyncer() = default;
 

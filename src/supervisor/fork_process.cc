@@ -14,6 +14,7 @@
 
 #include "base/log.h"
 #include "platform/clock.h"
+#include "platform/descriptor_table.h"
 #include "platform/file_descriptor.h"
 #include "platform/kernel_files.h"
 #include "supervisor/lock_releaser.h"
@@ -22,19 +23,6 @@ namespace pagepool {
 namespace {
 
 constexpr Duration kAdoptionPollInterval = std::chrono::milliseconds(5);
-
-Status close_other_descriptors(std::vector<int> kept_descriptors) {
-  kept_descriptors.push_back(INT_MAX);
-  std::sort(kept_descriptors.begin(), kept_descriptors.end());
-  int previous = STDERR_FILENO;
-  for (const int descriptor : kept_descriptors) {
-    if (descriptor > previous + 1 && ::close_range(previous + 1, descriptor - 1, 0) != 0) {
-      return make_system_error(errno, "close_range({}, {})", previous + 1, descriptor - 1);
-    }
-    previous = std::max(previous, descriptor);
-  }
-  return {};
-}
 
 // Gives up a tenth of the inherited protection from the OOM killer, which then prefers a child to
 // the supervisor: a child is replaced, whereas the supervisor's death ends the instance.

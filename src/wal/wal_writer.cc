@@ -82,7 +82,8 @@ class WalWriter final : public Service {
 
  private:
   void start_witness_syncer() {
-    witness_syncer_ = HostWitnessSyncer::start(host_witness_, [&waker = waker_] {
+    const int wake_descriptor = waker_.get_service_descriptor(ServiceId::kWalWriter);
+    witness_syncer_ = HostWitnessSyncer::start(host_witness_, wake_descriptor, [&waker = waker_] {
                         waker.wake_service(ServiceId::kWalWriter);
                       }).value_or(nullptr);
   }

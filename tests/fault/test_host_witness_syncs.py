@@ -6,10 +6,12 @@ import shutil
 import signal
 
 import pytest
+import redis
 
 from fault.test_group_outdated_members import remove_mapped_witness, restore_disk, save_disk
 from harness.group import Group, wait_until_blocked
 from harness.log_file import SMALL_LOG_OPTIONS
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
 from harness.server import ServerExitedError
 from harness.wait import wait_until
@@ -79,6 +81,35 @@ def test_faulty_witness_disk_fails_no_write(file_system, start_server, options, 
         write_pages(client, [1], 2)
         os.kill(server.get_pids("wal_writer")[0], signal.SIGKILL)
         write_pages(client, [2], 3)
+        assert read_write_ids(client, [0, 1, 2]) == [1, 2, 3]
     finally:
         rule.remove()
-    assert read_write_ids(client, [0, 1, 2]) == [1, 2, 3]
+
+
+def test_stuck_witness_sync_delays_no_start_after_a_crash(file_system, start_server, options):
+    server = start_server(**options)
+    rule = file_system.add_rule("sync", WITNESS_PATTERN, "delay", 600_000, count=None)
+    try:
+        write_pages(server.connect(), [0], 1)
+        rule.wait_until_fired()
+        server.kill()
+        # The stuck sync holds a lock of this file system, so the next start gets the real /var/tmp.
+        server.command_prefix = ()
+        assert read_write_ids(server.start().connect(), [0]) == [1]
+    finally:
+        rule.remove()
+
+
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a start creates its witness itself"
+)
+def test_stuck_witness_creation_delays_no_start(file_system, create_server, options):
+    server = create_server(**options)
+    rule = file_system.add_rule("write", WITNESS_PATTERN, "delay", 600_000, count=None)
+    try:
+        server.launch()
+        rule.wait_until_fired()
+        with mark_bug_assertion(redis.TimeoutError, redis.ConnectionError):
+            assert server.connect(socket_timeout=1).ping()
+    finally:
+        rule.remove()

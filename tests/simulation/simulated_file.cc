@@ -192,7 +192,8 @@ bool is_file_unlinked(const File& /*file*/) { return false; }
 StoredHostWitness read_host_witness(const HostWitnessKey& /*key*/) { return {}; }
 
 Result<std::shared_ptr<HostWitnessSyncer>> HostWitnessSyncer::start(
-    const HostWitness& /*witness*/, std::function<void()> /*on_completion*/) {
+    const HostWitness& /*witness*/, int /*wake_descriptor*/,
+    std::function<void()> /*on_completion*/) {
   return make_error(ErrorCode::kNotFound, "the simulation has no host witness");
 }
 
