@@ -36,8 +36,8 @@ do not exclude it, the VFS looks for the file in the main database's directory. 
 **Cost.** Such a commit is never deferred. Over two instances it writes the pages twice, and takes four volume operations per record. Each transaction with a rollback journal, and each WAL
 write lock, looks up one more volume name. If a commit fails, a connection with `locking_mode=EXCLUSIVE` must be reopened.
 
-**Fix for an error outside this VFS,** such as `SQLITE_NOMEM` in a later database. SQLite cannot undo the phase one of a WAL, but its next snapshot reloads the cache if the index has another header. So a prepared
-commit is discarded if its read lock ends before phase two. It still commits alone if the connection writes again while an open cursor keeps that snapshot, or with `locking_mode=EXCLUSIVE`. SQLite then builds on those frames.
+**Fix for an error outside this VFS,** such as `SQLITE_NOMEM` in a later database or a full disk under a `TEMP` table. SQLite cannot undo the phase one of a WAL, but its next snapshot reloads the cache if the index has another header. So a prepared
+commit is discarded if its read lock ends before phase two. It still commits alone if the connection writes again while an open cursor keeps that snapshot, or with `locking_mode=EXCLUSIVE`. SQLite then builds on those frames, even in the checkpoint of its close. There was no time to try failing such a connection instead.
 
 **Not fixed.** An ordinary super-journal really exists. Nothing can report a failure after phase one, so each database must be stored in its own phase one, or the last must store all. But
 SQLite makes no call for an unchanged database, and shows no changes of one in WAL mode, so none knows that it is the last. The super-journal cannot be the decision either, because

@@ -1,7 +1,7 @@
 #include "sqlite/database_file.h"
 
 #include <algorithm>
-#include <array>
+#include <atomic>
 #include <tuple>
 #include <utility>
 
@@ -15,9 +15,7 @@
 namespace pagepool::sqlite {
 namespace {
 
-// In the database header.
-constexpr std::uint64_t kWriteVersionOffset = 18;
-constexpr std::uint64_t kChangeCounterOffset = 24;
+constexpr std::uint64_t kChangeCounterOffset = 24;  // In the database header.
 
 constinit std::atomic<bool> has_any_shared_cache = false;
 
@@ -72,30 +70,10 @@ std::uint64_t DatabaseFile::get_size() {
   return OpenFile::get_size();
 }
 
-// A commit first writes the header with a new change counter, which a rollback keeps. Other format
-// versions mean a new database or PRAGMA journal_mode, which SQLite applies to all databases.
-bool DatabaseFile::is_commit_header(std::span<const std::byte> page) {
-  std::array<std::byte, kChangeCounterOffset + sizeof(std::uint32_t)> old_header{};
-  get_contents().read_bytes(0, old_header);
-  return page.size() >= old_header.size() &&
-         page[kWriteVersionOffset] == old_header[kWriteVersionOffset] &&
-         !std::ranges::equal(page.first(old_header.size()).subspan(kChangeCounterOffset),
-                             std::span(old_header).subspan(kChangeCounterOffset));
-}
-
-// SQLite can release the mutex of a shared cache while it takes that of another database.
-void DatabaseFile::refuse_mixed_commit() {
-  if (connection_count_ == 1 && has_changed_ordinary_file(commits_.get_connection(), *this))
-    throw SqliteError(SQLITE_IOERR_WRITE, kMixedTransactionMessage);
-}
-
 void DatabaseFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
   cancel_joint_commit();
   require_recovered_database();
-  if (wal_ == nullptr) {
-    if (offset_bytes == 0 && is_commit_header(source)) refuse_mixed_commit();
-    return get_contents().write_bytes(offset_bytes, source);
-  }
+  if (wal_ == nullptr) return get_contents().write_bytes(offset_bytes, source);
   commits_.require_durable_snapshot();  // With synchronous=OFF, no sync precedes a checkpoint.
   refresh_unless_locked();
   // Here SQLite can still be told of a full disk.
@@ -235,7 +213,6 @@ bool DatabaseFile::may_defer_commit() const {
 // Frames have no effect without the header of their commit frame.
 bool DatabaseFile::prepare_wal_commit(std::uint64_t frame_offset, bool may_defer) {
   if (has_wal_write_lock_) wal_index_->get_locks().require_sole_writer();
-  refuse_mixed_commit();
   if (!needs_joint_commit(/*may_have_super_journal=*/true)) return false;
   const bool is_too_large = wal_->count_changed_pages() > joint_commit_.get_max_page_count();
   if (!may_defer || is_too_large) commits_.require_durable_writes();

@@ -100,8 +100,6 @@ class DatabaseFile final : public OpenFile {
 
  private:
   [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
-  [[nodiscard]] bool is_commit_header(std::span<const std::byte> page);
-  void refuse_mixed_commit();
   void prepare_spill() override;
   void abandon_changes() noexcept override;
   void discard_transaction() noexcept;

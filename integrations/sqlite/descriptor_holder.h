@@ -7,7 +7,7 @@ namespace pagepool::sqlite {
 
 // Keeps an open file description, and so its locks, whatever descriptors the application closes.
 // It is a sleeping thread that blocks all signals and has a descriptor table of its own, so it ends
-// with the process and at exec. A child of fork() lacks the thread, and must leak the object.
+// at exit() and at exec. A child of fork() lacks the thread, and must leak the object.
 class DescriptorHolder {
  public:
   // Throws if the thread cannot be started, or cannot leave the process's table.

@@ -7,7 +7,6 @@
 
 #include "base/fixed_string.h"
 #include "sqlite/database_file.h"
-#include "sqlite/written_databases.h"
 #include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
@@ -52,7 +51,9 @@ void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
   // After a crash each VFS looks for the other's journals in its own namespace, finds none, and
   // takes a partial transaction for a committed one.
   if (!is_full_path(stored_path)) {
-    throw SqliteError(SQLITE_IOERR_WRITE, kMixedTransactionMessage);
+    throw SqliteError(SQLITE_IOERR_WRITE,
+                      "one transaction cannot write to both a pagepool database and a database of "
+                      "another VFS; use separate transactions");
   }
   if (!handle.is_same_instance(parse_full_path(stored_path).socket_path)) {
     contents.set_names_other_instance();

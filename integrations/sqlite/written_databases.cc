@@ -4,9 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
-#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -14,7 +12,6 @@
 
 #include "sqlite/database_file.h"
 #include "sqlite/file_path.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
@@ -28,24 +25,6 @@ bool has_unix_vfs(sqlite3* connection, const char* name) {
   sqlite3_vfs* vfs = nullptr;
   sqlite3_file_control(connection, name, SQLITE_FCNTL_VFS_POINTER, &vfs);
   return vfs != nullptr && std::string_view(vfs->zName).starts_with("unix");
-}
-
-// SQLite writes the journal's header at a transaction's first change, its magic possibly later, and
-// removes it at the end. BEGIN IMMEDIATE alone changes an empty file, so that does not count.
-bool has_journal_header(sqlite3* connection, const char* name) {
-  struct Header {
-    std::array<std::uint8_t, kSqliteJournalMagic.size()> magic;
-    std::uint32_t record_count;
-    std::uint32_t checksum_nonce;
-    std::uint32_t original_page_count;
-  };
-  sqlite3_file* journal = nullptr;  // In WAL mode, this is the WAL.
-  sqlite3_file_control(connection, name, SQLITE_FCNTL_JOURNAL_POINTER, &journal);
-  Header header{};
-  return journal != nullptr && journal->pMethods != nullptr &&
-         journal->pMethods->xRead(journal, &header, sizeof(header), 0) == SQLITE_OK &&
-         (header.magic == kSqliteJournalMagic || header.magic == Header{}.magic) &&
-         header.original_page_count != 0;
 }
 
 // Tests each possible descriptor. Returns true in doubt.
@@ -125,17 +104,6 @@ bool has_ordinary_database(sqlite3* connection) {
       return true;
   }
   return false;
-}
-
-bool has_changed_ordinary_file(sqlite3* connection, const DatabaseFile& database) {
-  if (!has_ordinary_database(connection)) return false;
-  const std::vector<AttachedFile> files = list_attached_files(connection, SQLITE_TXN_WRITE);
-  // The rollback of a hot journal precedes the write transaction.
-  if (std::ranges::count(files, &database, &AttachedFile::database) == 0) return false;
-  return std::ranges::any_of(files, [&](const AttachedFile& file) {
-    return file.database == nullptr && has_unix_vfs(connection, file.name) &&
-           has_journal_header(connection, file.name);
-  });
 }
 
 // SQLite opens a super-journal through the VFS of the main database, unless that has no path, and

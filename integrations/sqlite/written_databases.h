@@ -8,10 +8,6 @@ namespace pagepool::sqlite {
 
 class DatabaseFile;
 
-inline constexpr const char* kMixedTransactionMessage =
-    "one transaction cannot write to both a pagepool database and a database of another VFS; use "
-    "separate transactions";
-
 // A database of a connection that is neither temporary nor in memory.
 struct AttachedFile {
   const char* name;
@@ -27,10 +23,6 @@ struct AttachedFile {
 
 // Whether `connection` can write a file of another VFS.
 [[nodiscard]] bool has_ordinary_database(sqlite3* connection);
-
-// Whether `connection` writes `database`, and the rollback journal of a nonempty ordinary file
-// shows that it has changed that too. The modes WAL and OFF show nothing.
-[[nodiscard]] bool has_changed_ordinary_file(sqlite3* connection, const DatabaseFile& database);
 
 // Call it in phase one of a commit. Returns whether `connection` may write several databases of
 // this VFS, and certainly does not reach phase two with a super-journal in another VFS. With one,

@@ -1,6 +1,7 @@
 """An application that closes the descriptors of the VFS, as a daemon does."""
 
 import contextlib
+import ctypes
 import errno
 import gc
 import os
@@ -202,6 +203,28 @@ def test_descriptor_holder_lasts_for_one_write_transaction(overlay_server, tmp_p
             assert list_held_paths() == []
 
     join_child(start_child(run_application))
+
+
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="the holder is the last thread")
+def test_process_ends_with_its_last_thread_in_a_write_transaction(overlay_server):
+    def exit_thread_in_transaction():
+        with open_database(overlay_server) as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            signal.raise_signal(signal.SIGSTOP)
+            ctypes.CDLL(None).pthread_exit(None)
+
+    child = start_child(exit_thread_in_transaction)
+    try:
+        assert os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED).si_code == os.CLD_STOPPED
+        os.kill(child.pid, signal.SIGCONT)
+        with (
+            open_database(overlay_server, timeout_seconds=1) as connection,
+            mark_bug_assertion(sqlite3.OperationalError),
+        ):
+            connection.execute("BEGIN IMMEDIATE")
+    finally:
+        child.kill()
+        child.join()
 
 
 NO_DESCRIPTOR_HOLDER = pytest.mark.xfail(

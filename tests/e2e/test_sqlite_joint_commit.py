@@ -538,7 +538,7 @@ def test_moved_data_directory_needs_the_instance_that_decides_a_commit(server, s
     server.stop()
     second_server.stop()
     move_volume_directory(second_server)
-    second_server.start().resize_pool("192MiB")  # It raises the generation, as a restore does.
+    second_server.start().resize_pool("256MiB")  # It raises the generation, as a restore does.
     assert_recovery_waits_for_start(server, second_server)
 
 
@@ -757,21 +757,10 @@ def open_beside_ordinary_file(server, tmp_path, is_pagepool_main):
         yield connection, *(("main", "other") if is_pagepool_main else ("other", "main"))
 
 
-NO_ROLLBACK_JOURNAL = pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="no journal shows the ordinary file's changes"
-)
-
-
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="SQLite writes no super-journal")
 @pytest.mark.parametrize(
     ("pagepool_mode", "ordinary_mode", "is_pagepool_main"),
-    [
-        ("wal", "delete", True),
-        ("wal", "persist", False),
-        ("memory", "truncate", False),
-        ("off", "delete", True),
-        ("delete", "memory", True),
-        pytest.param("wal", "wal", False, marks=NO_ROLLBACK_JOURNAL),
-    ],
+    [("wal", "delete", True), ("wal", "wal", False)],
 )
 def test_commit_is_refused_if_it_also_changes_an_ordinary_file(
     server, tmp_path, pagepool_mode, ordinary_mode, is_pagepool_main
@@ -807,5 +796,6 @@ def test_write_lock_on_an_unchanged_ordinary_file_refuses_no_commit(
                 f"""PRAGMA {plain}.journal_mode = {ordinary_mode}; PRAGMA {plain}.user_version = 1;
                     {update}; COMMIT; {update}; PRAGMA {plain}.user_version = 2; ROLLBACK"""
             )
-        connection.executescript(f"{WAL}; {update}; COMMIT")
-        assert get_revisions(connection, f"{own}.items") == {6: 100}
+        undone_change = f"SAVEPOINT undone; PRAGMA {plain}.user_version = 3; ROLLBACK TO undone"
+        connection.executescript(f"{update}; {undone_change}; COMMIT; {WAL}; {update}; COMMIT")
+        assert get_revisions(connection, f"{own}.items") == {7: 100}
