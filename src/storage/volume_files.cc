@@ -57,7 +57,11 @@ Status LockedVolumeFiles::allocate_pages(std::uint32_t old_page_count, std::uint
 
 Status LockedVolumeFiles::truncate_pages(std::uint32_t page_count,
                                          std::uint64_t page_size_bytes) const {
-  PAGEPOOL_TRY(pages.set_size(page_count * page_size_bytes));
+  const std::uint64_t size_bytes = page_count * page_size_bytes;
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(pages));
+  // Another link is the input of an interrupted adoption, to which its program may have appended.
+  if (attributes.link_count <= 1 || attributes.size_bytes < size_bytes)
+    PAGEPOOL_TRY(pages.set_size(size_bytes));
   return checksums.set_size(get_checksum_file_size(page_count));
 }
 
@@ -72,13 +76,16 @@ Status remove_volume_files(const DataPaths& paths, VolumeId volume_id) {
 
 Status release_volume_space(const DataPaths& paths, const VolumeRecord& volume,
                             std::uint32_t page_size_bytes) {
+  // The program of a partly adopted file may lock it through its other link.
+  if (!volume.is_live() &&
+      get_file_attributes(paths.get_pages_path(volume.id)).value_or(FileAttributes()).link_count >
+          1) {
+    return remove_volume_files(paths, volume.id);
+  }
   const auto files = LockedVolumeFiles::open(paths, volume.id);
   if (files) {
-    // Truncation frees the space even while other processes keep the files open. Another link is
-    // the input of an interrupted adoption, which a deletion must keep.
-    PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(files->pages));
-    if (volume.is_live() || attributes.link_count <= 1)
-      PAGEPOOL_TRY(files->truncate_pages(volume.page_count, page_size_bytes));
+    // Truncation frees the space even while other processes keep the files open.
+    PAGEPOOL_TRY(files->truncate_pages(volume.page_count, page_size_bytes));
   } else if (volume.is_live() || files.error().code != ErrorCode::kNotFound) {
     return Failure(files.error());
   }

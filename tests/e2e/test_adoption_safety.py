@@ -102,10 +102,23 @@ def test_repeated_adoption_keeps_a_changed_file(start_server, input_path, mode):
 
 def test_deletion_of_a_partly_adopted_volume_keeps_the_file(start_server, input_path):
     server = kill_adoption(start_server, input_path).start()
-    server.execute_command("VOLUME.DELETE", "heap")
-    server.execute_command("POOL.CHECKPOINT")
-    wait_until(lambda: input_path.stat().st_nlink == 1, "the removal of the volume's file")
+    with input_path.open("r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        server.execute_command("VOLUME.DELETE", "heap")
+        server.execute_command("POOL.CHECKPOINT")
+        wait_until(lambda: input_path.stat().st_nlink == 1, "the removal of the volume's file")
     assert input_path.read_bytes() == make_page(0)
+
+
+def test_replay_does_not_shorten_the_file_of_a_partly_adopted_volume(start_server, input_path):
+    server = kill_adoption(start_server, input_path)
+    with input_path.open("ab") as file:
+        file.write(make_page(1))
+    server.start().execute_command("VOLUME.RENAME", "heap", "partial")
+    server.restart(kill=True)
+    assert input_path.read_bytes() == make_page(0) + make_page(1)
+    server.execute_command("VOLUME.RESIZE", "partial", 2 * PAGE_SIZE_BYTES)
+    assert server.execute_command("GET", "partial:1") == bytes(PAGE_SIZE_BYTES)
 
 
 def test_killed_adoption_is_repeated_without_a_start(start_server, input_path):
