@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <cstdlib>
 #include <filesystem>
-#include <span>
 #include <tuple>
 
 #include "base/checksum.h"
@@ -28,22 +27,6 @@ struct WitnessName {
   std::vector<std::string> file_names;  // Hard links of one file, for each path of the directory.
 };
 
-// Adds the names of the other paths by which the directory was started.
-void add_linked_names(std::vector<std::string>& file_names) {
-  const std::string first_path = kCopiedWitnessDirectory + file_names.front();
-  std::error_code error;
-  if (std::filesystem::hard_link_count(first_path, error) <= 1 || error) return;
-  const std::string prefix = file_names.front().substr(0, file_names.front().rfind('-'));
-  for (const std::string& name :
-       list_directory(kCopiedWitnessDirectory).value_or(std::vector<std::string>())) {
-    if (name.size() == file_names.front().size() && name.starts_with(prefix) &&
-        std::ranges::count(file_names, name) == 0 &&
-        std::filesystem::equivalent(first_path, kCopiedWitnessDirectory + name, error)) {
-      file_names.push_back(name);
-    }
-  }
-}
-
 Result<WitnessName> make_witness_name(const HostWitnessKey& key) {
   WitnessName name;
   PAGEPOOL_ASSIGN(name.owner, get_file_attributes(key.data_directory));
@@ -59,7 +42,6 @@ Result<WitnessName> make_witness_name(const HostWitnessKey& key) {
   add_file_name(path);
   if (!key.configured_directory.empty() && key.configured_directory != path)
     add_file_name(key.configured_directory);
-  add_linked_names(name.file_names);
   return name;
 }
 
@@ -126,8 +108,8 @@ Result<File> create_witness_file(const std::string& directory, const HostWitness
     ::unlink(staging_path.c_str());
     return Failure(status.error());
   }
-  for (const std::string& file_name : std::span(name.file_names).subspan(1)) {
-    const std::string link_path = directory + file_name;
+  if (name.file_names.size() > 1) {
+    const std::string link_path = directory + name.file_names.back();
     if (::link(path.c_str(), staging_path.c_str()) != 0 ||
         ::rename(staging_path.c_str(), link_path.c_str()) != 0) {
       log_witness_failure(make_system_error(errno, "cannot create '{}'", link_path).value());

@@ -263,6 +263,9 @@ def test_commands_run_by_root_leave_files_to_the_owner_of_the_directory(director
     assert server.execute_command("GET", "adopted:0") == b"x" * PAGE_SIZE_BYTES
 
 
+@pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="that start does not know the link"
+)
 def test_start_by_the_real_path_advances_the_witness_of_a_link(start_server, tmp_path):
     link_path, real_path, copy_path = (tmp_path / name for name in ("link", "real", "copy"))
     real_path.mkdir()
@@ -275,8 +278,21 @@ def test_start_by_the_real_path_advances_the_witness_of_a_link(start_server, tmp
     writer.stop()
     link_path.unlink()
     link_path.symlink_to(copy_path)
-    with pytest.raises(ServerExitedError, match="older copy"):
-        server.start()
+    with contextlib.suppress(ServerExitedError):
+        write_ids = read_write_ids(server.start().connect(), [0])
+        with mark_bug_assertion():
+            assert write_ids == [2]
+
+
+def test_start_of_a_former_target_does_not_outdate_the_link(start_server, tmp_path):
+    link_path = tmp_path / "current"
+    (tmp_path / "old").mkdir()
+    link_path.symlink_to("old")
+    server = start_server(**SMALL_INSTANCE, data_dir=link_path)
+    write_pages(server.connect(), [0], 2)
+    server.stop()
+    copy_tree(tmp_path / "old", tmp_path / "new")
     link_path.unlink()
-    link_path.symlink_to(real_path)
+    link_path.symlink_to("new")
+    start_server(**SMALL_INSTANCE, data_dir=tmp_path / "old").stop()
     assert read_write_ids(server.start().connect(), [0]) == [2]

@@ -40,7 +40,6 @@ from harness.group import (
 from harness.log_file import SMALL_LOG_OPTIONS
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
-from harness.server import ServerExitedError
 from harness.wait import wait_until
 
 
@@ -256,18 +255,3 @@ def test_forced_promotion_serves_if_the_reserve_gives_no_space(create_member, fi
         role = get_replication(member)["role"]
     with mark_bug_assertion():
         assert role == "primary"
-
-
-@expect_failure("the witness has only a checksum of the link's path")
-def test_start_of_a_former_target_does_not_outdate_the_link(start_server, tmp_path):
-    link_path = tmp_path / "current"
-    (tmp_path / "old").mkdir()
-    link_path.symlink_to("old")
-    server = start_server(**SMALL_LOG_OPTIONS, data_dir=link_path)
-    server.stop()
-    shutil.copytree(tmp_path / "old", tmp_path / "new", ignore=shutil.ignore_patterns("*.sock"))
-    link_path.unlink()
-    link_path.symlink_to("new")
-    start_server(**SMALL_LOG_OPTIONS, data_dir=tmp_path / "old").stop()
-    with mark_bug_assertion(ServerExitedError):
-        server.start()
