@@ -18,7 +18,7 @@ PAGES = {
 }
 # Their commands install packages, which tests/host does, or run test suites and benchmarks.
 PAGES_WITH_LONG_EXAMPLES = {"installation", "testing", "simulation", "benchmarking", "performance"}
-OTHER_OPTIONS = {"--bench-flags", "--server-flags", "--prefix", "--wrap"}
+OTHER_OPTIONS = {"--bench-flags", "--initial-cluster-token", "--server-flags", "--prefix", "--wrap"}
 START_SERVER = """
 pagepool serve --data-dir /srv/pagepool/data --init --volume main=8MiB --pool-size 128MiB &
 until redis-cli -p 7480 PING; do sleep 0.1; done

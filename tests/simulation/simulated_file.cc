@@ -193,7 +193,7 @@ StoredHostWitness read_host_witness(const HostWitnessKey& /*key*/) { return {}; 
 
 Result<std::shared_ptr<HostWitnessSyncer>> HostWitnessSyncer::start(
     const HostWitness& /*witness*/, int /*wake_descriptor*/,
-    std::function<void()> /*on_completion*/) {
+    std::function<void()> /*on_completion*/) {  // NOLINT(performance-unnecessary-value-param)
   return make_error(ErrorCode::kNotFound, "the simulation has no host witness");
 }
 
