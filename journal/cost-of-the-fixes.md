@@ -44,3 +44,21 @@ The same method, with 53e24a3, which reads each batch back and records it with a
 | Of a standby, s | 0.26 to 0.31 | 0.27 to 0.30 |
 
 Writes take twice as long, and their peak rate is halved. The option was not turned off in these runs, so its share of that is not measured here.
+
+## With the synced host witness
+
+The same method, with 801d27d, in which each batch also waits for a sync in `/var/tmp`. The SQLite rows are from
+`benchmarks/sqlite_speed.py --seconds 1 --repeats 1 --rows 100000`, in WAL mode. The host delayed the CPUs most in the third run of 801d27d.
+
+| Measure | 9318024 | 801d27d |
+|---|---|---|
+| Read p99.9 during resizes, ms | 1.61, 0.77, 1.25 | 1.74, 1.87, 6.69 |
+| Write median during resizes, ms | 0.56, 0.46, 0.54 | 1.57, 1.57, 2.16 |
+| Write p99.9 during resizes, ms | 3.3, 2.9, 3.3 | 4.2, 6.9, 16.8 |
+| Thousand writes per second | 128, 150, 126 | 72, 65, 47 |
+| SQLite updates of 1 row per second | 2,829, 3,104, 2,593 | 1,177, 1,314, 998 |
+| Of 1,000 rows | 668, 752, 674 | 431, 322, 253 |
+| Thousand SQLite reads of 1 row per second | 207, 283, 154 | 231, 240, 115 |
+
+Writes take three times as long as with 9318024. An earlier series with 987f19b had only one pair of runs without heavy delays by the host: a write median
+of 1.21 against 0.42 ms, and 76 against 163 thousand writes per second. The start after a crash and the failover gap were not measured again.
