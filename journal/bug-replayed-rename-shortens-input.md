@@ -6,6 +6,6 @@
 
 **Cause.** The replay of a volume operation sets the size of the volume's file.
 
-**Fix.** No truncation shortens a file that has another link.
+**Fix.** A replay does not shorten a file that has another link, unless the volume was truncated.
 
 **Test.** `test_replay_does_not_shorten_the_file_of_a_partly_adopted_volume`.

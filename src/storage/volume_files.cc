@@ -57,11 +57,7 @@ Status LockedVolumeFiles::allocate_pages(std::uint32_t old_page_count, std::uint
 
 Status LockedVolumeFiles::truncate_pages(std::uint32_t page_count,
                                          std::uint64_t page_size_bytes) const {
-  const std::uint64_t size_bytes = page_count * page_size_bytes;
-  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(pages));
-  // Another link is the input of an interrupted adoption, to which its program may have appended.
-  if (attributes.link_count <= 1 || attributes.size_bytes < size_bytes)
-    PAGEPOOL_TRY(pages.set_size(size_bytes));
+  PAGEPOOL_TRY(pages.set_size(page_count * page_size_bytes));
   return checksums.set_size(get_checksum_file_size(page_count));
 }
 

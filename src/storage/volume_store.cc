@@ -7,6 +7,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "platform/file_attributes.h"
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
 #include "storage/group_file.h"
@@ -100,7 +101,13 @@ Status VolumeStore::reserve_copied_entry(const CatalogEntry& entry) {
 Status VolumeStore::initialize_files(VolumeId volume_id, std::uint32_t retained_page_count,
                                      std::uint32_t page_count) const {
   PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(paths_, volume_id, O_CREAT));
-  PAGEPOOL_TRY(files.truncate_pages(page_count, page_size_bytes_));
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(files.pages));
+  // Another link is the input of an interrupted adoption, to which its program may have appended.
+  // remove_orphan_files() still shortens the file of a truncated volume.
+  const bool keeps_input = attributes.link_count > 1 && retained_page_count == page_count &&
+                           attributes.size_bytes > std::uint64_t{page_count} * page_size_bytes_;
+  PAGEPOOL_TRY(keeps_input ? files.checksums.set_size(get_checksum_file_size(page_count))
+                           : files.truncate_pages(page_count, page_size_bytes_));
   const std::uint32_t block_index = retained_page_count / kChecksumsPerBlock;
   const std::uint32_t version_count = retained_page_count % kChecksumsPerBlock;
   ChecksumBlock versions;

@@ -121,6 +121,15 @@ def test_replay_does_not_shorten_the_file_of_a_partly_adopted_volume(start_serve
     assert server.execute_command("GET", "partial:1") == bytes(PAGE_SIZE_BYTES)
 
 
+def test_truncation_shortens_a_volume_file_with_another_link(start_server, tmp_path):
+    server = start_server(**OPTIONS)
+    server.stop()
+    link_path = tmp_path / "link"
+    link_path.hardlink_to(*server.data_directory.glob("volumes/*.pages"))
+    server.start().execute_command("VOLUME.RESIZE", "main", PAGE_SIZE_BYTES)
+    wait_until(lambda: link_path.stat().st_size == PAGE_SIZE_BYTES, "the truncation", timeout_s=10)
+
+
 def test_killed_adoption_is_repeated_without_a_start(start_server, input_path):
     server = kill_adoption(start_server, input_path, "volume_store.after_file_creation")
     other_path = input_path.with_name("other")
