@@ -278,10 +278,14 @@ def test_start_by_the_real_path_advances_the_witness_of_a_link(start_server, tmp
     writer.stop()
     link_path.unlink()
     link_path.symlink_to(copy_path)
-    with contextlib.suppress(ServerExitedError):
-        write_ids = read_write_ids(server.start().connect(), [0])
-        with mark_bug_assertion():
-            assert write_ids == [2]
+    with (
+        mark_bug_assertion(pytest.fail.Exception),
+        pytest.raises(ServerExitedError, match="older copy"),
+    ):
+        server.start()
+    link_path.unlink()
+    link_path.symlink_to(real_path)
+    assert read_write_ids(server.start().connect(), [0]) == [2]
 
 
 def test_start_of_a_former_target_does_not_outdate_the_link(start_server, tmp_path):

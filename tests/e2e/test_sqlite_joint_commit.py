@@ -760,7 +760,14 @@ def open_beside_ordinary_file(server, tmp_path, is_pagepool_main):
 @pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="SQLite writes no super-journal")
 @pytest.mark.parametrize(
     ("pagepool_mode", "ordinary_mode", "is_pagepool_main"),
-    [("wal", "delete", True), ("wal", "wal", False)],
+    [
+        ("wal", "delete", True),
+        ("wal", "persist", False),
+        ("memory", "truncate", False),
+        ("off", "delete", True),
+        ("delete", "memory", True),
+        ("wal", "wal", False),
+    ],
 )
 def test_commit_is_refused_if_it_also_changes_an_ordinary_file(
     server, tmp_path, pagepool_mode, ordinary_mode, is_pagepool_main
