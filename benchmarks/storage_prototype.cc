@@ -1,5 +1,5 @@
 // Issues the background I/O of one storage design, from real bookkeeping of every page, while
-// another program issues the misses and the log writes. See journal/sorted-runs.md.
+// another program issues the misses and the log writes. See journal/decisions/sorted-runs.md.
 //
 // Usage: storage_prototype DATA_FILE SPARE_FILE cleaner|sweep|sweep-unpaced SECONDS
 

@@ -1,4 +1,4 @@
-// The primary-backup protocol of a group of three instances; see journal/group-protocol.md.
+// The primary-backup protocol of a group of three instances; see journal/decisions/group-protocol.md.
 // src/replication/membership implements it.
 //
 // Each transition is one message with its effect, and can be delayed for ever, which covers pauses

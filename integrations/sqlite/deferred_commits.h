@@ -15,7 +15,7 @@
 
 // The WAL index and the page caches of SQLite outlast a crash of the instance, but deferred writes
 // to the WAL may not. The instance keeps a prefix of all writes, so the version of one page of the
-// last deferred write tells whether any is lost. See journal/sqlite-deferred-commits.md.
+// last deferred write tells whether any is lost. See journal/decisions/sqlite-deferred-commits.md.
 //
 // Invariant: after a loss, nothing is written to the WAL or the database until the index is reset.
 

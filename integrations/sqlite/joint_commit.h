@@ -15,7 +15,7 @@
 // phase one, which writes, for all of them before phase two, which unlocks. So each database only
 // prepares its last write in phase one, and the first phase two stores those of its instance in a
 // single atomic write, which also decides a PreparedWrite for each of the others. See
-// journal/bug-sqlite-two-databases-commit-partly.md.
+// journal/bugs/sqlite-two-databases-commit-partly.md.
 
 namespace pagepool::sqlite {
 

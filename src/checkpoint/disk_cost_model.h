@@ -14,7 +14,7 @@ namespace pagepool {
 
 // Predicts the time of checkpoint work from the measured time of the device for one small write,
 // and for one page of a large write. A `density` is a mean number of images per volume page, at
-// random positions. Estimates are per image. See journal/checkpoint-costs.md.
+// random positions. Estimates are per image. See journal/decisions/checkpoint-costs.md.
 class DiskCostModel {
  public:
   DiskCostModel(std::uint32_t page_size_bytes, std::uint32_t max_extent_page_count)

@@ -11,7 +11,7 @@
 namespace pagepool {
 
 // Reads the published part of the log in large requests, for a caller that visits page images in
-// LSN order. No call blocks. See journal/checkpoint-order.md.
+// LSN order. No call blocks. See journal/decisions/checkpoint-order.md.
 class LogReadAhead {
  public:
   LogReadAhead(const SharedState& shared, const File& log_file, IoQueue& queue, BufferPool& buffers)

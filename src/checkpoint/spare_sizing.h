@@ -5,7 +5,8 @@
 #include "layout/instance_config.h"
 #include "platform/file.h"
 
-// The sizes of the spare files and of the sort buffers. See journal/borrowed-spare-space.md.
+// The sizes of the spare files and of the sort buffers. See
+// journal/decisions/borrowed-spare-space.md.
 namespace pagepool {
 
 // The sweep moves about volume_bytes / spare_bytes bytes per client byte. Memory grows with the

@@ -10,7 +10,7 @@ struct RoundMode {
 };
 
 // Decides whether a round writes scattered pages in place, which moves the fewest bytes, or to a
-// sorted run, which takes the fewest operations. See journal/checkpoint-costs.md.
+// sorted run, which takes the fewest operations. See journal/decisions/checkpoint-costs.md.
 class SpillPolicy {
  public:
   explicit SpillPolicy(const CheckpointContext& context);

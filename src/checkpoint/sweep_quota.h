@@ -5,7 +5,7 @@
 #include "checkpoint/round_plan.h"
 
 // How much the sweep must do for a round, in images. A run takes segments, a run slot, elements of
-// the segment ring and index space. See journal/checkpoint-slack.md.
+// the segment ring and index space. See journal/decisions/checkpoint-slack.md.
 namespace pagepool {
 
 struct SweepQuota {

@@ -35,7 +35,7 @@ struct RequestSummary {
 };
 
 // The library times one hit in this many, because timing costs more than a pin
-// (journal/slow-log.md). It is a prime, so that no access pattern has the same period.
+// (journal/decisions/slow-log.md). It is a prime, so that no access pattern has the same period.
 inline constexpr std::uint32_t kHitSampleInterval = 251;
 
 class HitSampler {

@@ -40,16 +40,16 @@ inline constexpr std::uint32_t kMaxWritePageCount = 1024;
 
 // kBlocking keeps all requests out of the switch, which helps to rule the switch out as the cause
 // of a fault. It is off because one stalled process then pauses all others. See
-// journal/baseline.md.
+// journal/decisions/baseline.md.
 enum class BarrierMode : std::uint8_t { kConcurrent, kBlocking };
 // kCheckpoint leaves the volume files up to date after a shrink. It is off because the shrink then
 // takes as long as writing every dirty page; use it if the log's disk is slow to read. See
-// journal/baseline.md.
+// journal/decisions/baseline.md.
 enum class DrainMode : std::uint8_t { kLog, kCheckpoint };
 // Where checkpoints write scattered pages. kInPlace needs no spare space and writes the fewest
 // bytes, but its small writes saturate a busy disk. kSequential always avoids them, for a disk that
 // charges by the operation. kAuto is the first on a quiet disk, and otherwise the cheaper one. See
-// journal/checkpoint-costs.md.
+// journal/decisions/checkpoint-costs.md.
 enum class CheckpointMode : std::uint8_t { kAuto, kInPlace, kSequential };
 enum class PinTimeoutAction : std::uint8_t { kKill, kRefuse };
 
@@ -68,7 +68,7 @@ struct InstanceConfig {
   }
   // Returns the chunk that starts at extent `first`. It is about an eighth of what precedes it:
   // each chunk costs every process a mapping change, but one thread releases it
-  // (journal/chunks.md).
+  // (journal/decisions/chunks.md).
   [[nodiscard]] ExtentRange get_chunk_from(std::uint32_t first) const {
     const std::uint64_t unit_bytes =
         std::min(min_chunk_size_bytes, max_extent_count * extent_size_bytes);
@@ -147,7 +147,8 @@ struct InstanceConfig {
   bool is_group_member = false;
 
   // Replaces the DelayController's CPU limit. It makes a resize's duration predictable, but ignores
-  // the requests, so it is off by default. journal/delay-budget.md has the latency at each value.
+  // the requests, so it is off by default. journal/decisions/delay-budget.md has the latency at
+  // each value.
   std::optional<std::uint64_t> resize_cpu_percent;
   Duration slowlog_threshold = std::chrono::milliseconds(10);
   IoBackend io_backend = IoBackend::kAuto;

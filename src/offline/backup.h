@@ -17,7 +17,7 @@ struct BackupOptions {
   // Limits reads of the volume files, not of the log. 0 means no limit.
   std::uint64_t max_bytes_per_second = 200 * kMiB;
   // Lets older releases restore the backup. Off by default, because format 1 cannot distinguish
-  // pages that end in their own CRC32C; see journal/page-checksum.md.
+  // pages that end in their own CRC32C; see journal/decisions/page-checksum.md.
   bool uses_format_1 = false;
   std::optional<ServerIdentity> server;  // If set, `data_directory` must be that server's.
   bool allow_stale_pages = false;        // Accepts a member that may lack acknowledged writes.

@@ -45,7 +45,8 @@ class RateAverage {
 };
 
 // Finds the concurrency of background work at which requests are delayed by a fixed factor more
-// than before that work began. It reads no clock and no shared memory. See journal/delay-budget.md.
+// than before that work began. It reads no clock and no shared memory. See
+// journal/decisions/delay-budget.md.
 class DelayPolicy {
  public:
   [[nodiscard]] ConcurrencyLimits update_limits(const LoadSample& sample);

@@ -14,7 +14,7 @@ Duration read_clock(clockid_t clock) {
 
 }  // namespace
 
-// std::chrono::steady_clock would touch three more pages; see journal/request-cost.md.
+// std::chrono::steady_clock would touch three more pages; see journal/decisions/request-cost.md.
 TimePoint get_time() { return TimePoint(read_clock(CLOCK_MONOTONIC)); }
 
 BootTime get_boot_time() { return BootTime(read_clock(CLOCK_BOOTTIME)); }

@@ -20,7 +20,8 @@ constexpr int kNonTemporal = 0;  // The locality argument of __builtin_prefetch.
   _mm256_storeu_si256(output + 1, _mm256_loadu_si256(input + 1));
 }
 
-// Two streams keep more cache misses in flight than the one of memcpy; see journal/read-path.md.
+// Two streams keep more cache misses in flight than the one of memcpy; see
+// journal/decisions/read-path.md.
 [[gnu::target("avx2")]] void copy_halves(std::byte* destination, const std::byte* source,
                                          std::size_t half_bytes) {
   const auto prefetch_lines = [=](std::size_t offset) {

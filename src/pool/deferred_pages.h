@@ -9,7 +9,7 @@
 namespace pagepool {
 
 // Finds the versions that are ordered but not committed. The page table never has those, so
-// eviction, checkpoints and backups cannot meet one. See journal/deferred-commit.md.
+// eviction, checkpoints and backups cannot meet one. See journal/decisions/deferred-commit.md.
 class DeferredPages {
  public:
   explicit DeferredPages(const SharedState& shared)

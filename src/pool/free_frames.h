@@ -11,8 +11,8 @@ inline constexpr FrameIndex kInterleavedFrameCount = 8192;
 
 // Returns the frame that a sweep over `frame_count` frames visits at `position`. Consecutive
 // positions are in different huge pages: a page fault locks its huge page, so processes that fill
-// adjacent frames would queue (journal/resize-latency.md). The order is a permutation within each
-// complete block of kInterleavedFrameCount frames.
+// adjacent frames would queue (journal/decisions/resize-latency.md). The order is a permutation
+// within each complete block of kInterleavedFrameCount frames.
 constexpr FrameIndex get_interleaved_index(FrameIndex position, FrameIndex frame_count) {
   constexpr FrameIndex kStride = 257;
   const FrameIndex offset = position % kInterleavedFrameCount;

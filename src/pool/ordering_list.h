@@ -13,7 +13,8 @@ struct DeferredPage {
 
 // The deferred writes that clients have ordered themselves, each with one compare-and-swap, in log
 // space that the wal_writer has set aside. The list is linked through the writes' channels, newest
-// first. The wal_writer closes it before it assigns any LSN. See journal/deferred-commit.md.
+// first. The wal_writer closes it before it assigns any LSN. See
+// journal/decisions/deferred-commit.md.
 class OrderingList {
  public:
   explicit OrderingList(const SharedState& shared)

@@ -12,7 +12,7 @@ namespace pagepool {
 
 // Clients that saturate the standbys' links or disks write as fast as a returning member can
 // follow, so it would never catch up. Commits then advance by 7/8 of that member's progress. One
-// with under half the clients' rate is not waited for. See journal/log-streaming.md.
+// with under half the clients' rate is not waited for. See journal/decisions/log-streaming.md.
 class CatchUpThrottle {
  public:
   static constexpr Lsn kNoLimit = std::numeric_limits<Lsn>::max();

@@ -12,7 +12,7 @@
 #include "storage/term_history.h"
 
 // The messages between two replicators. Each is a MessageHeader, a fixed part and an array.
-// journal/log-streaming.md describes their order.
+// journal/decisions/log-streaming.md describes their order.
 namespace pagepool {
 
 // Increment it after any change to this file that an earlier release would misread. PeerHello keeps

@@ -20,7 +20,7 @@ constexpr std::uint64_t kAssumedCheckpointPagesPerSecond = 50'000;
 constexpr Duration kMinDefaultTimeout = std::chrono::seconds(60);
 constexpr int kDefaultTimeoutFactor = 20;
 // A VM can need 7 s of CPU time per GiB of new memory. Without this extension, the default timeout
-// would hurry such a grow beyond the delay budget (journal/delay-budget.md).
+// would hurry such a grow beyond the delay budget (journal/decisions/delay-budget.md).
 constexpr double kPacedSecondsPerGib = 60;
 constexpr double kMaxPacedSeconds = 480;
 constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365);  // Keeps deadlines representable.

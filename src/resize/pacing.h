@@ -16,7 +16,7 @@ inline constexpr Duration kPollInterval = std::chrono::microseconds(500);
 
 // Returns how many threads populate a grow. Beyond 4 they mostly spin on a chunk's page cache
 // lock with interrupts disabled, which delays requests. With hugetlb, 2 reach the same speed, and 4
-// zero memory fast enough to delay requests too (journal/resize-latency.md).
+// zero memory fast enough to delay requests too (journal/decisions/resize-latency.md).
 [[nodiscard]] inline std::uint32_t get_population_thread_count(PageBacking backing) {
   return std::min<std::uint32_t>(divide_rounding_up(count_usable_cpus(), 4),
                                  backing == PageBacking::kHugetlb ? 2U : 4U);

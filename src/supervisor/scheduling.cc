@@ -10,7 +10,8 @@ namespace pagepool {
 namespace {
 
 constexpr int kWorkerNiceIncrement = 5;
-// A higher priority starves the clients that share its CPU; see journal/log-round-trips.md.
+// A higher priority starves the clients that share its CPU; see
+// journal/decisions/log-round-trips.md.
 constexpr int kWalWriterNiceIncrement = -5;
 constexpr int kShortTimeSliceNanoseconds = 300'000;
 

@@ -17,7 +17,7 @@ constexpr std::uint32_t kMaxReissuedBatchCount = 4;
 // A wal_writer has at most this many writes of one batch in flight.
 constexpr std::uint32_t kMaxWritesPerBatch = 2;
 // A batch costs about 100 us of CPU time, so a second partial one is in flight only if writes take
-// twice this long. See journal/log-round-trips.md.
+// twice this long. See journal/decisions/log-round-trips.md.
 constexpr Duration kMinBatchInterval = std::chrono::microseconds(400);
 constexpr std::int64_t kMaxPartialBatchCount = 2;
 constexpr Duration kAppendRetryDelay = std::chrono::milliseconds(40);

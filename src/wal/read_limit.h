@@ -63,7 +63,7 @@ class SlowPeriodDetector {
 };
 
 // Chooses how many reads may be in the kernel: as many as delay neither the log nor each other. See
-// journal/disk-queue.md.
+// journal/decisions/disk-queue.md.
 class ReadLimit {
  public:
   ReadLimit(std::uint32_t min_limit, std::uint32_t max_limit)

@@ -10,7 +10,7 @@ namespace pagepool {
 
 // The pages on which a transaction has had repeated conflicts. Other writes to them wait for its
 // next attempt, which would otherwise never succeed on a page that always has a write in flight.
-// It is only a hint: the conditions are checked in any case (journal/transactions.md).
+// It is only a hint: the conditions are checked in any case (journal/decisions/transactions.md).
 class ReadReservation {
  public:
   // For the conditions of the rejected write at `position`.

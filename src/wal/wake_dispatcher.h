@@ -9,7 +9,7 @@
 namespace pagepool {
 
 // Spreads the wal_writer's wake-ups over threads. Waking a process on an idle virtual CPU takes
-// about 10 us, several times as long as logging its page; see journal/write-path.md.
+// about 10 us, several times as long as logging its page; see journal/decisions/write-path.md.
 class WakeDispatcher {
  public:
   // `waker` must stay valid until the process exits.

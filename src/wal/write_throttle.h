@@ -9,7 +9,7 @@ namespace pagepool {
 
 // Slows writes to the speed of the checkpoints, so that a full log never stops them for a whole
 // round. The last round's length of log space is admitted in proportion to the checkpointer's
-// completed transfers. See journal/checkpoint-slack.md.
+// completed transfers. See journal/decisions/checkpoint-slack.md.
 class WriteThrottle {
  public:
   explicit WriteThrottle(const SharedState& shared)

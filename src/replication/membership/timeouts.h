@@ -2,7 +2,8 @@
 
 #include "base/units.h"
 
-// All members must have the same lease duration and grace period; see journal/group-protocol.md.
+// All members must have the same lease duration and grace period; see
+// journal/decisions/group-protocol.md.
 namespace pagepool {
 
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(50);

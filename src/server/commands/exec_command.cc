@@ -1,7 +1,8 @@
-// EXEC, with optimistic concurrency control (journal/transactions.md). It copies the pages that the
-// transaction reads into the connection's snapshot buffer, and records their versions as conditions
-// in the channel. The wal_writer checks those when it orders the transaction's one write. Both are
-// in shared memory, so a successor can reply after that write has replaced the pages.
+// EXEC, with optimistic concurrency control (journal/decisions/transactions.md). It copies the
+// pages that the transaction reads into the connection's snapshot buffer, and records their
+// versions as conditions in the channel. The wal_writer checks those when it orders the
+// transaction's one write. Both are in shared memory, so a successor can reply after that write has
+// replaced the pages.
 
 #include <algorithm>
 #include <atomic>

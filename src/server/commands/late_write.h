@@ -7,7 +7,7 @@
 // undo a change since ConnectionRecord::idle_lsn first confirms that its client still receives: by
 // a lookup of a local socket, or else by sending one byte, which a closed socket answers with a
 // reset. That is the last byte of an earlier reply if one is unsent, or the first of its own.
-// journal/bug-retransmitted-write-replaces-newer.md has the alternatives.
+// journal/bugs/retransmitted-write-replaces-newer.md has the alternatives.
 namespace pagepool {
 
 // Checks the unconditional elements of `environment.page_writes`. `reply_type` is the first byte of

@@ -16,7 +16,7 @@ constexpr std::uint32_t kMaxTrimBytes = 32 * kMiB;
 constexpr std::uint32_t kBusyBufferBytes = 8 * kMiB;
 constexpr std::uint32_t kBusyTrimDelayCount = 30;
 // The kernel frees one range of a segment at a time, so workers that tried together would wait for
-// each other (journal/disk-delays.md). The lease of a stopped or killed worker expires.
+// each other (journal/decisions/disk-delays.md). The lease of a stopped or killed worker expires.
 constexpr Duration kTrimLeaseDuration = std::chrono::milliseconds(100);
 
 bool try_acquire_lease(Atomic<TimePoint>& lease_end_time) {

@@ -16,7 +16,8 @@ namespace {
 
 // Half of the log is free under load, and then outlasts a disk wait of 30 s.
 constexpr std::uint64_t kLoggedSeconds = 60;
-constexpr std::uint64_t kPrivateBytesPerProcess = 300 * kKiB;  // See journal/metadata-memory.md.
+constexpr std::uint64_t kPrivateBytesPerProcess =
+    300 * kKiB;  // See journal/decisions/metadata-memory.md.
 
 struct DiskPlan {
   std::uint64_t page_count;

@@ -23,7 +23,7 @@ constexpr std::uint64_t kProbeFileBytes = 2 * kMiB;
 constexpr std::uint64_t kProbeWriteBytes = 8 * kKiB;
 constexpr Duration kMaxProbeDuration = std::chrono::seconds(1);
 constexpr Duration kMaxMedianLatency = std::chrono::milliseconds(5);
-constexpr std::int64_t kMaxCpusPerQueue = 8;  // See journal/disk-delays.md.
+constexpr std::int64_t kMaxCpusPerQueue = 8;  // See journal/decisions/disk-delays.md.
 
 // Returns an unlinked file. open(O_CREAT | O_DIRECT) would leave the file behind when it fails.
 Result<File> open_probe_file(const std::string& directory) {
