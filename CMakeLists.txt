@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(pagepool VERSION 0.5.0 LANGUAGES C CXX)
+project(pagepool VERSION 0.6.0 LANGUAGES C CXX)
 
 option(PAGEPOOL_BUILD_SERVER "Build the server and the SQLite extension beside the library"
        ${PROJECT_IS_TOP_LEVEL})
