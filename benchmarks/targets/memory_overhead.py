@@ -138,7 +138,8 @@ def extrapolate_percent(step_counts: dict[str, float], metrics: list[str], runs:
         value = base + sum(
             count * max(0, runs[variant][metric] - base) for variant, count in step_counts.items()
         )
-        if metric in (PRIVATE, SERVER_PROCESSES):  # Bounded; see journal/decisions/metadata-memory.md.
+        # Bounded; see journal/decisions/metadata-memory.md.
+        if metric in (PRIVATE, SERVER_PROCESSES):
             value = max(run[metric] for run in runs.values())
         return value * (MIB if metric.endswith("MiB") else TARGET_PROCESS_COUNT * 1024)
 
