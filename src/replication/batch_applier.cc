@@ -36,7 +36,7 @@ Status BatchApplier::check_results() {
                     channel_.mailbox.reply.text.get_text());
 }
 
-Result<bool> BatchApplier::submit_batch(const StreamedBatch& batch) {
+Result<bool> BatchApplier::submit_batch(const EncodedBatch& batch) {
   const BatchHeader& header = batch.header;
   if (header.lsn != next_lsn_) {
     return make_error(ErrorCode::kProtocol, "a batch has lsn={}, but the log ends at lsn={}",
@@ -63,11 +63,10 @@ Result<bool> BatchApplier::submit_batch(const StreamedBatch& batch) {
   return true;
 }
 
-Result<bool> BatchApplier::submit_pages(const StreamedBatch& batch) {
-  const std::size_t page_size_bytes = context_.shared.get_config().page_size_bytes;
+Result<bool> BatchApplier::submit_pages(const EncodedBatch& batch) {
   pages_.clear();
   for (const auto& [key, checksum] : batch.header.pages) {
-    const auto image = batch.images.subspan(pages_.size() * page_size_bytes, page_size_bytes);
+    const auto image = batch.get_image(pages_.size());
     if (verified_lsn_ != next_lsn_ && !matches_page_checksum(image, checksum)) {
       return make_error(ErrorCode::kProtocol, "the batch at lsn={} was damaged in transit",
                         next_lsn_);

@@ -28,12 +28,12 @@ class BatchApplier {
   }
 
   // Returns false if the call must be repeated in a later step.
-  Result<bool> submit_batch(const StreamedBatch& batch);
+  Result<bool> submit_batch(const EncodedBatch& batch);
   // Requires is_idle(). The record takes one LSN.
   void submit_volume_record(const VolumeRecord& record);
 
  private:
-  Result<bool> submit_pages(const StreamedBatch& batch);
+  Result<bool> submit_pages(const EncodedBatch& batch);
 
   StreamContext& context_;
   Channel& channel_;

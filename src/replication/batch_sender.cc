@@ -22,21 +22,16 @@ Result<BatchSender::StoredBatches> read_stored_batches(const File& file,
   for (Lsn& lsn = stored.end_lsn;
        status && (lsn - first_lsn) * kBlockSizeBytes < window.get_bytes().size();) {
     const auto blocks = window.get_bytes().subspan((lsn - first_lsn) * kBlockSizeBytes);
-    const std::optional<DecodedBatch> batch = ring.decode_header(lsn, blocks);
-    if (!batch || batch->header.lsn != lsn) break;
-    const BatchHeader& header = batch->header;
+    std::optional<DecodedBatch> decoded = ring.decode_header(lsn, blocks);
+    if (!decoded || decoded->header.lsn != lsn) break;
     const std::uint64_t block_count =
-        get_batch_block_count(header.pages.size(), config.page_size_bytes);
+        get_stored_batch_size(decoded->header, config.page_size_bytes) / kBlockSizeBytes;
     if (block_count > max_block_count && lsn == first_lsn)
       return read_stored_batches(file, config, first_lsn, end_lsn, block_count);
-    if (block_count * kBlockSizeBytes > blocks.size() || !ring.has_intact_images(header, blocks))
-      break;
-    const auto images = blocks.first(block_count * kBlockSizeBytes)
-                            .last(header.pages.size() * config.page_size_bytes);
-    std::vector<std::byte> bytes = begin_batch_message(header, config.page_size_bytes);
-    bytes.insert(bytes.end(), images.begin(), images.end());
-    stored.messages.push_back(std::make_shared<const std::vector<std::byte>>(std::move(bytes)));
-    lsn = header.next_lsn;
+    const std::optional<EncodedBatch> batch = ring.decode_batch(std::move(*decoded), blocks);
+    if (!batch) break;
+    stored.messages.push_back(encode_batch_message(*batch));
+    lsn = batch->header.next_lsn;
   }
   if (!stored.messages.empty()) return stored;
   return make_error(ErrorCode::kOutOfRange,

@@ -41,32 +41,47 @@ Result<PeerHello> decode_hello_message(PeerMessage message, const PeerHello& own
                     describe_member(hello), describe_member(own));
 }
 
-std::vector<std::byte> begin_batch_message(const BatchHeader& header,
-                                           std::uint32_t page_size_bytes) {
+EncodedMessage encode_batch_message(const BatchHeader& header,
+                                    std::span<const std::span<const std::byte>> images,
+                                    const std::function<void()>& report_progress) {
   const std::size_t header_bytes = get_packed_header_size(header);
-  std::vector<std::byte> bytes =
-      begin_message(PeerMessageType::kBatch, header_bytes + header.pages.size() * page_size_bytes);
+  std::size_t size_bytes = header_bytes;
+  for (const std::span<const std::byte> image : images) size_bytes += image.size();
+  std::vector<std::byte> bytes = begin_message(PeerMessageType::kBatch, size_bytes);
   bytes.resize(bytes.size() + header_bytes);
   encode_packed_header(header, std::span(bytes).last(header_bytes));
-  return bytes;
+  for (const std::span<const std::byte> image : images) {
+    bytes.insert(bytes.end(), image.begin(), image.end());
+    report_progress();
+  }
+  return std::make_shared<const std::vector<std::byte>>(std::move(bytes));
 }
 
-Result<StreamedBatch> decode_batch_message(const PeerMessage& message,
-                                           const InstanceConfig& config) {
+EncodedMessage encode_batch_message(const EncodedBatch& batch) {
+  std::vector<std::span<const std::byte>> images(batch.extents.size());
+  for (std::size_t index = 0; index < images.size(); ++index)
+    images[index] = batch.get_image(index);
+  return encode_batch_message(batch.header, images);
+}
+
+Result<EncodedBatch> decode_batch_message(const PeerMessage& message,
+                                          const InstanceConfig& config) {
   std::optional<DecodedBatch> decoded = decode_packed_header(message.payload);
   if (!decoded) return make_message_error(message);
-  BatchHeader& header = decoded->header;
-  const auto images = message.payload.subspan(get_packed_header_size(header));
+  EncodedBatch batch{std::move(decoded->header), decoded->checksum, message.payload};
+  const BatchHeader& header = batch.header;
+  std::size_t size_bytes = get_packed_header_size(header);
+  batch.extents = locate_batch_images(header, size_bytes, config.page_size_bytes);
+  for (const ImageExtent& extent : batch.extents) size_bytes += extent.size_bytes;
   const std::uint64_t block_count = header.next_lsn - header.lsn;
-  const bool is_empty = header.pages.empty() && !header.volume_record;
-  if (images.size() != header.pages.size() * config.page_size_bytes ||
-      header.next_lsn <= header.lsn || header.next_lsn >> kLsnBitCount != 0 ||
+  if (batch.bytes.size() != size_bytes || header.next_lsn <= header.lsn ||
+      header.next_lsn >> kLsnBitCount != 0 ||
       block_count > config.log_block_count - header.lsn % config.log_block_count ||
-      (!is_empty &&
+      (!batch.is_empty() &&
        block_count != get_batch_block_count(header.pages.size(), config.page_size_bytes))) {
     return make_message_error(message);
   }
-  return StreamedBatch{std::move(header), images};
+  return batch;
 }
 
 EncodedMessage encode_page_message(PeerMessageType type, const StreamedPage& page) {

@@ -2,13 +2,14 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "base/result.h"
 #include "layout/instance_config.h"
-#include "storage/log_format.h"
+#include "storage/encoded_batch.h"
 #include "storage/term_history.h"
 
 // The messages between two replicators. Each is a MessageHeader, a fixed part and an array.
@@ -153,17 +154,13 @@ Result<std::vector<T>> decode_array(const PeerMessage& message) {
 // Fails unless it is from a compatible member of the same group as `own`.
 Result<PeerHello> decode_hello_message(PeerMessage message, const PeerHello& own);
 
-struct StreamedBatch {
-  BatchHeader header;
-  std::span<const std::byte> images;
-};
-
-// Returns a kBatch message without its images, for which it has the capacity.
-[[nodiscard]] std::vector<std::byte> begin_batch_message(const BatchHeader& header,
-                                                         std::uint32_t page_size_bytes);
+// `images` has one element for each of header.pages. Calls `report_progress` after copying each.
+[[nodiscard]] EncodedMessage encode_batch_message(
+    const BatchHeader& header, std::span<const std::span<const std::byte>> images,
+    const std::function<void()>& report_progress = [] {});
+[[nodiscard]] EncodedMessage encode_batch_message(const EncodedBatch& batch);
 // Checks the batch's size and position in the ring, but not the checksums of its images.
-Result<StreamedBatch> decode_batch_message(const PeerMessage& message,
-                                           const InstanceConfig& config);
+Result<EncodedBatch> decode_batch_message(const PeerMessage& message, const InstanceConfig& config);
 
 struct StreamedPage {
   PageKey key;

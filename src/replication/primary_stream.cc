@@ -251,19 +251,26 @@ bool PrimaryStream::fetch_longest_log() {
   return orders_.may_begin_term && has_all_positions;
 }
 
-void PrimaryStream::commit_batches() {
+// The group's side of CommitRule: returns the LSN below which enough other members have the log.
+Lsn PrimaryStream::compute_replicated_lsn() {
   Lsn committed_lsn = recent_->get_head_lsn();
-  bool has_all_logs = true;
-  for (const MemberAddress& address : orders_.awaited) {
-    const MemberProgress progress = get_progress(address);
-    committed_lsn = std::min(committed_lsn, progress.durable_lsn);
-    has_all_logs &= progress.has_committed_log;
-    if (progress.durable_lsn != 0) members_.at(address).durable_lsn = progress.durable_lsn;
-  }
+  for (const MemberAddress& address : orders_.awaited)
+    committed_lsn = std::min(committed_lsn, get_progress(address).durable_lsn);
   for (auto& [address, member] : members_) {
     if (member.session && !member.is_awaited)
       committed_lsn = std::min(committed_lsn, member.session->limit_commits(*recent_));
   }
+  return committed_lsn;
+}
+
+void PrimaryStream::commit_batches() {
+  bool has_all_logs = true;
+  for (const MemberAddress& address : orders_.awaited) {
+    const MemberProgress progress = get_progress(address);
+    has_all_logs &= progress.has_committed_log;
+    if (progress.durable_lsn != 0) members_.at(address).durable_lsn = progress.durable_lsn;
+  }
+  Lsn committed_lsn = compute_replicated_lsn();
   if (!is_synchronized()) {
     // So far all batches are empty. The copy to an awaited member can begin only after them.
     committed_lsn = recent_->get_head_lsn();

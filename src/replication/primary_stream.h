@@ -45,6 +45,7 @@ class PrimaryStream {
   [[nodiscard]] Lsn choose_forced_lsn();
   void move_log_end(Lsn lsn);
   [[nodiscard]] bool skip_lost_volume_ids();
+  [[nodiscard]] Lsn compute_replicated_lsn();
   void commit_batches();
   void request_repairs();
   void collect_preallocations();

@@ -66,15 +66,14 @@ EncodedMessage RecentBatches::encode_batch(const BatchRecord& batch) {
   });
   if (is_abandoned()) return nullptr;
 
-  const std::uint32_t page_size_bytes = context_.shared.get_config().page_size_bytes;
-  std::vector<std::byte> bytes = begin_batch_message(header, page_size_bytes);
+  images_.clear();
   for (const StagedPage& page : pages_) {
-    const std::byte* image = context_.participant.get_mapping().get_frame_data(page.frame.index);
-    bytes.insert(bytes.end(), image, image + page_size_bytes);
-    context_.participant.report_progress();
+    images_.emplace_back(context_.participant.get_mapping().get_frame_data(page.frame.index),
+                         context_.shared.get_config().page_size_bytes);
   }
-  if (is_abandoned()) return nullptr;
-  return std::make_shared<const std::vector<std::byte>>(std::move(bytes));
+  EncodedMessage message =
+      encode_batch_message(header, images_, [this] { context_.participant.report_progress(); });
+  return is_abandoned() ? nullptr : message;
 }
 
 void RecentBatches::release_batches(Lsn lsn) {

@@ -49,6 +49,7 @@ class RecentBatches {
   Lsn head_lsn_;
   Lsn volume_record_lsn_;  // Of the last one, or an upper bound.
   std::vector<StagedPage> pages_;
+  std::vector<std::span<const std::byte>> images_;  // Of `pages_`.
 };
 
 }  // namespace pagepool

@@ -132,7 +132,7 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
   const InstanceConfig& config = context_.shared.get_config();
   switch (message.type) {
     case PeerMessageType::kBatch: {
-      PAGEPOOL_ASSIGN(const StreamedBatch batch, decode_batch_message(message, config));
+      PAGEPOOL_ASSIGN(const EncodedBatch batch, decode_batch_message(message, config));
       // A copied page must not reappear after a truncation that follows it.
       if (copy_ && batch.header.volume_record && !copy_->installer.is_idle()) return false;
       return applier_->submit_batch(batch);

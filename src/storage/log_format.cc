@@ -215,6 +215,29 @@ Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
          page_index * (page_size_bytes / kBlockSizeBytes);
 }
 
+std::size_t get_stored_batch_size(const BatchHeader& header, std::uint32_t page_size_bytes) {
+  return get_batch_block_count(header.pages.size(), page_size_bytes) * kBlockSizeBytes;
+}
+
+std::vector<ImageExtent> locate_batch_images(const BatchHeader& header,
+                                             std::size_t header_size_bytes,
+                                             std::uint32_t page_size_bytes) {
+  std::vector<ImageExtent> extents(header.pages.size());
+  auto offset_bytes = static_cast<std::uint32_t>(header_size_bytes);
+  for (ImageExtent& extent : extents) {
+    extent = {offset_bytes, page_size_bytes};
+    offset_bytes += extent.size_bytes;
+  }
+  return extents;
+}
+
+std::vector<ImageExtent> locate_stored_images(const BatchHeader& header,
+                                              std::uint32_t page_size_bytes) {
+  return locate_batch_images(
+      header, std::size_t{get_header_block_count(header.pages.size())} * kBlockSizeBytes,
+      page_size_bytes);
+}
+
 std::size_t get_packed_header_size(const BatchHeader& header) {
   return get_encoded_size(header.pages.size(), header.volume_record.has_value());
 }

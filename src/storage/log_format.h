@@ -56,6 +56,14 @@ struct HeaderTag {
   Lsn first_lsn = 0;
 };
 
+// The position of one page's image within the bytes of its batch.
+struct ImageExtent {
+  bool operator==(const ImageExtent&) const = default;
+
+  std::uint32_t offset_bytes;
+  std::uint32_t size_bytes;
+};
+
 struct DecodedBatch {
   BatchHeader header;
   std::uint32_t checksum = 0;
@@ -69,7 +77,7 @@ struct DecodedBatch {
 
 [[nodiscard]] std::uint32_t get_header_block_count(std::size_t page_count);
 
-// Returns the size of a batch of `page_count` pages, its header included.
+// Returns the LSNs that a batch of `page_count` pages takes, its header included.
 [[nodiscard]] std::uint64_t get_batch_block_count(std::size_t page_count,
                                                   std::uint32_t page_size_bytes);
 
@@ -87,6 +95,20 @@ struct DecodedBatch {
 // Returns the LSN of the image of header.pages[page_index].
 [[nodiscard]] Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
                                 std::uint32_t page_size_bytes);
+
+// Returns how many bytes the log stores for the batch, from the position of header.lsn on. They are
+// whole blocks.
+[[nodiscard]] std::size_t get_stored_batch_size(const BatchHeader& header,
+                                                std::uint32_t page_size_bytes);
+
+// Returns the extents of the batch's images, which follow `header_size_bytes` of header.
+[[nodiscard]] std::vector<ImageExtent> locate_batch_images(const BatchHeader& header,
+                                                           std::size_t header_size_bytes,
+                                                           std::uint32_t page_size_bytes);
+
+// The same within the bytes that the log stores.
+[[nodiscard]] std::vector<ImageExtent> locate_stored_images(const BatchHeader& header,
+                                                            std::uint32_t page_size_bytes);
 
 // A packed header is one contiguous copy of the header's bytes, without padding.
 [[nodiscard]] std::size_t get_packed_header_size(const BatchHeader& header);

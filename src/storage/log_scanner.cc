@@ -258,6 +258,15 @@ bool LogRing::has_intact_images(const BatchHeader& header,
   return compute_images_checksum(images) == header.images_checksum;
 }
 
+std::optional<EncodedBatch> LogRing::decode_batch(DecodedBatch batch,
+                                                  std::span<const std::byte> blocks) const {
+  const std::size_t size_bytes = get_stored_batch_size(batch.header, instance.page_size_bytes);
+  if (size_bytes > blocks.size() || !has_intact_images(batch.header, blocks)) return std::nullopt;
+  std::vector<ImageExtent> extents = locate_stored_images(batch.header, instance.page_size_bytes);
+  return EncodedBatch{std::move(batch.header), batch.checksum, blocks.first(size_bytes),
+                      std::move(extents)};
+}
+
 Result<bool> LogRing::verify_stored_images(const BatchHeader& header) const {
   if (header.pages.empty()) return true;
   const AlignedBuffer blocks(get_batch_block_count(header.pages.size(), instance.page_size_bytes) *

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "storage/encoded_batch.h"
 #include "storage/io_pipeline.h"
 #include "storage/log_format.h"
 #include "storage/manifest.h"
@@ -45,8 +46,12 @@ struct LogRing {
                                                      std::span<const std::byte> blocks) const;
   [[nodiscard]] bool has_intact_images(const BatchHeader& header,
                                        std::span<const std::byte> blocks) const;
-  // The same for the blocks in the file. A mismatch counts only if repeated reads confirm it.
-  // An image that the batch's parity restores is written back, so no server may be using the log.
+  // Returns nothing unless `blocks` start with the whole batch, and its images are intact.
+  [[nodiscard]] std::optional<EncodedBatch> decode_batch(DecodedBatch batch,
+                                                         std::span<const std::byte> blocks) const;
+  // As has_intact_images(), for the blocks in the file. A mismatch counts only if repeated reads
+  // confirm it. An image that the batch's parity restores is written back, so no server may be
+  // using the log.
   Result<bool> verify_stored_images(const BatchHeader& header) const;
 
   SharedFile file;

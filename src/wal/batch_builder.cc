@@ -48,8 +48,7 @@ void BatchBuilder::forget_batch(const BatchRecord& batch) {
 }
 
 std::uint64_t BatchBuilder::count_blocks(std::uint32_t page_count) const {
-  return get_header_block_count(page_count) +
-         std::uint64_t{page_count} * shared_.get_config().get_blocks_per_page();
+  return get_batch_block_count(page_count, shared_.get_config().page_size_bytes);
 }
 
 // The inverse of count_blocks(), for a header of one block.

@@ -75,20 +75,6 @@ Lsn GroupGate::get_header_durable_lsn(Lsn lsn) const {
   return origin_lsn != 0 ? origin_lsn : log_.durable_lsn.load();
 }
 
-std::uint64_t GroupGate::count_publishable_batches(std::uint64_t durable_count) const {
-  if (!is_group_member_ || !orders_batches()) return durable_count;
-  return std::min(durable_count, stream_.released_batch_count.load());
-}
-
-bool GroupGate::is_committed(std::uint64_t batch_number) const {
-  if (orders_batches() || batch_number < stream_.released_batch_count.load()) return true;
-  const BatchRecord& batch = get_batch_record(log_, batch_number);
-  if (batch.volume_record_number != 0) return accepts_volume_operation();
-  return std::ranges::all_of(get_writes(batch), [](const BatchedWrite& write) {
-    return write.channel_index == kStreamChannelIndex || write.result.code == ErrorCode::kReadOnly;
-  });
-}
-
 std::optional<std::uint64_t> GroupGate::poll_streamed_batch(Lsn head_lsn) {
   if (orders_batches()) return std::nullopt;
   Channel& channel = shared_.channels[kStreamChannelIndex];

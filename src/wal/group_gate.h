@@ -41,12 +41,6 @@ class GroupGate {
   // Returns BatchHeader::durable_lsn for a batch at `lsn`.
   [[nodiscard]] Lsn get_header_durable_lsn(Lsn lsn) const;
 
-  // Returns how many of the first `durable_count` batches can be published.
-  [[nodiscard]] std::uint64_t count_publishable_batches(std::uint64_t durable_count) const;
-  // Whether a publishable batch is known to be committed. Otherwise this member ordered it as a
-  // primary, and has since stepped down.
-  [[nodiscard]] bool is_committed(std::uint64_t batch_number) const;
-
   // Returns the size in blocks of the next batch from another member, if one is submitted. It is 0
   // if that batch does not start at `head_lsn`.
   [[nodiscard]] std::optional<std::uint64_t> poll_streamed_batch(Lsn head_lsn);

@@ -37,8 +37,8 @@ LogAppender::LogAppender(const SharedState& shared, File log_file, std::unique_p
           {log_.oldest_in_flight_lsn.load(), log_.ordered_lsn.load()})),
       engine_(std::move(engine)) {}
 
-void LogAppender::append_batch(const std::shared_ptr<const EncodedBatch>& batch) {
-  images_[batch->lsn].batch = batch;
+void LogAppender::append_batch(const std::shared_ptr<const BufferedBatch>& batch) {
+  images_[batch->header.lsn].batch = batch;
 }
 
 Lsn LogAppender::get_durable_lsn() const {
@@ -46,8 +46,8 @@ Lsn LogAppender::get_durable_lsn() const {
   for (auto image = images_.lower_bound(lsn); image != images_.end() && image->second.is_durable;
        ++image) {
     const EncodedBatch& batch = *image->second.batch;
-    if (!batch.is_empty && batch.next_lsn > commit_writer_.get_stored_lsn()) break;
-    lsn = batch.next_lsn;
+    if (!batch.is_empty() && batch.header.next_lsn > commit_writer_.get_stored_lsn()) break;
+    lsn = batch.header.next_lsn;
   }
   return lsn;
 }
@@ -56,7 +56,7 @@ void LogAppender::enqueue_commit_write(TimePoint now) {
   Lsn lsn = 0;
   for (auto image = images_.lower_bound(log_.durable_lsn.load());
        image != images_.end() && image->second.is_durable; ++image) {
-    if (!image->second.batch->is_empty) lsn = image->second.batch->next_lsn;
+    if (!image->second.batch->is_empty()) lsn = image->second.batch->header.next_lsn;
   }
   commit_writer_.enqueue_write(*engine_, lsn, now);
 }
@@ -106,7 +106,7 @@ void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoin
   BatchImage& image = images_.at(batch_lsn);
   ++image.in_flight_count;
   Attempt attempt{operation, batch_lsn, failure_count_, now, sync_tag};
-  std::span<std::byte> buffer = image.batch->bytes;
+  std::span<std::byte> buffer = image.batch->get_blocks();
   if (operation == IoOperation::kRead) {
     ++image.read_count;
     attempt.read_back_buffer = AlignedBuffer(buffer.size());

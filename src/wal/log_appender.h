@@ -36,7 +36,7 @@ class LogAppender {
               bool verifies_log = false, CommitWriter commit_writer = {});
 
   // The next submit_writes() writes `batch`, so the caller records it in between.
-  void append_batch(const std::shared_ptr<const EncodedBatch>& batch);
+  void append_batch(const std::shared_ptr<const BufferedBatch>& batch);
 
   // Starts the writes that are new, overdue or to be repeated after a failure.
   void submit_writes(TimePoint now);
@@ -63,7 +63,7 @@ class LogAppender {
 
  private:
   struct BatchImage {
-    std::shared_ptr<const EncodedBatch> batch;
+    std::shared_ptr<const BufferedBatch> batch;
     std::optional<TimePoint> start_time;  // Of the first write.
     std::uint32_t in_flight_count = 0;
     std::uint32_t read_count = 0;  // Of those in flight.

@@ -11,6 +11,7 @@
 #include "wal/batch_builder.h"
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
+#include "wal/commit_rule.h"
 #include "wal/disk_queue_controller.h"
 #include "wal/group_gate.h"
 #include "wal/log_appender.h"
@@ -235,9 +236,22 @@ class WalWriter final : public Service {
     publish_durable_batches();
   }
 
+  // Returns the number of the first batch that cannot be published yet.
+  [[nodiscard]] std::uint64_t count_publishable_batches() const {
+    const std::uint64_t durable_count = log_.durable_batch_count.load();
+    std::uint64_t number = log_.published_batch_count.load();
+    if (number >= durable_count) return number;
+    const Lsn committed_lsn =
+        commit_rule_.get_committed_lsn(get_batch_record(log_, durable_count - 1).next_lsn);
+    while (number < durable_count && get_batch_record(log_, number).next_lsn <= committed_lsn &&
+           !commit_rule_.is_batch_in_use(number)) {
+      ++number;
+    }
+    return number;
+  }
+
   void publish_durable_batches() {
-    const std::uint64_t durable_count =
-        gate_.count_publishable_batches(log_.durable_batch_count.load());
+    const std::uint64_t durable_count = count_publishable_batches();
     std::uint64_t number = log_.published_batch_count.load();
     update_host_witness(number, durable_count);
     for (awaits_witness_ = false; number < durable_count;) {
@@ -247,7 +261,7 @@ class WalWriter final : public Service {
       if (awaits_witness_) return;
       log_.durable_lsn.store_release(batch.next_lsn);
       builder_.forget_batch(batch);
-      const bool is_committed = gate_.is_committed(number);
+      const bool is_committed = commit_rule_.is_outcome_known(number);
       if (!is_committed) publisher_.discard_deferred_pages();
       publisher_.install_batch(batch);
       publisher_.acknowledge_batch(batch, is_committed);
@@ -510,7 +524,7 @@ class WalWriter final : public Service {
 
   // Returns the header checksum.
   std::uint32_t append_batch(const BatchRecord& batch) {
-    const std::shared_ptr<const EncodedBatch> encoded = encoder_.encode_batch(batch);
+    const std::shared_ptr<const BufferedBatch> encoded = encoder_.encode_batch(batch);
     appender_.append_batch(encoded);
     return encoded->header_checksum;
   }
@@ -534,6 +548,7 @@ class WalWriter final : public Service {
   bool verifies_log_;
   bool awaits_witness_ = false;  // The next batch is unpublished only for that reason.
   GroupGate gate_{shared_, waker_};
+  CommitRule commit_rule_{shared_, gate_};
   BatchBuilder builder_;
   OrderingListOwner list_{shared_};
   BatchPublisher publisher_;

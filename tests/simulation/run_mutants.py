@@ -458,8 +458,8 @@ MUTANTS = {
     ),
     "group_commits_without_standbys": (
         "replication/primary_stream.cc",
-        "committed_lsn = std::min(committed_lsn, progress.durable_lsn);",
-        "",
+        "committed_lsn = std::min(committed_lsn, get_progress(address).durable_lsn);",
+        "std::ignore = address;",
     ),
     "group_lease_never_ends": (
         "layout/group_state.h",

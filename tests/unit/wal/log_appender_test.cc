@@ -39,9 +39,9 @@ class LogAppenderTest : public PoolFixture {
   std::uint32_t write_partial_batches(Duration latency) {
     std::uint32_t batch_count = 0;
     for (; appender_->accepts_partial_batch(); ++batch_count, ++next_lsn_) {
-      const auto batch = std::make_shared<EncodedBatch>();
-      batch->lsn = next_lsn_;
-      batch->next_lsn = next_lsn_ + 1;
+      const auto batch = std::make_shared<BufferedBatch>();
+      batch->header.lsn = next_lsn_;
+      batch->header.next_lsn = next_lsn_ + 1;
       appender_->append_batch(batch);
     }
     appender_->submit_writes(now_);
