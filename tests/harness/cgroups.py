@@ -17,7 +17,9 @@ class Cgroup:
         paths = dict(line.split(":", 2)[1:] for line in lines)
         self._is_version_1 = controller in paths
         parent = f"/{controller}{paths[controller]}" if self._is_version_1 else paths[""]
-        self.directory = Path(f"/sys/fs/cgroup{parent}/pagepool-test-{os.getpid()}")
+        # Pids repeat between the PID namespaces of tools/isolate.sh, which removes these by name.
+        name = f"pagepool-test-{os.environ.get('PAGEPOOL_TEST_RUN_ID', 'host')}-{os.getpid()}"
+        self.directory = Path(f"/sys/fs/cgroup{parent}/{name}")
         self.directory.mkdir()
         self.command_prefix = (
             "sh",
