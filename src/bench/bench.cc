@@ -39,8 +39,16 @@ Result<ServerProperties> identify_server(const BenchOptions& options, const Clie
   return ServerProperties{ServerKind::kPagepool, status->page_size_bytes};
 }
 
-Result<PageChecker> load_instance_record(const LocalInstance& instance, std::uint32_t page_count) {
+Result<PageChecker> load_instance_record(const LocalInstance& instance, std::uint32_t page_count,
+                                         ContentKind content_kind) {
   PAGEPOOL_ASSIGN(PageChecker checker, PageChecker::load_record(instance.get_record_path()));
+  if (checker.get_content_kind() != content_kind) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the volume in --instance-dir has {0} pages and this run needs {1} pages; "
+                      "nothing was written; use --page-contents {0} or another directory",
+                      get_content_kind_name(checker.get_content_kind()),
+                      get_content_kind_name(content_kind));
+  }
   if (checker.get_data_set().page_count == page_count) return checker;
   return make_error(ErrorCode::kInvalidArgument,
                     "the volume in --instance-dir has {} pages and this run needs {}; use the same "
@@ -55,14 +63,15 @@ Result<PageChecker> create_checker(const BenchOptions& options, std::uint32_t pa
   }
   const std::uint32_t page_count =
       trace.page_count > 0 ? trace.page_count : options.scale.data_bytes / page_size_bytes;
-  if (instance.is_reused()) return load_instance_record(instance, page_count);
+  if (instance.is_reused()) return load_instance_record(instance, page_count, options.content_kind);
   // Independent of --seed, so that the pages of an earlier run are never valid in this one.
   std::random_device device;
   const std::uint64_t content_seed = std::uniform_int_distribution<std::uint64_t>()(device);
   const std::string name = options.volume_name.empty()
                                ? fmt::format("bench-{:010x}", content_seed >> 24)
                                : options.volume_name;
-  return PageChecker::create({FixedString<255>(name), content_seed, page_size_bytes, page_count});
+  return PageChecker::create({FixedString<255>(name), content_seed, page_size_bytes, page_count},
+                             options.content_kind);
 }
 
 // Returns true if it created the volume.

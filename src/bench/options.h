@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "bench/page_contents.h"
 #include "client/client.h"
 
 namespace pagepool::bench {
@@ -96,6 +97,7 @@ struct BenchOptions {
   // The load.
   Scale scale = kPresets.front();
   std::uint64_t seed = 0;
+  ContentKind content_kind = ContentKind::kRandom;  // A verified record's kind takes precedence.
   AccessPattern pattern = AccessPattern::kZipf;
   double zipf_exponent = 0.99;
   Duration pattern_period = std::chrono::seconds(10);

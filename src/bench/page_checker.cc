@@ -1,5 +1,7 @@
 #include "bench/page_checker.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/units.h"
 #include "storage/manifest.h"
@@ -7,11 +9,14 @@
 namespace pagepool::bench {
 namespace {
 
-constexpr std::string_view kRecordMagic = "pagepool bench record 1";
+// By ContentKind.
+constexpr auto kRecordMagics =
+    std::to_array<std::string_view>({"pagepool bench record 1", "pagepool bench record 2"});
+static_assert(kRecordMagics.size() == kContentKindNames.size());
 
 // A record file is this header followed by WriteRecord::get_storage().
 struct RecordHeader {
-  FixedString<23> magic{kRecordMagic};
+  FixedString<23> magic;
   DataSet data_set;
   LogicalTime logical_time = 0;
   std::uint32_t checksum = 0;  // CRC32C of the file with 0 in this field.
@@ -32,25 +37,28 @@ std::uint32_t compute_record_checksum(RecordHeader header, const WriteRecord& re
 
 }  // namespace
 
-Result<PageChecker> PageChecker::create(const DataSet& data_set, LogicalTime initial_time) {
+Result<PageChecker> PageChecker::create(const DataSet& data_set, ContentKind content_kind,
+                                        LogicalTime initial_time) {
   PAGEPOOL_ASSIGN(WriteRecord record, WriteRecord::create(data_set.page_count, initial_time));
-  return PageChecker(data_set, std::move(record));
+  return PageChecker(data_set, content_kind, std::move(record));
 }
 
-PageChecker::PageChecker(const DataSet& data_set, WriteRecord record)
+PageChecker::PageChecker(const DataSet& data_set, ContentKind content_kind, WriteRecord record)
     : data_set_(data_set),
-      contents_(data_set.content_seed, data_set.page_size_bytes),
+      contents_(content_kind, data_set.content_seed, data_set.page_size_bytes),
       record_(std::move(record)) {}
 
 Result<PageChecker> PageChecker::load_record(const std::string& path) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDONLY));
   RecordHeader header;
-  if (!file.read_at(0, std::as_writable_bytes(std::span(&header, 1))) ||
-      header.magic.get_text() != kRecordMagic ||
+  const Status status = file.read_at(0, std::as_writable_bytes(std::span(&header, 1)));
+  const auto* const magic = std::ranges::find(kRecordMagics, header.magic.get_text());
+  if (!status || magic == kRecordMagics.end() ||
       !is_valid_page_size(header.data_set.page_size_bytes)) {
     return make_error(ErrorCode::kCorruption, "{} is not a file from bench --save-record", path);
   }
-  PAGEPOOL_ASSIGN(PageChecker checker, create(header.data_set, header.logical_time));
+  const auto content_kind = static_cast<ContentKind>(magic - kRecordMagics.begin());
+  PAGEPOOL_ASSIGN(PageChecker checker, create(header.data_set, content_kind, header.logical_time));
   std::uint64_t offset_bytes = sizeof(header);
   for (const std::span<std::byte> part : checker.record_.get_storage()) {
     PAGEPOOL_TRY(file.read_at(offset_bytes, part));
@@ -63,7 +71,10 @@ Result<PageChecker> PageChecker::load_record(const std::string& path) {
 }
 
 Status PageChecker::save_record(const File& file) const {
-  RecordHeader header{.data_set = data_set_, .logical_time = record_.get_logical_time()};
+  RecordHeader header{
+      .magic = FixedString<23>(kRecordMagics[static_cast<std::size_t>(get_content_kind())]),
+      .data_set = data_set_,
+      .logical_time = record_.get_logical_time()};
   header.checksum = compute_record_checksum(header, record_);
   PAGEPOOL_TRY(file.write_at(0, std::as_bytes(std::span(&header, 1))));
   std::uint64_t offset_bytes = sizeof(header);

@@ -32,11 +32,13 @@ struct Violation {
 // may use it concurrently.
 class PageChecker {
  public:
-  static Result<PageChecker> create(const DataSet& data_set, LogicalTime initial_time = 0);
+  static Result<PageChecker> create(const DataSet& data_set, ContentKind content_kind,
+                                    LogicalTime initial_time = 0);
   static Result<PageChecker> load_record(const std::string& path);
   Status save_record(const File& file) const;
 
   [[nodiscard]] const DataSet& get_data_set() const { return data_set_; }
+  [[nodiscard]] ContentKind get_content_kind() const { return contents_.get_kind(); }
   [[nodiscard]] WriteRecord& get_record() { return record_; }
 
   // Fills `page`. Pass the result to WriteRecord::complete_write() once it is acknowledged.
@@ -48,7 +50,7 @@ class PageChecker {
                                                     std::optional<std::string_view> page);
 
  private:
-  PageChecker(const DataSet& data_set, WriteRecord record);
+  PageChecker(const DataSet& data_set, ContentKind content_kind, WriteRecord record);
 
   DataSet data_set_;
   PageContents contents_;

@@ -30,6 +30,7 @@ ordered_json describe_configuration(const LoadContext& context) {
           {"transport", kTransportNames[static_cast<std::size_t>(options.transport)]},
           {"pattern", kPatternNames[static_cast<std::size_t>(options.pattern)]},
           {"zipf_exponent", options.zipf_exponent},
+          {"page_contents", get_content_kind_name(context.checker.get_content_kind())},
           {"trace", options.trace_path},
           {"is_closed_loop", options.is_closed_loop},
           {"client_count", options.get_client_count()},

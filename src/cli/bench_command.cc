@@ -47,6 +47,7 @@ struct BenchArguments {
   std::array<std::optional<std::uint64_t>, kScaleOptions.size()> scale_values;
   std::uint64_t rate_percent = 100;
   std::string transport = "resp";
+  std::string page_contents = "random";
   std::string pattern = "zipf";
   std::string zipf_exponent = "0.99";
   std::string bulk_operation = "read";
@@ -110,6 +111,9 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
                    "Requests in flight (closed loop) or in a row (open loop) per connection");
   add_flag(command, "--reserve-cpus", options.reserves_cpus,
            "Give each of --threads a CPU that the started server does not use");
+  add_text_option(command, "--page-contents", arguments.page_contents,
+                  fmt::format("{}: incompressible, or half the size under LZ4 with small rewrites",
+                              fmt::join(bench::kContentKindNames, "|")));
   add_text_option(command, "--pattern", arguments.pattern,
                   fmt::format("{}", fmt::join(bench::kPatternNames, "|")));
   add_text_option(command, "--zipf-exponent", arguments.zipf_exponent, "Skew, from 0 to 4");
@@ -226,6 +230,9 @@ Result<BenchOptions> resolve_options(const BenchArguments& arguments) {
   }
   PAGEPOOL_ASSIGN(choice, parse_choice("--transport", arguments.transport, bench::kTransportNames));
   options.transport = static_cast<bench::Transport>(choice);
+  PAGEPOOL_ASSIGN(
+      choice, parse_choice("--page-contents", arguments.page_contents, bench::kContentKindNames));
+  options.content_kind = static_cast<bench::ContentKind>(choice);
   PAGEPOOL_ASSIGN(choice, parse_choice("--pattern", arguments.pattern, bench::kPatternNames));
   options.pattern = static_cast<bench::AccessPattern>(choice);
   PAGEPOOL_ASSIGN(

@@ -7,6 +7,7 @@ import shutil
 import socketserver
 import threading
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
@@ -16,6 +17,7 @@ from harness.binaries import run_cli
 from harness.wait import wait_until
 
 PAGE_COUNT = 512
+PAGE_CONTENTS = ["random", "database"]
 SMALL_LOAD = "--data-size 4MiB --read-rate 500 --write-rate 200 --processes 4 --warmup 0"
 
 
@@ -104,7 +106,7 @@ def encode_bulk_string(value):
     return b"$%d\r\n%s\r\n" % (len(value), value)
 
 
-def run_with_fault(fault, exit_code=1):
+def run_with_fault(fault, exit_code=1, page_contents="random"):
     with FaultyServer(fault) as server, contextlib.ExitStack() as stack:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         stack.callback(server.shutdown)
@@ -113,18 +115,21 @@ def run_with_fault(fault, exit_code=1):
         flags = (
             f"--server 127.0.0.1:{server.server_address[1]} --clients 1 --duration 1 {loop_flag}"
         )
-        return run_bench(flags, exit_code=exit_code)
+        return run_bench(flags, "--page-contents", page_contents, exit_code=exit_code)
 
 
-def test_correct_resp_server_passes():
-    report = run_with_fault(None, exit_code=0)
+@pytest.mark.parametrize("page_contents", PAGE_CONTENTS)
+def test_correct_resp_server_passes(page_contents):
+    report = run_with_fault(None, exit_code=0, page_contents=page_contents)
+    assert report["configuration"]["page_contents"] == page_contents
     assert report["verified_page_count"] == PAGE_COUNT
     assert report["measurement"]["write"]["count"] > 0
 
 
 @pytest.mark.parametrize("fault", ["torn", "stale", "misplaced", "lost"])
-def test_checker_catches_one_wrong_page(fault):
-    report = run_with_fault(fault)
+@pytest.mark.parametrize("page_contents", PAGE_CONTENTS)
+def test_checker_catches_one_wrong_page(fault, page_contents):
+    report = run_with_fault(fault, page_contents=page_contents)
     assert get_violation_kinds(report) == {fault}
     assert report["violations"][fault] == 1
 
@@ -148,6 +153,28 @@ def test_bulk_request_counts_once(run_with_own_instance, transport, operation):
         f"--bulk-operation {operation}"
     )
     assert 20 < report["measurement"]["bulk"]["per_second"] < 100
+
+
+@pytest.mark.parametrize(
+    ("transport", "page_size_kib", "bulk_operation"),
+    [
+        ("resp", 4, "write"),
+        ("resp-unix", 8, "read"),
+        ("library", 16, "write"),
+        ("library-pin", 32, "scan"),
+    ],
+)
+def test_database_pages_pass_with_concurrent_writers(
+    tmp_path_factory, transport, page_size_kib, bulk_operation
+):
+    report = run_bench(
+        f"--temp-dir {tmp_path_factory.mktemp('bench')} --wal-size {max(64, page_size_kib * 5)}MiB "
+        f"--page-contents database --transport {transport} --page-size {page_size_kib}KiB "
+        f"--closed-loop --zipf-exponent 2 --duration 1 --bulk-clients 1 --bulk-pages 8 "
+        f"--bulk-operation {bulk_operation} --max-latency 30"
+    )
+    assert report["verified_page_count"] == 4096 // page_size_kib
+    assert all(report["total"][kind]["count"] > 0 for kind in ("read", "write", "bulk"))
 
 
 @pytest.mark.parametrize("transport", ["resp", "library-pin"])
@@ -252,10 +279,17 @@ def test_reconnect_detects_an_outdated_disk(start_server, tmp_path, loses_writes
     assert ("lost" in get_violation_kinds(report)) == loses_writes
 
 
-def test_saved_record_detects_a_page_that_changed_after_the_run(server, client, tmp_path):
+@pytest.mark.parametrize("page_contents", PAGE_CONTENTS)
+def test_saved_record_detects_a_page_that_changed_after_the_run(
+    server, client, tmp_path, page_contents
+):
     flags = f"--server {server.address}"
-    run_bench(f"{flags} --volume kept --duration 0.2 --save-record", tmp_path / "record")
+    load_flags = f"--page-contents {page_contents} --volume kept --duration 0.2"
+    run_bench(f"{flags} {load_flags} --save-record", tmp_path / "record")
+    is_compressible = len(zlib.compress(client.get("kept:5"))) < 0.85 * 8192
+    assert is_compressible == (page_contents == "database")
     report = run_bench(f"{flags} --verify-record", tmp_path / "record")
+    assert report["configuration"]["page_contents"] == page_contents
     assert report["verified_page_count"] == PAGE_COUNT
     client.set("kept:5", bytes(8192))
     report = run_bench(f"{flags} --verify-record", tmp_path / "record", exit_code=1)
@@ -283,9 +317,22 @@ def test_kept_instance_is_checked_against_the_writes_of_earlier_runs(
     assert "has no record of an earlier run" in run_with_own_instance(flags, exit_code=1)
 
 
+@pytest.mark.parametrize(("kept", "other"), [PAGE_CONTENTS, PAGE_CONTENTS[::-1]])
+def test_kept_instance_refuses_other_page_contents_and_stays_usable(
+    run_with_own_instance, tmp_path_factory, kept, other
+):
+    flags = f"--instance-dir {tmp_path_factory.mktemp('kept')}/instance --duration 0.2"
+    run_with_own_instance(f"{flags} --page-contents {kept}")
+    message = run_with_own_instance(f"{flags} --page-contents {other}", exit_code=1)
+    assert f"use --page-contents {kept} or another directory" in message
+    report = run_with_own_instance(f"{flags} --page-contents {kept}")
+    assert report["verified_page_count"] == PAGE_COUNT
+
+
 @pytest.mark.parametrize(
     ("flags", "exit_code", "expected_message"),
     [
+        ("--page-contents text", 2, "random|database"),
         ("--preset huge", 2, "quick|small-host|workstation|production"),
         ("--kill worker", 2, "ROLE=RATE"),
         ("--kill worker=1 --server missing.sock", 2, "only to an instance that bench starts"),

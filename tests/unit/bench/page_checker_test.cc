@@ -12,7 +12,7 @@ namespace {
 constexpr std::uint32_t kPageSizeBytes = 4096;
 constexpr std::uint32_t kPageNumber = 3;
 
-class PageCheckerTest : public testing::Test {
+class PageCheckerTest : public testing::TestWithParam<ContentKind> {
  protected:
   struct Write {
     PageLabel label;
@@ -41,10 +41,16 @@ class PageCheckerTest : public testing::Test {
   }
 
   PageChecker checker_ =
-      PageChecker::create({FixedString<255>("main"), 7, kPageSizeBytes, 10}).value();
+      PageChecker::create({FixedString<255>("main"), 7, kPageSizeBytes, 10}, GetParam()).value();
 };
 
-TEST_F(PageCheckerTest, ZerosAndNullAreLostOnlyAfterAnAcknowledgedWrite) {
+INSTANTIATE_TEST_SUITE_P(, PageCheckerTest,
+                         testing::Values(ContentKind::kRandom, ContentKind::kDatabase),
+                         [](const auto& info) {
+                           return std::string(get_content_kind_name(info.param));
+                         });
+
+TEST_P(PageCheckerTest, ZerosAndNullAreLostOnlyAfterAnAcknowledgedWrite) {
   const std::string zeros(kPageSizeBytes, '\0');
   const Write write = begin_write();
   EXPECT_EQ(read_page(zeros), "valid");
@@ -55,13 +61,16 @@ TEST_F(PageCheckerTest, ZerosAndNullAreLostOnlyAfterAnAcknowledgedWrite) {
   EXPECT_EQ(read_page(write.page), "valid");
 }
 
-TEST_F(PageCheckerTest, MixedTruncatedAndFlippedPagesAreTorn) {
+TEST_P(PageCheckerTest, MixedTruncatedAndFlippedPagesAreTorn) {
   const std::string old_page = write_page();
   const std::string new_page = begin_write().page;
   EXPECT_EQ(read_page(new_page.substr(1)), "torn");
   EXPECT_EQ(read_page(""), "torn");
   for (std::size_t offset = 8; offset < kPageSizeBytes; offset += 8) {
-    ASSERT_EQ(read_page(new_page.substr(0, offset) + old_page.substr(offset)), "torn") << offset;
+    const std::string page = new_page.substr(0, offset) + old_page.substr(offset);
+    // Only the first word of a database page is the same in all versions.
+    if (GetParam() == ContentKind::kDatabase && offset == 8 && page == old_page) continue;
+    ASSERT_EQ(read_page(page), "torn") << offset;
   }
   for (std::size_t offset = 0; offset < kPageSizeBytes; ++offset) {
     std::string page = new_page;
@@ -70,11 +79,11 @@ TEST_F(PageCheckerTest, MixedTruncatedAndFlippedPagesAreTorn) {
   }
 }
 
-TEST_F(PageCheckerTest, AnotherPageIsMisplaced) {
+TEST_P(PageCheckerTest, AnotherPageIsMisplaced) {
   EXPECT_EQ(read_page(write_page(kPageNumber + 1)), "misplaced");
 }
 
-TEST_F(PageCheckerTest, OverwrittenPageIsStaleUnlessTheReadBeganFirst) {
+TEST_P(PageCheckerTest, OverwrittenPageIsStaleUnlessTheReadBeganFirst) {
   const std::string old_page = write_page();
   const ReadTicket early_ticket = begin_read();
   write_page();
@@ -82,7 +91,14 @@ TEST_F(PageCheckerTest, OverwrittenPageIsStaleUnlessTheReadBeganFirst) {
   EXPECT_EQ(read_page(old_page), "stale");
 }
 
-TEST_F(PageCheckerTest, ReadsAreMonotonicBeforeTheAcknowledgement) {
+TEST_P(PageCheckerTest, EveryEarlierVersionIsStale) {
+  std::vector<std::string> old_pages(1000);
+  for (std::string& page : old_pages) page = write_page();
+  EXPECT_EQ(read_page(write_page()), "valid");
+  for (const std::string& page : old_pages) ASSERT_EQ(read_page(page), "stale");
+}
+
+TEST_P(PageCheckerTest, ReadsAreMonotonicBeforeTheAcknowledgement) {
   const std::string old_page = write_page();
   const Write unacknowledged = begin_write();
   EXPECT_EQ(read_page(old_page), "valid");
@@ -90,7 +106,7 @@ TEST_F(PageCheckerTest, ReadsAreMonotonicBeforeTheAcknowledgement) {
   EXPECT_EQ(read_page(old_page), "stale");
 }
 
-TEST_F(PageCheckerTest, ConcurrentWritesTakeEffectInEitherOrderButOnlyOnce) {
+TEST_P(PageCheckerTest, ConcurrentWritesTakeEffectInEitherOrderButOnlyOnce) {
   const Write first = begin_write();
   const Write second = begin_write();
   acknowledge_write(first);
@@ -101,7 +117,7 @@ TEST_F(PageCheckerTest, ConcurrentWritesTakeEffectInEitherOrderButOnlyOnce) {
 }
 
 // Each operation begins, takes effect on a register and completes in three separate steps.
-TEST_F(PageCheckerTest, AcceptsEveryInterleavingOfALinearizableRegister) {
+TEST_P(PageCheckerTest, AcceptsEveryInterleavingOfALinearizableRegister) {
   struct SimulatedClient {
     int step_count = 0;
     bool is_writer = false;
@@ -132,7 +148,7 @@ TEST_F(PageCheckerTest, AcceptsEveryInterleavingOfALinearizableRegister) {
   }
 }
 
-TEST_F(PageCheckerTest, SavedRecordDetectsStalePagesAndItsOwnDamage) {
+TEST_P(PageCheckerTest, SavedRecordDetectsStalePagesAndItsOwnDamage) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() + "/record";
   const std::string old_page = write_page();
@@ -141,6 +157,7 @@ TEST_F(PageCheckerTest, SavedRecordDetectsStalePagesAndItsOwnDamage) {
   ASSERT_TRUE(checker_.save_record(file));
 
   PageChecker loaded = PageChecker::load_record(path).value();
+  EXPECT_EQ(loaded.get_content_kind(), GetParam());
   const ReadTicket ticket = loaded.get_record().begin_read(kPageNumber);
   EXPECT_FALSE(loaded.check_read(kPageNumber, ticket, new_page));
   EXPECT_TRUE(loaded.check_read(kPageNumber, ticket, old_page));
