@@ -17,22 +17,23 @@ bool try_wake(Waiter& waiter) {
 
 // This stores the slot and then loads the counts; an admission changes those and then loads the
 // slot.
-bool DiskQueue::poll_ticket(ReadTicket ticket, SlotIndex slot_index) const {
-  Atomic<WaitingSlot>& waiting_slot = get_waiting_slot(ticket);
-  if (!is_admitted(ticket)) {
-    if (ticket - count_released_tickets() >= kWaitingSlotCount) return is_admitted(ticket);
+bool DiskQueue::poll_ticket(const DiskTicket& ticket, SlotIndex slot_index) const {
+  Atomic<WaitingSlot>& waiting_slot = get_waiting_slot(ticket.number);
+  if (!is_admitted(ticket.number)) {
+    if (ticket.number - count_released_tickets() >= kWaitingSlotCount)
+      return is_admitted(ticket.number);
     waiting_slot.store({static_cast<std::uint16_t>(slot_index + 1),
                         static_cast<std::uint16_t>(shared_.slots[slot_index].incarnation.load())});
-    if (!is_admitted(ticket)) return false;
+    if (!is_admitted(ticket.number)) return false;
   }
   if (waiting_slot.load().number != 0) waiting_slot.store_release({});
   return true;
 }
 
-void DiskQueue::release_ticket(ReadTicket ticket) const {
+void DiskQueue::release_number(ReadTicket number) const {
   const TicketWindow window = state_.window.load();
-  if (get_ticket_distance(window.first_valid, ticket) < 0) return;
-  const bool is_recent = get_ticket_distance(window.first_recent, ticket) >= 0;
+  if (get_ticket_distance(window.first_valid, number) < 0) return;
+  const bool is_recent = get_ticket_distance(window.first_recent, number) >= 0;
   const std::uint64_t counts =
       state_.release_counts.fetch_add((std::uint64_t{1} << 32) + (is_recent ? 1 : 0));
 

@@ -12,6 +12,20 @@ namespace pagepool {
   return static_cast<std::int32_t>(ticket - origin);
 }
 
+// In the order of decreasing urgency.
+enum class ReadClass : std::uint8_t {
+  kNormal,
+  kBulk,  // Of a scan, or of a request with many pages.
+  kBackground,
+};
+
+// The right to start one disk read. Its holder only passes it back to the DiskQueue.
+struct DiskTicket {
+  ReadTicket number;
+  VolumeId volume_id;
+  ReadClass read_class;
+};
+
 // The one queue of all processes in front of the disk. A read takes a ticket, starts once fewer
 // than `limit` earlier tickets are unreleased, and releases it at its end, which wakes the next
 // waiter. A ticket that its holder does not release expires; see DiskQueueController.
@@ -20,18 +34,25 @@ class DiskQueue {
   explicit DiskQueue(const SharedState& shared)
       : shared_(shared), state_(shared.header->disk_queue) {}
 
-  [[nodiscard]] ReadTicket take_ticket() const { return state_.next_ticket.fetch_add(1); }
+  // The order of admission is that of these calls, whatever the volume and the class.
+  [[nodiscard]] DiskTicket take_ticket(VolumeId volume_id, ReadClass read_class) const {
+    return {state_.next_ticket.fetch_add(1), volume_id, read_class};
+  }
   // Returns whether `ticket` is admitted. If not, its admission will wake `slot_index`.
-  [[nodiscard]] bool poll_ticket(ReadTicket ticket, SlotIndex slot_index) const;
+  [[nodiscard]] bool poll_ticket(const DiskTicket& ticket, SlotIndex slot_index) const;
   // Returns when a ticket from `take_time` has waited too long. A queue that is only long keeps its
   // order: if its reads all started, the log would wait behind them.
   [[nodiscard]] TimePoint get_admission_deadline(TimePoint take_time) const {
     return std::max(take_time, state_.progress_time.load()) + kAdmissionTimeout;
   }
   // Gives up a ticket that has waited too long. It expires together with all earlier ones.
-  void abandon_ticket(ReadTicket ticket) const { state_.timed_out_end.store(ticket + 1); }
+  void abandon_ticket(const DiskTicket& ticket) const {
+    state_.timed_out_end.store(ticket.number + 1);
+  }
   // Only for a ticket that was admitted.
-  void release_ticket(ReadTicket ticket) const;
+  void release_ticket(const DiskTicket& ticket) const { release_number(ticket.number); }
+  // The same for the controller, which has only the number of a dead holder's ticket.
+  void release_number(ReadTicket number) const;
   // Whether the process that waits has not ended.
   [[nodiscard]] bool is_current(WaitingSlot slot) const {
     return static_cast<std::uint16_t>(shared_.slots[slot.number - 1].incarnation.load()) ==

@@ -16,11 +16,12 @@ bool is_next_page(const DiskRead& read, PageKey key) {
 
 bool DiskRead::try_append_fetch(const Fetch& fetch, std::uint64_t page_size_bytes) {
   const std::uint32_t index = page_count + skipped_count;
-  if (!is_next_page(*this, fetch.key) ||
-      fetch.location !=
-          ImageLocation{location.source, location.offset_bytes + index * page_size_bytes}) {
+  const std::uint64_t offset_bytes = index * page_size_bytes;
+  if (!is_next_page(*this, fetch.key) || fetch.location.source != location.source ||
+      fetch.location.offset_bytes != location.offset_bytes + offset_bytes) {
     return false;
   }
+  location.size_bytes = offset_bytes + fetch.location.size_bytes;
   fetches[index] = fetch;
   fetches[index].read = this;
   page_count = index + 1;
@@ -30,7 +31,7 @@ bool DiskRead::try_append_fetch(const Fetch& fetch, std::uint64_t page_size_byte
 }
 
 bool DiskRead::try_skip_page(PageKey key) {
-  if (location.source != ImageSource::kVolume || skipped_count == kMaxSkippedPageCount ||
+  if (!location.is_in_volume_file() || skipped_count == kMaxSkippedPageCount ||
       !is_next_page(*this, key)) {
     return false;
   }

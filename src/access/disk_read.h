@@ -6,11 +6,12 @@
 #include <memory>
 #include <span>
 
+#include "access/read_mode.h"
 #include "platform/aligned_buffer.h"
 #include "platform/clock.h"
 #include "platform/file.h"
 #include "pool/page_table.h"
-#include "pool/run_table.h"
+#include "storage/page_locator.h"
 
 namespace pagepool {
 
@@ -32,6 +33,7 @@ struct Fetch {
   State state = State::kUnused;
   PageKey key{};
   PageVersion version;
+  ReadClass read_class = ReadClass::kNormal;
   bool should_cache = false;
   bool is_cached = false;  // Set by the caller; the fetch is then kept only until its client runs.
   ImageLocation location;
@@ -56,7 +58,7 @@ struct DiskRead {
   [[nodiscard]] bool is_submitted() const { return state > State::kStarted; }
   // For a read that has started and not finished.
   [[nodiscard]] bool awaits_volume_file() const {
-    return location.source == ImageSource::kVolume && !volume_file;
+    return location.is_in_volume_file() && !volume_file;
   }
   [[nodiscard]] std::span<Fetch> get_fetches() { return std::span(fetches).first(page_count); }
   [[nodiscard]] bool covers_page(PageKey key) const {
@@ -71,6 +73,7 @@ struct DiskRead {
 
   // Before the submission, these take the page after the last one that either has taken.
   // A skipped page needs no fetch from this read, which spans it if a later page is appended.
+  // Images are merged only if each is then read to the start of its own page of `buffer`.
   bool try_append_fetch(const Fetch& fetch, std::uint64_t page_size_bytes);
   bool try_skip_page(PageKey key);
 
@@ -81,10 +84,10 @@ struct DiskRead {
   std::uint32_t max_page_count = 0;
   std::uint32_t unreleased_count = 0;
   std::uint64_t sequence = 0;  // In the order of arrival.
-  ImageLocation location;
+  ImageLocation location;      // From the first image to the end of the last.
   bool needs_ticket = false;
   int submission_errno = 0;  // If not 0, the next poll fails the read.
-  std::optional<ReadTicket> ticket;
+  std::optional<DiskTicket> ticket;
   TimePoint state_time;          // When it took its ticket, was started, or finished.
   std::uint64_t poll_count = 0;  // The poll in which it finished.
   ReadClient* client = nullptr;

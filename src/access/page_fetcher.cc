@@ -5,7 +5,6 @@
 #include <tuple>
 
 #include "access/process_errors.h"
-#include "base/checksum.h"
 #include "platform/access_time.h"
 #include "pool/volume_table.h"
 
@@ -77,7 +76,7 @@ void PageFetcher::detach_reads(std::list<DetachedReads>& destination) {
   std::swap(detached.engines, engines_);
 }
 
-Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_cache) {
+Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, ReadMode mode) {
   ReadClient& client = *client_;
   client.awaited_key_.reset();
   const std::uint64_t shared_sequence = std::exchange(client.shared_sequence_, 0);
@@ -93,7 +92,7 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
     is_repeated = true;
     client.demanded_sequence_ = read.sequence;
     if (fetch->state == Fetch::State::kPending) {
-      fetch->should_cache |= should_cache;
+      fetch->should_cache |= is_caching_mode(mode);
       is_pending |=
           read.state != DiskRead::State::kOverdue || ++overdue_count > max_repetition_count;
     } else if (fetch->state == Fetch::State::kFinished &&
@@ -120,7 +119,7 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
   if (client.reads_.size() < kMaxClientReadCount || release_oldest_read() ||
       abandon_overdue_read(key)) {
     DiskRead* read =
-        create_read(make_fetch(key, version, should_cache), is_repeated ? 1 : kMaxMergedPageCount);
+        create_read(make_fetch(key, version, mode), is_repeated ? 1 : kMaxMergedPageCount);
     if (read == nullptr) return &allocation_failure_;
     if (!is_repeated) client.demanded_sequence_ = read->sequence;
     client.awaited_key_ = key;
@@ -132,7 +131,7 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, bool should_ca
   return nullptr;
 }
 
-bool PageFetcher::prefetch_page(PageKey key, PageVersion version, bool should_cache) {
+bool PageFetcher::prefetch_page(PageKey key, PageVersion version, ReadMode mode) {
   std::list<DiskRead>& reads = client_->reads_;
   if (std::any_of(reads.begin(), reads.end(),
                   [&](DiskRead& read) { return read.find_fetch(key, version) != nullptr; }) ||
@@ -140,7 +139,7 @@ bool PageFetcher::prefetch_page(PageKey key, PageVersion version, bool should_ca
     skip_page(key);
     return true;
   }
-  const Fetch fetch = make_fetch(key, version, should_cache);
+  const Fetch fetch = make_fetch(key, version, mode);
   for (auto read = reads.rbegin(); read != reads.rend() && !read->is_submitted(); ++read) {
     if (!read->try_append_fetch(fetch, shared_.get_config().page_size_bytes)) continue;
     skip_page(key);
@@ -165,12 +164,13 @@ bool PageFetcher::skip_page(PageKey key) {
   return false;
 }
 
-Fetch PageFetcher::make_fetch(PageKey key, PageVersion version, bool should_cache) const {
+Fetch PageFetcher::make_fetch(PageKey key, PageVersion version, ReadMode mode) const {
   return {.state = Fetch::State::kPending,
           .key = key,
           .version = version,
-          .should_cache = should_cache,
-          .location = locate_image(shared_, key, version.lsn)};
+          .read_class = get_read_class(mode),
+          .should_cache = is_caching_mode(mode),
+          .location = locator_.locate_image(key, version.lsn)};
 }
 
 bool PageFetcher::is_current(const Fetch& fetch) const {
@@ -356,7 +356,7 @@ void PageFetcher::extend_read_limit(TimePoint now) try {
 
 void PageFetcher::take_ticket(DiskRead& read) {
   if (!std::exchange(read.needs_ticket, false)) return;
-  read.ticket = disk_queue_.take_ticket();
+  read.ticket = disk_queue_.take_ticket(read.first_key.volume_id, read.fetches.front().read_class);
   read.state_time = get_time();
 }
 
@@ -462,11 +462,9 @@ bool PageFetcher::is_device_busy() const {
 }
 
 bool PageFetcher::may_block_on_metadata(const DiskRead& read, int descriptor) const {
-  const std::uint64_t size_bytes =
-      std::uint64_t{read.page_count} * shared_.get_config().page_size_bytes;
   return slot_.role.load() == Role::kWorker &&
          extent_caches_[static_cast<std::size_t>(read.location.source)].may_block(
-             descriptor, {read.location.offset_bytes, size_bytes});
+             descriptor, {read.location.offset_bytes, read.location.size_bytes});
 }
 
 void PageFetcher::submit_read(DiskRead& read, int descriptor) {
@@ -482,13 +480,12 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
     }
     read.buffer = std::move(buffers.back());
     buffers.pop_back();
-    engine.enqueue_request(
-        {.operation = IoOperation::kRead,
-         .descriptor = descriptor,
-         .offset_bytes = read.location.offset_bytes,
-         .buffer = read.buffer.get_bytes().first(read.page_count * page_size_bytes),
-         .tag = read.sequence,
-         .may_block = is_busy || may_block_on_metadata(read, descriptor)});
+    engine.enqueue_request({.operation = IoOperation::kRead,
+                            .descriptor = descriptor,
+                            .offset_bytes = read.location.offset_bytes,
+                            .buffer = read.buffer.get_bytes().first(read.location.size_bytes),
+                            .tag = read.sequence,
+                            .may_block = is_busy || may_block_on_metadata(read, descriptor)});
   } catch (const std::bad_alloc&) {
     engine.add_local_completion({.tag = read.sequence, .result = -ENOMEM});
   }
@@ -509,8 +506,8 @@ void PageFetcher::submit_reads() {
       }
     }
     if (read->awaits_volume_file()) continue;
-    const File* file = read->volume_file ? read->volume_file.get() : &files_.log;
-    if (read->location.source == ImageSource::kSpare) file = &files_.spare;
+    const File* file = read->volume_file ? read->volume_file.get()
+                                         : &files_.get_shared_file(read->location.source);
     // In an application, getting the descriptor takes system calls.
     if (std::exchange(previous_file, file) != file) descriptor = file->get_descriptor();
     submit_read(*read, descriptor);
@@ -564,8 +561,7 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
   }
   // The bytes may have been overwritten if the page was rewritten, was removed or has moved.
   if (!is_current(fetch) || check_page_key(shared_, fetch.key) != ErrorCode::kOk ||
-      (fetch.location.source != ImageSource::kVolume &&
-       fetch.location != locate_image(shared_, fetch.key, fetch.version.lsn))) {
+      locator_.has_image_moved(fetch.key, fetch.version.lsn, fetch.location)) {
     return release_fetch(fetch);
   }
   fetch.state = Fetch::State::kFinished;
@@ -579,11 +575,10 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
   }
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   const std::uint32_t page_index = fetch.key.page_number - read.first_key.page_number;
-  fetch.bytes = read.buffer.get_bytes().subspan(page_index * page_size_bytes, page_size_bytes);
-  if (fetch.version.lsn == kDamagedLsn ||
-      !matches_page_checksum(fetch.bytes, fetch.version.checksum)) {
-    fetch.code = ErrorCode::kCorruption;
-  }
+  const std::span<std::byte> page =
+      read.buffer.get_bytes().subspan(page_index * page_size_bytes, page_size_bytes);
+  fetch.bytes = page;
+  if (!decode_image(fetch.location, fetch.version, page)) fetch.code = ErrorCode::kCorruption;
 }
 
 bool PageFetcher::poll_fetches() {
@@ -592,7 +587,6 @@ bool PageFetcher::poll_fetches() {
   finished_fetches_.clear();
   engines_.reap_completions(completions_);
   if (!completions_.empty()) abandoned_count_ = 0;
-  const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   // A service's reads are background work, which their own latency must not throttle.
   const Role role = shared_.slots[slot_index_].role.load();
   for (const IoCompletion& completion : completions_) {
@@ -609,7 +603,7 @@ bool PageFetcher::poll_fetches() {
       shared_.header->latency.record_sample(LatencyKind::kDiskRead, slot_index_,
                                             get_time() - read.state_time);
     }
-    report_read(read, completion.get_errno(read.page_count * page_size_bytes));
+    report_read(read, completion.get_errno(read.location.size_bytes));
   }
   for (std::size_t index = started_reads_.size(); index-- != 0;) {
     DiskRead& read = *started_reads_[index];

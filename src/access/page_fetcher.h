@@ -16,6 +16,7 @@
 #include "access/volume_file_cache.h"
 #include "layout/shared_state.h"
 #include "platform/extent_cache.h"
+#include "pool/live_page_locator.h"
 
 namespace pagepool {
 
@@ -60,7 +61,7 @@ class ReadClient {
   std::uint64_t shared_sequence_ = 0;  // 0 after any other demand.
 };
 
-// Reads page versions from the log, the spare file or their volume file, and verifies them.
+// Reads page versions from where the PageLocator finds them, and decodes them.
 //
 // Reads start in the order of the DiskQueue, and each client may prefetch an equal share of those
 // in flight. A finished read keeps its buffer for its client and no longer counts as in flight, so
@@ -72,11 +73,11 @@ class PageFetcher {
   ~PageFetcher();
 
   // Returns the finished fetch of this version, or else makes sure that one will finish.
-  [[nodiscard]] Fetch* demand_page(PageKey key, PageVersion version, bool should_cache);
+  [[nodiscard]] Fetch* demand_page(PageKey key, PageVersion version, ReadMode mode);
 
   // Requests a fetch unless one exists. A page that follows an unsubmitted one, in its volume and
   // on disk, shares its disk read. Returns false if the client has its share of the disk reads.
-  bool prefetch_page(PageKey key, PageVersion version, bool should_cache);
+  bool prefetch_page(PageKey key, PageVersion version, ReadMode mode);
 
   // Reports that the client's next page needs no fetch. Returns true if a disk read can span it.
   bool skip_page(PageKey key);
@@ -107,7 +108,7 @@ class PageFetcher {
   friend class ReadClient;
   friend class ReadTurn;
 
-  [[nodiscard]] Fetch make_fetch(PageKey key, PageVersion version, bool should_cache) const;
+  [[nodiscard]] Fetch make_fetch(PageKey key, PageVersion version, ReadMode mode) const;
   [[nodiscard]] bool is_current(const Fetch& fetch) const;
   [[nodiscard]] const DiskRead* find_caching_read(PageKey key, PageVersion version) const;
   [[nodiscard]] bool is_read_in_flight(std::uint64_t sequence) const;
@@ -154,6 +155,7 @@ class PageFetcher {
   const PageFiles& files_;
   EngineOwner engine_owner_;
   PageTable page_table_;
+  LivePageLocator locator_{shared_};
   ReadClient default_client_{*this};  // Outside any ReadTurn.
   ReadClient orphan_client_{*this};   // Has the unfinished reads that their clients have released.
   ReadClient* client_ = &default_client_;
@@ -170,7 +172,7 @@ class PageFetcher {
   Fetch allocation_failure_{.code = ErrorCode::kResourceExhausted, .system_errno = ENOMEM};
   VolumeFileCache volume_files_;
   std::vector<std::shared_ptr<File>> unused_files_;  // Of an application, until submit_reads().
-  std::array<ExtentCache, 3> extent_caches_;         // By ImageSource. Only a worker has them.
+  std::array<ExtentCache, kImageSourceCount> extent_caches_;  // Only a worker has them.
   std::vector<IoCompletion> completions_;
   std::uint64_t last_sequence_ = 0;
   std::uint64_t poll_count_ = 0;

@@ -155,7 +155,7 @@ void PageReader::record_resident_read(PageKey key, FrameDescriptor& descriptor, 
   if (mode == ReadMode::kMaintenance) return;
   const bool is_hit = mode == ReadMode::kScan || record_frame_use(descriptor);
   (is_hit ? slot_.hit_count : slot_.miss_count).add_as_owner(1);
-  if (mode == ReadMode::kCached) sample_access(shared_, key);
+  if (is_caching_mode(mode)) sample_access(shared_, key);
 }
 
 // Returns nothing if the page is resident or its entry is changing.
@@ -179,11 +179,11 @@ std::optional<ReadResult> PageReader::read_stored_page(PageKey key, std::byte* d
     if (mode != ReadMode::kMaintenance) slot_.hit_count.add_as_owner(1);
     return ReadResult{};
   }
-  Fetch* fetch = fetcher_.demand_page(key, *version, mode == ReadMode::kCached);
+  Fetch* fetch = fetcher_.demand_page(key, *version, mode);
   if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
   if (fetch->code == ErrorCode::kOk) {
     std::copy_n(fetch->bytes.data(), page_size_bytes_, destination);
-    if (mode == ReadMode::kCached && !fetch->should_cache) cache_fetch(*fetch, /*usage_count=*/0);
+    if (is_caching_mode(mode) && !fetch->should_cache) cache_fetch(*fetch, /*usage_count=*/0);
   }
   return consume_fetch(*fetch, mode);
 }
@@ -192,7 +192,7 @@ ReadResult PageReader::consume_fetch(Fetch& fetch, ReadMode mode) {
   const ReadResult result{
       .code = fetch.code, .system_errno = fetch.system_errno, .version = fetch.version.lsn};
   if (mode != ReadMode::kMaintenance) slot_.miss_count.add_as_owner(1);
-  if (mode == ReadMode::kCached) sample_access(shared_, fetch.key);
+  if (is_caching_mode(mode)) sample_access(shared_, fetch.key);
   if (result.code == ErrorCode::kCorruption || result.code == ErrorCode::kIo) {
     auto& damaged_keys = shared_.header->stream.damaged_keys;
     damaged_keys[PageKeyHash()(fetch.key) % damaged_keys.size()].store(fetch.key);
@@ -223,7 +223,7 @@ bool PageReader::prefetch_page(PageKey key, ReadMode mode) {
   if (check_page_key(shared_, key) != ErrorCode::kOk) return true;
   const std::optional<PageVersion> version = load_stored_version(key);
   if (version && version->lsn != kUnwrittenLsn) {
-    return fetcher_.prefetch_page(key, *version, mode == ReadMode::kCached);
+    return fetcher_.prefetch_page(key, *version, mode);
   }
   fetcher_.skip_page(key);
   return true;
@@ -315,7 +315,7 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, std::uint32_t
     slot_.hit_count.add_as_owner(1);
     return ReadResult{};
   }
-  Fetch* fetch = fetcher_.demand_page(key, *version, /*should_cache=*/true);
+  Fetch* fetch = fetcher_.demand_page(key, *version, ReadMode::kCached);
   if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
   if (fetch->code != ErrorCode::kOk) return consume_fetch(*fetch, ReadMode::kCached);
   if (!cache_fetch(*fetch, kPrefetchedUsageCount))

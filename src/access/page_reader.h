@@ -15,12 +15,6 @@
 
 namespace pagepool {
 
-enum class ReadMode : std::uint8_t {
-  kCached,       // A miss enters the pool, and a hit counts for the eviction policy.
-  kScan,         // Neither, so the working set stays as it is.
-  kMaintenance,  // As kScan, and the read is not counted in the statistics.
-};
-
 struct ReadResult {
   // The page is being read from disk, or its read is queued.
   [[nodiscard]] bool is_pending() const { return code == ErrorCode::kBusy; }

@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "pool/run_table.h"
+#include "pool/live_page_locator.h"
 #include "pool/volume_table.h"
 #include "storage/repeated_reads.h"
 
@@ -78,7 +78,7 @@ void PageCopier::report_lost_images() {
   std::erase_if(lost_images_, [this](const std::pair<const Lsn, PageKey>& image) {
     const auto& [lsn, key] = image;
     if (page_table_.load_lsn(key) != lsn) return true;
-    if (locate_image(shared_, key, lsn).source != ImageSource::kVolume) return false;
+    if (!LivePageLocator(shared_).locate_image(key, lsn).is_in_volume_file()) return false;
     log_error(
         "volume_id={} page_number={} is damaged: its image at lsn={} was unreadable, and the log "
         "needed the space; write the page again or restore a backup",
@@ -104,8 +104,8 @@ Result<PageCopier::Outcome> PageCopier::handle_read_error(PageKey key, Lsn lsn, 
     lost_images_[lsn] = key;
     return Outcome::kLost;
   }
-  const ImageLocation location = locate_image(shared_, key, lsn);
-  const File& file = location.source == ImageSource::kLog ? files_.log : files_.spare;
+  const ImageLocation location = LivePageLocator(shared_).locate_image(key, lsn);
+  const File& file = files_.get_shared_file(location.source);
   probe_task_.start(
       [&file, location, index_path = paths_.get_spare_index_path()]() -> Status {
         PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());

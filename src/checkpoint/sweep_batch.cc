@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/failpoint.h"
+#include "pool/live_page_locator.h"
 
 namespace pagepool {
 namespace {
@@ -216,7 +217,7 @@ bool SweepBatch::can_rewrite_page(PageKey key, std::span<const std::byte> bytes)
     return bytes[0] == std::byte{0} && std::memcmp(bytes.data(), &bytes[1], bytes.size() - 1) == 0;
   }
   if (matches_page_checksum(bytes, version.checksum)) return true;
-  const ImageSource source = locate_image(context_.shared, key, version.lsn).source;
+  const ImageSource source = LivePageLocator(context_.shared).locate_image(key, version.lsn).source;
   return source == ImageSource::kSpare ||
          (source == ImageSource::kLog && !context_.early_checkpoints.contains(version.lsn));
 }

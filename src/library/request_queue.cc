@@ -71,7 +71,9 @@ void RequestQueue::advance_read(Session& session, RequestList::iterator request)
     if (request->read_client->is_waiting()) return;
     read_turn.emplace(*request->read_client);
   }
-  const ReadMode mode = request->operation == PAGEPOOL_SCAN ? ReadMode::kScan : ReadMode::kCached;
+  const ReadMode mode = request->operation == PAGEPOOL_SCAN
+                            ? ReadMode::kScan
+                            : choose_cached_mode(request->pages.size());
   const std::span<pagepool_page> pages = request->pages;
   for (; request->read_page_count < pages.size(); ++request->read_page_count) {
     pagepool_page& page = pages[request->read_page_count];

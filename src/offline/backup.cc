@@ -330,22 +330,27 @@ class Backup {
                     open_for_direct_reads(source_.get_pages_path(first_key.volume_id)));
     const std::span<std::byte> bytes = get_bytes(first_key, pages.back().key);
     // First, because an image is in its volume file before the server reuses its segment.
+    // The follower copies the versions that are in the log.
+    const StoredPageLocator locator(follower_.get_manifest().instance, /*tail_lsn=*/UINT64_MAX,
+                                    runs_);
+    std::vector<ImageLocation> locations(bytes.size() / page_size_bytes_);
     std::vector<ImageRead> reads;
     for (const auto& [key, version] : pages) {
-      if (const auto offset_bytes = runs_.find_image(key, version.lsn)) {
-        reads.push_back({runs_.get_file(), *offset_bytes, key.page_number - first_key.page_number});
-      }
+      const std::size_t index = key.page_number - first_key.page_number;
+      locations[index] = locator.locate_image(key, version.lsn);
+      if (!locations[index].is_in_volume_file())
+        reads.push_back({runs_.get_file(), locations[index], index});
     }
     const std::span<std::byte> images = image_buffer_.get_bytes().first(bytes.size());
-    std::vector<bool> has_image(bytes.size() / page_size_bytes_);
+    std::vector<bool> has_image(locations.size());
     PAGEPOOL_TRY(read_images(pipeline_, reads, images, has_image));
     if (!reads.empty()) PAGEPOOL_TRY(refresh_runs());
     auto is_readable = read_stored_pages(*file, page_size_bytes_, first_key.page_number, bytes);
     for (const auto& [key, version] : pages) {
       const std::size_t index = key.page_number - first_key.page_number;
       const auto image = images.subspan(index * page_size_bytes_, page_size_bytes_);
-      if (!has_image[index] || !runs_.find_image(key, version.lsn) ||
-          !matches_page_checksum(image, version.checksum))
+      if (!has_image[index] || locator.has_image_moved(key, version.lsn, locations[index]) ||
+          !decode_image(locations[index], version, image))
         continue;
       std::ranges::copy(image, get_bytes(key, key).begin());
       is_readable[index] = true;

@@ -7,21 +7,6 @@
 
 namespace pagepool {
 
-ImageLocation locate_image(const SharedState& shared, PageKey key, Lsn lsn) {
-  const InstanceConfig& config = shared.get_config();
-  if (lsn >= shared.header->log.tail_lsn.load()) {
-    return {ImageSource::kLog, config.get_log_offset_bytes(lsn)};
-  }
-  const std::optional<std::uint64_t> slot = RunTable(shared).find_slot(key, lsn);
-  return {slot ? ImageSource::kSpare : ImageSource::kVolume,
-          slot.value_or(key.page_number) * config.page_size_bytes};
-}
-
-const char* describe_image_source(ImageSource source) {
-  if (source == ImageSource::kLog) return "log";
-  return source == ImageSource::kSpare ? "spare file" : "volume file";
-}
-
 std::optional<std::uint64_t> RunTable::find_slot(PageKey key, Lsn lsn) const {
   const SweepKey sweep_key = get_sweep_key(key);
   while (true) {

@@ -8,21 +8,6 @@
 
 namespace pagepool {
 
-enum class ImageSource : std::uint8_t { kVolume, kSpare, kLog };
-
-struct ImageLocation {
-  bool operator==(const ImageLocation&) const = default;
-
-  ImageSource source = ImageSource::kVolume;
-  std::uint64_t offset_bytes = 0;
-};
-
-// Returns where the image of `key` is, if `lsn` is still its version afterwards. An image only
-// moves from the log towards its volume, so a read is valid if its location is the same after it.
-[[nodiscard]] ImageLocation locate_image(const SharedState& shared, PageKey key, Lsn lsn);
-
-[[nodiscard]] const char* describe_image_source(ImageSource source);
-
 // Returns the first index in [first_index, end_index) that satisfies `predicate`, or `end_index`.
 // It also ends if a concurrent writer leaves the elements unordered.
 template <typename Predicate>

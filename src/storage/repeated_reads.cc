@@ -3,16 +3,15 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/checksum.h"
 #include "platform/aligned_buffer.h"
 
 namespace pagepool {
 
-bool reread_page(const File& file, std::uint64_t offset_bytes, std::uint32_t checksum,
+bool reread_page(const File& file, const ImageLocation& location, PageVersion version,
                  std::span<std::byte> page) {
   for (std::uint32_t count = 1; count < kReadAttemptCount; ++count) {
-    if (!file.read_at(offset_bytes, page)) return false;
-    if (matches_page_checksum(page, checksum)) return true;
+    if (!file.read_at(location.offset_bytes, page.first(location.size_bytes))) return false;
+    if (decode_image(location, version, page)) return true;
   }
   return false;
 }

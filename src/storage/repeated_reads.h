@@ -5,6 +5,7 @@
 #include <span>
 
 #include "platform/file.h"
+#include "storage/page_locator.h"
 
 namespace pagepool {
 
@@ -16,8 +17,8 @@ inline constexpr std::uint32_t kReadAttemptCount = 8;
   return system_errno == EIO || system_errno == ENODATA || system_errno == EILSEQ;
 }
 
-// Reads the page at `offset_bytes` again until it matches `checksum`, and returns whether it does.
-[[nodiscard]] bool reread_page(const File& file, std::uint64_t offset_bytes, std::uint32_t checksum,
+// Reads the image at `location` again until decode_image() succeeds, and returns whether it does.
+[[nodiscard]] bool reread_page(const File& file, const ImageLocation& location, PageVersion version,
                                std::span<std::byte> page);
 
 // As File::read_at(), but a media error is final only after kReadAttemptCount reads.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "storage/repeated_reads.h"
 
 namespace pagepool {
@@ -22,10 +21,10 @@ std::vector<bool> read_stored_pages(const File& file, std::uint32_t page_size_by
 Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
                    std::span<std::byte> pages, std::vector<bool>& is_readable) {
   const std::size_t page_size_bytes = pages.size() / is_readable.size();
-  for (const auto& [file, offset_bytes, page_index] : reads) {
+  for (const auto& [file, location, page_index] : reads) {
     is_readable[page_index] = true;
     pipeline.enqueue_read(
-        file, offset_bytes, page_size_bytes,
+        file, location.offset_bytes, location.size_bytes,
         [page = &pages[page_index * page_size_bytes]](std::span<const std::byte> image) {
           std::ranges::copy(image, page);
           return Status();
@@ -37,10 +36,10 @@ Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
     return status;
   { const IoPipeline failed_pipeline = std::move(pipeline); }  // Waits for its transfers.
   PAGEPOOL_ASSIGN(pipeline, IoPipeline::create());
-  for (const auto& [file, offset_bytes, page_index] : reads) {
+  for (const auto& [file, location, page_index] : reads) {
     is_readable[page_index] =
-        read_with_retries(*file, offset_bytes,
-                          pages.subspan(page_index * page_size_bytes, page_size_bytes))
+        read_with_retries(*file, location.offset_bytes,
+                          pages.subspan(page_index * page_size_bytes, location.size_bytes))
             .has_value();
   }
   return {};
@@ -87,12 +86,6 @@ Status VolumeReader::read_chunks(const File* file, VolumeId volume_id,
   return {};
 }
 
-std::optional<ImageRead> VolumeReader::find_image(PageKey key, Lsn lsn) const {
-  if (lsn >= tail_lsn_) return ImageRead{ring_.file, ring_.get_offset_bytes(lsn)};
-  const std::optional<std::uint64_t> offset_bytes = runs_.find_image(key, lsn);
-  return offset_bytes ? std::optional(ImageRead{runs_.get_file(), *offset_bytes}) : std::nullopt;
-}
-
 Status VolumeReader::copy_images_to_volume(VolumeId volume_id,
                                            std::span<const PageVersion> versions,
                                            const File& pages) {
@@ -100,18 +93,21 @@ Status VolumeReader::copy_images_to_volume(VolumeId volume_id,
   const SharedFile borrowed_pages(SharedFile(), &pages);
   const std::uint64_t page_size_bytes = ring_.instance.page_size_bytes;
   for (std::uint32_t page_number = 0; page_number < versions.size(); ++page_number) {
-    const auto image = find_image({volume_id, page_number}, versions[page_number].lsn);
-    if (!image) continue;
+    const PageVersion version = versions[page_number];
+    const ImageLocation location =
+        get_locator().locate_image({volume_id, page_number}, version.lsn);
+    if (location.is_in_volume_file()) continue;
+    const SharedFile& file = get_shared_file(location.source);
     pipeline.enqueue_read(
-        image->file, image->offset_bytes, page_size_bytes,
-        [&, page_number, image](std::span<const std::byte> bytes) {
-          const std::uint32_t checksum = versions[page_number].checksum;
+        file, location.offset_bytes, location.size_bytes,
+        [&, page_number, version, location, file](std::span<const std::byte> image) {
           const std::span<std::byte> page = buffer_.get_bytes().first(page_size_bytes);
-          if (!matches_page_checksum(bytes, checksum) &&
-              reread_page(*image->file, image->offset_bytes, checksum, page)) {
-            bytes = page;
+          std::ranges::copy(image, page.begin());
+          if (!decode_image(location, version, page) &&
+              !reread_page(*file, location, version, page)) {
+            std::ranges::copy(image, page.begin());
           }
-          pipeline.enqueue_write(borrowed_pages, page_number * page_size_bytes, bytes);
+          pipeline.enqueue_write(borrowed_pages, page_number * page_size_bytes, page);
           return Status();
         });
     PAGEPOOL_TRY(pipeline.wait_for_capacity());
@@ -126,28 +122,28 @@ Status VolumeReader::read_chunk(const File* file, VolumeId volume_id,
   std::vector<bool> is_readable =
       file == nullptr ? std::vector<bool>(versions.size())
                       : read_stored_pages(*file, page_size_bytes, chunk.first_page_number, bytes);
+  std::vector<ImageLocation> locations(versions.size());
   std::vector<ImageRead> reads;
   for (std::size_t index = 0; index < versions.size(); ++index) {
     const PageKey key{volume_id, static_cast<std::uint32_t>(chunk.first_page_number + index)};
-    if (const auto image = find_image(key, versions[index].lsn)) {
-      reads.push_back({image->file, image->offset_bytes, index});
-    }
+    const ImageLocation& location = locations[index] =
+        get_locator().locate_image(key, versions[index].lsn);
+    if (!location.is_in_volume_file())
+      reads.push_back({get_shared_file(location.source), location, index});
   }
   PAGEPOOL_TRY(read_images(pipeline_, reads, bytes, is_readable));
 
   for (std::size_t index = 0; index < versions.size(); ++index) {
     const std::span<std::byte> page = bytes.subspan(index * page_size_bytes, page_size_bytes);
-    const auto [lsn, checksum] = versions[index];
-    const auto try_reread = [&, version = versions[index]] {
-      const std::uint64_t page_number = chunk.first_page_number + index;
-      const auto image =
-          find_image({volume_id, static_cast<std::uint32_t>(page_number)}, version.lsn);
-      return image ? reread_page(*image->file, image->offset_bytes, version.checksum, page)
-                   : reread_page(*file, page_number * page_size_bytes, version.checksum, page);
+    const ImageLocation& location = locations[index];
+    const Lsn lsn = versions[index].lsn;
+    const auto try_reread = [&] {
+      return reread_page(location.is_in_volume_file() ? *file : *get_shared_file(location.source),
+                         location, versions[index], page);
     };
     const bool is_damaged =
         lsn != kUnwrittenLsn && (lsn == kDamagedLsn || !is_readable[index] ||
-                                 (!matches_page_checksum(page, checksum) && !try_reread()));
+                                 (!decode_image(location, versions[index], page) && !try_reread()));
     if (is_damaged) chunk.damaged_page_numbers.push_back(chunk.first_page_number + index);
     if (is_damaged || lsn == kUnwrittenLsn) std::memset(page.data(), 0, page.size());
   }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "storage/log_scanner.h"
-#include "storage/stored_runs.h"
+#include "storage/stored_page_locator.h"
 
 namespace pagepool {
 
@@ -18,14 +18,15 @@ inline constexpr std::uint32_t kPagesPerChunk = 1024;
                                                   std::uint64_t first_page_number,
                                                   std::span<std::byte> buffer);
 
-// One page that is read from the log or the spare file.
+// One page that is not read from its volume file.
 struct ImageRead {
   SharedFile file;
-  std::uint64_t offset_bytes = 0;
+  ImageLocation location;
   std::size_t page_index = 0;  // In the destination.
 };
 
-// Sets the elements of `is_readable` for `reads`. An unreadable sector affects only its own page.
+// Reads each image into its page of `pages`, without decoding it, and sets its element of
+// `is_readable`. An unreadable sector affects only its own page.
 Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
                    std::span<std::byte> pages, std::vector<bool>& is_readable);
 
@@ -69,7 +70,11 @@ class VolumeReader {
                      const ChunkVisitor& visit_chunk, std::uint64_t first_page_number);
   Status read_chunk(const File* file, VolumeId volume_id, std::span<const PageVersion> versions,
                     PageChunk& chunk);
-  [[nodiscard]] std::optional<ImageRead> find_image(PageKey key, Lsn lsn) const;
+  [[nodiscard]] StoredPageLocator get_locator() const { return {ring_.instance, tail_lsn_, runs_}; }
+  // For a location that is not in a volume file.
+  [[nodiscard]] const SharedFile& get_shared_file(ImageSource source) const {
+    return source == ImageSource::kLog ? ring_.file : runs_.get_file();
+  }
 
   DataPaths paths_;
   LogRing ring_;

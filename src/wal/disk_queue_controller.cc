@@ -78,7 +78,7 @@ void DiskQueueController::wake_admitted_slots() {
       if (queue_.is_current(slot)) {
         waker_.wake_slot(slot.number - 1);
       } else if (entry.compare_and_swap(slot, {})) {
-        queue_.release_ticket(end - count);
+        queue_.release_number(end - count);
         has_released = true;
       }
     }

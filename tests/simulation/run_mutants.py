@@ -132,9 +132,9 @@ MUTANTS = {
         "is_submitted && false ? 0 :",
     ),
     "log_read_ignores_the_tail": (
-        "access/page_fetcher.cc",
-        "(fetch.location.source != ImageSource::kVolume &&",
-        "(false &&",
+        "storage/page_locator.cc",
+        "location.source != ImageSource::kVolume &&",
+        "false &&",
     ),
     "log_write_without_sync": (
         "wal/log_appender.cc",
@@ -282,9 +282,9 @@ MUTANTS = {
         "",
     ),
     "spare_read_ignores_the_sweep": (
-        "access/page_fetcher.cc",
-        "(fetch.location.source != ImageSource::kVolume &&",
-        "(fetch.location.source == ImageSource::kLog &&",
+        "storage/page_locator.cc",
+        "location.source != ImageSource::kVolume &&",
+        "location.source == ImageSource::kLog &&",
     ),
     "run_search_is_not_validated": (
         "pool/run_table.cc",

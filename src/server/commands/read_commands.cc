@@ -33,9 +33,10 @@ CommandResult write_page(Request& request, PageKey key, ReadMode mode, bool incl
   return includes_version ? request.write_integer(result.version) : CommandStatus::kComplete;
 }
 
-CommandResult write_named_page(Request& request, std::string_view key_text, bool includes_version) {
+CommandResult write_named_page(Request& request, std::string_view key_text, ReadMode mode,
+                               bool includes_version) {
   PAGEPOOL_ASSIGN(const PageKey key, resolve_key(request.environment.volumes, key_text));
-  return write_page(request, key, ReadMode::kCached, includes_version);
+  return write_page(request, key, mode, includes_version);
 }
 
 // Continues an array reply at RequestState::step_index. A failed element becomes an error element.
@@ -88,11 +89,13 @@ bool is_page_scan(Arguments arguments) { return matches_keyword(arguments[0], "P
 }  // namespace
 
 CommandResult run_get(Request& request) {
-  return write_named_page(request, request.arguments[1], /*includes_version=*/false);
+  return write_named_page(request, request.arguments[1], ReadMode::kCached,
+                          /*includes_version=*/false);
 }
 
 CommandResult run_page_get(Request& request) {
-  return write_named_page(request, request.arguments[1], /*includes_version=*/true);
+  return write_named_page(request, request.arguments[1], ReadMode::kCached,
+                          /*includes_version=*/true);
 }
 
 CommandResult run_mget(Request& request) {
@@ -103,7 +106,8 @@ CommandResult run_mget(Request& request) {
     }
   }
   return stream_array(request, keys.size(), [&](std::uint64_t index) {
-    return write_named_page(request, keys[index], /*includes_version=*/false);
+    return write_named_page(request, keys[index], choose_cached_mode(keys.size()),
+                            /*includes_version=*/false);
   });
 }
 
@@ -159,11 +163,12 @@ CommandStatus write_read_reply(Request& request,
 
 std::uint64_t prefetch_keys(CommandEnvironment& environment, Arguments arguments,
                             std::uint64_t first_index, std::uint64_t max_page_count) {
+  const ReadMode mode = choose_cached_mode(arguments.size() - 1);
   std::uint64_t count = 0;
   for (; count < max_page_count && 1 + first_index + count < arguments.size(); ++count) {
     const Result<PageKey> key =
         resolve_key(environment.volumes, arguments[1 + first_index + count]);
-    if (!key || !environment.reader.prefetch_page(*key)) return max_page_count;
+    if (!key || !environment.reader.prefetch_page(*key, mode)) return max_page_count;
   }
   return count;
 }

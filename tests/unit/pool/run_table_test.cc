@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "pool/live_page_locator.h"
 #include "storage/run_index.h"
 #include "support/pool_fixture.h"
 
@@ -122,8 +123,8 @@ class RunTableProperty : public PoolFixture {
     for (const auto& [first_lsn, slots, segments] : std::span(model_).last(run_count)) {
       for (std::uint32_t page_number = 0; page_number < kPageCount; ++page_number) {
         const bool is_spilled = slots.contains(page_number);
-        const ImageLocation location =
-            locate_image(shared_, {kVolumeId, page_number}, first_lsn + page_number);
+        const ImageLocation location = LivePageLocator(shared_).locate_image(
+            {kVolumeId, page_number}, first_lsn + page_number);
         RC_ASSERT((location.source == ImageSource::kSpare) == is_spilled);
         const std::uint64_t slot = location.offset_bytes / config_.page_size_bytes;
         RC_ASSERT(slot == (is_spilled ? slots.at(page_number) : page_number));

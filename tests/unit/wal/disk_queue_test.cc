@@ -28,19 +28,21 @@ class DiskQueueTest : public PoolFixture {
     controller_.emplace(shared_, waker_);
   }
 
-  std::deque<ReadTicket> take_tickets(std::uint32_t count) {
-    std::deque<ReadTicket> tickets;
-    while (tickets.size() < count) tickets.push_back(queue_->take_ticket());
+  DiskTicket take_ticket() { return queue_->take_ticket(kVolumeId, ReadClass::kNormal); }
+
+  std::deque<DiskTicket> take_tickets(std::uint32_t count) {
+    std::deque<DiskTicket> tickets;
+    while (tickets.size() < count) tickets.push_back(take_ticket());
     return tickets;
   }
 
-  bool poll_ticket(ReadTicket ticket) {
+  bool poll_ticket(DiskTicket ticket) {
     return queue_->poll_ticket(ticket, participant_->get_slot_index());
   }
 
-  std::size_t count_admitted(const std::deque<ReadTicket>& tickets) {
+  std::size_t count_admitted(const std::deque<DiskTicket>& tickets) {
     return std::ranges::count_if(tickets,
-                                 [this](ReadTicket ticket) { return poll_ticket(ticket); });
+                                 [this](DiskTicket ticket) { return poll_ticket(ticket); });
   }
 
   void run_controller(Duration duration) {
@@ -56,7 +58,7 @@ class DiskQueueTest : public PoolFixture {
 };
 
 TEST_F(DiskQueueTest, ReleaseAdmitsAndWakesOnlyTheOldestWaiter) {
-  const std::deque<ReadTicket> tickets = take_tickets(kLimit + 2);
+  const std::deque<DiskTicket> tickets = take_tickets(kLimit + 2);
   ASSERT_EQ(count_admitted(tickets), kLimit);
   EXPECT_TRUE(queue_->is_congested());
   queue_->release_ticket(tickets[2]);
@@ -70,18 +72,18 @@ TEST_F(DiskQueueTest, WarmUpWaitsForAdmissionAndACheckpointDoesNot) {
   const auto slot_index = reserve_slot(shared_, Role::kCheckpointer, ::getpid(), -1);
   const PageFiles files;
   PageFetcher fetcher(shared_, shared_.slots[slot_index.value()], files);
-  fetcher.prefetch_page({kVolumeId, 1}, {.lsn = kFirstLsn}, /*should_cache=*/false);
+  fetcher.prefetch_page({kVolumeId, 1}, {.lsn = kFirstLsn}, ReadMode::kMaintenance);
   EXPECT_EQ(fetcher.count_requested_reads(), 1);
   EXPECT_FALSE(fetcher.awaits_admission());
-  fetcher.prefetch_page({kVolumeId, 3}, {.lsn = kFirstLsn}, /*should_cache=*/true);
+  fetcher.prefetch_page({kVolumeId, 3}, {.lsn = kFirstLsn}, ReadMode::kCached);
   EXPECT_TRUE(fetcher.awaits_admission());
 }
 
 TEST_F(DiskQueueTest, WaitingTicketsOfAnEndedProcessNeedNotExpire) {
-  const std::deque<ReadTicket> old_tickets = take_tickets(kLimit + 32);
+  const std::deque<DiskTicket> old_tickets = take_tickets(kLimit + 32);
   ASSERT_EQ(count_admitted(old_tickets), kLimit);
   participant_->get_slot().incarnation.fetch_add(1);
-  const std::deque<ReadTicket> new_tickets = take_tickets(2);
+  const std::deque<DiskTicket> new_tickets = take_tickets(2);
   ASSERT_EQ(count_admitted(new_tickets), 0);
   queue_->release_ticket(old_tickets[0]);
   run_controller(1ms);
@@ -89,25 +91,25 @@ TEST_F(DiskQueueTest, WaitingTicketsOfAnEndedProcessNeedNotExpire) {
 }
 
 TEST_F(DiskQueueTest, UnreleasedTicketsExpireAndTheirLateReleaseAdmitsNobody) {
-  const std::deque<ReadTicket> held_tickets = take_tickets(kLimit);
-  const std::deque<ReadTicket> waiting_tickets = take_tickets(3 * kLimit);
+  const std::deque<DiskTicket> held_tickets = take_tickets(kLimit);
+  const std::deque<DiskTicket> waiting_tickets = take_tickets(3 * kLimit);
   ASSERT_EQ(count_admitted(waiting_tickets), 0);
   run_controller(60ms);
   EXPECT_EQ(get_wake_count(), kLimit);
-  for (const ReadTicket ticket : held_tickets) queue_->release_ticket(ticket);
+  for (const DiskTicket ticket : held_tickets) queue_->release_ticket(ticket);
   EXPECT_EQ(count_admitted(waiting_tickets), kLimit);
 }
 
 TEST_F(DiskQueueTest, TimedOutTicketsDoNotDelayLaterOnes) {
   queue_->abandon_ticket(take_tickets(100 * kLimit).back());
-  const std::deque<ReadTicket> waiting_tickets = take_tickets(2 * kLimit);
+  const std::deque<DiskTicket> waiting_tickets = take_tickets(2 * kLimit);
   run_controller(10ms);
   EXPECT_EQ(count_admitted(waiting_tickets), kLimit);
 }
 
 TEST_F(DiskQueueTest, TicketTimesOutOnlyAfterTheDiskHasStoppedCompletingReads) {
   const TimePoint take_time = now_;
-  std::deque<ReadTicket> tickets = take_tickets(4000);
+  std::deque<DiskTicket> tickets = take_tickets(4000);
   for (; tickets.size() > 1000; tickets.pop_front()) {
     queue_->release_ticket(tickets.front());
     run_controller(1ms);
@@ -118,7 +120,7 @@ TEST_F(DiskQueueTest, TicketTimesOutOnlyAfterTheDiskHasStoppedCompletingReads) {
 }
 
 TEST_F(DiskQueueTest, TicketBeyondTheWaitingSlotsDoesNotReplaceAnEarlierWaiter) {
-  const std::deque<ReadTicket> tickets = take_tickets(kLimit + kWaitingSlotCount + 1);
+  const std::deque<DiskTicket> tickets = take_tickets(kLimit + kWaitingSlotCount + 1);
   ASSERT_FALSE(poll_ticket(tickets[kLimit]));
   ASSERT_FALSE(queue_->poll_ticket(tickets.back(), participant_->get_slot_index() + 1));
   queue_->release_ticket(tickets[0]);
@@ -131,15 +133,15 @@ TEST_F(DiskQueueTest, ExpiredReadsAreNoLoadButSuggestAStallUntilAReadEnds) {
   EXPECT_EQ(queue_->count_reads(), 0);
   EXPECT_FALSE(queue_->is_congested());
   EXPECT_TRUE(queue_->may_be_stalled());
-  queue_->release_ticket(queue_->take_ticket());
+  queue_->release_ticket(take_ticket());
   run_controller(60ms);
   EXPECT_FALSE(queue_->may_be_stalled());
 }
 
 TEST_F(DiskQueueTest, LimitIsExactAfterHoldersAndControllersHaveDiedOrStopped) {
   std::mt19937 generator(1);
-  std::deque<ReadTicket> waiting_tickets = take_tickets(20);
-  std::multimap<TimePoint, ReadTicket> held_tickets;  // By the time of their release.
+  std::deque<DiskTicket> waiting_tickets = take_tickets(20);
+  std::multimap<TimePoint, DiskTicket> held_tickets;  // By the time of their release.
   std::uint32_t started_count = 0;
   for (int step = 0; step < 20'000; ++step) {
     for (; poll_ticket(waiting_tickets.front()); waiting_tickets.pop_front(), ++started_count) {
@@ -147,7 +149,7 @@ TEST_F(DiskQueueTest, LimitIsExactAfterHoldersAndControllersHaveDiedOrStopped) {
       const bool has_fault = step < 19'000 && generator() % 50 == 0;
       held_tickets.emplace(now_ + (has_fault ? kFaultDurations[generator() % 3] : 1ms),
                            waiting_tickets.front());
-      waiting_tickets.push_back(queue_->take_ticket());
+      waiting_tickets.push_back(take_ticket());
     }
     if (step < 19'000 && generator() % 500 == 0) controller_.emplace(shared_, waker_);
     run_controller(1ms);

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "pool/run_table.h"
+#include "storage/page_locator.h"
+
+namespace pagepool {
+
+// Locates the pages of a running instance. Any process may use it, beside the checkpointer.
+class LivePageLocator final : public PageLocator {
+ public:
+  explicit LivePageLocator(const SharedState& shared)
+      : PageLocator(shared.get_config().page_size_bytes, shared.get_config().log_block_count),
+        shared_(shared) {}
+
+ private:
+  [[nodiscard]] Lsn get_tail_lsn() const override { return shared_.header->log.tail_lsn.load(); }
+  [[nodiscard]] std::optional<std::uint64_t> find_run_image(PageKey key, Lsn lsn) const override {
+    const std::optional<std::uint64_t> slot = RunTable(shared_).find_slot(key, lsn);
+    return slot ? std::optional(*slot * shared_.get_config().page_size_bytes) : std::nullopt;
+  }
+
+  const SharedState& shared_;
+};
+
+}  // namespace pagepool
