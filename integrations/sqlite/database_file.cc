@@ -155,16 +155,38 @@ void DatabaseFile::sync_file() {
 
 void DatabaseFile::sync_transaction(bool has_super_journal) {
   const std::function<void()> action = std::exchange(after_commit_sync_, {});
-  const bool has_record = std::exchange(has_super_journal_record_, false) && has_super_journal;
+  const SuperJournalRecord record = std::exchange(super_journal_record_, SuperJournalRecord::kNone);
+  const bool has_record = has_super_journal && record != SuperJournalRecord::kNone;
   cancel_joint_commit();
   require_recovered_database();
   commits_.require_attached_snapshots(PAGEPOOL_COMMIT_DURABLE);
+  if (has_record && record == SuperJournalRecord::kOmitted) {
+    // SQLite ignores a failure of phase two, so this write is the commit point.
+    prepare_database_commit();
+    return complete_joint_commit();
+  }
   if (wal_ == nullptr && has_uncommitted_changes() && !has_record &&
       needs_joint_commit(has_super_journal))
     return prepare_database_commit();
   if (has_super_journal && journal_ != nullptr) journal_->flush_changes();
   sync_file();
   if (has_super_journal && action) action();
+}
+
+// After a crash each VFS looks for the other's journals in its own namespace, finds none, and takes
+// a partial transaction for a committed one.
+void DatabaseFile::omit_super_journal_record() {
+  join_transaction();
+  sqlite3* const connection = commits_.get_connection();
+  if (connection == nullptr || joint_commit_.has_other_parts() ||
+      may_change_other_databases(connection, *this)) {
+    throw SqliteError(SQLITE_IOERR_WRITE,
+                      "cannot commit to several databases atomically, because the main database "
+                      "belongs to another VFS, which has the super-journal; the transaction is "
+                      "rolled back; use a pagepool or in-memory main database, and separate "
+                      "transactions for the databases of another VFS");
+  }
+  super_journal_record_ = SuperJournalRecord::kOmitted;
 }
 
 void DatabaseFile::join_transaction() { joint_commit_.join_transaction(commits_.get_connection()); }

@@ -64,7 +64,10 @@ class DatabaseFile final : public OpenFile {
   }
   // For the current commit. With locking_mode=EXCLUSIVE, the mode MEMORY can have a journal file,
   // but writes no such record.
-  void set_has_super_journal_record() { has_super_journal_record_ = true; }
+  void set_has_super_journal_record() { super_journal_record_ = SuperJournalRecord::kWritten; }
+  // For a commit whose super-journal belongs to another VFS. Throws unless it changes only this
+  // database, which then commits in phase one.
+  void omit_super_journal_record();
   void set_wal(VolumeFile* wal);
   [[nodiscard]] bool is_in_wal_mode() const { return wal_ != nullptr; }
   [[nodiscard]] bool has_journal_records() {
@@ -99,6 +102,8 @@ class DatabaseFile final : public OpenFile {
   void unmap_wal_index();
 
  private:
+  enum class SuperJournalRecord : std::uint8_t { kNone, kWritten, kOmitted };
+
   [[nodiscard]] std::uint32_t open_volume(const std::string& volume_name, bool may_create);
   void prepare_spill() override;
   void abandon_changes() noexcept override;
@@ -150,7 +155,7 @@ class DatabaseFile final : public OpenFile {
   bool is_spill_abandoned_ = false;    // The transaction of `spill_journal_` has failed.
   bool may_have_hot_journal_ = false;  // Which SQLite has not opened.
   std::function<void()> after_commit_sync_;
-  bool has_super_journal_record_ = false;
+  SuperJournalRecord super_journal_record_ = SuperJournalRecord::kNone;
   std::optional<std::uint64_t>
       undecided_start_epoch_;  // What was read is valid only in this start.
   bool needs_fence_ = false;

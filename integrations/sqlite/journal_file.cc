@@ -59,6 +59,7 @@ void JournalFile::finish_super_journal_record(std::uint64_t magic_offset) {
   get_contents().read_bytes(trailer_offset, std::as_writable_bytes(std::span(&trailer, 1)));
   std::string path(be32toh(trailer.path_length), '\0');
   get_contents().read_bytes(trailer_offset - path.size(), std::as_writable_bytes(std::span(path)));
+  if (!is_full_path(path)) return database_.omit_super_journal_record();
   prepare_stored_path(get_handle(), get_contents(), path);
   database_.set_has_super_journal_record();
   if (!get_contents().names_other_instance()) return store_journal_magic(magic_offset);

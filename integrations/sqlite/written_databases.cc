@@ -4,8 +4,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <filesystem>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -80,6 +83,48 @@ bool may_have_super_journal_file(sqlite3* connection, const std::filesystem::pat
   });
 }
 
+// Returns zeros if the file is closed or shorter than `kSizeBytes`, and nothing after an error.
+template <std::size_t kSizeBytes>
+std::optional<std::array<char, kSizeBytes>> read_header(sqlite3* connection, const char* name,
+                                                        int pointer_opcode) {
+  std::array<char, kSizeBytes> header{};
+  sqlite3_file* file = nullptr;
+  if (sqlite3_file_control(connection, name, pointer_opcode, &file) != SQLITE_OK) return {};
+  if (file == nullptr || file->pMethods == nullptr) return header;
+  sqlite3_int64 size_bytes = 0;
+  if (file->pMethods->xFileSize(file, &size_bytes) != SQLITE_OK) return {};
+  if (size_bytes < std::ssize(header)) return header;
+  if (file->pMethods->xRead(file, header.data(), kSizeBytes, 0) != SQLITE_OK) return {};
+  return header;
+}
+
+bool is_zero(std::span<const char> bytes) {
+  return std::ranges::all_of(bytes, [](char value) { return value == 0; });
+}
+
+// A write lock gives an empty file its first page. Returns true if phase one has written that page
+// with no schema cookie, user version or application id.
+bool has_initial_header(sqlite3* connection, const char* name) {
+  const auto header = read_header<100>(connection, name, SQLITE_FCNTL_FILE_POINTER);
+  if (!header || is_zero(*header)) return false;
+  return std::ranges::all_of(std::array{40, 60, 68}, [&](int offset_bytes) {
+    return is_zero(std::span(*header).subspan(offset_bytes, 4));
+  });
+}
+
+// A file of another VFS shows no change in the journal modes WAL and OFF. Returns true in doubt.
+bool has_journaled_change(sqlite3* connection, const char* name) {
+  constexpr std::string_view kWalMagicPrefix = "\x37\x7f\x06";
+  constexpr std::size_t kOriginalPageCountOffset = 16;
+  const auto header = read_header<28>(connection, name, SQLITE_FCNTL_JOURNAL_POINTER);
+  if (!header) return true;
+  if (is_zero(*header) ||
+      std::string_view(header->data(), header->size()).starts_with(kWalMagicPrefix))
+    return false;
+  const bool was_empty = is_zero(std::span(*header).subspan(kOriginalPageCountOffset, 4));
+  return !was_empty || !has_initial_header(connection, name);
+}
+
 }  // namespace
 
 bool has_database_names() { return sqlite3_libversion_number() >= 3'039'000; }
@@ -106,6 +151,22 @@ bool has_ordinary_database(sqlite3* connection) {
   return false;
 }
 
+// A WAL of this VFS shows no change before its own phase one.
+bool may_change_other_databases(sqlite3* connection, const DatabaseFile& database) {
+  if (!has_database_names()) return true;
+  bool is_later = false;
+  for (const AttachedFile& file : list_attached_files(connection, SQLITE_TXN_WRITE)) {
+    if (file.database == &database) {
+      is_later = true;
+    } else if (file.database != nullptr && file.database->is_in_wal_mode()
+                   ? is_later
+                   : has_journaled_change(connection, file.name)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // SQLite opens a super-journal through the VFS of the main database, unless that has no path, and
 // only for two databases with journal files.
 bool permits_joint_commit(sqlite3* connection, bool may_have_super_journal) {
@@ -117,7 +178,7 @@ bool permits_joint_commit(sqlite3* connection, bool may_have_super_journal) {
     const auto may_have_journal = [](const AttachedFile& file) {
       return file.database == nullptr || !file.database->is_in_wal_mode();
     };
-    // Such a journal refuses the path of another VFS, and so fails the commit in phase one.
+    // Beside a prepared part, such a journal refuses the super-journal of another VFS in phase one.
     const auto has_own_journal = [](const AttachedFile& file) {
       return file.database != nullptr && file.database->has_journal_records();
     };

@@ -24,6 +24,10 @@ struct AttachedFile {
 // Whether `connection` can write a file of another VFS.
 [[nodiscard]] bool has_ordinary_database(sqlite3* connection);
 
+// Call it in phase one of `database`. It does not see the changes of an earlier WAL of this VFS,
+// which has a JointCommit part, of another VFS's WAL, or of a file with journal_mode=OFF.
+[[nodiscard]] bool may_change_other_databases(sqlite3* connection, const DatabaseFile& database);
+
 // Call it in phase one of a commit. Returns whether `connection` may write several databases of
 // this VFS, and certainly does not reach phase two with a super-journal in another VFS. With one,
 // SQLite ignores that phase's failures.

@@ -22,6 +22,8 @@ is the release of the read lock. Afterwards `sqlite3VdbeHalt` tests only the con
 | Return an error from that call | Built. The VFS saw the loss, but SQLite discards the result |
 | Call `sqlite3_interrupt` there | Built. `COMMIT` ends without another check for it |
 | Compile a query of a failing virtual table there | Built. Only `SQLITE_NOMEM` reaches the application, which would not roll back and repeat as the manual asks |
+| Run `SELECT f()` there, where `f` calls `sqlite3_result_error_nomem` | Built, for explicit transactions only. `COMMIT` and `RELEASE` failed with `SQLITE_NOMEM`, and `ROLLBACK` succeeded. The client of `test_chain_of_commits_survives_random_faults`, which follows the manual, then died of Python's `MemoryError` |
+| Let a read in an explicit transaction wait until its snapshot is durable | Not built. Each `BEGIN; SELECT; UPDATE; COMMIT` would wait for the disk, and a `SELECT` in autocommit mode would still return the lost rows |
 | A commit hook, or a virtual table's `xSync` | SQLite calls the first only after a write, and it would replace the application's. The second needs a write to that table |
 | Wait until the snapshot is durable | That is `commit=durable`, the default. The manual promises that deferred readers do not wait |
 

@@ -28,6 +28,7 @@ from library.scenario import (
     wait_for_pending_request,
 )
 from library.sqlite_client import (
+    EXTENSION_PATH,
     advance_commit_until,
     assert_integrity,
     create_rows,
@@ -746,6 +747,125 @@ def test_refused_super_journal_of_an_ordinary_file_changes_no_wal(server, tmp_pa
         with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
             connection.commit()
         assert get_common_revisions(connection) == {0: 10}
+
+
+JOURNAL_SETTINGS = {
+    "delete": "",
+    "truncate_and_persist": """PRAGMA journal_mode = truncate;
+                               PRAGMA second.journal_mode = persist""",
+    "exclusive": EXCLUSIVE,
+    "wal_main": "PRAGMA main.journal_mode = wal",
+}
+
+
+@pytest.mark.parametrize("mode", JOURNAL_SETTINGS)
+@pytest.mark.parametrize("parameter", ["", "8_3_names=1", "vfs=unix-excl"])
+def test_journaled_commit_over_two_databases_is_refused_beside_an_ordinary_main_database(
+    server, tmp_path, mode, parameter
+):
+    """SQLite's own VFS makes these commits atomic. This one must not begin to store them."""
+    with open_uri(f"file:{tmp_path}/main.db?{parameter}") as connection:
+        connection.execute("PRAGMA user_version = 1")
+        begin_updates(connection, server, JOURNAL_SETTINGS[mode])
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.commit()
+        assert get_common_revisions(connection) == {0: 10}
+
+
+@pytest.mark.parametrize(
+    "settings",
+    ["PRAGMA second.journal_mode = wal", "PRAGMA second.journal_mode = memory"],
+    ids=["wal", "memory"],
+)
+def test_ordinary_super_journal_is_refused_before_a_later_database_changes(
+    server, tmp_path, settings
+):
+    with open_uri(f"file:{tmp_path}/main.db") as connection:
+        begin_updates(connection, server, settings)
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.commit()
+        assert get_common_revisions(connection) == {0: 10}
+
+
+def test_refusal_of_an_ordinary_super_journal_names_its_cause_and_remedy(server, tmp_path):
+    script = f""".log stderr\n.load {EXTENSION_PATH}
+        ATTACH '{make_uri(server, "first")}' AS first;
+        ATTACH '{make_uri(server, "second")}' AS second;
+        BEGIN; CREATE TABLE first.items (revision); CREATE TABLE second.items (revision); COMMIT;"""
+    command = ["sqlite3", tmp_path / "main.db"]
+    errors = subprocess.run(command, input=script, capture_output=True, text=True).stderr
+    assert "because the main database belongs to another VFS" in errors
+    assert "use a pagepool or in-memory main database" in errors
+
+
+@pytest.mark.parametrize("mode", JOURNAL_SETTINGS)
+@pytest.mark.parametrize("row_count", [10, 9000])
+def test_write_locks_beside_an_ordinary_main_database_refuse_no_commit_of_one_database(
+    server, tmp_path, mode, row_count
+):
+    with open_uri(f"file:{tmp_path}/main.db") as connection:
+        attach_databases(connection, server, JOURNAL_SETTINGS[mode])
+        create_tables(connection, row_count)
+        for name in "first", "second":  # The first transaction initializes the main database.
+            connection.executescript(
+                f"BEGIN IMMEDIATE; UPDATE {name}.items SET revision = revision + 1; COMMIT"
+            )
+    server.restart(kill=True)
+    with open_uri(":memory:") as reader:
+        attach_databases(reader, server)
+        assert get_common_revisions(reader) == {1: row_count}
+
+
+def test_kill_leaves_no_part_of_a_large_commit_beside_an_ordinary_super_journal(server, tmp_path):
+    """The commit stores its journal, whose missing super-journal must not prevent the rollback."""
+    row_count = 9000
+
+    def commit_after_stop():
+        with open_uri(f"file:{tmp_path}/main.db") as connection:
+            attach_databases(connection, server, "PRAGMA first.cache_size = 10000")
+            create_tables(connection, row_count)
+            connection.executescript("BEGIN IMMEDIATE; UPDATE first.items SET revision = 1")
+            signal.raise_signal(signal.SIGSTOP)
+            connection.commit()
+            signal.pause()
+
+    writer = start_child(commit_after_stop)
+    os.waitid(os.P_PID, writer.pid, os.WSTOPPED)
+    old_page = server.execute_command("GET", "sqlite.first:2")
+    [checkpointer_pid] = server.get_pids("checkpointer")
+    with pause_processes([checkpointer_pid]):
+        os.kill(writer.pid, signal.SIGCONT)
+        advance_commit_until(
+            lambda: server.execute_command("GET", "sqlite.first:2") != old_page,
+            server,
+            checkpointer_pid,
+        )
+        kill_child(writer)
+    with open_database(server, "first") as reader:
+        assert get_revisions(reader) in ({0: row_count}, {1: row_count})
+        assert_integrity(reader)
+
+
+@pytest.mark.parametrize("change", ["CREATE TABLE items (revision)", "PRAGMA user_version = 1"])
+def test_first_change_of_an_empty_ordinary_main_database_is_refused(server, tmp_path, change):
+    with open_uri(f"file:{tmp_path}/main.db") as connection:
+        attach_databases(connection, server)
+        create_tables(connection, 10)
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.executescript(f"BEGIN; {change}; DELETE FROM first.items; COMMIT")
+        assert get_common_revisions(connection) == {0: 10}
+    assert (tmp_path / "main.db").stat().st_size == 0
+
+
+def test_failed_commit_of_one_database_is_reported_beside_an_ordinary_super_journal(
+    server, tmp_path
+):
+    """SQLite would ignore the failure in phase two."""
+    with open_uri(f"file:{tmp_path}/main.db") as connection:
+        attach_databases(connection, server)
+        create_tables(connection, 10)
+        connection.executescript("BEGIN IMMEDIATE; UPDATE second.items SET revision = 1")
+        fail_commit_in_second_database(connection, server)
 
 
 @contextlib.contextmanager

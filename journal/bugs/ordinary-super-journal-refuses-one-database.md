@@ -1,0 +1,17 @@
+# Beside an ordinary main database, a commit of one pagepool database was refused
+
+**Found by** a search for commits that a kill splits although stock SQLite keeps them whole. There is none: SQLite's guarantee needs a rollback journal in each changed database, and the first pagepool journal refuses
+an ordinary super-journal before anything is stored. The splits in the known issues all need the mode `WAL`, `MEMORY` or `OFF`.
+
+**Symptom.** With default journal modes, `BEGIN IMMEDIATE`, an update of one attached pagepool database and `COMMIT` failed with `SQLITE_IOERR`. The message blamed a write to the ordinary file, also when two pagepool databases had changed.
+
+**Cause.** SQLite writes a super-journal for two write locks, whether or not both databases change.
+
+**Fix.** The database reads the journal headers of the other write-locked databases. If none shows a change, it omits the super-journal's record and commits in phase one, where SQLite still reports a failure.
+The first page that the write lock gives an empty main database is no change. A later database with `journal_mode=OFF` shows nothing, and commits separately, as in stock SQLite.
+
+**Still refused.** A later pagepool database in WAL mode shows no change either, and a split would be worse than the refusal. With a pagepool main database, a write-locked ordinary file would get the path of a super-journal that its own recovery cannot find.
+
+**Rejected.** A joint write in phase two would cover every mode, if `SQLITE_NOMEM` from a nested statement reported its failure. But `sqlite3_interrupt` or an authorizer stops that statement, and the failed commit would then succeed.
+
+**Tests.** `test_write_locks_beside_an_ordinary_main_database_refuse_no_commit_of_one_database` and its neighbors in `tests/e2e/test_sqlite_joint_commit.py`.
