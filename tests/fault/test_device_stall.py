@@ -2,20 +2,22 @@
 
 import contextlib
 import ctypes
+import fcntl
 import os
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 import redis
 
 from fault.disk_faults import restart_with_empty_pool
-from harness.loop_device import mount_image
+from harness.cgroups import create_cgroup
+from harness.loop_device import get_mount_column, mount_image, remount_image
 from harness.wait import wait_until
 from library.binding import Handle, Operation
 from library.forked_call import start_child
 
+EXT4_IOC_CLEAR_ES_CACHE = 0x6628
 PAGE_COUNT = 32768
 PAGE = b"p" * 8192
 
@@ -139,26 +141,48 @@ def test_stalled_journal_commit_delays_no_hit(tmp_path, stall_device, start_serv
     assert server.get_pids() == pids
 
 
+@pytest.fixture
+def cgroup():
+    """The server's dentries, inodes and cached blocks are charged to it."""
+    with create_cgroup("memory") as cgroup:
+        yield cgroup
+
+
+def restart_with_empty_caches(server, mount_path):
+    """XFS and btrfs free one file system's metadata blocks only when it is unmounted."""
+    server.stop()
+    (server.data_directory / "hot_pages").unlink(missing_ok=True)
+    remount_image(mount_path.parent / "outer/inner.img", mount_path)
+    server.start()
+
+
 @contextlib.contextmanager
-def stall_without_cached_metadata(stall_device, mount_path):
+def stall_without_cached_metadata(stall_device, mount_path, cgroup):
     """Another program's write blocks the device, so no slow log write announces the stall."""
     time.sleep(1)  # An idle wal_writer appends one more batch.
     for option in ("--freeze", "--unfreeze"):  # The journal keeps its blocks in memory until then.
         subprocess.run(["fsfreeze", option, mount_path], check=True)
-    with stall_device():
+    if get_mount_column(mount_path, "FSTYPE") == "ext4":  # No cgroup is charged for its extents.
+        for path in mount_path.glob("data/volumes/*"):
+            with path.open("rb") as file:
+                fcntl.ioctl(file, EXT4_IOC_CLEAR_ES_CACHE)
+    with open(get_mount_column(mount_path, "SOURCE"), "rb") as device, stall_device():
         writer = subprocess.Popen(
             ["dd", "if=/dev/zero", f"of={mount_path}/other", "count=1", "conv=fsync", "status=none"]
         )
         time.sleep(0.2)
         for _ in range(3):  # A scan only unmarks the entries that were referenced.
-            Path("/proc/sys/vm/drop_caches").write_text("3")
+            cgroup.reclaim_memory()
+            os.posix_fadvise(device.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         yield
     assert writer.wait() == 0
 
 
 @pytest.mark.parametrize("stall_device", ["ext4", "xfs", "btrfs"], indirect=True)
 @pytest.mark.parametrize("is_file_open", [False, True], ids=["inode", "extents"])
-def test_uncached_metadata_delays_no_hit(tmp_path, stall_device, start_server, is_file_open):
+def test_uncached_metadata_delays_no_hit(
+    tmp_path, stall_device, cgroup, start_server, is_file_open
+):
     server = start_server(
         data_dir=tmp_path / "inner/data",
         volume="main=128MiB",
@@ -167,20 +191,21 @@ def test_uncached_metadata_delays_no_hit(tmp_path, stall_device, start_server, i
         checkpoint_mode="in-place",
         workers=1,
         io_backend="io_uring",
+        command_prefix=cgroup.command_prefix,
     )
     page = PAGE[:4096]
     # The gaps give the file an extent tree of many blocks.
     for first in range(0, PAGE_COUNT, 2048):
         server.connect().mset({f"main:{number}": page for number in range(first, first + 2048, 32)})
     server.execute_command("POOL.CHECKPOINT")
-    restart_with_empty_pool(server)
+    restart_with_empty_caches(server, tmp_path / "inner")
     hit_client = server.connect(socket_timeout=2)
     hit_client.set("main:1", page)
     if is_file_open:
         assert hit_client.get("main:0") == page
     pids = server.get_pids()
 
-    with stall_without_cached_metadata(stall_device, tmp_path / "inner"):
+    with stall_without_cached_metadata(stall_device, tmp_path / "inner", cgroup):
         reader = send_commands(server, [("GET", f"main:{PAGE_COUNT // 2}")])
         time.sleep(1.5)
         assert hit_client.get("main:1") == page
@@ -190,14 +215,19 @@ def test_uncached_metadata_delays_no_hit(tmp_path, stall_device, start_server, i
     assert server.get_pids() == pids
 
 
-def test_closing_deleted_volumes_delays_no_hit(tmp_path, stall_device, start_server):
-    server = start_server(data_dir=tmp_path / "inner/data", workers=1, io_backend="io_uring")
+def test_closing_deleted_volumes_delays_no_hit(tmp_path, stall_device, cgroup, start_server):
+    server = start_server(
+        data_dir=tmp_path / "inner/data",
+        workers=1,
+        io_backend="io_uring",
+        command_prefix=cgroup.command_prefix,
+    )
     names = [f"deleted{index}" for index in range(16)]  # As many as a worker keeps open.
     for name in names:
         server.execute_command("VOLUME.CREATE", name, "1MiB")
     server.connect().mset({f"{name}:0": PAGE for name in [*names, "main"]})
     server.execute_command("POOL.CHECKPOINT")
-    restart_with_empty_pool(server)
+    restart_with_empty_caches(server, tmp_path / "inner")
     hit_client = server.connect(socket_timeout=2)
     hit_client.set("main:1", PAGE)
     for name in names:
@@ -208,7 +238,7 @@ def test_closing_deleted_volumes_delays_no_hit(tmp_path, stall_device, start_ser
     wait_until(lambda: len(list(server.data_directory.glob("volumes/*.pages"))) == 1, "the removal")
     pids = server.get_pids()
 
-    with stall_without_cached_metadata(stall_device, tmp_path / "inner"):
+    with stall_without_cached_metadata(stall_device, tmp_path / "inner", cgroup):
         reader = send_commands(server, [("GET", "main:0")])
         time.sleep(1.5)
         assert hit_client.get("main:1") == PAGE

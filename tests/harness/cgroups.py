@@ -32,6 +32,12 @@ class Cgroup:
         file_name = "memory.limit_in_bytes" if self._is_version_1 else "memory.max"
         (self.directory / file_name).write_text(str(limit_bytes))
 
+    def reclaim_memory(self):
+        """Evicts the cached pages, dentries and inodes that are charged to this cgroup."""
+        file_name = "memory.force_empty" if self._is_version_1 else "memory.reclaim"
+        with contextlib.suppress(BlockingIOError):  # Version 2 reclaimed less than the request.
+            (self.directory / file_name).write_text("1T")
+
 
 @contextlib.contextmanager
 def create_cgroup(controller):
