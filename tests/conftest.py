@@ -3,15 +3,30 @@
 import collections
 import itertools
 import shutil
+import tomllib
+from pathlib import Path
 
 import pytest
 
 from harness.etcd import Etcd
 from harness.fault_file_system import FaultFileSystem
 from harness.group import GROUP_NAME, Group
-from harness.server import Server
+from harness.server import LOGIC_TEST_OPTIONS, Server
 
 _SERVERS = pytest.StashKey[list]()
+_TESTS_DIRECTORY = Path(__file__).parent
+_LOGIC_TESTS = {
+    (_TESTS_DIRECTORY / path, name)
+    for path, names in tomllib.loads((_TESTS_DIRECTORY / "logic_tests.toml").read_text()).items()
+    for name in names
+}
+# The fault file system injects delays and lost syncs, and a group removes a member after 300 ms.
+_TIMED_FIXTURES = {"file_system", "etcd"}
+
+
+def is_logic_test(item):
+    is_listed = (item.path, item.originalname) in _LOGIC_TESTS
+    return is_listed and _TIMED_FIXTURES.isdisjoint(item.fixturenames)
 
 
 def pytest_addoption(parser):
@@ -23,11 +38,20 @@ def pytest_addoption(parser):
     parser.addoption(
         "--fault-seed", type=int, default=1, help="seed of the tests with the fault_seed fixture"
     )
+    parser.addoption(
+        "--test-class", choices=["logic", "timed"], help="run only this class; see docs/testing.md"
+    )
 
 
 def pytest_collection_modifyitems(config, items):
     """A parallel run takes one test of each file in turn. Heavy tests of one kind then rarely
     coincide, and the run ends with the many short cases of the largest files."""
+    if test_class := config.getoption("--test-class"):
+        classes = {"logic": [], "timed": []}
+        for item in items:
+            classes["logic" if is_logic_test(item) else "timed"].append(item)
+        items[:] = classes.pop(test_class)
+        config.hook.pytest_deselected(items=classes.popitem()[1])
     if hasattr(config, "workerinput"):
         counters = collections.defaultdict(itertools.count)
         items.sort(key=lambda item: next(counters[item.path]))
@@ -46,10 +70,11 @@ def pytest_runtest_makereport(item):
 def create_server(request, tmp_path_factory):
     """Returns a function that takes the options of Server and returns one that is not started."""
     servers = request.node.stash.setdefault(_SERVERS, [])
+    defaults = LOGIC_TEST_OPTIONS if is_logic_test(request.node) else {}
 
     def create(**options):
         # tmp_path contains the test's name, which can exceed the length limit of a socket path.
-        servers.append(Server(tmp_path_factory.mktemp("server"), **options))
+        servers.append(Server(tmp_path_factory.mktemp("server"), **defaults | options))
         return servers[-1]
 
     yield create

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import re
 import signal
 import subprocess
 import time
@@ -57,6 +58,17 @@ def list_segments(creator_pid):
     segments = [dict(zip(header, map(int, row), strict=True)) for row in rows]
     min_time = _min_segment_times.get(creator_pid, 0)
     return [row for row in segments if row["cpid"] == creator_pid and row["ctime"] >= min_time]
+
+
+def has_unmapped_segment(creator_pid):
+    """Tells whether a segment of `creator_pid` exists that neither this process nor a descendant
+    maps. The kernel keeps one for tens of milliseconds after its last process has been reaped."""
+    segment_ids = {segment["shmid"] for segment in list_segments(creator_pid)}
+    for process in [psutil.Process(), *psutil.Process().children(recursive=True)]:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            mappings = Path(f"/proc/{process.pid}/maps").read_bytes()
+            segment_ids -= set(map(int, re.findall(rb"(\d+) +/SYSV", mappings)))
+    return bool(segment_ids)
 
 
 def list_chunks(creator_pid):

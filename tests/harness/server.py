@@ -13,7 +13,7 @@ import redis
 from harness.binaries import BUILD_DIRECTORY, FAILPOINT_BUILD_DIRECTORY, run_cli
 from harness.checksum import compute_crc32c
 from harness.failpoints import Failpoints
-from harness.processes import start_segment_creator
+from harness.processes import has_unmapped_segment, start_segment_creator
 from harness.wait import wait_until
 
 DEFAULT_OPTIONS = {
@@ -23,6 +23,9 @@ DEFAULT_OPTIONS = {
     "pool_size": "128MiB",
     "workers": 4,
 }
+# On tmpfs, allocating the default volume takes half of a server's CPU time, and a start is fast
+# enough to take over the segments that the kernel is about to release after a kill.
+LOGIC_TEST_OPTIONS = {"volume": "main=32MiB", "kill_waits_for_release": True}
 
 
 class ServerExitedError(RuntimeError):
@@ -60,7 +63,15 @@ class Server:
     `command_prefix` is a program that execs the server, such as prlimit.
     """
 
-    def __init__(self, directory, failpoints=False, command_prefix=(), password=None, **options):
+    def __init__(
+        self,
+        directory,
+        failpoints=False,
+        command_prefix=(),
+        password=None,
+        kill_waits_for_release=False,
+        **options,
+    ):
         self._port_reservation = reserve_port()
         self.port = self._port_reservation.getsockname()[1]
         self.address = f"127.0.0.1:{self.port}"
@@ -73,6 +84,7 @@ class Server:
         self.binary = (FAILPOINT_BUILD_DIRECTORY if failpoints else BUILD_DIRECTORY) / "pagepool"
         self.command_prefix = command_prefix
         self.password = password
+        self._kill_waits_for_release = kill_waits_for_release
         self.process = None
         directory.mkdir(parents=True, exist_ok=True)
         self.log_path.touch()
@@ -121,11 +133,16 @@ class Server:
         assert exit_code == 0, f"exit code after SIGTERM is {exit_code}"
 
     def kill(self):
-        """Sends SIGKILL to every process. Waits only for the supervisor, as a shell would."""
-        for process in self.list_process_tree():
+        """Sends SIGKILL to every process. By default it waits only for the supervisor, as a shell
+        would."""
+        processes = self.list_process_tree()
+        for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
         self.process.wait(60)
+        if self._kill_waits_for_release:
+            wait_until(lambda: not any(entry.is_running() for entry in processes), "the exits")
+            wait_until(lambda: not has_unmapped_segment(self.process.pid), "the segments' release")
 
     def kill_and_discard_pool(self):
         """The next start could otherwise take the pages over from a child that is still exiting."""
