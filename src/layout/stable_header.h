@@ -122,8 +122,7 @@ struct StartRecord {
 
 inline constexpr std::uint64_t kStableLogHeaderVersion = 0x3130'676f'6c62'7473;  // "stblog01"
 
-// Directly follows the StableHeader, except in release 0.4.0. From it a later start completes the
-// StartRecord of this one.
+// Directly follows the StableHeader. From it a later start completes the StartRecord of this one.
 struct StableLogHeader {
   std::uint64_t version;
   std::uint32_t start_record_count;

@@ -29,10 +29,9 @@ Status wait_until_member_is_current(const BackupOptions& options, const BackupSo
       return make_stale_member_error(source.paths, "it is waiting for " + status->waiting_for);
     if (status->confirmed_age && *status->confirmed_age <= elapsed) return {};
     if (elapsed >= kPrimaryConfirmationTimeout) {
-      return make_stale_member_error(source.paths,
-                                     fmt::format("no primary confirmed within {} that it is in "
-                                                 "sync, or it is a standby of release 0.4.0",
-                                                 format_duration(kPrimaryConfirmationTimeout)));
+      return make_stale_member_error(
+          source.paths, fmt::format("no primary confirmed within {} that it is in sync",
+                                    format_duration(kPrimaryConfirmationTimeout)));
     }
     PAGEPOOL_TRY(options.check_interrupt());
     sleep_for(kMemberPollInterval);

@@ -24,8 +24,7 @@ namespace pagepool {
 namespace {
 
 // The F_SETSIG value of a guarded description. The C library reserves this signal, so no
-// application chooses it, and the kernel never sends it without O_ASYNC. Release 0.4.0, which has
-// its own records, uses 32.
+// application chooses it, and the kernel never sends it without O_ASYNC.
 constexpr int kMarkSignal = 33;
 
 DescriptorGuard::Record& get_descriptor_record(unsigned descriptor) {

@@ -11,15 +11,6 @@ namespace {
 
 constexpr Duration kMaxCurrentLag = std::chrono::milliseconds(100);
 
-// Release 0.4.0 aborts at a free entry beyond its catalog, which only a live entry extends.
-bool ends_with_free_entry_after_gap(std::span<const VolumeRecord> volumes) {
-  const auto is_unused = [](const VolumeRecord& record) {
-    return record.id == get_volume_index(record.id);
-  };
-  while (!volumes.empty() && is_unused(volumes.back())) volumes = volumes.first(volumes.size() - 1);
-  return std::ranges::any_of(volumes, is_unused) && !volumes.back().is_live();
-}
-
 }  // namespace
 
 Status MemberSession::receive_messages() {
@@ -48,7 +39,7 @@ Result<bool> MemberSession::handle_message(PeerMessage message) {
     PAGEPOOL_TRY(handle_stream_message(message));
   } else if (message.type == PeerMessageType::kPosition && !position_) {
     PAGEPOOL_ASSIGN(position_, take_fixed_part<MemberPosition>(message));
-    details_ = take_fixed_part<PositionDetails>(message).value_or(PositionDetails());
+    PAGEPOOL_ASSIGN(details_, take_fixed_part<PositionDetails>(message));
   } else if (message.type == PeerMessageType::kBatch && applier_) {
     if (context_.log.is_history_pending()) return false;
     PAGEPOOL_ASSIGN(const auto batch, decode_batch_message(message, context_.shared.get_config()));
@@ -126,11 +117,6 @@ Status MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) 
   std::vector<VolumeRecord> volumes;
   for (std::uint32_t index = 0; index < shared.get_used_volumes().size(); ++index)
     volumes.push_back(VolumeTable(shared).load_record(index));
-  if (details_.features == 0 && ends_with_free_entry_after_gap(volumes)) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "it runs release 0.4.0, which cannot copy the volume ids of a restore or "
-                      "forced promotion; upgrade that member");
-  }
   connection_.queue_message(PeerMessageType::kReset, ResetOrder{published_lsn, history.terms},
                             std::as_bytes(std::span(volumes)));
   first_lsn_ = published_lsn;
@@ -163,8 +149,7 @@ Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited
     }
     // A member with the committed log has applied all earlier volume records.
     const auto request = context_.shared.header->stream.preallocation_request.load();
-    if ((details_.features & kPreallocationFeature) != 0 &&
-        (request.number == 0 || (is_awaited && get_progress(*recent).has_committed_log))) {
+    if (request.number == 0 || (is_awaited && get_progress(*recent).has_committed_log)) {
       preallocation_.queue_request(connection_, request);
     }
     std::ignore = repair_loader_.load_pages(
@@ -174,8 +159,6 @@ Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited
 }
 
 std::optional<Status> MemberSession::get_preallocation_result(std::uint64_t number) const {
-  // Release 0.4.0 allocates when it applies the record.
-  if (position_ && (details_.features & kPreallocationFeature) == 0) return Status();
   return preallocation_.get_result(number);
 }
 

@@ -26,7 +26,7 @@ enum class PeerMessageType : std::uint32_t {
   kHello = 1,       // PeerHello. The first message of the side that connects.
   kControl,         // The bytes of a ControlMessage.
   kControlReceipt,  // Empty.
-  kPosition,        // MemberPosition, then a PositionDetails unless it is from 0.4.0.
+  kPosition,        // MemberPosition, then a PositionDetails.
   kFetch,           // Lsn: send the batches from there on.
   kResume,          // TermList: the member's log is a prefix of the primary's.
   kReset,           // ResetOrder, then one VolumeRecord per volume index.
@@ -41,13 +41,10 @@ enum class PeerMessageType : std::uint32_t {
   kHotPages,        // FrameIndex of the next request or 0, then one WireHotPage per resident page.
   kRepairRequest,   // PageKey of a page that the sender cannot read.
   kRepairPage,      // As kCopiedPage.
-  // Release 0.4.0 does not know the rest.
   kPassword,  // The sender's own, on a control connection that it has opened with another one.
-  kPreallocationRequest,  // PreallocationRequest. Only to a member with kPreallocationFeature.
+  kPreallocationRequest,  // PreallocationRequest.
   kPreallocationReply,    // PreallocationReply, then the error message if it has failed.
 };
-
-inline constexpr std::uint64_t kPreallocationFeature = 1;
 
 struct MessageHeader {
   PeerMessageType type;
@@ -69,7 +66,7 @@ struct MemberPosition {
 };
 
 struct PositionDetails {
-  std::uint64_t features = 0;
+  std::uint64_t features = 1;  // Release 0.5.0 preallocates only on a member that sets bit 0.
   // The volume record at the end of the member's log, if it has failed to apply it.
   VolumeId failed_volume_id = 0;
   std::uint32_t failed_page_count = 0;

@@ -43,7 +43,7 @@ Status StandbySession::advance_stage() {
 }
 
 void StandbySession::queue_position() {
-  PositionDetails details{.features = kPreallocationFeature};
+  PositionDetails details;
   if (const std::optional<VolumeRequest> failed = find_failed_volume_request(context_)) {
     const auto local = VolumeTable(context_.shared).get_volume(failed->volume_id);
     details.failed_volume_id = failed->volume_id;

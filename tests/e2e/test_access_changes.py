@@ -5,7 +5,6 @@ import json
 import os
 import socket
 import stat
-import sys
 
 import pytest
 import redis
@@ -14,21 +13,11 @@ from e2e.test_directory_copies import directory  # noqa: F401
 from e2e.test_file_changes import fetch_health
 from e2e.test_local_access import GROUP_ID, PRIMARY_MEMBER, send_ping
 from e2e.test_restart import config_path, configured_server, write_config  # noqa: F401
-from harness.binaries import BUILD_DIRECTORY
-from harness.restarts import install_binary, restart_in_place
+from harness.restarts import restart_in_place
 from harness.server import ServerExitedError
 from harness.wait import wait_until
 
 # ruff: noqa: F811
-
-# Executes the server with a hand-over record like that of release 0.4.0, which has no passwords.
-RECORD_CONVERTER_TEXT = f"""#!{sys.executable}
-import os, re, sys
-descriptor = int(os.environ.get("PAGEPOOL_HANDOVER_DESCRIPTOR", sys.argv[-1]))
-record = os.pread(descriptor, 2**20, 0).replace(b"passwords", b"unknown__")
-os.pwrite(descriptor, re.sub(b"releasee.....", b"releasee0.4.0", record), 0)
-os.execv("{BUILD_DIRECTORY}/pagepool", sys.argv)
-"""
 
 
 def connect_as_member(socket_path):
@@ -101,7 +90,7 @@ def test_restart_revokes_the_connections_of_a_changed_password(start_server, tmp
         (["control", "full"], []),
     ],
 )
-def test_upgrade_from_a_release_that_passes_on_no_password_revokes_a_changed_one(
+def test_restart_revokes_only_the_connections_of_a_changed_password(
     create_server, tmp_path, new_passwords, expected_names
 ):
     names = ["full", "control"]
@@ -110,15 +99,10 @@ def test_upgrade_from_a_release_that_passes_on_no_password_revokes_a_changed_one
     server = create_server(
         password="full", password_file=tmp_path / "full", control_password_file=tmp_path / "control"
     )
-    install_binary(server, BUILD_DIRECTORY / "pagepool")
     server.start()
     clients = {name: server.connect(password=name) for name in names}
     for name, password in zip(names, new_passwords, strict=True):
         (tmp_path / name).write_text(password)
-    server.remove_host_witness()  # Release 0.4.0 has none.
-    (tmp_path / "converter").write_text(RECORD_CONVERTER_TEXT)
-    (tmp_path / "converter").chmod(0o700)
-    install_binary(server, tmp_path / "converter")
     redis.Redis(unix_socket_path=str(server.socket_path)).execute_command("POOL.RESTART")
     served_names = []
     for name, client in clients.items():

@@ -9,13 +9,11 @@ import struct
 import pytest
 import redis
 
-from e2e.test_access_changes import RECORD_CONVERTER_TEXT
-from harness.binaries import BUILD_DIRECTORY, run_cli
+from harness.binaries import run_cli
 from harness.log_file import SMALL_LOG_OPTIONS, log_page
 from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
 from harness.processes import find_file_monitor_pid
-from harness.restarts import install_binary, restart_in_place
 from harness.server import ServerExitedError
 from harness.wait import wait_until
 
@@ -168,25 +166,3 @@ def test_link_that_is_changed_to_an_older_copy_is_refused(start_server, tmp_path
     link_path.unlink()
     link_path.symlink_to("current")
     assert read_write_ids(server.start().connect(), [0]) == [2]
-
-
-@pytest.mark.parametrize("added_epoch_count", [0, 1])
-def test_upgrade_is_refused_if_the_start_could_refuse_the_witness(
-    create_server, tmp_path, added_epoch_count
-):
-    """Release 0.4.0 serves an older copy, although 0.5.0 has left the witness of a later one."""
-    server = create_server(**SMALL_LOG_OPTIONS)
-    install_binary(server, BUILD_DIRECTORY / "pagepool")
-    start_epoch = server.start().get_status()["start_epoch"]
-    converter_path = tmp_path / "converter"
-    converter_path.write_text(RECORD_CONVERTER_TEXT)
-    converter_path.chmod(0o755)
-    install_binary(server, converter_path)
-    for path in server.list_host_witness_files():
-        path.unlink()
-        path.write_bytes(struct.pack("<QQ", start_epoch + added_epoch_count, 1000))
-    with pytest.raises(redis.ResponseError, match=r"preflight_failed.*another copy"):
-        server.execute_command("POOL.RESTART")
-    assert server.get_status()["start_epoch"] == start_epoch
-    server.remove_host_witness()
-    restart_in_place(server)

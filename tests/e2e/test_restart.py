@@ -4,6 +4,7 @@ import http.client
 import json
 import shutil
 import socket
+import sys
 from pathlib import Path
 
 import pytest
@@ -317,3 +318,23 @@ def test_restart_serves_before_all_of_many_workers_run(start_server):
     assert 64 <= json.loads(status)["worker_count"] < 400
     wait_until(lambda: server.get_status()["worker_count"] == 400, "the other workers")
     assert "WARNING" not in server.read_log()
+
+
+def test_restart_from_a_release_before_0_5_0_is_refused(create_server, tmp_path):
+    """The installed script changes the release in the CBOR record, and executes the server."""
+    converter_path = tmp_path / "converter"
+    converter_path.write_text(
+        f"""#!{sys.executable}
+import os, re, sys
+descriptor = int(sys.argv[-1])
+record = os.pread(descriptor, 2**20, 0)
+os.pwrite(descriptor, re.sub(b"releasee.....", b"releasee0.4.0", record), 0)
+os.execv("{BUILD_DIRECTORY}/pagepool", sys.argv)
+"""
+    )
+    converter_path.chmod(0o700)
+    server = create_server()
+    install_binary(server, BUILD_DIRECTORY / "pagepool")
+    server.start()
+    install_binary(server, converter_path)
+    assert_restart_is_refused(server, "install 0.5.0 and run 'pagepool restart'")

@@ -12,7 +12,7 @@ from harness.binaries import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
 from host.guest_image import create_file_system_image, get_image_directory
 from installation.consumer_project import run_command
 
-PREVIOUS_RELEASE_COMMIT = "327642e"
+PREVIOUS_RELEASE_COMMIT = "7664fb7"
 CONSOLE_LOG_PATH = REPOSITORY_DIRECTORY / ".tools/guest-console.log"
 GUEST_TIMEOUT_S = 3600
 NUMA_NODE_COUNT = 2

@@ -78,7 +78,7 @@ class Service(Server):
 
     def start(self):
         self.run_systemctl("start")
-        self.wait_until_ready()  # The previous release does not notify systemd.
+        self.wait_until_ready()
 
     def stop(self):
         self.run_systemctl("stop")

@@ -109,17 +109,19 @@ def test_loopback_admits_only_members_of_the_group(service):
     assert "DENIED" in result.stderr
 
 
-def test_upgrade_keeps_the_previous_release_running_and_then_opens_its_data(service):
+def test_upgrade_from_the_previous_release_keeps_the_pid_the_clients_and_the_data(service):
     install_package("previous")
     try:
         service.start_new_instance()
         client = service.connect()
-        pids = service.get_pids()
+        client_id, main_pid = client.client_id(), service.get_property("MainPID")
+        previous_version = service.get_status()["version"]
         generation = service.resize_pool("192MiB")["generation"]
     finally:
         install_package("current")
     write_pages(client, PAGE_NUMBERS)
-    assert service.get_pids() == pids
+    assert (service.get_property("MainPID"), client.client_id()) == (main_pid, client_id)
+    assert service.get_status()["version"] != previous_version
 
     service.restart()
 

@@ -24,7 +24,7 @@ bool Membership::can_any_standby_claim() const {
 // See propose_replacement(). A primary that knows no start at this address admits a trusted one.
 bool Membership::is_admitted(const Peer& primary) const {
   const std::uint64_t start_id = state_.start_id.load();
-  const std::uint64_t admitted_id = primary.heartbeat.admitted_start_id.value_or(start_id);
+  const std::uint64_t admitted_id = primary.heartbeat.admitted_start_id;
   return admitted_id == start_id || (admitted_id == 0 && record_.is_trusted) ||
          !is_in_sync(get_configuration(), own_address_);
 }
@@ -137,12 +137,12 @@ std::string Membership::find_comparison_obstacle() const {
 // was last confirmed, or the members that could know of a removal are too few to have served.
 bool Membership::is_log_complete() const {
   if (!record_.is_trusted || !is_store_current()) return false;
-  // In release 0.4.0, which admits every start, a term that this log lacks may have served with
-  // another host at this address.
+  // A term that this log lacks may have served with another host at this address, unless its
+  // primary is known to check starts. Release 0.4.0, which may have stored the key, did not.
   const Term log_term = data_path_.get_log_rank().value_or(LogRank{}).term;
   const auto claimant = peers_.find(get_configuration().get_primary());
   const bool checks_starts =
-      claimant != peers_.end() && claimant->second.heartbeat.admitted_start_id;
+      claimant != peers_.end() && claimant->second.heartbeat.timestamp.time != BootTime();
   const Peer* primary = find_primary_peer();
   if (log_term != get_configuration().term &&
       (primary == nullptr ? !checks_starts : primary->heartbeat.served_term > log_term))

@@ -39,7 +39,7 @@ std::string encode_heartbeat(const Heartbeat& heartbeat) {
   json["is_witnessed"] = heartbeat.is_witnessed;
   json["is_outdated"] = heartbeat.is_outdated;
   json["start_id"] = heartbeat.start_id;
-  if (heartbeat.admitted_start_id) json["admitted_start_id"] = *heartbeat.admitted_start_id;
+  json["admitted_start_id"] = heartbeat.admitted_start_id;
   return json.dump();
 }
 
@@ -48,18 +48,17 @@ Result<Heartbeat> decode_heartbeat(std::string_view text) try {
   Heartbeat heartbeat{.report = json.get<MemberReport>(),
                       .timestamp = decode_timestamp(json.at("timestamp")),
                       .echo = decode_timestamp(json.at("echo")),
-                      .served_term = json.value("served_term", Term{0}),
-                      .is_unconfirmed = json.value("is_unconfirmed", false),
-                      .min_copy_count = json.value("min_copy_count", UINT32_MAX),
-                      .has_unverified_server = json.value("has_unverified_server", false),
-                      .has_log_space = json.value("has_log_space", true),
-                      .is_witnessed = json.value("is_witnessed", false),
-                      .is_outdated = json.value("is_outdated", false)};
+                      .served_term = json.at("served_term"),
+                      .is_unconfirmed = json.at("is_unconfirmed"),
+                      .min_copy_count = json.at("min_copy_count"),
+                      .is_trusted = json.at("is_trusted"),
+                      .has_unverified_server = json.at("has_unverified_server"),
+                      .has_log_space = json.at("has_log_space"),
+                      .is_witnessed = json.at("is_witnessed"),
+                      .is_outdated = json.at("is_outdated"),
+                      .start_id = json.at("start_id"),
+                      .admitted_start_id = json.at("admitted_start_id")};
   if (json.contains("log_rank")) heartbeat.log_rank = json["log_rank"].get<LogRank>();
-  heartbeat.is_trusted = json.value("is_trusted", heartbeat.log_rank.value_or(LogRank{}).term != 0);
-  heartbeat.start_id = json.value("start_id", heartbeat.timestamp.process_id);
-  if (json.contains("admitted_start_id"))
-    heartbeat.admitted_start_id = json["admitted_start_id"].get<std::uint64_t>();
   return heartbeat;
 } catch (const std::exception& exception) {
   return make_error(ErrorCode::kProtocol, "invalid heartbeat: {}", exception.what());

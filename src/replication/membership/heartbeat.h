@@ -43,8 +43,7 @@ struct Heartbeat {
   MemberReport report;
   std::optional<LogRank> log_rank;
   Timestamp timestamp;
-  Timestamp echo;  // That of the last heartbeat from the receiver.
-  // Release 0.4.0 does not send the rest.
+  Timestamp echo;               // That of the last heartbeat from the receiver.
   Term served_term = 0;         // See DataPath::get_served_term().
   bool is_unconfirmed = false;  // Its state is not DiskState::kConfirmed.
   std::uint32_t min_copy_count = UINT32_MAX;
@@ -55,7 +54,7 @@ struct Heartbeat {
   bool is_outdated = false;            // Its state is DiskState::kOutdated.
   std::uint64_t start_id = 0;          // See GroupState.
   // From a primary: the start that may follow it at the receiver's address, or 0 if it knows none.
-  std::optional<std::uint64_t> admitted_start_id{};
+  std::uint64_t admitted_start_id = 0;
 };
 
 [[nodiscard]] std::string encode_heartbeat(const Heartbeat& heartbeat);

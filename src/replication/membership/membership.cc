@@ -519,9 +519,6 @@ void Membership::apply_decisions() {
     confirmation_time_ = inputs_.now;
   } else if (is_confirmed_by_primary() && find_primary_peer()->heartbeat.report.is_serving) {
     confirmation_time_ = std::max(confirmation_time_, find_primary_peer()->echoed_time);
-    // A primary of release 0.4.0 makes no change that would verify the server.
-    if (!find_primary_peer()->heartbeat.admitted_start_id && is_store_current())
-      store_.accept_server(inputs_.now);
   }
   update_resumption_deadline();
   send_store_request();

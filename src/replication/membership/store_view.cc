@@ -41,7 +41,8 @@ Status StoreView::accept_value(const StoredValue& value) {
                                                      configuration_.number - previous_number);
     if (is_rewritten) history_.rewrite_time = reply_time_;
     // A replacement process cannot tell whether its first value is a change.
-    if (has_value_) accept_server(reply_time_);
+    if (has_value_ && std::exchange(history_.has_unverified_server, false))
+      history_.rewrite_time = reply_time_;
   }
   record_server(value.server, reply_time_ - value.server_uptime);
   shared_history_.store(history_);
@@ -49,10 +50,6 @@ Status StoreView::accept_value(const StoredValue& value) {
   revision_ = value.revision;
   write_count_ = value.write_count;
   return {};
-}
-
-void StoreView::accept_server(BootTime now) {
-  if (std::exchange(history_.has_unverified_server, false)) history_.rewrite_time = now;
 }
 
 // A cluster that is restored with the same peer URLs has the same ids.

@@ -49,8 +49,6 @@ class StoreView {
     return history_.snapshot_restore_time.value_or(BootTime::min());
   }
   [[nodiscard]] bool has_unverified_server() const { return history_.has_unverified_server; }
-  // Takes the last server for one of the group's cluster, without a change of the key.
-  void accept_server(BootTime now);
   // Its number is 0 if the key was missing.
   [[nodiscard]] const GroupConfiguration& get_configuration() const { return configuration_; }
   // Returns 0 if the key lists no start at `address`.

@@ -72,7 +72,15 @@ Result<Handover> decode_handover(std::span<const std::uint8_t> bytes) {
           "{}; stop and start the server instead",
           version, kHandoverVersion);
     }
-    return document.get<Handover>();
+    auto handover = document.get<Handover>();
+    // Earlier releases have no restart.
+    if (handover.release.starts_with("0.4.")) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "the server runs release {}, but a live upgrade starts from 0.5.0; install "
+                        "0.5.0 and run 'pagepool restart' first, or stop and start the server",
+                        handover.release);
+    }
+    return handover;
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorruption, "invalid hand-over record: {}", error.what());
   }

@@ -146,7 +146,8 @@ struct Handover {
 
 [[nodiscard]] std::vector<std::uint8_t> encode_handover(const Handover& handover);
 
-// Ignores unknown fields, and gives missing ones their defaults. Refuses another version.
+// Ignores unknown fields, and gives missing ones their defaults. Refuses another version, and a
+// record of a release before 0.5.0.
 Result<Handover> decode_handover(std::span<const std::uint8_t> bytes);
 
 }  // namespace pagepool

@@ -186,10 +186,7 @@ void restore_connection(const RunningInstance& instance, ChannelIndex index,
       .input_begin = saved.transaction.queued_bytes,
       .input_end = saved.input.size_bytes,
       .output_end = saved.output.size_bytes,
-      // Release 0.4.0 saves none.
-      .fence_epoch = saved.fence_epoch == 0 && !saved.name.empty()
-                         ? load_fence_epoch(instance.shared)
-                         : saved.fence_epoch,
+      .fence_epoch = saved.fence_epoch,
       .request = {.step_index = saved.step_index, .operand = saved.operand},
       .transaction = restore_transaction(instance.shared, channel, saved.transaction),
       .access_level = saved.access_level,

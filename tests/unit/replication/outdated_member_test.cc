@@ -250,8 +250,7 @@ TEST_P(OutdatedMemberTest, StandbyTakesOverFromAClaimantThatCannotStoreItsTerm) 
 
 TEST_P(OutdatedMemberTest, EarlierRestartOfEtcdPreventsNoFailover) {
   run_seeds([](SimulatedGroup& group) {
-    SimulatedGroup::Member& primary = group.members[group.find_primary()];
-    primary.is_release_0_4_0 = group.random() % 2 == 0;
+    const SimulatedGroup::Member& primary = group.members[group.find_primary()];
     for (const std::uint64_t start_unix_time_ms : {1, 2}) {
       for (const int offset : {1, 2})
         group.members[(primary.index + offset) % 3].store_server = {1, 1, start_unix_time_ms};

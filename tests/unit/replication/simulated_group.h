@@ -69,15 +69,8 @@ class SimulatedGroup {
     void send_message(const MemberAddress& receiver, std::string_view payload) override {
       Member& other = group->members[std::stoi(receiver)];
       if (group->is_cut[index][other.index]) return;
-      std::string text(payload);
-      if (is_release_0_4_0 || other.is_release_0_4_0) {
-        Heartbeat heartbeat = *decode_heartbeat(payload);
-        heartbeat.has_unverified_server = false;
-        if (is_release_0_4_0) heartbeat.admitted_start_id.reset();
-        text = encode_heartbeat(heartbeat);
-      }
       other.inbox.emplace(group->draw_arrival_time(),
-                          ControlMessage{std::to_string(index), std::move(text)});
+                          ControlMessage{std::to_string(index), std::string(payload)});
     }
     [[nodiscard]] std::optional<ControlMessage> receive_message() override {
       if (inbox.empty() || inbox.begin()->first > group->now) return std::nullopt;
@@ -129,7 +122,6 @@ class SimulatedGroup {
     bool is_refusing_copy = false;
     bool is_restarting = false;
     bool has_stuck_log = false;
-    bool is_release_0_4_0 = false;  // Its heartbeats neither admit starts nor verify servers.
     StoreServer store_server;
     bool has_failed_disk = false;  // It stores no identity and no term.
     bool has_failed_term_file = false;

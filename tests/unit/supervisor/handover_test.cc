@@ -7,9 +7,9 @@
 namespace pagepool {
 namespace {
 
-// As release 0.4.0 writes it. Later releases must keep reading this.
+// Later releases must keep reading this.
 constexpr const char* kVersion1Record = R"({
-  "version": 1, "release": "0.4.0", "start_token": 2000, "witness_path": "/w", "uses_hugetlb": true,
+  "version": 1, "release": "0.5.0", "start_token": 2000, "witness_path": "/w", "uses_hugetlb": true,
   "layout_fingerprint": 77, "has_attached_processes": true,
   "listeners": [{"address": "127.0.0.1:7480", "descriptor": 3}],
   "tls_supervisor_descriptor": 4, "tls_proxy_descriptor": 5, "log_descriptor": 6,
