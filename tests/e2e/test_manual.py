@@ -30,8 +30,8 @@ PRECONDITIONS = {
     "pagepool history": START_SERVER,
     "pagepool backup": START_SERVER,
     "pagepool restore": f"{STOP_SERVER}; rm -r /srv/pagepool/data",
-    "pagepool volume adopt": """mkdir -p /srv/pagepool/postgresql/base/5
-        head -c 16384 /dev/urandom > /srv/pagepool/postgresql/base/5/16384""",
+    "pagepool volume adopt": """mkdir -p /srv/pagepool/import
+        head -c 16384 /dev/urandom > /srv/pagepool/import/orders.heap""",
     "pagepool fleet soak": "tail -1 pagepool-fleet/hosts.txt > hosts.txt",
 }
 # These keep the examples small, and on this machine.
