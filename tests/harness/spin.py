@@ -5,8 +5,10 @@ import subprocess
 from harness.binaries import REPOSITORY_DIRECTORY
 
 
-def check_model(directory, *definitions, checks_liveness=False, model_name="resize"):
-    """Returns the verifier's report."""
+def check_model(
+    directory, *definitions, checks_liveness=False, model_name="resize", optimization_level=1
+):
+    """Returns the verifier's report. A short search is faster with optimization_level=0."""
 
     def run_command(*command):
         return subprocess.run(
@@ -16,9 +18,8 @@ def check_model(directory, *definitions, checks_liveness=False, model_name="resi
     flags = [f"-D{definition}" for definition in definitions]
     run_command("spin", *flags, "-a", REPOSITORY_DIRECTORY / f"spec/{model_name}.pml")
     compiler_flags = ["-DNFAIR=4"] if checks_liveness else ["-DSAFETY", "-DNOCLAIM"]
-    run_command(
-        "cc", "-O1", "-w", "-DNOREDUCE", "-DMEMLIM=8192", *compiler_flags, "-o", "pan", "pan.c"
-    )
+    compiler_flags += [f"-O{optimization_level}", "-w", "-DNOREDUCE", "-DMEMLIM=8192"]
+    run_command("cc", *compiler_flags, "-o", "pan", "pan.c")
     report = run_command("./pan", "-n", "-m1000000", *(["-a", "-f"] if checks_liveness else []))
     print(report)
     return report
