@@ -105,7 +105,7 @@ The map model first counted generations, moves and kills, and did not end in 50 
 
 **Not modelled.** There is one page, so no victim is partly moved outside the space model, and no part is split. A segment holds one item, so nothing is appended to a journal segment. The device model takes the lowest free
 segment. The models are checked separately, and each assumes what the others show. Also left out are misplaced writes, damage at rest, imported files, the upgrade, `--wal-dir`, a standby's copy, the takeover of cached frames, and
-timing. The simulation and the fault tests must cover those. The group's fields in the commit record precede the code of majority commits, and may change with it.
+timing. The simulation and the fault tests must cover those. The group record and the group's fields in the commit record follow the state that [majority commits](majority-commit.md) need, and are in no model here.
 
 ## Pieces of the implementation
 

@@ -133,8 +133,7 @@ published batches, so they may need a copy.
   revision that was read (`PREFLIGHT_SURVIVES_KEY_CHANGE`), with one that 0.5.0 refuses (`OLD_RELEASE_ACCEPTS_NEW_KEY`). Only then does a member convert
   (`CONVERTS_AFTER_OWN_PREFLIGHT`), with the list **of that key**, not of its own `group` file (`VOTERS_ARE_SAVED_CONFIGURATION`). An ordinary election follows.
 
-[Format 4](../../spec/store-format.md) does not yet provide for four of these needs: an id that changes while the directory stays, the forced term after later
-lists, the addresses in the witness's list, and a claim's term and list in one batch. Nor is a witness with only a higher term a reason to abstain.
+[Format 4](../../spec/store-format.md) stores this state in its group record, commit record and witness.
 
 ## What failed
 
