@@ -29,10 +29,15 @@ constexpr auto kTraceTargets = std::to_array<TraceTarget>({
     {"S1", 524288, 33.6},
 });
 constexpr double kMaxModelErrorPercent = 0.5;
+constexpr double kMinHitPercentBesideLoader = 99;
+// Its writes predict later reads. S3-FIFO gains from that, but a policy that only reads train
+// cannot.
+constexpr double kMinMovingZipfHitPercent = 68.8;
+constexpr std::uint64_t kSeed = 1;
 
-// The copy of the policy from which the miss ratio curve is estimated.
+// The cache from which the miss ratio curve is estimated.
 struct ModelCache {
-  bool access_page(Access access) { return cache.access_page(access.page_number); }
+  bool access_page(Access access) { return cache.access_page(access.page_number, access.is_write); }
 
   MiniatureCache cache;
 };
@@ -55,6 +60,34 @@ bool compare_policies(std::string_view name, const Workload& workload, std::uint
   return is_met;
 }
 
+bool compare_beside_loaders() {
+  constexpr std::uint32_t kPool = kSyntheticFrameCount;
+  constexpr LoaderStep kWrite{.is_write = true};
+  constexpr LoaderStep kRead{.is_write = false};
+  bool is_met = true;
+  const auto compare = [&](std::string_view name, const std::vector<LoaderStep>& steps,
+                           std::uint32_t cycle_page_count = kLoadedPageCount) {
+    is_met &= compare_policies(name, make_loader_workload(kSeed, steps, cycle_page_count), kPool,
+                               kMinHitPercentBesideLoader);
+  };
+  compare("Written once", {kWrite});
+  compare("Written 8 times", std::vector(8, kWrite));
+  compare("Written again after a long time", {kWrite, {true, kPool / 16}, {true, kPool / 2}});
+  compare("Written in a cycle", {kWrite}, kPool / 2);
+  compare("Read-modify-write of the last page",
+          {kWrite, kRead, kWrite, kRead, kWrite, kRead, kWrite});
+  compare(
+      "The same with 900 last pages",
+      {kWrite, {false, 300}, {true, 300}, {false, 600}, {true, 600}, {false, 900}, {true, 900}});
+  compare("Read-modify-write of stored pages", {kRead, kWrite, kRead, kWrite, kRead, kWrite});
+  compare("Written, and read while cached", {kWrite, {false, kPool / 16}});
+  compare("Written, and read after its eviction", {kWrite, {false, kPool / 2}});
+  compare("Read-modify-write, and read later",
+          {kWrite, kRead, kWrite, kRead, kWrite, {false, kPool / 8}});
+  compare("Read, and written later", {kRead, {true, kPool / 16}, {true, kPool / 2}});
+  return is_met;
+}
+
 Result<bool> run_benchmark(const char* trace_directory) {
   fmt::print(
       "| Workload | Frames | CLOCK | SIEVE | S3-FIFO, 1 hit | S3-FIFO, 2 hits | pagepool "
@@ -68,10 +101,13 @@ Result<bool> run_benchmark(const char* trace_directory) {
     for (const std::uint32_t number : trace.page_numbers) workload.accesses.push_back({number});
     is_met &= compare_policies(target.name, workload, target.frame_count, target.hit_percent);
   }
-  constexpr std::uint64_t kSeed = 1;
-  is_met &= compare_policies("Zipf", make_zipf_workload(kSeed, 1), kSyntheticFrameCount);
-  is_met &= compare_policies("Moving Zipf", make_zipf_workload(kSeed, 10), kSyntheticFrameCount);
+  is_met &= compare_policies("Zipf", make_zipf_workload(kSeed, 1, 0.14), kSyntheticFrameCount);
+  is_met &= compare_policies("Moving Zipf", make_zipf_workload(kSeed, 10, 0.14),
+                             kSyntheticFrameCount, kMinMovingZipfHitPercent);
+  is_met &= compare_policies("Moving Zipf without writes", make_zipf_workload(kSeed, 10, 0),
+                             kSyntheticFrameCount);
   is_met &= compare_policies("Scans", make_scan_workload(kSeed), kSyntheticFrameCount);
+  is_met &= compare_beside_loaders();
   return is_met;
 }
 

@@ -6,6 +6,7 @@
 #include "eviction/workloads.h"
 #include "pool/frame_allocator.h"
 #include "pool/free_frames.h"
+#include "pool/page_versions.h"
 #include "registry/pool_chunks.h"
 #include "registry/slots.h"
 
@@ -28,16 +29,22 @@ class ProductionCache {
 
   bool access_page(Access access) {
     const PageKey key{1U << kVolumeIndexBitCount, access.page_number};
-    Atomic<PageEntry>& entry = *PageTable(shared_).create_record(key).entry;
-    const PageEntry observed = entry.load();
-    if (observed.is_resident() && !access.is_write) {
-      return record_frame_use(shared_.descriptors[observed.get_frame().index]);
+    const PageRecord record = PageTable(shared_).create_record(key);
+    const PageEntry observed = record.entry->load();
+    FrameAllocator allocator(shared_, holder_);
+    if (access.is_write) {
+      const FrameReference frame = allocator.allocate_protected_frame(/*usage_count=*/0).value();
+      shared_.descriptors[frame.index].key.store(key);
+      holder_.submit_held_frames(/*channel_index=*/0, /*submitted_count=*/1);
+      link_written_frame(shared_, record, frame, kFirstLsn);
+      finish_written_frame(shared_, record, frame, /*checksum=*/0);
+    } else if (observed.is_resident()) {
+      record_frame_use(shared_.descriptors[observed.get_frame().index]);
+    } else {
+      const FrameReference frame = allocator.allocate_frame(observed).value();
+      record.entry->store(PageEntry::make_stored(kFirstLsn));
+      holder_.install_frame(frame, key, kFirstLsn);
     }
-    const FrameReference frame = FrameAllocator(shared_, holder_).allocate_frame(observed).value();
-    // As in the wal_writer, a write frees the old frame only after it has taken a new one.
-    const PageEntry replaced = entry.exchange(PageEntry::make_stored(kFirstLsn));
-    if (replaced.is_resident()) free_frame(shared_, replaced.get_frame(), FrameState::kResident);
-    holder_.install_frame(frame, key, kFirstLsn);
     return observed.is_resident();
   }
 

@@ -115,7 +115,7 @@ SubmitStatus PageWriter::request_admission(ChannelIndex channel_index, WriteAdmi
 
 std::optional<StagedPage> PageWriter::stage_page(const PageWrite& page) {
   const std::optional<FrameReference> frame =
-      allocator_.allocate_frame(PageTable(shared_).load_entry(page.key));
+      allocator_.allocate_protected_frame(/*usage_count=*/0);
   if (!frame) return std::nullopt;
   const std::span<std::byte> frame_data(participant_.get_mapping().get_frame_data(frame->index),
                                         shared_.get_config().page_size_bytes);

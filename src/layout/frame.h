@@ -37,10 +37,14 @@ inline constexpr std::uint8_t kMaxUsageCount = 15;
 // The usage count of a prefetched page before its first read, which counts as the miss.
 inline constexpr std::uint8_t kPrefetchedUsageCount = 255;
 
+// What a page on probation has had beside its hits. A read is the miss that admitted the page, or
+// one before its recent eviction.
+enum class ProbationHistory : std::uint8_t { kRead, kWrite, kReadAndWrite };
+
 // The holder writes `key` and `lsn` only while no entry references the frame, so they are valid
 // for a reader that sees the same entry before and after loading them.
 struct alignas(32) FrameDescriptor {
-  // Returns the number of recent accesses, from 0 to kMaxUsageCount.
+  // Returns the number of recent hits, from 0 to kMaxUsageCount.
   [[nodiscard]] std::uint8_t get_usage_count() const {
     const std::uint8_t count = usage_count.load();
     return count == kPrefetchedUsageCount ? 0 : count;
@@ -58,6 +62,7 @@ struct alignas(32) FrameDescriptor {
   // The page comes from an earlier start, and must match its checksum before its first use. Only
   // the start sets this, so a late store of false is harmless.
   Atomic<bool> is_unverified;
+  Atomic<ProbationHistory> probation_history;  // Hint; valid while the frame is on probation.
 };
 
 static_assert(sizeof(FrameDescriptor) == 32, "a descriptor must not cross a cache line");
@@ -73,6 +78,8 @@ struct AllocatorState {
   alignas(64) Atomic<std::uint64_t> clock_hand;
   alignas(64) Atomic<std::uint64_t> probation_cursor;
   Atomic<std::uint64_t> probation_tail;
+  // Counts the pages on probation that have been read, so that writes alone age no eviction stamp.
+  Atomic<std::uint64_t> stamp_clock;
   alignas(64) Atomic<std::uint64_t> free_push_count;
   Atomic<std::uint64_t> free_pop_count;
 };

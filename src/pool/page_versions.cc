@@ -1,6 +1,7 @@
 #include "pool/page_versions.h"
 
 #include "base/failpoint.h"
+#include "pool/eviction_policy.h"
 #include "pool/free_frames.h"
 
 namespace pagepool {
@@ -18,6 +19,9 @@ void link_written_frame(const SharedState& shared, PageRecord record, FrameRefer
   shared.descriptors[frame.index].lsn.store_release(lsn);
   const PageEntry old_entry = record.entry->exchange(PageEntry::make_resident(frame));
   PAGEPOOL_FAILPOINT("wal_writer.during_publish");
+  AllocatorState& allocator = shared.header->allocator;
+  EvictionPolicy(allocator, shared.frame_groups, allocator.allocation_limit.load())
+      .admit_written_page(frame.index, old_entry);
   free_replaced_frame(shared, old_entry);
 }
 

@@ -102,17 +102,17 @@ void CacheWarmer::cache_page(const StreamedPage& page) {
   if (page.image.empty()) return;
   const SharedState& shared = context_.shared;
   const std::uint32_t rank = loading_ranks_[page.key];
+  const std::uint8_t usage_count = convert_rank_to_usage_count(rank);
   FrameAllocator allocator(shared, holder_);
-  const std::optional<FrameReference> frame =
-      rank >= min_evicting_rank_ ? allocator.allocate_frame(PageTable(shared).load_entry(page.key))
-                                 : allocator.allocate_free_frame(/*usage_count=*/0);
+  const std::optional<FrameReference> frame = rank >= min_evicting_rank_
+                                                  ? allocator.allocate_protected_frame(usage_count)
+                                                  : allocator.allocate_free_frame(usage_count);
   if (!frame) {
     has_free_frames_ = false;
     return;
   }
   copy_shared_bytes(context_.participant.get_mapping().get_frame_data(frame->index),
                     page.image.data(), page.image.size());
-  shared.descriptors[frame->index].usage_count.store_release(convert_rank_to_usage_count(rank));
   holder_.install_frame(*frame, page.key, page.version.lsn);
 }
 

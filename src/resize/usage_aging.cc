@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "pool/frame_allocator.h"
+#include "pool/eviction_policy.h"
 
 namespace pagepool {
 namespace {

@@ -2,62 +2,61 @@
 
 #include <algorithm>
 
-#include "pool/frame_allocator.h"
+#include "base/units.h"
 
 namespace pagepool {
 
-// With two frames, one is always left for the clock hand.
-MiniatureCache::MiniatureCache(std::uint32_t frame_count) : frames_(std::max(frame_count, 2U)) {}
+MiniatureCache::MiniatureCache(std::uint32_t frame_count)
+    : frame_count_(std::max(frame_count, 1U)),
+      groups_(divide_rounding_up(frame_count_, kFramesPerGroup)),
+      page_hashes_(frame_count_) {
+  state_->probation_ring_size.store(frame_count_);
+}
 
-bool MiniatureCache::access_page(std::uint64_t page_hash) {
-  const auto [iterator, is_new] = pages_.try_emplace(page_hash);
-  Page& page = iterator->second;
-  if (page.frame_index != kNoFrame) {
-    std::uint8_t& usage_count = frames_[page.frame_index].usage_count;
-    usage_count = std::min<std::uint8_t>(usage_count + 1, kMaxClockTurnCount);
+bool MiniatureCache::access_page(std::uint64_t page_hash, bool is_write) {
+  PageEntry& entry = entries_[page_hash];
+  const EvictionPolicy policy(*state_, groups_, frame_count_);
+  if (entry.is_resident()) {
+    FrameDescriptor& descriptor = descriptors_[entry.get_frame().index];
+    if (is_write) {
+      EvictionPolicy::record_rewrite(descriptor);  // The pool also moves the hints to a new frame.
+    } else {
+      record_frame_use(descriptor);
+    }
     return true;
   }
-  const bool is_on_probation = is_new || !was_evicted_recently(page);
-  page.frame_index = allocate_frame();
-  if (is_on_probation) {
-    probation_queue_.push_back(page.frame_index);
-    ++probation_cursor_;
+  FrameReference frame{};
+  if (used_frame_count_ < frame_count_) {
+    frame.index = get_interleaved_index(used_frame_count_++, frame_count_);
+    descriptors_[frame.index].status.store_release({FrameState::kResident});
+  } else {
+    frame = policy.evict_page(*this).value();
   }
-  frames_[page.frame_index] = {.page_hash = page_hash, .is_on_probation = is_on_probation};
-  if (pages_.size() > 3 * frames_.size()) {
-    std::erase_if(pages_, [this](const auto& element) {
-      return element.second.frame_index == kNoFrame && !was_evicted_recently(element.second);
+  page_hashes_[frame.index] = page_hash;
+  EvictionPolicy::reset_hints(descriptors_[frame.index], /*usage_count=*/0);
+  const PageEntry old_entry = std::exchange(entry, PageEntry::make_resident(frame));
+  if (is_write) {
+    policy.admit_written_page(frame.index, old_entry);
+  } else {
+    policy.admit_read_page(frame.index, old_entry);
+  }
+  // Little more than twice `frame_count_` stamps can be recent.
+  if (entries_.size() > std::size_t{4} * frame_count_) {
+    std::erase_if(entries_, [&](const auto& element) {
+      return !element.second.is_resident() && !policy.was_evicted_recently(element.second);
     });
   }
   return false;
 }
 
-bool MiniatureCache::was_evicted_recently(const Page& page) const {
-  return probation_cursor_ - page.eviction_cursor < frames_.size();
-}
-
-std::uint32_t MiniatureCache::allocate_frame() {
-  if (used_frame_count_ < frames_.size()) return used_frame_count_++;
-  while (probation_queue_.size() >= get_probation_count(frames_.size())) {
-    const std::uint32_t index = probation_queue_.front();
-    probation_queue_.pop_front();
-    Frame& oldest = frames_[index];
-    if (oldest.usage_count == 0) {
-      pages_.at(oldest.page_hash) = {.eviction_cursor = probation_cursor_};
-      return index;
-    }
-    oldest = {.page_hash = oldest.page_hash};
+std::optional<FrameReference> MiniatureCache::claim_frame(FrameIndex index,
+                                                          std::uint32_t eviction_stamp) {
+  if (eviction_stamp == 0) {
+    entries_.erase(page_hashes_[index]);
+  } else {
+    entries_.at(page_hashes_[index]) = PageEntry::make_stored(kUnwrittenLsn, eviction_stamp);
   }
-  while (true) {
-    const std::uint32_t index = clock_hand_++ % frames_.size();
-    Frame& frame = frames_[index];
-    if (frame.is_on_probation) continue;
-    if (frame.usage_count == 0) {
-      pages_.erase(frame.page_hash);
-      return index;
-    }
-    --frame.usage_count;
-  }
+  return FrameReference{index};
 }
 
 }  // namespace pagepool

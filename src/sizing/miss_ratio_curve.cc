@@ -42,7 +42,7 @@ std::uint64_t MissRatioCurve::get_hash_threshold() const {
 void MissRatioCurve::add_sample(std::uint64_t page_hash, bool is_write) {
   for (auto& [size, simulation] : simulations_) {
     if (page_hash >= simulation.hash_threshold) break;
-    if (!simulation.cache.access_page(page_hash) && !is_write) ++simulation.miss_count;
+    if (!simulation.cache.access_page(page_hash, is_write) && !is_write) ++simulation.miss_count;
   }
 }
 
