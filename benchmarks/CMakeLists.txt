@@ -1,6 +1,6 @@
 if(PROJECT_IS_TOP_LEVEL)
   add_custom_target(benchmarks DEPENDS pagepool pagepool_shared pagepool_sqlite)
-  foreach(program io_floor page_access_speed population_speed)
+  foreach(program flush_floor io_floor page_access_speed population_speed)
     add_executable(${program} EXCLUDE_FROM_ALL ${program}.cc)
     target_link_libraries(${program} PRIVATE pagepool_bench)
     add_dependencies(benchmarks ${program})

@@ -1,6 +1,6 @@
 // Performs the I/O and the wake-ups of a pagepool load without any cache logic, and prints the
 // latencies as JSON. A hit does nothing, a miss is one direct read, and a write goes to a log
-// process that keeps several durable writes in flight. Large transfers stand for checkpoints.
+// process that keeps two durable writes in flight. Large transfers stand for checkpoints.
 
 #include <liburing.h>
 #include <sys/prctl.h>
@@ -16,8 +16,7 @@
 #include "bench/distributions.h"
 #include "bench/options.h"
 #include "bench/shared_array.h"
-#include "platform/aligned_buffer.h"
-#include "platform/file.h"
+#include "floor_support.h"
 #include "platform/io_engine.h"
 #include "platform/wait.h"
 #include "supervisor/fork_process.h"
@@ -25,9 +24,8 @@
 namespace pagepool::bench {
 namespace {
 
-constexpr std::size_t kPageSizeBytes = 8 * kKiB;
 constexpr std::size_t kTransferSizeBytes = kMiB;  // Of checkpoints, and of the largest batch.
-constexpr std::size_t kLogDepth = 4;
+constexpr std::size_t kLogDepth = 2;
 constexpr std::size_t kCheckpointDepth = 4;  // In each direction.
 constexpr std::size_t kMaxClientCount = 4096;
 constexpr std::chrono::seconds kInterval{1};
@@ -62,32 +60,8 @@ struct WriteQueue {
 enum RequestType : std::uint8_t { kHit, kMiss, kWrite };
 using IntervalLatencies = std::array<Histogram, 3>;
 
-AlignedBuffer create_random_buffer(std::size_t size_bytes) {
-  AlignedBuffer buffer = allocate_huge_buffer(size_bytes);
-  RandomEngine engine(std::random_device{}());
-  for (std::byte& value : buffer.get_bytes()) value = static_cast<std::byte>(engine());
-  return buffer;
-}
-
-// Every block is written, so that later writes change no metadata.
-Result<File> open_written_file(const std::string& path, std::uint64_t size_bytes) {
-  PAGEPOOL_ASSIGN(File file, File::open_path(path, O_RDWR | O_CREAT | O_DIRECT));
-  PAGEPOOL_ASSIGN(const std::uint64_t previous_size_bytes, file.get_size());
-  if (previous_size_bytes >= size_bytes) return file;
-  PAGEPOOL_TRY(file.allocate_range(0, size_bytes));
-  const AlignedBuffer buffer = create_random_buffer(32 * kMiB);
-  for (std::uint64_t offset = 0; offset < size_bytes; offset += buffer.get_bytes().size())
-    PAGEPOOL_TRY(file.write_at(offset, buffer.get_bytes()));
-  PAGEPOOL_TRY(file.sync_data());
-  return file;
-}
-
 void sleep_until(TimePoint time) {
   if (const Duration delay = time - get_time(); delay > Duration::zero()) sleep_for(delay);
-}
-
-double get_quantile_ms(const Histogram& histogram, double quantile) {
-  return static_cast<double>(histogram.get_quantile(quantile)) / 1e6;
 }
 
 struct FloorRun {

@@ -21,8 +21,10 @@ from targets import (
     serving_targets,
     slow_disk,
     sqlite_target,
+    sustained_load,
     traces,
     transactions,
+    write_amplification,
 )
 from targets.environment import BUILD_DIRECTORY, SCALES, Environment
 from targets.scenario import BASELINE_PREFIX, Build, run_scenario
@@ -36,7 +38,7 @@ TARGETS = {
     "T6": resize_targets.define_grow,
     "T7": resize_targets.define_churn,
     "T8": resize_targets.define_hit_ratio,
-    "T9": resize_targets.define_sustained_load,
+    "T9": sustained_load.define_resizes_with_exits,
     "T10": serving_targets.define_network_throughput,
     "T11": serving_targets.define_library_reads,
     "T12": serving_targets.define_durable_writes,
@@ -49,7 +51,10 @@ TARGETS = {
     "T21": sqlite_target.define_sqlite,
     "T24": read_backlog.define_read_backlog,
     "T25": slow_disk.define_slow_disk,
-    "T26": disk_floor.define_write_latency,
+    "T26": disk_floor.define_commit_speed,
+    "T27": sustained_load.define_double_rates,
+    "T28": sustained_load.define_scattered_writes,
+    "T29": write_amplification.define_write_amplification,
     "operations": operations.define_operations,
 }
 

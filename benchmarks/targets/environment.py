@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -34,7 +35,7 @@ class Scale:
     peer_data_bytes: int  # T10; the other comparisons use multiples of it.
     dirty_log_bytes: int  # T5: a log that holds the dirty pages of the large pool.
     crash_pool_bytes: int  # T15.
-    zipf_exponent: float = 0.99  # Except in T9.
+    zipf_exponent: float = 0.99  # Unless a target names another.
     resp_rate_percent: int = 100  # For latencies, if the full rates would saturate the CPUs.
 
 
@@ -61,6 +62,11 @@ def run_program(*arguments: object) -> str:
     return result.stdout
 
 
+@cache
+def read_bench_help(build_directory: Path) -> str:
+    return run_program(build_directory / "pagepool", "bench", "--help")
+
+
 @dataclass
 class Environment:
     scale: Scale
@@ -81,6 +87,21 @@ class Environment:
         with tempfile.TemporaryDirectory(prefix="pagepool-", dir=self.temporary_directory) as path:
             yield Path(path)
 
+    def make_bench_flags(self, flags: str) -> list[str]:
+        return merge_flags([f"--preset={self.scale.preset}", *shlex.split(flags)], self.bench_flags)
+
+    def resolve_load(self, flags: str = "") -> Report:
+        """Returns the sizes and rates with which run_bench() would run `flags`."""
+        command = [BUILD_DIRECTORY / "pagepool", "bench", "--dry-run"]
+        load: Report = json.loads(run_program(*command, *self.make_bench_flags(flags)))
+        if not self.has_database_pages():
+            load["page_contents"] = "random"
+        return load
+
+    def has_database_pages(self) -> bool:
+        """A baseline without them runs each variant with random pages."""
+        return "--page-contents" in read_bench_help(self.build_directory)
+
     def run_bench(
         self,
         flags: str,
@@ -92,10 +113,11 @@ class Environment:
         """Runs pagepool bench. `observe_measurement` receives its pid when that phase begins."""
         report_path = self.get_output_path(suffix + ".json")
         report_path.unlink(missing_ok=True)
-        own_flags = [f"--preset={self.scale.preset}", *shlex.split(flags)]
-        own_flags += [f"--temp-dir={self.temporary_directory}", f"--report={report_path}"]
+        path_flags = [f"--temp-dir={self.temporary_directory}", f"--report={report_path}"]
         command = [str(self.build_directory / "pagepool"), "bench"]
-        command += merge_flags(own_flags, self.bench_flags)
+        command += self.make_bench_flags(f"{flags} {shlex.join(path_flags)}")
+        if not self.has_database_pages():
+            command = [flag for flag in command if not flag.startswith("--page-contents=")]
         if "--server=" not in flags:
             command += ["--", *merge_flags(server_flags.split(), self.server_flags)]
         print("+", shlex.join(command), file=sys.stderr)

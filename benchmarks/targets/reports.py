@@ -14,6 +14,16 @@ def get_host_rates(report: Report, phase: Report) -> Sample:
     return compute_rates(report["host_counters"], *get_time_range(report, phase))
 
 
+def count_writes(report: Report, time_range: tuple[float, float]) -> int:
+    """Returns the writes that completed between two Unix times, to the nearest 100 ms."""
+    start_time, end_time = time_range
+    return sum(
+        sample["write"]["count"]
+        for sample in report["series_100ms"]
+        if "write" in sample and start_time <= sum(get_time_range(report, sample)) / 2 < end_time
+    )
+
+
 def select_seconds(report: Report, time_range: tuple[float, float], kind: str) -> list[Report]:
     """Returns the figures of `kind` for each whole second in which such a request completed."""
     start_time, end_time = (time - report["start_unix_time_ms"] / 1000 for time in time_range)

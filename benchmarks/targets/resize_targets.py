@@ -1,4 +1,4 @@
-"""T1 to T9: latency, speed and hit ratio of resizes, with and without faults."""
+"""T1, T3 and T5 to T8: latency, speed and hit ratio of resizes, with and without faults."""
 
 import math
 import statistics
@@ -14,9 +14,10 @@ from targets.environment import (
     run_program,
 )
 from targets.mariadb import DIRTY_PERCENT, measure_mariadb_shrink
-from targets.scenario import Goal, Metrics, Scenario, get_metric
+from targets.scenario import Metrics, Scenario
 
 KINDS = ("read", "write")
+TRANSPORTS = ("resp", "library")
 MAX_RESIZE_IMPACT = 1.25
 MAX_CACHED_P999_MS = 0.5
 MAX_GENERATOR_SHARE = 0.5
@@ -32,14 +33,18 @@ CHURN_FLAGS = {"resp": "--kill=worker=50", "library": "--exit-rate=25 --kill=att
 def compare_transports(
     environment: Environment, measure: Callable[[Environment, str], Metrics]
 ) -> Scenario:
-    return Scenario({name: partial(measure, environment, name) for name in ("resp", "library")})
+    return Scenario({name: partial(measure, environment, name) for name in TRANSPORTS})
+
+
+def get_rate_percent(environment: Environment, transport: str) -> int:
+    return environment.scale.resp_rate_percent if transport == "resp" else 100
 
 
 def make_phase_flags(environment: Environment, transport: str = "resp") -> str:
     scale = environment.scale
     return f"""
         --transport={transport} --zipf-exponent={scale.zipf_exponent} --ramp-up
-        --rate-percent={scale.resp_rate_percent if transport == "resp" else 100}
+        --rate-percent={get_rate_percent(environment, transport)}
         --warmup={scale.phase_seconds} --control={scale.phase_seconds}
         --duration={scale.phase_seconds}"""
 
@@ -95,7 +100,7 @@ def define_resize_impact(environment: Environment) -> Scenario:
     control_flag = f"--control={environment.scale.phase_seconds / 2}"
     runs = {
         transport + suffix: partial(run_resizes, environment, transport, f"{control_flag} {flag}")
-        for transport in ("resp", "library")
+        for transport in TRANSPORTS
         for suffix, flag in [("", ""), ("-filled", "--fill-before-shrink")]
     }
     if environment.scale.preset == "production":
@@ -162,7 +167,7 @@ def define_dirty_shrink(environment: Environment) -> Scenario:
     def add_hurried_variant(name: str, flags: str, limit_ms: int) -> None:
         flags += f" --resize-timeout={limit_ms * 4 // 5}ms"
         scenario.variants[name] = partial(measure_shrink, environment, "log", flags)
-        scenario.goals.append(Goal(f"{name} ms", partial(get_metric, name, "ms"), "<=", limit_ms))
+        scenario.limit_variant(name, "ms", "<=", limit_ms)
 
     for clients, flags in [("resp", ""), ("busy", busy_flags), ("idle", idle_flags)]:
         add_hurried_variant(f"{clients}-log", f"{flags} {dirty_flags}", 2500)
@@ -263,23 +268,4 @@ def define_hit_ratio(environment: Environment) -> Scenario:
         }
     )
     scenario.limit_metric("points lost", "<=", 1)
-    return scenario
-
-
-def measure_sustained_load(environment: Environment, transport: str) -> Metrics:
-    resize_count = environment.scale.resize_count * (7 if transport == "library" else 2)
-    report = environment.run_bench(
-        f"{make_phase_flags(environment, transport)} --zipf-exponent=0.99 --rate-percent=100 "
-        f"--control=0 --resizes={resize_count} "
-        f"--resize-interval={environment.scale.phase_seconds * 3 / 8}",
-        allows_slow_requests=True,
-    )
-    seconds = report["measurement"]["duration_ms"] / 1000
-    return {"seconds": seconds, "slowest ms": report["slowest_request_ms"]}
-
-
-def define_sustained_load(environment: Environment) -> Scenario:
-    """Slowest request of the full rates with resizes: 10 minutes of the library, 3 of RESP"""
-    scenario = compare_transports(environment, measure_sustained_load)
-    scenario.limit_metric("slowest ms", "<=", MAX_LATENCY_MS, aggregate=max)
     return scenario

@@ -17,6 +17,14 @@ Aggregate = Callable[[list[float]], float]
 BASELINE_PREFIX = "baseline-"
 
 
+class BusyHostError(MeasurementError):
+    """No attempt of a run counts. `metrics` are reported, under names that have no goal."""
+
+    def __init__(self, message: str, metrics: Metrics) -> None:
+        super().__init__(message)
+        self.metrics = metrics
+
+
 def get_metric(variant: str, metric: str, runs: Round) -> float:
     return runs[variant][metric]
 
@@ -44,18 +52,31 @@ class Scenario:
     samples: dict[str, list[float]] = field(default_factory=dict)
     # The variants that a baseline shares instead of repeating them, such as other programs.
     references: set[str] = field(default_factory=set)
+    # The variants that run only in the first round, because they are long.
+    single_runs: set[str] = field(default_factory=set)
 
     def add_reference(self, name: str, run_variant: Callable[[], Metrics]) -> None:
         self.variants[name] = run_variant
         self.references.add(name)
+
+    def limit_variant(
+        self,
+        variant: str,
+        metric: str,
+        comparison: str,
+        limit: float,
+        aggregate: Aggregate = statistics.median,
+    ) -> None:
+        """Adds a goal that applies if `variant` reports `metric`."""
+        get_value = partial(get_metric, variant, metric)
+        self.goals.append(Goal(f"{variant} {metric}", get_value, comparison, limit, aggregate))
 
     def limit_metric(
         self, metric: str, comparison: str, limit: float, aggregate: Aggregate = statistics.median
     ) -> None:
         """Adds a goal for each variant; it applies to those that report `metric`."""
         for name in self.variants:
-            get_value = partial(get_metric, name, metric)
-            self.goals.append(Goal(f"{name} {metric}", get_value, comparison, limit, aggregate))
+            self.limit_variant(name, metric, comparison, limit, aggregate)
 
     def require_ratio(self, metric: str, numerator: str, denominator: str, minimum: float) -> None:
         def compute_ratio(runs: Round) -> float:
@@ -103,6 +124,8 @@ def run_round(
 ) -> Metrics:
     runs: Round = {}
     for variant in builds[0].scenario.variants:
+        if round_number > 1 and variant in builds[0].scenario.single_runs:
+            continue
         for build in builds[:1] if variant in builds[0].scenario.references else builds:
             run_name = f"{target}-{build.prefix}{variant}-{round_number}"
             build.environment.run_name = run_name
@@ -112,6 +135,8 @@ def run_round(
                 print(f"=== {run_name}: {runs[build.prefix + variant]}", file=sys.stderr)
             except (MeasurementError, OSError) as error:
                 result.failures.append(f"{run_name}: {error}")
+                if isinstance(error, BusyHostError):
+                    runs[build.prefix + variant] = error.metrics
     rows = {f"{name} {metric}": runs[name][metric] for name in runs for metric in runs[name]}
     baseline_runs = {
         name.removeprefix(BASELINE_PREFIX): metrics

@@ -58,6 +58,7 @@ struct BenchArguments {
   std::string instance_kill_phases;
   std::string report_path;
   bool is_json = false;
+  bool is_dry_run = false;
 };
 
 void add_target_options(CLI::App& command, BenchArguments& arguments) {
@@ -205,6 +206,8 @@ void add_check_options(CLI::App& command, BenchArguments& arguments) {
   add_text_option(command, "--report", arguments.report_path, "Write the JSON report to this file");
   add_flag(command, "--json", arguments.is_json,
            "Print the JSON report on stdout and the summary on stderr");
+  add_flag(command, "--dry-run", arguments.is_dry_run,
+           "Print the sizes and rates that these options give as JSON, and run nothing");
 }
 
 // Lists use commas, because an option with several arguments would consume a following "--".
@@ -259,9 +262,29 @@ Result<BenchOptions> resolve_options(const BenchArguments& arguments) {
   return options;
 }
 
+nlohmann::ordered_json describe_load(const BenchOptions& options) {
+  const Scale& scale = options.scale;
+  return {{"client_count", options.get_client_count()},
+          {"small_pool_bytes", scale.small_pool_bytes},
+          {"large_pool_bytes", scale.large_pool_bytes},
+          {"data_bytes", scale.data_bytes},
+          {"log_bytes", scale.log_bytes},
+          {"spare_bytes", scale.spare_bytes},
+          {"page_size_bytes", options.page_size_bytes},
+          {"page_contents", bench::get_content_kind_name(options.content_kind)},
+          {"read_rate", scale.read_rate},
+          {"write_rate", scale.write_rate},
+          {"pattern", bench::kPatternNames[static_cast<std::size_t>(options.pattern)]},
+          {"zipf_exponent", options.zipf_exponent}};
+}
+
 Result<ExitCode> run_bench_command(const BenchArguments& arguments) {
   const Result<BenchOptions> options = resolve_options(arguments);
   if (!options) return report_usage_error(escape_control_characters(options.error().message));
+  if (arguments.is_dry_run) {
+    PAGEPOOL_TRY(print_text(format_json(describe_load(*options))));
+    return ExitCode::kSuccess;
+  }
   const std::string& report_path = arguments.report_path;
   const auto write_report = [&](std::ios::openmode mode, const std::string& text) -> Status {
     if (report_path.empty() || std::ofstream(report_path, mode) << text << std::flush) return {};

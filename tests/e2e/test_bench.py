@@ -348,6 +348,14 @@ def test_bad_input_gets_a_clear_error(run_with_own_instance, flags, exit_code, e
     assert expected_message in run_with_own_instance(flags, exit_code=exit_code)
 
 
+def test_dry_run_prints_the_load_and_starts_nothing(tmp_path):
+    flags = "--dry-run --preset production --rate-percent 200 --wal-size 1GiB --instance-dir"
+    load = json.loads(run_cli("bench", *flags.split(), tmp_path / "instance").stdout)
+    assert (load["data_bytes"], load["log_bytes"]) == (44 << 30, 1 << 30)
+    assert (load["read_rate"], load["write_rate"]) == (500_000, 80_000)
+    assert not (tmp_path / "instance").exists()
+
+
 def test_reserved_cpus_run_the_generator_and_not_the_server(tmp_path):
     first_cpu, *other_cpus = sorted(psutil.Process().cpu_affinity())
     flags = f"--temp-dir {tmp_path} --wal-size 64MiB --duration 3 --reserve-cpus --threads"
