@@ -28,7 +28,9 @@ The check counts the 4-byte fields that differ from the template in one vector p
 | `database` | 117 to 210 | 150 to 214 |
 
 Within each run, the difference was at most 35 ns, or 2% of one CPU at 580,000 requests per second. The templates take 512 KiB,
-so a process that has just woken up may find them in a slower cache than the one template of 8 KiB; this loop does not show that.
+and a process that has just woken up finds them in a slower cache than the one template of 8 KiB. With 3 MiB read between two calls, the medians of three runs were
+240 to 260 ns for either operation on `random` pages, and 420 to 520 ns for a check and 1,160 to 1,610 ns for a fill of `database` pages. At 500,000 reads and 80,000 writes
+per second, that would add a quarter of one CPU at most.
 
 ## Against real pages
 
