@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <filesystem>
@@ -14,10 +15,34 @@
 #include "platform/clock.h"
 #include "platform/file.h"
 #include "platform/memory_limits.h"
+#include "platform/shared_memory.h"
 #include "platform/text_file.h"
 #include "storage/data_paths.h"
+#include "supervisor/segment_file.h"
 
 namespace pagepool::bench {
+namespace {
+
+constexpr Duration kExitTimeout = std::chrono::minutes(1);
+
+// A start would take over the cache while a killed process still has it attached.
+Status wait_until_detached(const DataPaths& paths) {
+  PAGEPOOL_ASSIGN(const std::vector<int> segment_ids, read_segment_file(paths));
+  const TimePoint deadline = get_time() + kExitTimeout;
+  while (std::ranges::any_of(segment_ids, [](int id) { return query_segment(id).has_value(); })) {
+    PAGEPOOL_TRY(check_interrupt());
+    if (get_time() > deadline) {
+      return make_error(ErrorCode::kTimeout,
+                        "cannot empty the pool: a process still has it attached {} after "
+                        "the server was killed",
+                        format_duration(kExitTimeout));
+    }
+    sleep_for(std::chrono::milliseconds(1));
+  }
+  return {};
+}
+
+}  // namespace
 
 LocalInstance::~LocalInstance() {
   server_.reset();
@@ -118,8 +143,12 @@ Status LocalInstance::restart_server() {
 }
 
 Status LocalInstance::restart_with_empty_pool() {
+  const bool was_running = server_.has_value();
   server_.reset();
-  PAGEPOOL_TRY(remove_file(DataPaths{directory_ + "/data"}.get_hot_pages_path()));
+  const DataPaths paths{directory_ + "/data"};
+  // Without a server of this run, the ids in the segment file may be those of an earlier boot.
+  if (was_running) PAGEPOOL_TRY(wait_until_detached(paths));
+  PAGEPOOL_TRY(remove_file(paths.get_hot_pages_path()));
   return start_server();
 }
 
