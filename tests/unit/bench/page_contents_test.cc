@@ -86,7 +86,7 @@ TEST_P(DatabasePageTest, RewriteChangesAbout200Bytes) {
     delta_bytes += compress_page(new_page, old_page).size();
   }
   // The 64 sectors of the largest page need 256 bytes to name the write.
-  EXPECT_NEAR(changed_bytes / kPageCount, GetParam() == 32768 ? 290 : 200, 20);
+  EXPECT_NEAR(static_cast<double>(changed_bytes) / kPageCount, GetParam() == 32768 ? 290 : 200, 20);
   EXPECT_GE(delta_bytes / kPageCount, 136);
   EXPECT_LE(delta_bytes / kPageCount, 562 * std::max<std::size_t>(1, GetParam() / 8192));
 }
