@@ -161,6 +161,7 @@ void normalize_directories(DataPaths& paths) {
     paths.configured_directory = std::filesystem::absolute(paths.data_directory);
   paths.data_directory = normalize_directory(paths.data_directory);
   paths.log_directory = normalize_directory(paths.log_directory);
+  paths.state_directory = normalize_directory(paths.state_directory);
 }
 
 }  // namespace pagepool

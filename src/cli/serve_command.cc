@@ -10,6 +10,7 @@
 #include "cli/options.h"
 #include "cli/output.h"
 #include "platform/memory_limits.h"
+#include "platform/state_directory.h"
 #include "supervisor/restart/preflight.h"
 #include "supervisor/restart/successor.h"
 #include "supervisor/run_server.h"
@@ -65,9 +66,18 @@ void add_storage_options(CLI::App& command, ServeArguments& arguments) {
   add_text_option(command, "--wal-dir", instance.paths.log_directory,
                   "Directory of the write-ahead log (default: unchanged, at first --data-dir)")
       ->type_name("DIR");
-  add_choice_option(
-      command, "--wal-verification", instance.verifies_log, {{"on", true}, {"off", false}},
-      "Read each log write back and record it in a second synced write before its reply");
+  add_choice_option(command, "--wal-verification", instance.verifies_log,
+                    {{"on", true}, {"off", false}},
+                    "Read each log write back and record that durably before its reply");
+  add_choice_option(command, "--shared-flush", arguments.options.config.shared_flush,
+                    {{"auto", SharedFlushPolicy::kAuto},
+                     {"on", SharedFlushPolicy::kOn},
+                     {"off", SharedFlushPolicy::kOff}},
+                    "Whether a sync of the log also flushes the other files of its file system");
+  add_text_option(
+      command, "--state-dir", instance.paths.state_directory,
+      fmt::format("Directory of the host witness (default: {})", choose_state_directory()))
+      ->type_name("DIR");
   add_text_option(command, "--witness-file", instance.paths.witness_path,
                   "File on another file system that detects an outdated data directory")
       ->type_name("FILE");
@@ -160,6 +170,7 @@ Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& a
     PAGEPOOL_TRY(apply_config_file(command, arguments.config_path));
   ServerOptions options = arguments.options;
   DataPaths& paths = options.instance.paths;
+  if (paths.state_directory.empty()) paths.state_directory = choose_state_directory();
   normalize_directories(paths);
   for (const std::string& text : arguments.volumes) {
     PAGEPOOL_ASSIGN(options.instance.volumes.emplace_back(), parse_volume(text));

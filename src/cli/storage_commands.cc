@@ -169,6 +169,8 @@ CommandAction define_restore_command(CLI::App& command) {
                   "Size of the new log; by default that of the instance backed up");
   add_text_option(command, "--witness-file", options->paths.witness_path,
                   "Witness file of the instance, which is updated");
+  add_text_option(command, "--state-dir", options->paths.state_directory,
+                  "Directory of the host witness, if the server does not use the default");
   add_flag(command, "--allow-damaged-pages", options->allow_damaged_pages,
            "Continue if a page is damaged; reading it fails until it is rewritten");
   add_flag(command, "--allow-stale-pages", options->allow_stale_pages,

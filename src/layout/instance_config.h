@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "platform/aligned_buffer.h"
 #include "platform/io_engine.h"
+#include "platform/shared_flush.h"
 #include "platform/shared_memory.h"
 
 namespace pagepool {
@@ -152,6 +153,7 @@ struct InstanceConfig {
   std::optional<std::uint64_t> resize_cpu_percent;
   Duration slowlog_threshold = std::chrono::milliseconds(10);
   IoBackend io_backend = IoBackend::kAuto;
+  SharedFlushPolicy shared_flush = SharedFlushPolicy::kAuto;
   BarrierMode barrier_mode = BarrierMode::kConcurrent;
   DrainMode drain_mode = DrainMode::kLog;
   PinTimeoutAction pin_timeout_action = PinTimeoutAction::kRefuse;

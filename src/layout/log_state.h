@@ -6,6 +6,7 @@
 #include "base/page_key.h"
 #include "base/units.h"
 #include "layout/channel.h"
+#include "layout/commit_state.h"
 #include "layout/file_status.h"
 #include "platform/atomic.h"
 
@@ -116,6 +117,8 @@ struct LogState : LogPositions {
   Atomic<std::uint64_t, Owner::kWalWriter> block_rate;
   // Of the last batch that published_batch_count includes and that was not abandoned.
   OwnedValue<std::uint32_t, Owner::kWalWriter> published_header_checksum;
+  Atomic<CommitCycle, Owner::kWalWriter> commit_cycle;
+  WitnessState witness;
   Lsn recovered_lsn;  // Of this start's first batch.
   // No write gets a lower version, because a client may have seen that one before a crash.
   Atomic<Lsn> min_version_lsn;

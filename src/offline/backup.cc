@@ -78,7 +78,8 @@ class Backup {
     const StoredCommit commit = backup_source_.start_token
                                     ? StoredCommit()
                                     : read_stored_commit(source_, instance.start_epoch);
-    Result<Lsn> lsn = check_host_witness(source_, instance, UINT64_MAX, commit);
+    Result<Lsn> lsn = check_host_witness(source_, instance, UINT64_MAX, commit,
+                                         backup_source_.start_token.has_value());
     if (lsn) return lsn;
     PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(source_));
     if (manifest.instance.start_epoch != instance.start_epoch)

@@ -15,6 +15,7 @@
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
 #include "recovery/replaced_files.h"
+#include "recovery/witness_key.h"
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
 #include "storage/sqlite_volume.h"
@@ -167,7 +168,9 @@ Status finish_restore(const DataPaths& paths, const Manifest& manifest) {
                       "{}; '{}' has the restored pages, so keep it and repeat the command",
                       stored.error().message, paths.data_directory);
   }
-  PAGEPOOL_TRY(remove_host_witness(make_host_witness_key(paths, manifest.instance)));
+  remove_host_witness(make_host_witness_key(paths, manifest.instance.instance_id));
+  PAGEPOOL_TRY(record_state_directory(paths));
+  PAGEPOOL_TRY(check_host_witness(paths, manifest.instance, manifest.tail_lsn));
   return remove_file(get_restore_request_path(paths));
 }
 
@@ -210,6 +213,7 @@ std::vector<CatalogEntry> skip_lost_volume_ids(std::span<const CatalogEntry> ent
 Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
                                      const VolumeObserver& observer) {
   RestoreOptions options = requested_options;
+  PAGEPOOL_TRY(prepare_state_directory(options.paths));
   PAGEPOOL_ASSIGN(const BackupRecord backup, read_backup_record(options.backup_directory));
   PAGEPOOL_ASSIGN(const WitnessRecord witness,
                   read_own_witness(options.paths.witness_path, backup.instance.instance_id));

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "recovery/directory_copy.h"
-#include "recovery/replaced_files.h"
+#include "recovery/witness_key.h"
 #include "storage/commit_file.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
@@ -72,7 +72,8 @@ Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,
   PAGEPOOL_TRY(validate_manifest(path, {log.ring.instance}));
   // The LSN of a later epoch, such as that of an earlier restore, belongs to another log.
   Lsn durable_lsn = witness.epoch <= identity->epoch ? witness.durable_lsn : 0;
-  const auto host = read_host_witness(make_host_witness_key(paths, backup.instance)).record;
+  const auto host =
+      read_host_witness(make_host_witness_key(paths, backup.instance.instance_id)).record;
   if (host.epoch == identity->epoch) durable_lsn = std::max(durable_lsn, host.acknowledged_lsn);
   durable_lsn =
       std::max(durable_lsn, read_stored_commit(paths, identity->epoch, link_directory).lsn);

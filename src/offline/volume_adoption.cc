@@ -10,11 +10,11 @@
 #include "offline/sqlite_adoption.h"
 #include "offline/user_file.h"
 #include "platform/confined_path.h"
-#include "platform/host_witness.h"
 #include "recovery/directory_copy.h"
 #include "recovery/instance_directory.h"
 #include "recovery/log_replacement.h"
 #include "recovery/replaced_files.h"
+#include "recovery/witness_key.h"
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
 #include "storage/group_file.h"
@@ -167,10 +167,9 @@ Status finish_move(const StoppedInstance& instance, const std::string& input_pat
                    const std::string& pages_path) {
   // Without the input, a start must not accept the files from before.
   const InstanceRecord& record = instance.manifest.instance;
-  const HostWitness witness = HostWitness::create(make_host_witness_key(instance.paths, record),
-                                                  {record.start_epoch, instance.manifest.tail_lsn});
-  std::ignore = witness.sync_copy(/*includes_name=*/true);
-  witness.remove_mapped_file();
+  HostWitness::create(make_host_witness_key(instance.paths, record.instance_id),
+                      {record.start_epoch, instance.manifest.tail_lsn})
+      .store_final_record(/*is_copy_writable=*/true);
   PAGEPOOL_FAILPOINT("adoption.after_commit");
   if (Status removed = remove_file(input_path); !removed) {
     return make_error(

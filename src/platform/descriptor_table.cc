@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <tuple>
 
 namespace pagepool {
 
@@ -19,6 +20,11 @@ Status close_other_descriptors(std::vector<int> kept_descriptors) {
     previous = std::max(previous, descriptor);
   }
   return {};
+}
+
+void unshare_descriptor_table(int kept_descriptor) {
+  if (::close_range(INT_MAX, INT_MAX, CLOSE_RANGE_UNSHARE) == 0)
+    std::ignore = close_other_descriptors({kept_descriptor});
 }
 
 }  // namespace pagepool

@@ -18,11 +18,6 @@ namespace {
 
 constexpr std::uint32_t kExtentsPerQuery = 256;
 
-bool has_file_system_type(const File& file, std::int64_t magic) {
-  struct statfs file_system {};
-  return ::fstatfs(file.get_descriptor(), &file_system) == 0 && file_system.f_type == magic;
-}
-
 // Returns the flags of chattr(1), or nothing on another file system than btrfs.
 std::optional<int> get_btrfs_flags(const File& file) {
   int flags = 0;
@@ -33,13 +28,11 @@ std::optional<int> get_btrfs_flags(const File& file) {
   return flags;
 }
 
-}  // namespace
-
-Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange range) {
-  UnreservedRanges ranges;
+// Calls visit_extent(range, flags) for the part of each extent that is in `range`.
+template <typename Visitor>
+Status visit_extents(const File& file, FileRange range, const Visitor& visit_extent) {
   const std::uint64_t end_bytes = range.get_end_bytes();
-  std::uint64_t offset_bytes = range.offset_bytes;
-  while (offset_bytes < end_bytes) {
+  for (std::uint64_t offset_bytes = range.offset_bytes; offset_bytes < end_bytes;) {
     alignas(fiemap) std::array<std::byte, sizeof(fiemap) + kExtentsPerQuery * sizeof(fiemap_extent)>
         buffer{};
     auto* query = reinterpret_cast<fiemap*>(buffer.data());
@@ -51,16 +44,43 @@ Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange rang
     for (const fiemap_extent& extent : std::span(&query->fm_extents[0], query->fm_mapped_extents)) {
       const auto first_bytes =
           std::clamp<std::uint64_t>(extent.fe_logical, offset_bytes, end_bytes);
-      append_range(ranges.holes, offset_bytes, first_bytes);
       offset_bytes =
           std::clamp<std::uint64_t>(extent.fe_logical + extent.fe_length, first_bytes, end_bytes);
-      if ((extent.fe_flags & FIEMAP_EXTENT_SHARED) != 0)
-        append_range(ranges.shared_ranges, first_bytes, offset_bytes);
+      visit_extent(FileRange{first_bytes, offset_bytes - first_bytes}, extent.fe_flags);
     }
     if (query->fm_mapped_extents < kExtentsPerQuery) break;
   }
-  append_range(ranges.holes, offset_bytes, end_bytes);
+  return {};
+}
+
+}  // namespace
+
+bool has_file_system_type(const File& file, std::int64_t magic) {
+  struct statfs file_system {};
+  return ::fstatfs(file.get_descriptor(), &file_system) == 0 && file_system.f_type == magic;
+}
+
+Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange range) {
+  UnreservedRanges ranges;
+  std::uint64_t offset_bytes = range.offset_bytes;
+  PAGEPOOL_TRY(visit_extents(file, range, [&](FileRange extent, std::uint32_t flags) {
+    append_range(ranges.holes, offset_bytes, extent.offset_bytes);
+    offset_bytes = extent.get_end_bytes();
+    if ((flags & FIEMAP_EXTENT_SHARED) != 0)
+      append_range(ranges.shared_ranges, extent.offset_bytes, offset_bytes);
+  }));
+  append_range(ranges.holes, offset_bytes, range.get_end_bytes());
   return ranges;
+}
+
+bool has_only_written_extents(const File& file, std::uint64_t size_bytes) {
+  std::uint64_t written_bytes = 0;
+  const Status status =
+      visit_extents(file, {0, size_bytes}, [&](FileRange extent, std::uint32_t flags) {
+        if ((flags & ~(FIEMAP_EXTENT_LAST | FIEMAP_EXTENT_MERGED)) == 0)
+          written_bytes += extent.size_bytes;
+      });
+  return status && written_bytes == size_bytes;
 }
 
 Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t unit_bytes) {

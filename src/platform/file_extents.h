@@ -32,6 +32,12 @@ inline void append_range(std::vector<FileRange>& ranges, std::uint64_t offset_by
 // writes may be missing, so the result says nothing about the file's contents.
 Result<UnreservedRanges> find_unreserved_ranges(const File& file, FileRange range);
 
+// Whether an overwrite of the first `size_bytes` changes no extent: all are written and unshared.
+[[nodiscard]] bool has_only_written_extents(const File& file, std::uint64_t size_bytes);
+
+// `magic` is the f_type of statfs(2).
+[[nodiscard]] bool has_file_system_type(const File& file, std::int64_t magic);
+
 // As File::allocate_range(), for space that is later freed in multiples of `unit_bytes`. btrfs
 // frees no block of an allocation until all of them are unused.
 Status allocate_divisible_range(const File& file, FileRange range, std::uint64_t unit_bytes);

@@ -7,63 +7,104 @@
 
 #include "platform/atomic.h"
 #include "platform/file.h"
+#include "platform/file_attributes.h"
 
+// The host witness records how far the instance at one path has got, in two files that a rollback
+// of the instance's disks spares. The one in /dev/shm is mapped, so that an update is a single
+// store. Its *copy* in the state directory outlasts a reboot.
 namespace pagepool {
 
-inline constexpr const char* kMappedWitnessDirectory = "/dev/shm/";
+inline constexpr const char* kMappedWitnessDirectory = "/dev/shm";
 
 struct HostWitnessKey {
   std::string data_directory;  // It must exist.
   std::string instance_id;
   // Another path of that directory, or empty. Its links may lead to an older copy later.
   std::string configured_directory;
+  std::string state_directory;
+  std::string previous_state_directory;  // That of the last start.
 };
 
 struct HostWitnessRecord {
+  bool operator==(const HostWitnessRecord&) const = default;
+
   std::uint64_t epoch = 0;
   std::uint64_t acknowledged_lsn = 0;
+};
+
+// Tells the instance from a restored backup of it at the same path in another container. Both
+// fields are hashes of a directory's device and inode, and 0 in the files of release 0.5.0.
+struct HostWitnessOrigin {
+  std::uint32_t data_directory_id = 0;
+  std::uint32_t state_directory_id = 0;
+};
+
+// The start of both files. Zeros follow, up to kBlockSizeBytes.
+struct HostWitnessBlock {
+  HostWitnessRecord record;
+  HostWitnessOrigin origin;
+};
+
+// The names that a key resolves to. Their use needs no descriptor of the data directory.
+struct HostWitnessName {
+  FileAttributes owner;  // Root acts for the owner of the data directory.
+  HostWitnessOrigin origin;
+  std::string user_prefix;
+  std::vector<std::string> file_names;  // Hard links of one file, for each path of the directory.
+  std::vector<std::string> copy_directories;  // The state directory, and then earlier ones.
 };
 
 struct StoredHostWitness {
   // No rollback of a disk can have changed that one.
   [[nodiscard]] bool has_mapped_file() const {
-    return !paths.empty() && paths.front().starts_with(kMappedWitnessDirectory);
+    return !paths.empty() && paths.front().starts_with(std::string(kMappedWitnessDirectory) + '/');
   }
 
   HostWitnessRecord record;  // The newest one, or zeros.
+  // A running server raises the copy before it acknowledges a batch, and can lower it again.
+  HostWitnessRecord mapped_record;
   std::vector<std::string> paths;
 };
 
-// Records on this host how far the instance at one path has got, in two files that a rollback of
-// the instance's disks spares. The one in /dev/shm is mapped, so that an update is a single store.
-// Its copy in /var/tmp outlasts a reboot. A file that cannot be created is omitted with a warning.
+// Its methods work in every child of fork().
 class HostWitness {
  public:
   HostWitness() = default;  // Records nothing.
 
-  // Replaces both files, so a process of an earlier start cannot write them.
+  // Replaces the mapped file, so a process of an earlier start cannot write it, or logs a warning.
   [[nodiscard]] static HostWitness create(const HostWitnessKey& key, HostWitnessRecord record);
 
-  // Does not block. It works in every child of fork().
+  [[nodiscard]] bool is_enabled() const { return mapping_ != nullptr; }
+
+  // These three do not block.
   void store_acknowledged_lsn(std::uint64_t lsn) const {
     if (mapping_) mapping_->acknowledged_lsn.store_release(lsn);
+    if (recreated_mapping_) recreated_mapping_->acknowledged_lsn.store_release(lsn);
   }
-
   [[nodiscard]] std::uint64_t get_acknowledged_lsn() const {
     return mapping_ ? mapping_->acknowledged_lsn.load() : 0;
   }
+  // Creates the mapped file again, and returns true, if it was removed or replaced. Only this
+  // object then updates it.
+  Result<bool> repair_mapped_file();
 
-  // Writes the copy, without a sync, if it differs and is below `min_lsn`. A child needs
-  // get_copy_descriptor() for that.
-  Status update_copy(std::uint64_t min_lsn = UINT64_MAX) const;
-  // Writes and syncs the copy, and with `includes_name` its directory.
-  Status sync_copy(bool includes_name) const;
-  // For a clean stop. Removes the file in /dev/shm once the copy is current.
-  void remove_mapped_file() const;
+  [[nodiscard]] HostWitnessBlock make_block(std::uint64_t lsn) const {
+    return {{epoch_, lsn}, name_.origin};
+  }
+  [[nodiscard]] const std::string& get_state_directory() const {
+    return name_.copy_directories.front();
+  }
 
-  [[nodiscard]] bool has_copy() const { return mapping_ && get_copy_descriptor() >= 0; }
-  // Returns -1 without a copy.
-  [[nodiscard]] int get_copy_descriptor() const { return copy_.get_descriptor(); }
+  // The rest can block for as long as the state directory's disk does.
+
+  // Durably replaces the copy by a new file, which no write to the previous one can reach. Then it
+  // removes those in earlier state directories.
+  Result<File> replace_copy(std::uint64_t lsn) const;
+  // Whether `copy` still has its names.
+  [[nodiscard]] bool is_copy_linked(const File& copy) const;
+  // For the end of a start, once the wal_writer has exited. Leaves only a current copy, or else
+  // the mapped file too. It writes the copy only if `is_copy_writable`.
+  void store_final_record(bool is_copy_writable);
 
  private:
   struct MappedRecord {
@@ -71,17 +112,20 @@ class HostWitness {
     Atomic<std::uint64_t> acknowledged_lsn;
   };
 
-  Status map_file(const File& file);
-  Status write_copy() const;
+  // Maps anonymous memory if `file` is not open. The mapping keeps the lock of `file`.
+  static Result<std::shared_ptr<MappedRecord>> map_record(const File& file);
 
+  HostWitnessName name_;
+  std::uint64_t epoch_ = 0;
   std::shared_ptr<MappedRecord> mapping_;
-  std::vector<std::string> mapped_paths_;
-  File copy_;
+  std::shared_ptr<MappedRecord> recreated_mapping_;
+  FileAttributes mapped_file_;
 };
 
 // Ignores a file that is unreadable or that another user has created.
 [[nodiscard]] StoredHostWitness read_host_witness(const HostWitnessKey& key);
 
-Status remove_host_witness(const HostWitnessKey& key);
+// Leaves the files that it cannot remove, and those of a running server of another directory.
+void remove_host_witness(const HostWitnessKey& key);
 
 }  // namespace pagepool

@@ -1,9 +1,9 @@
 #include "recovery/replaced_files.h"
 
 #include <algorithm>
-#include <filesystem>
 
 #include "platform/file_attributes.h"
+#include "recovery/witness_key.h"
 #include "storage/instance_files.h"
 
 namespace pagepool {
@@ -44,18 +44,11 @@ Status persist_progress(const DataPaths& paths, const SharedState& shared) {
                                  {get_acknowledged_lsn(shared.header->log)});
 }
 
-HostWitnessKey make_host_witness_key(const DataPaths& paths, const InstanceRecord& instance) {
-  std::error_code error;
-  const std::filesystem::path configured = std::filesystem::absolute(
-      paths.configured_directory.empty() ? paths.data_directory : paths.configured_directory,
-      error);
-  return {paths.data_directory, format_instance_id(instance.instance_id),
-          (configured / "").lexically_normal().parent_path()};
-}
-
 Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance, Lsn end_lsn,
-                               const StoredCommit& commit) {
-  auto [record, witness_paths] = read_host_witness(make_host_witness_key(paths, instance));
+                               const StoredCommit& commit, bool is_running) {
+  auto [record, mapped_record, witness_paths] =
+      read_host_witness(make_host_witness_key(paths, instance.instance_id));
+  if (is_running && record.epoch == instance.start_epoch) record = mapped_record;
   if (record.epoch < instance.start_epoch) record = {instance.start_epoch, 0};
   if (record.epoch == instance.start_epoch)
     record.acknowledged_lsn = std::max(record.acknowledged_lsn, commit.lsn);

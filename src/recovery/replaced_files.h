@@ -3,7 +3,6 @@
 #include <string>
 
 #include "layout/shared_state.h"
-#include "platform/host_witness.h"
 #include "storage/catalog.h"
 #include "storage/commit_file.h"
 #include "storage/manifest.h"
@@ -26,13 +25,12 @@ Status check_no_file_is_saved(const DataPaths& paths);
 // Stores in the manifest how far the log of the running instance is durable. Blocks.
 Status persist_progress(const DataPaths& paths, const SharedState& shared);
 
-[[nodiscard]] HostWitnessKey make_host_witness_key(const DataPaths& paths,
-                                                   const InstanceRecord& instance);
-
 // Returns the end of the batches that this host acknowledged in instance.start_epoch, or 0 if it is
 // unknown. Fails if that exceeds `end_lsn`, or if the host has run a later epoch at this path.
-// `commit` counts like such an end.
+// `commit` counts like such an end. A server that `is_running` can still lower its copy of the
+// witness, so only the epoch of that file counts.
 Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& instance,
-                               Lsn end_lsn = UINT64_MAX, const StoredCommit& commit = {});
+                               Lsn end_lsn = UINT64_MAX, const StoredCommit& commit = {},
+                               bool is_running = false);
 
 }  // namespace pagepool

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "recovery/witness_key.h"
 #include "replication/membership/configuration.h"
 #include "replication/membership/member_identity.h"
 #include "storage/durable_file.h"
@@ -98,17 +99,16 @@ Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOp
   return instance;
 }
 
-HostWitnessKey make_member_witness_key(const std::string& data_directory,
-                                       const SharedState& shared) {
+HostWitnessKey make_member_witness_key(const DataPaths& paths, const SharedState& shared) {
   const std::string_view address = shared.header->group.own_address.get_text();
-  return {data_directory,
-          fmt::format("{}-{:08x}", format_instance_id(shared.get_config().instance_id),
-                      compute_crc32c(std::as_bytes(std::span(address))))};
+  HostWitnessKey key = make_host_witness_key(paths, shared.get_config().instance_id);
+  key.instance_id += fmt::format("-{:08x}", compute_crc32c(std::as_bytes(std::span(address))));
+  key.configured_directory.clear();
+  return key;
 }
 
-HostWitnessKey make_configuration_witness_key(const std::string& data_directory,
-                                              const SharedState& shared) {
-  HostWitnessKey key = make_member_witness_key(data_directory, shared);
+HostWitnessKey make_configuration_witness_key(const DataPaths& paths, const SharedState& shared) {
+  HostWitnessKey key = make_member_witness_key(paths, shared);
   key.instance_id += "-configuration";
   return key;
 }
@@ -116,7 +116,7 @@ HostWitnessKey make_configuration_witness_key(const std::string& data_directory,
 Result<File> open_configuration_witness(const std::string& data_directory,
                                         const SharedState& shared) {
   const StoredHostWitness files =
-      read_host_witness(make_configuration_witness_key(data_directory, shared));
+      read_host_witness(make_configuration_witness_key({data_directory}, shared));
   if (!files.has_mapped_file()) return File();
   return File::open_path(files.paths.front(), O_RDWR | O_NOFOLLOW);
 }
@@ -133,15 +133,15 @@ Status record_unstored_addition(const File& witness, std::uint64_t number) {
   return write_witness_field(witness, offsetof(HostWitnessRecord, acknowledged_lsn), number);
 }
 
-Result<WitnessedProgress> record_witness_check(const std::string& data_directory,
-                                               const SharedState& shared, bool has_witness_file) {
+Result<WitnessedProgress> record_witness_check(const DataPaths& paths, const SharedState& shared,
+                                               bool has_witness_file) {
+  const std::string& data_directory = paths.data_directory;
   const Lsn end_lsn = shared.header->log.recovered_lsn;
   PAGEPOOL_ASSIGN(const std::optional<StoredIdentity> stored, load_identity(data_directory));
   if (!stored || stored->configuration.number == 0) return WitnessedProgress{end_lsn, 0};
-  const StoredHostWitness files =
-      read_host_witness(make_member_witness_key(data_directory, shared));
+  const StoredHostWitness files = read_host_witness(make_member_witness_key(paths, shared));
   const StoredHostWitness configuration_files =
-      read_host_witness(make_configuration_witness_key(data_directory, shared));
+      read_host_witness(make_configuration_witness_key(paths, shared));
   const HostWitnessRecord& witness = files.record;
   const std::uint64_t previous_epoch = shared.get_config().start_epoch - 1;
   const std::uint64_t number = stored->configuration.number;
@@ -156,7 +156,7 @@ Result<WitnessedProgress> record_witness_check(const std::string& data_directory
              identity.disk_state == DiskState::kConfirmed) {
     identity.disk_state = DiskState::kUnconfirmed;
   }
-  // The files in /var/tmp can have returned to a snapshot with the data directory.
+  // The copies in the state directory can have returned to a snapshot with the data directory.
   const bool has_mapped_witnesses = files.has_mapped_file() && witness.epoch == previous_epoch &&
                                     configuration_files.has_mapped_file();
   // --witness-file has no configuration, so it suffices only if each write needs an in-sync member.

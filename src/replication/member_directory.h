@@ -19,11 +19,11 @@ Status check_member_directory(const InstanceOptions& options, const GroupOptions
 Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOptions& group);
 
 // A member starts with an older disk too, so its host witness is not the one that recovery checks.
-[[nodiscard]] HostWitnessKey make_member_witness_key(const std::string& data_directory,
+[[nodiscard]] HostWitnessKey make_member_witness_key(const DataPaths& paths,
                                                      const SharedState& shared);
 // An idle member's log shows no rollback, so a second witness has the number of its stored
 // configuration, in the place of the epoch.
-[[nodiscard]] HostWitnessKey make_configuration_witness_key(const std::string& data_directory,
+[[nodiscard]] HostWitnessKey make_configuration_witness_key(const DataPaths& paths,
                                                             const SharedState& shared);
 // Returns its file in /dev/shm, which is not open if there is none. Blocks.
 Result<File> open_configuration_witness(const std::string& data_directory,
@@ -42,7 +42,7 @@ struct WitnessedProgress {
 
 // Stores in the identity file what the host witnesses show about the recovered disk.
 // `has_witness_file` means that recovery has checked it against --witness-file.
-Result<WitnessedProgress> record_witness_check(const std::string& data_directory,
-                                               const SharedState& shared, bool has_witness_file);
+Result<WitnessedProgress> record_witness_check(const DataPaths& paths, const SharedState& shared,
+                                               bool has_witness_file);
 
 }  // namespace pagepool

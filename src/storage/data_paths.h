@@ -42,6 +42,9 @@ struct DataPaths {
   [[nodiscard]] std::string get_reserve_path() const { return data_directory + "/reserve"; }
   [[nodiscard]] std::string get_segment_path() const { return data_directory + "/segment"; }
   [[nodiscard]] std::string get_starts_path() const { return data_directory + "/starts"; }
+  [[nodiscard]] std::string get_state_record_path() const {
+    return data_directory + "/state_directory";
+  }
   [[nodiscard]] std::string get_initial_volumes_path() const {
     return data_directory + "/initial_volumes";
   }
@@ -60,6 +63,7 @@ struct DataPaths {
   std::string witness_path;  // Empty if there is no witness file.
   // --data-dir before its symbolic links were resolved, or empty.
   std::string configured_directory;
+  std::string state_directory;  // If it is empty, that of the last start applies.
 };
 
 }  // namespace pagepool

@@ -71,15 +71,13 @@ Result<std::unique_ptr<Service>> create_member_replicator(Participant& participa
 }
 
 ProcessDefinition define_file_monitor(const RunningInstance& instance, const Listeners& listeners) {
-  std::vector<int> descriptors = instance.storage.list_writer_descriptors();
-  descriptors.push_back(instance.host_witness.get_copy_descriptor());
-  return {kFileMonitorName, add_table_descriptors(instance, std::move(descriptors)),
-          [&, baseline = record_file_baseline(instance.storage, instance.shared)]() -> Status {
-            PAGEPOOL_TRY(baseline);
-            PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
-            run_file_monitor(instance.storage, *baseline, listeners.socket_files,
-                             control.get_state(), instance.host_witness);
-          }};
+  return {
+      kFileMonitorName, add_table_descriptors(instance, instance.storage.list_writer_descriptors()),
+      [&, baseline = record_file_baseline(instance.storage, instance.shared)]() -> Status {
+        PAGEPOOL_TRY(baseline);
+        PAGEPOOL_ASSIGN(const ControlMemory control, attach_control_memory(instance));
+        run_file_monitor(instance.storage, *baseline, listeners.socket_files, control.get_state());
+      }};
 }
 
 }  // namespace
@@ -144,8 +142,6 @@ ProcessDefinition define_service(const RunningInstance& instance, const ServiceD
                                instance.list_common_descriptors()};
   std::ranges::copy(instance.storage.list_writer_descriptors(),
                     std::back_inserter(definition.descriptors));
-  if (service.id == ServiceId::kWalWriter && instance.host_witness.has_copy())
-    definition.descriptors.push_back(instance.host_witness.get_copy_descriptor());
   if (service.id == ServiceId::kReplicator)
     definition.descriptors.push_back(instance.peer_sockets.remote_end.get());
   definition.has_lock_releaser = true;

@@ -4,7 +4,7 @@
 #include "platform/wait.h"
 #include "recovery/borrowed_log_space.h"
 #include "recovery/instance_directory.h"
-#include "recovery/replaced_files.h"
+#include "recovery/witness_key.h"
 #include "replication/member_directory.h"
 #include "storage/witness.h"
 #include "supervisor/log_pipe.h"
@@ -56,33 +56,30 @@ void log_readiness(const ServerOptions& options, const Listeners& listeners,
            format_size(size.extent_count * kExtentSizeBytes), options.worker_count);
 }
 
-HostWitness create_host_witness(const RunningInstance& instance, Lsn acknowledged_lsn) {
-  const InstanceRecord& record = instance.storage.record;
-  return HostWitness::create(
-      instance.shared.get_config().is_group_member
-          ? make_member_witness_key(instance.storage.paths.data_directory, instance.shared)
-          : make_host_witness_key(instance.storage.paths, record),
-      {record.start_epoch, acknowledged_lsn});
-}
-
 Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
+  PAGEPOOL_TRY(prepare_state_directory(options.instance.paths));
   // The start creates a missing file, and reports an unreadable one.
   const bool has_witness_file =
       read_witness(options.instance.paths.witness_path).value_or(std::nullopt).has_value();
   PAGEPOOL_ASSIGN(RunningInstance instance, start_instance(options));
-  const OpenInstance& storage = instance.storage;
-  Lsn acknowledged_lsn = instance.shared.header->log.recovered_lsn;
+  const DataPaths& paths = instance.storage.paths;
+  HostWitnessKey key = make_host_witness_key(paths, instance.storage.record.instance_id);
+  HostWitnessRecord record{instance.storage.record.start_epoch,
+                           instance.shared.header->log.recovered_lsn};
   if (instance.shared.get_config().is_group_member) {
-    PAGEPOOL_TRY(remove_host_witness(make_host_witness_key(storage.paths, storage.record)));
-    const std::string& directory = storage.paths.data_directory;
+    remove_host_witness(std::exchange(key, make_member_witness_key(paths, instance.shared)));
     PAGEPOOL_ASSIGN(const WitnessedProgress progress,
-                    record_witness_check(directory, instance.shared, has_witness_file));
-    acknowledged_lsn = progress.acknowledged_lsn;
-    std::ignore = HostWitness::create(make_configuration_witness_key(directory, instance.shared),
-                                      {progress.configuration_number, progress.known_number});
+                    record_witness_check(paths, instance.shared, has_witness_file));
+    record.acknowledged_lsn = progress.acknowledged_lsn;
+    const HostWitness configuration =
+        HostWitness::create(make_configuration_witness_key(paths, instance.shared),
+                            {progress.configuration_number, progress.known_number});
+    if (configuration.is_enabled()) std::ignore = configuration.replace_copy(progress.known_number);
     instance.shared.header->group.has_host_witness = true;
   }
-  instance.host_witness = create_host_witness(instance, acknowledged_lsn);
+  instance.host_witness = HostWitness::create(key, record);
+  if (const Status status = record_state_directory(paths); !status)
+    log_warning("{}; offline commands may not find the host witness", status.error().message);
   return instance;
 }
 
@@ -149,15 +146,13 @@ Status run_server(ServerOptions options) {
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
   }
   std::optional<Handover>& handover = supervisor.get_handover();
-  if (!handover) {
-    // A member's next start needs it; see StoredIdentity::is_witnessed.
-    if (!instance.shared.get_config().is_group_member) instance.host_witness.remove_mapped_file();
-    return supervisor.get_result();
+  // A member's next start needs the mapped file; see StoredIdentity::is_witnessed.
+  if (!instance.shared.get_config().is_group_member) {
+    HostWitness(instance.host_witness)
+        .store_final_record(instance.shared.header->log.witness.health.load() ==
+                            WitnessHealth::kOk);
   }
-  // A copy at this path in another mount namespace may have replaced it, which would fail the
-  // start.
-  if (!instance.shared.get_config().is_group_member)
-    create_host_witness(instance, get_acknowledged_lsn(instance.shared.header->log));
+  if (!handover) return supervisor.get_result();
   handover->log_descriptor = log_pipe.write_end.get();
   const Result<File> lock = lock_directory_for_restart(instance.storage.paths);
   if (lock) handover->restart_lock_descriptor = lock->get_descriptor();

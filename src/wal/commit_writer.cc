@@ -7,7 +7,8 @@
 
 namespace pagepool {
 
-Result<CommitWriter> CommitWriter::open_file(const DataPaths& paths, const CommitRecord& record) {
+Result<CommitWriter> CommitWriter::open_file(const DataPaths& paths, const CommitRecord& record,
+                                             const FileAttributes& log, SharedFlushPolicy policy) {
   CommitWriter writer;
   PAGEPOOL_ASSIGN(writer.file_, File::open_path(paths.get_commit_path(), O_RDWR | O_DIRECT));
   PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, writer.file_.get_size());
@@ -16,6 +17,7 @@ Result<CommitWriter> CommitWriter::open_file(const DataPaths& paths, const Commi
   writer.record_ = record;
   writer.buffer_ = AlignedBuffer(kSlotsPerCommitRange * kBlockSizeBytes);
   writer.stored_lsn_ = 0;
+  writer.shares_flush_ = can_share_flush(writer.file_, log, policy);
   return writer;
 }
 
@@ -27,11 +29,14 @@ bool CommitWriter::try_lock_range() {
   return first_slot_index_.has_value();
 }
 
+bool CommitWriter::has_write_since(TimePoint time) const {
+  return std::ranges::any_of(
+      pending_writes_, [time](const auto& write) { return write && write->start_time > time; });
+}
+
 void CommitWriter::enqueue_write(IoEngine& engine, Lsn lsn, TimePoint now) {
-  const auto is_recent = [now](const std::optional<PendingWrite>& write) {
-    return write && now - write->start_time < kIoReissueDelay;
-  };
-  if (lsn <= stored_lsn_ || std::ranges::any_of(pending_writes_, is_recent) || !try_lock_range())
+  if (lsn <= std::max(written_lsn_, stored_lsn_) || has_write_since(now - kIoReissueDelay) ||
+      !try_lock_range())
     return;
   requested_lsn_ = std::max(requested_lsn_, lsn);
   for (std::uint32_t count = 0; count < kSlotsPerCommitRange; ++count) {
@@ -43,7 +48,7 @@ void CommitWriter::enqueue_write(IoEngine& engine, Lsn lsn, TimePoint now) {
         buffer_.get_bytes().subspan(slot_index_ * kBlockSizeBytes, kBlockSizeBytes);
     encode_commit_record({record_.header_tag, record_.epoch, requested_lsn_}, slot);
     return engine.enqueue_request(
-        {.operation = IoOperation::kDurableWrite,
+        {.operation = shares_flush_ ? IoOperation::kWrite : IoOperation::kDurableWrite,
          .descriptor = file_.get_descriptor(),
          .offset_bytes = (first_slot_index_.value_or(0) + slot_index_) * kBlockSizeBytes,
          .buffer = slot,
@@ -54,8 +59,18 @@ void CommitWriter::enqueue_write(IoEngine& engine, Lsn lsn, TimePoint now) {
 int CommitWriter::handle_completion(const IoCompletion& completion) {
   const auto write = std::exchange(pending_writes_.at(completion.tag - kFirstTag), std::nullopt);
   const int system_errno = completion.get_errno(kBlockSizeBytes);
-  if (write && system_errno == 0) stored_lsn_ = std::max(stored_lsn_, write->lsn);
-  return system_errno;
+  if (!write || system_errno != 0 || write->may_be_discarded) return system_errno;
+  written_lsn_ = std::max(written_lsn_, write->lsn);
+  if (!shares_flush_) handle_flush(write->lsn);
+  return 0;
+}
+
+void CommitWriter::forget_unflushed_writes() {
+  if (!shares_flush_) return;
+  written_lsn_ = 0;
+  for (std::optional<PendingWrite>& write : pending_writes_) {
+    if (write) write->may_be_discarded = true;
+  }
 }
 
 bool CommitWriter::has_write_above(Lsn lsn) const {
@@ -87,7 +102,7 @@ std::function<Status()> CommitWriter::prepare_reset(Lsn lsn, bool includes_prede
 }
 
 void CommitWriter::handle_reset() {
-  if (is_enabled()) stored_lsn_ = requested_lsn_ = 0;
+  if (is_enabled()) stored_lsn_ = written_lsn_ = requested_lsn_ = 0;
 }
 
 }  // namespace pagepool

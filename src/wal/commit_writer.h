@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
@@ -10,6 +11,7 @@
 #include "platform/clock.h"
 #include "platform/file.h"
 #include "platform/io_engine.h"
+#include "platform/shared_flush.h"
 #include "storage/commit_file.h"
 
 namespace pagepool {
@@ -18,8 +20,9 @@ namespace pagepool {
 class CommitWriter {
  public:
   CommitWriter() = default;  // Stores nothing, and regards every LSN as stored.
-  // `record` has the log's tag and epoch.
-  static Result<CommitWriter> open_file(const DataPaths& paths, const CommitRecord& record);
+  // `record` has the log's tag and epoch, and `log` its attributes.
+  static Result<CommitWriter> open_file(const DataPaths& paths, const CommitRecord& record,
+                                        const FileAttributes& log, SharedFlushPolicy policy);
 
   [[nodiscard]] Lsn get_stored_lsn() const { return stored_lsn_; }
   [[nodiscard]] const std::string& get_path() const { return file_.get_path(); }
@@ -29,6 +32,17 @@ class CommitWriter {
   [[nodiscard]] static bool owns_tag(std::uint64_t tag) { return tag >= kFirstTag; }
   // Returns the errno value of the write.
   int handle_completion(const IoCompletion& completion);
+
+  // If so, a write has no sync of its own, and its LSN is stored only by handle_flush().
+  [[nodiscard]] bool shares_flush() const { return shares_flush_; }
+  [[nodiscard]] bool has_write_since(TimePoint time) const;
+  // Returns the LSN that a flush makes durable if it starts now, or 0 if the file needs none.
+  [[nodiscard]] Lsn get_unflushed_lsn() const {
+    return written_lsn_ > stored_lsn_ ? written_lsn_ : 0;
+  }
+  void handle_flush(Lsn lsn) { stored_lsn_ = std::max(stored_lsn_, lsn); }
+  // A failed flush may have discarded any write that no earlier one covered.
+  void forget_unflushed_writes();
 
   // Whether a write of this process can still store an LSN above `lsn`.
   [[nodiscard]] bool has_write_above(Lsn lsn) const;
@@ -45,6 +59,7 @@ class CommitWriter {
   struct PendingWrite {
     Lsn lsn;
     TimePoint start_time;
+    bool may_be_discarded = false;
   };
 
   [[nodiscard]] bool is_enabled() const { return file_.get_descriptor() >= 0; }
@@ -59,7 +74,9 @@ class CommitWriter {
   std::array<Lsn, kSlotsPerCommitRange> slot_lsns_{};  // The last that each was to store.
   std::uint32_t slot_index_ = 0;                       // Of the last write.
   Lsn requested_lsn_ = 0;                              // No earlier write has a higher one.
+  Lsn written_lsn_ = 0;
   Lsn stored_lsn_ = UINT64_MAX;
+  bool shares_flush_ = false;
 };
 
 }  // namespace pagepool

@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "access/page_fetcher.h"
+#include "base/failpoint.h"
 #include "base/log.h"
 #include "storage/log_file.h"
 
@@ -20,18 +21,24 @@ constexpr std::uint32_t kMaxWritesPerBatch = 2;
 // twice this long. See journal/decisions/log-round-trips.md.
 constexpr Duration kMinBatchInterval = std::chrono::microseconds(400);
 constexpr std::int64_t kMaxPartialBatchCount = 2;
+// A flush waits this long for a request of its cycle, which then belongs to a later one.
+constexpr Duration kMaxCycleDelay = std::chrono::milliseconds(50);
+constexpr std::int64_t kMaxRecordSyncCount = 4;
+// A smaller read-back does not repay a huge page.
+constexpr std::size_t kMinHugeReadBytes = 128 * kKiB;
 constexpr Duration kAppendRetryDelay = std::chrono::milliseconds(40);
 constexpr Duration kEraseRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
 LogAppender::LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine,
-                         bool verifies_log, CommitWriter commit_writer)
+                         WitnessWriter& witness, bool verifies_log, CommitWriter commit_writer)
     : shared_(shared),
       log_(shared.header->log),
       log_file_(std::move(log_file)),
       verifies_log_(verifies_log),
       commit_writer_(std::move(commit_writer)),
+      witness_(witness),
       excluded_ranges_(log_, shared.get_config()),
       is_predecessor_io_excluded_(excluded_ranges_.try_add_range(
           {log_.oldest_in_flight_lsn.load(), log_.ordered_lsn.load()})),
@@ -52,13 +59,59 @@ Lsn LogAppender::get_durable_lsn() const {
   return lsn;
 }
 
-void LogAppender::enqueue_commit_write(TimePoint now) {
+CommitCycle LogAppender::get_commit_cycle() const {
+  if (!verifies_log_) return CommitCycle::kUnverified;
+  if (!commit_writer_.shares_flush()) return CommitCycle::kSeparateSyncs;
+  return witness_.shares_flush() ? CommitCycle::kSharedFlush : CommitCycle::kSeparateWitness;
+}
+
+void LogAppender::enqueue_records(TimePoint now) {
+  // One record then serves all batches of the cycle.
+  if (commit_writer_.shares_flush() && has_attempt(IoOperation::kRead, now - kMaxCycleDelay))
+    return;
   Lsn lsn = 0;
   for (auto image = images_.lower_bound(log_.durable_lsn.load());
        image != images_.end() && image->second.is_durable; ++image) {
     if (!image->second.batch->is_empty()) lsn = image->second.batch->header.next_lsn;
   }
   commit_writer_.enqueue_write(*engine_, lsn, now);
+  witness_.raise_copy(lsn, now);
+  witness_.enqueue_write(*engine_);
+}
+
+bool LogAppender::has_unflushed_record() const {
+  return commit_writer_.get_unflushed_lsn() != 0 || witness_.get_unflushed_lsn() != 0;
+}
+
+bool LogAppender::has_attempt(IoOperation operation, TimePoint min_start_time,
+                              TimePoint max_start_time) const {
+  return std::ranges::any_of(attempts_, [=](const auto& element) {
+    const Attempt& attempt = element.second;
+    return attempt.operation == operation && !attempt.is_obsolete &&
+           attempt.start_time > min_start_time && attempt.start_time <= max_start_time;
+  });
+}
+
+// Whether a flush would miss a request that is about to end, and that would then need another.
+bool LogAppender::is_cycle_incomplete(TimePoint now) {
+  if (!commit_writer_.shares_flush()) return false;
+  const TimePoint min_start_time = now - kMaxCycleDelay;
+  if (has_attempt(IoOperation::kRead, min_start_time) ||
+      commit_writer_.has_write_since(min_start_time) || witness_.delays_flush(now)) {
+    cycle_end_time_.reset();
+    return true;
+  }
+  if (!has_attempt(IoOperation::kWrite, min_start_time, cycle_end_time_.value_or(now)))
+    return false;
+  cycle_end_time_ = cycle_end_time_.value_or(now);
+  return true;
+}
+
+// With this many stuck, one more would not end either.
+bool LogAppender::needs_record_sync() const {
+  return has_unflushed_record() && std::ranges::count_if(attempts_, [](const auto& element) {
+                                     return element.second.batch_lsn == kNoBatch;
+                                   }) < kMaxRecordSyncCount;
 }
 
 // Whether a sync that started after `time` is in flight.
@@ -76,7 +129,9 @@ bool LogAppender::has_overdue_attempt(Lsn batch_lsn, TimePoint now) const {
 }
 
 void LogAppender::submit_writes(TimePoint now) {
-  if (now >= retry_time_ && log_.write_errno.load() == 0) enqueue_commit_write(now);
+  const bool can_write = now >= retry_time_ && log_.write_errno.load() == 0;
+  if (can_write) enqueue_records(now);
+  const bool delays_sync = has_sync_since(now - kIoReissueDelay) || is_cycle_incomplete(now);
   std::uint32_t depth = 0;
   bool is_first_unsynced = true;  // All earlier batches are durable or being read back.
   TimePoint wait_start_time;
@@ -84,21 +139,40 @@ void LogAppender::submit_writes(TimePoint now) {
     if (image.is_durable) continue;
     image.start_time = image.start_time.value_or(now);
     if (++depth == 1) wait_start_time = *image.start_time;
-    const bool can_sync = is_first_unsynced && !has_sync_since(now - kIoReissueDelay);
+    const bool can_sync =
+        is_first_unsynced && !delays_sync && !has_sync_since(now - kIoReissueDelay);
     is_first_unsynced &= image.read_count != 0;
     const bool is_overdue = depth <= kMaxReissuedBatchCount && image.in_flight_count == 1 &&
                             has_overdue_attempt(lsn, now);
     if ((image.in_flight_count != 0 && !is_overdue) || now < retry_time_) continue;
     if (image.first_sync_tag) {
-      if (can_sync) enqueue_request(IoOperation::kSyncData, lsn, now);
+      if (can_sync) enqueue_sync(lsn, now);
       continue;
     }
     if (is_overdue) log_.reissued_batch_count.add_as_owner(1);
     image.has_predecessor_io |= has_predecessor_io_;
-    enqueue_request(can_sync ? IoOperation::kDurableWrite : IoOperation::kWrite, lsn, now);
+    // A durable write covers nothing else, because it can bypass the disk's cache.
+    const bool shares_sync =
+        commit_writer_.shares_flush() && (has_unflushed_record() || lsn != images_.rbegin()->first);
+    enqueue_request(can_sync && !shares_sync ? IoOperation::kDurableWrite : IoOperation::kWrite,
+                    lsn, now);
   }
+  if (can_write && needs_record_sync() && !has_sync_since(now - kIoReissueDelay) &&
+      !is_cycle_incomplete(now))
+    enqueue_sync(kNoBatch, now);
   shared_.header->disk_queue.log_wait_start_time.store_release(wait_start_time);
   engine_->submit_requests();
+}
+
+AlignedBuffer LogAppender::take_read_back_buffer(std::size_t size_bytes) {
+  if (size_bytes < kMinHugeReadBytes) return AlignedBuffer(size_bytes);
+  AlignedBuffer buffer;
+  if (!huge_read_buffers_.empty()) {
+    buffer = std::move(huge_read_buffers_.back());
+    huge_read_buffers_.pop_back();
+  }
+  return buffer.get_bytes().size() >= size_bytes ? std::move(buffer)
+                                                 : allocate_huge_buffer(size_bytes);
 }
 
 void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now,
@@ -109,16 +183,29 @@ void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoin
   std::span<std::byte> buffer = image.batch->get_blocks();
   if (operation == IoOperation::kRead) {
     ++image.read_count;
-    attempt.read_back_buffer = AlignedBuffer(buffer.size());
-    buffer = attempt.read_back_buffer.get_bytes();
+    attempt.read_back_buffer = take_read_back_buffer(buffer.size());
+    buffer = attempt.read_back_buffer.get_bytes().first(buffer.size());
   }
-  engine_->enqueue_request(
-      {.operation = operation,
-       .descriptor = log_file_.get_descriptor(),
-       .offset_bytes = shared_.get_config().get_log_offset_bytes(batch_lsn),
-       .buffer = buffer.first(operation == IoOperation::kSyncData ? 0 : buffer.size()),
-       .tag = next_tag_});
+  engine_->enqueue_request({.operation = operation,
+                            .descriptor = log_file_.get_descriptor(),
+                            .offset_bytes = shared_.get_config().get_log_offset_bytes(batch_lsn),
+                            .buffer = buffer,
+                            .tag = next_tag_});
   attempts_.emplace(next_tag_++, std::move(attempt));
+}
+
+void LogAppender::enqueue_sync(Lsn batch_lsn, TimePoint now) {
+  if (batch_lsn != kNoBatch) ++images_.at(batch_lsn).in_flight_count;
+  cycle_end_time_.reset();
+  engine_->enqueue_request({.operation = IoOperation::kSyncData,
+                            .descriptor = log_file_.get_descriptor(),
+                            .tag = next_tag_});
+  attempts_.emplace(next_tag_++, Attempt{.operation = IoOperation::kSyncData,
+                                         .batch_lsn = batch_lsn,
+                                         .failure_count = failure_count_,
+                                         .start_time = now,
+                                         .commit_lsn = commit_writer_.get_unflushed_lsn(),
+                                         .witness_lsn = witness_.get_unflushed_lsn()});
 }
 
 void LogAppender::process_completions(TimePoint now) {
@@ -128,39 +215,45 @@ void LogAppender::process_completions(TimePoint now) {
 }
 
 void LogAppender::handle_completion(const IoCompletion& completion, TimePoint now) {
+  if (WitnessWriter::owns_tag(completion.tag)) return witness_.handle_completion(completion, now);
   if (CommitWriter::owns_tag(completion.tag)) {
+    PAGEPOOL_FAILPOINT("wal_writer.after_commit_record");
     if (const int system_errno = commit_writer_.handle_completion(completion); system_errno != 0)
       handle_failure(system_errno, commit_writer_.get_path(), failure_count_, now);
     return;
   }
-  const Attempt attempt = std::move(attempts_.extract(completion.tag).mapped());
+  Attempt attempt = std::move(attempts_.extract(completion.tag).mapped());
   if (attempt.is_obsolete) return;
+  if (attempt.operation == IoOperation::kSyncData) {
+    if (attempt.batch_lsn != kNoBatch) --images_.at(attempt.batch_lsn).in_flight_count;
+    if (const int system_errno = completion.get_errno(0); system_errno != 0)
+      return handle_failure(system_errno, log_file_.get_path(), attempt.failure_count, now);
+    return handle_flush(attempt, completion.tag, now);
+  }
   BatchImage& image = images_.at(attempt.batch_lsn);
   --image.in_flight_count;
-  const int system_errno = completion.get_errno(
-      attempt.operation == IoOperation::kSyncData ? 0 : image.batch->bytes.size());
-  if (attempt.operation == IoOperation::kRead)
-    return handle_read(image, attempt, system_errno, now);
+  const int system_errno = completion.get_errno(image.batch->bytes.size());
+  if (attempt.operation == IoOperation::kRead) {
+    handle_read(image, attempt, system_errno, now);
+    if (image.batch->bytes.size() >= kMinHugeReadBytes)
+      huge_read_buffers_.push_back(std::move(attempt.read_back_buffer));
+    return;
+  }
   if (system_errno != 0)
     return handle_failure(system_errno, log_file_.get_path(), attempt.failure_count, now);
   if (attempt.failure_count != failure_count_) return;
-  if (attempt.is_write())
-    average_write_latency_ += (now - attempt.start_time - average_write_latency_) / 8;
-  switch (attempt.operation) {
-    case IoOperation::kWrite:
-      image.first_sync_tag = image.first_sync_tag.value_or(next_tag_);
-      break;
-    case IoOperation::kDurableWrite:
-      handle_sync(attempt.batch_lsn, completion.tag, now);
-      break;
-    case IoOperation::kSyncData:
-      for (const auto& [lsn, other] : images_) {
-        if (other.first_sync_tag && *other.first_sync_tag <= completion.tag)
-          handle_sync(lsn, completion.tag, now);
-      }
-      break;
-    default:
-      break;
+  average_write_latency_ += (now - attempt.start_time - average_write_latency_) / 8;
+  if (attempt.operation == IoOperation::kDurableWrite)
+    return handle_sync(attempt.batch_lsn, completion.tag, now);
+  image.first_sync_tag = image.first_sync_tag.value_or(next_tag_);
+}
+
+void LogAppender::handle_flush(const Attempt& attempt, std::uint64_t sync_tag, TimePoint now) {
+  if (attempt.failure_count != failure_count_) return;
+  commit_writer_.handle_flush(attempt.commit_lsn);
+  witness_.handle_flush(attempt.witness_lsn);
+  for (const auto& [lsn, image] : images_) {
+    if (image.first_sync_tag && *image.first_sync_tag <= sync_tag) handle_sync(lsn, sync_tag, now);
   }
 }
 
@@ -172,6 +265,7 @@ void LogAppender::mark_durable(BatchImage& image, TimePoint now) {
 
 // Nobody learns the result of a predecessor's sync.
 void LogAppender::handle_sync(Lsn batch_lsn, std::uint64_t sync_tag, TimePoint now) {
+  PAGEPOOL_FAILPOINT("wal_writer.after_sync");
   BatchImage& image = images_.at(batch_lsn);
   image.has_overlapped_sync = image.has_predecessor_io || has_sync_since(TimePoint::min());
   if (!verifies_log_ && !image.has_overlapped_sync) mark_durable(image, now);
@@ -201,6 +295,7 @@ std::uint32_t LogAppender::count_late_writes(Lsn batch_lsn) const {
 
 void LogAppender::handle_read(BatchImage& image, const Attempt& attempt, int system_errno,
                               TimePoint now) {
+  PAGEPOOL_FAILPOINT("wal_writer.after_read_back");
   --image.read_count;
   if (system_errno != 0 && !image.has_overlapped_sync) {
     // An unreadable sector is no sign of a discarded write, and must not stop all writes. The batch
@@ -230,6 +325,8 @@ void LogAppender::handle_matching_read(BatchImage& image, std::uint64_t sync_tag
 void LogAppender::handle_failure(int system_errno, const std::string& path,
                                  std::uint64_t start_failure_count, TimePoint now) {
   ++failure_count_;
+  commit_writer_.forget_unflushed_writes();
+  witness_.forget_unflushed_writes();
   for (auto image = images_.lower_bound(log_.published_lsn.load()); image != images_.end();
        ++image) {
     image->second.is_durable = false;
@@ -316,7 +413,15 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
   return false;
 }
 
-bool LogAppender::accepts_partial_batch() const {
+bool LogAppender::accepts_partial_batch(TimePoint now) const {
+  if (commit_writer_.shares_flush()) {
+    // It starts with the cycle's records, the last moment at which it does not delay the flush.
+    return !has_sync_since(now - kMaxCycleDelay) &&
+           !has_attempt(IoOperation::kRead, now - kMaxCycleDelay) &&
+           std::ranges::all_of(images_, [](const auto& image) {
+             return image.second.is_durable || image.second.read_count != 0;
+           });
+  }
   const std::int64_t unwritten_count = std::ranges::count_if(images_, [](const auto& image) {
     return !image.second.is_durable && !image.second.first_sync_tag && image.second.read_count == 0;
   });

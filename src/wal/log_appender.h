@@ -16,6 +16,7 @@
 #include "wal/batch_encoder.h"
 #include "wal/commit_writer.h"
 #include "wal/excluded_ranges.h"
+#include "wal/witness_writer.h"
 
 namespace pagepool {
 
@@ -29,11 +30,15 @@ namespace pagepool {
 //
 // Another program's sync is invisible, and Linux reports a failed flush of the device only to its
 // caller. So `verifies_log` reads every batch back.
+//
+// Only then may the commit record and the host witness name the batch. If they share the log's
+// flush, a cycle is: read the last flush's batches back; write the records beside the next batch;
+// flush once for all of them. See journal/decisions/commit-cycle.md.
 class LogAppender {
  public:
   // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
   LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine,
-              bool verifies_log = false, CommitWriter commit_writer = {});
+              WitnessWriter& witness, bool verifies_log = false, CommitWriter commit_writer = {});
 
   // The next submit_writes() writes `batch`, so the caller records it in between.
   void append_batch(const std::shared_ptr<const BufferedBatch>& batch);
@@ -48,7 +53,8 @@ class LogAppender {
   // they are empty.
   [[nodiscard]] Lsn get_durable_lsn() const;
   // Whether a batch that is not full should start now instead of collecting more writes.
-  [[nodiscard]] bool accepts_partial_batch() const;
+  [[nodiscard]] bool accepts_partial_batch(TimePoint now) const;
+  [[nodiscard]] CommitCycle get_commit_cycle() const;
 
   // Returns the last errno value once repeating the writes has failed too often, and otherwise 0.
   [[nodiscard]] int get_stop_errno() const { return stop_errno_; }
@@ -62,6 +68,8 @@ class LogAppender {
   [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
 
  private:
+  static constexpr Lsn kNoBatch = UINT64_MAX;
+
   struct BatchImage {
     std::shared_ptr<const BufferedBatch> batch;
     std::optional<TimePoint> start_time;  // Of the first write.
@@ -87,12 +95,14 @@ class LogAppender {
     }
 
     IoOperation operation;
-    Lsn batch_lsn;                // For a sync, the oldest batch that it covers.
+    Lsn batch_lsn;                // For a sync, the oldest batch that it covers, or kNoBatch.
     std::uint64_t failure_count;  // When it started.
     TimePoint start_time;
     std::uint64_t sync_tag;  // For a read, of the sync that it verifies.
     AlignedBuffer read_back_buffer;
     bool is_obsolete = false;  // A read whose image no longer exists.
+    Lsn commit_lsn = 0;        // The records that a sync covers.
+    Lsn witness_lsn = 0;
   };
 
   using ImageIterator = std::map<Lsn, BatchImage>::iterator;
@@ -102,7 +112,15 @@ class LogAppender {
   [[nodiscard]] std::uint32_t count_late_writes(Lsn batch_lsn) const;
   void enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now,
                        std::uint64_t sync_tag = 0);
-  void enqueue_commit_write(TimePoint now);
+  void enqueue_sync(Lsn batch_lsn, TimePoint now);
+  void enqueue_records(TimePoint now);
+  [[nodiscard]] bool has_attempt(IoOperation operation, TimePoint min_start_time,
+                                 TimePoint max_start_time = TimePoint::max()) const;
+  [[nodiscard]] bool has_unflushed_record() const;
+  [[nodiscard]] bool needs_record_sync() const;
+  [[nodiscard]] AlignedBuffer take_read_back_buffer(std::size_t size_bytes);
+  [[nodiscard]] bool is_cycle_incomplete(TimePoint now);
+  void handle_flush(const Attempt& attempt, std::uint64_t sync_tag, TimePoint now);
   void mark_durable(BatchImage& image, TimePoint now);
   void handle_sync(Lsn batch_lsn, std::uint64_t sync_tag, TimePoint now);
   void handle_read(BatchImage& image, const Attempt& attempt, int system_errno, TimePoint now);
@@ -118,10 +136,13 @@ class LogAppender {
   File log_file_;
   bool verifies_log_;
   CommitWriter commit_writer_;
+  WitnessWriter& witness_;
   std::map<Lsn, BatchImage> images_;           // Unpublished, or with a write in flight.
   std::map<std::uint64_t, Attempt> attempts_;  // By I/O tag.
   std::uint64_t next_tag_ = 0;
   std::vector<IoCompletion> completions_;
+  std::vector<AlignedBuffer> huge_read_buffers_;  // Unused ones.
+  std::optional<TimePoint> cycle_end_time_;       // The next flush waits for no later batch.
   bool has_predecessor_io_ = true;
   const Lsn predecessor_end_lsn_ = log_.ordered_lsn.load();  // That I/O is below it.
   ExcludedRanges excluded_ranges_;

@@ -7,7 +7,6 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "platform/file_attributes.h"
-#include "platform/host_witness_syncer.h"
 #include "wal/batch_builder.h"
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
@@ -15,6 +14,7 @@
 #include "wal/disk_queue_controller.h"
 #include "wal/group_gate.h"
 #include "wal/log_appender.h"
+#include "wal/witness_writer.h"
 #include "wal/write_throttle.h"
 
 namespace pagepool {
@@ -33,17 +33,18 @@ class WalWriter final : public Service {
  public:
   WalWriter(Participant& participant, Waker& waker, File log_file, std::unique_ptr<IoEngine> engine,
             HeaderTag header_tag, bool verifies_log, CommitWriter commit_writer,
-            const HostWitness& host_witness)
+            const HostWitness& host_witness, const FileAttributes& log_attributes)
       : shared_(participant.get_shared_state()),
         log_(shared_.header->log),
         log_block_count_(shared_.get_config().log_block_count),
         waker_(waker),
-        host_witness_(host_witness),
+        witness_(shared_, waker, host_witness,
+                 commit_writer.shares_flush() ? std::optional(log_attributes) : std::nullopt),
         verifies_log_(verifies_log),
         builder_(shared_),
         publisher_(shared_, waker),
         encoder_(participant, header_tag),
-        appender_(shared_, std::move(log_file), std::move(engine), verifies_log,
+        appender_(shared_, std::move(log_file), std::move(engine), witness_, verifies_log,
                   std::move(commit_writer)) {}
 
   Duration run_step() override {
@@ -51,7 +52,9 @@ class WalWriter final : public Service {
     const WaitTicket ticket(shared_.get_waiter(ServiceId::kWalWriter));
     if (!has_queue_controller_)
       has_queue_controller_ = start_disk_queue_controller(shared_, waker_).has_value();
-    if (!witness_syncer_ && host_witness_.has_copy()) start_witness_syncer();
+    witness_.run_step(/*is_awaited=*/verifies_log_ && gate_.is_only_copy(), now);
+    if (const CommitCycle cycle = appender_.get_commit_cycle(); cycle != log_.commit_cycle.load())
+      log_.commit_cycle.store_release(cycle);
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
     if (shared_.get_config().is_group_member) follow_replicator(now);
     appender_.process_completions(now);
@@ -82,13 +85,6 @@ class WalWriter final : public Service {
   }
 
  private:
-  void start_witness_syncer() {
-    const int wake_descriptor = waker_.get_service_descriptor(ServiceId::kWalWriter);
-    witness_syncer_ = HostWitnessSyncer::start(host_witness_, wake_descriptor, [&waker = waker_] {
-                        waker.wake_service(ServiceId::kWalWriter);
-                      }).value_or(nullptr);
-  }
-
   // A write to such a log would be lost in a crash. It waits until the file_monitor rejects it.
   [[nodiscard]] bool has_unreported_log_removal() const {
     return counts_log_links_ && !log_.files.stops_writes() &&
@@ -103,8 +99,8 @@ class WalWriter final : public Service {
   }
 
   void resume_recorded_batches(TimePoint now) {
-    publish_durable_batches();
-    publish_witnessed_batches();  // The predecessor may have published a part of the first.
+    // The predecessor may have published, or else abandoned, a part of the first.
+    if (log_.write_errno.load() == 0) publish_durable_batches();
     publisher_.wake_all_writers();
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
     head_lsn_ = log_.published_lsn.load();
@@ -150,7 +146,6 @@ class WalWriter final : public Service {
   }
 
   void stop_writes(int system_errno) {
-    publish_witnessed_batches();  // A start refuses a log that ends below the host witness.
     close_batch(get_time());
     encoder_.copy_images();
     gate_.record_abandonment();
@@ -168,9 +163,11 @@ class WalWriter final : public Service {
       log_.published_batch_count.store_release(++number);
     }
     log_.durable_batch_count.store(recorded_count);
+    awaits_witness_ = false;
     head_lsn_ = log_.published_lsn.load();
     head_checksum_ = log_.published_header_checksum;
-    if (!appender_.try_erase_abandoned_batches(now)) return;
+    // A start refuses a log that ends below the host witness.
+    if (!witness_.try_lower_copy() || !appender_.try_erase_abandoned_batches(now)) return;
     log_.write_errno.store(0);
     log_info("the log can be written again; writes resume");
   }
@@ -253,11 +250,10 @@ class WalWriter final : public Service {
   void publish_durable_batches() {
     const std::uint64_t durable_count = count_publishable_batches();
     std::uint64_t number = log_.published_batch_count.load();
-    update_host_witness(number, durable_count);
     for (awaits_witness_ = false; number < durable_count;) {
       const BatchRecord& batch = get_batch_record(log_, number);
-      awaits_witness_ = witness_syncer_ && has_requests(batch) &&
-                        witness_syncer_->is_pending(batch.next_lsn, get_time());
+      awaits_witness_ =
+          has_requests(batch) && !witness_.try_acknowledge(batch.next_lsn, get_time());
       if (awaits_witness_) return;
       log_.durable_lsn.store_release(batch.next_lsn);
       builder_.forget_batch(batch);
@@ -269,28 +265,8 @@ class WalWriter final : public Service {
     }
   }
 
-  // Waits for the batches that the host witness already has, at most twice kWitnessSyncTimeout.
-  void publish_witnessed_batches() {
-    while (awaits_witness_) {
-      sleep_for(kListPollInterval);
-      publish_durable_batches();
-    }
-  }
-
   [[nodiscard]] static bool has_requests(const BatchRecord& batch) {
     return batch.write_count != 0 || batch.volume_record_number != 0;
-  }
-
-  void update_host_witness(std::uint64_t first_number, std::uint64_t end_number) {
-    for (std::uint64_t number = first_number; number < end_number; ++number) {
-      const BatchRecord& batch = get_batch_record(log_, number);
-      if (!has_requests(batch) || batch.next_lsn <= witness_lsn_) continue;
-      witness_lsn_ = batch.next_lsn;
-      host_witness_.store_acknowledged_lsn(witness_lsn_);
-      if (witness_syncer_)
-        witness_syncer_->request_sync(witness_lsn_, verifies_log_ && gate_.is_only_copy(),
-                                      get_time());
-    }
   }
 
   [[nodiscard]] std::uint64_t count_unpublished_batches() const {
@@ -392,7 +368,7 @@ class WalWriter final : public Service {
       const bool is_full = order_writes(max_block_count, rejection, now);
       if (get_open_batch().next_lsn == head_lsn_) {
         timeout = Duration::zero();  // No I/O completion will follow.
-      } else if (!is_full && !appender_.accepts_partial_batch()) {
+      } else if (!is_full && !appender_.accepts_partial_batch(now)) {
         break;
       }
       close_batch(now);
@@ -542,9 +518,7 @@ class WalWriter final : public Service {
   LogState& log_;
   std::uint64_t log_block_count_;
   Waker& waker_;
-  const HostWitness& host_witness_;
-  std::shared_ptr<HostWitnessSyncer> witness_syncer_;  // Null without a copy or a thread.
-  Lsn witness_lsn_ = 0;                                // The last one that this process has stored.
+  WitnessWriter witness_;
   bool verifies_log_;
   bool awaits_witness_ = false;  // The next batch is unpublished only for that reason.
   GroupGate gate_{shared_, waker_};
@@ -570,8 +544,9 @@ class WalWriter final : public Service {
   Lsn rate_start_lsn_ = 0;
 };
 
-CommitWriter open_commit_writer(const DataPaths& paths, const CommitRecord& record) {
-  Result<CommitWriter> writer = CommitWriter::open_file(paths, record);
+CommitWriter open_commit_writer(const DataPaths& paths, const CommitRecord& record,
+                                const FileAttributes& log, SharedFlushPolicy policy) {
+  Result<CommitWriter> writer = CommitWriter::open_file(paths, record, log, policy);
   if (writer) return std::move(*writer);
   log_warning(
       "{}; until a restart, damage to the last batch can pass for a torn write after a power loss",
@@ -594,12 +569,14 @@ Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Wak
   constexpr std::uint32_t kQueueDepth = 4 * kMaxUnpublishedBatchCount;
   const InstanceConfig& config = participant.get_shared_state().get_config();
   PAGEPOOL_ASSIGN(auto engine, create_io_engine(config.io_backend, kQueueDepth));
+  PAGEPOOL_ASSIGN(const FileAttributes log_attributes, get_file_attributes(log_file));
   CommitWriter commit_writer =
-      verifies_log ? open_commit_writer(paths, {header_tag.value, config.start_epoch})
+      verifies_log ? open_commit_writer(paths, {header_tag.value, config.start_epoch},
+                                        log_attributes, config.shared_flush)
                    : CommitWriter();
   return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine),
                                      header_tag, verifies_log, std::move(commit_writer),
-                                     host_witness);
+                                     host_witness, log_attributes);
 }
 
 }  // namespace pagepool

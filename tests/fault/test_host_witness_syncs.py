@@ -1,4 +1,4 @@
-"""The host witness in /var/tmp is durable before a reply, and its disk fails no request."""
+"""The copy of the host witness is durable before a reply, and its disk fails no request."""
 
 import errno
 import os
@@ -6,14 +6,12 @@ import shutil
 import signal
 
 import pytest
-import redis
 
 from fault.test_group_outdated_members import remove_mapped_witness, restore_disk, save_disk
 from harness.group import Group, wait_until_blocked
 from harness.log_file import SMALL_LOG_OPTIONS
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import read_write_ids, write_pages
-from harness.server import ServerExitedError
+from harness.server import SYSTEM_STATE_DIRECTORY, ServerExitedError
 from harness.wait import wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
@@ -24,8 +22,8 @@ TIMEOUT_MESSAGE = "a sync of the host witness takes over"
 
 @pytest.fixture
 def options(file_system):
-    """The server's /var/tmp is `file_system`."""
-    script = f'mount --bind {file_system.mount_directory} /var/tmp && exec "$@"'
+    """The server's default state directory is `file_system`."""
+    script = f'mount --bind {file_system.mount_directory} {SYSTEM_STATE_DIRECTORY} && exec "$@"'
     return SMALL_LOG_OPTIONS | {"command_prefix": ("unshare", "--mount", "sh", "-c", script, "sh")}
 
 
@@ -93,23 +91,20 @@ def test_stuck_witness_sync_delays_no_start_after_a_crash(file_system, start_ser
         write_pages(server.connect(), [0], 1)
         rule.wait_until_fired()
         server.kill()
-        # The stuck sync holds a lock of this file system, so the next start gets the real /var/tmp.
+        # The stuck sync holds a lock of this file system, so the next start gets the real one.
         server.command_prefix = ()
         assert read_write_ids(server.start().connect(), [0]) == [1]
     finally:
         rule.remove()
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="a start creates its witness itself"
-)
 def test_stuck_witness_creation_delays_no_start(file_system, create_server, options):
     server = create_server(**options)
     rule = file_system.add_rule("write", WITNESS_PATTERN, "delay", 600_000, count=None)
     try:
         server.launch()
         rule.wait_until_fired()
-        with mark_bug_assertion(redis.TimeoutError, redis.ConnectionError):
-            assert server.connect(socket_timeout=1).ping()
+        assert server.connect(socket_timeout=1).ping()
+        write_pages(server.connect(socket_timeout=2), [0], 1)
     finally:
         rule.remove()

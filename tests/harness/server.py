@@ -16,6 +16,7 @@ from harness.failpoints import Failpoints
 from harness.processes import has_unmapped_segment, start_segment_creator
 from harness.wait import wait_until
 
+SYSTEM_STATE_DIRECTORY = Path("/var/lib/pagepool-state")
 DEFAULT_OPTIONS = {
     "init": True,
     "volume": "main=256MiB",
@@ -152,7 +153,7 @@ class Server:
     def list_host_witness_files(self):
         if self.data_directory is None:  # Only a config file names it.
             return []
-        directories = "/dev/shm", "/var/tmp"
+        directories = "/dev/shm", self.options.get("state_dir") or SYSTEM_STATE_DIRECTORY
         checksum = compute_crc32c(os.fsencode(os.path.realpath(self.data_directory)))
         pattern = f"pagepool-witness-*-{checksum:08x}"
         return [path for directory in directories for path in Path(directory).glob(pattern)]

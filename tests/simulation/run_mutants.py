@@ -148,7 +148,7 @@ MUTANTS = {
     ),
     "log_sync_covers_later_writes": (
         "wal/log_appender.cc",
-        "*other.first_sync_tag <= completion.tag",
+        "*image.first_sync_tag <= sync_tag",
         "true",
     ),
     "log_reuse_ignores_late_writes": (

@@ -7,8 +7,6 @@
 #include "platform/confined_path.h"
 #include "platform/extent_cache.h"
 #include "platform/file_extents.h"
-#include "platform/host_witness.h"
-#include "platform/host_witness_syncer.h"
 #include "platform/pinned_path.h"
 #include "simulation/descriptors.h"
 #include "simulation/disk.h"
@@ -188,14 +186,6 @@ Result<FileAttributes> get_file_attributes(const File& file) {
 // The simulation has one user, and only the instance changes its files.
 Status copy_file_owner(const FileAttributes& /*reference*/, const File& /*file*/) { return {}; }
 bool is_file_unlinked(const File& /*file*/) { return false; }
-
-StoredHostWitness read_host_witness(const HostWitnessKey& /*key*/) { return {}; }
-
-Result<std::shared_ptr<HostWitnessSyncer>> HostWitnessSyncer::start(
-    const HostWitness& /*witness*/, int /*wake_descriptor*/,
-    std::function<void()> /*on_completion*/) {  // NOLINT(performance-unnecessary-value-param)
-  return make_error(ErrorCode::kNotFound, "the simulation has no host witness");
-}
 
 Status check_recorded_path(const std::string& /*path*/) { return {}; }
 

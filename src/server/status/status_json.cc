@@ -30,6 +30,17 @@ const char* get_backing_name(PageBacking backing) {
   return kNames.at(static_cast<std::size_t>(backing));
 }
 
+ordered_json build_witness_status(const WitnessState& witness) {
+  constexpr std::array kNames = {"ok", "slow", "failing"};
+  const WitnessHealth health = witness.health.load();
+  ordered_json remedy;
+  if (health != WitnessHealth::kOk)
+    remedy = health == WitnessHealth::kSlow ? kSlowWitnessRemedy : kFailingWitnessRemedy;
+  return {{"state", kNames.at(static_cast<std::size_t>(health))},
+          {"delay_ms", to_milliseconds(witness.delay.load())},
+          {"remedy", remedy}};
+}
+
 ordered_json build_status(const SharedState& shared, const ConnectionTable& connections) {
   const InstanceConfig& config = shared.get_config();
   const StatusSnapshot snapshot = take_status_snapshot(shared, connections);
@@ -86,6 +97,8 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   status["write_error"] =
       snapshot.has_lost_file ? file_error : describe_errno(snapshot.write_errno);
   status["checkpoint_error"] = describe_errno(snapshot.checkpoint_errno);
+  status["commit_cycle"] = get_commit_cycle_name(shared.header->log.commit_cycle.load());
+  status["host_witness"] = build_witness_status(shared.header->log.witness);
   status["replication"] = build_replication_status(shared);
   return status;
 }

@@ -318,8 +318,7 @@ Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const Sha
 }
 
 void run_file_monitor(const OpenInstance& storage, const FileBaseline& baseline,
-                      std::span<const PinnedPath> socket_files, const SharedState& shared,
-                      const HostWitness& host_witness) {
+                      std::span<const PinnedPath> socket_files, const SharedState& shared) {
   const auto volume_directory =
       std::ranges::find(storage.pins, storage.paths.get_volume_directory(), &PinnedPath::get_path);
   FileMonitor monitor(storage, baseline, socket_files, shared, volume_directory->get_file());
@@ -327,10 +326,7 @@ void run_file_monitor(const OpenInstance& storage, const FileBaseline& baseline,
   while (true) {
     monitor.check_files();
     resumer.check_supervisor(kFileCheckInterval);
-    // Only while the wal_writer lags, so that no older LSN replaces one that it is about to sync.
-    const Lsn witness_lsn = host_witness.get_acknowledged_lsn();
     sleep_for(kFileCheckInterval);
-    std::ignore = host_witness.update_copy(witness_lsn);
   }
 }
 

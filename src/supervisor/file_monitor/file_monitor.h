@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "layout/shared_state.h"
-#include "platform/host_witness.h"
 #include "recovery/recovery.h"
 #include "supervisor/file_monitor/truncation_detector.h"
 #include "supervisor/file_monitor/volume_file_checker.h"
@@ -24,9 +23,9 @@ struct FileBaseline {
 
 Result<FileBaseline> record_file_baseline(const OpenInstance& storage, const SharedState& shared);
 
-// Needs storage.list_writer_descriptors(), and that of `host_witness`, whose copy it updates.
+// Needs storage.list_writer_descriptors().
 [[noreturn]] void run_file_monitor(const OpenInstance& storage, const FileBaseline& baseline,
                                    std::span<const PinnedPath> socket_files,
-                                   const SharedState& shared, const HostWitness& host_witness);
+                                   const SharedState& shared);
 
 }  // namespace pagepool

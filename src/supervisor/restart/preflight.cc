@@ -6,6 +6,7 @@
 #include "recovery/log_replacement.h"
 #include "recovery/replaced_files.h"
 #include "recovery/start_token.h"
+#include "recovery/witness_key.h"
 #include "replication/member_directory.h"
 #include "replication/membership/configuration.h"
 #include "replication/membership/etcd_store.h"
@@ -67,7 +68,8 @@ Status check_volumes(const DataPaths& paths, const InstanceRecord& record,
 Status check_host_witness_epoch(const DataPaths& paths, const InstanceRecord& record,
                                 const Handover& handover) {
   if (handover.release != kReleaseWithoutWitness) return {};
-  const StoredHostWitness witness = read_host_witness(make_host_witness_key(paths, record));
+  const StoredHostWitness witness =
+      read_host_witness(make_host_witness_key(paths, record.instance_id));
   if (witness.record.epoch < record.start_epoch) return {};
   return make_error(ErrorCode::kCorruption,
                     "this host has served another copy of '{}' with epoch={}; to keep the files of "
@@ -96,6 +98,7 @@ Result<Manifest> check_storage(const InstanceOptions& options, const Handover& h
   PAGEPOOL_TRY(require_unchanged("--witness-file", paths.witness_path == handover.witness_path));
   PAGEPOOL_TRY(check_no_file_is_saved(paths));
   PAGEPOOL_TRY(check_host_witness_epoch(paths, record, handover));
+  PAGEPOOL_TRY(prepare_state_directory(paths));
   PAGEPOOL_TRY(check_witness_is_unshared(paths));
   PAGEPOOL_TRY(
       check_witness_is_writable(paths.witness_path, {record.instance_id, record.start_epoch}));

@@ -31,14 +31,16 @@ class LogAppenderTest : public PoolFixture {
     create_pool(1);
     auto engine = std::make_unique<InstantEngine>();
     engine_ = engine.get();
-    appender_.emplace(shared_, File::open_path("/dev/zero", O_RDONLY).value(), std::move(engine));
+    witness_.emplace(shared_, waker_, HostWitness(), std::nullopt);
+    appender_.emplace(shared_, File::open_path("/dev/zero", O_RDONLY).value(), std::move(engine),
+                      *witness_);
     appender_->process_completions(now_);
   }
 
   // Starts all the partial batches that it accepts, completes them, and returns their number.
   std::uint32_t write_partial_batches(Duration latency) {
     std::uint32_t batch_count = 0;
-    for (; appender_->accepts_partial_batch(); ++batch_count, ++next_lsn_) {
+    for (; appender_->accepts_partial_batch(now_); ++batch_count, ++next_lsn_) {
       const auto batch = std::make_shared<BufferedBatch>();
       batch->header.lsn = next_lsn_;
       batch->header.next_lsn = next_lsn_ + 1;
@@ -50,6 +52,8 @@ class LogAppenderTest : public PoolFixture {
   }
 
   InstantEngine* engine_ = nullptr;
+  Waker waker_{shared_, ServiceDescriptors{}};
+  std::optional<WitnessWriter> witness_;
   std::optional<LogAppender> appender_;
   Lsn next_lsn_ = 1 << 20;
   TimePoint now_;
