@@ -116,7 +116,8 @@ bool is_pool_populated(const SharedState& shared) {
 bool is_start_settled(const SharedState& shared, std::uint64_t earlier_start_epoch) {
   const ScopedAtomicSection section;
   return !shared.header->restart.has_reached(RestartStage::kDraining) &&
-         (shared.get_config().start_epoch == earlier_start_epoch || is_pool_populated(shared));
+         (shared.get_config().start_epoch == earlier_start_epoch ||
+          (is_pool_populated(shared) && !has_unpinned_retained_memory(shared)));
 }
 
 bool is_grow_serving(const SharedState& shared) {
@@ -162,7 +163,8 @@ Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t
   // The check below is then exact. The other resizes can meet memory that was just unpinned.
   while (old_size.generation % 4 == 0 && has_unpinned_retained_memory(shared)) sleep_for(20ms);
 
-  // A restart since the request begins another population.
+  // A restart since the request begins another population, and frees what it inherited beyond the
+  // pool.
   while (!is_start_settled(shared, start_epoch)) sleep_for(20ms);
 
   const ScopedAtomicSection section;
