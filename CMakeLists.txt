@@ -15,7 +15,7 @@ include(cmake/compiler_options.cmake)
 include(cmake/modules.cmake)
 
 # Lowest layer first. A module may link only modules that precede it.
-foreach(module base platform storage layout latency registry pool access library)
+foreach(module base platform storage locks layout latency registry pool access library)
   add_subdirectory(src/${module})
 endforeach()
 if(PAGEPOOL_BUILD_SERVER)

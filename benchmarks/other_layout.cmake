@@ -6,7 +6,7 @@ add_library(other_layout OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/src/layou
             ${PROJECT_SOURCE_DIR}/src/layout/shared_state.cc)
 target_compile_definitions(other_layout PRIVATE PAGEPOOL_LAYOUT_SOURCE_HASH=0
                            PAGEPOOL_LAYOUT_PADDING_BYTES=2101248)
-target_link_libraries(other_layout PUBLIC pagepool_access)
+target_link_libraries(other_layout PUBLIC pagepool_access pagepool_locks)
 
 add_library(other_layout_library SHARED EXCLUDE_FROM_ALL $<TARGET_OBJECTS:pagepool_library>)
 target_link_libraries(other_layout_library PRIVATE other_layout)

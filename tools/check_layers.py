@@ -10,7 +10,7 @@ from pathlib import Path
 LAYERS = [
     ["base"],
     ["platform"],
-    ["layout", "storage", "protocol"],
+    ["layout", "storage", "locks", "protocol"],
     ["latency"],
     ["registry"],
     ["pool"],

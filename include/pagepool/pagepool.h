@@ -17,6 +17,8 @@ extern "C" {
 #define PAGEPOOL_MAX_BATCH_PAGE_COUNT 1024
 #define PAGEPOOL_MAX_PIN_COUNT 256              /* Per handle. */
 #define PAGEPOOL_MAX_PENDING_REQUEST_COUNT 4096 /* Per handle. */
+#define PAGEPOOL_MAX_VOLUME_NAME_LENGTH 127
+#define PAGEPOOL_LOCK_COUNT 24 /* Per volume. */
 #define PAGEPOOL_ANY_LOCK_EPOCH 0
 #define PAGEPOOL_STANDALONE_LOCK_EPOCH 1 /* Of a server that has never followed another. */
 
@@ -42,9 +44,16 @@ enum pagepool_error {
 
 enum pagepool_commit_mode { PAGEPOOL_COMMIT_DURABLE = 0, PAGEPOOL_COMMIT_DEFERRED = 1 };
 
+enum pagepool_lock_mode { PAGEPOOL_LOCK_SHARED = 0, PAGEPOOL_LOCK_EXCLUSIVE = 1 };
+
 /* One thread at a time uses a handle. After fork(), the child's first call on an inherited handle
  * registers the child; it inherits neither pins nor pending requests. */
 typedef struct pagepool_handle pagepool_handle;
+
+/* Holds locks of one volume for its process, whichever handle or thread has taken them. One thread
+ * at a time uses it. A child of fork() inherits it without the locks, and the child's first call
+ * that also has a handle registers it. */
+typedef struct pagepool_lock_owner pagepool_lock_owner;
 
 typedef struct pagepool_info {
   uint32_t page_size_bytes;
@@ -168,7 +177,47 @@ int pagepool_set_commit_mode(pagepool_handle* handle, int mode);
  * lost, it returns PAGEPOOL_OUTCOME_UNKNOWN, once. Until then writes fail and have no effect. */
 int pagepool_flush_writes(pagepool_handle* handle);
 
-/* Write fences */
+/* Locks. Each volume has PAGEPOOL_LOCK_COUNT advisory ones; bit i of a `lock_mask` is lock i. They
+ * last through restarts and crashes of the server, until they are released, their owner is closed,
+ * or its process ends or calls exec. */
+
+/* The owner belongs to the current lock epoch, and may outlive `handle`. */
+int pagepool_open_lock_owner(pagepool_handle* handle, uint32_t volume_id,
+                             pagepool_lock_owner** owner);
+
+/* Releases the owner, its locks and its memory. It never waits, and accepts NULL. */
+void pagepool_close_lock_owner(pagepool_lock_owner* owner);
+
+/* Takes all of the locks in a pagepool_lock_mode, or changes nothing. A lock that the owner has in
+ * the other mode changes its mode. Fails with PAGEPOOL_BUSY if another owner's lock prevents that
+ * for `timeout_ms`.
+ *
+ * It returns only after the writes and volume operations of earlier holders are decided, or fails
+ * as pagepool_wait_for_writes() does. It also calls pagepool_bind_lock_owner(). With a NULL
+ * `handle` it does neither, and needs no server. */
+int pagepool_acquire_locks(pagepool_handle* handle, pagepool_lock_owner* owner, uint32_t lock_mask,
+                           int mode, uint32_t timeout_ms);
+
+/* Releases those of the locks that the owner has, and never waits. The next holder waits for the
+ * unfinished writes of `handle`, which may be NULL if there are none. */
+int pagepool_release_locks(pagepool_handle* handle, pagepool_lock_owner* owner, uint32_t lock_mask);
+
+/* Returns 1 if another owner's lock would prevent that acquisition, 0, or a negative error code. */
+int pagepool_test_locks(pagepool_lock_owner* owner, uint32_t lock_mask, int mode);
+
+/* Makes the handle's calls about pages or volumes fail with PAGEPOOL_PROTOCOL_ERROR, and have no
+ * effect, once the owner's locks are void, as after a failover. It lowers the handle's lock epoch
+ * to the owner's. Call it for a handle that writes under locks which it has not acquired. */
+int pagepool_bind_lock_owner(pagepool_handle* handle, pagepool_lock_owner* owner);
+
+/* Maps memory that all owners of the volume share, with the same size. It starts as zeros, lasts
+ * through restarts like a lock, and ends once no live owner has it mapped. A child of fork()
+ * inherits the mapping, which does not count. Fails with PAGEPOOL_BUSY while another owner maps it;
+ * try again. */
+int pagepool_map_owner_memory(pagepool_lock_owner* owner, uint64_t size_bytes, void** address);
+void pagepool_unmap_owner_memory(pagepool_lock_owner* owner);
+
+/* Write fences, for other kinds of locks */
 
 /* Waits for every write and volume operation that any process, dead or alive, submitted before this
  * call. Both take effect even if their process is killed, so call this after taking over the lock
@@ -182,8 +231,8 @@ int pagepool_wait_for_writes(pagepool_handle* handle);
 int pagepool_wait_for_orphaned_writes(pagepool_handle* handle);
 
 /* Returns a new read-only, close-on-exec descriptor for F_OFD_SETLK, which the caller closes. It
- * refers to the same inode in every process of the instance, also across server restarts. The
- * server and the SQLite extension hold locks on it at offsets from 1024. */
+ * refers to the same inode in every process of the instance, also across server restarts. Only
+ * applications lock it. */
 int pagepool_open_lock_descriptor(pagepool_handle* handle, int* descriptor);
 
 /* Locks and caches are local to a host, so they are void once another member of a group has been

@@ -97,6 +97,43 @@ class Handle {
   std::unique_ptr<pagepool_handle, decltype(&pagepool_detach)> handle_{nullptr, pagepool_detach};
 };
 
+// Its destructor releases its locks. A null `handle` has the same meaning as in the C functions.
+class LockOwner {
+ public:
+  LockOwner(const Handle& handle, std::uint32_t volume_id) {
+    pagepool_lock_owner* owner = nullptr;
+    throw_on_error(pagepool_open_lock_owner(handle.get(), volume_id, &owner));
+    owner_.reset(owner);
+  }
+
+  [[nodiscard]] pagepool_lock_owner* get() const { return owner_.get(); }
+
+  // Returns false if another owner's lock prevents it for `timeout_ms`.
+  [[nodiscard]] bool try_acquire_locks(const Handle* handle, std::uint32_t lock_mask,
+                                       pagepool_lock_mode mode,
+                                       std::uint32_t timeout_ms = 0) const {
+    const int result =
+        pagepool_acquire_locks(get_pointer(handle), get(), lock_mask, mode, timeout_ms);
+    return result != PAGEPOOL_BUSY && throw_on_error(result) == PAGEPOOL_OK;
+  }
+
+  void release_locks(const Handle* handle, std::uint32_t lock_mask) const {
+    throw_on_error(pagepool_release_locks(get_pointer(handle), get(), lock_mask));
+  }
+
+  [[nodiscard]] bool has_conflict(std::uint32_t lock_mask, pagepool_lock_mode mode) const {
+    return throw_on_error(pagepool_test_locks(get(), lock_mask, mode)) != 0;
+  }
+
+ private:
+  static pagepool_handle* get_pointer(const Handle* handle) {
+    return handle != nullptr ? handle->get() : nullptr;
+  }
+
+  std::unique_ptr<pagepool_lock_owner, decltype(&pagepool_close_lock_owner)> owner_{
+      nullptr, pagepool_close_lock_owner};
+};
+
 }  // namespace v1
 }  // namespace pagepool
 

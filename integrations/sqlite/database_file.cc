@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <pagepool/sqlite_format.hpp>
 #include <tuple>
 #include <utility>
 
@@ -10,7 +11,6 @@
 #include "sqlite/sync_level.h"
 #include "sqlite/wal_checksum.h"
 #include "sqlite/written_databases.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
@@ -24,7 +24,7 @@ constinit std::atomic<bool> has_any_shared_cache = false;
 DatabaseFile::DatabaseFile(ThreadHandle handle, const std::string& volume_name,
                            const char* full_path, bool may_create, pagepool_commit_mode commit_mode)
     : OpenFile(std::move(handle), volume_name),
-      lock_descriptor_(get_handle(), open_volume(volume_name, may_create)),
+      connection_locks_(get_handle(), open_volume(volume_name, may_create)),
       journal_name_(volume_name + kSqliteJournalSuffix),
       commits_(get_handle(), commit_mode),
       owned_journal_path_(sqlite3_filename_journal(full_path), *this),
@@ -234,7 +234,6 @@ bool DatabaseFile::may_defer_commit() const {
 
 // Frames have no effect without the header of their commit frame.
 bool DatabaseFile::prepare_wal_commit(std::uint64_t frame_offset, bool may_defer) {
-  if (has_wal_write_lock_) wal_index_->get_locks().require_sole_writer();
   if (!needs_joint_commit(/*may_have_super_journal=*/true)) return false;
   const bool is_too_large = wal_->count_changed_pages() > joint_commit_.get_max_page_count();
   if (!may_defer || is_too_large) commits_.require_durable_writes();
@@ -460,7 +459,6 @@ void DatabaseFile::require_decided_writes() {
 }
 
 void DatabaseFile::require_unchanged_database() {
-  lock_descriptor_.require_locks();
   if (!undecided_start_epoch_ || undecided_start_epoch_ == get_handle()->get_info().start_epoch) {
     return;
   }
@@ -522,7 +520,7 @@ void DatabaseFile::lower_lock(int level) {
     may_have_hot_journal_ = false;
     undecided_start_epoch_.reset();
   }
-  // SQLite keeps SHARED while the WAL index is mapped, and NONE would release the index's locks.
+  // SQLite keeps SHARED while the WAL index is mapped, and the index needs that too.
   lock_.lower_level(wal_index_ ? std::max(level, SQLITE_LOCK_SHARED) : level);
 }
 
@@ -543,7 +541,7 @@ void DatabaseFile::require_usable_connection() {
         "a commit over several databases has failed, and may have taken effect in all "
         "of them; with locking_mode=EXCLUSIVE, open a new connection");
   }
-  lock_descriptor_.require_current_file();
+  connection_locks_.require_valid_locks();
 }
 
 // SQLite ignores the result, and records in the WAL index that the pages are in the database,
@@ -568,7 +566,7 @@ void DatabaseFile::set_wal(VolumeFile* wal) {
 void* DatabaseFile::map_wal_index(int region_index, int region_bytes) try {
   require_usable_connection();
   if (!wal_index_) {
-    wal_index_.emplace(lock_descriptor_, get_handle().get_lock_epoch());
+    wal_index_.emplace(connection_locks_, get_handle().get_lock_epoch());
     commits_.set_table(&wal_index_->get_deferred_commit_table());
     undecided_start_epoch_.reset();  // The locks of the index have their own fences.
   }
@@ -660,7 +658,7 @@ bool DatabaseFile::validate_wal_index_for_reading() {
   }
   // While a writer stores a joint commit, the index has the previous one.
   if (valid_start_epoch == WalIndex::kNoStartEpoch &&
-      (locks.has_live_exclusive_owner(kWalWriteLockIndex) ||
+      (locks.has_other_writer() ||
        wal_index_->get_valid_start_epoch() == WalIndex::kEveryStartEpoch)) {
     return true;
   }
@@ -672,7 +670,6 @@ bool DatabaseFile::validate_wal_index_for_reading() {
 
 bool DatabaseFile::confirm_wal_lock(int index, int flags) {
   const bool is_shared = (flags & SQLITE_SHM_SHARED) != 0;
-  if (index < kFirstWalReadLockIndex) wal_index_->verify_descriptor();
   if (index == kWalWriteLockIndex) {
     // SQLite takes this as its first lock only to read or rebuild the index.
     validate_wal_index(/*only_reads=*/!has_wal_checkpoint_lock_ && !commits_.has_snapshot());
@@ -703,7 +700,6 @@ void DatabaseFile::record_wal_lock(int index, int flags) {
   }
   if (index <= kWalCheckpointLockIndex) checkpoint_salt_ = wal_index_->get_salt();
   if (index == kWalWriteLockIndex) {
-    wal_index_->get_locks().record_write_lock(index);
     is_held ? join_transaction() : joint_commit_.leave_transaction();
     has_wal_write_lock_ = is_held;
   }

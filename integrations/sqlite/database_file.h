@@ -147,8 +147,8 @@ class DatabaseFile final : public OpenFile {
   [[nodiscard]] bool confirm_wal_lock(int index, int flags);
   void record_wal_lock(int index, int flags);
 
-  LockDescriptor lock_descriptor_;
-  DatabaseLock lock_{lock_descriptor_};
+  ConnectionLocks connection_locks_;
+  DatabaseLock lock_{connection_locks_};
   std::string journal_name_;
   VolumeFile* journal_ = nullptr;
   std::optional<SpillJournal> spill_journal_;

@@ -2,16 +2,22 @@
 
 #include <algorithm>
 #include <cstring>
+#include <pagepool/sqlite_format.hpp>
 #include <utility>
 #include <vector>
 
 #include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
 #include "sqlite/written_databases.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
+
+void raise_count(std::atomic<std::uint64_t>& count, std::uint64_t minimum) {
+  std::uint64_t current = count.load();
+  while (current < minimum && !count.compare_exchange_weak(current, minimum)) {
+  }
+}
 
 // Returns nothing unless `page` starts with the header of SQLite's "Database File Format".
 std::optional<std::uint32_t> find_schema_cookie(std::span<const std::byte> page) {
@@ -138,7 +144,7 @@ bool DeferredCommits::verify_snapshot(DeferredCommitTable& table, Snapshot& snap
   const bool was_durable = is_durable();
   if (!(is_stored || was_durable) || table.generation.load() != snapshot.generation) return false;
   if (was_durable || handle.get_commit_mode() == PAGEPOOL_COMMIT_DURABLE) {
-    table.durable_count.store_maximum(snapshot.write_number);
+    raise_count(table.durable_count, snapshot.write_number);
     snapshot = {};
   }
   return true;
@@ -220,9 +226,9 @@ void DeferredCommits::write_pages(std::span<pagepool_page> pages) {
   }
   const std::uint64_t write_number = table_->write_count.load() + 1;
   DeferredCommitTable::Write& write = table_->writes[write_number % 2];
-  write.volume_id.store_release(pages.back().volume_id);
-  write.page_number.store_release(pages.back().page_number);
-  write.version.store_release(pages.back().version);
+  write.volume_id.store(pages.back().volume_id, std::memory_order_release);
+  write.page_number.store(pages.back().page_number, std::memory_order_release);
+  write.version.store(pages.back().version, std::memory_order_release);
   table_->write_count.store(write_number);
   take_snapshot();
 }
@@ -246,7 +252,7 @@ bool DeferredCommits::has_lost_write() {
 
 void DeferredCommits::forget_lost_writes() {
   table_->generation.fetch_add(1);
-  table_->durable_count.store_maximum(table_->write_count.load());
+  raise_count(table_->durable_count, table_->write_count.load());
 }
 
 }  // namespace pagepool::sqlite

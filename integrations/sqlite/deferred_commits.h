@@ -3,6 +3,7 @@
 #include <sqlite3ext.h>
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -10,7 +11,6 @@
 #include <set>
 #include <span>
 
-#include "platform/atomic.h"
 #include "sqlite/thread_handle.h"
 
 // The WAL index and the page caches of SQLite outlast a crash of the instance, but deferred writes
@@ -24,18 +24,18 @@ namespace pagepool::sqlite {
 // Shared by the connections of one WAL index. All-zero bytes represent no deferred write.
 struct DeferredCommitTable {
   struct Write {
-    Atomic<std::uint32_t> volume_id;
-    Atomic<std::uint64_t> page_number;
-    Atomic<std::uint64_t> version;
+    std::atomic<std::uint32_t> volume_id;
+    std::atomic<std::uint64_t> page_number;
+    std::atomic<std::uint64_t> version;
   };
 
   // Counts the resets of the index. It changes under the write and checkpoint locks, and before
   // `durable_count` passes the lost writes.
-  Atomic<std::uint64_t> generation;
-  Atomic<std::uint64_t> durable_count;
+  std::atomic<std::uint64_t> generation;
+  std::atomic<std::uint64_t> durable_count;
   // The holder of the write lock fills the other element of `writes`, and then increments this. So
   // a write is counted before the index has its frames, and a kill leaves nothing to repair.
-  alignas(64) Atomic<std::uint64_t> write_count;
+  alignas(64) std::atomic<std::uint64_t> write_count;
   std::array<Write, 2> writes;  // By the parity of the write's number.
 };
 

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <filesystem>
+#include <pagepool/sqlite_format.hpp>
 
 #include "sqlite/sqlite_error.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <pagepool/sqlite_format.hpp>
 
 #include "sqlite/super_journal_file.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 

@@ -6,12 +6,12 @@
 #include <array>
 #include <cstring>
 #include <filesystem>
+#include <pagepool/sqlite_format.hpp>
 #include <random>
 #include <utility>
 #include <vector>
 
 #include "sqlite/sqlite_error.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
@@ -89,7 +89,8 @@ PageImage PreparedWrite::store_record(const ThreadHandle& coordinator, PageBatch
                                      kSocketPathFieldBytes - 1);
   get_socket_path().copy(header.own_socket_path.data(), kSocketPathFieldBytes - 1);
   decision_ = Decision{coordinator, get_decision_name(header.decision_id)};
-  header.coordinator_creation_time = get_directory_creation_time(decision_->coordinator->get());
+  header.coordinator_creation_time =
+      get_directory_identity(decision_->coordinator->get()).creation_time;
   VolumeFile decision(coordinator, decision_->volume_name);
   decision.set_size(1);
   PageImage decision_header = decision.copy_changes().front();
@@ -148,7 +149,7 @@ bool PreparedWrite::has_committed_decision() {
 bool PreparedWrite::has_original_coordinator(CreationTime creation_time) {
   return decision_->coordinator->find_volume(decision_->volume_name) ||
          (creation_time != CreationTime() &&
-          creation_time == get_directory_creation_time(decision_->coordinator->get()));
+          creation_time == get_directory_identity(decision_->coordinator->get()).creation_time);
 }
 
 bool PreparedWrite::recover_record() try {

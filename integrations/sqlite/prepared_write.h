@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "platform/creation_time.h"
+#include "sqlite/data_directory.h"
 #include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
 

@@ -4,9 +4,7 @@
 
 #include <algorithm>
 #include <bit>
-
-#include "base/units.h"
-#include "storage/sqlite_volume.h"
+#include <pagepool/sqlite_format.hpp>
 
 // SQLite's "Database File Format" defines the journal and these constants.
 
@@ -17,8 +15,8 @@ constexpr std::uint32_t kJournalSectorBytes = 512;
 constexpr std::uint32_t kRecordsUntilEndOfFile = 0xffffffff;
 constexpr std::uint32_t kChecksumNonce = 0;  // A journal volume has no records of earlier journals.
 constexpr std::ptrdiff_t kChecksumStrideBytes = 200;
-constexpr std::uint64_t kLockByteOffset =
-    kGiB;  // A record of that unused page would end the journal.
+// A record of that unused page would end the journal.
+constexpr std::uint64_t kLockByteOffset = 1 << 30;
 
 // For an empty database, any size will do.
 std::size_t read_page_size(VolumeFile& database) {
@@ -26,8 +24,7 @@ std::size_t read_page_size(VolumeFile& database) {
   std::uint16_t field = 0;
   database.read_bytes(kFieldOffset, std::as_writable_bytes(std::span(&field, 1)));
   const std::size_t size_bytes = be16toh(field);
-  return size_bytes >= kJournalSectorBytes && std::has_single_bit(size_bytes) ? size_bytes
-                                                                              : 64 * kKiB;
+  return size_bytes >= kJournalSectorBytes && std::has_single_bit(size_bytes) ? size_bytes : 65536;
 }
 
 }  // namespace
@@ -37,7 +34,7 @@ SpillJournal::SpillJournal(ThreadHandle handle, std::string volume_name, VolumeF
       stored_database_(database.open_stored_file()),
       journal_(std::move(handle), std::move(volume_name)),
       page_(read_page_size(stored_database_)),
-      is_saved_(divide_rounding_up(stored_database_.get_size(), page_.size())) {
+      is_saved_(count_units(stored_database_.get_size(), page_.size())) {
   journal_.set_database(database);
   journal_.delete_volume();
   journal_.write_bytes(0, std::as_bytes(std::span(kSqliteJournalMagic)));
@@ -75,7 +72,7 @@ void SpillJournal::roll_back_transaction() {
 
 void SpillJournal::save_range(VolumeFile::ByteRange range) {
   const std::uint64_t end_index =
-      std::min<std::uint64_t>(divide_rounding_up(range.end_offset, page_.size()), is_saved_.size());
+      std::min<std::uint64_t>(count_units(range.end_offset, page_.size()), is_saved_.size());
   for (std::uint64_t index = range.first_offset / page_.size(); index < end_index; ++index) {
     if (is_saved_[index] || index * page_.size() == kLockByteOffset) continue;
     stored_database_.read_bytes(index * page_.size(), page_);

@@ -2,21 +2,21 @@
 
 #include <algorithm>
 #include <climits>
+#include <pagepool/sqlite_format.hpp>
 #include <sstream>
 #include <utility>
 
-#include "base/fixed_string.h"
+#include "sqlite/bounded_text.h"
 #include "sqlite/database_file.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
 
 // It has no destructor, because atexit handlers may use SQLite.
 struct Recovery {
-  FixedString<PATH_MAX> journal_path;        // As the recovering connection names it.
-  FixedString<PATH_MAX> super_journal_path;  // As it is stored.
-  FixedString<PATH_MAX> socket_path;         // Of the instance that is asked for that file.
+  BoundedText<PATH_MAX> journal_path;        // As the recovering connection names it.
+  BoundedText<PATH_MAX> super_journal_path;  // As it is stored.
+  BoundedText<PATH_MAX> socket_path;         // Of the instance that is asked for that file.
   SuperJournalFile* open_super_journal = nullptr;
 };
 
@@ -24,7 +24,7 @@ constinit thread_local Recovery last_recovery;
 
 // SQLite closes a super-journal directly before it deletes it.
 struct ClosedFile {
-  FixedString<kMaxVolumeNameLength> volume_name;
+  BoundedText<PAGEPOOL_MAX_VOLUME_NAME_LENGTH> volume_name;
   std::uint64_t lock_epoch = PAGEPOOL_ANY_LOCK_EPOCH;
   DatabaseFile* prepared_database = nullptr;
 };
@@ -62,10 +62,10 @@ void prepare_stored_path(ThreadHandle& handle, VolumeFile& contents,
 
 void begin_recovery(ThreadHandle& handle, VolumeFile& journal, std::string_view journal_path,
                     const std::string& super_journal_path) {
-  last_recovery.journal_path = FixedString<PATH_MAX>(journal_path);
+  last_recovery.journal_path = BoundedText<PATH_MAX>(journal_path);
   last_recovery.socket_path =
-      FixedString<PATH_MAX>(locate_stored_path(handle, journal, super_journal_path).socket_path);
-  last_recovery.super_journal_path = FixedString<PATH_MAX>(super_journal_path);
+      BoundedText<PATH_MAX>(locate_stored_path(handle, journal, super_journal_path).socket_path);
+  last_recovery.super_journal_path = BoundedText<PATH_MAX>(super_journal_path);
 }
 
 SuperJournalFile* find_written_super_journal() { return written_file; }
@@ -112,7 +112,7 @@ SuperJournalFile::SuperJournalFile(const FilePath& location, std::string_view fu
 
 SuperJournalFile::~SuperJournalFile() {
   if (written_file == this) written_file = nullptr;
-  last_closed_file = {FixedString<kMaxVolumeNameLength>(volume_name_),
+  last_closed_file = {BoundedText<PAGEPOOL_MAX_VOLUME_NAME_LENGTH>(volume_name_),
                       get_handle().get_lock_epoch(), prepared_database_};
   if (last_recovery.open_super_journal == this) last_recovery.open_super_journal = nullptr;
 }

@@ -10,7 +10,7 @@
 #include <system_error>
 #include <tuple>
 
-#include "storage/lock_epoch.h"
+#include "sqlite/data_directory.h"
 
 namespace pagepool::sqlite {
 
@@ -23,16 +23,17 @@ struct ServerHandles {
   std::map<std::pair<std::thread::id, pagepool_commit_mode>, std::shared_ptr<SharedHandle>> handles;
   // Set by the first attach, and the same for all of `handles`.
   std::optional<CreationTime> directory_creation_time;
-  std::atomic<TimePoint> next_wait_time;  // Until then, a call does not wait for a stopped server.
+  std::atomic<Clock::time_point>
+      next_wait_time;  // Until then, a call does not wait for a stopped server.
 };
 
 namespace {
 
 // After a call has waited for the whole restart timeout, its retries and SQLite's rollbacks have
 // this long to fail without waiting again.
-constexpr Duration kCleanupDuration = std::chrono::seconds(1);
+constexpr Clock::duration kCleanupDuration = std::chrono::seconds(1);
 // Restricts ServerHandles::next_wait_time to the threads that have waited.
-constinit thread_local TimePoint thread_next_wait_time;
+constinit thread_local Clock::time_point thread_next_wait_time;
 
 struct ServerTable {
   std::map<std::string, std::weak_ptr<ServerHandles>> servers;
@@ -70,34 +71,7 @@ SocketIdentity get_socket_identity(const std::string& socket_path) {
   return {status.st_dev, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
-std::pair<dev_t, ino_t> get_directory_inode(pagepool_handle* handle) {
-  const FileDescriptor directory = open_volume_directory(handle);
-  struct stat status {};
-  if (::fstat(directory.get(), &status) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot identify the volume directory");
-  }
-  return {status.st_dev, status.st_ino};
-}
-
-// Returns false if the server's release lacks the function that has returned `result`, as 0.4.0
-// does.
-bool check_optional_call(int result) {
-  return result != PAGEPOOL_UNSUPPORTED_VERSION && throw_on_error(result) == PAGEPOOL_OK;
-}
-
 }  // namespace
-
-FileDescriptor open_volume_directory(pagepool_handle* handle) {
-  int descriptor = -1;
-  throw_on_error(pagepool_open_lock_descriptor(handle, &descriptor));
-  return FileDescriptor(descriptor);
-}
-
-CreationTime get_directory_creation_time(pagepool_handle* handle) {
-  const Result<CreationTime> time = get_creation_time(open_volume_directory(handle).get());
-  if (!time) throw std::runtime_error(time.error().message);
-  return *time;
-}
 
 ThreadHandle::ThreadHandle(const std::string& socket_path) {
   std::shared_ptr<ServerHandles> released_server;  // Destroyed outside the mutex.
@@ -125,31 +99,28 @@ const std::string& ThreadHandle::get_socket_path() const { return server_->socke
 
 bool ThreadHandle::is_same_instance(const std::string& socket_path) {
   return socket_path == get_socket_path() ||
-         get_directory_inode(ThreadHandle(socket_path)->get()) ==
-             get_directory_inode((*this)->get());
+         get_directory_identity(ThreadHandle(socket_path)->get()) ==
+             get_directory_identity((*this)->get());
 }
 
 ThreadHandle ThreadHandle::bind_lock_epoch(const std::string& socket_path) {
   ThreadHandle handle(socket_path);
   handle.last_call_ = std::make_shared<LastCall>();
-  std::uint64_t lock_epoch = get_start_lock_epoch(handle->get_info().start_epoch);
-  check_optional_call(pagepool_get_lock_epoch(handle->get(), &lock_epoch));
+  std::uint64_t lock_epoch = 0;
+  throw_on_error(pagepool_get_lock_epoch(handle->get(), &lock_epoch));
   handle.set_lock_epoch(lock_epoch);
   return handle;
 }
 
 bool ThreadHandle::has_lock_epoch(std::uint64_t lock_epoch) {
-  std::uint64_t current_lock_epoch = lock_epoch;
-  check_optional_call(pagepool_get_lock_epoch((*this)->get(), &current_lock_epoch));
+  std::uint64_t current_lock_epoch = 0;
+  throw_on_error(pagepool_get_lock_epoch((*this)->get(), &current_lock_epoch));
   return lock_epoch >= current_lock_epoch;
 }
 
 bool ThreadHandle::has_reached(const pagepool_progress& progress) {
   const int result = pagepool_check_progress((*this)->get(), &progress);
-  if (result != PAGEPOOL_PROTOCOL_ERROR) {
-    check_optional_call(result);
-    return true;
-  }
+  if (result != PAGEPOOL_PROTOCOL_ERROR) return throw_on_error(result) == PAGEPOOL_OK;
   std::ignore = (*this)->get_info();  // Throws if the handle itself is from before the rollback.
   return false;
 }
@@ -160,7 +131,7 @@ ThreadHandle ThreadHandle::make_independent_copy() const {
   return copy;
 }
 
-void ThreadHandle::begin_call(TimePoint start_time) {
+void ThreadHandle::begin_call(Clock::time_point start_time) {
   const std::uint32_t timeout_ms =
       start_time < std::min(server_->next_wait_time.load(), thread_next_wait_time)
           ? 0
@@ -171,23 +142,19 @@ void ThreadHandle::begin_call(TimePoint start_time) {
     throw_on_error(pagepool_set_restart_timeout(handle, timeout_ms));
     handle_->restart_timeout_ms = timeout_ms;
   }
-  // Other connections share the handle, and it forgets its epoch in the library of release 0.4.0.
-  if (!check_optional_call(pagepool_set_lock_epoch(handle, lock_epoch_))) {
-    std::ignore = handle_->handle.get_info();  // After an upgrade, this leaves that library.
-    check_optional_call(pagepool_set_lock_epoch(handle, lock_epoch_));
-  }
+  throw_on_error(pagepool_set_lock_epoch(handle, lock_epoch_));  // Other connections share it.
   if (last_call_ && last_call_->handle != handle_) {
-    check_optional_call(pagepool_check_progress(handle, &last_call_->progress));
+    throw_on_error(pagepool_check_progress(handle, &last_call_->progress));
     last_call_->handle = handle_;
   }
 }
 
-void ThreadHandle::finish_call(TimePoint start_time) noexcept {
+void ThreadHandle::finish_call(Clock::time_point start_time) noexcept {
   if (last_call_ && handle_ && last_call_->handle == handle_ &&
       thread_id_ == std::this_thread::get_id()) {
     pagepool_get_progress(handle_->handle.get(), &last_call_->progress);
   }
-  const TimePoint now = get_time();
+  const Clock::time_point now = Clock::now();
   if (now - start_time >= std::chrono::milliseconds(PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS)) {
     thread_next_wait_time = now + kCleanupDuration;
     server_->next_wait_time.store(thread_next_wait_time);
@@ -206,7 +173,7 @@ void ThreadHandle::select_handle(std::uint32_t timeout_ms) {
     Handle handle =
         has_attached || std::filesystem::is_socket(path) ? Handle(path, timeout_ms) : Handle(path);
     handle.set_commit_mode(commit_mode_);
-    const CreationTime creation_time = get_directory_creation_time(handle.get());
+    const CreationTime creation_time = get_directory_identity(handle.get()).creation_time;
     lock.lock();
     if (!server_->directory_creation_time) server_->directory_creation_time = creation_time;
     // The library makes this check for each handle, but a connection uses those of several threads.

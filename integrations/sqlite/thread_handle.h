@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -7,17 +8,12 @@
 #include <string>
 #include <thread>
 
-#include "platform/clock.h"
-#include "platform/creation_time.h"
-#include "platform/file_descriptor.h"
-
 namespace pagepool::sqlite {
 
 // Guards the extension's process-wide tables. The fork handlers hold it across fork().
 inline constinit std::mutex table_mutex;
 
-[[nodiscard]] FileDescriptor open_volume_directory(pagepool_handle* handle);
-[[nodiscard]] CreationTime get_directory_creation_time(pagepool_handle* handle);
+using Clock = std::chrono::steady_clock;
 
 struct ServerHandles;
 
@@ -36,19 +32,23 @@ class ThreadHandle {
   // The use of the library handle during one expression.
   class Call {
    public:
-    explicit Call(ThreadHandle& owner) : Call(owner, get_time()) { owner.begin_call(start_time_); }
+    explicit Call(ThreadHandle& owner) : Call(owner, Clock::now()) {
+      owner.begin_call(start_time_);
+    }
     Call(const Call&) = delete;
     Call& operator=(const Call&) = delete;
     ~Call() { owner_.finish_call(start_time_); }
 
-    const Handle* operator->() const { return &owner_.handle_->handle; }
+    [[nodiscard]] const Handle& get_handle() const { return owner_.handle_->handle; }
+    const Handle* operator->() const { return &get_handle(); }
 
    private:
     // After this one, the destructor runs even if the other constructor throws.
-    Call(ThreadHandle& owner, TimePoint start_time) : owner_(owner), start_time_(start_time) {}
+    Call(ThreadHandle& owner, Clock::time_point start_time)
+        : owner_(owner), start_time_(start_time) {}
 
     ThreadHandle& owner_;
-    TimePoint start_time_;
+    Clock::time_point start_time_;
   };
 
   explicit ThreadHandle(const std::string& socket_path);
@@ -93,8 +93,8 @@ class ThreadHandle {
   };
 
   void select_handle(std::uint32_t timeout_ms);
-  void begin_call(TimePoint start_time);
-  void finish_call(TimePoint start_time) noexcept;
+  void begin_call(Clock::time_point start_time);
+  void finish_call(Clock::time_point start_time) noexcept;
 
   std::shared_ptr<ServerHandles> server_;
   pagepool_commit_mode commit_mode_ = PAGEPOOL_COMMIT_DURABLE;

@@ -132,7 +132,7 @@ Result call_system_vfs(sqlite3_vfs* /*vfs*/, Arguments... arguments) {
 
 int register_vfs() {
   system_vfs = sqlite3_vfs_find(nullptr);
-  LockDescriptor::install_fork_handlers();
+  ConnectionLocks::install_fork_handlers();
   static sqlite3_vfs vfs = {
       .iVersion = 2,
       .szOsFile = std::max<int>(sizeof(FileSlot), system_vfs->szOsFile),
@@ -157,6 +157,9 @@ int register_vfs() {
 
 }  // namespace
 }  // namespace pagepool::sqlite
+
+// Libraries refuse an extension without this symbol.
+extern "C" [[gnu::visibility("default")]] const int pagepool_sqlite_uses_lock_owners = 1;
 
 extern "C" [[gnu::visibility("default")]] int sqlite3_extension_init(
     sqlite3* /*connection*/, char** error_message, const sqlite3_api_routines* api) {

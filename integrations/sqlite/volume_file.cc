@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <pagepool/sqlite_format.hpp>
 #include <utility>
 
-#include "base/units.h"
 #include "sqlite/sqlite_error.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool::sqlite {
 namespace {
@@ -187,7 +186,7 @@ void VolumeFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::by
 
 void VolumeFile::set_size(std::uint64_t size_bytes) {
   // The volume may still hold truncated data beyond the end of the file.
-  static constexpr std::array<std::byte, 4 * kKiB> kZeros{};
+  static constexpr std::array<std::byte, 4096> kZeros{};
   while (get_size() < size_bytes) {
     write_bytes(get_size(), {kZeros.data(), std::min(kZeros.size(), size_bytes - get_size())});
   }
@@ -204,7 +203,7 @@ void VolumeFile::spill_unless_pages_fit(std::size_t page_count) {
 }
 
 void VolumeFile::avoid_spill(std::size_t size_bytes) {
-  spill_unless_pages_fit(divide_rounding_up(size_bytes, page_size_bytes_) + 1);
+  spill_unless_pages_fit(count_units(size_bytes, page_size_bytes_) + 1);
 }
 
 std::byte* VolumeFile::get_changed_page(std::uint64_t page_number, bool needs_contents) {
@@ -291,7 +290,7 @@ void VolumeFile::discard_changes() noexcept {
 }
 
 std::uint64_t VolumeFile::count_pages(std::uint64_t size_bytes) const {
-  return 1 + divide_rounding_up(size_bytes, page_size_bytes_);
+  return 1 + count_units(size_bytes, page_size_bytes_);
 }
 
 void VolumeFile::reserve_pages(std::uint64_t page_count) {

@@ -16,6 +16,11 @@ namespace pagepool::sqlite {
 // How often an operation is tried while restarts of the server leave its outcome unknown.
 inline constexpr int kMaxAttemptCount = 8;
 
+[[nodiscard]] constexpr std::uint64_t count_units(std::uint64_t size_bytes,
+                                                  std::uint64_t unit_bytes) {
+  return (size_bytes + unit_bytes - 1) / unit_bytes;
+}
+
 struct PageImage {
   std::uint32_t volume_id;
   std::uint64_t page_number;

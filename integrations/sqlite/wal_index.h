@@ -1,33 +1,32 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
-#include <memory>
+#include <span>
 
-#include "platform/shared_memory.h"
 #include "sqlite/deferred_commits.h"
 #include "sqlite/wal_locks.h"
 
 namespace pagepool::sqlite {
 
-// One connection's attachment to the memory that SQLite shares in WAL mode. The segment belongs to
-// the connections and not to the server, so it outlasts a restart. It disappears with the last of
-// them, and SQLite then rebuilds the index from its log. Each connection publishes the segment's id
-// as the position of a lock.
+// One connection's attachment to the memory that SQLite shares in WAL mode. It belongs to the
+// connections and not to the server, so it outlasts a restart. It disappears with the last of them,
+// and SQLite then rebuilds the index from its log.
 class WalIndex {
  public:
   static constexpr std::uint64_t kEveryStartEpoch = 0;
   static constexpr std::uint64_t kNoStartEpoch = UINT64_MAX;
 
   // Throws SQLITE_BUSY, which SQLite answers by trying again, if another connection interferes.
-  // `descriptor` outlives the object. A new index gets `lock_epoch`.
-  WalIndex(LockDescriptor& descriptor, std::uint64_t lock_epoch);
+  // `locks` outlives the object. A new index gets `lock_epoch`.
+  WalIndex(ConnectionLocks& locks, std::uint64_t lock_epoch);
   WalIndex(const WalIndex&) = delete;
   WalIndex& operator=(const WalIndex&) = delete;
   ~WalIndex();
 
   // Returns a region of xShmMap, which is all zeros at first.
   [[nodiscard]] void* get_region(int region_index, int region_bytes);
-  [[nodiscard]] WalLocks& get_locks() { return locks_; }
+  [[nodiscard]] WalLocks& get_locks() { return wal_locks_; }
   [[nodiscard]] DeferredCommitTable& get_deferred_commit_table() const;
 
   [[nodiscard]] bool has_frames() const;
@@ -64,24 +63,17 @@ class WalIndex {
   // other connection. Do not call get_region() afterwards.
   void isolate_regions();
 
-  // Throws if the application has closed the descriptor that shows this connection to be alive.
-  void verify_descriptor() { descriptor_.verify_descriptor(); }
-
   // True in a child of fork(), which holds none of the locks.
-  [[nodiscard]] bool is_inherited() const { return !descriptor_.is_open(); }
+  [[nodiscard]] bool is_inherited() const { return !connection_locks_.is_open(); }
 
  private:
-  [[nodiscard]] SharedSegment open_segment(std::uint64_t lock_epoch);
-  [[nodiscard]] SharedSegment create_segment();
   [[nodiscard]] std::span<std::byte> get_regions() const;
-  [[nodiscard]] std::span<Atomic<std::uint32_t>> get_header_words() const;
+  [[nodiscard]] std::span<std::atomic<std::uint32_t>> get_header_words() const;
   void copy_header_page();
 
-  LockDescriptor& descriptor_;
-  // Releases the index's locks last, also if the constructor throws.
-  std::unique_ptr<LockDescriptor, void (*)(LockDescriptor*)> lock_owner_;
-  SharedSegment segment_;
-  WalLocks locks_;
+  ConnectionLocks& connection_locks_;
+  std::byte* memory_;
+  WalLocks wal_locks_{connection_locks_};
   std::uint64_t used_region_bytes_ = 0;
   void* masked_page_ = nullptr;  // A second mapping of the shared header.
 };

@@ -17,8 +17,9 @@ released, so a database has at most one for its writer and one for its checkpoin
 
 **Cost.** On overlayfs only: one thread per write transaction, and two system calls per read. On a busy 8-core VM, an empty write transaction in WAL mode took a median of 0.36 to 0.49 ms in three runs, against 0.013 ms.
 
-**Not fixed.** If the thread cannot start or `close_range` is refused, the transaction continues, because refusing would fail programs that never close a descriptor. Each write then first verifies the descriptor, and
-the release of a lost write lock fails the commit of the current writer, whose index entries SQLite's rollback has erased. A close by another thread between a check and its write is not detected.
-Nor is one in the few instructions in which a reader sets a read mark of the WAL index.
+**What remained.** If the thread could not start or `close_range` was refused, a close by another thread between a check and its write was not detected. The thread also
+[kept a finished process alive](lock-thread-outlives-application.md).
 
-**Tests.** `tests/e2e/test_sqlite_descriptors.py`. `test_commit_keeps_its_lock_while_another_thread_closes_the_descriptors` has an expected failure for a refused `close_range`.
+**Second fix.** The [locks of the library](../decisions/library-locks.md) need no descriptor, and the thread is gone.
+
+**Tests.** `tests/e2e/test_sqlite_descriptors.py`.

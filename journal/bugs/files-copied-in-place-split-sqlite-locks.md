@@ -10,4 +10,6 @@ one commit was lost.
 **Fix.** Once per start of the server, a connection compares its locked inode with the current file before its next lock, read or
 write, and fails if they differ. One write that is already waiting for that start is not checked.
 
-**Tests.** `test_connection_fails_after_its_locked_file_is_replaced`.
+**Second fix.** The [locks of the library](../decisions/library-locks.md) are on no file, so the old connection keeps its lock and continues.
+
+**Tests.** `test_lock_holds_after_the_volume_files_are_replaced`.

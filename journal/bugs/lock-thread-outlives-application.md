@@ -1,4 +1,4 @@
-# On overlayfs, the thread that holds a SQLite lock keeps a finished process alive (open)
+# On overlayfs, the thread that holds a SQLite lock keeps a finished process alive
 
 **Found by** an independent test of the fixes for SQLite. Release 0.4.0 does not have it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The thread that [holds the descriptor](closed-descriptor-loses-lock-on-overlayfs.md) is then the only one, and blocks all signals.
 
-**Not fixed.** There was no time to try. The thread stays, because without it a commit can be overwritten, which is worse. Closing the connection, or calling `exit`, avoids this.
+**Fix.** The [locks of the library](../decisions/library-locks.md) need no thread.
 
-**Test.** `test_process_ends_with_its_last_thread_in_a_write_transaction`, as an expected failure.
+**Test.** `test_process_ends_with_its_last_thread_in_a_write_transaction`.

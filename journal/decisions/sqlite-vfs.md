@@ -1,6 +1,6 @@
 # The SQLite VFS: one write per commit, and locks that outlive the server
 
-[Deferred commits and short connections](sqlite-deferred-commits.md) came later.
+[Deferred commits and short connections](sqlite-deferred-commits.md) came later, and so did the [locks of the library](library-locks.md), which replace the file locks below.
 
 ## The journal
 

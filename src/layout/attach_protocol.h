@@ -28,7 +28,9 @@ inline constexpr std::array<char, 8> kAttachMagic = {'\xff', 'A', 'T', 'T', 'A',
 struct AttachRequest {
   std::array<char, 8> magic = kAttachMagic;
   std::uint32_t layout_fingerprint = get_layout_fingerprint();
-  std::uint32_t needs_wake_pipe = 0;  // 0 or 1.
+  std::uint16_t needs_wake_pipe = 0;  // 0 or 1.
+  // In the first request, 1 makes the supervisor set ControlHeader::lock_table before it replies.
+  std::uint16_t needs_lock_table = 0;
 };
 
 struct AttachReply {

@@ -52,6 +52,8 @@ struct ControlHeader {
   // Set by recovery and cleared by the supervisor. Until then the services run no step.
   Atomic<bool, Owner::kSupervisor> is_format_upgrade_pending;
   RestartState restart;
+  // The segment of locks/lock_table.h. Zeros until a process of any start has needed it.
+  Atomic<SegmentIdentity, Owner::kSupervisor> lock_table;
   Atomic<TimePoint> supervisor_resume_time;  // See SupervisorResumer. The supervisor clears it.
   // Upper bounds of the indexes that were ever used. They never decrease.
   alignas(64) Atomic<std::uint32_t, Owner::kSupervisor> used_slot_count;

@@ -1,4 +1,4 @@
-pagepool_add_module(library pagepool_access)
+pagepool_add_module(library pagepool_access pagepool_locks)
 
 # Links `target` so that it exports only the symbols that `version_script` names. It cannot be
 # unloaded, because a thread that has used a handle runs library code when it exits.
@@ -14,5 +14,5 @@ set_target_properties(pagepool_shared PROPERTIES OUTPUT_NAME pagepool EXPORT_NAM
                       VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 target_include_directories(pagepool_shared INTERFACE
                            $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_link_libraries(pagepool_shared PRIVATE pagepool_access)
+target_link_libraries(pagepool_shared PRIVATE pagepool_access pagepool_locks)
 pagepool_restrict_exports(pagepool_shared ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

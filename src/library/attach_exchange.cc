@@ -26,8 +26,7 @@ auto wait_interruptibly(TimePoint deadline, const CallLimit& limit, Function wai
 
 }  // namespace
 
-Status send_attach_request(int socket, bool needs_wake_pipe) {
-  const AttachRequest request{.needs_wake_pipe = needs_wake_pipe ? 1U : 0U};
+Status send_attach_request(int socket, const AttachRequest& request) {
   return send_descriptors(socket, std::as_bytes(std::span(&request, 1)), {});
 }
 
@@ -64,7 +63,7 @@ bool is_server_starting(const std::string& socket_path) {
 }
 
 Result<AttachConnection> request_attach(const std::string& socket_path, Duration timeout,
-                                        const CallLimit& limit) {
+                                        const CallLimit& limit, bool needs_lock_table) {
   const TimePoint deadline = get_time() + timeout;
   const auto connect_until = [&](TimePoint time) {
     return connect_to_address({.path = socket_path},
@@ -75,11 +74,11 @@ Result<AttachConnection> request_attach(const std::string& socket_path, Duration
   PAGEPOOL_ASSIGN(FileDescriptor socket, wait_interruptibly(deadline, limit, connect_until));
   PAGEPOOL_TRY(socket.enable_guard());
   const BootTime request_time = get_boot_time();
-  if (const Status status = send_attach_request(socket.get(), /*needs_wake_pipe=*/false); !status)
+  const AttachRequest request{.needs_lock_table = static_cast<std::uint16_t>(needs_lock_table)};
+  if (const Status status = send_attach_request(socket.get(), request); !status)
     return make_attach_failure(socket_path, status.error());
   auto grant = receive_attach_reply(socket.get(), /*needs_wake_pipe=*/false, deadline, limit);
   if (!grant) return make_attach_failure(socket_path, grant.error());
-  // Release 0.4.0 needs its own mark on the description of the server's library.
   if (grant->reply.code == ErrorCode::kOk) {
     if (grant->descriptors.size() > kAttachDescriptorCount) {
       ::fcntl(grant->descriptors.back().get(), F_SETOWN, ::getpid());  // The kill pipe.

@@ -18,7 +18,7 @@ struct AttachGrant {
   std::vector<FileDescriptor> descriptors;
 };
 
-Status send_attach_request(int socket, bool needs_wake_pipe);
+Status send_attach_request(int socket, const AttachRequest& request);
 
 // Fails with kUnavailable if the server closes the socket, and with kTimeout at `deadline` or the
 // end of `limit`.
@@ -39,7 +39,7 @@ inline constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 
 // Fails with kUnavailable if the server is not running or stops meanwhile.
 Result<AttachConnection> request_attach(const std::string& socket_path, Duration timeout,
-                                        const CallLimit& limit);
+                                        const CallLimit& limit, bool needs_lock_table = false);
 
 [[nodiscard]] Failure make_attach_failure(const std::string& socket_path, const Error& error);
 

@@ -31,8 +31,7 @@ bool ServerProgress::is_continued_by(const SharedState& shared) const {
     return false;
   const StartRecord* start = find_start_record(shared);
   if (start == nullptr) return true;
-  if (control_segment != SegmentIdentity() && control_segment != start->control_segment)
-    return false;
+  if (control_segment != start->control_segment) return false;
   return start->start_epoch != start_epoch ||
          start->recovered_lsn >= std::max(durable_lsn, start->published_lsn);
 }
@@ -49,6 +48,13 @@ Failure AttachTarget::make_other_instance_error() const {
                     "promotion has discarded its writes, so this "
                     "handle's volume ids and locks are invalid; detach and attach again",
                     socket_path);
+}
+
+bool AttachTarget::has_lost_lock_table(const SharedState& shared) const {
+  if (lock_table == SegmentIdentity() || lock_table == shared.header->lock_table.load())
+    return false;
+  const Result<SegmentInfo> segment = query_segment(lock_table.id);
+  return segment && segment->identity == lock_table;
 }
 
 Error AttachTarget::classify_attach_error(Error error) const {

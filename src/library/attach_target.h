@@ -32,7 +32,7 @@ struct ServerProgress {
   // Returns the last start up to `start_epoch` that `shared` descends from, if it is known.
   [[nodiscard]] const StartRecord* find_start_record(const SharedState& shared) const;
 
-  SegmentIdentity control_segment{};  // Zeros if the handle comes from release 0.4.0.
+  SegmentIdentity control_segment{};
   std::uint64_t start_epoch = 0;
   Lsn durable_lsn = 0;
   std::uint64_t rollback_epoch = 0;  // As in StreamState.
@@ -44,6 +44,9 @@ struct AttachTarget {
   // this process, so that waiting for the server would not help.
   [[nodiscard]] Error classify_attach_error(Error error) const;
   [[nodiscard]] Failure make_other_instance_error() const;
+  // Whether processes still use `lock_table` although the start of `shared` has not found it, as
+  // after a change of the server's user. Their locks then exclude no newer process.
+  [[nodiscard]] bool has_lost_lock_table(const SharedState& shared) const;
 
   std::string socket_path;                                  // Absolute.
   DirectoryId root_directory_id = get_root_directory_id();  // Where `socket_path` starts.
@@ -58,6 +61,8 @@ struct AttachTarget {
   CreationTime volume_directory_creation_time;
   // A directory that is rolled back in place keeps its creation time, and reuses volume ids too.
   ServerProgress progress;
+  SegmentIdentity lock_table{};        // Of that start, as far as the handle has seen.
+  bool is_outdated_extension = false;  // The handle then never attaches.
   // Set if the last attach found a server with another layout, to whose library the handle moves.
   const Implementation* server_implementation = nullptr;
 };

@@ -110,6 +110,12 @@ Result<Session*> Attachment::replace_session() try {
 
 Status Attachment::open_session(Duration timeout) {
   target_.server_implementation = nullptr;
+  if (target_.is_outdated_extension) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the server at {} has been upgraded, and does not share the locks of this "
+                      "process's SQLite extension; restart the application with the new one",
+                      target_.socket_path);
+  }
   if (target_.instance_id && timeout < kReplyTimeout && is_server_starting(target_.socket_path))
     return make_attach_failure(target_.socket_path,
                                {ErrorCode::kUnavailable, "the server has not finished its start"});
@@ -153,7 +159,8 @@ Status Attachment::adopt_session(std::unique_ptr<Session> session) {
   release_previous_instance();
   if (target_.instance_id != instance_id ||
       target_.volume_directory_creation_time != creation_time ||
-      !target_.progress.is_continued_by(session->get_shared_state())) {
+      !target_.progress.is_continued_by(session->get_shared_state()) ||
+      target_.has_lost_lock_table(session->get_shared_state())) {
     return target_.make_other_instance_error();
   }
   if (target_.progress.start_epoch != session->get_shared_state().get_config().start_epoch) {
@@ -185,6 +192,7 @@ void Attachment::move_session_to_list() {
 void Attachment::record_server_progress(const SharedState& shared) {
   const std::optional<Lsn> recovered_lsn = find_recovered_lsn(shared);
   target_.progress.durable_lsn = shared.header->log.published_lsn.load();
+  target_.lock_table = shared.header->lock_table.load();
   target_.dependencies.update_versions(shared);
   revoke_lost_results();
   if (!recovered_lsn) return;
@@ -230,6 +238,10 @@ void Attachment::retire_session() {
 
 bool Attachment::has_channel_requests() const {
   return requests_.has_submitted_writes() || is_control_request_pending(session_->get_mailbox());
+}
+
+bool Attachment::has_unfinished_writes() const {
+  return has_orphaned_writes_ || (session_ && has_channel_requests());
 }
 
 SessionList Attachment::take_sessions() {
@@ -536,10 +548,6 @@ Status Attachment::export_requests(TransferredHandle state, const Implementation
 
 Status Attachment::import_requests(const TransferredHandle& state) {
   requests_.import_requests({state.requests, state.request_count});
-  // Release 0.4.0 does not revoke results.
-  if (state.has_lost_dependencies != 0 &&
-      state.size_bytes <= offsetof(TransferredHandle, lock_epoch))
-    requests_.revoke_results(/*first_lost_lsn=*/0, ErrorCode::kOutcomeUnknown);
   // It gets its addresses once nothing else can fail.
   auto pool = std::make_unique<RetainedPool>();
   for (const TransferredChunk& chunk : std::span(state.chunks, state.chunk_count))

@@ -30,7 +30,9 @@ class Attachment {
 
   // Makes one attempt to attach, when there is no session with a live server.
   Status open_session(Duration timeout);
-  [[nodiscard]] bool can_adopt_session() const { return !session_ && !has_orphaned_writes_; }
+  [[nodiscard]] bool can_adopt_session() const {
+    return !session_ && !has_orphaned_writes_ && !target_.is_outdated_extension;
+  }
   // Uses a session of the calling thread that has no pin and no request.
   Status adopt_session(std::unique_ptr<Session> session);
   // Fails the unfinished requests, and removes every session with its pins.
@@ -40,6 +42,8 @@ class Attachment {
 
   [[nodiscard]] CallLimit& get_call_limit() const { return target_.call_limit; }
   [[nodiscard]] bool has_requests() const { return requests_.get_request_count() != 0; }
+  // Whether a submitted write or volume operation may be neither visible nor failed yet.
+  [[nodiscard]] bool has_unfinished_writes() const;
 
   Status run_request(pagepool_operation operation, std::span<pagepool_page> pages);
   // Waits until a write is in the channel, or has failed.

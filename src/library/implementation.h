@@ -10,7 +10,22 @@
 // may belong to any other release. Append to the table and the structs; change nothing in them.
 // An array element keeps its size.
 
-// The exported functions that the loader forwards: F(name, (parameters), (arguments)).
+// These are forwarded like exported functions, but only lock_api.cc calls them. A table id is the
+// SegmentIdentity of a LockTable.
+extern "C" {
+// Makes the server create its table if it has none.
+int pagepool_get_lock_table(pagepool_handle* handle, uint64_t* table_id);
+// Fails unless that is the server's table. Limits the handle to `lock_epoch`, and makes a
+// LockCheck.
+int pagepool_bind_lock_table(pagepool_handle* handle, uint64_t table_id, uint64_t lock_epoch,
+                             int check);
+// Returns 1 if a write or a volume operation of the handle may still be in flight. It never waits.
+int pagepool_has_unfinished_writes(pagepool_handle* handle);
+// Calls `run_step` while that returns 0, until the call times out or is interrupted.
+int pagepool_repeat_step(pagepool_handle* handle, int (*run_step)(void*), void* context);
+}
+
+// The functions that the loader forwards: F(name, (parameters), (arguments)).
 // clang-format off
 #define PAGEPOOL_FORWARDED_FUNCTIONS(F) \
   F(set_restart_timeout, (, uint32_t timeout_ms), (, timeout_ms)) \
@@ -55,12 +70,23 @@
   F(get_lock_epoch, (, uint64_t* lock_epoch), (, lock_epoch)) \
   F(set_lock_epoch, (, uint64_t lock_epoch), (, lock_epoch)) \
   F(get_progress, (, pagepool_progress* progress), (, progress)) \
-  F(check_progress, (, const pagepool_progress* progress), (, progress))
+  F(check_progress, (, const pagepool_progress* progress), (, progress)) \
+  F(get_lock_table, (, uint64_t* table_id), (, table_id)) \
+  F(bind_lock_table, (, uint64_t table_id, uint64_t lock_epoch, int check), \
+    (, table_id, lock_epoch, check)) \
+  F(has_unfinished_writes, (), ()) \
+  F(repeat_step, (, int (*run_step)(void*), void* context), (, run_step, context))
 // clang-format on
 
 #define PAGEPOOL_EXPAND_LIST(...) __VA_ARGS__
 
 namespace pagepool::library {
+
+enum class LockCheck : std::uint8_t {
+  kLive = 0,     // The server runs.
+  kServing = 1,  // It serves in that lock epoch, and no request is undecided.
+  kFence = 2     // The same, after pagepool_wait_for_writes().
+};
 
 // An unfinished asynchronous read, or a completion that the application has not taken.
 struct TransferredRequest {
@@ -101,7 +127,7 @@ struct TransferredHandle {
   std::uint64_t pool_range_bytes;
   const TransferredChunk* chunks;
   std::uint64_t chunk_count;
-  std::uint64_t lock_epoch;         // Release 0.4.0 sends neither this field nor a later one.
+  std::uint64_t lock_epoch;
   std::int32_t control_segment_id;  // These two identify the start with `start_epoch`.
   std::int32_t control_segment_creator_pid;
   // Unless 0, `has_lost_dependencies` holds only if that start has lost one of these versions.
@@ -110,6 +136,7 @@ struct TransferredHandle {
   std::int64_t call_deadline_ns;  // Of the call that the loader repeats, on the monotonic clock.
   std::uint64_t is_call_interrupted;
   std::uint64_t rollback_epoch;
+  std::uint64_t lock_table_id;  // Release 0.5.0 sends neither this field nor a later one.
 };
 
 struct Implementation {

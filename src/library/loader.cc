@@ -7,6 +7,7 @@
 
 #include "library/api_call.h"
 #include "library/implementation.h"
+#include "library/mapped_lock_table.h"
 
 namespace pagepool::library {
 
@@ -67,6 +68,13 @@ template <typename Function, typename... Arguments>
   if (reinterpret_cast<const std::byte*>(&(implementation.*member)) >= end) {
     return report_error(ErrorCode::kUnsupportedVersion,
                         "the server's release does not have this function");
+  }
+  if (implementation.size_bytes <= offsetof(Implementation, get_lock_table) &&
+      MappedLockTable::has_mapped_any_table() &&
+      !std::is_same_v<Function, decltype(&pagepool_unpin_page)> &&
+      !std::is_same_v<Function, decltype(Implementation::export_handle)>) {
+    return report_error(ErrorCode::kProtocol,
+                        "this process uses locks, which the server's release does not have");
   }
   // A completion sets the last error in a call that succeeds.
   const bool is_poll = std::is_same_v<Function, decltype(&pagepool_poll_completions)>;

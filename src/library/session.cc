@@ -149,7 +149,7 @@ bool Session::request_wake_pipe() try {
   if (!awaits_wake_pipe_) {
     if (now < wake_pipe_retry_time_) return false;
     wake_pipe_retry_time_ = now + kWakePipeRetryInterval;
-    if (!send_attach_request(socket_.get(), /*needs_wake_pipe=*/true)) return false;
+    if (!send_attach_request(socket_.get(), {.needs_wake_pipe = 1})) return false;
     awaits_wake_pipe_ = true;
     deadline += kWakePipeReplyTimeout;
   }

@@ -1,7 +1,9 @@
 // Moves a handle between the implementations of two releases.
 
+#include <bit>
+
 #include "library/api_call.h"
-#include "storage/lock_epoch.h"
+#include "library/outdated_extension.h"
 
 namespace pagepool::library {
 namespace {
@@ -26,7 +28,8 @@ TransferredHandle describe_target(const AttachTarget& target) {
           .newest_dependency_lsn = dependencies.is_lost ? 0 : dependencies.get_newest_lsn(),
           .call_deadline_ns = target.call_limit.get_deadline().time_since_epoch().count(),
           .is_call_interrupted = target.call_limit.is_interrupted() ? 1U : 0U,
-          .rollback_epoch = target.progress.rollback_epoch};
+          .rollback_epoch = target.progress.rollback_epoch,
+          .lock_table_id = std::bit_cast<std::uint64_t>(target.lock_table)};
 }
 
 void restore_target(const TransferredHandle& state, AttachTarget& target) {
@@ -37,15 +40,16 @@ void restore_target(const TransferredHandle& state, AttachTarget& target) {
   if (state.instance_id != nullptr) target.instance_id = *state.instance_id;
   target.volume_directory_creation_time =
       CreationTime(nanoseconds(state.volume_directory_creation_time_ns));
-  target.progress = {.start_epoch = state.start_epoch,
-                     .durable_lsn = state.durable_lsn,
-                     .rollback_epoch = get_start_lock_epoch(state.start_epoch)};
+  target.progress = {
+      .control_segment = {state.control_segment_id, state.control_segment_creator_pid},
+      .start_epoch = state.start_epoch,
+      .durable_lsn = state.durable_lsn,
+      .rollback_epoch = state.rollback_epoch};
   target.defers_commits = state.commit_mode == PAGEPOOL_COMMIT_DEFERRED;
   target.dependencies.is_lost = state.has_lost_dependencies != 0;
-  if (state.size_bytes <= offsetof(TransferredHandle, lock_epoch)) return;
   target.lock_epoch = state.lock_epoch;
-  target.progress.control_segment = {state.control_segment_id, state.control_segment_creator_pid};
-  target.progress.rollback_epoch = state.rollback_epoch;
+  if (state.size_bytes > offsetof(TransferredHandle, lock_table_id))
+    target.lock_table = std::bit_cast<SegmentIdentity>(state.lock_table_id);
   if (state.newest_dependency_lsn == 0) return;
   target.dependencies.is_lost = false;
   target.dependencies.add_version(state.oldest_dependency_lsn);
@@ -53,7 +57,6 @@ void restore_target(const TransferredHandle& state, AttachTarget& target) {
 }
 
 void restore_call_limit(const TransferredHandle& state, CallLimit& limit) {
-  if (state.size_bytes <= offsetof(TransferredHandle, call_deadline_ns)) return;
   limit.continue_call(TimePoint(std::chrono::nanoseconds(state.call_deadline_ns)));
   if (state.is_call_interrupted != 0) limit.interrupt_call();
 }
@@ -75,9 +78,18 @@ int api::export_handle(pagepool_handle* handle, const Implementation** implement
 }
 
 int api::import_handle(const TransferredHandle* state, pagepool_handle** handle) {
+  if (state->size_bytes < offsetof(TransferredHandle, lock_table_id)) {
+    return report_error(ErrorCode::kUnsupportedVersion,
+                        "this process has a libpagepool or a SQLite extension from before 0.5.0; "
+                        "restart it with a current one");
+  }
   return catch_exceptions([&] {
     auto new_handle = std::make_unique<pagepool_handle>(state->socket_path);
     restore_target(*state, new_handle->get_target());
+    // SQLite would report a failure of this call as a full disk.
+    new_handle->get_target().is_outdated_extension =
+        state->size_bytes == offsetof(TransferredHandle, lock_table_id) &&
+        is_called_by_outdated_extension();
     const int result = call_attachment(new_handle.get(), [&](Attachment& attachment) {
       // With a session, the repeated call may be a hit, which would leave the limit to the next
       // one.

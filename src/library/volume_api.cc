@@ -8,6 +8,8 @@
 namespace pagepool::library {
 namespace {
 
+static_assert(PAGEPOOL_MAX_VOLUME_NAME_LENGTH == kMaxVolumeNameLength);
+
 // The server validates the rest of a name.
 Result<VolumeName> convert_name(const char* name) {
   PAGEPOOL_REQUIRE_POINTER(name);

@@ -1,1 +1,1 @@
-pagepool_add_module(offline pagepool_recovery)
+pagepool_add_module(offline pagepool_locks pagepool_recovery)

@@ -58,7 +58,7 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
   if (server && server->start_token) source.start_token = server->start_token;
   if (source.start_token) {
     PAGEPOOL_ASSIGN(source.pins, pin_instance_files(data_pin, paths));
-    PAGEPOOL_TRY(check_start_token(source.pins, *source.start_token));
+    PAGEPOOL_TRY(check_start_token(paths, source.pins, *source.start_token));
   } else if (source.manifest.instance.get_format_version() == kFormatVersion && is_in_use(paths)) {
     return make_error(
         ErrorCode::kBusy,

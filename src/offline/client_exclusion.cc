@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "locks/lock_segment.h"
+#include "locks/owner_record.h"
 #include "platform/confined_path.h"
 #include "platform/file_attributes.h"
 #include "storage/durable_file.h"
@@ -23,19 +25,20 @@ Status remove_volume_directory(const std::string& directory) {
 
 }  // namespace
 
-Status check_volumes_are_unlocked(const DataPaths& paths, std::span<const CatalogEntry> volumes) {
-  for (const CatalogEntry& volume : volumes) {
-    Result<File> opened = File::open_path(paths.get_pages_path(volume.id), O_RDONLY);
-    if (!opened && opened.error().code == ErrorCode::kNotFound) continue;  // Only the log has it.
-    PAGEPOOL_ASSIGN(const File file, std::move(opened));
-    PAGEPOOL_ASSIGN(const auto lock_index, file.find_lock_of_others(/*min_lock_index=*/0));
-    if (!lock_index) continue;
-    return make_error(
-        ErrorCode::kBusy,
-        "volume '{}' is locked: a process still uses it; close its SQLite connections first",
-        volume.name.get_text());
-  }
-  return {};
+Status check_volumes_are_unlocked(const DataPaths& paths, const InstanceId& instance_id,
+                                  const Catalog& catalog) {
+  PAGEPOOL_ASSIGN(const FileAttributes directory,
+                  get_file_attributes(paths.get_volume_directory()));
+  PAGEPOOL_ASSIGN(const auto segment, LockSegment::find(instance_id, directory));
+  if (!segment) return {};
+  const std::optional<VolumeId> volume_id = find_locked_volume(segment->get_table());
+  if (!volume_id) return {};
+  const CatalogEntry* const volume = catalog.find_volume(*volume_id);
+  return make_error(
+      ErrorCode::kBusy,
+      "{} is locked: a process still uses it; close its SQLite connections and lock owners first",
+      volume != nullptr ? fmt::format("volume '{}'", volume->name.get_text())
+                        : fmt::format("the deleted volume_id={}", *volume_id));
 }
 
 Status replace_volume_directory(const DataPaths& paths) try {

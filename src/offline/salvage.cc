@@ -499,7 +499,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
 
   PAGEPOOL_ASSIGN(const std::uint64_t tick,
                   choose_counter_bound({log.end_lsn}, get_unix_milliseconds()));
-  PAGEPOOL_TRY(check_volumes_are_unlocked(paths, catalog.list_volumes()));
+  PAGEPOOL_TRY(check_volumes_are_unlocked(paths, record.instance_id, catalog));
   if (const Status replaced = replace_volume_directory(paths);
       !replaced) {  // As for a mount point.
     observer.report_note(fmt::format(

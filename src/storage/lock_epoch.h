@@ -11,8 +11,7 @@
 namespace pagepool {
 
 // Returns a lock epoch that the directory's exceeds once it has risen in start `start_epoch` or a
-// later one. A client of release 0.4.0, which reports no lock epoch, takes that of the current
-// start.
+// later one.
 [[nodiscard]] constexpr std::uint64_t get_start_lock_epoch(std::uint64_t start_epoch) {
   return start_epoch << 32;
 }

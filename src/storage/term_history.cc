@@ -5,7 +5,6 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "storage/durable_file.h"
-#include "storage/lock_epoch.h"
 #include "storage/mirrored_record.h"
 
 namespace pagepool {
@@ -13,30 +12,8 @@ namespace {
 
 struct StoredTermHistory {
   TermHistory history;
-  std::uint64_t has_raised_lock_epoch = 1;  // For these terms. Release 0.4.0 stores 0.
+  std::uint64_t has_raised_lock_epoch = 1;  // Only release 0.5.0 reads it.
 };
-
-// Returns the lock epoch of a history that release 0.4.0 has stored. Its primary_id is the start
-// epoch above a checksum of the instance id. Copies of a directory share that id, so any
-// earlier term can be another member's.
-std::uint64_t derive_lock_epoch(const TermHistory& history) {
-  const auto get_own_start_epoch = [&](const TermStart& start) -> std::uint64_t {
-    const std::uint64_t start_epoch = start.primary_id >> 32;
-    const bool has_own_id = static_cast<std::uint32_t>(start.primary_id) ==
-                            compute_crc32c(get_record_bytes(history.instance_id));
-    return has_own_id && start_epoch <= history.start_epoch ? start_epoch : 0;
-  };
-  const auto& terms = history.terms.terms;
-  if (history.is_copying != 0 || get_own_start_epoch(terms.back()) == 0)
-    return get_start_lock_epoch(history.start_epoch) + 1;
-  // Clients of the last term's start are current, unless that start may have had an earlier term.
-  auto start = terms.rbegin();
-  std::uint64_t lock_epoch =
-      get_start_lock_epoch(get_own_start_epoch(*start)) + (terms.front().term != 0 ? 1 : 0);
-  while (++start != terms.rend())
-    lock_epoch = std::max(lock_epoch, get_start_lock_epoch(get_own_start_epoch(*start)) + 1);
-  return lock_epoch;
-}
 
 Result<File> lock_terms_file(const std::string& path, int extra_flags = 0) {
   PAGEPOOL_ASSIGN(File file, File::open_path(path, O_RDWR | O_DIRECT | extra_flags));
@@ -108,8 +85,6 @@ Result<TermHistory> load_term_history(const DataPaths& paths) {
   bool needs_repair = false;
   PAGEPOOL_ASSIGN(const auto stored, record.read_value<StoredTermHistory>(&needs_repair));
   if (needs_repair) PAGEPOOL_TRY(record.write_value(stored));
-  if (stored.has_raised_lock_epoch == 0)
-    PAGEPOOL_TRY(raise_lock_epoch(paths, derive_lock_epoch(stored.history)));
   return stored.history;
 }
 

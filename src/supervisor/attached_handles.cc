@@ -109,6 +109,7 @@ Status AttachedHandles::register_handle(FileDescriptor& socket) {
   if (char next_byte = 0; ::recv(socket.get(), &next_byte, 1, MSG_PEEK) == 0) return {};
   PAGEPOOL_ASSIGN(const int pid, get_peer_pid(socket));
   PAGEPOOL_ASSIGN(FileDescriptor process, open_process(pid));
+  if (request.needs_lock_table != 0) PAGEPOOL_TRY(create_lock_table());
 
   const SharedState& shared = instance_.shared;
   const std::optional<ChannelIndex> channel_index = channels_.allocate_channel();
@@ -140,6 +141,17 @@ Status AttachedHandles::register_handle(FileDescriptor& socket) {
   } else {
     answer_request(*slot_index, request);
   }
+  return {};
+}
+
+// Only on request, so that an instance without users of locks needs no segment for them.
+Status AttachedHandles::create_lock_table() {
+  ControlHeader& header = *instance_.shared.header;
+  if (header.lock_table.load() != SegmentIdentity()) return {};
+  PAGEPOOL_ASSIGN(const FileAttributes directory,
+                  get_file_attributes(instance_.files.volume_directory));
+  PAGEPOOL_ASSIGN(LockSegment table, LockSegment::create(header.config.instance_id, directory));
+  header.lock_table.store(lock_table_.emplace(std::move(table)).get_identity());
   return {};
 }
 

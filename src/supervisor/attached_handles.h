@@ -49,6 +49,7 @@ class AttachedHandles {
   };
 
   Status register_handle(FileDescriptor& socket);
+  Status create_lock_table();
   Status watch_handle(SlotIndex slot_index);
   void answer_request(SlotIndex slot_index, const Result<AttachRequest>& request);
   void check_huge_page_use(int pid);
@@ -61,6 +62,7 @@ class AttachedHandles {
   std::function<void(SlotIndex)> on_hangup_;
   std::unordered_map<SlotIndex, Handle> handles_;
   std::unordered_map<SlotIndex, FileDescriptor> kill_pipes_;  // See layout/attach_protocol.h.
+  std::optional<LockSegment> lock_table_;                     // Unless the start has found one.
   FileDescriptor library_file_ = open_installed_library();
   bool has_warned_of_small_pages_ = false;
 };

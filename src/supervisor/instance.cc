@@ -122,6 +122,19 @@ Status set_group_access(const RunningInstance& instance, std::optional<std::uint
   return {};
 }
 
+// The locks of attached processes continue in this start.
+Status adopt_lock_table(RunningInstance& instance) {
+  PAGEPOOL_ASSIGN(const FileAttributes directory,
+                  get_file_attributes(instance.files.volume_directory));
+  PAGEPOOL_ASSIGN(std::optional<LockSegment> table,
+                  LockSegment::find(instance.storage.record.instance_id, directory));
+  if (!table) return {};
+  PAGEPOOL_TRY(table->set_access(directory));
+  instance.shared.header->lock_table.store(table->get_identity());
+  instance.previous_lock_table.emplace(std::move(*table));
+  return {};
+}
+
 }  // namespace
 
 std::vector<int> RunningInstance::list_common_descriptors() const {
@@ -213,8 +226,10 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   PAGEPOOL_TRY(recover_and_create_pool(instance, pool, previous_memory.get_adopted_extent_count()));
   reserve_disk_space(instance);
   PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
-  PAGEPOOL_ASSIGN(instance.start_token_locks,
-                  lock_start_token(instance.storage.pins, config.start_token));
+  PAGEPOOL_TRY(adopt_lock_table(instance));
+  PAGEPOOL_ASSIGN(
+      instance.start_token_locks,
+      lock_start_token(instance.storage.paths, instance.storage.pins, config.start_token));
   previous_memory.finish_takeover(instance.shared);
   return instance;
 }

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "access/page_files.h"
+#include "locks/lock_segment.h"
 #include "platform/host_witness.h"
 #include "registry/waker.h"
 #include "server/socket_pair.h"
@@ -30,6 +31,7 @@ struct RunningInstance {
   // In a group, the connections of other members pass from the local end to the replicator.
   SocketPair peer_sockets;
   std::vector<File> start_token_locks;
+  std::optional<LockSegment> previous_lock_table;  // If processes have kept one.
   GroupOptions group;
   HostWitness host_witness;
 };

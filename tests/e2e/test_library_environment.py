@@ -14,7 +14,6 @@ from ctypes import CDLL, byref, c_int, c_void_p, string_at
 import pytest
 
 from harness.binaries import BUILD_DIRECTORY
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import PAGE_SIZE_BYTES
 from harness.seccomp import refuse_system_calls
 from harness.wait import wait_until
@@ -304,9 +303,6 @@ def test_call_without_memory_takes_effect_only_if_it_succeeds(server):
     )
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="the server's start token is on the same inode"
-)
 def test_lock_descriptor_has_no_locks_but_those_of_applications(start_server):
     def has_lock(descriptor, byte_count):
         request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, byte_count, 0)
@@ -316,6 +312,4 @@ def test_lock_descriptor_has_no_locks_but_those_of_applications(start_server):
     with Handle(start_server().socket_path) as handle, contextlib.ExitStack() as stack:
         descriptor = handle.query_value("open_lock_descriptor", c_int).value
         stack.callback(os.close, descriptor)
-        assert not has_lock(descriptor, 1024)
-        with mark_bug_assertion():
-            assert not has_lock(descriptor, 0)
+        assert not has_lock(descriptor, 0)

@@ -1,5 +1,6 @@
 """The attachment of the SQLite VFS outlives its connections."""
 
+import ctypes
 import gc
 import os
 import sqlite3
@@ -11,8 +12,10 @@ from pathlib import Path
 
 import pytest
 
+from harness.binaries import BUILD_DIRECTORY
 from harness.processes import get_pool_memory_bytes
 from harness.wait import wait_until
+from library.binding import Code, get_last_error, load_library
 from library.scenario import SERVER_OPTIONS, restore_server
 from library.sqlite_client import (
     create_rows,
@@ -112,18 +115,48 @@ def test_next_connection_follows_a_changed_link_and_detaches(server, start_serve
     wait_until(lambda: count_own_slots(server) == 0, "the detach")
 
 
-def test_connection_fails_after_its_locked_file_is_replaced(server, tmp_path):
+def test_lock_holds_after_the_volume_files_are_replaced(server, tmp_path):
     with open_database(server) as old_connection:
-        assert get_revisions(old_connection) == {0: 3}
+        old_connection.executescript("BEGIN; UPDATE items SET revision = 9")
         server.stop()
         for operation in "--create", "--extract":
             command = ["tar", operation, "--file", tmp_path / "volumes.tar", "volumes"]
             subprocess.run(command, cwd=server.data_directory, check=True)
         server.start()
-        assert increment_revision(server) == 1
-        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
-            old_connection.execute("UPDATE items SET revision = 9")
-    assert increment_revision(server) == 2
+        with (
+            open_database(server, timeout_seconds=0) as new_connection,
+            pytest.raises(sqlite3.OperationalError, match="database is locked"),
+        ):
+            new_connection.execute("UPDATE items SET revision = 1")
+        old_connection.commit()
+    assert increment_revision(server) == 10
+
+
+def test_extension_that_locks_volume_files_is_refused(server):
+    get_implementation = load_library().pagepool_get_implementation
+    get_implementation.restype = ctypes.c_void_p
+    extension = ctypes.CDLL(BUILD_DIRECTORY / "release_0_5_0_extension.so")
+
+    def import_handle(omitted_bytes):
+        arguments = ctypes.c_void_p(get_implementation()), bytes(server.socket_path), omitted_bytes
+        return extension.sqlite3_extension_init(*arguments)
+
+    assert import_handle(omitted_bytes=0) == Code.PERMISSION_DENIED
+    assert "restart the application" in get_last_error()
+    assert import_handle(omitted_bytes=56) == Code.UNSUPPORTED_VERSION  # As release 0.4.0.
+    assert import_handle(omitted_bytes=-8) == Code.OK
+
+
+def test_transaction_continues_through_a_change_of_the_layout(server):
+    with open_database(server) as writer:
+        writer.executescript("BEGIN; UPDATE items SET revision = 1")
+        server.binary = BUILD_DIRECTORY / "other-layout" / "pagepool"
+        server.restart()
+        with open_database(server, timeout_seconds=0) as other:
+            with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+                other.execute("BEGIN IMMEDIATE")
+            writer.commit()
+            assert get_revisions(other) == {1: 3}
 
 
 def test_failed_commit_and_close_wait_for_one_restart_timeout(start_server):

@@ -1,6 +1,5 @@
 """An application that closes the descriptors of the VFS, as a daemon does."""
 
-import contextlib
 import ctypes
 import errno
 import gc
@@ -10,12 +9,11 @@ import sqlite3
 import subprocess
 import sys
 import threading
-from pathlib import Path
 
 import pytest
 
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.seccomp import refuse_system_calls
+from harness.wait import wait_until
 from library.scenario import pause_wal_writer, wait_for_pending_request
 from library.sqlite_client import (
     create_rows,
@@ -53,11 +51,6 @@ def overlay_server(start_server, tmp_path_factory):
         yield start_server(data_dir=merged / "data", stall_timeout="60s")
     finally:
         subprocess.run(["umount", "--lazy", merged], check=True)
-
-
-def refuse_descriptor_holder():
-    """On overlayfs, a write transaction then loses its locks with its descriptor."""
-    refuse_system_calls(close_range=errno.ENOSYS)
 
 
 def join_child(child):
@@ -99,25 +92,14 @@ def test_connection_without_a_lock_keeps_working(server, tmp_path):
 
 
 @pytest.mark.parametrize("journal_mode", ["delete", "wal"])
-@pytest.mark.parametrize(
-    ("server_fixture", "has_holder"),
-    [("server", False), ("overlay_server", False), ("overlay_server", True)],
-)
-def test_transaction_is_never_overwritten_after_its_descriptor_is_closed(
-    request, server_fixture, has_holder, tmp_path, journal_mode
+@pytest.mark.parametrize("server_fixture", ["server", "overlay_server"])
+def test_transaction_keeps_its_lock_after_its_descriptors_are_closed(
+    request, server_fixture, tmp_path, journal_mode
 ):
     server = request.getfixturevalue(server_fixture)
 
-    def try_statement(connection, statement):
-        try:
-            connection.execute(statement)
-        except sqlite3.OperationalError:
-            return False
-        return True
-
     def run_application():
-        if not has_holder:
-            refuse_descriptor_holder()
+        refuse_system_calls(close_range=errno.ENOSYS)
         update = "UPDATE items SET revision = revision + 1"
         with open_database(server) as first:
             first.execute(f"PRAGMA journal_mode = {journal_mode}")
@@ -125,35 +107,40 @@ def test_transaction_is_never_overwritten_after_its_descriptor_is_closed(
             first.executescript(f"BEGIN; {update}")
             verify_descriptors = replace_all_descriptors(tmp_path)
             with open_database(server, timeout_seconds=0) as second:
-                commit_count = try_statement(second, update) + try_statement(first, "COMMIT")
+                with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+                    second.execute(update)
+                first.commit()
         with open_database(server, timeout_seconds=0) as third:
             third.execute(update)
-            assert get_revisions(third) == {commit_count + 1: 3}
+            assert get_revisions(third) == {2: 3}
         verify_descriptors()
 
     join_child(start_child(run_application))
 
 
-def test_late_rollback_fails_the_commit_that_it_has_damaged(overlay_server, tmp_path):
+def test_late_rollback_damages_no_other_commit(overlay_server, tmp_path):
     def run_application():
-        refuse_descriptor_holder()
+        refuse_system_calls(close_range=errno.ENOSYS)
         update = "PRAGMA cache_size = 2; BEGIN; UPDATE items SET revision = 1"
-        with open_database(overlay_server) as first, open_database(overlay_server) as second:
+        with (
+            open_database(overlay_server) as first,
+            open_database(overlay_server, timeout_seconds=0) as second,
+        ):
             create_rows(first, 100)
             first.executescript(update)
             replace_all_descriptors(tmp_path)
-            second.executescript(update)
+            with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+                second.executescript(update)
             first.rollback()
-            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
-                second.commit()
+            second.executescript("BEGIN; UPDATE items SET revision = revision + 2; COMMIT")
 
     with open_database(overlay_server) as reader:  # It keeps the WAL index.
         reader.executescript("PRAGMA journal_mode = wal; PRAGMA user_version")
         join_child(start_child(run_application))
-        assert get_revisions(reader) == {0: 100}
+        assert get_revisions(reader) == {2: 100}
 
 
-def test_failed_unlock_rolls_back_no_part_of_a_stored_commit(server, tmp_path):
+def test_commit_over_two_databases_succeeds_after_its_descriptors_are_closed(server, tmp_path):
     def run_application():
         with open_database(server) as connection:
             connection.executescript(
@@ -166,46 +153,13 @@ def test_failed_unlock_rolls_back_no_part_of_a_stored_commit(server, tmp_path):
                 "UPDATE other.items SET revision = 1"
             )
             replace_all_descriptors(tmp_path)
-            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
-                connection.commit()
+            connection.commit()
 
     join_child(start_child(run_application))
     with open_database(server) as first, open_database(server, "other") as second:
         assert get_revisions(first) == get_revisions(second) == {1: 3}
 
 
-@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
-def test_descriptor_holder_lasts_for_one_write_transaction(overlay_server, tmp_path, journal_mode):
-    def list_held_paths():
-        """Omits the main thread and those of io_uring, which share the process's table."""
-        with open(tmp_path / "marker", "w") as marker:
-            paths = []
-            for thread_id in os.listdir("/proc/self/task"):
-                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                    directory = Path(f"/proc/self/task/{thread_id}/fd")
-                    if not (directory / str(marker.fileno())).exists():
-                        paths += [os.readlink(link) for link in directory.iterdir()]
-            return paths
-
-    def run_application():
-        with open_database(overlay_server) as connection:
-            connection.execute(f"PRAGMA journal_mode = {journal_mode}")
-            create_rows(connection, 3)
-            connection.executescript("BEGIN; UPDATE items SET revision = 1")
-            [held_path] = list_held_paths()
-            assert held_path.endswith(".pages")
-            if (child_pid := os.fork()) == 0:
-                connection.close()  # It must not wait for the parent's thread.
-                os._exit(0)
-            assert os.waitpid(child_pid, 0)[1] == 0
-            connection.commit()
-            assert get_revisions(connection) == {1: 3}
-            assert list_held_paths() == []
-
-    join_child(start_child(run_application))
-
-
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="the holder is the last thread")
 def test_process_ends_with_its_last_thread_in_a_write_transaction(overlay_server):
     def exit_thread_in_transaction():
         with open_database(overlay_server) as connection:
@@ -217,31 +171,20 @@ def test_process_ends_with_its_last_thread_in_a_write_transaction(overlay_server
     try:
         assert os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED).si_code == os.CLD_STOPPED
         os.kill(child.pid, signal.SIGCONT)
-        with (
-            open_database(overlay_server, timeout_seconds=1) as connection,
-            mark_bug_assertion(sqlite3.OperationalError),
-        ):
+        wait_until(lambda: not child.is_alive(), "the end of the process")
+        with open_database(overlay_server, timeout_seconds=0) as connection:
             connection.execute("BEGIN IMMEDIATE")
     finally:
         child.kill()
         child.join()
 
 
-NO_DESCRIPTOR_HOLDER = pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="overlayfs releases a lock that no thread holds"
-)
-
-
-@pytest.mark.parametrize(
-    ("journal_mode", "has_holder"),
-    [("delete", True), ("wal", True), pytest.param("delete", False, marks=NO_DESCRIPTOR_HOLDER)],
-)
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
 def test_commit_keeps_its_lock_while_another_thread_closes_the_descriptors(
-    overlay_server, tmp_path, journal_mode, has_holder
+    overlay_server, tmp_path, journal_mode
 ):
     def commit_in_a_thread():
-        if not has_holder:
-            refuse_descriptor_holder()
+        refuse_system_calls(close_range=errno.ENOSYS)
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
         with open_database(overlay_server) as connection:
             connection.execute(f"PRAGMA journal_mode = {journal_mode}")
@@ -264,7 +207,7 @@ def test_commit_keeps_its_lock_while_another_thread_closes_the_descriptors(
             wait_for_pending_request(overlay_server)
             os.kill(child.pid, signal.SIGUSR1)
             os.waitid(os.P_PID, child.pid, os.WSTOPPED)
-            with mark_bug_assertion(pytest.fail.Exception), pytest.raises(sqlite3.OperationalError):
+            with pytest.raises(sqlite3.OperationalError, match="database is locked"):
                 second.execute("BEGIN IMMEDIATE")
     finally:
         kill_child(child)

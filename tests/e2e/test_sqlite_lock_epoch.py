@@ -1,21 +1,17 @@
 """Only another member's term ends a SQLite connection, whatever else happens to the group."""
 
-import contextlib
-import os
 import sqlite3
 import struct
 
 import pytest
 
-from harness.binaries import BUILD_DIRECTORY
 from harness.checksum import compute_crc32c
 from harness.group import GROUP_NAME
-from library.forked_call import start_child
-from library.sqlite_client import create_rows, get_revisions, make_uri, open_database
+from library.sqlite_client import create_rows, get_revisions, open_database
 
 BLOCK_BYTES = 4096
-# Offsets in a block of `terms`, as in docs/formats.md.
-INSTANCE_ID_OFFSET, TERMS_OFFSET = 32, 72
+# In a block of `terms`, as in docs/formats.md.
+TERMS_OFFSET = 72
 TERM_COUNT = 128
 TERM_FORMAT = struct.Struct("<3Q")
 UPDATE = "UPDATE items SET revision = revision + 1"
@@ -65,39 +61,6 @@ def update_on_other_member(group):
     primary.run_cli("promote")
 
 
-@contextlib.contextmanager
-def connect_across_releases(server):
-    """Yields execute(statement, has_lock_epochs), which returns the rows or an error name."""
-
-    def execute_statements(pipe):
-        with contextlib.closing(sqlite3.connect(":memory:")) as loader:
-            loader.enable_load_extension(True)
-            loader.load_extension(str(BUILD_DIRECTORY / "optional_lock_epochs"))
-        connection = None
-        while True:
-            statement, has_lock_epochs = pipe.recv()
-            os.environ.pop("PAGEPOOL_TEST_NO_LOCK_EPOCHS", None)
-            if not has_lock_epochs:
-                os.environ["PAGEPOOL_TEST_NO_LOCK_EPOCHS"] = "1"
-            connection = connection or sqlite3.connect(
-                make_uri(server), uri=True, isolation_level=None
-            )
-            try:
-                pipe.send(connection.execute(statement).fetchall())
-            except sqlite3.OperationalError as error:
-                pipe.send(error.sqlite_errorname)
-
-    def execute_statement(statement, has_lock_epochs):
-        pipe.send((statement, has_lock_epochs))
-        return pipe.recv()
-
-    with open_database(server) as connection:
-        connection.execute("PRAGMA journal_mode = wal")
-        create_rows(connection, 10)
-    with start_child(execute_statements) as (_, pipe):
-        yield execute_statement
-
-
 @pytest.mark.parametrize("journal_mode", ["delete", "wal"])
 def test_transaction_continues_while_its_server_founds_and_leaves_a_group(
     start_server, etcd, journal_mode
@@ -145,57 +108,3 @@ def test_ended_lock_epoch_does_not_return_without_the_group(start_group, is_file
             assert get_revisions(connection) == {1: 10}
         with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
             get_revisions(idle)
-
-
-@pytest.mark.parametrize(
-    ("primaries", "is_current"),
-    [
-        ("own", True),
-        ("other own", True),
-        ("own other own", False),
-        ("own copy own", False),
-        ("own later_copy restarted", False),
-    ],
-)
-def test_upgrade_ends_only_connections_from_before_a_failover(
-    start_server, etcd, primaries, is_current
-):
-    """`primaries` names the terms that release 0.4.0 has stored since the connection's start."""
-
-    def store_released_terms(block):
-        own_id = compute_crc32c(bytes(block[INSTANCE_ID_OFFSET:][:16]))
-        ids = {"own": start_epoch << 32 | own_id, "copy": 1 << 32 | own_id, "other": 1 << 32}
-        ids |= {"later_copy": ids["own"] + (1 << 32), "restarted": ids["own"] + (2 << 32)}
-        split_last_term(block, [ids[name] for name in primaries.split()])
-        struct.pack_into("<Q", block, TERMS_OFFSET + TERM_COUNT * TERM_FORMAT.size, 0)
-
-    server = start_server()
-    found_group(server, etcd)
-    start_epoch = server.get_status()["start_epoch"]
-    with connect_across_releases(server) as execute_statement:
-        for statement in "BEGIN", UPDATE:
-            assert execute_statement(statement, has_lock_epochs=False) == []
-        for _ in range(2 if "restarted" in primaries else 0):
-            server.restart()
-        server.stop()
-        rewrite_terms(server, store_released_terms)
-        server.start()
-        result = execute_statement("COMMIT", has_lock_epochs=True)
-        assert result == [] if is_current else "SQLITE_IOERR" in result
-        with open_database(server) as connection:
-            assert get_revisions(connection) == {int(is_current): 10}
-
-
-def test_connection_keeps_its_lock_epoch_through_a_downgrade_and_an_upgrade(start_group):
-    group = start_group(copies=2)
-    primary, _ = group.wait_until_in_sync()
-    with connect_across_releases(primary) as execute_statement:
-        statement = "PRAGMA journal_mode = delete"
-        assert execute_statement(statement, has_lock_epochs=True) == [("delete",)]
-        assert execute_statement(UPDATE, has_lock_epochs=False) == []
-        for statement in "BEGIN", "UPDATE items SET revision = 100":
-            assert execute_statement(statement, has_lock_epochs=True) == []
-        update_on_other_member(group)
-        assert "SQLITE_IOERR" in execute_statement("COMMIT", has_lock_epochs=True)
-    with open_database(primary) as connection:
-        assert get_revisions(connection) == {2: 10}

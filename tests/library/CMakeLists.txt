@@ -12,10 +12,7 @@ add_executable(sqlite_vfs_driver sqlite_vfs_driver.cc)
 target_compile_options(sqlite_vfs_driver PRIVATE -O0)
 target_link_libraries(sqlite_vfs_driver PRIVATE sqlite3 GTest::gtest)
 
-add_library(optional_lock_epochs MODULE optional_lock_epochs.cc $<TARGET_OBJECTS:pagepool_sqlite>)
-set_target_properties(optional_lock_epochs PROPERTIES PREFIX "")
-target_link_libraries(optional_lock_epochs PRIVATE pagepool_library)
-target_link_options(optional_lock_epochs PRIVATE LINKER:--wrap=pagepool_get_info
-                    LINKER:--wrap=pagepool_get_lock_epoch,--wrap=pagepool_set_lock_epoch)
-pagepool_restrict_exports(optional_lock_epochs
-                          ${PROJECT_SOURCE_DIR}/integrations/sqlite/exports.map)
+add_library(release_0_5_0_extension MODULE release_0_5_0_extension.cc)
+set_target_properties(release_0_5_0_extension PROPERTIES PREFIX "")
+target_include_directories(release_0_5_0_extension PRIVATE ${PROJECT_SOURCE_DIR}/src
+                           ${PROJECT_SOURCE_DIR}/include)

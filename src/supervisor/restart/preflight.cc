@@ -37,7 +37,7 @@ Status check_instance_files(const DataPaths& paths, StartToken start_token) {
   PAGEPOOL_ASSIGN(PinnedPath directory, PinnedPath::pin_directory(paths.data_directory));
   PAGEPOOL_ASSIGN(const auto pins, pin_instance_files(std::move(directory), paths));
   for (const PinnedPath& pin : pins) {
-    if (check_start_token({&pin, 1}, start_token)) continue;
+    if (check_start_token(paths, {&pin, 1}, start_token)) continue;
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' is not what the running server uses; restore it or --data-dir",
                       pin.get_path());

@@ -1,0 +1,1 @@
+pagepool_add_module(locks pagepool_platform)
