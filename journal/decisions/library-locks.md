@@ -86,8 +86,8 @@ It would lock files that no newer connection looks at, so it must not reach a pa
 | Raise the lock epoch at the upgrade | It would also fail applications that follow the manual |
 | Refuse its handles where they move to the new library (chosen) | Each must pass there. The library finds the extension on the stack, by its symbols. My first version looked only at the direct caller, which is another library if the handle has moved before |
 
-With the real 0.5.0, three writers ran through `pagepool restart`, a kill and a clean stop, in `DELETE`, `WAL` and deferred mode. Two were paused across the upgrade and resumed beside two new writers.
-In all nine runs the old ones got only errors from then on, and no increment was lost or repeated.
+With the real 0.5.0, three writers ran through `pagepool restart`, a kill, a clean stop, and a restart from a 0.5.0 of another layout, in `DELETE`, `WAL` and deferred mode. Two were paused across the upgrade and resumed beside two new writers.
+In all twelve runs the old ones got only errors from then on, and no increment was lost or repeated.
 
 ## The lock descriptor
 

@@ -70,7 +70,7 @@ Status check_start_token(const DataPaths& paths, std::span<const PinnedPath> pin
                          StartToken token) {
   // Otherwise the error about another manifest would name the volume directory.
   std::vector<PinnedPath> ordered_pins(pins.begin(), pins.end());
-  std::ranges::stable_partition(ordered_pins, [&](const PinnedPath& pin) {
+  std::stable_partition(ordered_pins.begin(), ordered_pins.end(), [&](const PinnedPath& pin) {
     return pin.get_path() != paths.get_volume_directory();
   });
   for (const PinnedPath& pin : ordered_pins) {
