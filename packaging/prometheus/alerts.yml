@@ -125,6 +125,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than 1% of the page requests take longer than 131 ms.
+      - alert: PagepoolBelowRequestedSize
+        expr: pagepool_pool_bytes < pagepool_requested_pool_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The pool has shrunk under memory pressure, and has not grown back.
       - alert: PagepoolMemoryPressure
         expr: pagepool_memory_pressure_percent > 10
         for: 5m

@@ -124,6 +124,10 @@ tests:
         values: 1000+0x30
       - series: 'pagepool_pool_bytes{instance="faulty"}'
         values: 1000+0x30
+      - series: 'pagepool_requested_pool_bytes{instance="healthy"}'
+        values: 1000+0x30
+      - series: 'pagepool_requested_pool_bytes{instance="faulty"}'
+        values: 2000+0x30
       - series: 'pagepool_small_page_bytes{instance="healthy"}'
         values: 1000+0x30
       - series: 'pagepool_small_page_bytes{instance="faulty"}'
@@ -173,6 +177,7 @@ tests:
           - {labels: '{alertname="PagepoolResizesFailing",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolResizeSlow",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolSlowRequests",instance="faulty"}', value: 1}
+          - {labels: '{alertname="PagepoolBelowRequestedSize",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolMemoryPressure",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolSmallPages",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolSlowLibraryCalls",instance="faulty"}', value: 1}

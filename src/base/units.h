@@ -25,6 +25,9 @@ constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t multiple) {
 constexpr std::uint64_t round_down(std::uint64_t value, std::uint64_t multiple) {
   return value / multiple * multiple;
 }
+constexpr std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
+  return minuend > subtrahend ? minuend - subtrahend : 0;
+}
 constexpr double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

@@ -1,7 +1,5 @@
 #include "checkpoint/spare_sizing.h"
 
-#include <cmath>
-
 namespace pagepool {
 
 std::uint64_t choose_spare_limit(const InstanceConfig& config, std::uint64_t volume_bytes,
@@ -30,17 +28,6 @@ std::uint64_t choose_index_size(const InstanceConfig& config, std::uint64_t segm
   return segment_count *
              round_up(config.get_segment_page_count() * kIndexBytesPerSlot, kBlockSizeBytes) +
          config.run_capacity / 8 * kBlockSizeBytes;
-}
-
-// With S segments, 2S/R runs of R segments are live, and a batch of R/2 segments reads from each.
-// As in any two-pass sort, memory grows with the square root: this R gives reads of a quarter
-// segment.
-std::uint32_t choose_run_size(const InstanceConfig& config, std::uint64_t segment_count,
-                              std::uint64_t pool_bytes, std::uint64_t available_memory_bytes) {
-  const auto ideal_count = static_cast<std::uint64_t>(2 * std::sqrt(segment_count));
-  const std::uint64_t memory_count =
-      std::min(pool_bytes / 8, available_memory_bytes / 4) / config.spare_segment_bytes;
-  return std::max<std::uint64_t>(std::min({ideal_count, segment_count / 4, memory_count}), 1);
 }
 
 }  // namespace pagepool

@@ -5,8 +5,7 @@
 #include "layout/instance_config.h"
 #include "platform/file.h"
 
-// The sizes of the spare files and of the sort buffers. See
-// journal/decisions/borrowed-spare-space.md.
+// The sizes of the spare files. See journal/decisions/borrowed-spare-space.md.
 namespace pagepool {
 
 // The sweep moves about volume_bytes / spare_bytes bytes per client byte. Memory grows with the
@@ -22,10 +21,5 @@ namespace pagepool {
 // Returns the bytes of `spare_index`.
 [[nodiscard]] std::uint64_t choose_index_size(const InstanceConfig& config,
                                               std::uint64_t segment_count);
-
-// Returns the most segments in one run. The sort buffers take 1.5 times that.
-[[nodiscard]] std::uint32_t choose_run_size(const InstanceConfig& config,
-                                            std::uint64_t segment_count, std::uint64_t pool_bytes,
-                                            std::uint64_t available_memory_bytes = UINT64_MAX);
 
 }  // namespace pagepool

@@ -6,6 +6,7 @@
 #include "checkpoint/spare_sizing.h"
 #include "platform/file_extents.h"
 #include "pool/volume_table.h"
+#include "sizing/memory_budget.h"
 #include "storage/volume_files.h"
 
 namespace pagepool {

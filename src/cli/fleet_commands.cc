@@ -269,8 +269,7 @@ CommandAction define_fleet_status_command(CLI::App& command) {
 
 CommandAction define_fleet_resize_command(CLI::App& command) {
   auto arguments = std::make_shared<ResizeArguments>();
-  require_option(
-      add_size_option(command, "size", arguments->target_bytes, "New size of each pool"));
+  require_option(add_target_option(command, *arguments, "New size of each pool"));
   add_resize_options(command, "--resize-timeout", *arguments);
   const auto resize = [arguments](const Fleet& fleet, std::size_t concurrency_limit,
                                   const FleetProgress& report_progress) {

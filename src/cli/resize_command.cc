@@ -14,17 +14,14 @@ using nlohmann::ordered_json;
 struct ResizeCommandOptions {
   ClientOptions client;
   ResizeArguments arguments;
-  std::optional<std::uint64_t> size_bytes;
+  const CLI::Option* size_option = nullptr;
   bool is_cancellation = false;
   bool is_json = false;
 };
 
 std::vector<std::string> make_command(const ResizeCommandOptions& options) {
-  ResizeArguments arguments = options.arguments;
-  if (options.size_bytes) {
-    arguments.target_bytes = *options.size_bytes;
-    return make_resize_command(arguments);
-  }
+  const ResizeArguments& arguments = options.arguments;
+  if (!options.is_cancellation) return make_resize_command(arguments);
   if (arguments.request_id.empty()) return {"POOL.CANCEL"};
   return {"POOL.CANCEL", "ID", arguments.request_id};
 }
@@ -67,7 +64,7 @@ Result<ordered_json> run_with_progress(const ResizeCommandOptions& options) {
 }
 
 Result<ExitCode> run_resize_command(const ResizeCommandOptions& options) {
-  if (options.size_bytes.has_value() == options.is_cancellation) {
+  if (options.size_option->empty() != options.is_cancellation) {
     return report_usage_error("resize requires either a size or --cancel");
   }
   const ResizeArguments& arguments = options.arguments;
@@ -83,8 +80,8 @@ Result<ExitCode> run_resize_command(const ResizeCommandOptions& options) {
 
 CommandAction define_resize_command(CLI::App& command) {
   auto options = std::make_shared<ResizeCommandOptions>();
-  add_size_option(command, "size", options->size_bytes,
-                  "New size of the pool, such as 64GB; rounded down to a multiple of 64 MiB");
+  options->size_option = add_target_option(
+      command, options->arguments, "New size of the pool, rounded down to a multiple of 64 MiB");
   add_resize_options(command, "--timeout", options->arguments);
   add_count_option(command, "--if-generation", options->arguments.expected_generation,
                    "Refuse unless this is the committed generation");

@@ -102,6 +102,9 @@ void add_pool_options(CLI::App& command, ServerOptions& options) {
                   "Pool size; applies when it differs from the previous start (default: 1 GiB)");
   add_size_option(command, "--min-pool-size", options.min_pool_bytes, "Lower limit of a resize");
   add_size_option(command, "--max-pool-size", options.max_pool_bytes, "Upper limit of a resize");
+  add_size_option(command, "--memory-reserve", options.config.memory_reserve_bytes,
+                  "Memory that the pool keeps available by shrinking; 0 turns that off (default: "
+                  "follows the memory of the host or the cgroup)");
   add_huge_page_option(command, options.huge_pages);
   add_choice_option(
       command, "--barrier-mode", options.config.barrier_mode,

@@ -77,7 +77,8 @@ Result<ordered_json> restart_server(const ClientOptions& options) {
 }
 
 std::vector<std::string> make_resize_command(const ResizeArguments& arguments) {
-  std::vector<std::string> command{"POOL.RESIZE", std::to_string(arguments.target_bytes)};
+  std::vector<std::string> command{
+      "POOL.RESIZE", arguments.is_largest ? "MAX" : std::to_string(arguments.target_bytes)};
   if (arguments.timeout) {
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(*arguments.timeout);
     command.insert(command.end(), {"TIMEOUT", std::to_string(timeout.count())});

@@ -38,6 +38,7 @@ struct ResizeArguments {
   std::string request_id;
   bool is_dry_run = false;
   bool is_asynchronous = false;
+  bool is_largest = false;  // The largest size that fits replaces `target_bytes`.
 };
 
 [[nodiscard]] std::vector<std::string> make_resize_command(const ResizeArguments& arguments);

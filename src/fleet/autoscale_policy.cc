@@ -9,10 +9,6 @@ constexpr std::uint64_t kPressureShrinkDivisor = 4;
 constexpr Duration kMinBackoff = std::chrono::seconds(1);
 constexpr Duration kMaxBackoff = std::chrono::minutes(10);
 
-std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
-
 // With the padding of PoolDemand, this is the hysteresis: demand has to move by 10% in either
 // direction before a resize is followed by another.
 bool is_significant_shrink(std::uint64_t pool_bytes, std::uint64_t target_bytes) {
@@ -79,10 +75,11 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
   // An operator or a second autoscaler may have resized the pool. Their decision, and the time in
   // which this process saw nothing, count as demand for the current size.
   const bool was_resized = host.status && host.status->generation != status.generation;
-  const bool was_grown_by_another = was_resized && status.pool_bytes > host.status->pool_bytes &&
-                                    status.pool_bytes != host.requested_bytes;
+  const bool was_grown_by_another =
+      was_resized && status.get_requested_bytes() > host.status->get_requested_bytes() &&
+      status.pool_bytes != host.requested_bytes;
   if (!host.is_reachable || was_grown_by_another) {
-    host.demand_window.add_sample(now, status.pool_bytes, settings_.shrink_delay);
+    host.demand_window.add_sample(now, status.get_requested_bytes(), settings_.shrink_delay);
   }
   host.demand_window.add_sample(now, host.demand.padded_bytes, settings_.shrink_delay);
   if (was_resized) {
@@ -99,7 +96,8 @@ std::optional<std::string> AutoscalePolicy::record_status(std::size_t host_index
 }
 
 PoolDemand AutoscalePolicy::get_standby_demand(const Host& host, const HostStatus& status) const {
-  PoolDemand demand{status.pool_bytes, status.pool_bytes, "no primary of its group answers"};
+  PoolDemand demand{status.get_requested_bytes(), status.get_requested_bytes(),
+                    "no primary of its group answers"};
   for (const auto& [index, other] : hosts_) {
     if (other.is_reachable && other.status->group == status.group &&
         other.status->role == "primary") {
@@ -121,10 +119,21 @@ AutoscaleDecision AutoscalePolicy::decide_size(std::size_t host_index, TimePoint
   Host& host = hosts_.at(host_index);
   const std::uint64_t pool_bytes = host.status->pool_bytes;
   if (host.is_held) return {pool_bytes, "held", "the hosts file marks this host with hold"};
-  AutoscaleDecision decision =
-      is_under_pressure(*host.status) ? relieve_pressure(host) : follow_demand(host, now);
+  const bool has_pressure = is_under_pressure(*host.status);
+  AutoscaleDecision decision = has_pressure ? relieve_pressure(host) : follow_demand(host, now);
   if (settings_.budget_bytes) decision = apply_budget(host, std::move(decision), now);
-  if (decision.target_bytes == pool_bytes) return decision;
+  const std::uint64_t requested_bytes = host.status->get_requested_bytes();
+  if (requested_bytes > pool_bytes && !has_pressure) {
+    if (decision.target_bytes >= requested_bytes) {
+      return {
+          pool_bytes, "growing_back",
+          fmt::format("the host has shrunk under memory pressure, and grows back to {} by itself",
+                      format_size(requested_bytes))};
+    }
+    decision.target_bytes = std::min(decision.target_bytes, get_fitting_bytes(host, now));
+  } else if (decision.target_bytes == pool_bytes) {
+    return decision;
+  }
   if (const char* delay_reason = find_delay_reason(host, now)) {
     return {pool_bytes, delay_reason,
             fmt::format("the resize to {} is delayed; {}", format_size(decision.target_bytes),
@@ -132,6 +141,7 @@ AutoscaleDecision AutoscalePolicy::decide_size(std::size_t host_index, TimePoint
   }
   host.has_request_in_flight = true;
   host.requested_bytes = decision.target_bytes;
+  decision.is_request = true;
   return decision;
 }
 
@@ -180,13 +190,18 @@ std::string AutoscalePolicy::describe_pressure(const HostStatus& status) const {
       status.memory_pressure_percent, settings_.pressure_threshold * 100);
 }
 
-std::uint64_t AutoscalePolicy::get_growth_limit(const Host& host, TimePoint now) const {
+std::uint64_t AutoscalePolicy::get_fitting_bytes(const Host& host, TimePoint now) const {
   if (now < host.pressure_hold_end) return host.status->pool_bytes;
-  // Leaves twice the reserve, and 1/16 of the rest for page tables and descriptors, so that a grow
-  // does not itself cause a shrink.
-  const std::uint64_t spare_bytes =
-      subtract_saturating(host.status->available_memory_bytes, 2 * settings_.memory_reserve_bytes);
+  // Leaves twice the reserve, more than the server's own, and 1/16 of the rest for page tables and
+  // descriptors, so that a grow does not itself cause a shrink.
+  const std::uint64_t spare_bytes = subtract_saturating(
+      host.status->available_memory_bytes,
+      std::max(2 * settings_.memory_reserve_bytes, host.status->memory_reserve_bytes * 5 / 4));
   return host.status->pool_bytes + round_down(spare_bytes - spare_bytes / 16, kExtentSizeBytes);
+}
+
+std::uint64_t AutoscalePolicy::get_growth_limit(const Host& host, TimePoint now) const {
+  return std::max(get_fitting_bytes(host, now), host.status->get_requested_bytes());
 }
 
 std::uint64_t AutoscalePolicy::get_desired_bytes(const Host& host, TimePoint now) const {
@@ -207,7 +222,7 @@ AutoscaleDecision AutoscalePolicy::relieve_pressure(const Host& host) const {
 }
 
 AutoscaleDecision AutoscalePolicy::follow_demand(const Host& host, TimePoint now) const {
-  const std::uint64_t pool_bytes = host.status->pool_bytes;
+  const std::uint64_t pool_bytes = host.status->get_requested_bytes();
   const std::uint64_t desired_bytes = get_desired_bytes(host, now);
   const bool is_within_limits = pool_bytes >= host.min_bytes && pool_bytes <= host.max_bytes;
   if (!is_within_limits && desired_bytes != pool_bytes) {
@@ -243,23 +258,35 @@ AutoscaleDecision AutoscalePolicy::follow_demand(const Host& host, TimePoint now
 
 std::uint64_t AutoscalePolicy::get_charged_bytes(const Host& host) const {
   if (!host.status) return *settings_.budget_bytes / hosts_.size();
-  return std::max({host.status->pool_bytes, host.status->resize_target_bytes.value_or(0),
+  return std::max({host.status->get_requested_bytes(), host.status->resize_target_bytes.value_or(0),
                    host.requested_bytes, host.unanswered_bytes});
 }
 
-// Unreachable and held hosts keep what they have. The others get their minimum, and divide the rest
-// in proportion to what they desire above it.
+std::uint64_t AutoscalePolicy::sum_charged_bytes() const {
+  std::uint64_t charged_bytes = 0;
+  for (const auto& [index, host] : hosts_) charged_bytes += get_charged_bytes(host);
+  return charged_bytes;
+}
+
+// Unreachable and held hosts keep what they have, and within the budget so do those that are to
+// grow back. The others get their minimum, and divide the rest in proportion to what they desire
+// above it.
 std::uint64_t AutoscalePolicy::get_budget_share(const Host& host, TimePoint now) const {
   const auto get_claim_bytes = [&](const Host& claimant) {
     return subtract_saturating(get_desired_bytes(claimant, now), claimant.min_bytes);
   };
+  const bool is_over_budget = sum_charged_bytes() > *settings_.budget_bytes;
+  const auto is_resizable = [&](const Host& other) {
+    return other.is_reachable && !other.is_held &&
+           (is_over_budget || other.status->get_requested_bytes() == other.status->pool_bytes);
+  };
+  if (!is_resizable(host)) return get_charged_bytes(host);
   std::uint64_t divisible_bytes = *settings_.budget_bytes;
   std::uint64_t claimed_bytes = 0;
   for (const auto& [index, other] : hosts_) {
-    const bool is_resizable = other.is_reachable && !other.is_held;
     divisible_bytes = subtract_saturating(
-        divisible_bytes, is_resizable ? other.min_bytes : get_charged_bytes(other));
-    if (is_resizable) claimed_bytes += get_claim_bytes(other);
+        divisible_bytes, is_resizable(other) ? other.min_bytes : get_charged_bytes(other));
+    if (is_resizable(other)) claimed_bytes += get_claim_bytes(other);
   }
   if (claimed_bytes <= divisible_bytes) return host.min_bytes + get_claim_bytes(host);
   const std::uint64_t step_count = (get_claim_bytes(host) / kExtentSizeBytes) *
@@ -270,7 +297,7 @@ std::uint64_t AutoscalePolicy::get_budget_share(const Host& host, TimePoint now)
 
 AutoscaleDecision AutoscalePolicy::apply_budget(const Host& host, AutoscaleDecision proposal,
                                                 TimePoint now) const {
-  const std::uint64_t pool_bytes = host.status->pool_bytes;
+  const std::uint64_t pool_bytes = host.status->get_requested_bytes();
   if (!std::ranges::all_of(hosts_, [](const auto& entry) { return entry.second.was_polled; })) {
     if (proposal.target_bytes <= pool_bytes) return proposal;
     return {pool_bytes, "budget", "the sizes of the other pools are not known yet"};
@@ -280,8 +307,7 @@ AutoscaleDecision AutoscalePolicy::apply_budget(const Host& host, AutoscaleDecis
     return {host.unanswered_bytes, "budget",
             "an unanswered grow to this size has reserved the memory, so it is repeated"};
   }
-  std::uint64_t charged_bytes = 0;
-  for (const auto& [index, other] : hosts_) charged_bytes += get_charged_bytes(other);
+  const std::uint64_t charged_bytes = sum_charged_bytes();
   const std::uint64_t share_bytes = get_budget_share(host, now);
   std::uint64_t limit_bytes = share_bytes;
   if (charged_bytes <= *settings_.budget_bytes && !is_significant_shrink(pool_bytes, share_bytes)) {

@@ -28,9 +28,11 @@ struct AutoscaleSettings {
 };
 
 struct AutoscaleDecision {
-  std::uint64_t target_bytes = 0;  // The current size means no resize.
+  std::uint64_t target_bytes = 0;
   std::string reason_code;
   std::string explanation;
+  // Whether to send a request. One for the current size keeps the host from growing back.
+  bool is_request = false;
 };
 
 // Chooses the size of each pool of a fleet. It performs no I/O, reads no clock and is not
@@ -99,10 +101,13 @@ class AutoscalePolicy {
   [[nodiscard]] PoolDemand get_standby_demand(const Host& host, const HostStatus& status) const;
   [[nodiscard]] bool is_under_pressure(const HostStatus& status) const;
   [[nodiscard]] std::string describe_pressure(const HostStatus& status) const;
-  // The largest size that the host's memory and recent pressure permit.
+  // The largest size that the host's memory and recent pressure permit now.
+  [[nodiscard]] std::uint64_t get_fitting_bytes(const Host& host, TimePoint now) const;
+  // The same, but at least the size to which the host grows back by itself.
   [[nodiscard]] std::uint64_t get_growth_limit(const Host& host, TimePoint now) const;
   [[nodiscard]] std::uint64_t get_desired_bytes(const Host& host, TimePoint now) const;
   [[nodiscard]] std::uint64_t get_charged_bytes(const Host& host) const;
+  [[nodiscard]] std::uint64_t sum_charged_bytes() const;
   [[nodiscard]] std::uint64_t get_budget_share(const Host& host, TimePoint now) const;
 
   [[nodiscard]] AutoscaleDecision relieve_pressure(const Host& host) const;

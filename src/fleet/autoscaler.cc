@@ -103,7 +103,7 @@ void Autoscaler::poll_host(Host& host, const std::stop_token& stop) {
                        .target_bytes = decision.target_bytes,
                        .message = decision.explanation};
   publish_event(host, event);
-  if (decision.target_bytes == pool_bytes) return;
+  if (!decision.is_request) return;
   if (options_.is_dry_run) {
     policy_.record_commit(host.policy_index, SteadyClock::now());
     return;
@@ -149,8 +149,9 @@ void Autoscaler::resize_host(Host& host, std::uint64_t generation, AutoscaleEven
   if (reply) {
     policy_.record_commit(host.policy_index, now);
     event.type = "committed";
-    event.message =
-        fmt::format("generation {} after {}", generation + 1, format_duration(now - start_time));
+    event.message = fmt::format("generation {} after {}",
+                                generation + (event.target_bytes != event.pool_bytes ? 1 : 0),
+                                format_duration(now - start_time));
   } else {
     if (reply.error().code == ErrorCode::kOutcomeUnknown)
       policy_.record_unknown_outcome(host.policy_index);

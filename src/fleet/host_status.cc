@@ -27,7 +27,9 @@ Result<HostStatus> parse_host_status(const nlohmann::ordered_json& status) try {
                   .hit_count = status.at("hit_count"),
                   .miss_count = status.at("miss_count"),
                   .dirty_bytes = status.at("dirty_bytes"),
-                  .available_memory_bytes = status.at("available_memory_bytes")};
+                  .available_memory_bytes = status.at("available_memory_bytes"),
+                  .requested_pool_bytes = status.value("requested_pool_bytes", std::uint64_t{0}),
+                  .memory_reserve_bytes = status.value("memory_reserve_bytes", std::uint64_t{0})};
   // Null on a kernel without pressure stall information.
   if (const auto& pressure = status.at("memory_pressure_percent"); !pressure.is_null()) {
     host.memory_pressure_percent = pressure;

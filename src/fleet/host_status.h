@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -17,6 +18,11 @@ struct CurvePoint {
 
 // The fields of POOL.STATUS that fleet control uses.
 struct HostStatus {
+  // Above pool_bytes while the server has shrunk by itself, and is to grow back.
+  [[nodiscard]] std::uint64_t get_requested_bytes() const {
+    return std::max(pool_bytes, requested_pool_bytes);
+  }
+
   std::string instance_id;
   std::uint64_t generation = 0;
   std::uint64_t durable_lsn = 0;
@@ -32,6 +38,8 @@ struct HostStatus {
   std::uint64_t dirty_bytes = 0;
   std::uint64_t available_memory_bytes = 0;
   double memory_pressure_percent = 0;
+  std::uint64_t requested_pool_bytes = 0;  // These two are 0 before release 0.6.0.
+  std::uint64_t memory_reserve_bytes = 0;
   std::vector<CurvePoint> miss_ratio_curve;  // In ascending order of pool_bytes; may be empty.
 
   std::string group;  // Empty without replication.

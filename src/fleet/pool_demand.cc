@@ -52,7 +52,7 @@ PoolDemand estimate_demand_from_curve(const HostStatus& status, double target_mi
                                       std::uint64_t min_bytes, std::uint64_t max_bytes) {
   const std::vector<CurvePoint>& curve = status.miss_ratio_curve;
   if (curve.empty()) {
-    const std::uint64_t size_bytes = std::clamp(status.pool_bytes, min_bytes, max_bytes);
+    const std::uint64_t size_bytes = std::clamp(status.get_requested_bytes(), min_bytes, max_bytes);
     return {size_bytes, size_bytes, "the host has no miss ratio curve yet"};
   }
   const std::uint64_t required_bytes = find_required_bytes(curve, target_miss_ratio, max_bytes);

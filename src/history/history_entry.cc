@@ -1,5 +1,6 @@
 #include "history/history_entry.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <vector>
 
@@ -18,6 +19,28 @@ std::uint64_t collect_entries(const Ring& ring, std::vector<HistoryEntry>& entri
   return end_position;
 }
 
+// The system clock can go back, so it only orders the outcomes of one generation.
+bool is_earlier_outcome(const HistoryEntry& left, const HistoryEntry& right) {
+  return std::pair(left.generation, left.unix_time_ms) <
+         std::pair(right.generation, right.unix_time_ms);
+}
+
+// Interleaves two lists, and reorders neither. Unlike std::merge(), it accepts unsorted ones.
+template <typename Comparison>
+std::vector<HistoryEntry> interleave_entries(std::span<const HistoryEntry> first,
+                                             std::span<const HistoryEntry> second,
+                                             Comparison is_earlier) {
+  std::vector<HistoryEntry> entries;
+  while (!first.empty() || !second.empty()) {
+    const bool is_second_next =
+        first.empty() || (!second.empty() && is_earlier(second[0], first[0]));
+    std::span<const HistoryEntry>& source = is_second_next ? second : first;
+    entries.push_back(source[0]);
+    source = source.subspan(1);
+  }
+  return entries;
+}
+
 }  // namespace
 
 JsonText encode_json(const ordered_json& value) {
@@ -25,8 +48,8 @@ JsonText encode_json(const ordered_json& value) {
 }
 
 HistoryEntry make_history_entry(const ordered_json& fields) {
-  return {fields.at("unix_time_ms"), RequestId(fields.value("request_id", "")),
-          encode_json(fields)};
+  return {fields.at("unix_time_ms"), RequestId(fields.value("request_id", "")), encode_json(fields),
+          fields.value("generation", std::uint64_t{0})};
 }
 
 HistoryEntry make_recovered_entry(const PoolRecord& record, const HistoryEntry& last_entry) {
@@ -63,27 +86,34 @@ HistoryEntry parse_history_entry(std::string_view json) try {
   return {};
 }
 
+HistoryEntry find_last_outcome(const HistoryState& history) {
+  return std::max(history.resizes.load_last_element().value_or(HistoryEntry{}),
+                  history.automatic_resizes.load_last_element().value_or(HistoryEntry{}),
+                  is_earlier_outcome);
+}
+
 std::string format_history(const SharedState& shared) {
   const ResizeState& state = shared.header->resize;
   std::vector<HistoryEntry> kills;
   std::vector<HistoryEntry> resizes;
+  std::vector<HistoryEntry> automatic_resizes;
   std::uint64_t kill_position = 0;
   if (state.history.is_loaded.load()) {
     kill_position =
         collect_entries(state.history.kills, kills) - state.history.loaded_kill_count.load();
     collect_entries(state.history.resizes, resizes);
+    collect_entries(state.history.automatic_resizes, automatic_resizes);
   }
   // Kills that the coordinator has not copied yet.
   for (; const auto kill = state.kills.load_element(kill_position); ++kill_position) {
     kills.push_back(make_kill_entry(*kill));
   }
+  resizes = interleave_entries(automatic_resizes, resizes, is_earlier_outcome);
+  const auto has_earlier_time = [](const HistoryEntry& left, const HistoryEntry& right) {
+    return left.unix_time_ms < right.unix_time_ms;
+  };
   std::string text = "[";
-  // The system clock can go back, so it only interleaves the two lists and reorders neither.
-  for (auto kill = kills.begin(), resize = resizes.begin();
-       kill != kills.end() || resize != resizes.end();) {
-    const bool is_kill_next = resize == resizes.end() ||
-                              (kill != kills.end() && kill->unix_time_ms <= resize->unix_time_ms);
-    const HistoryEntry& entry = is_kill_next ? *kill++ : *resize++;
+  for (const HistoryEntry& entry : interleave_entries(kills, resizes, has_earlier_time)) {
     if (text.size() > 1) text += ',';
     text += entry.json.get_text();
   }

@@ -23,6 +23,9 @@ using JsonText = decltype(HistoryEntry::json);
 // Returns an empty entry unless `json` is the text of one.
 [[nodiscard]] HistoryEntry parse_history_entry(std::string_view json);
 
+// Returns the newest outcome of a requested or automatic resize, or an empty entry.
+[[nodiscard]] HistoryEntry find_last_outcome(const HistoryState& history);
+
 // Returns the JSON array of recent resizes and kills, oldest first.
 [[nodiscard]] std::string format_history(const SharedState& shared);
 

@@ -11,10 +11,12 @@
 namespace pagepool {
 namespace {
 
-// The file holds the elements of the resize ring, and then those of the kill ring.
+// The file holds the elements of the rings of requested resizes, kills and automatic resizes.
 constexpr std::uint32_t kFirstKillRecordIndex = decltype(HistoryState::resizes)::kElementCount;
-constexpr std::uint32_t kRecordCount =
+constexpr std::uint32_t kFirstAutomaticRecordIndex =
     kFirstKillRecordIndex + decltype(HistoryState::kills)::kElementCount;
+constexpr std::uint32_t kRecordCount =
+    kFirstAutomaticRecordIndex + decltype(HistoryState::automatic_resizes)::kElementCount;
 
 // `records` are ordered by sequence number.
 template <typename Ring>
@@ -80,6 +82,7 @@ void HistoryKeeper::run_step() {
   PAGEPOOL_FAILPOINT("coordinator.after_history_write");
   history_.resizes.persisted_count.store(written_resize_count_);
   history_.kills.persisted_count.store(written_kill_count_);
+  history_.automatic_resizes.persisted_count.store(written_automatic_count_);
 }
 
 void HistoryKeeper::start_load() {
@@ -96,14 +99,12 @@ void HistoryKeeper::finish_load() {
   const std::shared_ptr<LoadedFiles> files = std::move(loaded_files_);
   restore_ring(history_.resizes, 0, files->records);
   restore_ring(history_.kills, kFirstKillRecordIndex, files->records);
+  restore_ring(history_.automatic_resizes, kFirstAutomaticRecordIndex, files->records);
   history_.loaded_kill_count.store(history_.kills.get_count());
   const RequestId request_id(files->pool_record.request_id.get_text());
   if (!request_id.get_text().empty() && !find_request(request_id)) {
-    const std::uint64_t entry_count = history_.resizes.get_count();
-    const auto last_entry =
-        entry_count == 0 ? std::nullopt : history_.resizes.load_element(entry_count - 1);
     history_.resizes.append_element(
-        make_recovered_entry(files->pool_record, last_entry.value_or(HistoryEntry{})));
+        make_recovered_entry(files->pool_record, find_last_outcome(history_)));
   }
   PAGEPOOL_FAILPOINT("coordinator.during_history_load");
   history_.is_loaded.store(true);
@@ -123,6 +124,9 @@ void HistoryKeeper::start_write() {
       collect_entries(history_.resizes, history_.resizes.persisted_count.load(), 0, records);
   written_kill_count_ = collect_entries(history_.kills, history_.kills.persisted_count.load(),
                                         kFirstKillRecordIndex, records);
+  written_automatic_count_ =
+      collect_entries(history_.automatic_resizes, history_.automatic_resizes.persisted_count.load(),
+                      kFirstAutomaticRecordIndex, records);
   if (records.empty()) return;
   task_.emplace("write the history", [path = paths_.get_history_path(), records] {
     return write_history_records(path, records);

@@ -26,7 +26,7 @@ class HistoryKeeper {
 
   [[nodiscard]] bool is_loaded() const { return history_.is_loaded.load(); }
   [[nodiscard]] bool is_transferring() const { return task_ && task_->is_running(); }
-  // Whether a resize's entry is not durable yet, although no write has failed.
+  // Whether a requested resize's entry is not durable yet, although no write has failed.
   [[nodiscard]] bool is_resize_pending() const;
   // Returns why the last transfer failed, or nothing.
   [[nodiscard]] std::string get_last_error() const { return task_ ? task_->get_last_error() : ""; }
@@ -48,6 +48,7 @@ class HistoryKeeper {
   std::shared_ptr<LoadedFiles> loaded_files_;
   std::uint64_t written_resize_count_ = 0;  // Of the write in `task_`.
   std::uint64_t written_kill_count_ = 0;
+  std::uint64_t written_automatic_count_ = 0;
 };
 
 }  // namespace pagepool

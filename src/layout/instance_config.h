@@ -134,6 +134,9 @@ struct InstanceConfig {
 
   std::uint32_t min_extent_count = 1;
   std::uint32_t max_extent_count = 0;
+  // 0 turns automatic resizes off. By default it follows the memory of the host or the cgroup.
+  std::optional<std::uint64_t> memory_reserve_bytes;
+  std::uint32_t initial_requested_extent_count = 0;  // See ResizeState::requested_extent_count.
   std::uint64_t max_chunk_size_bytes = kMaxChunkSizeBytes;  // A whole number of extents.
   SegmentIdentity control_segment{};
   std::optional<std::uint32_t> access_group_id;  // Its members may attach the segments.

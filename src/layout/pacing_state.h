@@ -48,7 +48,7 @@ struct PacingState {
   }
 
   std::array<ResourceBudget, kPacedResourceCount> budgets;
-  Atomic<bool> has_memory_pressure;  // Written by the DelayController.
+  Atomic<bool> has_memory_pressure;  // Written by the coordinator.
   alignas(64) std::array<Atomic<std::int64_t>, kWorkKindCount> busy_nanoseconds;
 };
 

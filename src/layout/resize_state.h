@@ -25,6 +25,7 @@ struct ResizeRequest {
   bool is_dry_run = false;          // Make the checks and reply with an estimate.
   bool is_asynchronous = false;     // Reply as soon as the resize has started.
   bool is_resumed = false;          // The instance before a restart has accepted it.
+  bool is_largest = false;          // The coordinator sets `size_bytes` to what fits.
   std::uint64_t size_bytes = 0;     // As requested; the coordinator rounds it down.
   std::optional<Duration> timeout;  // By default it follows from the estimated duration.
   std::optional<std::uint64_t> expected_generation;
@@ -72,12 +73,24 @@ enum class ReasonCode : std::uint8_t {
   kKillNotPermitted,
   kCheckpointFailed,
   kManifestLost,
+  kMemoryPressure,
 };
+
+// Who has started a resize. An automatic one has no channel and no request id.
+enum class ResizeCause : std::uint8_t { kRequest, kMemoryPressure, kMemoryRecovered };
 
 // The current resize, or the last one. It is published at each change of phase, before the first
 // action of the new phase, and every phase can be repeated from its start.
 struct ResizeOperation {
   [[nodiscard]] bool is_grow() const { return target_extent_count > old_size.extent_count; }
+  [[nodiscard]] bool is_automatic() const { return cause != ResizeCause::kRequest; }
+  [[nodiscard]] bool changes_size() const { return target_extent_count != old_size.extent_count; }
+  // Whether the target replaces the size to which the pool was to grow back, without a commit.
+  [[nodiscard]] bool lowers_requested_size() const {
+    return !is_automatic() && !request.is_dry_run && target_extent_count < requested_extent_count &&
+           (reason_code == ReasonCode::kNone ? !changes_size()
+                                             : reason_code == ReasonCode::kInsufficientMemory);
+  }
   [[nodiscard]] bool is_reversible() const {
     return phase != ResizePhase::kIdle && phase < ResizePhase::kCommit;
   }
@@ -99,12 +112,16 @@ struct ResizeOperation {
   }
 
   ResizePhase phase = ResizePhase::kIdle;
+  ResizeCause cause = ResizeCause::kRequest;
+  bool is_hurried = false;  // Its drain and release are not paced.
   ResizeRequest request;
   std::uint32_t channel_index = 0;
   std::uint64_t request_position = 0;  // In the channel's mailbox.
   CommittedSize old_size{};
   std::uint32_t old_usable_extent_count = 0;
   std::uint64_t target_extent_count = 0;
+  // ResizeState::requested_extent_count at the start, or the old size if that is larger.
+  std::uint32_t requested_extent_count = 0;
   // A replacement coordinator keeps this many extents of a grow. They include the usable ones.
   std::uint32_t populated_extent_count = 0;
 
@@ -116,9 +133,10 @@ struct ResizeOperation {
   std::array<Duration, kResizePhaseCount> phase_durations{};
 
   std::uint64_t first_kill_position = 0;  // ResizeState::kills had this many elements at the start.
-  std::uint64_t history_position = 0;     // Where the outcome goes in HistoryState::resizes.
+  std::uint64_t history_position = 0;     // HistoryState::count_outcomes() at the start.
   ReasonCode reason_code = ReasonCode::kNone;
-  FixedString<383> reason;  // The cause and the remedy, as a clause.
+  FixedString<383> reason;    // The cause and the remedy, as a clause.
+  FixedString<127> shortage;  // What ResizeCause::kMemoryPressure has found, as a clause.
 };
 
 // Hints for the status.
@@ -148,22 +166,33 @@ struct KillRecord {
 struct HistoryEntry {
   std::int64_t unix_time_ms = 0;
   RequestId request_id;
-  FixedString<1535> json;  // Empty if the entry was lost in the file.
+  FixedString<1535> json;        // Empty if the entry was lost in the file.
+  std::uint64_t generation = 0;  // After a resize.
 };
 
 template <std::size_t kCapacity>
 struct HistoryRing : RecordRing<HistoryEntry, kCapacity, Owner::kCoordinator> {
+  [[nodiscard]] std::optional<HistoryEntry> load_last_element() const {
+    return this->load_element(this->get_count() - 1);
+  }
+
   Atomic<std::uint64_t, Owner::kCoordinator> persisted_count;
 };
 
-// The contents of the history file. Kills have their own ring, so they displace no request id.
+// The contents of the history file. Kills and automatic resizes have their own rings, so they
+// displace no request id.
 struct HistoryState {
+  [[nodiscard]] std::uint64_t count_outcomes() const {
+    return resizes.get_count() + automatic_resizes.get_count();
+  }
+
   // Until this is set, a coordinator fills the rest from the file.
   Atomic<bool, Owner::kCoordinator> is_loaded;
   // Element n of ResizeState::kills becomes element loaded_kill_count + n of `kills`.
   Atomic<std::uint64_t, Owner::kCoordinator> loaded_kill_count;
   HistoryRing<500> resizes;
   HistoryRing<250> kills;
+  HistoryRing<250> automatic_resizes;
 };
 
 // Totals since the start of the instance.
@@ -172,6 +201,7 @@ struct ResizeStatistics {
   std::uint64_t committed_count = 0;
   std::uint64_t refused_count = 0;
   std::uint64_t rolled_back_count = 0;
+  std::uint64_t pressure_shrink_count = 0;  // A part of `committed_count`.
   std::array<Duration, kResizePhaseCount> phase_durations{};
 };
 
@@ -184,6 +214,7 @@ struct MissRatioPoint {
 struct SizingSignals {
   std::uint64_t available_memory_bytes = 0;
   std::optional<double> memory_pressure_percent;
+  std::uint64_t memory_reserve_bytes = 0;
   std::uint32_t point_count = 0;
   std::array<MissRatioPoint, 16> miss_ratio_curve;
 };
@@ -211,6 +242,10 @@ struct alignas(64) ResizeState {
   PublishedValue<ResizeStatistics, Owner::kCoordinator> statistics;
   PublishedValue<SizingSignals, Owner::kCoordinator> sizing_signals;
   Atomic<Duration, Owner::kCoordinator> grow_duration_per_extent;  // Of the last grow, or 0.
+  // PoolRecord::requested_pool_bytes. The supervisor sets its first value.
+  Atomic<std::uint32_t> requested_extent_count;
+  // The largest size from which the pool has shrunk since the start.
+  Atomic<std::uint32_t, Owner::kCoordinator> peak_extent_count;
 
   // See resize/kill_requests.h. The supervisor clears `kill_requests`.
   Atomic<bool, Owner::kCoordinator> is_barrier_due;

@@ -108,7 +108,8 @@ Duration DelayController::run_step() {
 
   publish_limits(policy_.update_limits(take_sample(now)));
   // A restart waits for the release of a shrink.
-  state_.has_memory_pressure.store(has_memory_pressure() ||
+  const ResizeOperation operation = shared_.header->resize.operation.load();
+  state_.has_memory_pressure.store(has_memory_pressure() || operation.is_hurried ||
                                    shared_.header->restart.has_reached(RestartStage::kRequested));
   return interval;
 }

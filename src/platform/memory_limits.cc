@@ -14,10 +14,6 @@
 namespace pagepool {
 namespace {
 
-std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) {
-  return left - std::min(left, right);
-}
-
 struct MemoryCgroups {
   std::string cache_key;
   CgroupChain memory;
@@ -103,7 +99,23 @@ std::uint64_t read_node_available_bytes(const std::string& root_directory, std::
   return available_kib * kKiB;
 }
 
-std::optional<std::uint64_t> read_memory_headroom(const std::string& directory, bool is_version_1) {
+std::uint64_t find_meminfo_bytes(std::string_view meminfo, std::string_view key) {
+  return find_number(meminfo, key).value_or(0) * kKiB;
+}
+
+// Version 1 does not say how much of a cgroup's kernel memory caches directories and inodes. That
+// is at least what exceeds all other kernel memory of the host.
+std::uint64_t read_reclaimable_kernel_bytes(const std::string& directory,
+                                            std::string_view meminfo) {
+  std::uint64_t size_bytes = read_number(directory + "/memory.kmem.usage_in_bytes").value_or(0);
+  for (const char* key :
+       {"SUnreclaim:", "KernelStack:", "PageTables:", "SecPageTables:", "VmallocUsed:", "Percpu:"})
+    size_bytes = subtract_saturating(size_bytes, find_meminfo_bytes(meminfo, key));
+  return std::min(size_bytes, find_meminfo_bytes(meminfo, "SReclaimable:"));
+}
+
+std::optional<MemoryScope> read_cgroup_scope(const std::string& directory, bool is_version_1,
+                                             std::string_view meminfo) {
   // Version 1 shows the absence of a limit as almost 2^63. Above memory.high, version 2 throttles.
   constexpr std::uint64_t kUnlimitedBytes = std::uint64_t{1} << 62;
   const auto read_limit = [&](const char* name) {
@@ -117,15 +129,24 @@ std::optional<std::uint64_t> read_memory_headroom(const std::string& directory, 
       is_version_1 ? std::min(read_limit("/memory.limit_in_bytes"), inherited_bytes)
                    : std::min(read_limit("/memory.max"), read_limit("/memory.high"));
   if (limit_bytes >= kUnlimitedBytes) return std::nullopt;
-  std::uint64_t used_bytes =
+  const std::uint64_t used_bytes =
       read_number(directory + (is_version_1 ? "/memory.usage_in_bytes" : "/memory.current"))
           .value_or(0);
-  // The file lists hold the reclaimable page cache. Shared memory is on the anonymous lists.
   const std::string prefix = is_version_1 ? "total_" : "";
-  for (const char* key : {"inactive_file ", "active_file "}) {
-    used_bytes = subtract_saturating(used_bytes, find_number(statistics, prefix + key).value_or(0));
-  }
-  return subtract_saturating(limit_bytes, used_bytes);
+  const auto find_statistic = [&](const char* key) {
+    return find_number(statistics, prefix + key).value_or(0);
+  };
+  // The file lists hold the reclaimable page cache. Shared memory is on the anonymous lists.
+  const std::uint64_t reclaimable_bytes =
+      find_statistic("inactive_file ") + find_statistic("active_file ") +
+      (is_version_1 ? read_reclaimable_kernel_bytes(directory, meminfo)
+                    : find_statistic("slab_reclaimable "));
+  return MemoryScope{.total_bytes = limit_bytes,
+                     .available_bytes = subtract_saturating(
+                         limit_bytes, subtract_saturating(used_bytes, reclaimable_bytes)),
+                     .free_bytes = subtract_saturating(limit_bytes, used_bytes),
+                     .anonymous_bytes = find_statistic(is_version_1 ? "rss " : "anon "),
+                     .major_fault_count = find_statistic("pgmajfault ")};
 }
 
 void read_hugetlb_limits(const std::string& root_directory, const CgroupChain& chain,
@@ -143,9 +164,10 @@ void read_hugetlb_limits(const std::string& root_directory, const CgroupChain& c
     limits.hugetlb_free_bytes =
         subtract_saturating(limits.hugetlb_free_bytes, page_count.value_or(0) * kHugePageSizeBytes);
   }
+  limits.hugetlb_surplus_bytes = read_bytes("surplus_hugepages");
   limits.hugetlb_available_bytes =
       limits.hugetlb_free_bytes +
-      subtract_saturating(read_bytes("nr_overcommit_hugepages"), read_bytes("surplus_hugepages"));
+      subtract_saturating(read_bytes("nr_overcommit_hugepages"), limits.hugetlb_surplus_bytes);
   for (const std::string& directory : chain.directories) {
     const std::string prefix = directory + "/hugetlb.2MB.";
     const auto limit_bytes = read_number(prefix + (chain.is_version_1 ? "limit_in_bytes" : "max"));
@@ -158,8 +180,15 @@ void read_hugetlb_limits(const std::string& root_directory, const CgroupChain& c
   limits.hugetlb_free_bytes = std::min(limits.hugetlb_free_bytes, limits.hugetlb_available_bytes);
 }
 
-std::optional<double> read_pressure(const std::string& path) {
-  return find_number<double>(read_optional_file(path), "some avg10=");
+// The first line of `pressure_path` is "some avg10=1.50 avg60=0.40 avg300=0.10 total=123456".
+void add_scope(MemoryScope scope, const std::string& pressure_path, MemoryLimits& limits) {
+  const std::string text = read_optional_file(pressure_path);
+  limits.pressure_percent =
+      std::max(limits.pressure_percent, find_number<double>(text, "some avg10="));
+  const std::string_view total =
+      std::string_view(text).substr(std::min(text.find("total="), text.size()));
+  scope.stall_time = std::chrono::microseconds(find_number(total, "total=").value_or(0));
+  limits.scopes.push_back(scope);
 }
 
 }  // namespace
@@ -170,22 +199,29 @@ Result<MemoryLimits> read_memory_limits(const std::string& root_directory) {
   const std::optional<std::uint64_t> available_kib = find_number(meminfo, "MemAvailable:");
   if (!available_kib) return make_error(ErrorCode::kIo, "{} has no MemAvailable", meminfo_path);
   MemoryLimits limits{.host_available_bytes = *available_kib * kKiB,
-                      .pressure_percent = read_pressure(root_directory + "/proc/pressure/memory"),
                       .excluded_numa_nodes = find_excluded_nodes(root_directory)};
   for (const std::uint32_t node : limits.excluded_numa_nodes) {
     limits.host_available_bytes = subtract_saturating(
         limits.host_available_bytes, read_node_available_bytes(root_directory, node));
   }
+  add_scope(
+      {.total_bytes = find_meminfo_bytes(meminfo, "MemTotal:"),
+       .available_bytes = limits.host_available_bytes,
+       .free_bytes = std::min(find_meminfo_bytes(meminfo, "MemFree:"), limits.host_available_bytes),
+       .anonymous_bytes = find_meminfo_bytes(meminfo, "AnonPages:"),
+       .major_fault_count =
+           find_number(read_optional_file(root_directory + "/proc/vmstat"), "pgmajfault ")
+               .value_or(0)},
+      root_directory + "/proc/pressure/memory", limits);
 
   const MemoryCgroups& cgroups = find_memory_cgroups(root_directory);
   limits.is_cgroup_hidden = cgroups.memory.is_hidden;
   for (const std::string& directory : cgroups.memory.directories) {
-    const auto headroom_bytes = read_memory_headroom(directory, cgroups.memory.is_version_1);
-    if (!headroom_bytes) continue;
+    const auto scope = read_cgroup_scope(directory, cgroups.memory.is_version_1, meminfo);
+    if (!scope) continue;
     limits.cgroup_available_bytes =
-        std::min(*headroom_bytes, limits.cgroup_available_bytes.value_or(UINT64_MAX));
-    limits.pressure_percent =
-        std::max(limits.pressure_percent, read_pressure(directory + "/memory.pressure"));
+        std::min(scope->available_bytes, limits.cgroup_available_bytes.value_or(UINT64_MAX));
+    add_scope(*scope, directory + "/memory.pressure", limits);
   }
   read_hugetlb_limits(root_directory, cgroups.hugetlb, limits);
   return limits;

@@ -7,8 +7,20 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace pagepool {
+
+// The host, or a cgroup of this process that has a limit.
+struct MemoryScope {
+  std::uint64_t total_bytes = 0;
+  std::uint64_t available_bytes = 0;  // Free or reclaimable without swapping.
+  std::uint64_t free_bytes = 0;
+  std::uint64_t anonymous_bytes = 0;  // It excludes shared memory, and so every pool.
+  // Both only increase, and are 0 if the kernel does not report them.
+  Duration stall_time{};                // In which a task waited for memory.
+  std::uint64_t major_fault_count = 0;  // Page faults that read a file or the swap space.
+};
 
 // How much more memory this process can allocate.
 struct MemoryLimits {
@@ -31,6 +43,9 @@ struct MemoryLimits {
   std::vector<std::uint32_t> excluded_numa_nodes;
   // No mounted file system shows the cgroup, so it may have a limit that is not included above.
   bool is_cgroup_hidden = false;
+  // The only hugetlb pages that become ordinary memory when they are released.
+  std::uint64_t hugetlb_surplus_bytes = 0;
+  std::vector<MemoryScope> scopes;  // The host comes first.
 };
 
 // Reads /proc and /sys, for cgroup v1 or v2. Tests pass a `root_directory` that contains both.

@@ -1,9 +1,12 @@
 #include "resize/admission.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "platform/commit_limit.h"
 #include "pool/log_index.h"
-#include "sizing/memory_budget.h"
+#include "resize/population.h"
+#include "storage/manifest.h"
 
 namespace pagepool {
 namespace {
@@ -25,10 +28,34 @@ constexpr double kPacedSecondsPerGib = 60;
 constexpr double kMaxPacedSeconds = 480;
 constexpr Duration kMaxTimeout = std::chrono::hours(24 * 365);  // Keeps deadlines representable.
 
-Status check_grow_memory(const SharedState& shared, std::uint32_t added_extent_count) {
+// The available memory varies by a few MiB, which must not fail the grow to the largest size.
+constexpr std::uint64_t kLargestSizeMarginBytes = 8 * kMiB;
+
+Status check_grow_memory(const SharedState& shared, const ResizeOperation& operation) {
   PAGEPOOL_ASSIGN(const MemoryLimits limits, read_memory_limits());
-  return check_pool_memory(shared.get_config(), limits, added_extent_count,
-                           count_active_slots(shared));
+  return check_pool_memory(shared.get_config(), limits, operation.get_changed_extents().get_count(),
+                           count_active_slots(shared),
+                           get_grow_terms(shared, limits, operation.target_extent_count));
+}
+
+// The commit could neither complete nor roll back. This blocks only while a file is lost.
+std::optional<ResizeFailure> check_manifest(const SharedState& shared, const DataPaths& paths) {
+  if (shared.header->log.files.fault.load() != FileFault::kLostRequiredFile) return std::nullopt;
+  const Result<Manifest> manifest = read_manifest(paths);
+  if (manifest) return std::nullopt;
+  return ResizeFailure{ReasonCode::kManifestLost,
+                       manifest.error().message + "; see file_error in the status"};
+}
+
+// Under strict overcommit, each new chunk counts with its whole size.
+bool fits_commit_limit(const SharedState& shared, const std::optional<CommitLimit>& limit,
+                       std::uint32_t extent_count) {
+  const InstanceConfig& config = shared.get_config();
+  if (!limit || config.pool_backing == PageBacking::kHugetlb) return true;
+  const std::uint32_t old_count = shared.header->barrier.committed.load().extent_count;
+  return std::cmp_less_equal(
+      config.get_pool_range_bytes(extent_count) - config.get_pool_range_bytes(old_count),
+      std::max<std::int64_t>(limit->headroom_bytes, 0));
 }
 
 std::optional<ResizeFailure> estimate_duration(const SharedState& shared,
@@ -42,7 +69,7 @@ std::optional<ResizeFailure> estimate_duration(const SharedState& shared,
     seconds += size_gib * kPopulateSecondsPerGib / get_population_thread_count(config.pool_backing);
   } else {
     seconds += config.get_frame_count(extent_count) * kDrainSecondsPerFrame;
-    if (config.drain_mode == DrainMode::kCheckpoint) {
+    if (config.drain_mode == DrainMode::kCheckpoint && !operation.is_automatic()) {
       const std::uint64_t page_count = LogIndex(shared).count_dirty_pages();
       const std::uint64_t rate = shared.header->log.forced_checkpoint_rate.load();
       seconds += 1.0 * page_count / (rate != 0 ? rate : kAssumedCheckpointPagesPerSecond);
@@ -75,7 +102,73 @@ std::uint32_t count_active_slots(const SharedState& shared) {
   });
 }
 
-std::optional<ResizeFailure> admit_resize(const SharedState& shared, ResizeOperation& operation) {
+ResizeOperation make_operation(const SharedState& shared, ResizeRequest request,
+                               ResizeCause cause) {
+  const std::uint64_t extent_size_bytes = shared.get_config().extent_size_bytes;
+  const CommittedSize size = shared.header->barrier.committed.load();
+  if (request.is_largest) {
+    request.size_bytes =
+        find_largest_extent_count(shared, read_memory_limits().value_or(MemoryLimits())) *
+        extent_size_bytes;
+  }
+  ResizeOperation operation{
+      .cause = cause,
+      .is_hurried = cause == ResizeCause::kMemoryPressure,
+      .request = request,
+      .old_size = size,
+      .old_usable_extent_count = count_allocatable_extents(shared),
+      .target_extent_count = request.size_bytes / extent_size_bytes,
+      .requested_extent_count = std::max<std::uint32_t>(
+          shared.header->resize.requested_extent_count.load(), size.extent_count)};
+  operation.phase = operation.is_grow() ? ResizePhase::kStartBarrier : ResizePhase::kPrepare;
+  if (!operation.changes_size()) operation.phase = ResizePhase::kRecord;
+  return operation;
+}
+
+AdmissionTerms get_grow_terms(const SharedState& shared, const MemoryLimits& limits,
+                              std::uint32_t extent_count) {
+  const InstanceConfig& config = shared.get_config();
+  const ResizeState& state = shared.header->resize;
+  const std::uint32_t committed_count = shared.header->barrier.committed.load().extent_count;
+  AdmissionTerms terms{.reserve_bytes = get_memory_reserve(config, limits)};
+  // Without automatic shrinks, nothing makes room for the sort buffers later.
+  terms.is_regrowth =
+      terms.reserve_bytes != 0 &&
+      extent_count <= std::max(state.peak_extent_count.load(), state.requested_extent_count.load());
+  const auto get_sort_bytes = [&](std::uint32_t count) {
+    return estimate_sort_memory(
+        config, shared.header->spare.limit_bytes.load() / config.spare_segment_bytes,
+        count * config.extent_size_bytes);
+  };
+  if (!terms.is_regrowth) {
+    terms.auxiliary_bytes =
+        subtract_saturating(get_sort_bytes(extent_count), get_sort_bytes(committed_count));
+  }
+  return terms;
+}
+
+std::uint32_t find_largest_extent_count(const SharedState& shared, const MemoryLimits& limits) {
+  const InstanceConfig& config = shared.get_config();
+  const std::uint32_t process_count = count_active_slots(shared);
+  const std::optional<CommitLimit> commit_limit = read_commit_limit();
+  std::uint32_t low_count = shared.header->barrier.committed.load().extent_count;
+  const std::uint32_t populated_count = std::min(low_count, count_allocatable_extents(shared));
+  for (std::uint32_t high_count = config.max_extent_count; low_count < high_count;) {
+    const std::uint32_t count = high_count - (high_count - low_count) / 2;
+    AdmissionTerms terms = get_grow_terms(shared, limits, count);
+    terms.auxiliary_bytes += std::max(terms.reserve_bytes / 8, kLargestSizeMarginBytes);
+    if (check_pool_memory(config, limits, count - populated_count, process_count, terms) &&
+        fits_commit_limit(shared, commit_limit, count)) {
+      low_count = count;
+    } else {
+      high_count = count - 1;
+    }
+  }
+  return low_count;
+}
+
+std::optional<ResizeFailure> admit_resize(const SharedState& shared, const DataPaths& paths,
+                                          ResizeOperation& operation) {
   const InstanceConfig& config = shared.get_config();
   const std::uint64_t generation = operation.old_size.generation;
   const std::uint64_t expected = operation.request.expected_generation.value_or(generation);
@@ -85,7 +178,8 @@ std::optional<ResizeFailure> admit_resize(const SharedState& shared, ResizeOpera
         fmt::format("the request expects generation {}; read the status and decide again",
                     expected)};
   }
-  if (operation.target_extent_count == operation.old_size.extent_count) return std::nullopt;
+  if (!operation.changes_size())
+    return operation.lowers_requested_size() ? check_manifest(shared, paths) : std::nullopt;
   if (operation.target_extent_count < config.min_extent_count ||
       operation.target_extent_count > config.max_extent_count) {
     return ResizeFailure{
@@ -94,9 +188,10 @@ std::optional<ResizeFailure> admit_resize(const SharedState& shared, ResizeOpera
                     format_size(config.min_extent_count * config.extent_size_bytes),
                     format_size(config.max_extent_count * config.extent_size_bytes))};
   }
+  if (auto failure = check_manifest(shared, paths)) return failure;
   // A resumed grow checks the memory after it has released what it had populated before.
   if (operation.is_grow() && !operation.request.is_resumed) {
-    const Status status = check_grow_memory(shared, operation.get_changed_extents().get_count());
+    const Status status = check_grow_memory(shared, operation);
     if (!status) return ResizeFailure{ReasonCode::kInsufficientMemory, status.error().message};
   }
   return estimate_duration(shared, operation);

@@ -7,6 +7,7 @@
 #include "pacing/delay_controller.h"
 #include "registry/channels.h"
 #include "resize/admission.h"
+#include "resize/automatic_resizer.h"
 #include "resize/memory_monitor.h"
 #include "resize/outcome.h"
 #include "resize/population.h"
@@ -16,7 +17,6 @@
 #include "resize/resumed_resize.h"
 #include "resize/usage_aging.h"
 #include "sizing/sizing_monitor.h"
-#include "storage/manifest.h"
 
 namespace pagepool {
 namespace {
@@ -38,6 +38,7 @@ class Coordinator final : public Service {
         history_(shared_, paths),
         machine_(participant, waker, paths, lock_, history_),
         operation_(machine_.get_operation()),
+        automatic_resizer_(shared_, paths_, machine_, history_),
         memory_monitor_(participant),
         sizing_monitor_(shared_),
         usage_aging_(shared_) {
@@ -59,8 +60,10 @@ class Coordinator final : public Service {
     answer_requests();
     if (phase == ResizePhase::kReply) {
       PAGEPOOL_FAILPOINT("coordinator.after_reply");
+      automatic_resizer_.record_outcome(operation_);
       machine_.finish_operation();
     }
+    sleep_duration = std::min(sleep_duration, automatic_resizer_.run_step());
     sizing_monitor_.run_step();
     predecessor_monitor_.run_step(/*is_resizing=*/operation_.phase != ResizePhase::kIdle);
     if (operation_.phase == ResizePhase::kIdle) {
@@ -105,14 +108,17 @@ class Coordinator final : public Service {
   // Returns the entry of the current operation, once the requests that wait for it may see it.
   [[nodiscard]] std::optional<HistoryEntry> find_outcome() const {
     if (operation_.phase != ResizePhase::kReply) return std::nullopt;
-    return shared_.header->resize.history.resizes.load_element(operation_.history_position);
+    const HistoryState& history = shared_.header->resize.history;
+    return operation_.is_automatic() ? history.automatic_resizes.load_last_element()
+                                     : history.resizes.load_last_element();
   }
 
   std::optional<ControlReply> handle_resize(const ResizeRequest& request,
                                             ChannelIndex channel_index, std::uint64_t position) {
     const bool is_finishing = operation_.phase >= ResizePhase::kRecord;
-    const bool is_original =
-        channel_index == operation_.channel_index && position == operation_.request_position;
+    const bool is_original = !operation_.is_automatic() &&
+                             channel_index == operation_.channel_index &&
+                             position == operation_.request_position;
     if (operation_.phase != ResizePhase::kIdle &&
         (is_original || (has_current_id(request) && !request.is_dry_run))) {
       if (const auto entry = find_outcome()) return make_outcome_reply(*entry);
@@ -128,6 +134,11 @@ class Coordinator final : public Service {
     }
     if (operation_.phase == ResizePhase::kIdle)
       return start_resize(request, channel_index, position);
+    if (operation_.cause == ResizeCause::kMemoryRecovered && !request.is_dry_run) {
+      if (operation_.is_reversible())
+        machine_.start_rollback({ReasonCode::kCancelled, "a resize request takes precedence"});
+      return std::nullopt;
+    }
     return make_error_reply(
         ReasonCode::kResizeInProgress,
         fmt::format("cannot resize pool: {}; wait for it or cancel it", describe_operation()),
@@ -147,40 +158,24 @@ class Coordinator final : public Service {
   std::optional<ControlReply> start_resize(const ResizeRequest& request, ChannelIndex channel_index,
                                            std::uint64_t position) {
     const InstanceConfig& config = shared_.get_config();
-    ResizeOperation operation{.request = request,
-                              .channel_index = channel_index,
-                              .request_position = position,
-                              .old_size = shared_.header->barrier.committed.load(),
-                              .old_usable_extent_count = count_allocatable_extents(shared_),
-                              .target_extent_count = request.size_bytes / config.extent_size_bytes};
-    std::optional<ResizeFailure> failure = admit_resize(shared_, operation);
-    if (!failure && operation.target_extent_count != operation.old_size.extent_count)
-      failure = check_manifest();
+    ResizeOperation operation = make_operation(shared_, request);
+    operation.channel_index = channel_index;
+    operation.request_position = position;
+    const std::optional<ResizeFailure> failure = admit_resize(shared_, paths_, operation);
     if (failure) operation.set_failure(failure->reason_code, failure->reason);
     if (request.is_dry_run) {
       return failure ? make_error_reply(failure->reason_code, describe_outcome(config, operation))
                      : make_estimate_reply(shared_, operation, "dry_run");
     }
-    const bool has_work =
-        !failure && operation.target_extent_count != operation.old_size.extent_count;
-    operation.phase = operation.is_grow() ? ResizePhase::kStartBarrier : ResizePhase::kPrepare;
-    if (!has_work) operation.phase = ResizePhase::kRecord;
+    if (failure) operation.phase = ResizePhase::kRecord;
     // A controller that repeats the current size would otherwise flush the history.
-    if (!has_work && !failure && request.request_id.get_text().empty()) {
+    if (!failure && !operation.changes_size() && !operation.lowers_requested_size() &&
+        request.request_id.get_text().empty()) {
       operation.first_kill_position = shared_.header->resize.kills.get_count();
       return make_outcome_reply(make_resize_entry(shared_, operation));
     }
     machine_.start_operation(operation);
     return handle_resize(request, channel_index, position);
-  }
-
-  // The commit could neither complete nor roll back. This blocks only while a file is lost.
-  [[nodiscard]] std::optional<ResizeFailure> check_manifest() const {
-    if (shared_.header->log.files.fault.load() != FileFault::kLostRequiredFile) return std::nullopt;
-    const Result<Manifest> manifest = read_manifest(paths_);
-    if (manifest) return std::nullopt;
-    return ResizeFailure{ReasonCode::kManifestLost,
-                         manifest.error().message + "; see file_error in the status"};
   }
 
   std::optional<ControlReply> handle_cancellation(const ResizeRequest& request) {
@@ -208,7 +203,7 @@ class Coordinator final : public Service {
 
   [[nodiscard]] std::string describe_operation() const {
     return fmt::format(
-        "the resize to {} is in phase {}",
+        "the {}resize to {} is in phase {}", operation_.is_automatic() ? "automatic " : "",
         format_size(operation_.target_extent_count * shared_.get_config().extent_size_bytes),
         get_phase_name(operation_.phase));
   }
@@ -224,6 +219,7 @@ class Coordinator final : public Service {
   HistoryKeeper history_;
   ResizeMachine machine_;
   const ResizeOperation& operation_;
+  AutomaticResizer automatic_resizer_;
   MemoryMonitor memory_monitor_;
   SizingMonitor sizing_monitor_;
   UsageAging usage_aging_;

@@ -44,6 +44,7 @@ Status create_initial_pool(const SharedState& shared, std::span<std::byte> pool_
   shared.header->mapping.publish_bounds(usable_count, extent_count);
   shared.header->mapping.usable_extent_count.store(usable_count);
   set_allocation_limit(shared, frame_count);
+  shared.header->resize.requested_extent_count.store(config.initial_requested_extent_count);
   shared.header->barrier.committed.store(size);
   publish_barrier(shared, BarrierKind::kNone, extent_count);
   publish_sizing_signals(shared, {});

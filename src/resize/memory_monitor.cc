@@ -152,7 +152,8 @@ void MemoryMonitor::restore_huge_pages(std::uint32_t extent_count) {
   if (restored_extent_ == extent_count) return;
   next_restoration_time_ = get_time() + kRestorationRetryInterval;
   const Result<MemoryLimits> limits = read_memory_limits();
-  if (!limits || !check_pool_memory(config_, *limits, /*extent_count=*/1, /*process_count=*/0))
+  if (!limits || !check_pool_memory(config_, *limits, /*extent_count=*/1, /*process_count=*/0,
+                                    {.reserve_bytes = get_memory_reserve(config_, *limits)}))
     return;
 
   const std::uint32_t chunk_index = config_.get_chunk_index(restored_extent_);

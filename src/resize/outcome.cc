@@ -39,8 +39,9 @@ constexpr std::array kReasons = std::to_array<ReasonInfo>({
     {"kill_not_permitted", "rolled_back", 10'000},
     {"checkpoint_failed", "rolled_back", 30'000},
     {"manifest_lost", "refused", 30'000},
+    {"memory_pressure", "rolled_back", 1000},
 });
-static_assert(kReasons.size() == static_cast<std::size_t>(ReasonCode::kManifestLost) + 1);
+static_assert(kReasons.size() == static_cast<std::size_t>(ReasonCode::kMemoryPressure) + 1);
 
 const ReasonInfo& get_reason_info(ReasonCode reason_code) {
   return kReasons.at(static_cast<std::size_t>(reason_code));
@@ -71,6 +72,12 @@ std::string describe_change(const InstanceConfig& config, const ResizeOperation&
                      describe_rounding(config, operation.request));
 }
 
+std::string describe_cause(const ResizeOperation& operation) {
+  if (!operation.is_automatic()) return "";
+  return fmt::format(" because {}", operation.is_grow() ? "memory is available again"
+                                                        : operation.shortage.get_text());
+}
+
 void add_kills(const SharedState& shared, const ResizeOperation& operation, ordered_json& fields) {
   const auto& kills = shared.header->resize.kills;
   const std::uint64_t end_position = kills.get_count();
@@ -99,6 +106,11 @@ std::string_view get_phase_name(ResizePhase phase) {
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
+std::string_view get_cause_name(ResizeCause cause) {
+  constexpr std::array kNames = {"request", "memory_pressure", "memory_recovered"};
+  return kNames.at(static_cast<std::size_t>(cause));
+}
+
 std::string_view get_outcome_name(ReasonCode reason_code) {
   return get_reason_info(reason_code).outcome;
 }
@@ -106,20 +118,23 @@ std::string_view get_outcome_name(ReasonCode reason_code) {
 std::string describe_outcome(const InstanceConfig& config, const ResizeOperation& operation) {
   const std::string old_size =
       format_size(operation.old_size.extent_count * config.extent_size_bytes);
-  const bool is_unchanged = operation.target_extent_count == operation.old_size.extent_count;
+  const std::string new_size =
+      format_size(operation.target_extent_count * config.extent_size_bytes);
   if (operation.reason_code != ReasonCode::kNone) {
     const char* verb = operation.is_grow() ? "grow" : "shrink";
-    return fmt::format("cannot {} {}: {}; the pool remains at generation {} ({})",
-                       is_unchanged ? "resize" : verb, describe_change(config, operation),
-                       operation.reason.get_text(), std::uint64_t{operation.old_size.generation},
-                       old_size);
+    return fmt::format(
+        "cannot {} {}: {}; the pool remains at generation {} ({}){}",
+        operation.changes_size() ? verb : "resize", describe_change(config, operation),
+        operation.reason.get_text(), std::uint64_t{operation.old_size.generation}, old_size,
+        operation.lowers_requested_size() ? ", and later grows back to only " + new_size : "");
   }
-  if (is_unchanged) {
-    return fmt::format("the pool already has {}{}; nothing changed", old_size,
-                       describe_rounding(config, operation.request));
+  if (!operation.changes_size()) {
+    return fmt::format(
+        "the pool already has {}{}; {}", old_size, describe_rounding(config, operation.request),
+        operation.lowers_requested_size() ? "it no longer grows back" : "nothing changed");
   }
-  return fmt::format("{} {}", operation.is_grow() ? "grew" : "shrank",
-                     describe_change(config, operation));
+  return fmt::format("{} {}{}", operation.is_grow() ? "grew" : "shrank",
+                     describe_change(config, operation), describe_cause(operation));
 }
 
 HistoryEntry make_resize_entry(const SharedState& shared, const ResizeOperation& operation) {
@@ -144,6 +159,7 @@ HistoryEntry make_resize_entry(const SharedState& shared, const ResizeOperation&
   add_kills(shared, operation, fields);
   if (const auto id = operation.request.request_id.get_text(); !id.empty())
     fields["request_id"] = id;
+  if (operation.is_automatic()) fields["cause"] = get_cause_name(operation.cause);
   if (operation.reason_code != ReasonCode::kNone) {
     fields["reason_code"] = reason.name;
     fields["retry_after_ms"] = reason.retry_after_ms;

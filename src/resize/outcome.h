@@ -12,6 +12,9 @@ namespace pagepool {
 
 [[nodiscard]] std::string_view get_phase_name(ResizePhase phase);
 
+// Returns "request", "memory_pressure" or "memory_recovered".
+[[nodiscard]] std::string_view get_cause_name(ResizeCause cause);
+
 // Returns "committed", "refused", "rolled_back" or "busy".
 [[nodiscard]] std::string_view get_outcome_name(ReasonCode reason_code);
 

@@ -62,9 +62,13 @@ Status PopulateActivity::check_remaining_memory() {
   const std::uint32_t end_extent = operation_.get_changed_extents().end;
   const std::uint32_t committed_count = shared_.header->barrier.committed.load().extent_count;
   const std::uint32_t kept_count = std::min({initial_usable_count_, committed_count, end_extent});
+  // The population of a start may go below --memory-reserve, because a shrink follows then.
+  AdmissionTerms terms;
+  if (operation_.is_grow()) terms = get_grow_terms(shared_, limits, end_extent);
+  terms.auxiliary_bytes = 0;  // The checkpointer may have allocated a part of it by now.
   return check_pool_memory(
       config_, limits, std::min(population_->count_remaining_extents(), end_extent - kept_count),
-      process_count);
+      process_count, terms);
 }
 
 // Each increment costs every busy process one mapping change. So it ends at the end of its chunk,

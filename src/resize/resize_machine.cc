@@ -30,6 +30,7 @@ constexpr Duration kMaxHistoryWait = std::chrono::seconds(1);
 constexpr Duration kMaxRevocationWait = std::chrono::milliseconds(40);
 // The least time that a shrink gets to kill the holders of pins and reach its commit.
 constexpr Duration kMinPinKillTimeout = std::chrono::seconds(5);
+constexpr std::string_view kCheckpointActivity = "checkpoint";
 
 class ConditionWait : public Activity {
  public:
@@ -47,6 +48,14 @@ ResizePhase get_next_phase(const ResizeOperation& operation) {
   if (operation.is_grow() && phase == kSwitchBarrier) return kPrepare;
   if (operation.is_grow() && phase == kPrepare) return kCommit;
   return phase == kRelease ? kRecord : static_cast<ResizePhase>(static_cast<int>(phase) + 1);
+}
+
+// Returns the value of ResizeState::requested_extent_count after the commit.
+std::uint32_t get_new_requested_count(const ResizeOperation& operation) {
+  return operation.is_automatic() &&
+                 operation.target_extent_count < operation.requested_extent_count
+             ? operation.requested_extent_count
+             : 0;
 }
 
 // The next start takes the extents below both the usable and the committed size for populated. The
@@ -83,8 +92,9 @@ void ResizeMachine::start_operation(const ResizeOperation& operation) {
   operation_ = operation;
   operation_.start_time = operation_.phase_start_time = get_time();
   operation_.first_kill_position = state_.kills.get_count();
-  operation_.history_position = state_.history.resizes.get_count();
+  operation_.history_position = state_.history.count_outcomes();
   state_.operation.store(operation_);
+  if (operation_.is_hurried) shared_.header->pacing.has_memory_pressure.store(true);
   PAGEPOOL_FAILPOINT("coordinator.after_accept");
   plan_phase();
 }
@@ -93,6 +103,22 @@ void ResizeMachine::start_rollback(const ResizeFailure& failure) {
   PAGEPOOL_CHECK(operation_.is_reversible(), "phase={}", get_phase_name(operation_.phase));
   operation_.set_failure(failure.reason_code, failure.reason);
   enter_phase(kRollback);
+}
+
+void ResizeMachine::preempt_operation(std::string_view shortage) {
+  if (operation_.phase == kIdle || operation_.cause == ResizeCause::kMemoryPressure) return;
+  if (!std::exchange(operation_.is_hurried, true)) state_.operation.store(operation_);
+  shared_.header->pacing.has_memory_pressure.store(true);
+  if (!operation_.is_reversible()) return;
+  if (operation_.is_grow()) {
+    start_rollback({ReasonCode::kInsufficientMemory,
+                    fmt::format("{}; free memory or request a smaller size", shortage)});
+  } else if (waits_for_pins_ || (!plan_.empty() && plan_.front().name == kCheckpointActivity)) {
+    start_rollback(
+        {ReasonCode::kMemoryPressure,
+         fmt::format("it was waiting for {} when {}; repeat it after the automatic shrink",
+                     waits_for_pins_ ? "pins" : "its checkpoint", shortage)});
+  }
 }
 
 void ResizeMachine::enter_phase(ResizePhase phase) {
@@ -104,6 +130,7 @@ void ResizeMachine::enter_phase(ResizePhase phase) {
   operation_.phase_durations.at(static_cast<std::size_t>(operation_.phase)) =
       now - std::exchange(operation_.phase_start_time, now);
   operation_.phase = phase;
+  if (phase == kIdle) operation_.is_hurried = false;
   state_.operation.store(operation_);
   plan_phase();
 }
@@ -273,12 +300,14 @@ void ResizeMachine::plan_grow(bool is_continued) {
 
 void ResizeMachine::plan_drain() {
   // kills_pin_holders shows that a predecessor has completed the checkpoint.
-  if (shared_.get_config().drain_mode == DrainMode::kCheckpoint && !operation_.kills_pin_holders) {
-    add_activity<CheckpointWait>("checkpoint", std::ref(shared_), std::ref(waker_));
+  if (shared_.get_config().drain_mode == DrainMode::kCheckpoint && !operation_.kills_pin_holders &&
+      !operation_.is_automatic()) {
+    add_activity<CheckpointWait>(kCheckpointActivity.data(), std::ref(shared_), std::ref(waker_));
   }
   if (get_first_frame() < get_usable_frame_count()) {
     add_activity<Drain>("drain", std::ref(participant_), std::cref(lock_), get_first_frame(),
-                        get_usable_frame_count(), PinPolicy::kLimit);
+                        get_usable_frame_count(),
+                        operation_.is_automatic() ? PinPolicy::kIgnore : PinPolicy::kLimit);
   }
   add_action([] { PAGEPOOL_FAILPOINT("coordinator.after_drain"); });
 }
@@ -296,6 +325,16 @@ void ResizeMachine::plan_barrier(BarrierKind kind, std::uint32_t extent_count) {
                             /*waits_for_attached=*/!operation_.is_grow());
 }
 
+void ResizeMachine::add_manifest_write(std::function<void(PoolRecord&)> update_record) {
+  const auto task = std::make_shared<RetriedTask>(
+      "commit the resize", [paths = paths_, update_record = std::move(update_record)]() -> Status {
+        PAGEPOOL_ASSIGN(PoolRecord record, read_pool_record(paths));
+        update_record(record);
+        return persist_pool_record(paths, record);
+      });
+  add_wait("write_manifest", [task] { return task->poll_success(); });
+}
+
 void ResizeMachine::plan_commit() {
   add_action([this] {
     PAGEPOOL_FAILPOINT("coordinator.commit");
@@ -308,19 +347,15 @@ void ResizeMachine::plan_commit() {
   if (history_.is_resize_pending()) {
     add_wait("write_history", [this] { return !history_.is_resize_pending(); });
   }
-  const PoolRecord new_record{
-      .generation = operation_.old_size.generation + 1U,
-      .pool_bytes = operation_.target_extent_count * shared_.get_config().extent_size_bytes,
-      .request_id = decltype(PoolRecord::request_id)(operation_.request.request_id.get_text())};
-  static_assert(sizeof(new_record.request_id) >= sizeof(RequestId));
-  const auto task =
-      std::make_shared<RetriedTask>("commit the resize", [paths = paths_, new_record]() -> Status {
-        PAGEPOOL_ASSIGN(const PoolRecord old_record, read_pool_record(paths));
-        PoolRecord record = new_record;
-        record.configured_pool_bytes = old_record.configured_pool_bytes;
-        return persist_pool_record(paths, record);
+  static_assert(sizeof(PoolRecord::request_id) >= sizeof(RequestId));
+  add_manifest_write(
+      [operation = operation_,
+       extent_size_bytes = shared_.get_config().extent_size_bytes](PoolRecord& record) {
+        record.generation = operation.old_size.generation + 1U;
+        record.pool_bytes = operation.target_extent_count * extent_size_bytes;
+        record.request_id = decltype(record.request_id)(operation.request.request_id.get_text());
+        record.requested_pool_bytes = get_new_requested_count(operation) * extent_size_bytes;
       });
-  add_wait("write_manifest", [task] { return task->poll_success(); });
   add_action([this] { publish_commit(); });
 }
 
@@ -328,7 +363,11 @@ void ResizeMachine::publish_commit() {
   PAGEPOOL_FAILPOINT("coordinator.after_manifest");
   const std::uint32_t extent_count = operation_.target_extent_count;
   if (!operation_.is_grow()) lower_usable_size();
+  state_.peak_extent_count.store_maximum(operation_.old_size.extent_count);
+  // No status may show too small a requested size, which a budget would give to another pool.
+  state_.requested_extent_count.store(operation_.requested_extent_count);
   shared_.header->barrier.committed.store({operation_.old_size.generation + 1U, extent_count});
+  state_.requested_extent_count.store(get_new_requested_count(operation_));
   PAGEPOOL_FAILPOINT("coordinator.after_publish");
 }
 
@@ -365,7 +404,7 @@ void ResizeMachine::plan_revocation() {
   add_action([this, deadline] {
     const std::uint32_t extent_count = shared_.header->mapping.usable_extent_count.load();
     mapping_pacer_.publish_bounds(extent_count, extent_count);
-    *deadline = get_time() + kMaxRevocationWait;
+    *deadline = get_time() + (operation_.is_hurried ? Duration::zero() : kMaxRevocationWait);
   });
   add_wait("revoke_access", [this, deadline] {
     return get_time() >= *deadline ||
@@ -411,10 +450,20 @@ void ResizeMachine::plan_rollback() {
 }
 
 void ResizeMachine::plan_record() {
-  add_action([this] { record_outcome(); });
-  add_wait("write_history", [this, deadline = get_time() + kMaxHistoryWait] {
-    return !history_.is_resize_pending() || get_time() >= deadline;
+  if (operation_.lowers_requested_size()) {
+    const std::uint32_t count = operation_.changes_size() ? operation_.target_extent_count : 0;
+    add_predecessor_wait();
+    add_manifest_write([size_bytes = count * shared_.get_config().extent_size_bytes](
+                           PoolRecord& record) { record.requested_pool_bytes = size_bytes; });
+    add_action([this, count] { state_.requested_extent_count.store(count); });
+  }
+  const auto deadline = std::make_shared<TimePoint>();
+  add_action([this, deadline] {
+    record_outcome();
+    *deadline = get_time() + kMaxHistoryWait;
   });
+  add_wait("write_history",
+           [this, deadline] { return !history_.is_resize_pending() || get_time() >= *deadline; });
 }
 
 void ResizeMachine::record_outcome() {
@@ -427,6 +476,8 @@ void ResizeMachine::record_outcome() {
         shared_.header->barrier.committed.load().generation - operation_.old_size.generation;
     statistics.refused_count += outcome == "refused" ? 1 : 0;
     statistics.rolled_back_count += outcome == "rolled_back" ? 1 : 0;
+    statistics.pressure_shrink_count +=
+        operation_.cause == ResizeCause::kMemoryPressure && outcome == "committed" ? 1 : 0;
     std::ranges::transform(statistics.phase_durations, operation_.phase_durations,
                            statistics.phase_durations.begin(), std::plus());
     state_.statistics.store(statistics);
@@ -436,8 +487,10 @@ void ResizeMachine::record_outcome() {
         operation_.phase_durations.at(static_cast<std::size_t>(kPrepare)) /
         operation_.populated_extent_count);
   }
-  if (state_.history.resizes.get_count() == operation_.history_position) {
-    state_.history.resizes.append_element(make_resize_entry(shared_, operation_));
+  if (state_.history.count_outcomes() == operation_.history_position) {
+    const HistoryEntry entry = make_resize_entry(shared_, operation_);
+    operation_.is_automatic() ? state_.history.automatic_resizes.append_element(entry)
+                              : state_.history.resizes.append_element(entry);
     log_info("{} (after {})", describe_outcome(shared_.get_config(), operation_),
              format_duration(operation_.phase_start_time - operation_.start_time));
   }

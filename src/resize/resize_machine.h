@@ -34,6 +34,9 @@ class ResizeMachine {
   void start_operation(const ResizeOperation& operation);
   // Only before ResizePhase::kCommit.
   void start_rollback(const ResizeFailure& failure);
+  // Makes the operation, if there is one, end soon: a grow or a shrink that waits for pins or a
+  // checkpoint rolls back, and none is paced. `shortage` is the reason, as a clause.
+  void preempt_operation(std::string_view shortage);
   // Leaves ResizePhase::kReply.
   void finish_operation() { enter_phase(ResizePhase::kIdle); }
 
@@ -60,6 +63,7 @@ class ResizeMachine {
   void plan_rollback();
   void plan_grow_rollback();
   void plan_record();
+  void add_manifest_write(std::function<void(PoolRecord&)> update_record);
 
   void add_action(std::function<void()> action);
   void add_wait(const char* name, std::function<bool()> is_complete);

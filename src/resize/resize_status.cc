@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "history/history_entry.h"
 #include "resize/admission.h"
 #include "resize/outcome.h"
 #include "resize/resumed_resize.h"
@@ -23,7 +24,8 @@ struct Snapshot {
   ResizeProgress progress;  // Empty unless it describes the operation's phase.
   CommittedSize committed{};
   std::uint32_t usable_extent_count = 0;
-  std::optional<HistoryEntry> last_resize;
+  HistoryEntry last_resize;
+  std::uint32_t requested_extent_count = 0;
 };
 
 Snapshot take_snapshot(const SharedState& shared) {
@@ -35,11 +37,12 @@ Snapshot take_snapshot(const SharedState& shared) {
                       shared.header->mapping.usable_extent_count.load()};
     const ResizeOperation& operation = snapshot.operation;
     if (!snapshot.progress.describes_phase(operation)) snapshot.progress = {};
-    const std::uint64_t entry_count = state.history.resizes.get_count();
-    snapshot.last_resize =
-        operation.phase == ResizePhase::kRecord && entry_count == operation.history_position
-            ? make_resize_entry(shared, operation)
-            : state.history.resizes.load_element(entry_count - 1);
+    snapshot.last_resize = operation.phase == ResizePhase::kRecord &&
+                                   state.history.count_outcomes() == operation.history_position
+                               ? make_resize_entry(shared, operation)
+                               : find_last_outcome(state.history);
+    snapshot.requested_extent_count = std::max<std::uint32_t>(state.requested_extent_count.load(),
+                                                              snapshot.committed.extent_count);
     if (state.operation.get_version() == version) return snapshot;
   }
 }
@@ -60,6 +63,7 @@ ordered_json describe_resize(const InstanceConfig& config, const Snapshot& snaps
       {"timeout_ms", to_milliseconds(operation.timeout)}};
   if (const auto id = operation.request.request_id.get_text(); !id.empty())
     fields["request_id"] = id;
+  if (operation.is_automatic()) fields["cause"] = get_cause_name(operation.cause);
   return fields;
 }
 
@@ -94,11 +98,11 @@ std::string format_resize_status(const SharedState& shared) {
   for (const auto& point : std::span(signals.miss_ratio_curve).first(signals.point_count)) {
     curve.push_back({{"pool_bytes", point.pool_bytes}, {"miss_ratio", point.miss_ratio}});
   }
-  const HistoryEntry last_entry = snapshot.last_resize.value_or(HistoryEntry{});
-  const std::string_view last_resize = last_entry.json.get_text();
+  const std::string_view last_resize = snapshot.last_resize.json.get_text();
   const ordered_json fields = {
       {"generation", std::uint64_t{snapshot.committed.generation}},
       {"pool_bytes", extent_count * config.extent_size_bytes},
+      {"requested_pool_bytes", snapshot.requested_extent_count * config.extent_size_bytes},
       {"resize", describe_resize(config, snapshot)},
       {"last_resize", ordered_json::parse(last_resize.empty() ? "null" : last_resize)},
       {"release_pending_bytes", get_release_pending_bytes(shared, snapshot)},
@@ -110,6 +114,7 @@ std::string format_resize_status(const SharedState& shared) {
        estimate_pool_memory(config, extent_count, count_active_slots(shared))},
       {"small_page_bytes", small_page_bytes},
       {"available_memory_bytes", signals.available_memory_bytes},
+      {"memory_reserve_bytes", signals.memory_reserve_bytes},
       {"memory_pressure_percent", signals.memory_pressure_percent
                                       ? ordered_json(*signals.memory_pressure_percent)
                                       : ordered_json()},

@@ -20,6 +20,7 @@ void publish_sizing_signals(const SharedState& shared, std::span<const MissRatio
   SizingSignals signals = shared.header->resize.sizing_signals.load();
   if (const Result<MemoryLimits> limits = read_memory_limits()) {
     signals.available_memory_bytes = get_available_pool_memory(shared.get_config(), *limits);
+    signals.memory_reserve_bytes = get_memory_reserve(shared.get_config(), *limits);
     signals.memory_pressure_percent = limits->pressure_percent;
   }
   if (const std::optional<CommitLimit> limit = read_commit_limit();

@@ -7,12 +7,32 @@
 
 namespace pagepool {
 
+// The part of a PoolRecord that a backup keeps. A restored instance starts at the requested size.
+struct BackupPoolRecord {
+  BackupPoolRecord() = default;
+  BackupPoolRecord(const PoolRecord& record)  // NOLINT(google-explicit-constructor)
+      : generation(record.generation),
+        pool_bytes(record.get_requested_bytes()),
+        configured_pool_bytes(record.configured_pool_bytes),
+        request_id(record.request_id) {}
+  operator PoolRecord() const {  // NOLINT(google-explicit-constructor)
+    return {generation, pool_bytes, configured_pool_bytes, request_id};
+  }
+
+  std::uint64_t generation = 0;
+  std::uint64_t pool_bytes = 0;
+  std::uint64_t configured_pool_bytes = 0;
+  decltype(PoolRecord::request_id) request_id;
+};
+
+static_assert(sizeof(BackupPoolRecord) == 88, "increment kFormatVersion");
+
 // A backup directory has the catalog and volume files of a data directory, and this record in
 // place of the manifest and the log. It is written last.
 struct BackupRecord {
   InstanceRecord instance;
   Lsn lsn = 0;  // The backup contains exactly the writes below it.
-  PoolRecord pool;
+  BackupPoolRecord pool;
   std::int64_t instance_age_ms = 0;        // When the backup was completed.
   std::uint64_t last_header_checksum = 0;  // Of the batch that ends at `lsn`, or 0 if unknown.
 };

@@ -9,7 +9,7 @@
 namespace pagepool {
 namespace {
 
-static_assert(sizeof(InstanceRecord) == 2096 && sizeof(PoolRecord) == 88,
+static_assert(sizeof(InstanceRecord) == 2096 && sizeof(PoolRecord) == 96,
               "increment kFormatVersion");
 
 struct InstanceSection {

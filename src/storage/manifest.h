@@ -41,10 +41,17 @@ struct InstanceRecord {
 };
 
 struct PoolRecord {
+  [[nodiscard]] std::uint64_t get_requested_bytes() const {
+    return std::max(pool_bytes, requested_pool_bytes);
+  }
+
   std::uint64_t generation = 0;
   std::uint64_t pool_bytes = 0;
   std::uint64_t configured_pool_bytes = 0;  // The --pool-size of the last start.
   FixedString<63> request_id;               // Of the resize that committed this generation.
+  // The size to which the server grows back. 0 unless memory pressure keeps pool_bytes below it.
+  // Releases before 0.6.0 ignore these bytes, and write zeros.
+  std::uint64_t requested_pool_bytes = 0;
 };
 
 // The sorted runs below the log's tail. All zeros if there are none.

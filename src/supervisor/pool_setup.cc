@@ -4,9 +4,11 @@
 #include <bit>
 
 #include "base/log.h"
+#include "checkpoint/spare_sizing.h"
 #include "platform/clock.h"
 #include "platform/commit_limit.h"
 #include "sizing/memory_budget.h"
+#include "storage/catalog.h"
 
 namespace pagepool {
 namespace {
@@ -81,6 +83,37 @@ Result<MemoryLimits> read_limits_with_chunks(const ExistingChunks& chunks) {
   return limits;
 }
 
+// Recovery reports an unreadable catalog.
+std::uint64_t sum_volume_bytes(const InstanceOptions& options, const InstanceConfig& config) {
+  std::uint64_t stored_bytes = 0;
+  if (const auto catalog = Catalog::open_read_only(options.paths, config.instance_id)) {
+    for (const CatalogEntry& entry : catalog->list_volumes())
+      stored_bytes += std::uint64_t{entry.page_count} * config.page_size_bytes;
+  }
+  std::uint64_t initial_bytes = 0;
+  for (const InitialVolume& volume : options.volumes) initial_bytes += volume.size_bytes;
+  return std::max(stored_bytes, initial_bytes);
+}
+
+// Also counts what the server's processes allocate once they run.
+Status check_total_start_memory(const ServerOptions& options, const InstanceConfig& config,
+                                const MemoryLimits& limits, std::uint64_t pool_bytes,
+                                std::uint32_t process_count,
+                                std::optional<std::uint64_t>& volume_bytes) {
+  const auto check_with_spare_size = [&](std::uint64_t default_bytes) {
+    const std::uint64_t segment_count =
+        config.spare_bytes.value_or(default_bytes) / config.spare_segment_bytes;
+    return check_pool_memory(
+        config, limits, pool_bytes / kExtentSizeBytes, process_count,
+        {.auxiliary_bytes = estimate_private_memory(process_count) +
+                            estimate_sort_memory(config, segment_count, pool_bytes)});
+  };
+  // The catalog can be large, so it is read only if the answer depends on it.
+  if (check_with_spare_size(kMaxSpareBytes)) return {};
+  if (!volume_bytes) volume_bytes = sum_volume_bytes(options.instance, config);
+  return check_with_spare_size(choose_default_spare_bytes(*volume_bytes));
+}
+
 }  // namespace
 
 std::uint64_t get_configured_pool_bytes(const ServerOptions& options) {
@@ -105,7 +138,10 @@ Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& pre
       (options.pool_bytes && configured_bytes != previous.configured_pool_bytes);
   PoolRecord record = previous;
   if (is_new_size) record.pool_bytes = record.configured_pool_bytes = configured_bytes;
-  record.pool_bytes = clamp_pool_bytes(options, record.pool_bytes);
+  const std::uint64_t requested_bytes =
+      is_new_size ? configured_bytes : clamp_pool_bytes(options, record.get_requested_bytes());
+  const bool grows_back = options.config.memory_reserve_bytes != 0;
+  record.pool_bytes = grows_back ? clamp_pool_bytes(options, record.pool_bytes) : requested_bytes;
 
   PAGEPOOL_ASSIGN(MemoryLimits limits, read_limits_with_chunks(chunks));
   if (limits.is_cgroup_hidden) {
@@ -116,11 +152,19 @@ Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& pre
   // With no other backing to choose, a committed size that does not fit is reduced below.
   const bool may_reduce = options.huge_pages == HugePagePolicy::kHugetlb && !is_new_size;
   PAGEPOOL_TRY(configure_memory(options, limits, may_reduce ? 0 : record.pool_bytes, config));
+  const std::uint32_t process_count = options.worker_count + count_running_services(config);
+  // A restart has been checked beside the running processes. A size that has served is kept if an
+  // automatic shrink can make room for them.
+  const bool counts_processes = !options.instance.is_restart && (is_new_size || !grows_back);
+  std::optional<std::uint64_t> volume_bytes;
   const auto check_size = [&]() -> Status {
     // A restart allocates nothing for a pool that has served until now.
     if (!options.instance.is_restart || record.pool_bytes > chunks.resident_bytes) {
-      PAGEPOOL_TRY(check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
-                                     options.worker_count + count_running_services(config)));
+      PAGEPOOL_TRY(counts_processes
+                       ? check_total_start_memory(options, config, limits, record.pool_bytes,
+                                                  process_count, volume_bytes)
+                       : check_pool_memory(config, limits, record.pool_bytes / kExtentSizeBytes,
+                                           process_count));
     }
     return check_commit_headroom(
         InstanceMemory::compute_commit_bytes(config, record.pool_bytes, chunks));
@@ -145,6 +189,9 @@ Result<PoolRecord> plan_pool(const ServerOptions& options, const PoolRecord& pre
     }
     log_warning("{}; starting with {}", problem, format_size(record.pool_bytes));
   }
+  record.requested_pool_bytes =
+      grows_back && record.pool_bytes < requested_bytes ? requested_bytes : 0;
+  config.initial_requested_extent_count = record.requested_pool_bytes / kExtentSizeBytes;
   return record;
 }
 

@@ -27,6 +27,8 @@ Status validate_ranges(const ServerOptions& options) {
   PAGEPOOL_TRY(check_range("--pool-size", options.pool_bytes.value_or(options.min_pool_bytes),
                            options.min_pool_bytes, options.max_pool_bytes, format_size,
                            " (--min-pool-size and --max-pool-size)"));
+  PAGEPOOL_TRY(check_range("--memory-reserve", options.config.memory_reserve_bytes.value_or(0), 0,
+                           kMaxPoolSizeBytes, format_size));
   PAGEPOOL_TRY(check_range("--workers", options.worker_count, 1, kMaxWorkerCount, format_count));
   PAGEPOOL_TRY(check_range("--stall-timeout", options.config.stall_timeout, kMinStallTimeout,
                            kMaxStallTimeout, format_duration));

@@ -32,6 +32,7 @@ constexpr std::uint64_t kExitingFlag = 0x4;
 constexpr std::uint64_t kPostCoreDumpFlag = 0x8;
 constexpr std::uint64_t kForkWithoutExecFlag = 0x40;
 constexpr std::uint64_t kSignaledFlag = 0x400;
+constexpr std::uint64_t kReclaimFlag = 0x800;  // PF_MEMALLOC
 
 struct ThreadStatistics {
   char state_letter = '?';
@@ -125,9 +126,17 @@ bool is_freezer_function(std::string_view kernel_function) {
   return has_any_prefix(kernel_function, {"__refrigerator", "do_freezer_trap"});
 }
 
+// The waits at memory.high, for an OOM handler, and for the swapper's progress.
+bool is_memory_wait_function(std::string_view kernel_function) {
+  return has_any_prefix(kernel_function,
+                        {"mem_cgroup_handle_over_high", "__mem_cgroup_handle_over_high",
+                         "mem_cgroup_oom_synchronize", "throttle_direct_reclaim"});
+}
+
 ThreadState classify_sleep(int thread_id, char state_letter) {
   const std::string kernel_function = read_thread_file(thread_id, "wchan");
   if (is_freezer_function(kernel_function)) return ThreadState::kStopped;
+  if (is_memory_wait_function(kernel_function)) return ThreadState::kReclaim;
   const std::int64_t system_call = read_first_number(thread_id, "syscall", /*default_value=*/-1);
   return state_letter == 'D' ? classify_uninterruptible_sleep(system_call, kernel_function)
                              : classify_interruptible_sleep(system_call, thread_id);
@@ -145,6 +154,8 @@ ThreadSample sample_thread(int thread_id) {
   if (has_taken_signal &&
       read_thread_file(thread_id, "status").find("\nCoreDumping:\t1") != std::string::npos) {
     sample.state = ThreadState::kDumpingCore;
+  } else if ((statistics.flags & kReclaimFlag) != 0 && !statistics.is_kill_pending) {
+    sample.state = ThreadState::kReclaim;
   } else if (statistics.state_letter == 'R') {
     sample.state = ThreadState::kRunnable;
   } else if ((statistics.is_kill_pending ||

@@ -20,6 +20,7 @@ enum class ThreadState : std::uint8_t {
   kSleeping,  // For an event, a timer or a file's data: no kernel lock and no other thread delays
               // it.
   kKilled,    // Asleep with SIGKILL pending.
+  kReclaim,   // The kernel reclaims memory in it, or makes it wait for memory.
 };
 
 struct ThreadSample {
@@ -62,7 +63,8 @@ struct ThreadSample {
                                         "blocked",
                                         "dumping core",
                                         "sleeping",
-                                        "killed but asleep"};
+                                        "killed but asleep",
+                                        "waiting for memory"};
   return kDescriptions.at(static_cast<std::size_t>(state));
 }
 

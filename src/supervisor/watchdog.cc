@@ -200,7 +200,9 @@ void Watchdog::account_sample(const StallPolicy& policy, ThreadSample sample,
     return sample.state == state || previous.state == state;
   };
   Duration stalled = elapsed;
-  if (was_in_state(ThreadState::kRunnable)) {
+  if (was_in_state(ThreadState::kReclaim)) {
+    stalled = Duration::zero();  // Its successor would wait for the same memory.
+  } else if (was_in_state(ThreadState::kRunnable)) {
     stalled = std::clamp(sample.cpu_time - previous.cpu_time, Duration::zero(), elapsed);
     const Duration kernel_time =
         std::clamp(sample.kernel_time - previous.kernel_time, Duration::zero(), stalled);

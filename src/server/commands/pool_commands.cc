@@ -28,7 +28,10 @@ Result<Duration> parse_resize_timeout(std::string_view text) {
 
 Result<ResizeRequest> parse_resize_arguments(Arguments arguments) {
   ResizeRequest resize;
-  PAGEPOOL_ASSIGN(resize.size_bytes, parse_size(arguments[1]));
+  resize.is_largest = matches_keyword(arguments[1], "MAX");
+  if (!resize.is_largest) {
+    PAGEPOOL_ASSIGN(resize.size_bytes, parse_size(arguments[1]));
+  }
   for (std::size_t index = 2; index < arguments.size(); ++index) {
     const std::string_view option = arguments[index];
     const bool has_value = index + 1 < arguments.size();

@@ -22,6 +22,10 @@ constexpr StatusMetric kStatusMetrics[] = {
     {"start_epoch", "start_epoch", "Increases at each start of the instance."},
     {"generation", "generation", "Committed generation of the pool."},
     {"pool_bytes", "pool_bytes", "Committed size of the pool."},
+    {"requested_pool_bytes", "requested_pool_bytes",
+     "Size to which the pool grows back after memory pressure."},
+    {"memory_reserve_bytes", "memory_reserve_bytes",
+     "Memory that the pool keeps available by shrinking."},
     {"min_pool_bytes", "min_pool_bytes", "Lower limit of a resize."},
     {"max_pool_bytes", "max_pool_bytes", "Upper limit of a resize."},
     {"release_pending_bytes", "release_pending_bytes", "Removed memory not yet returned."},
@@ -89,6 +93,8 @@ void write_resize_metrics(MetricsWriter& writer, const ResizeState& state) {
   writer.add_sample(R"({outcome="committed"})", statistics.committed_count);
   writer.add_sample(R"({outcome="refused"})", statistics.refused_count);
   writer.add_sample(R"({outcome="rolled_back"})", statistics.rolled_back_count);
+  writer.begin_metric("memory_pressure_shrinks_total", "Shrinks that memory pressure has caused.");
+  writer.add_sample("", statistics.pressure_shrink_count);
 
   const auto add_phase_samples = [&](const auto& get_value) {
     for (std::size_t index = 1; index < kResizePhaseCount; ++index) {

@@ -234,7 +234,8 @@ class FileMonitor {
     Manifest manifest{initial_manifest_.instance,
                       saved_state_.commit.tail_lsn,
                       {saved_state_.generation, saved_state_.pool_bytes,
-                       initial_manifest_.pool.configured_pool_bytes},
+                       initial_manifest_.pool.configured_pool_bytes, /*request_id=*/{},
+                       shared_.header->resize.requested_extent_count.load() * kExtentSizeBytes},
                       RunTable(shared_).make_spare_record(saved_state_.commit)};
     manifest.instance.set_format_version(kNewestFormatVersion);
     manifest.progress = {saved_state_.acknowledged_lsn, saved_state_.catalog_update_count};

@@ -16,8 +16,6 @@ namespace {
 
 // Half of the log is free under load, and then outlasts a disk wait of 30 s.
 constexpr std::uint64_t kLoggedSeconds = 60;
-constexpr std::uint64_t kPrivateBytesPerProcess =
-    300 * kKiB;  // See journal/decisions/metadata-memory.md.
 
 struct DiskPlan {
   std::uint64_t page_count;
@@ -52,11 +50,11 @@ HostCheck check_total_memory(const InstanceConfig& config, const MemoryLimits& l
   index_bytes += estimate_page_tables(config.metadata_backing, index_bytes, process_count);
   const std::uint64_t pool_memory_bytes =
       estimate_pool_memory(config, pool_bytes / kExtentSizeBytes, process_count);
-  const std::uint64_t sort_bytes =
-      choose_run_size(config, plan.spare_cell_count, pool_bytes) * kSpareSegmentBytes * 3 / 2;
-  const std::uint64_t private_bytes = process_count * kPrivateBytesPerProcess;
+  const std::uint64_t sort_bytes = estimate_sort_memory(config, plan.spare_cell_count, pool_bytes);
+  const std::uint64_t private_bytes = estimate_private_memory(process_count);
+  const std::uint64_t used_bytes = pool_memory_bytes + index_bytes + sort_bytes + private_bytes;
   const std::uint64_t total_bytes =
-      add_memory_reserve(pool_memory_bytes + index_bytes + sort_bytes + private_bytes);
+      std::max(add_memory_reserve(used_bytes), used_bytes + get_memory_reserve(config, limits));
   const std::uint64_t available_bytes =
       limits.get_available_bytes() + (config.pool_backing == PageBacking::kHugetlb
                                           ? std::min(pool_bytes, limits.hugetlb_free_bytes)

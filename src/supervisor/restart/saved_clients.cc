@@ -10,7 +10,8 @@ namespace {
 SavedResize save_resize(const RunningInstance& instance) {
   const ResizeOperation operation = find_resumed_resize(instance.shared)
                                         .value_or(instance.shared.header->resize.operation.load());
-  if (operation.phase == ResizePhase::kIdle) return {};
+  // The next instance decides on an automatic resize itself.
+  if (operation.phase == ResizePhase::kIdle || operation.is_automatic()) return {};
   const ChannelIndex index = operation.channel_index;
   const bool is_awaited =
       instance.shared.channels[index].mailbox.completed_count.load() == operation.request_position;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "sizing/memory_budget.h"
+
 namespace pagepool {
 namespace {
 

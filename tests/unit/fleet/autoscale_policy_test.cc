@@ -42,7 +42,8 @@ class AutoscalePolicyTest : public ::testing::Test {
   void scale_host(AutoscalePolicy& policy, std::size_t host_index) {
     HostStatus& host = hosts_[host_index];
     decision_ = poll_host(policy, host_index);
-    if (decision_.target_bytes == host.pool_bytes) return;
+    if (!decision_.is_request) return;
+    host.requested_pool_bytes = 0;
     host.available_memory_bytes += host.pool_bytes - decision_.target_bytes;
     host.pool_bytes = decision_.target_bytes;
     ++host.generation;
@@ -57,6 +58,12 @@ class AutoscalePolicyTest : public ::testing::Test {
                                       : scale_host(policy_, index);
       }
     }
+  }
+
+  void shrink_host_automatically(std::size_t host_index, std::uint64_t pool_bytes) {
+    HostStatus& host = hosts_[host_index];
+    host.requested_pool_bytes = std::exchange(host.pool_bytes, pool_bytes);
+    ++host.generation;
   }
 
   std::uint64_t get_total_bytes() const {
@@ -74,6 +81,53 @@ class AutoscalePolicyTest : public ::testing::Test {
   int resize_count_ = 0;
   std::mt19937_64 random_{1};
 };
+
+TEST_F(AutoscalePolicyTest, BudgetCountsTheSizeToWhichAHostGrowsBack) {
+  settings_.budget_bytes = 16 * kGiB;
+  add_host(8 * kGiB, 100 * kGiB);
+  add_host(8 * kGiB, 100 * kGiB);
+  run_policy(1min);
+  shrink_host_automatically(0, 2 * kGiB);
+  hosts_[0].available_memory_bytes = kGiB;
+  run_policy(1h);
+  EXPECT_EQ(resize_count_, 0);
+  EXPECT_EQ(poll_host(policy_, 0).reason_code, "growing_back");
+  run_policy(1h, /*first_reachable_index=*/1);
+  EXPECT_EQ(resize_count_, 0);
+}
+
+TEST_F(AutoscalePolicyTest, ExceededBudgetLowersTheSizeToWhichAHostGrowsBack) {
+  settings_.budget_bytes = 4 * kGiB;
+  add_host(8 * kGiB, 100 * kGiB);
+  shrink_host_automatically(0, 2 * kGiB);
+  run_policy(1h);
+  EXPECT_EQ(hosts_[0].get_requested_bytes(), 4 * kGiB);
+}
+
+TEST_F(AutoscalePolicyTest, LeavesTheGrowBackToTheHost) {
+  add_host(8 * kGiB, 100 * kGiB);
+  shrink_host_automatically(0, 2 * kGiB);
+  run_policy(1h);
+  EXPECT_EQ(resize_count_, 0);
+}
+
+TEST_F(AutoscalePolicyTest, LowDemandReplacesTheSizeToWhichAHostGrowsBack) {
+  add_host(8 * kGiB, 8 * kGiB);
+  shrink_host_automatically(0, 2 * kGiB);
+  hosts_[0].available_memory_bytes = kGiB;
+  run_policy(1h);
+  EXPECT_EQ(resize_count_, 1);
+  EXPECT_EQ(hosts_[0].get_requested_bytes(), 2 * kGiB);
+}
+
+TEST_F(AutoscalePolicyTest, GrowLeavesMoreThanTheReserveOfTheServer) {
+  add_host(2 * kGiB, 100 * kGiB);
+  hosts_[0].available_memory_bytes = 12 * kGiB;
+  hosts_[0].memory_reserve_bytes = 8 * kGiB;
+  run_policy(1h);
+  EXPECT_GT(hosts_[0].pool_bytes, 2 * kGiB);
+  EXPECT_GE(hosts_[0].available_memory_bytes, 9 * kGiB);
+}
 
 TEST_F(AutoscalePolicyTest, GrowsAtOnceToTheDemandPlusHeadroomAndExplainsIt) {
   add_host(2 * kGiB, 20 * kGiB);

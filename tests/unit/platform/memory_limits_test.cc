@@ -1,6 +1,6 @@
 #include "platform/memory_limits.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <unistd.h>
 
 #include "base/units.h"
@@ -36,6 +36,36 @@ TEST_F(MemoryLimitsTest, Version2TakesTheTightestAncestorAndIgnoresThePageCache)
   write_file("cgroup/parent/memory.pressure", "some avg10=12.25 avg60=0.00\n");
   EXPECT_EQ(read_limits().get_available_bytes(), 330);
   EXPECT_EQ(read_limits().pressure_percent, 12.25);
+}
+
+TEST_F(MemoryLimitsTest, ScopesAreTheHostAndEachCgroupWithALimit) {
+  write_file("proc/meminfo",
+             "MemTotal: 9 kB\nMemFree: 2 kB\nMemAvailable: 5 kB\nAnonPages: 3 kB\n");
+  write_file("proc/vmstat", "pgfault 99\npgmajfault 21\n");
+  write_file("proc/pressure/memory", "some avg10=0.00 total=7\nfull avg10=0.00 total=6\n");
+  write_file("proc/self/cgroup", "0::/parent/child\n");
+  write_file("proc/self/mountinfo", "30 1 0:2 / /cgroup rw - cgroup2 cgroup2 rw\n");
+  write_file("cgroup/parent/memory.max", "1000\n");
+  write_file("cgroup/parent/memory.current", "900\n");
+  write_file("cgroup/parent/memory.stat",
+             "anon 40\nanon_thp 1\nactive_file 30\nslab_reclaimable 5\npgmajfault 8\n");
+  write_file("cgroup/parent/memory.pressure", "some avg10=1.00 total=3000\n");
+  using std::chrono::microseconds;
+  EXPECT_THAT(read_limits().scopes,
+              testing::ElementsAre(
+                  testing::FieldsAre(9 * kKiB, 5 * kKiB, 2 * kKiB, 3 * kKiB, microseconds(7), 21),
+                  testing::FieldsAre(1000, 135, 100, 40, microseconds(3000), 8)));
+}
+
+TEST_F(MemoryLimitsTest, Version1CountsKernelMemoryThatMustBeCaches) {
+  write_file("proc/meminfo",
+             "MemAvailable: 99 kB\nSReclaimable: 50 kB\nSUnreclaim: 2 kB\nPageTables: 1 kB\n");
+  write_file("proc/self/cgroup", "4:memory:/\n");
+  write_file("proc/self/mountinfo", "31 1 0:3 / /memory rw - cgroup cgroup rw,memory\n");
+  write_file("memory/memory.limit_in_bytes", "20480\n");
+  write_file("memory/memory.usage_in_bytes", "20480\n");
+  write_file("memory/memory.kmem.usage_in_bytes", "10240\n");
+  EXPECT_EQ(read_limits().cgroup_available_bytes, 7 * kKiB);
 }
 
 TEST_F(MemoryLimitsTest, Version1InAContainerIsMountedAtItsOwnCgroup) {

@@ -78,6 +78,21 @@ class WatchdogTest : public testing::Test {
                     }};
 };
 
+TEST_F(WatchdogTest, CountsNoTimeInMemoryReclaim) {
+  for (const ProcessKind kind : {ProcessKind::kAttached, ProcessKind::kWorker,
+                                 ProcessKind::kWalWriter, ProcessKind::kCoordinator}) {
+    Process& process = add_awaited_process(kind, ThreadState::kReclaim);
+    process.cpu_share = process.kernel_share = 1;
+  }
+  run_checks(5min);
+  for (Process& process : processes) {
+    EXPECT_EQ(process.lifetime, std::nullopt);
+    process.sample.state = ThreadState::kBlocked;
+  }
+  run_checks(3s);
+  for (const Process& process : processes) EXPECT_NE(process.lifetime, std::nullopt);
+}
+
 TEST_F(WatchdogTest, StalledProcessIsKilledAfterItsTimeout) {
   for (const ProcessKind kind : {ProcessKind::kWorker, ProcessKind::kWalWriter}) {
     for (const ThreadState state : {ThreadState::kStopped, ThreadState::kBlocked}) {
