@@ -40,12 +40,21 @@ Status write_initial_volume_ids(const DataPaths& paths, const InitialVolumeIds& 
   return commit_staged_file(path);
 }
 
-// Whether one of `volumes` may have been renamed or deleted.
-bool may_have_lost_name(const Catalog& catalog, const std::vector<InitialVolume>& volumes) {
+// The catalog does not tell a rename from a resize. So this accepts each changed volume, unless one
+// of `volumes` has its name and another size.
+bool may_have_renamed_volume(const Catalog& catalog, const std::vector<InitialVolume>& volumes,
+                             std::uint32_t page_size_bytes) {
   return std::ranges::any_of(catalog.get_entries(), [&](const CatalogEntry& entry) {
-    if (!entry.is_live()) return entry.id != 0;
-    return entry.sequence != 0 &&
-           std::ranges::count(volumes, entry.name.get_text(), &InitialVolume::name) == 0;
+    if (!entry.is_live() || entry.sequence == 0) return false;
+    const auto volume = std::ranges::find(volumes, entry.name.get_text(), &InitialVolume::name);
+    return volume == volumes.end() ||
+           count_volume_pages(volume->size_bytes, page_size_bytes) == entry.page_count;
+  });
+}
+
+bool has_deleted_volume(const Catalog& catalog) {
+  return std::ranges::any_of(catalog.get_entries(), [](const CatalogEntry& entry) {
+    return !entry.is_live() && entry.id != 0;
   });
 }
 
@@ -54,11 +63,10 @@ bool is_unusable(const Result<InitialVolumeIds>& ids) {
   return !ids && ids.error().code != ErrorCode::kNotFound;
 }
 
-bool needs_creation(const std::string& name, const std::vector<InitialVolume>& volumes,
-                    const Catalog& catalog, const Result<InitialVolumeIds>& ids, bool is_restart) {
+bool needs_creation(const std::string& name, const Catalog& catalog,
+                    const Result<InitialVolumeIds>& ids, bool is_restart) {
   if (catalog.find_volume(name) != nullptr) return false;
-  // Release 0.4.0 records no ids, so the previous start may have had this name.
-  if (!ids) return (!is_restart && !is_unusable(ids)) || !may_have_lost_name(catalog, volumes);
+  if (!ids) return (!is_restart && !is_unusable(ids)) || !has_deleted_volume(catalog);
   const auto entry = ids->find(name);
   if (entry == ids->end()) return true;
   return !is_restart && entry->second != 0 && catalog.find_volume(entry->second) == nullptr;
@@ -72,8 +80,11 @@ Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
   const Result<InitialVolumeIds> previous_ids = read_initial_volume_ids(paths);
   if (is_unusable(previous_ids)) log_warning("{}", previous_ids.error().message);
   InitialVolumeIds ids = previous_ids.value_or(InitialVolumeIds());
+  // Releases before 0.5.0 stored no ids, so the previous start may have had any of these names.
+  const bool may_be_renamed =
+      !previous_ids && may_have_renamed_volume(store.get_catalog(), volumes, page_size_bytes);
   for (const auto& [name, size_bytes] : volumes) {
-    if (needs_creation(name, volumes, store.get_catalog(), previous_ids, is_restart)) {
+    if (!may_be_renamed && needs_creation(name, store.get_catalog(), previous_ids, is_restart)) {
       PAGEPOOL_ASSIGN(const VolumeId volume_id, store.choose_volume_id());
       PAGEPOOL_ASSIGN(const auto page_count, count_volume_pages(size_bytes, page_size_bytes));
       PAGEPOOL_TRY(store.create_volume(volume_id, name, page_count));
@@ -112,7 +123,7 @@ std::uint64_t estimate_initial_volume_space(const DataPaths& paths, const Catalo
   const Result<InitialVolumeIds> ids = read_initial_volume_ids(paths);
   std::uint64_t total_bytes = 0;
   for (const auto& [name, size_bytes] : volumes) {
-    if (needs_creation(name, volumes, catalog, ids, is_restart))
+    if (needs_creation(name, catalog, ids, is_restart))
       total_bytes += estimate_volume_space(size_bytes);
   }
   return total_bytes;

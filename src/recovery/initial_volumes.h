@@ -24,7 +24,7 @@ Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
 // For a backup and a restore. Does nothing if `source` has no readable file.
 Status copy_initial_volume_ids(const DataPaths& source, const DataPaths& target);
 
-// Returns the bytes of disk space that create_initial_volumes() needs.
+// Returns the bytes of disk space that create_initial_volumes() needs at most.
 [[nodiscard]] std::uint64_t estimate_initial_volume_space(const DataPaths& paths,
                                                           const Catalog& catalog,
                                                           const std::vector<InitialVolume>& volumes,

@@ -3,7 +3,6 @@
 import pytest
 import redis
 
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.restarts import restart_in_place
 from library.binding import make_page
 from library.scenario import restore_server
@@ -70,11 +69,28 @@ def test_restart_without_the_recorded_ids_adds_a_volume_beside_a_resized_one(ser
     assert not any(server.execute_command("GET", "added:0"))
 
 
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="the name may also be a new one")
-def test_start_without_the_recorded_ids_does_not_create_a_renamed_volume(server):
+@pytest.mark.parametrize("method", ["stop", "crash"])
+@pytest.mark.parametrize("added_option", ["", "volume = renamed=1MiB\n"])
+def test_start_without_the_recorded_ids_does_not_create_a_renamed_volume(
+    server, method, added_option
+):
+    server.execute_command("SET", "main:0", make_page(0, 1))
     server.execute_command("VOLUME.RENAME", "main", "renamed")
     (server.data_directory / "initial_volumes").unlink()  # As in release 0.4.0.
+    server.options["config"].write_text(f"volume = main=1MiB\n{added_option}")
+    for _ in range(2):
+        RESTART_METHODS[method](server)
+        assert len(server.execute_json_command("VOLUME.LIST")) == 1
+        check_volume_is_missing(server, "main")
+    assert server.execute_command("GET", "renamed:0") == make_page(0, 1)
+    assert "--volume does not create 'main'" in server.read_log()
+
+
+def test_start_without_the_recorded_ids_creates_a_deleted_and_an_added_volume(server):
+    server.execute_command("VOLUME.CREATE", "unchanged", "1MiB")
+    server.execute_command("VOLUME.DELETE", "main")
+    (server.data_directory / "initial_volumes").unlink()
+    server.options["config"].write_text("volume = main=1MiB\nvolume = added=1MiB\n")
     server.restart()
-    volumes = server.execute_json_command("VOLUME.LIST")
-    with mark_bug_assertion():
-        assert len(volumes) == 1
+    for name in "main", "added":
+        assert not any(server.execute_command("GET", f"{name}:0"))
