@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "access/page_fetcher.h"
+#include "storage/encoding.h"
 
 namespace pagepool {
 
@@ -96,9 +97,23 @@ std::function<Status()> CommitWriter::prepare_reset(Lsn lsn, bool includes_prede
     skipped_slots[first_slot_index_.value_or(0) + index] =
         pending_writes_[index] || (!includes_predecessors && slot_lsns_[index] <= lsn);
   }
-  return [this, lsn, skipped_slots] {
-    return reset_commit_slots(file_, {record_.header_tag, record_.epoch, lsn}, skipped_slots);
+  return [this, lsn, skipped_slots]() -> Status {
+    PAGEPOOL_TRY(
+        reset_commit_slots(file_, {record_.header_tag, record_.epoch, lsn}, skipped_slots));
+    return check_slots_are_lowered(lsn, skipped_slots);
   };
+}
+
+// A failed sync of any file can discard the writes, after which their own sync succeeds.
+Status CommitWriter::check_slots_are_lowered(Lsn lsn, CommitSlotSet skipped_slots) const {
+  const AlignedBuffer slot(kBlockSizeBytes);
+  for (std::uint32_t index = 0; index < kCommitSlotCount; ++index) {
+    if (skipped_slots[index]) continue;
+    PAGEPOOL_TRY(file_.read_at(index * kBlockSizeBytes, slot.get_bytes()));
+    if (load_record<CommitRecord>(slot.get_bytes()).durable_lsn > lsn)
+      return make_system_error(EIO, "cannot lower slot {} of '{}'", index, get_path());
+  }
+  return {};
 }
 
 void CommitWriter::handle_reset() {

@@ -65,6 +65,7 @@ class CommitWriter {
   [[nodiscard]] bool is_enabled() const { return file_.get_descriptor() >= 0; }
 
   [[nodiscard]] bool try_lock_range();
+  Status check_slots_are_lowered(Lsn lsn, CommitSlotSet skipped_slots) const;
 
   File file_;
   std::optional<std::uint32_t> first_slot_index_;  // Of the locked range.

@@ -61,7 +61,6 @@ void WitnessWriter::repair_mapped_file() {
 
 void WitnessWriter::raise_copy(Lsn lsn, TimePoint now) {
   if (!is_awaited_ || lsn <= requested_lsn_) return;
-  log_.witness.max_copy_lsn.store_maximum(lsn);
   requested_lsn_ = lsn;
   start_next_job(now);
 }
@@ -126,6 +125,7 @@ void WitnessWriter::start_next_job(TimePoint now) {
     if (now < retry_time_) return;
     needs_replacement_ = false;
     direct_file_.reset();
+    synced_lsn_ = std::min(synced_lsn_, acknowledged_lsn);  // The new copy has no more.
     forget_unflushed_writes();
     return start_job(Job::kReplace, acknowledged_lsn);
   }
@@ -140,6 +140,7 @@ void WitnessWriter::start_next_job(TimePoint now) {
 }
 
 void WitnessWriter::start_job(Job job, Lsn lsn) {
+  if (job == Job::kWrite) log_.witness.max_copy_lsn.store_maximum(requested_lsn_);
   job_ = job;
   job_lsn_ = lsn;
   thread_->start_job([this] { return run_job(); });
@@ -182,7 +183,7 @@ void WitnessWriter::finish_job(const Status& result, TimePoint now) {
 }
 
 void WitnessWriter::adopt_new_copy() {
-  log_.witness.max_copy_lsn.store(requested_lsn_);
+  log_.witness.max_copy_lsn.store(0);
   if (std::exchange(has_failed_, false)) log_info("the host witness can be written again");
   if (!delay_.is_slow()) log_.witness.health.store(WitnessHealth::kOk);
   if (!flush_sharing_copy_) return;
@@ -211,6 +212,7 @@ void WitnessWriter::enqueue_write(IoEngine& engine) {
       requested_lsn_ <= written_lsn_) {
     return;
   }
+  log_.witness.max_copy_lsn.store_maximum(requested_lsn_);
   direct_write_ = {direct_file_, std::max(requested_lsn_, witness_.get_acknowledged_lsn())};
   encode_witness_block(witness_.make_block(direct_write_->lsn), direct_buffer_.get_bytes());
   engine.enqueue_request({.operation = IoOperation::kWrite,
