@@ -1,9 +1,11 @@
 """Spreads the I/O backends and the resize and checkpoint modes over the fault tests."""
 
+import functools
 import hashlib
 
 import pytest
 
+from fault.commit_cycles import SEPARATE_SYNCS, SHARED_FLUSH, create_cycle_server
 from harness.loop_device import mount_image
 from harness.small_disk import MKFS_OPTIONS, SmallDisk
 
@@ -41,6 +43,26 @@ def modes(request):
 @pytest.fixture
 def fault_seed(request):
     return request.config.getoption("--fault-seed")
+
+
+def pytest_generate_tests(metafunc):
+    is_marked = metafunc.definition.get_closest_marker("both_commit_cycles")
+    if is_marked and "file_system" in metafunc.fixturenames:
+        metafunc.parametrize("commit_cycle", [SEPARATE_SYNCS, SHARED_FLUSH])
+
+
+@pytest.fixture
+def commit_cycle():
+    """The cycle of a server whose log is on the fault file system. None leaves its defaults."""
+    return None
+
+
+@pytest.fixture
+def create_server(request, create_server, commit_cycle):
+    if commit_cycle is None:
+        return create_server
+    file_system = request.getfixturevalue("file_system")
+    return functools.partial(create_cycle_server, create_server, file_system, commit_cycle)
 
 
 @pytest.fixture

@@ -21,6 +21,8 @@ from harness.pages import MIB, make_key, make_page, read_write_ids, write_pages
 from harness.server import ServerExitedError
 from harness.wait import wait_until
 
+pytestmark = pytest.mark.both_commit_cycles
+
 
 def log_last_batch_and_crash(server, page_count):
     """Emulates a crash before the next empty batch. Returns the last image's LSN."""

@@ -13,6 +13,8 @@ from harness.recorder import IO_ERRORS, MAX_REQUEST_DURATION_S
 from harness.resizer import Resizer
 from harness.wait import wait_until
 
+pytestmark = pytest.mark.both_commit_cycles
+
 
 def assert_reads_are_served(server):
     client = server.connect(socket_timeout=MAX_REQUEST_DURATION_S)

@@ -4,9 +4,13 @@ import contextlib
 import errno
 import os
 
+import pytest
+
 from harness.log_file import SMALL_LOG_OPTIONS, log_page
 from harness.pages import make_key, make_page, read_write_ids, write_pages
 from harness.wait import wait_until
+
+pytestmark = pytest.mark.both_commit_cycles
 
 
 def test_write_that_the_failed_sync_discards_is_repeated(start_server, file_system):

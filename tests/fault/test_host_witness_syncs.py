@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from fault.commit_cycles import SEPARATE_SYNCS, SEPARATE_WITNESS, WITNESS_TIMEOUT_MESSAGE
 from fault.test_group_outdated_members import remove_mapped_witness, restore_disk, save_disk
 from harness.group import Group, wait_until_blocked
 from harness.log_file import SMALL_LOG_OPTIONS
@@ -17,7 +18,8 @@ from harness.wait import wait_until
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 
 WITNESS_PATTERN = "/pagepool-witness-*"
-TIMEOUT_MESSAGE = "a sync of the host witness takes over"
+# test_commit_cycle.py has the same faults for a witness that shares the log's flush.
+COMMIT_CYCLES = pytest.mark.parametrize("commit_cycle", [SEPARATE_SYNCS, SEPARATE_WITNESS])
 
 
 @pytest.fixture
@@ -27,6 +29,7 @@ def options(file_system):
     return SMALL_LOG_OPTIONS | {"command_prefix": ("unshare", "--mount", "sh", "-c", script, "sh")}
 
 
+@COMMIT_CYCLES
 @pytest.mark.parametrize("is_member", [False, True])
 def test_rollback_to_the_last_write_before_a_power_loss_is_detected(
     request, file_system, create_server, options, is_member
@@ -51,7 +54,7 @@ def test_rollback_to_the_last_write_before_a_power_loss_is_detected(
         file_system.cut_power(seed=1)
         server.stop()
         file_system.restore_power()
-        if TIMEOUT_MESSAGE not in server.read_log():
+        if WITNESS_TIMEOUT_MESSAGE not in server.read_log():
             return True
         shutil.rmtree(server.data_directory.with_name("snapshot"))
         return False
@@ -66,6 +69,7 @@ def test_rollback_to_the_last_write_before_a_power_loss_is_detected(
             server.start()
 
 
+@COMMIT_CYCLES
 @pytest.mark.parametrize(
     "fault", [("delay", 600_000), ("fail", errno.EIO)], ids=["stuck", "failed"]
 )

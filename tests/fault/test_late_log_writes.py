@@ -14,6 +14,8 @@ from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.pages import make_page, read_write_ids, write_pages
 from harness.wait import wait_until
 
+pytestmark = pytest.mark.both_commit_cycles
+
 STUCK_DURATION_MS = 120_000
 
 

@@ -11,6 +11,8 @@ from harness.log_file import wait_for_idle_marker
 from harness.pages import read_write_ids, write_pages
 from harness.wait import wait_until
 
+pytestmark = pytest.mark.both_commit_cycles
+
 
 def wait_for_resumption(server):
     wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume", timeout_s=5)

@@ -7,6 +7,7 @@ import shutil
 import pytest
 import redis
 
+from fault.commit_cycles import SEPARATE_SYNCS, SHARED_FLUSH
 from fault.disk_faults import restart_after_power_loss
 from harness.background import BackgroundLoop
 from harness.load import VerifiedLoad
@@ -19,10 +20,13 @@ from harness.wait import wait_until
 SEEDS = range(4)
 
 
-# The many writes are divided among three cases, which keeps each far below the timeout.
+# The many writes are divided among three cases, which keeps each far below the timeout. Shared
+# flushes leave less to lose, so they have one case.
 @pytest.mark.parametrize(
-    ("operation", "seed", "first_count", "step"),
-    [("write", 1, index, 3) for index in range(3)] + [("sync", seed, 0, 1) for seed in SEEDS],
+    ("commit_cycle", "operation", "seed", "first_count", "step"),
+    [(SEPARATE_SYNCS, "write", 1, index, 3) for index in range(3)]
+    + [(SEPARATE_SYNCS, "sync", seed, 0, 1) for seed in SEEDS]
+    + [(SHARED_FLUSH, "sync", 1, 0, 1)],
 )
 def test_power_loss_at_each_step_of_the_first_start(
     file_system, create_fuse_server, operation, seed, first_count, step
@@ -31,8 +35,9 @@ def test_power_loss_at_each_step_of_the_first_start(
     for skip_count in itertools.count(first_count, step):
         shutil.rmtree(server.data_directory, ignore_errors=True)
         rule = file_system.add_rule(operation, "*", "cut_power", seed, skip_count=skip_count)
+        server.launch()
         with contextlib.suppress(ServerExitedError):
-            server.start()
+            server.wait_until_ready()
         server.kill()
         rule.remove()
         if rule.get_fire_count() == 0:
@@ -45,6 +50,7 @@ def test_power_loss_at_each_step_of_the_first_start(
     assert skip_count >= first_count + 3 * step
 
 
+@pytest.mark.both_commit_cycles
 @pytest.mark.parametrize("pattern", ["*/manifest", "*/history"])
 def test_power_loss_at_each_write_of_a_commit(file_system, create_fuse_server, pattern):
     server = create_fuse_server().start()
@@ -83,6 +89,7 @@ def test_power_loss_at_each_write_of_a_commit(file_system, create_fuse_server, p
             assert skip_count >= 1
 
 
+@pytest.mark.both_commit_cycles
 @pytest.mark.parametrize(
     ("operation", "pattern"),
     [("write", "*/wal"), ("sync", "*.pages"), ("sync", "*.checksums"), ("write", "*/manifest")],

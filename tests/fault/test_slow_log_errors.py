@@ -8,6 +8,8 @@ import redis
 
 from harness.pages import read_write_ids, write_pages
 
+pytestmark = pytest.mark.both_commit_cycles
+
 
 def test_writes_fail_when_several_batches_fail_one_after_another(file_system, create_fuse_server):
     server = create_fuse_server().start()

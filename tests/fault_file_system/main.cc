@@ -9,6 +9,7 @@
 //   remove INDEX
 //   cut_power SEED
 //   restore_power
+//   share_flushes   makes each sync flush, or discard, the data of every file
 
 #include <unistd.h>
 
@@ -39,6 +40,8 @@ std::optional<std::uint64_t> execute_command(FileSystemState& state, const std::
     state.disk.cut_power(number);
   } else if (command == "restore_power") {
     state.disk.restore_power();
+  } else if (command == "share_flushes") {
+    state.disk.share_flushes();
   } else {
     return std::nullopt;
   }

@@ -1,6 +1,7 @@
 """The fault file system injects the faults that the fault tests rely on."""
 
 import concurrent.futures
+import contextlib
 import errno
 import os
 import time
@@ -54,6 +55,23 @@ def test_failed_sync_discards_the_data_and_the_next_sync_succeeds(file_system, d
         os.fdatasync(descriptor)
     os.fdatasync(descriptor)
     assert read_stored_data(file_system) == OLD_DATA
+
+
+@pytest.mark.parametrize("shares_flushes", [False, True])
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_sync_covers_other_files_only_if_flushes_are_shared(
+    file_system, descriptor, shares_flushes, has_failed
+):
+    if shares_flushes:
+        file_system.share_flushes()
+    if has_failed:
+        file_system.add_rule("sync", "/other", "fail", errno.EIO)
+    os.pwrite(descriptor, NEW_DATA, 0)
+    with (file_system.mount_directory / "other").open("wb") as file, contextlib.suppress(OSError):
+        os.fdatasync(file)
+    if not has_failed:
+        file_system.cut_power(seed=0)
+    assert read_stored_data(file_system) == (OLD_DATA if has_failed == shares_flushes else NEW_DATA)
 
 
 def test_delayed_read_returns_old_data_and_blocks_no_other_request(file_system, descriptor):

@@ -68,15 +68,23 @@ int VolatileDisk::write_file(const OpenFile& file, std::span<const char> buffer,
 int VolatileDisk::sync_file(const OpenFile& file) {
   const std::lock_guard lock(mutex_);
   if (is_revoked(file)) return -EIO;
-  unsynced_files_.erase(file.inode);
+  std::erase_if(unsynced_files_,
+                [&](const auto& entry) { return shares_flushes_ || entry.first == file.inode; });
   return 0;
 }
 
 void VolatileDisk::discard_unsynced_data(const OpenFile& file) {
   const std::lock_guard lock(mutex_);
-  if (const auto node = unsynced_files_.extract(file.inode)) {
-    revert_sectors(node.mapped(), [] { return true; });
-  }
+  std::erase_if(unsynced_files_, [&](const auto& entry) {
+    if (!shares_flushes_ && entry.first != file.inode) return false;
+    revert_sectors(entry.second, [] { return true; });
+    return true;
+  });
+}
+
+void VolatileDisk::share_flushes() {
+  const std::lock_guard lock(mutex_);
+  shares_flushes_ = true;
 }
 
 int VolatileDisk::create_directory(const std::string& path, mode_t mode) {

@@ -35,6 +35,8 @@ class VolatileDisk {
                  bool is_durable);
   int sync_file(const OpenFile& file);
   void discard_unsynced_data(const OpenFile& file);
+  // From now on, both of these apply to every file. A durable write still covers only itself.
+  void share_flushes();
 
   int create_directory(const std::string& path, mode_t mode);
   int sync_directory(const std::string& path);
@@ -60,6 +62,7 @@ class VolatileDisk {
 
   std::mutex mutex_;
   bool has_power_ = true;
+  bool shares_flushes_ = false;
   std::uint64_t power_loss_count_ = 0;
   std::map<ino_t, UnsyncedFile> unsynced_files_;
   std::set<std::string> unsynced_entries_;

@@ -54,6 +54,10 @@ class FaultFileSystem:
         words = operation, pattern, action, argument, skip_count, count or 2**62
         return FaultRule(self, self.execute_command("add", *words), f"fault rule {words}")
 
+    def share_flushes(self):
+        """From now on, a sync flushes the data of every file, and a failed one discards it."""
+        self.execute_command("share_flushes")
+
     def cut_power(self, seed):
         """Discards a subset of what is not synced. All I/O fails until restore_power()."""
         self.execute_command("cut_power", seed)
