@@ -79,7 +79,8 @@ def apply_failed_commit_at_next_start(file_system, server, connection):
         commit = executor.submit(connection.commit)
         wait_until(delay_rule.get_fire_count, "the log write of the commit")
         _batch = handle.submit_request(Operation.WRITE, range(200))
-        wait_until(failure_rule.get_fire_count, "the failure of the next one")
+        # Until the wal_writer has that result, it can still commit the first write.
+        wait_until(lambda: "cannot write" in server.read_log(), "the failure of the next one")
         delay_rule.remove()
         assert "disk I/O error" in str(commit.exception())
         yield
