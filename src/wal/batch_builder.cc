@@ -32,7 +32,9 @@ void BatchBuilder::adopt_batch(const BatchRecord& batch) {
   if (batch.volume_record_number != 0)
     unpublished_volume_record_ = shared_.header->volume_operation.record;
   for (const BatchedWrite& write : get_writes(batch)) {
-    get_cursor(write.channel_index).batched_count = write.position + 1;
+    ChannelCursor& cursor = get_cursor(write.channel_index);
+    cursor.batched_count = write.position + 1;
+    if (is_write_loss(write.result.code)) cursor.lost_end_position = write.position + 1;
     if (write.result.code == ErrorCode::kOk) add_unpublished_versions(write);
   }
 }
@@ -151,7 +153,10 @@ WriteResult BatchBuilder::validate_write(ChannelIndex channel_index, const Write
     return {ErrorCode::kReadOnly};
   if (request.deferral.dependency_lsn < shared_.header->deferred.discarded_lsn.load())
     return {ErrorCode::kUnavailable};
-  if (channel.follows_lost_write(request)) return {ErrorCode::kBusy};
+  if (channel.follows_lost_write(request) ||
+      request.deferral.consumed_count < cursors_[channel_index].lost_end_position) {
+    return {ErrorCode::kBusy};
+  }
   for (std::uint32_t index = 0; index < request.condition_count; ++index) {
     const PageCondition& condition = channel.conditions[index];
     if (condition.key.volume_id == 0) continue;
@@ -204,7 +209,7 @@ bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
       page_count = new_page_count;
       batch.next_lsn = new_next_lsn;
     } else if (is_write_loss(write.result.code)) {
-      shared_.channels[channel_index].lost_end_position.store_maximum(write.position + 1);
+      cursors_[channel_index].lost_end_position = write.position + 1;
     }
     // One write per turn, so that a deep pipeline does not delay the other channels.
     channel_queue_.pop_front();

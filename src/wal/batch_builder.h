@@ -61,6 +61,8 @@ class BatchBuilder {
  private:
   struct ChannelCursor {
     std::uint64_t batched_count = 0;
+    // As in Channel, but before the completion. A successor decides an unrecorded write again.
+    std::uint64_t lost_end_position = 0;
     bool is_queued = false;
     TimePoint absence_time{};  // Of the last poll before the one that queued the channel.
   };
