@@ -36,8 +36,8 @@ A slower VM took 1,133 s after the change.
 ## Concurrent runs, and 32 cores
 
 By 0.5.0 a run took 25 to 30 minutes, and two runs on one machine shared ports, segments, witness files and the page cache.
-These figures are from single runs with 12 jobs on 32 cores, beside other builds and tests (load averages of 40 to 70), with an
-empty compiler cache. CPU time is from `time` for the stages, and from one cgroup per worker for the tests.
+These figures are from runs with 12 jobs on 32 cores, beside other builds and tests (load averages of 40 to 115), with an
+empty compiler cache. The second figure for timed tests is from a later run with 2% more cases. CPU time is from `time` for the stages, and from one cgroup per worker for the tests.
 
 | Stage | Seconds | CPU-seconds | Limit |
 |---|---|---|---|
@@ -45,8 +45,8 @@ empty compiler cache. CPU time is from `time` for the stages, and from one cgrou
 | sanitize | 246 | 944 | One file of 68 s, and then `replication_test`, 149 s |
 | tidy; install; fuzz; model | 54; 61; 48; 30 | 545; 287; 155; 245 | CPU, but one test of 49 s in install |
 | e2e, 561 logic cases | 43 to 76 | 420 | CPU |
-| e2e, 708 timed cases | 241 | 891 | The disk, which was busy for 92% of the time |
-| fault, 1,335 cases | 587 | 3,432 | The tests' own waits, and the disk. Half had ended after 301 s, and 90% after 500 s |
+| e2e, 708 timed cases | 241; 160 | 891 | The disk: 111 GiB written. In the first run it was busy for 92% of the time, and four cases missed the 2 s bound |
+| fault, 1,335 cases | 587; 678 | 3,432 | The tests' own waits, and the disk: 409 GiB written. In the first run half had ended after 301 s, and 90% after 500 s |
 
 The timed tests take 9,300 worker-seconds, which is 19 minutes with 8 workers, and use half a core per worker. So the earlier
 figures fit 8 cores, and one worker per CPU would have put 32 on the same disk. They now get at most 12, the number that was tried.
