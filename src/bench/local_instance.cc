@@ -17,7 +17,9 @@
 #include "platform/memory_limits.h"
 #include "platform/shared_memory.h"
 #include "platform/text_file.h"
+#include "recovery/witness_key.h"
 #include "storage/data_paths.h"
+#include "storage/manifest.h"
 #include "supervisor/segment_file.h"
 
 namespace pagepool::bench {
@@ -46,8 +48,12 @@ Status wait_until_detached(const DataPaths& paths) {
 
 LocalInstance::~LocalInstance() {
   server_.reset();
+  if (!is_temporary_) return;
+  const DataPaths paths{directory_ + "/data"};
+  if (const Result<Manifest> manifest = read_manifest(paths))
+    remove_host_witness(make_host_witness_key(paths, manifest->instance.instance_id));
   std::error_code ignored_error;
-  if (is_temporary_) std::filesystem::remove_all(directory_, ignored_error);
+  std::filesystem::remove_all(directory_, ignored_error);
 }
 
 Status LocalInstance::prepare_directory(const BenchOptions& options) {

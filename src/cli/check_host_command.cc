@@ -8,6 +8,7 @@
 #include "cli/huge_page_option.h"
 #include "cli/options.h"
 #include "cli/output.h"
+#include "cli/state_directory_options.h"
 #include "platform/memory_limits.h"
 #include "supervisor/host_check/host_check.h"
 
@@ -73,7 +74,8 @@ Result<ExitCode> run_check_host_command(const CheckHostArguments& arguments) {
                     load.written_pages_per_second, kMaxWriteRate));
   }
   PAGEPOOL_ASSIGN(std::vector<HostCheck> checks, check_host_resources(options, load));
-  std::ranges::move(check_host_disk(options.instance.paths), std::back_inserter(checks));
+  std::ranges::move(check_host_disk(options.instance.paths, options.config.shared_flush),
+                    std::back_inserter(checks));
   PAGEPOOL_TRY(print_text(arguments.is_json ? format_checks_as_json(checks)
                                             : format_checks_as_text(checks)));
   const bool has_failure =
@@ -97,6 +99,7 @@ CommandAction define_check_host_command(CLI::App& command) {
                    "Number of worker processes (default: one per CPU)");
   add_text_option(command, "--data-dir", options.instance.paths.data_directory,
                   "Existing directory on the disk to measure");
+  add_state_directory_options(command, options);
   add_text_option(command, "--witness-file", options.instance.paths.witness_path,
                   "Check that this path is on another file system than --data-dir");
   CLI::Option* data_size =

@@ -9,6 +9,7 @@
 #include "cli/huge_page_option.h"
 #include "cli/options.h"
 #include "cli/output.h"
+#include "cli/state_directory_options.h"
 #include "platform/memory_limits.h"
 #include "platform/state_directory.h"
 #include "supervisor/restart/preflight.h"
@@ -69,15 +70,7 @@ void add_storage_options(CLI::App& command, ServeArguments& arguments) {
   add_choice_option(command, "--wal-verification", instance.verifies_log,
                     {{"on", true}, {"off", false}},
                     "Read each log write back and record that durably before its reply");
-  add_choice_option(command, "--shared-flush", arguments.options.config.shared_flush,
-                    {{"auto", SharedFlushPolicy::kAuto},
-                     {"on", SharedFlushPolicy::kOn},
-                     {"off", SharedFlushPolicy::kOff}},
-                    "Whether a sync of the log also flushes the other files of its file system");
-  add_text_option(
-      command, "--state-dir", instance.paths.state_directory,
-      fmt::format("Directory of the host witness (default: {})", choose_state_directory()))
-      ->type_name("DIR");
+  add_state_directory_options(command, arguments.options);
   add_text_option(command, "--witness-file", instance.paths.witness_path,
                   "File on another file system that detects an outdated data directory")
       ->type_name("FILE");
@@ -173,7 +166,11 @@ Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& a
     PAGEPOOL_TRY(apply_config_file(command, arguments.config_path));
   ServerOptions options = arguments.options;
   DataPaths& paths = options.instance.paths;
-  if (paths.state_directory.empty()) paths.state_directory = choose_state_directory();
+  if (paths.state_directory.empty()) {
+    paths.state_directory = choose_state_directory(paths.data_directory);
+  } else {
+    PAGEPOOL_TRY(check_state_directory(paths.state_directory, paths.data_directory));
+  }
   normalize_directories(paths);
   for (const std::string& text : arguments.volumes) {
     PAGEPOOL_ASSIGN(options.instance.volumes.emplace_back(), parse_volume(text));
@@ -212,6 +209,19 @@ void add_huge_page_option(CLI::App& command, HugePagePolicy& policy) {
                      {"hugetlb", HugePagePolicy::kHugetlb},
                      {"off", HugePagePolicy::kOff}},
                     "Use of huge pages for the pool");
+}
+
+void add_state_directory_options(CLI::App& command, ServerOptions& options) {
+  add_choice_option(command, "--shared-flush", options.config.shared_flush,
+                    {{"auto", SharedFlushPolicy::kAuto},
+                     {"on", SharedFlushPolicy::kOn},
+                     {"off", SharedFlushPolicy::kOff}},
+                    "Whether a sync of the log also flushes the other files of its file system");
+  add_text_option(command, "--state-dir", options.instance.paths.state_directory,
+                  fmt::format("Directory of the host witness (default: $STATE_DIRECTORY, {} or "
+                              "~/.local/state/pagepool)",
+                              kSystemStateDirectory))
+      ->type_name("DIR");
 }
 
 CommandAction define_serve_command(CLI::App& command) {

@@ -17,6 +17,7 @@
 #include "offline/salvage.h"
 #include "offline/volume_adoption.h"
 #include "offline/volume_export.h"
+#include "platform/state_directory.h"
 #include "storage/manifest.h"
 
 namespace pagepool {
@@ -170,12 +171,16 @@ CommandAction define_restore_command(CLI::App& command) {
   add_text_option(command, "--witness-file", options->paths.witness_path,
                   "Witness file of the instance, which is updated");
   add_text_option(command, "--state-dir", options->paths.state_directory,
-                  "Directory of the host witness, if the server does not use the default");
+                  "Directory of the host witness; by default that of the instance backed up");
   add_flag(command, "--allow-damaged-pages", options->allow_damaged_pages,
            "Continue if a page is damaged; reading it fails until it is rewritten");
   add_flag(command, "--allow-stale-pages", options->allow_stale_pages,
            "Continue if that log lacks some of the writes after the backup");
-  return [=] {
+  return [=]() -> Result<ExitCode> {
+    if (const DataPaths& paths = options->paths; !paths.state_directory.empty()) {
+      const Status status = check_state_directory(paths.state_directory, paths.data_directory);
+      if (!status) return report_usage_error(escape_control_characters(status.error().message));
+    }
     normalize_directories(options->paths);
     return run_volume_operation(restore_backup, *options, "restored", options->allow_damaged_pages);
   };

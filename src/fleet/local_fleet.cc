@@ -15,6 +15,7 @@
 #include "fleet/local_etcd.h"
 #include "fleet/signal_waiter.h"
 #include "platform/child_process.h"
+#include "platform/host_witness.h"
 #include "platform/text_file.h"
 
 namespace pagepool {
@@ -57,6 +58,20 @@ Result<ReservedAddress> reserve_member_address(const std::string& data_directory
   return reserved;
 }
 
+// The instances' witnesses then go with the directory of the fleet.
+std::string get_fleet_state_directory(const LocalFleetOptions& options) {
+  return options.directory + "/state";
+}
+
+// Members and killed instances leave these files.
+void remove_mapped_witness_files(const LocalFleetOptions& options) {
+  for (const std::string& name :
+       list_directory(get_fleet_state_directory(options)).value_or(std::vector<std::string>())) {
+    if (name.starts_with(kWitnessFilePrefix))
+      std::ignore = remove_file(fmt::format("{}/{}", kMappedWitnessDirectory, name));
+  }
+}
+
 Status start_instance(const LocalFleetOptions& options, const std::optional<LocalEtcd>& etcd,
                       std::list<Instance>& instances) {
   const std::string data_directory = fmt::format("{}/host-{}", options.directory, instances.size());
@@ -75,6 +90,11 @@ Status start_instance(const LocalFleetOptions& options, const std::optional<Loca
   if (etcd) {
     arguments.push_back(fmt::format("--group=group-{}", instances.size() / options.copy_count));
     arguments.push_back("--etcd=" + etcd->url);
+  }
+  if (std::ranges::none_of(options.serve_arguments, [](const std::string& argument) {
+        return argument.starts_with("--state-dir");
+      })) {
+    arguments.push_back("--state-dir=" + get_fleet_state_directory(options));
   }
   arguments.insert(arguments.end(), options.serve_arguments.begin(), options.serve_arguments.end());
   PAGEPOOL_ASSIGN(ChildProcess process,
@@ -207,6 +227,8 @@ Status run_local_fleet(const LocalFleetOptions& options) {
   std::list<Instance> instances;
   Status result = supervise_instances(options, hosts_path, etcd, instances);
   for (const Instance& instance : instances) instance.process.request_exit();  // Before any wait.
+  instances.clear();
+  remove_mapped_witness_files(options);
   return result;
 }
 

@@ -18,6 +18,13 @@ enum class CommitCycle : std::uint8_t {
   kUnverified,       // --wal-verification off: no write waits for either.
 };
 
+// For a verified log.
+[[nodiscard]] constexpr CommitCycle choose_commit_cycle(bool record_shares_flush,
+                                                        bool witness_shares_flush) {
+  if (!record_shares_flush) return CommitCycle::kSeparateSyncs;
+  return witness_shares_flush ? CommitCycle::kSharedFlush : CommitCycle::kSeparateWitness;
+}
+
 [[nodiscard]] inline const char* get_commit_cycle_name(CommitCycle cycle) {
   constexpr std::array kNames = {"separate_syncs", "separate_witness", "shared_flush",
                                  "unverified"};
@@ -25,6 +32,9 @@ enum class CommitCycle : std::uint8_t {
 }
 
 enum class WitnessHealth : std::uint8_t { kOk, kSlow, kFailing };
+
+// The witness is slow if most commits wait at least this long for its copy alone.
+inline constexpr Duration kMaxWitnessDelay = std::chrono::milliseconds(3);
 
 inline constexpr std::string_view kSlowWitnessRemedy = "put --state-dir on a faster or idle disk";
 inline constexpr std::string_view kFailingWitnessRemedy =

@@ -22,6 +22,7 @@
 #include "recovery/initial_volumes.h"
 #include "recovery/instance_id.h"
 #include "recovery/replaced_files.h"
+#include "recovery/witness_key.h"
 #include "storage/commit_file.h"
 #include "storage/file_version.h"
 #include "storage/repeated_reads.h"
@@ -394,6 +395,7 @@ class Backup {
     record.instance.set_format_version(options_.uses_format_1 ? kFormatVersion
                                                               : kNewestFormatVersion);
     PAGEPOOL_TRY(copy_initial_volume_ids(source_, {options_.backup_directory}));
+    PAGEPOOL_TRY(copy_state_directory_record(source_, {options_.backup_directory}));
     return writer_.commit_backup(*catalog_, record, observer_);
   }
 

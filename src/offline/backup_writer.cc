@@ -11,9 +11,14 @@ namespace {
 
 constexpr std::size_t kMaxOpenFileCount = 256;
 
-std::array<std::string, 5> list_backup_data_paths(const DataPaths& paths) {
-  return {paths.get_volume_directory(), paths.get_catalog_path(0), paths.get_catalog_path(1),
-          paths.get_initial_volumes_path(), get_staging_path(paths.get_initial_volumes_path())};
+std::array<std::string, 7> list_backup_data_paths(const DataPaths& paths) {
+  return {paths.get_volume_directory(),
+          paths.get_catalog_path(0),
+          paths.get_catalog_path(1),
+          paths.get_initial_volumes_path(),
+          get_staging_path(paths.get_initial_volumes_path()),
+          paths.get_state_record_path(),
+          get_staging_path(paths.get_state_record_path())};
 }
 
 Status check_backup_directory(const DataPaths& paths) {

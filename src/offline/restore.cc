@@ -213,7 +213,8 @@ std::vector<CatalogEntry> skip_lost_volume_ids(std::span<const CatalogEntry> ent
 Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
                                      const VolumeObserver& observer) {
   RestoreOptions options = requested_options;
-  PAGEPOOL_TRY(prepare_state_directory(options.paths));
+  if (options.paths.state_directory.empty())
+    options.paths.state_directory = get_recorded_state_directory({options.backup_directory});
   PAGEPOOL_ASSIGN(const BackupRecord backup, read_backup_record(options.backup_directory));
   PAGEPOOL_ASSIGN(const WitnessRecord witness,
                   read_own_witness(options.paths.witness_path, backup.instance.instance_id));

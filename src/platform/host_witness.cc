@@ -35,7 +35,10 @@ std::vector<WitnessFile> read_own_witness_files(const HostWitnessName& name) {
 
 // Taking the names later, when that server stops, would make its next start fail.
 Status check_state_directory_is_unshared(const HostWitnessName& name) {
-  for (const WitnessFile& file : read_own_witness_files(name)) {
+  for (const WitnessFile& file : read_witness_files(name.copy_directories.front(), name))
+    PAGEPOOL_TRY(file.check_is_replaceable(name));
+  // That server may not have created its copy yet.
+  for (const WitnessFile& file : read_witness_files(kMappedWitnessDirectory, name)) {
     if (file.block.origin.state_directory_id == name.origin.state_directory_id)
       PAGEPOOL_TRY(file.check_is_replaceable(name));
   }
@@ -89,9 +92,10 @@ Result<bool> HostWitness::repair_mapped_file() {
   return true;
 }
 
-Result<File> HostWitness::replace_copy(std::uint64_t lsn) const {
+Result<File> HostWitness::replace_copy(std::uint64_t lsn, bool is_durable) const {
   PAGEPOOL_TRY(create_state_directory(get_state_directory()));
-  PAGEPOOL_ASSIGN(File copy, replace_witness_file(get_state_directory(), name_, make_block(lsn)));
+  PAGEPOOL_ASSIGN(File copy,
+                  replace_witness_file(get_state_directory(), name_, make_block(lsn), is_durable));
   for (const std::string& directory : std::span(name_.copy_directories).subspan(1))
     remove_witness_files(read_witness_files(directory, name_), name_);
   return copy;
@@ -115,20 +119,24 @@ void HostWitness::store_final_record(bool is_copy_writable) {
   }
 }
 
+void HostWitness::prepare_restart() {
+  if (!is_enabled()) return;
+  std::ignore = repair_mapped_file();
+  const HostWitnessRecord record{epoch_, get_acknowledged_lsn()};
+  if (std::ranges::any_of(read_witness_files(get_state_directory(), name_),
+                          [&](const WitnessFile& file) { return file.block.record > record; })) {
+    std::ignore = replace_copy(record.acknowledged_lsn);
+  }
+}
+
 StoredHostWitness read_host_witness(const HostWitnessKey& key) {
-  const auto raise_record = [](HostWitnessRecord& record, const HostWitnessRecord& other) {
-    if (std::tie(other.epoch, other.acknowledged_lsn) >
-        std::tie(record.epoch, record.acknowledged_lsn)) {
-      record = other;
-    }
-  };
   StoredHostWitness stored;
   const Result<HostWitnessName> name = make_witness_name(key);
   if (!name) return stored;
   for (const WitnessFile& file : read_own_witness_files(*name)) {
     stored.paths.push_back(file.path);
-    raise_record(stored.record, file.block.record);
-    if (file.is_mapped) raise_record(stored.mapped_record, file.block.record);
+    stored.record = std::max(stored.record, file.block.record);
+    if (file.is_mapped) stored.mapped_record = std::max(stored.mapped_record, file.block.record);
   }
   return stored;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -15,6 +16,7 @@
 namespace pagepool {
 
 inline constexpr const char* kMappedWitnessDirectory = "/dev/shm";
+inline constexpr const char* kWitnessFilePrefix = "pagepool-witness-";
 
 struct HostWitnessKey {
   std::string data_directory;  // It must exist.
@@ -26,7 +28,8 @@ struct HostWitnessKey {
 };
 
 struct HostWitnessRecord {
-  bool operator==(const HostWitnessRecord&) const = default;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 reports the generated comparison with 0.
+  auto operator<=>(const HostWitnessRecord&) const = default;
 
   std::uint64_t epoch = 0;
   std::uint64_t acknowledged_lsn = 0;
@@ -97,14 +100,17 @@ class HostWitness {
 
   // The rest can block for as long as the state directory's disk does.
 
-  // Durably replaces the copy by a new file, which no write to the previous one can reach. Then it
-  // removes those in earlier state directories.
-  Result<File> replace_copy(std::uint64_t lsn) const;
+  // Replaces the copy by a new file, which no write to the previous one can reach. Then it removes
+  // those in earlier state directories.
+  Result<File> replace_copy(std::uint64_t lsn, bool is_durable = true) const;
   // Whether `copy` still has its names.
   [[nodiscard]] bool is_copy_linked(const File& copy) const;
   // For the end of a start, once the wal_writer has exited. Leaves only a current copy, or else
   // the mapped file too. It writes the copy only if `is_copy_writable`.
   void store_final_record(bool is_copy_writable);
+  // Takes its place before a restart, during which clients wait. It keeps the mapped file, and
+  // writes the copy only if that would refuse the next start.
+  void prepare_restart();
 
  private:
   struct MappedRecord {

@@ -59,14 +59,15 @@ void remove_oldest_witness_files(const std::string& directory, const HostWitness
 
 // Afterwards the path of `staged` is the caller's to remove.
 Status install_witness_file(const File& staged, const std::string& directory,
-                            const HostWitnessName& name, const HostWitnessBlock& block) {
+                            const HostWitnessName& name, const HostWitnessBlock& block,
+                            bool is_durable) {
   std::array<std::byte, kBlockSizeBytes> bytes{};
   std::memcpy(bytes.data(), &block, sizeof(block));
   disable_copy_on_write(staged);
   PAGEPOOL_TRY(staged.write_at(0, bytes));
   PAGEPOOL_TRY(staged.try_lock(File::LockMode::kShared));
   PAGEPOOL_TRY(copy_file_owner(name.owner, staged));
-  PAGEPOOL_TRY(staged.sync_data());
+  if (is_durable) PAGEPOOL_TRY(staged.sync_data());
   std::string previous_path;
   for (const std::string& file_name : name.file_names) {
     const std::string path = fmt::format("{}/{}", directory, file_name);
@@ -77,6 +78,7 @@ Status install_witness_file(const File& staged, const std::string& directory,
     }
     previous_path = path;
   }
+  if (!is_durable) return {};
   const File parent = open_without_pins(directory, O_RDONLY | O_DIRECTORY);
   return parent.get_descriptor() >= 0 ? parent.sync_data() : Status();  // It may be unreadable.
 }
@@ -99,7 +101,7 @@ Result<HostWitnessName> make_witness_name(const HostWitnessKey& key) {
   std::error_code error;
   const std::string path = std::filesystem::canonical(key.data_directory, error);
   if (error) return make_system_error(error.value(), "cannot resolve '{}'", key.data_directory);
-  name.user_prefix = fmt::format("pagepool-witness-{}-", name.owner.user_id);
+  name.user_prefix = fmt::format("{}{}-", kWitnessFilePrefix, name.owner.user_id);
   const auto add_file_name = [&](const std::string& directory) {
     name.file_names.push_back(fmt::format("{}{}-{:08x}", name.user_prefix, key.instance_id,
                                           compute_crc32c(std::as_bytes(std::span(directory)))));
@@ -148,7 +150,7 @@ bool has_witness_names(const std::string& directory, const HostWitnessName& name
 }
 
 Result<File> replace_witness_file(const std::string& directory, const HostWitnessName& name,
-                                  const HostWitnessBlock& block) {
+                                  const HostWitnessBlock& block, bool is_durable) {
   for (const WitnessFile& file : read_witness_files(directory, name))
     PAGEPOOL_TRY(file.check_is_replaceable(name));
   const std::string path = fmt::format("{}/{}", directory, name.file_names.front());
@@ -156,7 +158,8 @@ Result<File> replace_witness_file(const std::string& directory, const HostWitnes
   FileDescriptor descriptor(::mkostemp(staging_path.data(), O_CLOEXEC));
   if (!descriptor.is_valid()) return make_system_error(errno, "cannot create '{}'", path);
   File staged(std::move(descriptor), staging_path);
-  if (const Status status = install_witness_file(staged, directory, name, block); !status) {
+  if (const Status status = install_witness_file(staged, directory, name, block, is_durable);
+      !status) {
     ::unlink(staging_path.c_str());
     return Failure(status.error());
   }

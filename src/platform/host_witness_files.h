@@ -33,8 +33,8 @@ Result<HostWitnessName> make_witness_name(const HostWitnessKey& key);
 [[nodiscard]] bool has_witness_names(const std::string& directory, const HostWitnessName& name,
                                      const FileAttributes& file);
 
-// Durably gives the names to a new file. The result holds a shared lock.
+// Gives the names to a new file. The result holds a shared lock.
 Result<File> replace_witness_file(const std::string& directory, const HostWitnessName& name,
-                                  const HostWitnessBlock& block);
+                                  const HostWitnessBlock& block, bool is_durable = true);
 
 }  // namespace pagepool

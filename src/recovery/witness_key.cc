@@ -1,8 +1,8 @@
 #include "recovery/witness_key.h"
 
+#include <algorithm>
 #include <climits>
 #include <filesystem>
-#include <optional>
 
 #include "platform/confined_path.h"
 #include "platform/state_directory.h"
@@ -21,6 +21,23 @@ Result<std::string> read_state_directory_record(const DataPaths& paths) {
   return make_error(ErrorCode::kCorruption, "'{}' has no absolute path", file.get_path());
 }
 
+Status write_state_directory_record(const DataPaths& paths, const std::string& state_directory) {
+  PAGEPOOL_ASSIGN(const File file, File::open_path(get_staging_path(paths.get_state_record_path()),
+                                                   O_WRONLY | O_CREAT | O_TRUNC));
+  PAGEPOOL_TRY(write_durably(file, 0, std::as_bytes(std::span(state_directory))));
+  return commit_staged_file(paths.get_state_record_path());
+}
+
+// Root writes only to a directory that belongs to the owner of the data directory, who controls the
+// record, or that already has a copy, as a shared one such as /var/tmp does.
+bool is_usable_recorded_directory(HostWitnessKey key, const std::string& directory) {
+  if (check_recorded_path(directory)) return true;
+  key.state_directory = directory;
+  return std::ranges::any_of(read_host_witness(key).paths, [&](const std::string& path) {
+    return get_parent_directory(path) == directory;
+  });
+}
+
 }  // namespace
 
 HostWitnessKey make_host_witness_key(const DataPaths& paths, const InstanceId& instance_id) {
@@ -29,40 +46,31 @@ HostWitnessKey make_host_witness_key(const DataPaths& paths, const InstanceId& i
       paths.configured_directory.empty() ? paths.data_directory : paths.configured_directory,
       error);
   const Result<std::string> recorded = read_state_directory_record(paths);
-  std::string state_directory = paths.state_directory;
-  if (state_directory.empty()) {
-    state_directory =
-        recorded && check_recorded_path(*recorded) ? *recorded : choose_state_directory();
+  HostWitnessKey key{paths.data_directory, format_instance_id(instance_id),
+                     (configured / "").lexically_normal().parent_path(), paths.state_directory,
+                     recorded.value_or(kSystemStateDirectory)};
+  if (key.state_directory.empty()) {
+    key.state_directory = recorded && is_usable_recorded_directory(key, *recorded)
+                              ? *recorded
+                              : choose_state_directory(paths.data_directory);
   }
-  return {paths.data_directory, format_instance_id(instance_id),
-          (configured / "").lexically_normal().parent_path(), state_directory,
-          recorded.value_or(kSystemStateDirectory)};
+  return key;
 }
 
-Status prepare_state_directory(const DataPaths& paths) {
-  const std::string& path = paths.state_directory;
-  if (path.empty()) return {};
-  for (const std::string& parent : {paths.data_directory, {kMappedWitnessDirectory}}) {
-    if (path != parent && (parent == kMappedWitnessDirectory || !path.starts_with(parent + '/')))
-      continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid --state-dir '{}': it must outlast a rollback or loss of '{}'", path,
-                      parent);
-  }
-  return create_state_directory(path);
+std::string get_recorded_state_directory(const DataPaths& paths) {
+  return read_state_directory_record(paths).value_or("");
 }
 
 Status record_state_directory(const DataPaths& paths) {
   const std::string& path = paths.state_directory;
   if (path.empty() || read_state_directory_record(paths).value_or(kSystemStateDirectory) == path)
     return {};
-  return run_with_reserve(paths, [&]() -> Status {
-    PAGEPOOL_ASSIGN(const File file,
-                    File::open_path(get_staging_path(paths.get_state_record_path()),
-                                    O_WRONLY | O_CREAT | O_TRUNC));
-    PAGEPOOL_TRY(write_durably(file, 0, std::as_bytes(std::span(path))));
-    return commit_staged_file(paths.get_state_record_path());
-  });
+  return run_with_reserve(paths, [&] { return write_state_directory_record(paths, path); });
+}
+
+Status copy_state_directory_record(const DataPaths& source, const DataPaths& target) {
+  const Result<std::string> recorded = read_state_directory_record(source);
+  return recorded ? write_state_directory_record(target, *recorded) : Status();
 }
 
 }  // namespace pagepool

@@ -19,15 +19,11 @@ namespace pagepool {
 
 // The files whose loss loses no page.
 [[nodiscard]] inline std::vector<std::string> list_optional_files(const DataPaths& paths) {
-  return {paths.get_lock_path(),
-          paths.get_history_path(),
-          paths.get_hot_pages_path(),
-          get_log_summary_path(paths.data_directory),
-          paths.get_segment_path(),
-          paths.get_starts_path(),
-          paths.get_lock_epoch_path(),
-          paths.get_initial_volumes_path(),
-          get_changed_pages_path(paths.data_directory),
+  return {paths.get_lock_path(),         paths.get_history_path(),
+          paths.get_hot_pages_path(),    get_log_summary_path(paths.data_directory),
+          paths.get_segment_path(),      paths.get_starts_path(),
+          paths.get_lock_epoch_path(),   paths.get_initial_volumes_path(),
+          paths.get_state_record_path(), get_changed_pages_path(paths.data_directory),
           paths.get_commit_path()};
 }
 

@@ -57,7 +57,6 @@ void log_readiness(const ServerOptions& options, const Listeners& listeners,
 }
 
 Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
-  PAGEPOOL_TRY(prepare_state_directory(options.instance.paths));
   // The start creates a missing file, and reports an unreadable one.
   const bool has_witness_file =
       read_witness(options.instance.paths.witness_path).value_or(std::nullopt).has_value();
@@ -74,7 +73,9 @@ Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
     const HostWitness configuration =
         HostWitness::create(make_configuration_witness_key(paths, instance.shared),
                             {progress.configuration_number, progress.known_number});
-    if (configuration.is_enabled()) std::ignore = configuration.replace_copy(progress.known_number);
+    // Only the mapped file vouches for a disk, so the start need not wait for a sync of this copy.
+    if (configuration.is_enabled())
+      std::ignore = configuration.replace_copy(progress.known_number, /*is_durable=*/false);
     instance.shared.header->group.has_host_witness = true;
   }
   instance.host_witness = HostWitness::create(key, record);
@@ -148,9 +149,13 @@ Status run_server(ServerOptions options) {
   std::optional<Handover>& handover = supervisor.get_handover();
   // A member's next start needs the mapped file; see StoredIdentity::is_witnessed.
   if (!instance.shared.get_config().is_group_member) {
-    HostWitness(instance.host_witness)
-        .store_final_record(instance.shared.header->log.witness.health.load() ==
-                            WitnessHealth::kOk);
+    HostWitness witness = instance.host_witness;
+    if (handover) {
+      witness.prepare_restart();
+    } else {
+      witness.store_final_record(instance.shared.header->log.witness.health.load() ==
+                                 WitnessHealth::kOk);
+    }
   }
   if (!handover) return supervisor.get_result();
   handover->log_descriptor = log_pipe.write_end.get();

@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "base/units.h"
+#include "layout/commit_state.h"
 
 namespace pagepool {
 
@@ -23,7 +24,6 @@ class WitnessDelay {
   [[nodiscard]] bool is_slow() const { return is_slow_; }
 
  private:
-  static constexpr Duration kMaxWitnessDelay = std::chrono::milliseconds(3);
   static constexpr std::size_t kSampleCount = 16;
 
   Duration average_delay_{};

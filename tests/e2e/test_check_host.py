@@ -12,9 +12,12 @@ from pathlib import Path
 import pytest
 
 from harness.binaries import REPOSITORY_DIRECTORY, run_cli
+from harness.container import Container
+from harness.log_file import SMALL_LOG_OPTIONS
 from harness.loop_device import mount_image
 from harness.pages import write_pages
 from harness.processes import disable_transparent_huge_pages
+from harness.wait import wait_until
 
 
 def check_host(directory, *arguments, pool_size="64MiB", **options):
@@ -104,6 +107,67 @@ def test_witness_file_must_be_on_another_file_system(tmp_path):
     for witness_path, outcome in [(tmp_path / "witness", "warning"), ("/dev/shm/witness", "ok")]:
         report = check_host(tmp_path, "--witness-file", witness_path)
         assert report["witness_file"]["outcome"] == outcome
+
+
+@pytest.mark.parametrize("shared_flush", ["auto", "on", "off"])
+@pytest.mark.parametrize("is_beside_data", [False, True])
+def test_commit_cycle_is_that_of_the_server(tmp_path, start_server, is_beside_data, shared_flush):
+    disk = tmp_path / "disk"
+    options = {"state_dir": (disk if is_beside_data else tmp_path) / "state"}
+    options["shared_flush"] = shared_flush
+    with mount_image(tmp_path / "disk.img", "256M", disk, options=["-b4096"]):
+        (disk / "data").mkdir()
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        report = check_host(disk / "data", *flags)
+        assert not options["state_dir"].exists()
+        cycle = report["commit_cycle"]["message"].partition(":")[0]
+        server = start_server(data_dir=disk / "data", **SMALL_LOG_OPTIONS | options)
+        wait_until(lambda: len(server.list_host_witness_files()) == 2, "the copy of the witness")
+        wait_until(lambda: server.get_status()["commit_cycle"] == cycle, cycle)
+        server.stop()
+    if shared_flush == "off":
+        assert cycle == "separate_syncs"
+    elif shared_flush == "on":
+        assert cycle == ("shared_flush" if is_beside_data else "separate_witness")
+    assert report["state_rollback"]["outcome"] == ("warning" if is_beside_data else "ok")
+
+
+def test_separate_witness_file_ends_the_warning_about_a_rollback(tmp_path):
+    (tmp_path / "data").mkdir()
+    for witness_path, outcome in [(tmp_path / "witness", "warning"), ("/dev/shm/witness", "ok")]:
+        flags = "--state-dir", tmp_path / "state", "--witness-file", witness_path
+        assert check_host(tmp_path / "data", *flags)["state_rollback"]["outcome"] == outcome
+
+
+@pytest.mark.parametrize(
+    ("state_directory", "outcome", "message"),
+    [
+        ("/var/lib/state", "ok", "outlasts a reboot"),
+        ("/var/tmp/state", "warning", "is temporary"),
+        ("/dev/shm/state", "warning", "tmpfs"),
+        ("/dev/null/state", "warning", "Not a directory"),
+        ("/var/lib/read_only/state", "warning", "Read-only"),
+    ],
+)
+def test_state_directory_must_be_usable_and_lasting(tmp_path, state_directory, outcome, message):
+    container = Container(tmp_path / "container")
+    disk = tmp_path / "disk"  # tmp_path may be on overlayfs.
+    container.mounts = {"/var/lib": disk, "/var/lib/read_only": disk, "/var/tmp": disk}
+    container.read_only_paths.append("/var/lib/read_only")
+    flags = "--pool-size=64MiB", "--json", "--data-dir", tmp_path, "--state-dir", state_directory
+    with mount_image(tmp_path / "disk.img", "16M", disk):
+        (disk / "read_only").mkdir()
+        check = json.loads(container.run_cli("check-host", *flags).stdout)["state_dir"]
+    assert (check["outcome"], message in check["message"]) == (outcome, True)
+    assert outcome == "ok" or "--state-dir" in check["remedy"]
+
+
+def test_slow_state_directory_is_reported(tmp_path, file_system):
+    file_system.add_rule("sync", "/*", "delay", 400, count=None)
+    check = check_host(tmp_path, "--state-dir", file_system.mount_directory)["state_latency"]
+    assert check["outcome"] == "warning"
+    assert "faster or idle disk" in check["remedy"]
+    assert list(file_system.mount_directory.iterdir()) == []
 
 
 @pytest.mark.parametrize(

@@ -1,78 +1,39 @@
 #include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/sysmacros.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <optional>
 
 #include "base/text.h"
-#include "platform/aligned_buffer.h"
-#include "platform/clock.h"
+#include "platform/file_extents.h"
 #include "platform/memory_limits.h"
 #include "platform/text_file.h"
 #include "storage/durable_file.h"
 #include "supervisor/host_check/host_check.h"
+#include "supervisor/host_check/sync_probe.h"
 
 namespace pagepool {
 namespace {
 
-constexpr std::uint64_t kProbeFileBytes = 2 * kMiB;
 constexpr std::uint64_t kProbeWriteBytes = 8 * kKiB;
-constexpr Duration kMaxProbeDuration = std::chrono::seconds(1);
 constexpr Duration kMaxMedianLatency = std::chrono::milliseconds(5);
 constexpr std::int64_t kMaxCpusPerQueue = 8;  // See journal/decisions/disk-delays.md.
 
-// Returns an unlinked file. open(O_CREAT | O_DIRECT) would leave the file behind when it fails.
-Result<File> open_probe_file(const std::string& directory) {
-  const std::string path = fmt::format("{}/pagepool-check-host.{}", directory, ::getpid());
-  PAGEPOOL_TRY(File::open_path(path, O_WRONLY | O_CREAT | O_EXCL));
-  Result<File> file = File::open_path(path, O_WRONLY | O_DIRECT | O_DSYNC);
-  PAGEPOOL_TRY(remove_file(path));
-  return file;
-}
-
-// Overwrites a zero-filled file, as the wal_writer does. Returns the latencies in ascending order.
-Result<std::vector<Duration>> measure_durable_writes(const File& file) {
-  const AlignedBuffer buffer(kProbeFileBytes);
-  std::ranges::fill(buffer.get_bytes(), std::byte{0});
-  PAGEPOOL_TRY(file.write_at(0, buffer.get_bytes()));
-  std::ranges::fill(buffer.get_bytes(), std::byte{1});
-  std::vector<Duration> latencies;
-  const TimePoint deadline = get_time() + kMaxProbeDuration;
-  for (std::uint64_t offset = 0; offset < kProbeFileBytes; offset += kProbeWriteBytes) {
-    const TimePoint start_time = get_time();
-    PAGEPOOL_TRY(file.write_at(offset, buffer.get_bytes().first(kProbeWriteBytes)));
-    latencies.push_back(get_time() - start_time);
-    if (get_time() >= deadline) break;
+HostCheck check_sync_latency(const File& file, const Result<SyncLatency>& latency) {
+  const char* name = "sync_latency";
+  if (has_file_system_type(file, TMPFS_MAGIC)) {
+    return {name, CheckOutcome::kFailed,
+            "the directory is on tmpfs, which loses its files at a reboot",
+            "use a directory on a disk"};
   }
-  std::ranges::sort(latencies);
-  return latencies;
-}
-
-HostCheck check_sync_latency(const File& file) {
-  HostCheck check{.name = "sync_latency", .outcome = CheckOutcome::kFailed};
-  struct statfs file_system {};
-  if (::fstatfs(file.get_descriptor(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC) {
-    check.message = "the directory is on tmpfs, which loses its files at a reboot";
-    check.remedy = "use a directory on a disk";
-    return check;
+  if (!latency) {
+    return {name, CheckOutcome::kFailed, latency.error().message,
+            "free disk space, and check the quota and the kernel log"};
   }
-  const Result<std::vector<Duration>> latencies = measure_durable_writes(file);
-  if (!latencies) {
-    check.message = latencies.error().message;
-    check.remedy = "free disk space, and check the quota and the kernel log";
-    return check;
-  }
-  const Duration median = (*latencies)[latencies->size() / 2];
-  check.outcome = warn_unless(median <= kMaxMedianLatency);
-  check.message = fmt::format("median {}, maximum {} in {} durable writes of {}",
-                              format_duration(median), format_duration(latencies->back()),
-                              latencies->size(), format_size(kProbeWriteBytes));
-  check.remedy = "every write waits at least this long; put --wal-dir on a faster or idle disk";
-  return check;
+  return {name, warn_unless(latency->median <= kMaxMedianLatency), latency->description,
+          "every write waits at least this long; put --wal-dir on a faster or idle disk"};
 }
 
 Result<dev_t> find_device(const std::string& directory) {
@@ -115,20 +76,29 @@ Status check_separate_file_systems(const DataPaths& paths) {
 
 }  // namespace
 
-std::vector<HostCheck> check_host_disk(const DataPaths& paths) {
-  const Result<File> file = open_probe_file(paths.data_directory);
+std::vector<HostCheck> check_host_disk(const DataPaths& paths, SharedFlushPolicy flush_policy) {
+  const Result<File> file = open_probe_file(paths.data_directory, O_DIRECT);
   std::vector<HostCheck> checks = {
       {"direct_io", fail_unless(file.has_value()),
        file ? fmt::format("'{}' supports O_DIRECT", paths.data_directory) : file.error().message,
        "give --data-dir an existing, writable directory on a file system with O_DIRECT, such as "
        "ext4 or XFS"}};
-  if (file) checks.push_back(check_sync_latency(*file));
+  if (!file) return checks;
+  const Result<SyncLatency> latency = measure_sync_latency(*file, kProbeWriteBytes);
+  checks.push_back(check_sync_latency(*file, latency));
   if (const auto check = check_disk_queues(paths.data_directory)) checks.push_back(*check);
+  bool has_separate_witness_file = false;
   if (!paths.witness_path.empty()) {
     const Status status = check_separate_file_systems(paths);
-    checks.push_back({"witness_file", warn_unless(status.has_value()),
+    has_separate_witness_file = status.has_value();
+    checks.push_back({"witness_file", warn_unless(has_separate_witness_file),
                       status ? "on another file system than the data" : status.error().message,
                       "put the data directory and --witness-file on different disks"});
+  }
+  if (latency) {
+    std::ranges::move(check_host_state_directory(paths, flush_policy, *file, latency->median,
+                                                 has_separate_witness_file),
+                      std::back_inserter(checks));
   }
   return checks;
 }

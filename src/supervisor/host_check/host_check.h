@@ -46,7 +46,16 @@ Result<std::vector<HostCheck>> check_host_resources(const ServerOptions& options
                                                          const MemoryLimits& limits,
                                                          const PlannedLoad& load);
 
-// Checks the file system of `paths.data_directory` with a temporary file of 2 MiB.
-[[nodiscard]] std::vector<HostCheck> check_host_disk(const DataPaths& paths);
+// Checks the file systems of the data and state directories, each with a temporary file of 2 MiB.
+[[nodiscard]] std::vector<HostCheck> check_host_disk(const DataPaths& paths,
+                                                     SharedFlushPolicy flush_policy);
+
+// The part of those checks for paths.state_directory, or else its default. `log_probe` is a written
+// file in the data directory, whose median sync takes `log_latency`.
+[[nodiscard]] std::vector<HostCheck> check_host_state_directory(const DataPaths& paths,
+                                                                SharedFlushPolicy flush_policy,
+                                                                const File& log_probe,
+                                                                Duration log_latency,
+                                                                bool has_separate_witness_file);
 
 }  // namespace pagepool

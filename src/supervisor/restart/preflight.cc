@@ -67,10 +67,11 @@ Status check_volumes(const DataPaths& paths, const InstanceRecord& record,
 // later release replaces the witness before its hand-over.
 Status check_host_witness_epoch(const DataPaths& paths, const InstanceRecord& record,
                                 const Handover& handover) {
-  if (handover.release != kReleaseWithoutWitness) return {};
+  // The start reads these files too, so a stalled state directory must make this check time out.
   const StoredHostWitness witness =
       read_host_witness(make_host_witness_key(paths, record.instance_id));
-  if (witness.record.epoch < record.start_epoch) return {};
+  if (handover.release != kReleaseWithoutWitness || witness.record.epoch < record.start_epoch)
+    return {};
   return make_error(ErrorCode::kCorruption,
                     "this host has served another copy of '{}' with epoch={}; to keep the files of "
                     "the running server, which have epoch={}, remove '{}'",
@@ -98,7 +99,6 @@ Result<Manifest> check_storage(const InstanceOptions& options, const Handover& h
   PAGEPOOL_TRY(require_unchanged("--witness-file", paths.witness_path == handover.witness_path));
   PAGEPOOL_TRY(check_no_file_is_saved(paths));
   PAGEPOOL_TRY(check_host_witness_epoch(paths, record, handover));
-  PAGEPOOL_TRY(prepare_state_directory(paths));
   PAGEPOOL_TRY(check_witness_is_unshared(paths));
   PAGEPOOL_TRY(
       check_witness_is_writable(paths.witness_path, {record.instance_id, record.start_epoch}));
