@@ -51,6 +51,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Less than 5% of the file system is free.
+      - alert: PagepoolHostWitnessFailing
+        expr: pagepool_host_witness_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The state directory cannot be written, so a rollback can go undetected.
+      - alert: PagepoolHostWitnessSlow
+        # Only writes update the first metric.
+        expr: pagepool_host_witness_slow == 1 and rate(pagepool_written_pages_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Writes wait for the disk of the state directory.
       - alert: PagepoolSpaceUnreserved
         expr: pagepool_unreserved_bytes > ignoring (directory) pagepool_disk_available_bytes{directory="data"}
         for: 5m

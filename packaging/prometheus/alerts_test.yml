@@ -182,6 +182,23 @@ tests:
           - {labels: '{alertname="PagepoolSmallPages",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolSlowLibraryCalls",instance="faulty"}', value: 1}
           - {labels: '{alertname="PagepoolSlowDisk",instance="faulty"}', value: 1}
+  - name: the alerts of the host witness
+    interval: 1m
+    input_series:
+      - {series: 'pagepool_host_witness_failing{instance="healthy"}', values: 0+0x30}
+      - {series: 'pagepool_host_witness_failing{instance="failing"}', values: 1+0x30}
+      - {series: 'pagepool_host_witness_slow{instance="healthy"}', values: 0+0x30}
+      - {series: 'pagepool_host_witness_slow{instance="idle"}', values: 1+0x30}
+      - {series: 'pagepool_host_witness_slow{instance="slow"}', values: 1+0x30}
+      - {series: 'pagepool_written_pages_total{instance="healthy"}', values: 0+5x30}
+      - {series: 'pagepool_written_pages_total{instance="idle"}', values: 5+0x30}
+      - {series: 'pagepool_written_pages_total{instance="slow"}', values: 0+5x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="PagepoolHostWitnessFailing",instance="failing"}', value: 1}
+          - {labels: '{alertname="PagepoolHostWitnessSlow",instance="slow"}', value: 1}
   - name: the alerts of groups
     interval: 1m
     input_series:

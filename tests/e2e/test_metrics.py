@@ -1,6 +1,7 @@
 """/metrics and /healthz, and the alert rules and the dashboard against a real Prometheus."""
 
 import contextlib
+import errno
 import http.client
 import json
 import os
@@ -135,6 +136,24 @@ def test_removed_socket_and_free_space_have_metrics(server):
     )
     server.socket_path.unlink()
     wait_until(lambda: fetch_samples(server)["file_error"] == 1)
+
+
+@pytest.mark.parametrize(
+    ("fault", "name"), [(("delay", 200), "slow"), (("fail", errno.EIO), "failing")]
+)
+def test_faulty_state_directory_has_metrics(file_system, start_server, fault, name):
+    server = start_server(state_dir=file_system.mount_directory, metrics_listen="127.0.0.1:0")
+    assert fetch_samples(server)[f"host_witness_{name}"] == 0
+    file_system.add_rule("sync", "/pagepool-witness-*", *fault, count=None)
+
+    def write_and_fetch():
+        server.execute_command("SET", "main:1", make_page(1))
+        samples = fetch_samples(server)
+        return samples if samples[f"host_witness_{name}"] == 1 else None
+
+    samples = wait_until(write_and_fetch, f"host_witness_{name}")
+    assert samples["host_witness_slow"] + samples["host_witness_failing"] == 1
+    assert name == "failing" or samples["host_witness_delay_seconds"] > 0
 
 
 @pytest.mark.parametrize(

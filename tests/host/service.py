@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 from harness.binaries import REPOSITORY_DIRECTORY
-from harness.server import Server
+from harness.server import SYSTEM_STATE_DIRECTORY, Server
 from installation.consumer_project import run_command
 
 CGROUP_DIRECTORY = Path("/sys/fs/cgroup/system.slice/pagepool.service")
@@ -97,3 +97,4 @@ class Service(Server):
         run_command("systemctl", "reset-failed")
         for directory in (DATA_DIRECTORY, STATE_DIRECTORY):
             shutil.rmtree(directory)
+        shutil.rmtree(SYSTEM_STATE_DIRECTORY, ignore_errors=True)

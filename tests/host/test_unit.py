@@ -2,17 +2,26 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 import psutil
+import pytest
 
 from harness.binaries import REPOSITORY_DIRECTORY
 from harness.pages import MIB, read_write_ids, write_pages
 from harness.processes import start_process
+from harness.server import SYSTEM_STATE_DIRECTORY
 from harness.wait import wait_until
-from host.service import CONFIG_PATH, install_package, read_meminfo_bytes
+from host.service import (
+    CONFIG_PATH,
+    DATA_DIRECTORY,
+    STATE_DIRECTORY,
+    install_package,
+    read_meminfo_bytes,
+)
 from installation.consumer_project import run_command
 from library.binding import Handle
 
@@ -129,6 +138,33 @@ def test_upgrade_from_the_previous_release_keeps_the_pid_the_clients_and_the_dat
     assert (status["generation"], status["pool_bytes"]) == (generation, 192 * MIB)
     assert Path(f"/proc/{service.get_property('MainPID')}/exe").samefile("/usr/bin/pagepool")
     assert_pages_are_intact(service)
+
+
+@pytest.mark.parametrize("first_package", ["current", "previous"])
+def test_host_witness_outlasts_an_upgrade_and_restarts_with_private_tmp(service, first_package):
+    install_package(first_package)
+    snapshot = DATA_DIRECTORY.with_name("snapshot")
+    try:
+        service.start_new_instance("PrivateTmp=yes", volume="main=16MiB")
+        service.stop()
+        run_command("cp", "--archive", DATA_DIRECTORY, snapshot)
+        service.start()
+    finally:
+        install_package("current")
+    write_pages(service.connect(), PAGE_NUMBERS)
+    assert service.get_status()["host_witness"]["state"] != "failing"
+    service.restart()
+    environment = psutil.Process(int(service.get_property("MainPID"))).environ()
+    assert environment["STATE_DIRECTORY"] == f"{STATE_DIRECTORY}:{SYSTEM_STATE_DIRECTORY}"
+    service.stop()
+    assert len(list(SYSTEM_STATE_DIRECTORY.glob("pagepool-witness-*"))) == 1
+    assert list(STATE_DIRECTORY.rglob("pagepool-witness-*")) == []
+
+    shutil.rmtree(DATA_DIRECTORY)
+    snapshot.rename(DATA_DIRECTORY)
+    (STATE_DIRECTORY / "witness").unlink()
+    assert subprocess.run(["systemctl", "start", "pagepool.service"]).returncode != 0
+    wait_until(lambda: "this host has served" in service.read_log(), "the refusal")
 
 
 def test_documented_downgrade_keeps_the_writes(service):

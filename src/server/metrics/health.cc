@@ -74,6 +74,13 @@ std::string format_health_metrics(const SharedState& shared, const ServerState& 
   writer.add_sample("", to_seconds(get_supervisor_delay(server)));
   writer.begin_metric("file_error", "1 while a file of the instance is missing or changed.");
   writer.add_sample("", shared.header->log.files.describe_current_error().empty() ? 0 : 1);
+  const WitnessState& witness = shared.header->log.witness;
+  writer.begin_metric("host_witness_slow", "1 while the state directory delays writes.");
+  writer.add_sample("", witness.health.load() == WitnessHealth::kSlow ? 1 : 0);
+  writer.begin_metric("host_witness_failing", "1 while the host witness cannot be written.");
+  writer.add_sample("", witness.health.load() == WitnessHealth::kFailing ? 1 : 0);
+  writer.begin_metric("host_witness_delay_seconds", "Recent mean wait for the host witness alone.");
+  writer.add_sample("", to_seconds(witness.delay.load()));
   writer.begin_metric("refused_clients_total", "Clients refused at a descriptor or channel limit.");
   writer.add_sample("", server.refused_client_count.load());
   writer.begin_metric("pending_writes", "Submitted writes without a result.");
