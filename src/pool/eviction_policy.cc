@@ -8,6 +8,7 @@ constexpr std::uint32_t kStampsPerPool = 16;
 // A written page's hits do not count until the pool has admitted this share of its frames after it.
 // They belong to one burst, such as the reads and writes that fill the last page of a table.
 constexpr std::uint32_t kCorrelationWindowDivisor = 32;
+constexpr std::uint32_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -56,6 +57,12 @@ void EvictionPolicy::put_on_probation(FrameIndex index, ProbationHistory history
 
   const std::uint64_t window_size = frame_count_ / kCorrelationWindowDivisor + 1;
   if (cursor < state_.probation_tail.load() + window_size) return;
+  // The wal_writer admits pages in a row, and would wait for each of these descriptors.
+  if (const FrameIndex later_index =
+          ring_[(cursor - window_size + kPrefetchDistance) % ring_size_].load() - 1;
+      later_index < frame_count_) {
+    __builtin_prefetch(&descriptors_[later_index]);
+  }
   if (const std::optional<FrameIndex> older_index = find_ring_frame(cursor - window_size)) {
     FrameDescriptor& older = descriptors_[*older_index];
     if (older.probation_history.load() != ProbationHistory::kRead)
