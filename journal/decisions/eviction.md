@@ -59,6 +59,60 @@ rewrite now evicts from an oversized probation ring first. Its costs against A:
 - The ring touches 4 bytes per frame instead of 0.4, in 4 KiB pages that a shrink does not release. By
   calculation that is 200 MB at 400 GB, and up to 400 kB of page tables per process.
 
+## Writes
+
+A rewrite used to count as a hit and to protect its page at once. Appends that were written twice then raised the misses of a cached read set
+from 0% to 74%: each one entered the CLOCK and turned its hand.
+
+About 50 variants ran in a temporary model with 32,768 frames. The first columns have Zipf readers, who get 77.7% alone, beside a loader that starts one
+page per read; they give the readers' hit ratio. RMW is read-modify-write of the last page. The last three have no loader: blind writes
+or RMW go to the pages that are read. The unnumbered rows branch from the row that they name.
+
+| Variant | Written once | 8 times | RMW | RMW, 1,500 last pages | Read once, cached | Read once, evicted | Zipf, 14% writes | The same, moving | Zipf, all RMW |
+|---|---|---|---|---|---|---|---|---|---|
+| The old policy | 76.3 | 54.8 | 54.8 | 54.7 | 63.2 | 63.4 | 77.54 | 69.66 | 74.08 |
+| 1: a rewrite inherits the count and the ring element | 76.3 | 76.3 | 63.2 | 63.2 | 63.2 | 63.4 | 77.49 | 69.38 | 77.53 |
+| 2: 1, no ghost for an unread page | 76.3 | 76.3 | 63.2 | 63.2 | 63.2 | 75.3 | 77.50 | 69.16 | 77.53 |
+| 3: 2, a written page's first read is like a miss | 76.3 | 76.3 | 63.2 | 63.2 | 76.3 | 75.3 | 77.49 | 69.09 | 77.53 |
+| 3, a rewrite moves to the ring's head | 76.3 | 75.2 | 61.5 | 61.5 | 76.3 | 75.3 | 77.56 | 68.95 | 77.59 |
+| 3, all hits within 3% of the pool's admissions are dropped | 76.2 | 76.2 | 76.2 | 63.2 | 76.2 | 75.2 | 77.48 | 68.93 | 77.54 |
+| 3, the same within 5% | 76.1 | 76.1 | 76.1 | 63.2 | 76.1 | 75.2 | 77.47 | 68.83 | 77.54 |
+| 3, within 3% and only for pages that a write admitted | 76.3 | 76.3 | 76.3 | 63.2 | 76.3 | 75.3 | 77.49 | 69.07 | 77.53 |
+| 3, a rewrite on probation cancels one hit | 76.3 | 76.3 | 76.3 | 76.3 | 76.3 | 75.3 | 77.47 | 69.06 | 77.15 |
+| 4: 3, it cancels all hits of a page that a write admitted | 76.3 | 76.3 | 76.3 | 76.3 | 76.3 | 75.3 | 77.48 | 69.07 | 77.53 |
+| 4, written pages do not age the ghosts | 77.3 | 77.3 | 77.3 | 77.3 | 77.3 | 76.1 | 77.44 | 69.17 | 77.53 |
+
+**The decision** is 3, with a window of 1/32 for pages that are written on probation, and ghosts that only pages with a read age. With the real
+code, each read-only trace has exactly its old hit ratio, Zipf falls from 77.58 to 77.47, and moving Zipf from 69.55 to 69.04.
+
+- **Cancelling hits** scores best above, but the shrink and the hot page list rank by the same counts. In a pool that is not full, all loaded pages stay on
+  probation, so each write would make a hot page look cold. That is reasoned, not measured. The window clears a count once. Its limit: RMW
+  still protects a page that is being filled for longer than 1/32 of the pool's admissions, which is 4,096 pages per GiB.
+- **A window for all pages** was built first. It gained 0.2 to 0.4 on three trace rows, and lost 0.16 on scans. But a scan then displaced the newest 3% of a
+  hot set, which a property test forbids.
+- **Moving Zipf is now 0.4 below S3-FIFO,** and its check has a fixed floor; a row without writes keeps the old check. In that workload a write
+  predicts reads as well as a read does, and the first write and read of a new hot page look exactly like those of an append. In the model, with 50% blind
+  writes, Zipf loses 0.7, and moving Zipf with 50% RMW loses 1.2. Nothing won it back without a larger loss:
+
+| Attempt | Moving Zipf gains | Loss |
+|---|---|---|
+| A write to a ghost protects it | 0.22 | 11 points beside pages that are read once and written later |
+| A write counts on probation after a read | 0.07 | 13 points, likewise |
+| 12.5% or 15% probation | 0.11, 0.21 | S1 misses its target |
+| A returning ghost starts with one hit | 0.10 | S1 misses its target |
+| Two clock turns | 0.07 | 0.05 on Zipf |
+| The hand also moves once per 2 to 16 misses | 0.01 to 0.09 | 0.7 to 13 points on P3 |
+
+**The wal_writer sets a written page's hints,** when it publishes. The writer cannot: with deferred or pipelined writes the previous version is not in the
+page table yet, a rejected write would take the ring element from the version that stays, and a held frame that the ring's tail passes becomes
+protected. With uniform writes over four times the pool, `EvictionPolicy` has 0.6% of the wal_writer's samples, and 0.9 to 1.2% without a prefetch
+of the descriptor that leaves the window (three runs each). A hit runs the same instructions as before.
+
+**A shrink** from 768 to 128 MiB under Zipf ended 0.1 to 1.1 points above the warm small pool, against 0.4 to 1.1 with 0.5.0, in five alternating runs. A sixth
+overloaded the busy host, as further runs of both versions did.
+
+`MiniatureCache` now runs `EvictionPolicy` on private descriptors. It equals the pool on read-only workloads, and is within 0.1 points on the others.
+
 ## Free frames after a volume is deleted
 
 A benchmark that deleted a cached 4 GiB volume and wrote a new one fell from 6.4 million to 60,000 reads

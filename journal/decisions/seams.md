@@ -17,6 +17,15 @@ for the miss path, the offline reader and the backup. A disk ticket was a bare n
 
 No shared field, stored byte or message changed.
 
+Five alternating runs each, in thousands per second, on tmpfs and a host with a load average of 20 to 50. Only hits are resolved; for the others, a profile
+gives the new functions under 0.1% of the samples.
+
+| | 0.5.0 | With the interfaces |
+|---|---|---|
+| Library hits, two processes | 2,070 to 2,353 | 1,977 to 2,341 |
+| Library reads, 7 of 8 of them misses | 34 to 127 | 34 to 113 |
+| RESP writes, 128 in flight | 88 to 107 | 77 to 110 |
+
 ## Options
 
 - **Only an LSN between the commit path and groups.** It is not enough. A batch whose writes were all rejected takes no LSN, yet the
