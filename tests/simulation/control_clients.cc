@@ -1,3 +1,4 @@
+#include "pool/stopped_pool.h"
 #include "resize/pin_wait.h"
 #include "simulation/library_handle.h"
 #include "simulation/resp_connection.h"
@@ -113,11 +114,25 @@ bool is_pool_populated(const SharedState& shared) {
          shared.get_config().get_frame_count(shared.header->barrier.committed.load().extent_count);
 }
 
-bool is_start_settled(const SharedState& shared, std::uint64_t earlier_start_epoch) {
+// The PredecessorMonitor marks an earlier start's extents as retained at any time between resizes,
+// and the MemoryMonitor frees them afterwards.
+bool is_predecessor_release_pending(const SharedState& shared) {
+  const ScopedAtomicSection section;
+  if (shared.header->takeover.predecessor_count == 0) return false;
+  const auto pools = attach_stopped_pools(shared.header->takeover.get_predecessors());
+  return has_unpinned_retained_memory(shared) ||
+         std::ranges::any_of(*pools, [](const StoppedPool& pool) {
+           return pool.get_header().pool_state.load() != PoolState::kReleased;
+         });
+}
+
+bool is_start_settled(const SharedState& shared, std::uint64_t earlier_start_epoch,
+                      bool was_release_pending) {
   const ScopedAtomicSection section;
   return !shared.header->restart.has_reached(RestartStage::kDraining) &&
-         (shared.get_config().start_epoch == earlier_start_epoch ||
-          (is_pool_populated(shared) && !has_unpinned_retained_memory(shared)));
+         (shared.get_config().start_epoch == earlier_start_epoch
+              ? !was_release_pending || !has_unpinned_retained_memory(shared)
+              : is_pool_populated(shared) && !has_unpinned_retained_memory(shared));
 }
 
 bool is_grow_serving(const SharedState& shared) {
@@ -148,6 +163,7 @@ Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t
   const SharedState& shared = workload.shared;
   const CommittedSize old_size = shared.header->barrier.committed.load();
   const std::uint64_t start_epoch = shared.get_config().start_epoch;
+  const bool was_release_pending = is_predecessor_release_pending(shared);
   std::vector<std::string> command{
       "POOL.RESIZE", std::to_string(extent_count * shared.get_config().extent_size_bytes)};
   if (timeout) command.insert(command.end(), {"TIMEOUT", std::to_string(*timeout / 1ms)});
@@ -165,7 +181,7 @@ Status resize_pool(Workload& workload, RespConnection& connection, std::uint32_t
 
   // A restart since the request begins another population, and frees what it inherited beyond the
   // pool.
-  while (!is_start_settled(shared, start_epoch)) sleep_for(20ms);
+  while (!is_start_settled(shared, start_epoch, was_release_pending)) sleep_for(20ms);
 
   const ScopedAtomicSection section;
   Status status = reply.get_status();
