@@ -36,6 +36,7 @@ Result<std::optional<LockSegment>> LockSegment::find(
   shm_info totals{};
   const int last_index = ::shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&totals));
   if (last_index < 0) return make_system_error(errno, "cannot list the shared memory segments");
+  std::optional<LockSegment> newest;
   for (int index = 0; index <= last_index; ++index) {
     shmid_ds attributes{};
     const int segment_id = ::shmctl(index, SHM_STAT, &attributes);
@@ -51,9 +52,13 @@ Result<std::optional<LockSegment>> LockSegment::find(
       return Failure(segment.error());
     }
     PAGEPOOL_ASSIGN(const LockTableKey key, make_lock_table_key(instance_id, directory));
-    if (segment->get_table().key == key) return std::optional(std::move(*segment));
+    const LockTable& table = segment->get_table();
+    if (table.key == key &&
+        (!newest || table.start_epoch.load() > newest->get_table().start_epoch.load())) {
+      newest.emplace(std::move(*segment));
+    }
   }
-  return std::optional<LockSegment>();
+  return newest;
 }
 
 Result<LockSegment> LockSegment::create(const std::array<std::uint8_t, 16>& instance_id,

@@ -16,7 +16,7 @@ class LockSegment {
   // The next two take the attributes of the directory of pagepool_open_lock_descriptor(). Their
   // caller has locked the data directory.
 
-  // Returns the table that processes have kept from an earlier start, if there is one. No file
+  // Returns the table that processes have kept from the latest start, if there is one. No file
   // names it, so no file can be lost or outdated.
   static Result<std::optional<LockSegment>> find(const std::array<std::uint8_t, 16>& instance_id,
                                                  const FileAttributes& directory);

@@ -76,10 +76,12 @@ struct LockTable {
   // Apart from the records, so that a search reads 8 bytes per owner, which readers rarely change.
   std::array<Atomic<ExclusiveLocks>, kRecordCount> exclusive_locks;
   std::array<LockRecord, kRecordCount> records;
+  // Of the last start that has created or adopted the table. Only supervisors write it.
+  alignas(64) Atomic<std::uint64_t> start_epoch;
 };
 
 static_assert(offsetof(LockTable, buckets) == 64 && sizeof(LockBucket) == 320 &&
-                  sizeof(LockRecord) == 64 && sizeof(LockTable) == 9'764'928,
+                  sizeof(LockRecord) == 64 && sizeof(LockTable) == 9'764'992,
               "the libraries of other releases use the same table");
 
 }  // namespace pagepool

@@ -151,6 +151,7 @@ Status AttachedHandles::create_lock_table() {
   PAGEPOOL_ASSIGN(const FileAttributes directory,
                   get_file_attributes(instance_.files.volume_directory));
   PAGEPOOL_ASSIGN(LockSegment table, LockSegment::create(header.config.instance_id, directory));
+  table.get_table().start_epoch.store(header.config.start_epoch);
   header.lock_table.store(lock_table_.emplace(std::move(table)).get_identity());
   return {};
 }

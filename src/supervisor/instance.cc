@@ -119,17 +119,23 @@ Status set_group_access(const RunningInstance& instance, std::optional<std::uint
       ::fchmod(directory.get_descriptor(), group_id ? 0750 : 0700) != 0) {
     return make_system_error(errno, "cannot set the group and mode of '{}'", directory.get_path());
   }
-  return {};
+  if (!instance.previous_lock_table) return {};
+  PAGEPOOL_ASSIGN(const FileAttributes attributes, get_file_attributes(directory));
+  return instance.previous_lock_table->set_access(attributes);
 }
 
-// The locks of attached processes continue in this start.
+// The locks of attached processes continue in this start, unless the previous one has run without
+// their table and so let others write. Call it before this start enters the history of starts.
 Status adopt_lock_table(RunningInstance& instance) {
   PAGEPOOL_ASSIGN(const FileAttributes directory,
                   get_file_attributes(instance.files.volume_directory));
   PAGEPOOL_ASSIGN(std::optional<LockSegment> table,
                   LockSegment::find(instance.storage.record.instance_id, directory));
   if (!table) return {};
-  PAGEPOOL_TRY(table->set_access(directory));
+  Atomic<std::uint64_t>& table_epoch = table->get_table().start_epoch;
+  const std::span<const StartRecord> starts = instance.shared.start_records;
+  if (starts.size() > 1 && table_epoch.load() < starts[starts.size() - 2].start_epoch) return {};
+  table_epoch.store(starts.back().start_epoch);
   instance.shared.header->lock_table.store(table->get_identity());
   instance.previous_lock_table.emplace(std::move(*table));
   return {};
@@ -223,10 +229,10 @@ Result<RunningInstance> start_instance(const ServerOptions& options) {
   PAGEPOOL_ASSIGN(RunningInstance instance,
                   assemble_instance(options, std::move(storage), std::move(memory)));
   PAGEPOOL_TRY(populate_control_header(instance));
+  PAGEPOOL_TRY(adopt_lock_table(instance));
   PAGEPOOL_TRY(recover_and_create_pool(instance, pool, previous_memory.get_adopted_extent_count()));
   reserve_disk_space(instance);
   PAGEPOOL_TRY(set_group_access(instance, options.socket_group_id));
-  PAGEPOOL_TRY(adopt_lock_table(instance));
   PAGEPOOL_ASSIGN(
       instance.start_token_locks,
       lock_start_token(instance.storage.paths, instance.storage.pins, config.start_token));

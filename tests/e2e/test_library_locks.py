@@ -18,8 +18,10 @@ from pathlib import Path
 import pytest
 
 from harness.binaries import BUILD_DIRECTORY, run_cli
+from harness.failpoints import Action
 from harness.pages import MIB
 from harness.restarts import install_binary, restart_in_place
+from harness.server import ServerExitedError
 from harness.wait import wait_until
 from library.binding import Code, Handle, Operation, get_last_error, load_library
 from library.forked_call import call_in_child, start_child
@@ -30,6 +32,7 @@ SHARED, EXCLUSIVE = Mode.LOCK_SHARED, Mode.LOCK_EXCLUSIVE
 LONG_TIMEOUT_MS = 60_000
 GROUP_ID = 60000
 CLONE_NEWIPC = 0x08000000
+TABLE_MAGIC = b"pagepool lock 1"
 
 
 @pytest.fixture
@@ -334,19 +337,64 @@ def test_holder_from_before_a_restore_cannot_write(server, handle, owner, tmp_pa
         assert owner.try_acquire(new_handle, 2) == Code.PROTOCOL_ERROR
 
 
-def test_holder_whose_table_the_next_start_does_not_trust_cannot_write(server, handle, owner):
-    """The start ignores a table with another key as it does one of another user."""
-    owner.acquire(handle, 1)
+def replace_table_magic(old_magic, new_magic):
+    """A start ignores a table with another magic, as it does one of another user or namespace."""
     with open("/proc/self/maps") as mappings:
         ranges = [line.split()[0].split("-") for line in mappings if "/SYSV" in line]
     bounds = [(int(start, 16), int(end, 16)) for start, end in ranges]
     for start in (start for start, end in bounds if end - start == 10 * MIB):
         with open("/proc/self/mem", "r+b", buffering=0) as memory, contextlib.suppress(OSError):
-            if os.pread(memory.fileno(), 15, start) == b"pagepool lock 1":
-                os.pwrite(memory.fileno(), b"P", start)
+            if os.pread(memory.fileno(), len(old_magic), start) == old_magic:
+                os.pwrite(memory.fileno(), new_magic, start)
+
+
+def test_holder_whose_table_the_next_start_does_not_trust_cannot_write(server, handle, owner):
+    owner.acquire(handle, 1)
+    replace_table_magic(TABLE_MAGIC, TABLE_MAGIC.upper())
     server.restart()
     assert try_in_new_process(server, 1) == Code.OK
     assert handle.try_write(0, 1) == Code.PROTOCOL_ERROR
+
+
+def test_table_that_one_start_has_ignored_stays_void(server, handle, owner):
+    """Release 0.5.0 is such a start, between a downgrade and the next upgrade."""
+
+    def read_memory():
+        with Handle(server.socket_path) as new_handle, LockOwner(new_handle) as other:
+            return other.try_map_memory(MIB)[1].value
+
+    owner.acquire(handle, 1)
+    owner.try_map_memory(MIB)[1].value = 1
+    replace_table_magic(TABLE_MAGIC, TABLE_MAGIC.upper())
+    server.restart()
+    assert try_in_new_process(server, 1) == Code.OK
+    replace_table_magic(TABLE_MAGIC.upper(), TABLE_MAGIC)
+    server.restart()
+    assert handle.try_write(0, 1) == Code.PROTOCOL_ERROR
+    assert call_in_child(read_memory) == 0
+    with Handle(server.socket_path) as new_handle, LockOwner(new_handle) as new_owner:
+        new_owner.acquire(new_handle, 1)
+        server.restart()  # It finds both tables.
+        assert try_in_new_process(server, 1) == Code.BUSY
+        new_handle.write_pages([0], 2)
+
+
+def test_locks_last_through_a_killed_start_and_a_new_log(start_server):
+    server = start_server(failpoints=True)
+    with Handle(server.socket_path) as handle, LockOwner(handle) as owner:
+        owner.acquire(handle, 1)
+        server.stop()
+        server.options["pool_size"] = 192 * MIB
+        server.failpoints.arm("supervisor.before_size_commit", Action.KILL)
+        with pytest.raises(ServerExitedError):
+            server.start()
+        for log_size_bytes in 64 * MIB, 96 * MIB:
+            server.options["wal_size"] = log_size_bytes
+            server.start()
+            assert try_in_new_process(server, 1) == Code.BUSY
+            server.stop()
+        server.start()
+        handle.write_pages([0], 1)
 
 
 def test_holder_cannot_write_after_a_failover(start_group):
