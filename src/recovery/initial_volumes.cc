@@ -41,14 +41,18 @@ Status write_initial_volume_ids(const DataPaths& paths, const InitialVolumeIds& 
 }
 
 // The catalog does not tell a rename from a resize. So this accepts each changed volume, unless one
-// of `volumes` has its name and another size.
+// of `volumes` has its name and another size, and no missing one has its size.
 bool may_have_renamed_volume(const Catalog& catalog, const std::vector<InitialVolume>& volumes,
                              std::uint32_t page_size_bytes) {
   return std::ranges::any_of(catalog.get_entries(), [&](const CatalogEntry& entry) {
     if (!entry.is_live() || entry.sequence == 0) return false;
-    const auto volume = std::ranges::find(volumes, entry.name.get_text(), &InitialVolume::name);
-    return volume == volumes.end() ||
-           count_volume_pages(volume->size_bytes, page_size_bytes) == entry.page_count;
+    const auto suggests_rename = [&](const InitialVolume& volume) {
+      const CatalogEntry* const named_entry = catalog.find_volume(volume.name);
+      return (named_entry == nullptr || named_entry->id == entry.id) &&
+             count_volume_pages(volume.size_bytes, page_size_bytes) == entry.page_count;
+    };
+    return std::ranges::count(volumes, entry.name.get_text(), &InitialVolume::name) == 0 ||
+           std::ranges::any_of(volumes, suggests_rename);
   });
 }
 

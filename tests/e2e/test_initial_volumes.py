@@ -86,6 +86,16 @@ def test_start_without_the_recorded_ids_does_not_create_a_renamed_volume(
     assert "--volume does not create 'main'" in server.read_log()
 
 
+def test_start_without_the_recorded_ids_does_not_create_a_volume_that_replaced_another(server):
+    server.options["config"].write_text("volume = main=1MiB\nvolume = staging=2MiB\n")
+    server.restart()
+    server.execute_command("VOLUME.DELETE", "main")
+    server.execute_command("VOLUME.RENAME", "staging", "main")
+    (server.data_directory / "initial_volumes").unlink()
+    server.restart()
+    check_volume_is_missing(server, "staging")
+
+
 def test_start_without_the_recorded_ids_creates_a_deleted_and_an_added_volume(server):
     server.execute_command("VOLUME.CREATE", "unchanged", "1MiB")
     server.execute_command("VOLUME.DELETE", "main")
