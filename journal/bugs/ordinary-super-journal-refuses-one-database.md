@@ -11,6 +11,7 @@ an ordinary super-journal before anything is stored. The splits in the known iss
 The first page that the write lock gives an empty main database is no change. A later database with `journal_mode=OFF` shows nothing, and commits separately, as in stock SQLite.
 
 **Still refused.** A later pagepool database in WAL mode shows no change either, and a split would be worse than the refusal. With a pagepool main database, a write-locked ordinary file would get the path of a super-journal that its own recovery cannot find.
+The write lock gives an empty attached database its first page, and its journal does not tell that from a change. `test_no_write_lock_refuses_a_commit_of_one_database` has the three cases as expected failures.
 
 **Rejected.** A joint write in phase two would cover every mode, if `SQLITE_NOMEM` from a nested statement reported its failure. But `sqlite3_interrupt` or an authorizer stops that statement, and the failed commit would then succeed.
 

@@ -816,6 +816,23 @@ def test_write_locks_beside_an_ordinary_main_database_refuse_no_commit_of_one_da
         assert get_common_revisions(reader) == {1: row_count}
 
 
+@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="a write lock passes for a change")
+@pytest.mark.parametrize("other", ["empty", "wal", "ordinary"])
+def test_no_write_lock_refuses_a_commit_of_one_database(server, tmp_path, other):
+    uris = [f"file:{tmp_path}/ordinary.db?vfs=unix", make_uri(server, "other")]
+    main_uri, other_uri = reversed(uris) if other == "ordinary" else uris
+    with open_uri(main_uri) as connection:
+        connection.execute(f"ATTACH '{make_uri(server)}' AS first")
+        connection.execute(f"ATTACH '{other_uri}' AS other")
+        if other == "wal":
+            connection.execute("PRAGMA other.journal_mode = wal")
+        for name in ["main", "first"] if other == "empty" else ["main", "first", "other"]:
+            create_rows(connection, 10, f"{name}.items")
+        connection.executescript("BEGIN IMMEDIATE; UPDATE first.items SET revision = 1")
+        with mark_bug_assertion(sqlite3.OperationalError):
+            connection.commit()
+
+
 def test_kill_leaves_no_part_of_a_large_commit_beside_an_ordinary_super_journal(server, tmp_path):
     """The commit stores its journal, whose missing super-journal must not prevent the rollback."""
     row_count = 9000
