@@ -6,7 +6,11 @@
 
 **Cause.** The option names both a surviving log and the directory of the new one.
 
-**Fix.** The restore prints the LSN from which writes are not restored, and the remedy. It still succeeds: an empty mount point looks like the replacement of a lost log disk, and a witness is newer than the backup in both cases.
-The unmounted log is not changed, so a second restore applies it. That one needs `--allow-stale-pages` if a witness has the epoch of the first.
+**First fix.** The restore printed the LSN from which writes are not restored, but succeeded, because an empty mount point looks like the replacement of a lost log disk. A script did not notice.
 
-**Test.** `test_restore_reports_that_its_log_directory_has_no_log`.
+**Fix.** It fails before it creates anything, unless `--allow-stale-pages` is given. Refusing every empty directory would also break a trial restore. So a backup records its instance's log directory, and the restore
+continues if the log is still there, or was in the data directory and no witness shows a later start.
+
+**Not fixed.** The log moves out of the data directory after the backup, its disk is unmounted, and the restore has no witness, as on another host. It then only prints `not restored`.
+
+**Tests.** `test_restore_refuses_an_unmounted_log_disk` and the two that follow it.

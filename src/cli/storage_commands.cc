@@ -175,7 +175,7 @@ CommandAction define_restore_command(CLI::App& command) {
   add_flag(command, "--allow-damaged-pages", options->allow_damaged_pages,
            "Continue if a page is damaged; reading it fails until it is rewritten");
   add_flag(command, "--allow-stale-pages", options->allow_stale_pages,
-           "Continue if that log lacks some of the writes after the backup");
+           "Continue if that log is missing, or lacks some of the writes after the backup");
   return [=]() -> Result<ExitCode> {
     if (const DataPaths& paths = options->paths; !paths.state_directory.empty()) {
       const Status status = check_state_directory(paths.state_directory, paths.data_directory);

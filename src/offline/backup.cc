@@ -391,7 +391,8 @@ class Backup {
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
     BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool, age.count()};
     record.last_header_checksum = follower_.find_last_header_checksum();
-    record.instance.log_directory = {};
+    if (record.instance.log_directory.get_text().empty())
+      record.instance.log_directory = FixedString<kMaxLogDirectoryLength>(kDefaultLogDirectory);
     record.instance.set_format_version(options_.uses_format_1 ? kFormatVersion
                                                               : kNewestFormatVersion);
     PAGEPOOL_TRY(copy_initial_volume_ids(source_, {options_.backup_directory}));

@@ -45,6 +45,7 @@ Result<Manifest> make_manifest(const RestoreOptions& options, const BackupRecord
 
   Manifest manifest{source, tick * kLsnsPerTick, backup.pool};
   manifest.instance.set_format_version(kNewestFormatVersion);
+  manifest.instance.log_directory = {};
   manifest.instance.epoch_start_lsn = manifest.tail_lsn;
   manifest.instance.start_epoch = tick + 2;
   manifest.instance.log_block_count =
@@ -90,6 +91,21 @@ Status roll_forward(const RestoreOptions& options, const SurvivingLog& log, Offl
   const bool is_complete = log.missing_ranges.empty() && !log.remainder.has_format_1_batches;
   return reader.apply_log(options.paths.log_directory, log.ring.instance, log.remainder,
                           is_complete, observer);
+}
+
+Status accept_missing_log(const RestoreOptions& options, const BackupRecord& backup,
+                          const WitnessRecord& witness, const VolumeObserver& observer) {
+  if (!options.allow_stale_pages && may_hide_log(options.paths, backup, witness)) {
+    return make_error(ErrorCode::kCorruption,
+                      "cannot roll forward: --wal-dir '{}' has no log, so any write from lsn={} on "
+                      "would be lost; no instance was created; mount the log's disk, or pass "
+                      "--allow-stale-pages to restore the backup alone",
+                      options.paths.log_directory, backup.lsn);
+  }
+  observer.report_note(
+      fmt::format("not restored: any write from lsn={} on, because '{}' has no log", backup.lsn,
+                  options.paths.log_directory));
+  return {};
 }
 
 Status restore_volume(const RestoreOptions& options, OfflineReader& reader,
@@ -231,10 +247,7 @@ Result<VolumeSummary> restore_backup(const RestoreOptions& requested_options,
   if (log) {
     PAGEPOOL_TRY(roll_forward(options, *log, reader, observer));
   } else if (!options.paths.log_directory.empty()) {
-    observer.report_note(fmt::format(
-        "not restored: any write from lsn={} on, because '{}' has no log; if its disk is "
-        "unmounted, mount it, empty '{}' and restore again before clients connect",
-        backup.lsn, options.paths.log_directory, options.paths.data_directory));
+    PAGEPOOL_TRY(accept_missing_log(options, backup, witness, observer));
   }
   const std::vector<CatalogEntry> entries =
       skip_lost_volume_ids(reader.get_catalog().get_entries(), manifest.instance.start_epoch);

@@ -13,7 +13,7 @@ struct RestoreOptions {
   DataPaths paths;                              // The data directory must be empty or missing.
   std::optional<std::uint64_t> log_size_bytes;  // By default, that of the instance backed up.
   bool allow_damaged_pages = false;             // They stay unreadable until they are rewritten.
-  bool allow_stale_pages = false;               // Rolls forward even if the log lacks some writes.
+  bool allow_stale_pages = false;               // Continues if the log is missing or lacks writes.
 };
 
 // Creates the instance of a backup again and verifies each page that it copies. If the log of the

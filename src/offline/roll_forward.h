@@ -19,6 +19,11 @@ struct SurvivingLog {
   std::vector<std::string> missing_ranges;
 };
 
+// For a paths.log_directory without a log. Returns true unless the instance's log is known to have
+// been elsewhere, since the mount point of an unmounted disk looks like a new directory.
+[[nodiscard]] bool may_hide_log(const DataPaths& paths, const BackupRecord& backup,
+                                const WitnessRecord& witness);
+
 // Returns nothing if paths.log_directory has no log. Refuses one that an instance still uses.
 // `link_directory` is --wal-dir before resolve_log_directory().
 Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,

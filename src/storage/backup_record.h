@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "storage/manifest.h"
 
@@ -27,11 +28,14 @@ struct BackupPoolRecord {
 
 static_assert(sizeof(BackupPoolRecord) == 88, "increment kFormatVersion");
 
+// The log_directory of a backup whose instance had its log in the data directory.
+inline constexpr std::string_view kDefaultLogDirectory = ".";
+
 // A backup directory has the catalog and volume files of a data directory, and this record in
 // place of the manifest and the log. It is written last.
 struct BackupRecord {
-  InstanceRecord instance;
-  Lsn lsn = 0;  // The backup contains exactly the writes below it.
+  InstanceRecord instance;  // Its log_directory is empty if unknown, as before release 0.6.0.
+  Lsn lsn = 0;              // The backup contains exactly the writes below it.
   BackupPoolRecord pool;
   std::int64_t instance_age_ms = 0;        // When the backup was completed.
   std::uint64_t last_header_checksum = 0;  // Of the batch that ends at `lsn`, or 0 if unknown.

@@ -142,19 +142,60 @@ def test_log_of_another_history_is_refused(
     shutil.rmtree(directory)
 
 
+@pytest.mark.parametrize("is_moved_after_backup", [False, True])
+@pytest.mark.parametrize("has_mount_point", [False, True])
+def test_restore_refuses_an_unmounted_log_disk(
+    start_server, tmp_path, is_moved_after_backup, has_mount_point
+):
+    server = start_server(wal_dir=None if is_moved_after_backup else tmp_path / "log", **OPTIONS)
+    server.run_cli("backup", tmp_path / "backup")
+    if is_moved_after_backup:
+        server.options["wal_dir"] = tmp_path / "log"
+        server.restart()
+    write_pages(server.connect(), [0])
+    arguments = ("restore", tmp_path / "backup", *lose_data_directory(server))
+    (tmp_path / "log").rename(tmp_path / "unmounted")
+    if has_mount_point:
+        (tmp_path / "log").mkdir()
+    assert "mount the log's disk" in run_cli(*arguments, expected_exit_code=1).stderr
+    assert not (server.data_directory / "manifest").exists()
+
+    (tmp_path / "unmounted").rename(tmp_path / "log")  # It fails if that directory has a file.
+    run_cli(*arguments)
+    assert read_write_ids(server.start().connect(), [0]) == [1]
+
+
 def test_restore_reports_that_its_log_directory_has_no_log(start_server, tmp_path):
     server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
     server.run_cli("backup", tmp_path / "backup")
     write_pages(server.connect(), [0])
-    arguments = ("restore", tmp_path / "backup", *lose_data_directory(server))
+    arguments = (
+        "restore",
+        tmp_path / "backup",
+        *lose_data_directory(server),
+        "--allow-stale-pages",
+    )
     (tmp_path / "log").rename(tmp_path / "unmounted")
     (tmp_path / "log").mkdir()
     assert "not restored: any write from lsn=" in run_cli(*arguments).stdout
     assert read_write_ids(server.start().connect(), [0]) == [0]
 
-    # The remedy that the message names.
     lose_data_directory(server)
     shutil.rmtree(tmp_path / "log")
     (tmp_path / "unmounted").rename(tmp_path / "log")
-    assert "not restored" not in run_cli(*arguments, "--allow-stale-pages").stdout
+    assert "not restored" not in run_cli(*arguments).stdout
     assert read_write_ids(server.start().connect(), [0]) == [1]
+
+
+@pytest.mark.parametrize("has_separate_log", [False, True])
+def test_restore_creates_a_log_directory_if_the_original_log_is_elsewhere(
+    start_server, create_server, tmp_path, has_separate_log
+):
+    server = start_server(wal_dir=tmp_path / "log" if has_separate_log else None, **OPTIONS)
+    write_pages(server.connect(), [0])
+    server.run_cli("backup", tmp_path / "backup")
+    restored = create_server(**OPTIONS)
+    paths = "--data-dir", restored.data_directory, "--wal-dir", tmp_path / "new_log"
+    run_cli("restore", tmp_path / "backup", *paths)
+    assert read_write_ids(restored.start().connect(), [0]) == [1]
+    assert (tmp_path / "new_log/wal").exists()
