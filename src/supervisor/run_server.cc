@@ -12,7 +12,6 @@
 #include "supervisor/process_control.h"
 #include "supervisor/resource_limits.h"
 #include "supervisor/restart/access_revocation.h"
-#include "supervisor/restart/password_changes.h"
 #include "supervisor/restart/start_locks.h"
 #include "supervisor/restart/successor.h"
 #include "supervisor/roles.h"

@@ -7,7 +7,6 @@
 
 #include "base/log.h"
 #include "platform/socket_owner.h"
-#include "supervisor/restart/password_changes.h"
 
 namespace pagepool {
 namespace {
@@ -30,17 +29,31 @@ bool is_peer_root_or_server_user(int socket) {
   return peer.uid == 0 || peer.uid == ::geteuid();
 }
 
-bool is_connection_revoked(const SavedConnection& connection, const PasswordChanges& changes,
+bool is_connection_revoked(const SavedConnection& connection, const Passwords& previous_passwords,
                            const Passwords& passwords, bool is_group_revoked) {
   if (connection.initial_access_level == AccessLevel::kFull) {
     return (passwords.is_any_set() && !is_unix_socket(connection.descriptor)) ||
            (is_group_revoked && !is_peer_root_or_server_user(connection.descriptor));
   }
-  return (connection.access_level == AccessLevel::kFull && changes.is_full_changed) ||
-         (connection.access_level == AccessLevel::kControl && changes.is_control_changed);
+  return (connection.access_level == AccessLevel::kFull &&
+          previous_passwords.full != passwords.full) ||
+         (connection.access_level == AccessLevel::kControl &&
+          previous_passwords.control != passwords.control);
 }
 
 }  // namespace
+
+std::vector<std::string> list_previous_peer_passwords(const Handover& handover,
+                                                      const ServerOptions& options) {
+  if (options.group.name.empty()) return {};
+  // Each can cost a connection attempt.
+  constexpr std::size_t kMaxPasswordCount = 4;
+  std::vector<std::string> passwords = handover.previous_peer_passwords;
+  passwords.insert(passwords.begin(), handover.passwords.full);
+  std::erase(passwords, options.passwords.full);
+  if (passwords.size() > kMaxPasswordCount) passwords.resize(kMaxPasswordCount);
+  return passwords;
+}
 
 bool is_socket_group_revoked(const Handover& handover, const ServerOptions& options) {
   const auto admits_other_group = [&](const std::string& path) {
@@ -53,10 +66,10 @@ bool is_socket_group_revoked(const Handover& handover, const ServerOptions& opti
 
 void revoke_connections(Handover& handover, const ServerOptions& options,
                         const Listeners& listeners, bool is_group_revoked) {
-  const PasswordChanges changes = take_password_changes(handover, options);
   std::vector<FileDescriptor> revoked_sockets;
   for (SavedConnection& connection : handover.connections) {
-    if (!is_connection_revoked(connection, changes, options.passwords, is_group_revoked)) continue;
+    if (!is_connection_revoked(connection, handover.passwords, options.passwords, is_group_revoked))
+      continue;
     connection.initial_access_level = connection.access_level = AccessLevel::kNone;
     // See run_pool_restart(). Its caller gets the outcome, and then has to authenticate.
     const bool awaits_outcome = connection.step_index == 1 && connection.writes.empty() &&

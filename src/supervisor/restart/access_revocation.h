@@ -5,6 +5,10 @@
 // Keeps a restart from passing on access that its new options no longer grant.
 namespace pagepool {
 
+// Returns GroupOptions::previous_peer_passwords for the start that follows `handover`.
+[[nodiscard]] std::vector<std::string> list_previous_peer_passwords(const Handover& handover,
+                                                                    const ServerOptions& options);
+
 // Whether the files of the instance admit a group that is not --socket-group. Call it before the
 // start changes their modes.
 [[nodiscard]] bool is_socket_group_revoked(const Handover& handover, const ServerOptions& options);

@@ -18,12 +18,9 @@
 #include "supervisor/listeners.h"
 #include "supervisor/pool_setup.h"
 #include "supervisor/resource_limits.h"
-#include "supervisor/restart/password_changes.h"
 
 namespace pagepool {
 namespace {
-
-constexpr std::string_view kReleaseWithoutWitness = "0.4.0";
 
 Status require_unchanged(std::string_view option, bool is_unchanged) {
   if (is_unchanged) return {};
@@ -63,22 +60,6 @@ Status check_volumes(const DataPaths& paths, const InstanceRecord& record,
       format_size(added_bytes), format_size(space.free_bytes));
 }
 
-// Release 0.4.0 ignores the host witness, so it may serve files that the start would refuse. A
-// later release replaces the witness before its hand-over.
-Status check_host_witness_epoch(const DataPaths& paths, const InstanceRecord& record,
-                                const Handover& handover) {
-  // The start reads these files too, so a stalled state directory must make this check time out.
-  const StoredHostWitness witness =
-      read_host_witness(make_host_witness_key(paths, record.instance_id));
-  if (handover.release != kReleaseWithoutWitness || witness.record.epoch < record.start_epoch)
-    return {};
-  return make_error(ErrorCode::kCorruption,
-                    "this host has served another copy of '{}' with epoch={}; to keep the files of "
-                    "the running server, which have epoch={}, remove '{}'",
-                    paths.data_directory, witness.record.epoch, record.start_epoch,
-                    fmt::join(witness.paths, "' and '"));
-}
-
 Result<Manifest> check_storage(const InstanceOptions& options, const Handover& handover) {
   DataPaths paths = options.paths;
   PAGEPOOL_ASSIGN(Manifest manifest, read_manifest(paths));
@@ -98,7 +79,6 @@ Result<Manifest> check_storage(const InstanceOptions& options, const Handover& h
                        resolve_log_directory(options.paths).value_or("") == paths.log_directory));
   PAGEPOOL_TRY(require_unchanged("--witness-file", paths.witness_path == handover.witness_path));
   PAGEPOOL_TRY(check_no_file_is_saved(paths));
-  PAGEPOOL_TRY(check_host_witness_epoch(paths, record, handover));
   PAGEPOOL_TRY(check_witness_is_unshared(paths));
   PAGEPOOL_TRY(
       check_witness_is_writable(paths.witness_path, {record.instance_id, record.start_epoch}));
@@ -169,8 +149,7 @@ Status check_successor_options(const ServerOptions& options, const Handover& han
   PAGEPOOL_TRY(check_member_directory(options.instance, options.group));
   PAGEPOOL_TRY(check_added_memory(options, manifest, handover.uses_hugetlb));
   PAGEPOOL_TRY(check_new_listeners(options, handover.listeners));
-  PAGEPOOL_TRY(check_group_store(options));
-  return record_password_changes(handover, options);
+  return check_group_store(options);
 }
 
 }  // namespace pagepool
