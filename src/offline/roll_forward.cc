@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "recovery/directory_copy.h"
+#include "recovery/replaced_files.h"
 #include "recovery/witness_key.h"
 #include "storage/commit_file.h"
 #include "storage/durable_file.h"
