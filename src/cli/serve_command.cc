@@ -71,6 +71,8 @@ void add_storage_options(CLI::App& command, ServeArguments& arguments) {
                     {{"on", true}, {"off", false}},
                     "Read each log write back and record that durably before its reply");
   add_state_directory_options(command, arguments.options);
+  add_duration_option(command, "--busy-poll", arguments.options.config.busy_poll_time,
+                      "Longest poll of the wal_writer for its disk while CPUs are idle, or 0");
   add_text_option(command, "--witness-file", instance.paths.witness_path,
                   "File on another file system that detects an outdated data directory")
       ->type_name("FILE");

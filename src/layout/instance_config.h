@@ -157,6 +157,7 @@ struct InstanceConfig {
   Duration slowlog_threshold = std::chrono::milliseconds(10);
   IoBackend io_backend = IoBackend::kAuto;
   SharedFlushPolicy shared_flush = SharedFlushPolicy::kAuto;
+  Duration busy_poll_time = std::chrono::microseconds(500);
   BarrierMode barrier_mode = BarrierMode::kConcurrent;
   DrainMode drain_mode = DrainMode::kLog;
   PinTimeoutAction pin_timeout_action = PinTimeoutAction::kRefuse;

@@ -58,6 +58,7 @@ class WaitTicket {
   // Sleeps until woken, for at most `timeout`.
   void wait_for_wake(Duration timeout);
 
+  [[nodiscard]] bool is_woken() const { return waiter_.wake_count.load() != wake_count_; }
   // Polls for about as long as sleeping and being woken would take. Returns true if woken.
   [[nodiscard]] bool spin_for_wake() const;
 
@@ -65,7 +66,7 @@ class WaitTicket {
   // has already arrived, in which case the caller must not sleep.
   [[nodiscard]] bool arm_descriptor() {
     waiter_.mode.store(WaitMode::kDescriptor);
-    return waiter_.wake_count.load() == wake_count_;
+    return !is_woken();
   }
   void disarm_descriptor() { waiter_.mode.store_release(WaitMode::kAwake); }
 

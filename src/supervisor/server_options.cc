@@ -35,6 +35,8 @@ Status validate_ranges(const ServerOptions& options) {
   if (const auto percent = options.config.resize_cpu_percent) {
     PAGEPOOL_TRY(check_range("--resize-cpu-percent", *percent, 7, 100'000, format_count));
   }
+  PAGEPOOL_TRY(check_range("--busy-poll", options.config.busy_poll_time, Duration::zero(),
+                           Duration(std::chrono::milliseconds(10)), format_duration));
   PAGEPOOL_TRY(check_range("--slowlog-threshold", options.config.slowlog_threshold,
                            Duration::zero(), Duration(std::chrono::hours(24)), format_duration));
   if (const std::uint64_t spare_bytes = options.config.spare_bytes.value_or(0); spare_bytes != 0) {

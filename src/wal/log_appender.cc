@@ -415,12 +415,13 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
 
 bool LogAppender::accepts_partial_batch(TimePoint now) const {
   if (commit_writer_.shares_flush()) {
-    // It starts with the cycle's records, the last moment at which it does not delay the flush.
+    // One starts with the cycle's read-backs. A second starts with its records, which is the last
+    // moment at which it does not delay the flush.
+    const std::int64_t unflushed_count = std::ranges::count_if(images_, [](const auto& image) {
+      return !image.second.is_durable && image.second.read_count == 0;
+    });
     return !has_sync_since(now - kMaxCycleDelay) &&
-           !has_attempt(IoOperation::kRead, now - kMaxCycleDelay) &&
-           std::ranges::all_of(images_, [](const auto& image) {
-             return image.second.is_durable || image.second.read_count != 0;
-           });
+           unflushed_count < (has_attempt(IoOperation::kRead, now - kMaxCycleDelay) ? 1 : 2);
   }
   const std::int64_t unwritten_count = std::ranges::count_if(images_, [](const auto& image) {
     return !image.second.is_durable && !image.second.first_sync_tag && image.second.read_count == 0;

@@ -10,6 +10,7 @@
 #include "wal/batch_builder.h"
 #include "wal/batch_publisher.h"
 #include "wal/batch_record.h"
+#include "wal/busy_poller.h"
 #include "wal/commit_rule.h"
 #include "wal/disk_queue_controller.h"
 #include "wal/group_gate.h"
@@ -27,6 +28,8 @@ constexpr Duration kFullLogTimeout = std::chrono::seconds(1);
 // A write in the OrderingList that nobody flushes waits this long for the wal_writer.
 constexpr Duration kListPollInterval = std::chrono::milliseconds(1);
 constexpr Duration kWitnessPollInterval = std::chrono::milliseconds(5);
+// A client that was just answered often sends its next write within this time.
+constexpr Duration kNextWriteDelay = std::chrono::microseconds(150);
 constexpr Duration kRateInterval = std::chrono::seconds(1);
 
 class WalWriter final : public Service {
@@ -50,6 +53,7 @@ class WalWriter final : public Service {
   Duration run_step() override {
     const TimePoint now = get_time();
     const WaitTicket ticket(shared_.get_waiter(ServiceId::kWalWriter));
+    const Lsn published_lsn = log_.published_lsn.load();
     if (!has_queue_controller_)
       has_queue_controller_ = start_disk_queue_controller(shared_, waker_).has_value();
     witness_.run_step(/*is_awaited=*/verifies_log_ && gate_.is_only_copy(), now);
@@ -76,8 +80,13 @@ class WalWriter final : public Service {
     // The next deferred write is likely to follow at once, and its client may hold a latch.
     if (std::exchange(has_answered_early_, false) && ticket.spin_for_wake())
       return Duration::zero();
-    return std::min({timeout, admission_queue.get_expiry_time() - now,
-                     awaits_witness_ ? kWitnessPollInterval : timeout});
+    const Duration sleep_time = std::min({timeout, admission_queue.get_expiry_time() - now,
+                                          awaits_witness_ ? kWitnessPollInterval : timeout});
+    const Duration poll_time = std::min(sleep_time, get_poll_time(published_lsn));
+    if (poll_time <= Duration::zero()) return sleep_time;
+    poller_.sample_idle_cpus(now);
+    return poller_.poll_events(ticket, appender_.get_io_descriptor(), poll_time) ? Duration::zero()
+                                                                                 : sleep_time;
   }
 
   void append_io_descriptors(std::vector<int>& descriptors) const override {
@@ -85,6 +94,14 @@ class WalWriter final : public Service {
   }
 
  private:
+  // `published_lsn` is that of the step's start.
+  [[nodiscard]] Duration get_poll_time(Lsn published_lsn) const {
+    const Duration max_time = shared_.get_config().busy_poll_time;
+    if (count_unpublished_batches() != 0) return max_time;
+    return published_lsn == log_.published_lsn.load() ? Duration::zero()
+                                                      : std::min(max_time, kNextWriteDelay);
+  }
+
   // A write to such a log would be lost in a crash. It waits until the file_monitor rejects it.
   [[nodiscard]] bool has_unreported_log_removal() const {
     return counts_log_links_ && !log_.files.stops_writes() &&
@@ -538,6 +555,7 @@ class WalWriter final : public Service {
   Lsn head_lsn_ = 0;  // Where the open batch, or else the next one, starts.
   std::uint32_t head_checksum_ = 0;
   WriteThrottle throttle_{shared_};
+  BusyPoller poller_{get_time()};
   TimePoint idle_marker_time_ = TimePoint::max();
   TimePoint full_log_time_ = TimePoint::max();  // Since when the log has been full.
   TimePoint rate_start_time_;
