@@ -100,9 +100,11 @@ Status create_state_directory(const std::string& path) {
   PAGEPOOL_ASSIGN(const FileAttributes owner, get_file_attributes(open_directory(O_PATH)));
   for (const std::filesystem::path& name :
        std::filesystem::path(path).lexically_relative(directory)) {
+    const File parent = open_directory(O_RDONLY);  // It may be unreadable.
     directory /= name;
     if (::mkdir(directory.c_str(), 0755) == 0) {
       PAGEPOOL_TRY(copy_file_owner(owner, open_directory(O_RDONLY | O_NOFOLLOW)));
+      if (parent.get_descriptor() >= 0) PAGEPOOL_TRY(parent.sync_data());
     } else if (errno != EEXIST) {
       return make_system_error(errno, "cannot create the state directory '{}'", path);
     }
