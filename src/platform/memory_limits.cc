@@ -121,13 +121,14 @@ std::optional<MemoryScope> read_cgroup_scope(const std::string& directory, bool 
   const auto read_limit = [&](const char* name) {
     return read_number(directory + name).value_or(kUnlimitedBytes);
   };
+  std::uint64_t limit_bytes = is_version_1
+                                  ? read_limit("/memory.limit_in_bytes")
+                                  : std::min(read_limit("/memory.max"), read_limit("/memory.high"));
+  if (!is_version_1 && limit_bytes >= kUnlimitedBytes) return std::nullopt;
   const std::string statistics = read_optional_file(directory + "/memory.stat");
-  // Only version 1 reports the limits of ancestors outside the mounted subtree.
-  const std::uint64_t inherited_bytes =
-      find_number(statistics, "hierarchical_memory_limit ").value_or(kUnlimitedBytes);
-  const std::uint64_t limit_bytes =
-      is_version_1 ? std::min(read_limit("/memory.limit_in_bytes"), inherited_bytes)
-                   : std::min(read_limit("/memory.max"), read_limit("/memory.high"));
+  // Only version 1 reports the limits of ancestors, also of those outside the mounted subtree.
+  limit_bytes = std::min(
+      limit_bytes, find_number(statistics, "hierarchical_memory_limit ").value_or(kUnlimitedBytes));
   if (limit_bytes >= kUnlimitedBytes) return std::nullopt;
   const std::uint64_t used_bytes =
       read_number(directory + (is_version_1 ? "/memory.usage_in_bytes" : "/memory.current"))
@@ -218,6 +219,7 @@ Result<MemoryLimits> read_memory_limits(const std::string& root_directory) {
   limits.is_cgroup_hidden = cgroups.memory.is_hidden;
   for (const std::string& directory : cgroups.memory.directories) {
     const auto scope = read_cgroup_scope(directory, cgroups.memory.is_version_1, meminfo);
+    if (!scope && cgroups.memory.is_version_1) break;  // No ancestor has a limit either.
     if (!scope) continue;
     limits.cgroup_available_bytes =
         std::min(scope->available_bytes, limits.cgroup_available_bytes.value_or(UINT64_MAX));

@@ -11,6 +11,8 @@ namespace {
 // A program that allocates this fast takes an eighth of the available memory between two samples.
 constexpr double kSampledBytesPerSecond = 2.0 * kGiB;
 constexpr Duration kMinPressureSampleInterval = std::chrono::milliseconds(10);
+// While nobody allocates. A sample takes a few hundred microseconds.
+constexpr Duration kMinQuietSampleInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxPressureSampleInterval = std::chrono::milliseconds(250);
 
 constexpr Duration kRateWindow = std::chrono::milliseconds(100);
@@ -139,9 +141,12 @@ std::uint64_t PressurePolicy::choose_growth_bytes(std::uint64_t missing_bytes) c
 }
 
 Duration PressurePolicy::get_sample_interval() const {
-  const double rate = std::max(kSampledBytesPerSecond, 4 * compute_allocation_rate());
-  return std::clamp(from_seconds(static_cast<double>(get_available_bytes()) / 8 / rate),
-                    kMinPressureSampleInterval, kMaxPressureSampleInterval);
+  const double rate = compute_allocation_rate();
+  const double seconds =
+      static_cast<double>(get_available_bytes()) / 8 / std::max(kSampledBytesPerSecond, 4 * rate);
+  return std::clamp(from_seconds(seconds),
+                    rate == 0 ? kMinQuietSampleInterval : kMinPressureSampleInterval,
+                    kMaxPressureSampleInterval);
 }
 
 void PressurePolicy::record_shrink(TimePoint now, Duration duration) {
