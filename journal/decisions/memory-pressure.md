@@ -27,3 +27,36 @@ The coordinator samples the host and each limited cgroup, and starts ordinary re
 
 Cgroup v1 does not report how much of its kernel memory is reclaimable. Only what exceeds all unreclaimable kernel memory of the host counts as
 available, so a large directory scan can still shrink the pool by up to that amount. Counting more could hide page tables, and end in a kill.
+
+## Measurements
+
+`benchmarks/memory_pressure.py`: 5 GiB, a full pool of 4 GiB, 100 attached processes with 10,000 reads and 500 writes a second, and a program that takes
+2 GiB. The VM had 32 vCPUs and a load average of 40 to 160 from other work. No page was torn, stale or lost, and the slowest request took 0.61 s.
+
+| The program takes | Runs | OOM kills | Smallest pool, MiB | Back at 4 GiB after |
+|---|---|---|---|---|
+| 30 s | 1 | 0 | 2,432 | 25 s |
+| 3 s | 6 | 0 | 2,240 to 2,304 | 13 to 25 s |
+| 0.9 to 2 s | 7 | 0 | 2,112 to 2,304 | 11 to 23 s |
+| 0.5 to 0.7 s | 6 | 0 | 2,240 to 2,304 | 11 to 41 s |
+| Unpaced, and killed before it could report | 1 | The program | 4,096 | |
+
+Half of these runs sampled more often while nobody allocated. Release 0.5.0 kills at any speed. The limit is about 1.75 reserves per shrink, so a disk that
+needs 0.5 s for the manifest would allow only 1 GiB/s here; that is computed, not measured.
+
+- An early threshold of 2 reserves left 2,112 to 2,176 MiB at 3 s, too near 2 GiB, so it is 1.75.
+- Sampling every 10 ms took 6.5% of a CPU in a small cgroup, against 0.4% without. It now waits 50 ms while nobody allocates, which takes 1.8%.
+- The 41 s were the delay and a paced grow, which could have taken 90 s. A grow back is now paced for a third of its timeout. Three more runs at 3 s then had no kill, kept 2,304 MiB, and were back after 23 to 33 s.
+
+## Why a grow back to the starting size was refused
+
+A start left 64 MiB and 1/64, and counted nothing that the processes allocate later. In a cgroup of 1,280 MiB under 4,000 writes a second, their buffers took 114 MiB.
+
+| | Largest start | Under load | Three shrinks to 64 MiB and back |
+|---|---|---|---|
+| 0.5.0 | 1,152 MiB | OOM kills end the instance | |
+| 0.5.0 at 1,088 MiB | | 43 MiB left | All refused: the grow asks for the whole margin again |
+| Now | 1,024 MiB | 141 MiB left | All commit |
+
+My first guess was that a shrink keeps the sort buffers. They do follow the pool, from 105 to 34 MiB. A start now counts those buffers, and a grow to an earlier
+size needs only `--memory-reserve`. If clients have since taken that too, it is still refused, and `resize max` finds what fits.

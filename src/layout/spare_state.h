@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/sorted_run.h"
+#include "layout/single_writer.h"
 #include "platform/atomic.h"
 
 // Recovery and then the checkpointer write all of this.

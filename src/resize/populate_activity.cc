@@ -133,8 +133,10 @@ ActivityState PopulateActivity::run_step() {
   // With pacing, coordinators that are killed in quick succession would never complete that extent.
   const bool is_repeating = repeated_extent_index_ == operation_.populated_extent_count;
   population_->get_budget().set_urgency(is_repeating ? 1 : urgency);
+  // The clients of a grow back miss pages that they had cached, and nobody can shorten its timeout.
+  const Duration paced_duration = operation_.timeout / (operation_.is_automatic() ? 3 : 1);
   population_->get_budget().report_progress(completed_share,
-                                            operation_.start_time + operation_.timeout);
+                                            operation_.start_time + paced_duration);
   // Each wake-up costs CPU time too, so a long population is polled less often.
   const Duration poll_interval = std::clamp((get_time() - operation_.phase_start_time) / 64,
                                             kPollInterval, kMemoryCheckInterval / 2);

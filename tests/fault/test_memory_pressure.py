@@ -20,7 +20,7 @@ from harness.failpoints import Action
 from harness.load import VerifiedLoad
 from harness.memory_consumer import consume_memory
 from harness.pages import MIB, PAGE_SIZE_BYTES
-from harness.processes import get_pool_memory_bytes, pause_processes
+from harness.processes import get_pool_memory_bytes, pause_processes, start_cli
 from harness.restarts import restart_in_place
 from harness.server import ServerExitedError, reserve_port
 from harness.wait import wait_until
@@ -361,6 +361,17 @@ def test_automatic_outcomes_displace_no_request_id(cgroup, start_limited_server)
     assert list_outcomes(server)[500:] == [("memory_pressure", "committed")]
 
 
+def test_autoscaler_leaves_the_grow_back_to_the_server(cgroup, start_limited_server, tmp_path):
+    server = start_limited_server()
+    shrink_to_minimum(cgroup, server)
+    hosts_path = tmp_path / "hosts.txt"
+    hosts_path.write_text(server.address)
+    with start_cli("fleet", "autoscale", "--hosts", hosts_path, "--json") as autoscaler:
+        events = map(json.loads, autoscaler.stdout)
+        event = next(event for event in events if event["event"] != "unreachable")
+    assert (event["event"], event["reason_code"]) == ("hold", "growing_back")
+
+
 def test_resize_max_takes_the_largest_size_that_fits(cgroup, start_server):
     cgroup.set_memory_limit(1024 * MIB)
     server = start_server(command_prefix=cgroup.command_prefix)
@@ -374,10 +385,12 @@ def test_resize_max_takes_the_largest_size_that_fits(cgroup, start_server):
     assert get_sizes(server) == (outcome["pool_bytes"], outcome["pool_bytes"])
 
 
-def test_resize_max_stays_within_the_size_limit(start_server):
+def test_resize_max_stays_within_the_size_limit(start_server, tmp_path):
     server = start_server(max_pool_size="256MiB")
-    for _ in range(2):
-        outcome = server.resize_pool("max")
+    hosts_path = tmp_path / "hosts.txt"
+    hosts_path.write_text(server.address)
+    report = json.loads(run_cli("fleet", "resize", "max", "--hosts", hosts_path, "--json").stdout)
+    for outcome in (*report["hosts"], server.resize_pool("max")):
         assert (outcome["generation"], outcome["pool_bytes"]) == (2, 256 * MIB)
 
 
