@@ -18,6 +18,7 @@ Result<CommitWriter> CommitWriter::open_file(const DataPaths& paths, const Commi
   writer.record_ = record;
   writer.buffer_ = AlignedBuffer(kSlotsPerCommitRange * kBlockSizeBytes);
   writer.stored_lsn_ = 0;
+  writer.requested_lsn_ = record.durable_lsn;
   writer.shares_flush_ = can_share_flush(writer.file_, log, policy);
   return writer;
 }

@@ -20,7 +20,7 @@ namespace pagepool {
 class CommitWriter {
  public:
   CommitWriter() = default;  // Stores nothing, and regards every LSN as stored.
-  // `record` has the log's tag and epoch, and `log` its attributes.
+  // `record` has the log's tag and epoch, and the lowest LSN to store. `log` has its attributes.
   static Result<CommitWriter> open_file(const DataPaths& paths, const CommitRecord& record,
                                         const FileAttributes& log, SharedFlushPolicy policy);
 

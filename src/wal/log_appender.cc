@@ -200,12 +200,14 @@ void LogAppender::enqueue_sync(Lsn batch_lsn, TimePoint now) {
   engine_->enqueue_request({.operation = IoOperation::kSyncData,
                             .descriptor = log_file_.get_descriptor(),
                             .tag = next_tag_});
-  attempts_.emplace(next_tag_++, Attempt{.operation = IoOperation::kSyncData,
-                                         .batch_lsn = batch_lsn,
-                                         .failure_count = failure_count_,
-                                         .start_time = now,
-                                         .commit_lsn = commit_writer_.get_unflushed_lsn(),
-                                         .witness_lsn = witness_.get_unflushed_lsn()});
+  attempts_.emplace(next_tag_++,
+                    Attempt{.operation = IoOperation::kSyncData,
+                            .batch_lsn = batch_lsn,
+                            .failure_count = failure_count_,
+                            .start_time = now,
+                            .commit_lsn = commit_writer_.get_unflushed_lsn(),
+                            .witness_lsn = witness_.get_unflushed_lsn(),
+                            .witness_replacement_count = witness_.get_replacement_count()});
 }
 
 void LogAppender::process_completions(TimePoint now) {
@@ -251,7 +253,7 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
 void LogAppender::handle_flush(const Attempt& attempt, std::uint64_t sync_tag, TimePoint now) {
   if (attempt.failure_count != failure_count_) return;
   commit_writer_.handle_flush(attempt.commit_lsn);
-  witness_.handle_flush(attempt.witness_lsn);
+  witness_.handle_flush(attempt.witness_lsn, attempt.witness_replacement_count);
   for (const auto& [lsn, image] : images_) {
     if (image.first_sync_tag && *image.first_sync_tag <= sync_tag) handle_sync(lsn, sync_tag, now);
   }
@@ -401,7 +403,8 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
       [this, first_lsn, end_lsn = log_.ordered_lsn.load(),
        reset_commit_file =
            commit_writer_.prepare_reset(first_lsn, first_lsn < predecessor_end_lsn_),
-       has_other_sync = has_predecessor_io_ || has_sync_since(TimePoint::min())]() -> Status {
+       has_other_sync =
+           verifies_log_ || has_predecessor_io_ || has_sync_since(TimePoint::min())]() -> Status {
         const std::uint64_t block_count = shared_.get_config().log_block_count;
         if (first_lsn < end_lsn) PAGEPOOL_TRY(reset_commit_file());
         PAGEPOOL_TRY(erase_log_range(log_file_, block_count, first_lsn, end_lsn));

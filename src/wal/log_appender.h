@@ -103,6 +103,7 @@ class LogAppender {
     bool is_obsolete = false;  // A read whose image no longer exists.
     Lsn commit_lsn = 0;        // The records that a sync covers.
     Lsn witness_lsn = 0;
+    std::uint64_t witness_replacement_count = 0;
   };
 
   using ImageIterator = std::map<Lsn, BatchImage>::iterator;

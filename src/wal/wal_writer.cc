@@ -562,6 +562,14 @@ class WalWriter final : public Service {
   Lsn rate_start_lsn_ = 0;
 };
 
+// Returns the end of the durable batches that a predecessor has not published, or 0. They do not
+// wait for another commit record, so theirs must not be overwritten by a lower one.
+Lsn get_inherited_durable_lsn(LogState& log) {
+  const std::uint64_t durable_count = log.durable_batch_count.load();
+  if (durable_count <= log.published_batch_count.load()) return 0;
+  return get_batch_record(log, durable_count - 1).next_lsn;
+}
+
 CommitWriter open_commit_writer(const DataPaths& paths, const CommitRecord& record,
                                 const FileAttributes& log, SharedFlushPolicy policy) {
   Result<CommitWriter> writer = CommitWriter::open_file(paths, record, log, policy);
@@ -588,9 +596,10 @@ Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Wak
   const InstanceConfig& config = participant.get_shared_state().get_config();
   PAGEPOOL_ASSIGN(auto engine, create_io_engine(config.io_backend, kQueueDepth));
   PAGEPOOL_ASSIGN(const FileAttributes log_attributes, get_file_attributes(log_file));
+  const CommitRecord record{header_tag.value, config.start_epoch,
+                            get_inherited_durable_lsn(participant.get_shared_state().header->log)};
   CommitWriter commit_writer =
-      verifies_log ? open_commit_writer(paths, {header_tag.value, config.start_epoch},
-                                        log_attributes, config.shared_flush)
+      verifies_log ? open_commit_writer(paths, record, log_attributes, config.shared_flush)
                    : CommitWriter();
   return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine),
                                      header_tag, verifies_log, std::move(commit_writer),

@@ -124,6 +124,7 @@ void WitnessWriter::start_next_job(TimePoint now) {
   if (needs_replacement_) {
     if (now < retry_time_) return;
     needs_replacement_ = false;
+    ++replacement_count_;
     direct_file_.reset();
     synced_lsn_ = std::min(synced_lsn_, acknowledged_lsn);  // The new copy has no more.
     forget_unflushed_writes();

@@ -46,7 +46,11 @@ class WitnessWriter {
   [[nodiscard]] Lsn get_unflushed_lsn() const {
     return written_lsn_ > synced_lsn_ ? written_lsn_ : 0;
   }
-  void handle_flush(Lsn lsn) { synced_lsn_ = std::max(synced_lsn_, std::min(lsn, written_lsn_)); }
+  [[nodiscard]] std::uint64_t get_replacement_count() const { return replacement_count_; }
+  // Takes the results of those two at the start of the flush.
+  void handle_flush(Lsn lsn, std::uint64_t replacement_count) {
+    if (replacement_count == replacement_count_) synced_lsn_ = std::max(synced_lsn_, lsn);
+  }
   // A failed flush may have discarded any write that no earlier one covered.
   void forget_unflushed_writes();
 
@@ -90,6 +94,7 @@ class WitnessWriter {
   bool is_awaited_ = false;
   bool needs_replacement_ = true;
   bool has_failed_ = false;  // Until the next replacement.
+  std::uint64_t replacement_count_ = 0;
   Lsn requested_lsn_ = 0;
   Lsn written_lsn_ = 0;
   Lsn synced_lsn_ = 0;

@@ -141,7 +141,7 @@ def test_late_write_does_not_raise_the_lowered_witness(
 
 
 @pytest.mark.both_commit_cycles
-@pytest.mark.parametrize("pattern", ["*/wal_commit"])
+@pytest.mark.parametrize("pattern", ["*/wal", "*/wal_commit"])
 def test_dropped_write_of_an_erasure_is_repeated(file_system, server, add_write_rule, pattern):
     """Any program's failed sync can drop it, on a disk that is known to fail."""
     lsn = log_page(server, 0, 1) + 3
