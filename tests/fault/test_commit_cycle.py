@@ -82,8 +82,9 @@ def test_power_loss_before_a_dropped_write_is_repeated_keeps_the_previous_page(f
 def test_records_that_a_failed_flush_discards_are_written_again(file_system, server):
     # The write of the batch includes its sync, so this is the flush of the records.
     rule = file_system.add_rule("sync", "*/wal", "fail", errno.EIO)
-    check_write_is_durable(file_system, server, send_write(server))
-    assert rule.get_fire_count() == 1
+    connection = send_write(server)
+    rule.wait_until_fired()
+    check_write_is_durable(file_system, server, connection)
 
 
 @ONLY_SHARED_FLUSH

@@ -26,6 +26,25 @@ Duration draw_io_latency() {
   return scheduler.draw_duration(2ms, 3s);
 }
 
+Duration draw_io_latency(const OpenFile& file) {
+  const TimePoint start_time =
+      file.path.starts_with(kStateDirectory) ? get_disk().state_stall_end_time : TimePoint();
+  return std::max(start_time, get_time()) - get_time() + draw_io_latency();
+}
+
+std::vector<std::byte> Inode::read_durable_bytes(std::uint64_t offset_bytes,
+                                                 std::size_t size_bytes) const {
+  const std::span<const std::byte> cached_bytes = get_contents().subspan(offset_bytes, size_bytes);
+  std::vector<std::byte> bytes(cached_bytes.begin(), cached_bytes.end());
+  for (auto sector = durable_sectors_.lower_bound(offset_bytes);
+       sector != durable_sectors_.end() && sector->first < offset_bytes + size_bytes; ++sector) {
+    const std::size_t index = sector->first - offset_bytes;
+    std::copy_n(sector->second.data(), std::min(sector->second.size(), size_bytes - index),
+                &bytes[index]);
+  }
+  return bytes;
+}
+
 std::int64_t Inode::read_bytes(std::uint64_t offset_bytes, std::span<std::byte> buffer) const {
   if (get_scheduler().fault_rates.fails_reads && draw_io_failure()) return -EIO;
   if (offset_bytes >= get_size()) return 0;
@@ -38,6 +57,8 @@ std::int64_t Inode::write_bytes(std::uint64_t offset_bytes, std::span<const std:
   const bool has_failed = rejects_writes || draw_io_failure();
   const std::uint64_t end_bytes = offset_bytes + buffer.size();
   set_size(std::max(get_size(), end_bytes));
+  if (write_cache && durable_sectors_.empty())
+    write_cache->unsynced_inodes.push_back(weak_from_this());
   for (std::uint64_t position = offset_bytes; position < end_bytes;) {
     const std::uint64_t sector_start = round_down(position, kSectorSizeBytes);
     const std::uint64_t sector_end = std::min(sector_start + kSectorSizeBytes, get_size());
@@ -61,8 +82,19 @@ void Inode::settle_sectors(double keep_probability) {
   durable_sectors_.clear();
 }
 
-std::int64_t Inode::sync_data() {
-  if (rejects_syncs || draw_io_failure()) {
+std::int64_t Inode::sync_data(bool is_reported_to_wal_writer) {
+  const bool has_failed = rejects_syncs || draw_io_failure();
+  if (write_cache) {
+    std::erase_if(write_cache->unsynced_inodes, [&](const std::weak_ptr<Inode>& reference) {
+      const std::shared_ptr<Inode> inode = reference.lock();
+      if (!inode) return true;
+      if (!has_failed) inode->durable_sectors_.clear();
+      if (inode->is_discarded_by_any_sync) inode->settle_sectors(0.5);
+      return inode->durable_sectors_.empty();
+    });
+    if (has_failed) write_cache->observe_failure(is_reported_to_wal_writer);
+  }
+  if (has_failed) {
     settle_sectors(0.5);
     return -EIO;
   }
@@ -97,6 +129,12 @@ void Disk::persist_entries(const std::function<bool(const std::string&)>& should
   }
 }
 
+std::shared_ptr<Inode> Disk::create_inode(const std::string& path) const {
+  auto inode = std::make_shared<Inode>();
+  if (!has_state_disk || !path.starts_with(kStateDirectory)) inode->write_cache = write_cache;
+  return inode;
+}
+
 void Disk::sync_directory(const std::string& directory_path) {
   persist_entries([&](const std::string& path) { return get_parent_path(path) == directory_path; });
 }
@@ -114,18 +152,25 @@ void Disk::lose_power() {
     inode->lose_power();
   }
   durable_entries = entries;
+  read_mapped_witness = nullptr;
+  rejects_witness_creation = false;
 }
 
 Disk Disk::create_empty() {
   Disk disk;
-  disk.entries[""] = std::make_shared<Inode>();
-  disk.entries[""]->is_directory = true;
+  if (get_scheduler().draw_boolean(0.6)) disk.write_cache = std::make_shared<WriteCache>();
+  disk.has_state_disk = get_scheduler().draw_boolean(0.3);
+  for (const char* path : {"", kStateDirectory}) {
+    disk.entries[path] = std::make_shared<Inode>();
+    disk.entries[path]->is_directory = true;
+  }
   disk.sync_directory("");
   return disk;
 }
 
 Disk Disk::copy_after_power_loss() const {
   Disk disk = *this;
+  if (write_cache) disk.write_cache = std::make_shared<WriteCache>();
   std::map<const Inode*, std::shared_ptr<Inode>> copies;
   for (auto* directory : {&disk.entries, &disk.durable_entries}) {
     for (auto& [path, inode] : *directory) {
@@ -134,6 +179,7 @@ Disk Disk::copy_after_power_loss() const {
       copy->open_files.clear();
       copy->observe_submitted_write = nullptr;
       copy->rejects_writes = copy->rejects_syncs = false;
+      if (copy->write_cache) copy->write_cache = disk.write_cache;
       inode = copy;
     }
   }

@@ -64,8 +64,8 @@ void HistoryChecker::record_log_block(Lsn lsn, std::span<const std::byte> block)
     write.is_void = false;
   }
   SIMULATION_REQUIRE(write.first_version.value_or(first_version) == first_version,
-                     "write {} was logged twice, the second time as version {}", word->write_id,
-                     first_version);
+                     "write {} was logged twice, as versions {} and {}", word->write_id,
+                     write.first_version.value_or(0), first_version);
   write.first_version = first_version;
   write.host_indexes.insert(get_scheduler().get_host_index());
   pages_[write.pages.at(word->position).page_index].logged_versions.insert(lsn);

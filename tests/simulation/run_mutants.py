@@ -156,6 +156,105 @@ MUTANTS = {
         "log_file_.is_locked_by_others().value_or(true)",
         "false",
     ),
+    "record_precedes_the_read_back": (
+        "wal/log_appender.cc",
+        "enqueue_request(IoOperation::kRead, batch_lsn, now, sync_tag);",
+        "enqueue_request(IoOperation::kRead, batch_lsn, now, sync_tag);"
+        "if (batch_lsn == log_.durable_lsn.load() && log_.write_errno.load() == 0)"
+        "  commit_writer_.enqueue_write(*engine_, image.batch->header.next_lsn, now);",
+    ),
+    "witness_precedes_the_read_back": (
+        "wal/log_appender.cc",
+        "enqueue_request(IoOperation::kRead, batch_lsn, now, sync_tag);",
+        "enqueue_request(IoOperation::kRead, batch_lsn, now, sync_tag);"
+        "if (batch_lsn == log_.durable_lsn.load() && log_.write_errno.load() == 0)"
+        "  witness_.raise_copy(image.batch->header.next_lsn, now);",
+    ),
+    "flush_covers_a_later_commit_record": (
+        "wal/log_appender.cc",
+        "handle_flush(attempt.commit_lsn)",
+        "handle_flush(commit_writer_.get_unflushed_lsn())",
+    ),
+    "flush_covers_a_later_witness": (
+        "wal/log_appender.cc",
+        "handle_flush(attempt.witness_lsn,",
+        "handle_flush(witness_.get_unflushed_lsn(),",
+    ),
+    "commit_record_needs_no_flush": (
+        "wal/commit_writer.cc",
+        "if (!shares_flush_) handle_flush",
+        "handle_flush",
+    ),
+    "failed_flush_keeps_the_commit_record": (
+        "wal/log_appender.cc",
+        "commit_writer_.forget_unflushed_writes();",
+        "",
+    ),
+    "failed_flush_keeps_a_commit_record_in_flight": (
+        "wal/commit_writer.cc",
+        "may_be_discarded = true",
+        "may_be_discarded = false",
+    ),
+    "failed_flush_keeps_the_witness": (
+        "wal/log_appender.cc",
+        "witness_.forget_unflushed_writes();",
+        "",
+    ),
+    "successor_lowers_the_commit_record": (
+        "wal/commit_writer.cc",
+        "writer.requested_lsn_ = record.durable_lsn;",
+        "",
+    ),
+    "commit_record_outlives_its_batch": (
+        "wal/log_appender.cc",
+        "PAGEPOOL_TRY(reset_commit_file());",
+        ";",
+    ),
+    "commit_record_of_a_predecessor_outlives_its_batch": (
+        "wal/log_appender.cc",
+        "prepare_reset(first_lsn, first_lsn < predecessor_end_lsn_)",
+        "prepare_reset(first_lsn, false)",
+    ),
+    "reply_ignores_the_flush_of_the_witness": (
+        "wal/witness_writer.cc",
+        "is_synced = lsn <= synced_lsn_",
+        "is_synced = lsn <= written_lsn_",
+    ),
+    "witness_on_another_disk_shares_the_flush": (
+        "wal/witness_writer.cc",
+        " && can_share_flush(copy_, *flushed_log_, flush_policy_)",
+        "",
+    ),
+    "witness_is_not_synced": (
+        "wal/witness_writer.cc",
+        "return copy_.sync_data();",
+        "return {};",
+    ),
+    "witness_is_not_lowered": (
+        "wal/wal_writer.cc",
+        "!witness_.try_lower_copy() || ",
+        "",
+    ),
+    "successor_does_not_lower_the_witness": (
+        "wal/witness_writer.cc",
+        "kFirstCopyTimeout : kWitnessTimeout) {",
+        "kFirstCopyTimeout : kWitnessTimeout) { log_.witness.max_copy_lsn.store(0);",
+    ),
+    "failed_replacement_lowers_the_witness": (
+        "wal/witness_writer.cc",
+        "delay_ = {};",
+        "delay_ = {}; log_.witness.max_copy_lsn.store(0);",
+    ),
+    "flush_covers_a_later_witness_file": (
+        "wal/witness_writer.cc",
+        "++replacement_count_;",
+        "",
+    ),
+    "stuck_witness_has_no_timeout": (
+        "wal/witness_writer.cc",
+        "if (now - *timeout_start_time_ < timeout_) return false;",
+        "if (now - *timeout_start_time_ < 1000 * timeout_) return false;",
+    ),
     "read_tickets_never_expire": (
         "wal/disk_queue_controller.cc",
         "if (now >= expiry_time_)",

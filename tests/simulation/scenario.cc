@@ -105,6 +105,9 @@ class Scenario {
     attached_process_count_ = scheduler_.draw_integer(3);
     // A stop inside a page copy that outlasts a whole resize would otherwise be too rare.
     attached_stop_probability_ = scheduler_.draw_element({0.0, 0.002});
+    if (workload_.history.allows_io_errors)
+      scheduler_.fault_rates.slow_commit_probability = scheduler_.draw_element({0.0, 0.15});
+    state_fault_probability_ = scheduler_.draw_element({0.0, 0.0, 0.02});
     has_delay_bound_ =
         !workload_.history.allows_io_errors && servers_.empty() && scheduler_.draw_boolean(0.3);
     const bool can_restart = !workload_.history.allows_io_errors && !has_delay_bound_;
@@ -125,6 +128,8 @@ class Scenario {
       if (stage_ == Stage::kServing && workload_.history.allows_io_errors &&
           scheduler_.draw_boolean(0.01))
         fail_log_temporarily();
+      if (stage_ == Stage::kServing && scheduler_.draw_boolean(state_fault_probability_))
+        inject_state_directory_fault();
       // It is no outage: every client stays, and no request may fail.
       if (stage_ == Stage::kServing && scheduler_.draw_boolean(restart_probability_))
         servers_.back().request_restart();
@@ -133,13 +138,47 @@ class Scenario {
 
   // Usually for long enough to stop the writes, which must then resume.
   void fail_log_temporarily() {
-    Inode& log_file = *get_disk().entries.at("/host/data/wal");
-    bool& is_failing =
-        scheduler_.draw_boolean(0.5) ? log_file.rejects_writes : log_file.rejects_syncs;
+    const auto& entries = get_disk().entries;
+    const char* commit_path = "/host/data/wal_commit";
+    const bool is_commit_file = entries.contains(commit_path) && scheduler_.draw_boolean(0.25);
+    Inode& file = *entries.at(is_commit_file ? commit_path : "/host/data/wal");
+    bool& is_failing = scheduler_.draw_boolean(0.5) ? file.rejects_writes : file.rejects_syncs;
     is_failing = true;
+    if (state_fault_probability_ != 0 && scheduler_.draw_boolean(0.5)) {
+      sleep_for(scheduler_.draw_duration(100us, 160ms));
+      inject_state_directory_fault();
+    }
     sleep_for(scheduler_.draw_duration(200ms, 800ms));
     is_failing = false;
-    if (workload_.shared.header->log.write_errno.load() != 0) ++scheduler_.counters["write stops"];
+    if (workload_.shared.header->log.write_errno.load() == 0) return;
+    ++scheduler_.counters["write stops"];
+    if (scheduler_.draw_boolean(0.3)) kill_wal_writer();
+  }
+
+  void kill_wal_writer() {
+    for (Process& process : scheduler_.get_processes()) {
+      if (process.name == "wal_writer" && !process.has_exited()) scheduler_.kill_process(process);
+    }
+  }
+
+  // None of these may fail a request.
+  void inject_state_directory_fault() {
+    Disk& disk = get_disk();
+    const auto copy = disk.entries.find(kWitnessCopyPath);
+    const std::uint64_t kind = scheduler_.draw_integer(3);
+    if (kind == 0) {
+      ++scheduler_.counters["witness stalls"];
+      disk.state_stall_end_time = get_time() + scheduler_.draw_duration(20ms, 3s);
+    } else if (kind == 1) {
+      ++scheduler_.counters["witness failures"];
+      if (copy != disk.entries.end()) copy->second->rejects_writes = true;
+      disk.rejects_witness_creation = true;
+      scheduler_.schedule_event(scheduler_.draw_duration(1ms, 2s),
+                                [&disk] { disk.rejects_witness_creation = false; });
+    } else if (copy != disk.entries.end()) {
+      ++scheduler_.counters["witness removals"];
+      disk.entries.erase(copy);
+    }
   }
 
   // Repeats a failed start, reads the pages back, and then keeps the clients running.
@@ -304,6 +343,7 @@ class Scenario {
   double memory_failure_probability_ = 0;  // Applies from Stage::kServing on.
   double attached_stop_probability_ = 0;
   double restart_probability_ = 0;
+  double state_fault_probability_ = 0;
   bool has_delay_bound_ = false;  // This start has only the faults under which P4 holds.
   std::size_t resp_client_count_ = 0;
   std::size_t attached_process_count_ = 0;

@@ -109,6 +109,7 @@ struct FaultRates {
   double kill_weight = 0;
   double core_dump_probability = 0;  // Of each kill.
   double slow_io_probability = 0;
+  double slow_commit_probability = 0;  // Of each step of the wal_writer's asynchronous requests.
   double io_failure_probability = 0;
   bool fails_reads = true;
   double misplaced_read_probability = 0;

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "platform/wait.h"
+#include "recovery/witness_key.h"
 #include "replication/member_directory.h"
 #include "resize/initial_pool.h"
 #include "simulation/descriptors.h"
@@ -49,6 +50,18 @@ bool has_fault(const Process& process) {
                                    }));
 }
 
+// A snapshot of a member's disk includes its witness, so that is never ahead either.
+HostWitness create_host_witness(const RunningInstance& instance) {
+  const InstanceRecord& record = instance.storage.record;
+  const HostWitnessKey key = make_host_witness_key(instance.storage.paths, record.instance_id);
+  const Lsn end_lsn = instance.shared.header->log.recovered_lsn;
+  const Lsn witness_lsn = read_host_witness(key).record.acknowledged_lsn;
+  SIMULATION_REQUIRE(witness_lsn <= end_lsn,
+                     "the host witness has lsn={}, but the log ends at lsn={}", witness_lsn,
+                     end_lsn);
+  return HostWitness::create(key, {record.start_epoch, end_lsn});
+}
+
 // Adds the work of one start's checkpointers to the counters, which outlive a power loss.
 class SpillCounter {
  public:
@@ -88,6 +101,7 @@ ServerRun::ServerRun(Workload& workload, const InstanceConfig& config, const Gro
           .group = group},
       supervisor_(scheduler_.start_process("supervisor", FaultExposure::kNone,
                                            [this] { run_server(std::nullopt); })) {
+  if (scheduler_.draw_boolean(0.1)) options_.config.shared_flush = SharedFlushPolicy::kOff;
   supervisor_.host_index = group.advertised_address.port;
   supervisor_.exit_handlers.emplace_back([this] { held_segments_.reset(); });
 }
@@ -143,16 +157,15 @@ Status ServerRun::start_instance(bool is_restart) {
   scheduler_.counters["adopted pages"] +=
       instance.shared.header->takeover.adopted_page_count.load();
   scheduler_.counters["inherited pins"] += instance.shared.inherited_pins.size();
+  instance.host_witness = create_host_witness(instance);
   instance_ = &instances_.emplace_back(std::move(instance));
-  unpublished_blocks_.clear();
   enforce_memory_owners(instance_->shared);
   workload_.instances.push_back(instance_->shared);
   if (!is_group_member()) {
     workload_.shared = instance_->shared;
     if (!is_restart) workload_.refresh_volumes();
   }
-  get_disk().entries.at(instance_->storage.paths.get_log_path())->observe_submitted_write =
-      std::bind_front(&ServerRun::observe_write, this);
+  commit_checkers_.emplace_back(*instance_, workload_.history);
   return {};
 }
 
@@ -227,38 +240,6 @@ void ServerRun::check_exit(const Status& status) {
                      "the instance does not start: {}", status.error().message);
   ++scheduler_.counters["failed starts"];
   scheduler_.fault_rates.io_failure_probability /= 2;
-}
-
-// An unpublished block is less than the log's length beyond the published LSN.
-void ServerRun::observe_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes) {
-  const ScopedAtomicSection section;
-  const std::uint64_t block_count = options_.config.log_block_count;
-  const LogState& log = instance_->shared.header->log;
-  // A primary can write a durable batch again while it waits for the standbys.
-  const Lsn min_lsn =
-      is_group_member() ? log.oldest_in_flight_lsn.load() : log.published_lsn.load();
-  Lsn lsn = round_down(min_lsn, block_count) + offset_bytes / kBlockSizeBytes;
-  if (lsn < min_lsn) lsn += block_count;
-  for (; !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes)) {
-    unpublished_blocks_[lsn].assign(bytes.begin(), bytes.begin() + kBlockSizeBytes);
-    workload_.history.record_log_block(lsn++, bytes.first(kBlockSizeBytes));
-  }
-  check_published_blocks();
-}
-
-// A client would notice a lost block only if its page were read from the log or recovered.
-void ServerRun::check_published_blocks() {
-  const LogState& log = instance_->shared.header->log;
-  const Inode& file = *get_disk().entries.at(instance_->storage.paths.get_log_path());
-  const auto end = unpublished_blocks_.lower_bound(log.published_lsn.load());
-  for (auto block = unpublished_blocks_.begin(); block != end;
-       block = unpublished_blocks_.erase(block)) {
-    const auto& [lsn, bytes] = *block;
-    const std::byte* stored_bytes = &file.get_contents()[options_.config.get_log_offset_bytes(lsn)];
-    SIMULATION_REQUIRE(
-        lsn < log.tail_lsn.load() || std::memcmp(stored_bytes, bytes.data(), bytes.size()) == 0,
-        "P1: the published log block at lsn={} is not on the disk", lsn);
-  }
 }
 
 bool ServerRun::is_shrinking() const {

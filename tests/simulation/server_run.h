@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "simulation/commit_checker.h"
 #include "simulation/workload.h"
 #include "supervisor/instance.h"
 #include "supervisor/restart/handover.h"
@@ -39,8 +40,6 @@ class ServerRun {
   Status start_instance(bool is_restart);
   Status run_supervisor(std::optional<Handover> predecessor);
   [[noreturn]] void execute_successor(const Handover& handover);
-  void observe_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes);
-  void check_published_blocks();
   void check_exit(const Status& status);
   void check_kill(const Process& victim) const;
   [[nodiscard]] bool is_shrinking() const;
@@ -50,12 +49,12 @@ class ServerRun {
   ServerOptions options_;
   Process& supervisor_;
   std::list<RunningInstance> instances_;  // One more after each restart.
+  std::list<CommitChecker> commit_checkers_;
   RunningInstance* instance_ = nullptr;
   // These stay across a restart.
   int listener_descriptor_ = -1;
   int signal_descriptor_ = -1;
   std::shared_ptr<void> held_segments_;
-  std::map<Lsn, std::vector<std::byte>> unpublished_blocks_;  // Of the log, at the last check.
   bool is_ready_ = false;
   bool is_stopping_ = false;
   // Whether a shrink ran at the start of the supervisor's current step, or of the previous one.

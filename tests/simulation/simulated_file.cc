@@ -28,7 +28,7 @@ std::int64_t run_blocking_io(const File& file, const std::function<std::int64_t(
   get_scheduler().run_system_call([&] {
     simulation::Thread& thread = *get_scheduler().get_current_thread();
     thread.referenced_file = get_kernel_object<OpenFile>(file.get_descriptor());
-    sleep_for(simulation::draw_io_latency());
+    sleep_for(simulation::draw_io_latency(static_cast<OpenFile&>(*thread.referenced_file)));
     result = operation();
     thread.referenced_file.reset();
   });
@@ -50,7 +50,7 @@ Result<File> File::open_path(const std::string& path, int flags, unsigned /*perm
     if ((flags & O_CREAT) == 0 || !entries.contains(simulation::get_parent_path(normal_path))) {
       return make_system_error(ENOENT, "cannot open '{}'", path);
     }
-    entries[normal_path] = std::make_shared<Inode>();
+    entries[normal_path] = get_disk().create_inode(normal_path);
   } else if ((flags & O_EXCL) != 0) {
     return make_system_error(EEXIST, "cannot open '{}'", path);
   }

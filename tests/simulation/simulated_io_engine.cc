@@ -23,6 +23,8 @@ struct CompletionQueue final : KernelObject {
   // As with io_uring, a request keeps its file until the thread that submitted it runs again.
   std::vector<std::shared_ptr<OpenFile>> completed_files;
   bool is_delegated = false;
+  // Whether each sync has failed, by tag, from its submission until it is reaped.
+  std::map<std::uint64_t, bool> sync_failures;
 };
 
 struct InFlightRequest {
@@ -48,6 +50,14 @@ struct InFlightRequest {
     return disk.volume_idle_time - get_time();
   }
 
+  // The steps of a commit cycle overlap only if one of them takes about 50 ms.
+  [[nodiscard]] Duration draw_commit_delay() const {
+    Scheduler& scheduler = get_scheduler();
+    const bool is_slow = process->name == "wal_writer" &&
+                         scheduler.draw_boolean(scheduler.fault_rates.slow_commit_probability);
+    return is_slow ? scheduler.draw_duration(20ms, 200ms) : Duration::zero();
+  }
+
   void transfer_data() {
     is_transferred = true;
     if (process->is_killed) ++get_scheduler().counters["I/O requests after a kill"];
@@ -59,7 +69,11 @@ struct InFlightRequest {
   }
 
   void sync_data() {
-    if (result >= 0 && file->inode->sync_data() < 0) result = -EIO;
+    const bool is_reported =
+        process->name == "wal_writer" && !process->is_killed && queue->sync_failures.size() == 1;
+    if (result < 0 || file->inode->sync_data(is_reported) == 0) return;
+    result = -EIO;
+    queue->sync_failures[request.tag] = true;
   }
 
   void complete_request() {
@@ -140,6 +154,7 @@ class SimulatedIoEngine final : public IoEngine {
   void reap_completions(std::vector<IoCompletion>& completions) override {
     completions = std::exchange(queue_->completions, {});
     in_flight_count_ -= completions.size();
+    for (const IoCompletion& completion : completions) queue_->sync_failures.erase(completion.tag);
     queue_->completed_files.clear();
   }
 
@@ -154,6 +169,13 @@ class SimulatedIoEngine final : public IoEngine {
     Result<File> child = file.open_child(request.get_name(), kOpenForReadsFlags);
     std::ignore = file.release_descriptor();
     return child ? child->release_descriptor() : -child.error().system_errno;
+  }
+
+  void record_sync(std::uint64_t tag, const Inode& inode) {
+    if (inode.write_cache &&
+        std::ranges::any_of(queue_->sync_failures, [](const auto& sync) { return sync.second; }))
+      inode.write_cache->observe_failure(/*is_reported=*/false);
+    queue_->sync_failures[tag] = false;
   }
 
   void start_request(const IoRequest& request) {
@@ -180,16 +202,22 @@ class SimulatedIoEngine final : public IoEngine {
       const auto& observe_write = in_flight->file->inode->observe_submitted_write;
       if (observe_write) observe_write(request.offset_bytes, request.buffer);
     }
-    get_scheduler().schedule_event(in_flight->reserve_disk_time() + draw_io_latency(), [in_flight] {
+    if (request.operation == IoOperation::kSyncData ||
+        request.operation == IoOperation::kDurableWrite) {
+      record_sync(request.tag, *in_flight->file->inode);
+    }
+    const Duration latency = in_flight->reserve_disk_time() + draw_io_latency(*in_flight->file);
+    get_scheduler().schedule_event(latency, [in_flight] {
       in_flight->transfer_data();
-      get_scheduler().schedule_event(draw_io_latency(), [in_flight] {
-        const IoOperation operation = in_flight->request.operation;
-        if (operation == IoOperation::kRead || operation == IoOperation::kWrite)
-          return in_flight->complete_request();
-        in_flight->sync_data();
-        get_scheduler().schedule_event(draw_io_latency(),
-                                       [in_flight] { in_flight->complete_request(); });
-      });
+      get_scheduler().schedule_event(
+          draw_io_latency() + in_flight->draw_commit_delay(), [in_flight] {
+            const IoOperation operation = in_flight->request.operation;
+            if (operation == IoOperation::kRead || operation == IoOperation::kWrite)
+              return in_flight->complete_request();
+            in_flight->sync_data();
+            get_scheduler().schedule_event(draw_io_latency() + in_flight->draw_commit_delay(),
+                                           [in_flight] { in_flight->complete_request(); });
+          });
     });
   }
 
