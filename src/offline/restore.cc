@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <pagepool/sqlite_format.hpp>
 #include <vector>
 
 #include "base/checksum.h"
@@ -18,7 +19,6 @@
 #include "recovery/witness_key.h"
 #include "storage/backup_record.h"
 #include "storage/durable_file.h"
-#include "storage/sqlite_volume.h"
 #include "storage/volume_ids.h"
 #include "storage/volume_store.h"
 #include "storage/witness.h"

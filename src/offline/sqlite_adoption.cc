@@ -1,9 +1,9 @@
 #include "offline/sqlite_adoption.h"
 
 #include <algorithm>
+#include <pagepool/sqlite_format.hpp>
 
 #include "storage/encoding.h"
-#include "storage/sqlite_volume.h"
 #include "storage/volume_store.h"
 
 namespace pagepool {

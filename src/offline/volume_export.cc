@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
+#include <pagepool/sqlite_format.hpp>
 
 #include "base/failpoint.h"
 #include "base/log.h"
@@ -14,7 +15,6 @@
 #include "offline/user_file.h"
 #include "platform/confined_path.h"
 #include "storage/durable_file.h"
-#include "storage/sqlite_volume.h"
 
 namespace pagepool {
 namespace {

@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <pagepool/sqlite_format.hpp>
 #include <set>
-
-#include "storage/sqlite_volume.h"
 
 namespace pagepool {
 namespace {

@@ -1,3 +1,0 @@
-#pragma once
-
-#include <pagepool/sqlite_format.hpp>
