@@ -6,6 +6,7 @@ import fcntl
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
@@ -212,6 +213,48 @@ def test_uncached_metadata_delays_no_hit(
         assert not reader.can_read()
 
     assert reader.read_response() == page
+    assert server.get_pids() == pids
+
+
+@pytest.mark.parametrize("stall_device", ["xfs", "btrfs"], indirect=True)
+def test_blocked_lookup_of_a_volume_file_delays_no_hit(
+    tmp_path, stall_device, cgroup, start_server
+):
+    """These file systems keep the block of an evicted inode cached. So the lookup waits for the
+    directory's lock instead, which a rename holds while it reads the inode of its source."""
+    mount_path = tmp_path / "inner"
+    server = start_server(
+        data_dir=mount_path / "data",
+        workers=1,
+        io_backend="io_uring",
+        command_prefix=cgroup.command_prefix,
+    )
+    server.connect().set("main:0", PAGE)
+    server.execute_command("POOL.CHECKPOINT")
+    (mount_path / "files").mkdir()
+    for index in range(4000):
+        (mount_path / f"files/{index}").touch()
+    restart_with_empty_caches(server, mount_path)
+    (mount_path / "files").stat()
+    hit_client = server.connect(socket_timeout=2)
+    hit_client.set("main:1", PAGE)
+    pids = server.get_pids()
+
+    with (
+        ThreadPoolExecutor(1) as executor,
+        stall_without_cached_metadata(stall_device, mount_path, cgroup),
+    ):
+        paths = mount_path / "files/2000", server.data_directory / "volumes/moved"
+        rename = executor.submit(os.rename, *paths)
+        time.sleep(0.2)
+        reader = send_commands(server, [("GET", "main:0")])
+        time.sleep(1.5)
+        assert hit_client.get("main:1") == PAGE
+        assert not reader.can_read()
+        assert not rename.done()
+
+    rename.result()
+    assert reader.read_response() == PAGE
     assert server.get_pids() == pids
 
 
