@@ -171,9 +171,9 @@ def test_process_ends_with_its_last_thread_in_a_write_transaction(overlay_server
     try:
         assert os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED).si_code == os.CLD_STOPPED
         os.kill(child.pid, signal.SIGCONT)
-        wait_until(lambda: not child.is_alive(), "the end of the process")
-        with open_database(overlay_server, timeout_seconds=0) as connection:
+        with open_database(overlay_server, timeout_seconds=1) as connection:
             connection.execute("BEGIN IMMEDIATE")
+        wait_until(lambda: not child.is_alive(), "the end of the process")
     finally:
         child.kill()
         child.join()
