@@ -381,7 +381,7 @@ def test_trial_restore_leaves_the_state_directory_of_a_running_original_alone(
     container, directory, create_server, original, shared_paths
 ):
     _, trial_server = start_trial(directory, container, original, create_server, shared_paths)
-    assert get_witness_state(trial_server) == "failing"
+    wait_until(lambda: get_witness_state(trial_server) == "failing", "host_witness.state=failing")
     wait_for_log(trial_server, "give each its own --state-dir")
     original.stop()
     write_pages(trial_server.connect(), [0], 10)

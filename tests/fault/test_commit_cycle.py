@@ -37,7 +37,9 @@ def server(file_system, start_server, commit_cycle, request):
         state_dir=None if commit_cycle == SEPARATE_WITNESS else directory / "state",
         failpoints="step" in request.fixturenames,
     )
-    log_page(server, 0, 1)
+    end_lsn = log_page(server, 0, 1) + 2
+    # After a timeout of the witness, its write could trigger the test's fault.
+    wait_until(lambda: read_witness_lsn(server) >= end_lsn, "the witness of the first write")
     return server
 
 
