@@ -79,6 +79,8 @@ Result<Manifest> check_storage(const InstanceOptions& options, const Handover& h
                        resolve_log_directory(options.paths).value_or("") == paths.log_directory));
   PAGEPOOL_TRY(require_unchanged("--witness-file", paths.witness_path == handover.witness_path));
   PAGEPOOL_TRY(check_no_file_is_saved(paths));
+  // The start reads these files too, so a stalled state directory must make this check time out.
+  std::ignore = read_host_witness(make_host_witness_key(paths, record.instance_id));
   PAGEPOOL_TRY(check_witness_is_unshared(paths));
   PAGEPOOL_TRY(
       check_witness_is_writable(paths.witness_path, {record.instance_id, record.start_epoch}));
