@@ -116,7 +116,8 @@ def test_next_connection_follows_a_changed_link_and_detaches(server, start_serve
 
 
 def test_lock_holds_after_the_volume_files_are_replaced(server, tmp_path):
-    with open_database(server) as old_connection:
+    with open_database(server) as old_connection, open_database(server) as idle_connection:
+        assert get_revisions(idle_connection) == {0: 3}
         old_connection.executescript("BEGIN; UPDATE items SET revision = 9")
         server.stop()
         for operation in "--create", "--extract":
@@ -129,7 +130,9 @@ def test_lock_holds_after_the_volume_files_are_replaced(server, tmp_path):
         ):
             new_connection.execute("UPDATE items SET revision = 1")
         old_connection.commit()
-    assert increment_revision(server) == 10
+        assert increment_revision(server) == 10
+        idle_connection.execute("UPDATE items SET revision = revision + 1")
+    assert increment_revision(server) == 12
 
 
 def test_extension_that_locks_volume_files_is_refused(server):
