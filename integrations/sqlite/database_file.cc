@@ -372,7 +372,7 @@ int DatabaseFile::control_file(int opcode, void* argument) {
       is_in_atomic_write_ = false;
       complete_joint_commit();
       run_change([this] { sync_file(); });
-      if (wal_ != nullptr) commits_.finish_commit();
+      wal_ != nullptr ? commits_.finish_commit() : commits_.require_intact_attached_snapshots();
       return SQLITE_OK;
     case SQLITE_FCNTL_ROLLBACK_ATOMIC_WRITE:
       is_in_atomic_write_ = false;
@@ -492,6 +492,7 @@ bool DatabaseFile::raise_lock(int level) {
     // With this lock, SQLite writes and checkpoints without the index's locks.
     if (wal_index_ && level == SQLITE_LOCK_EXCLUSIVE) validate_wal_index(/*only_reads=*/false);
     if (level >= SQLITE_LOCK_RESERVED) join_transaction();
+    if (level == SQLITE_LOCK_RESERVED) commits_.clear_reported_loss();
     if (old_level >= std::min(level, SQLITE_LOCK_RESERVED)) return true;
     // The previous writer may have been killed with a request in flight: for the database before a
     // SHARED lock, and for its journal before a higher one.
@@ -702,12 +703,15 @@ void DatabaseFile::record_wal_lock(int index, int flags) {
   if (index == kWalWriteLockIndex) {
     is_held ? join_transaction() : joint_commit_.leave_transaction();
     has_wal_write_lock_ = is_held;
+    if (is_held) commits_.clear_reported_loss();
   }
   if (index == kWalCheckpointLockIndex) has_wal_checkpoint_lock_ = is_held;
   if (is_held) {
     if (is_read_lock && !commits_.has_snapshot()) commits_.take_snapshot();
   } else if (is_read_lock || index == kWalCheckpointLockIndex) {
-    if (lock_.get_level() != SQLITE_LOCK_EXCLUSIVE) commits_.release_snapshot();
+    if (lock_.get_level() == SQLITE_LOCK_EXCLUSIVE) return;
+    if (is_read_lock) commits_.report_loss_to_writers();
+    commits_.release_snapshot();
   }
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "sqlite/database_file.h"
 #include "sqlite/sqlite_error.h"
 #include "sqlite/volume_file.h"
 #include "sqlite/written_databases.h"
@@ -87,7 +88,8 @@ void DeferredCommits::add_connection(sqlite3* const* current_connection) {
 // Waiting for newer commits would let a continuous writer make SQLite repeat its lock call forever.
 bool DeferredCommits::prepare_snapshot() {
   reads_durably_ =
-      is_enabled_ && load_snapshot().write_number != 0 && has_ordinary_database(get_connection());
+      is_enabled_ && load_snapshot().write_number != 0 &&
+      (has_ordinary_database(get_connection()) || is_in_read_only_transaction(get_connection()));
   if (!reads_durably_ || is_intact(cached_snapshot_, durable_handle_)) return true;
   cached_snapshot_ = {};
   return false;
@@ -107,7 +109,7 @@ void DeferredCommits::extend_snapshot() {
 void DeferredCommits::set_snapshot(const std::optional<Snapshot>& snapshot) {
   snapshot_ = snapshot;
   if (!is_enabled_) return;
-  if (snapshot) cached_snapshot_ = *snapshot;
+  if (snapshot && !reads_durably_) cached_snapshot_ = *snapshot;
   const std::lock_guard guard(published_snapshot_->mutex);
   published_snapshot_->snapshot = snapshot.value_or(Snapshot{});
   published_snapshot_->table = published_snapshot_->snapshot.write_number != 0 ? table_ : nullptr;
@@ -158,6 +160,37 @@ bool DeferredCommits::is_intact(Snapshot& snapshot, ThreadHandle& handle) {
 
 // In one instance, a deferred write depends on what its handle has read, and so need not wait.
 void DeferredCommits::require_attached_snapshots(pagepool_commit_mode mode) {
+  clear_reported_loss();
+  verify_attached_snapshots(mode, PAGEPOOL_COMMIT_DURABLE);
+}
+
+void DeferredCommits::require_intact_attached_snapshots() {
+  if (std::exchange(has_reported_loss_, false)) throw_loss_error();
+  verify_attached_snapshots(PAGEPOOL_COMMIT_DEFERRED, PAGEPOOL_COMMIT_DEFERRED);
+}
+
+void DeferredCommits::report_loss_to_writers() noexcept {
+  if (!is_enabled_ || !snapshot_ || snapshot_->write_number == 0) return;
+  sqlite3* const connection = get_connection();
+  if (connection == nullptr || sqlite3_get_autocommit(connection) == 0 ||
+      sqlite3_txn_state(connection, nullptr) != SQLITE_TXN_WRITE) {
+    return;
+  }
+  log_exceptions([&] {
+    for (const AttachedFile& file : list_attached_files(connection, SQLITE_TXN_WRITE)) {
+      if (file.database == nullptr || &file.database->get_deferred_commits() == this) continue;
+      bool& has_reported_loss = file.database->get_deferred_commits().has_reported_loss_;
+      const bool had_reported_loss = has_reported_loss;
+      has_reported_loss = true;  // It stays if the test throws.
+      log_exceptions([&] {
+        has_reported_loss = had_reported_loss || !is_intact(*snapshot_, deferred_handle_);
+      });
+    }
+  });
+}
+
+void DeferredCommits::verify_attached_snapshots(pagepool_commit_mode same_server_mode,
+                                                pagepool_commit_mode other_server_mode) {
   std::vector<std::shared_ptr<PublishedSnapshot>> others;
   {
     const std::lock_guard guard(table_mutex);
@@ -170,7 +203,7 @@ void DeferredCommits::require_attached_snapshots(pagepool_commit_mode mode) {
     if (other->table == nullptr) continue;
     const bool is_same_server =
         other->handle.get_socket_path() == durable_handle_.get_socket_path();
-    ThreadHandle handle(other->handle, is_same_server ? mode : PAGEPOOL_COMMIT_DURABLE);
+    ThreadHandle handle(other->handle, is_same_server ? same_server_mode : other_server_mode);
     if (!verify_snapshot(*other->table, other->snapshot, handle)) throw_loss_error();
   }
 }
@@ -204,6 +237,7 @@ void DeferredCommits::finish_commit() {
   has_changed_schema_ = false;
   if (std::exchange(has_commit_frame_, false)) return;
   has_full_sync_ ? require_durable_snapshot() : require_intact_snapshot();
+  require_intact_attached_snapshots();
 }
 
 // Once the handle has read the previous write, the library refuses this one if that is lost. The
@@ -230,7 +264,9 @@ void DeferredCommits::write_pages(std::span<pagepool_page> pages) {
   write.page_number.store(pages.back().page_number, std::memory_order_release);
   write.version.store(pages.back().version, std::memory_order_release);
   table_->write_count.store(write_number);
+  reads_durably_ = reads_durably_ && has_ordinary_database(get_connection());
   take_snapshot();
+  cached_snapshot_ = *snapshot_;
 }
 
 bool DeferredCommits::poll_for_loss() {

@@ -51,9 +51,10 @@ class DeferredCommits {
   // Null selects a private table, for a connection that shares no index.
   void set_table(DeferredCommitTable* table);
 
-  // SQLite commits an ordinary file without calling this VFS, so a connection that has one reads
-  // only durable commits. Call this before its snapshot: it waits for those in its page cache.
-  // Returns false, once, if they are lost.
+  // This VFS cannot fail the commit of an ordinary file or of a read-only transaction, so those
+  // read only durable commits. Call this before a snapshot: it waits for the commits in SQLite's
+  // page cache, and returns false, once, if they are lost. A newer commit makes SQLite clear that
+  // cache, and the read of page 1 then waits.
   [[nodiscard]] bool prepare_snapshot();
   // A snapshot covers the writes until now. Take it after SQLite has read the index header.
   void take_snapshot();
@@ -99,6 +100,13 @@ class DeferredCommits {
   // Call it before storing a commit: the transaction may have read deferred commits in the other
   // databases of its connection. A write in `mode` then cannot outlive them.
   void require_attached_snapshots(pagepool_commit_mode mode);
+  // The same test without a wait for the disk, for a commit that stores nothing.
+  void require_intact_attached_snapshots();
+  // Phase two ends the snapshots of a connection's databases in order. So call this before the read
+  // lock is released: after a loss, it makes that test fail in each write-locked database.
+  void report_loss_to_writers() noexcept;
+  // Call it with a new write lock. That report may be from a rollback.
+  void clear_reported_loss() { has_reported_loss_ = false; }
 
   // Returns once the pages are visible. The caller holds the write lock.
   void write_pages(std::span<pagepool_page> pages);
@@ -133,6 +141,8 @@ class DeferredCommits {
   [[nodiscard]] bool is_intact(Snapshot& snapshot, ThreadHandle& handle);
   void require_intact(Snapshot& snapshot, ThreadHandle& handle);
   void require_snapshot(ThreadHandle& handle);
+  void verify_attached_snapshots(pagepool_commit_mode same_server_mode,
+                                 pagepool_commit_mode other_server_mode);
 
   bool is_enabled_;
   ThreadHandle durable_handle_;
@@ -140,11 +150,12 @@ class DeferredCommits {
   DeferredCommitTable private_table_{};
   DeferredCommitTable* table_ = &private_table_;
   std::optional<Snapshot> snapshot_;
-  Snapshot cached_snapshot_;  // The last one, whose pages SQLite may still have.
+  Snapshot cached_snapshot_;  // Covers the undurable pages that SQLite may still have.
   bool reads_durably_ = false;
   std::optional<std::uint32_t> schema_cookie_;
   bool has_changed_schema_ = false;  // Since finish_commit().
   bool has_commit_frame_ = false;
+  bool has_reported_loss_ = false;
   bool has_full_sync_ = true;
   sqlite3* const* current_connection_ = nullptr;
   std::set<sqlite3*> connections_;                         // Its keys in the SnapshotTable.

@@ -76,6 +76,13 @@ def set_revision(connection, revision):
     connection.execute(f"UPDATE items SET revision = {revision}")
 
 
+def begin_without_waiting(connection, table):
+    """The transaction takes over the snapshot of an autocommit read, which need not be durable."""
+    cursor = connection.execute(f"SELECT * FROM {table}")
+    connection.execute("BEGIN")
+    cursor.fetchall()
+
+
 def stall_log(file_system):
     return file_system.add_rule("write", "*/wal", "delay", 60_000, count=None)
 
@@ -238,12 +245,107 @@ def test_ordinary_file_gets_no_row_of_a_commit_that_is_then_lost(
     assert get_revisions(copier, "copies") in ({}, {1: 40})
 
 
+def run_read_only_transaction(connection):
+    connection.execute("BEGIN")
+    revisions = get_revisions(connection)
+    connection.commit()
+    return revisions
+
+
+@pytest.mark.parametrize("fault", LOSS_FAULTS)
+@pytest.mark.parametrize("source", ["own commit", "cached commit", "new commit"])
+def test_read_only_transaction_never_returns_a_commit_that_is_then_lost(
+    file_system, server, connect, writer, fault, source
+):
+    reader = writer if source == "own commit" else connect()
+    assert get_revisions(reader) == {1: 40}
+    with ThreadPoolExecutor() as executor, lose_writes(file_system, server, fault):
+        set_revision(writer, 2)
+        if source == "cached commit":
+            assert get_revisions(reader) == {2: 40}
+        transaction = executor.submit(run_read_only_transaction, reader)
+        assert not wait([transaction], timeout=0.1).done
+    if error := transaction.exception():
+        assert error.sqlite_errorname.startswith("SQLITE_IOERR")
+        reader.rollback()
+    else:
+        assert transaction.result() == {1: 40}
+    assert run_read_only_transaction(reader) == {1: 40}
+
+
+@pytest.mark.parametrize(
+    "begin_script", ["BEGIN", "SAVEPOINT first", "BEGIN; CREATE TEMP TABLE scratch (revision)"]
+)
+def test_only_a_read_without_a_write_lock_waits_in_a_transaction(
+    file_system, connect, writer, begin_script
+):
+    update, select = "UPDATE items SET revision = revision + 1", "SELECT * FROM items"
+    assert_only_last_script_waits(
+        file_system,
+        (writer, f"{update}; {select}"),
+        (writer, f"BEGIN IMMEDIATE; {select}; {update}; COMMIT"),
+        (writer, f"BEGIN; {update}; {select}; COMMIT"),
+        (connect(), f"BEGIN; {update}; {select}; COMMIT"),
+        (writer, f"{select}; {begin_script}; {select}"),
+    )
+    assert get_revisions(writer) == {5: 40}
+
+
+def test_read_only_transaction_waits_for_no_commit_after_its_snapshot(file_system, connect, writer):
+    reader = connect()
+    reader.executescript("BEGIN; SELECT * FROM sqlite_master")
+    with ThreadPoolExecutor() as executor:
+        rule = stall_log(file_system)
+        try:
+            executor.submit(writer.execute, "PRAGMA user_version = 7").result(timeout=20)
+            assert executor.submit(get_revisions, reader).result(timeout=20) == {1: 40}
+            executor.submit(reader.commit).result(timeout=20)
+        finally:
+            rule.remove()
+
+
+@pytest.mark.parametrize(
+    ("journal_mode", "begin_script"),
+    [
+        (None, "BEGIN IMMEDIATE"),
+        (None, "BEGIN; DELETE FROM items WHERE revision = 0"),
+        ("wal", "BEGIN; DELETE FROM copies WHERE revision = 0"),
+        ("delete", "BEGIN; DELETE FROM copies WHERE revision = 0"),
+    ],
+)
+def test_commit_without_changes_fails_if_it_has_read_a_lost_commit(
+    file_system, server, writer, journal_mode, begin_script
+):
+    if journal_mode:
+        writer.executescript(
+            f"""ATTACH '{make_uri(server, "other")}' AS other;
+                PRAGMA other.journal_mode = {journal_mode}; CREATE TABLE other.copies (revision)"""
+        )
+    with lose_writes(file_system, server, "log failure"):
+        set_revision(writer, 2)
+        writer.executescript(begin_script)
+        assert get_revisions(writer) == {2: 40}
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        writer.commit()
+    assert get_revisions(writer) == {1: 40}
+
+
 @pytest.mark.xfail(
     raises=BugAssertionError, strict=True, reason="SQLite calls no VFS method that can fail"
 )
-def test_read_only_commit_fails_if_it_has_read_a_lost_commit(file_system, server, writer):
+@pytest.mark.parametrize("case", ["open cursor", "exclusive lock", "temporary table"])
+def test_transaction_that_skips_the_wait_commits_no_lost_read(file_system, server, writer, case):
+    if case == "exclusive lock":
+        writer.executescript("PRAGMA locking_mode = exclusive; UPDATE items SET revision = 1")
     with lose_writes(file_system, server, "log failure"):
-        writer.executescript("UPDATE items SET revision = 2; BEGIN; SELECT * FROM items")
+        set_revision(writer, 2)
+        if case == "open cursor":
+            begin_without_waiting(writer, "items")
+        else:
+            writer.execute("BEGIN")
+        if case == "temporary table":
+            writer.execute("CREATE TEMP TABLE copies AS SELECT revision FROM items")
+        assert get_revisions(writer) == {2: 40}
     with mark_bug_assertion(pytest.fail.Exception), pytest.raises(sqlite3.OperationalError):
         writer.commit()
 
@@ -324,7 +426,7 @@ def test_only_transactions_that_depend_on_a_lost_commit_fail(
     durable_reader.executescript("BEGIN; SELECT * FROM items")
     with lose_writes(file_system, server, fault):
         set_revision(writer, 2)
-        reader.executescript("BEGIN; SELECT * FROM items")
+        begin_without_waiting(reader, "items")
         writer.executescript("BEGIN; UPDATE items SET revision = revision + 1")
     set_revision(other_writer, 5)  # It shares the thread's handle.
     with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
@@ -373,7 +475,7 @@ def test_reader_never_gets_the_older_frame_at_a_lost_position(file_system, serve
     reader = connect()
     with lose_writes(file_system, server, "power loss"):
         writer.execute("UPDATE single_page SET revision = 11")
-        reader.executescript("BEGIN; SELECT * FROM sqlite_master")
+        begin_without_waiting(reader, "sqlite_master")
     with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
         get_revisions(reader, "single_page")
     reader.rollback()
