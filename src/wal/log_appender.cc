@@ -24,14 +24,10 @@ constexpr std::int64_t kMaxPartialBatchCount = 2;
 // A flush waits this long for a request of its cycle, which then belongs to a later one.
 constexpr Duration kMaxCycleDelay = std::chrono::milliseconds(50);
 constexpr std::int64_t kMaxRecordSyncCount = 4;
-// The latency of a flush over that of a read-back. See journal/decisions/commit-cycle.md.
-constexpr int kLockstepFlushRatio = 3;
 // A smaller read-back does not repay a huge page.
 constexpr std::size_t kMinHugeReadBytes = 128 * kKiB;
 constexpr Duration kAppendRetryDelay = std::chrono::milliseconds(40);
 constexpr Duration kEraseRetryDelay = std::chrono::milliseconds(200);
-
-void update_average(Duration& average, Duration sample) { average += (sample - average) / 8; }
 
 }  // namespace
 
@@ -69,20 +65,10 @@ CommitCycle LogAppender::get_commit_cycle() const {
   return witness_.shares_flush() ? CommitCycle::kSharedFlush : CommitCycle::kSeparateWitness;
 }
 
-// A request that misses a flush waits for the rest of it. That costs less than a flush's wait for
-// all requests, unless flushes are slow.
-bool LogAppender::runs_in_lockstep() const {
-  return commit_writer_.shares_flush() &&
-         average_flush_latency_ > kLockstepFlushRatio * average_read_latency_;
-}
-
-bool LogAppender::is_writing_records(TimePoint now) {
-  return commit_writer_.has_write_since(now - kMaxCycleDelay) || witness_.delays_flush(now);
-}
-
 void LogAppender::enqueue_records(TimePoint now) {
   // One record then serves all batches of the cycle.
-  if (runs_in_lockstep() && has_attempt(IoOperation::kRead, now - kMaxCycleDelay)) return;
+  if (commit_writer_.shares_flush() && has_attempt(IoOperation::kRead, now - kMaxCycleDelay))
+    return;
   Lsn lsn = 0;
   for (auto image = images_.lower_bound(log_.durable_lsn.load());
        image != images_.end() && image->second.is_durable; ++image) {
@@ -91,12 +77,6 @@ void LogAppender::enqueue_records(TimePoint now) {
   commit_writer_.enqueue_write(*engine_, lsn, now);
   witness_.raise_copy(lsn, now);
   witness_.enqueue_write(*engine_);
-}
-
-// Whether anything else is about to need a flush.
-bool LogAppender::has_other_request(Lsn batch_lsn) const {
-  return batch_lsn != images_.rbegin()->first || commit_writer_.has_write_since(TimePoint::min()) ||
-         has_attempt(IoOperation::kRead, TimePoint::min());
 }
 
 bool LogAppender::has_unflushed_record() const {
@@ -114,9 +94,10 @@ bool LogAppender::has_attempt(IoOperation operation, TimePoint min_start_time,
 
 // Whether a flush would miss a request that is about to end, and that would then need another.
 bool LogAppender::is_cycle_incomplete(TimePoint now) {
-  if (!runs_in_lockstep()) return false;
+  if (!commit_writer_.shares_flush()) return false;
   const TimePoint min_start_time = now - kMaxCycleDelay;
-  if (has_attempt(IoOperation::kRead, min_start_time) || is_writing_records(now)) {
+  if (has_attempt(IoOperation::kRead, min_start_time) ||
+      commit_writer_.has_write_since(min_start_time) || witness_.delays_flush(now)) {
     cycle_end_time_.reset();
     return true;
   }
@@ -172,12 +153,12 @@ void LogAppender::submit_writes(TimePoint now) {
     image.has_predecessor_io |= has_predecessor_io_;
     // A durable write covers nothing else, because it can bypass the disk's cache.
     const bool shares_sync =
-        commit_writer_.shares_flush() && (has_unflushed_record() || has_other_request(lsn));
+        commit_writer_.shares_flush() && (has_unflushed_record() || lsn != images_.rbegin()->first);
     enqueue_request(can_sync && !shares_sync ? IoOperation::kDurableWrite : IoOperation::kWrite,
                     lsn, now);
   }
   if (can_write && needs_record_sync() && !has_sync_since(now - kIoReissueDelay) &&
-      !is_writing_records(now) && !is_cycle_incomplete(now))
+      !is_cycle_incomplete(now))
     enqueue_sync(kNoBatch, now);
   shared_.header->disk_queue.log_wait_start_time.store_release(wait_start_time);
   engine_->submit_requests();
@@ -255,7 +236,6 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
   --image.in_flight_count;
   const int system_errno = completion.get_errno(image.batch->bytes.size());
   if (attempt.operation == IoOperation::kRead) {
-    update_average(average_read_latency_, now - attempt.start_time);
     handle_read(image, attempt, system_errno, now);
     if (image.batch->bytes.size() >= kMinHugeReadBytes)
       huge_read_buffers_.push_back(std::move(attempt.read_back_buffer));
@@ -264,7 +244,7 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
   if (system_errno != 0)
     return handle_failure(system_errno, log_file_.get_path(), attempt.failure_count, now);
   if (attempt.failure_count != failure_count_) return;
-  update_average(average_write_latency_, now - attempt.start_time);
+  average_write_latency_ += (now - attempt.start_time - average_write_latency_) / 8;
   if (attempt.operation == IoOperation::kDurableWrite)
     return handle_sync(attempt.batch_lsn, completion.tag, now);
   image.first_sync_tag = image.first_sync_tag.value_or(next_tag_);
@@ -272,7 +252,6 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
 
 void LogAppender::handle_flush(const Attempt& attempt, std::uint64_t sync_tag, TimePoint now) {
   if (attempt.failure_count != failure_count_) return;
-  update_average(average_flush_latency_, now - attempt.start_time);
   commit_writer_.handle_flush(attempt.commit_lsn);
   witness_.handle_flush(attempt.witness_lsn, attempt.witness_replacement_count);
   for (const auto& [lsn, image] : images_) {
@@ -438,7 +417,7 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
 }
 
 bool LogAppender::accepts_partial_batch(TimePoint now) const {
-  if (runs_in_lockstep()) {
+  if (commit_writer_.shares_flush()) {
     // One starts with the cycle's read-backs. A second starts with its records, which is the last
     // moment at which it does not delay the flush.
     const std::int64_t unflushed_count = std::ranges::count_if(images_, [](const auto& image) {

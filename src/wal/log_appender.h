@@ -32,8 +32,8 @@ namespace pagepool {
 // caller. So `verifies_log` reads every batch back.
 //
 // Only then may the commit record and the host witness name the batch. If they share the log's
-// flush, one flush covers the records of its predecessor's batches and the next batches. See
-// journal/decisions/commit-cycle.md.
+// flush, a cycle is: read the last flush's batches back; write the records beside the next batch;
+// flush once for all of them. See journal/decisions/commit-cycle.md.
 class LogAppender {
  public:
   // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
@@ -117,9 +117,6 @@ class LogAppender {
   void enqueue_records(TimePoint now);
   [[nodiscard]] bool has_attempt(IoOperation operation, TimePoint min_start_time,
                                  TimePoint max_start_time = TimePoint::max()) const;
-  [[nodiscard]] bool runs_in_lockstep() const;
-  [[nodiscard]] bool is_writing_records(TimePoint now);
-  [[nodiscard]] bool has_other_request(Lsn batch_lsn) const;
   [[nodiscard]] bool has_unflushed_record() const;
   [[nodiscard]] bool needs_record_sync() const;
   [[nodiscard]] AlignedBuffer take_read_back_buffer(std::size_t size_bytes);
@@ -157,8 +154,6 @@ class LogAppender {
   std::uint64_t last_counted_failure_ = 0;  // A value of failure_count_.
   int stop_errno_ = 0;
   Duration average_write_latency_{};
-  Duration average_read_latency_{};
-  Duration average_flush_latency_{};
   TimePoint retry_time_;
   TimePoint erase_time_;  // The earliest start of the next `erase_task_`.
   BackgroundTask erase_task_;
