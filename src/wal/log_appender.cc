@@ -61,8 +61,7 @@ Lsn LogAppender::get_durable_lsn() const {
 
 CommitCycle LogAppender::get_commit_cycle() const {
   if (!verifies_log_) return CommitCycle::kUnverified;
-  if (!commit_writer_.shares_flush()) return CommitCycle::kSeparateSyncs;
-  return witness_.shares_flush() ? CommitCycle::kSharedFlush : CommitCycle::kSeparateWitness;
+  return choose_commit_cycle(commit_writer_.shares_flush(), witness_.shares_flush());
 }
 
 void LogAppender::enqueue_records(TimePoint now) {
