@@ -14,10 +14,12 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [Writes that slow down instead of stopping](checkpoint-slack.md)
 - [The pool as chunks, and metadata sized by use](chunks.md)
 - [Code review](code-review.md)
+- [One flush per commit cycle](commit-cycle.md)
 - [A limit on incomplete requests](connection-memory.md)
 - [A connection outlives its worker](connection-takeover.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
 - [A failing log disk, and what a checkpoint promises](damaged-log.md)
+- [Benchmark pages that compress and change in part](database-pages.md)
 - [Deferred commit](deferred-commit.md)
 - [One delay budget](delay-budget.md)
 - [Requests that outlive their connection or their volume's name](delayed-requests.md)
@@ -37,15 +39,19 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [Detecting a library with another shared-memory layout](layout-fingerprint.md)
 - [Segments that a kill leaked](leaked-segments.md)
 - [Library handles: forks, threads, restarts and the hit path](library-handles.md)
+- [Locks in the library: a table that outlasts the server, and a segment as a process's sign of life](library-locks.md)
 - [Writes beyond a channel's capacity](library-write-queue.md)
 - [Safe defaults for local users, passwords and the service](local-access.md)
 - [Finding the batch headers at restart](log-recovery.md)
 - [Resuming writes after the log has failed](log-resumption.md)
 - [What one durable write waits for](log-round-trips.md)
 - [Streaming the log, and copying a disk](log-streaming.md)
+- [The log-structured store's format](log-structured-store.md)
 - [Losing one of the two disks](lost-disk.md)
+- [Groups that commit on a majority](majority-commit.md)
 - [A switch whose cost does not grow with the pool](mapping-changes.md)
 - [A resize statistic that can be trusted](measuring-resizes.md)
+- [Giving way to memory pressure](memory-pressure.md)
 - [Memory beyond the frames](metadata-memory.md)
 - [Model checking the resize protocol](model-checking.md)
 - [NUMA limits, and tests on a booted system](numa-and-guest-tests.md)
@@ -69,6 +75,7 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [Restart in place](restart-in-place.md)
 - [Restart time: a summary of the log, and population beside recovery](restart-time.md)
 - [Typed views of shared memory](role-views.md)
+- [Four interfaces before the redesign](seams.md)
 - [A search for more ways to lose data](search-for-data-loss.md)
 - [Faults on separate machines](separate-machines.md)
 - [Taking over from a service that cannot exit](service-takeover.md)
@@ -80,6 +87,8 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [SQLite: deferred commits, short connections and the cost of a durable commit](sqlite-deferred-commits.md)
 - [Paths that SQLite stores in journals](sqlite-stored-paths.md)
 - [The SQLite VFS: one write per commit, and locks that outlive the server](sqlite-vfs.md)
+- [Where the host witness lives](state-directory.md)
+- [Measuring in the steady state, beside a fixed floor](steady-state-benchmarks.md)
 - [Suspected losses of 0.4.0](suspected-losses.md)
 - [The duration of ./test](test-duration.md)
 - [Transactions](transactions.md)
