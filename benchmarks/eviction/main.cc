@@ -32,7 +32,7 @@ constexpr double kMaxModelErrorPercent = 0.5;
 constexpr double kMinHitPercentBesideLoader = 99;
 // Its writes predict later reads. S3-FIFO gains from that, but a policy that only reads train
 // cannot.
-constexpr double kMinMovingZipfHitPercent = 68.8;
+constexpr double kMinMovingZipfHitPercent = 69.0;
 constexpr std::uint64_t kSeed = 1;
 
 // The cache from which the miss ratio curve is estimated.
