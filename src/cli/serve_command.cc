@@ -167,6 +167,9 @@ Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& a
   if (!arguments.config_path.empty())
     PAGEPOOL_TRY(apply_config_file(command, arguments.config_path));
   ServerOptions options = arguments.options;
+  if (const char* features = std::getenv("PAGEPOOL_TEST_FEATURES")) {
+    PAGEPOOL_ASSIGN(options.instance.features, parse_test_features(features));
+  }
   DataPaths& paths = options.instance.paths;
   if (paths.state_directory.empty()) {
     paths.state_directory = choose_state_directory(paths.data_directory);

@@ -7,6 +7,7 @@
 
 #include "base/fixed_string.h"
 #include "base/page_key.h"
+#include "base/test_features.h"
 #include "base/units.h"
 #include "platform/aligned_buffer.h"
 #include "platform/io_engine.h"
@@ -64,6 +65,9 @@ struct ExtentRange {
 
 // Written by the supervisor before any other process attaches, and constant afterwards.
 struct InstanceConfig {
+  [[nodiscard]] bool has_feature(TestFeature feature) const {
+    return features.has_feature(feature);
+  }
   [[nodiscard]] std::uint32_t get_frame_count(std::uint32_t extent_count) const {
     return static_cast<std::uint32_t>(extent_count * extent_size_bytes / page_size_bytes);
   }
@@ -170,6 +174,7 @@ struct InstanceConfig {
   std::uint64_t spare_segment_capacity = 0;
 
   // Only tests change the rest. A capacity costs addresses, and memory only once it is used.
+  TestFeatures features;
   std::uint64_t extent_size_bytes = kExtentSizeBytes;
   // A start with a larger pool populates an eighth of this, and leaves the rest to the coordinator.
   std::uint32_t max_eager_extent_count = 8 * kGiB / kExtentSizeBytes;

@@ -307,7 +307,7 @@ Status check_recorded_log_directory(const DataPaths& paths, const InstanceRecord
 
 Status upgrade_format(StoppedInstance& instance) {
   InstanceRecord& record = instance.manifest.instance;
-  if (record.get_format_version() == kNewestFormatVersion) return {};
+  if (record.get_format_version() >= kNewestFormatVersion) return {};
   record.set_format_version(kNewestFormatVersion);
   return run_with_reserve(instance.paths,
                           [&] { return persist_instance_record(instance.paths, record); });

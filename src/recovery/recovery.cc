@@ -108,6 +108,7 @@ Status create_empty_instance(const InstanceOptions& options) {
       .instance = {.instance_id =
                        options.instance_id ? *options.instance_id : generate_instance_id(),
                    .page_size_bytes = page_size_bytes,
+                   .features = options.features,
                    .log_block_count =
                        options.log_size_bytes.value_or(kDefaultLogSizeBytes) / kBlockSizeBytes},
       .pool = {.generation = 1,

@@ -18,6 +18,8 @@ inline constexpr std::uint32_t kFileVersionFormatVersion = 3;
 // That of the records that an older release must refuse. Increment it after any change to a record
 // that a release contains.
 inline constexpr std::uint32_t kNewestFormatVersion = 3;
+// That of an instance with TestFeatures.
+inline constexpr std::uint32_t kTestFormatVersion = 4;
 
 static_assert(std::endian::native == std::endian::little, "disk records are copied bytewise");
 

@@ -10,6 +10,7 @@
 #include "base/fixed_string.h"
 #include "base/result.h"
 #include "base/sorted_run.h"
+#include "base/test_features.h"
 #include "base/units.h"
 #include "storage/data_paths.h"
 #include "storage/encoding.h"
@@ -26,13 +27,17 @@ constexpr bool is_valid_page_size(std::uint64_t size_bytes) {
 struct InstanceRecord {
   // Of this record and the log identity, so that an older release refuses both files.
   [[nodiscard]] std::uint32_t get_format_version() const {
-    return kFormatVersion + format_increment;
+    return features.is_empty() ? kFormatVersion + format_increment : kTestFormatVersion;
   }
   void set_format_version(std::uint32_t version) { format_increment = version - kFormatVersion; }
+  [[nodiscard]] bool has_feature(TestFeature feature) const {
+    return features.has_feature(feature);
+  }
 
   InstanceId instance_id{};
   std::uint32_t page_size_bytes = 0;
-  std::uint32_t format_increment = 0;
+  std::uint16_t format_increment = 0;
+  TestFeatures features{};
   std::uint64_t log_block_count = 0;
   // A batch at or above epoch_start_lsn is valid only if it has this epoch.
   std::uint64_t start_epoch = 0;

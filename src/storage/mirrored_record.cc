@@ -52,7 +52,7 @@ Result<std::uint64_t> MirroredRecord::read_copy(int copy_index, std::span<std::b
   const auto prefix = load_record<BlockPrefix>(block);
   const bool is_intact =
       prefix.magic == kRecordMagic && prefix.checksum == compute_block_checksum(block);
-  if (is_intact && prefix.format_version > kNewestFormatVersion) {
+  if (is_intact && prefix.format_version > kTestFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "'{}' has format_version={}, but this program reads format_version={}",
                       file_.get_path(), prefix.format_version, kNewestFormatVersion);

@@ -159,6 +159,7 @@ InstanceConfig make_instance_config(const ServerOptions& options, const OpenInst
   config.instance_id = storage.record.instance_id;
   config.start_epoch = storage.record.start_epoch;
   config.page_size_bytes = storage.record.page_size_bytes;
+  config.features = storage.record.features;
   config.log_block_count = storage.record.log_block_count;
   const DiskSpace space = storage.pins.front().get_file().get_disk_space().value_or(DiskSpace{});
   config.set_spare_segment_capacity(storage.spare.segment_capacity, space.total_bytes);
