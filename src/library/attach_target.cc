@@ -10,7 +10,7 @@
 
 namespace pagepool::library {
 
-DirectoryId get_root_directory_id() {
+DirectoryInode get_root_directory_id() {
   struct stat status {};
   ::stat("/", &status);
   return {status.st_dev, status.st_ino};

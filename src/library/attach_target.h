@@ -19,9 +19,9 @@ namespace pagepool::library {
 inline constexpr Duration kDefaultRestartTimeout =
     std::chrono::milliseconds(PAGEPOOL_DEFAULT_RESTART_TIMEOUT_MS);
 
-using DirectoryId = std::pair<dev_t, ino_t>;
+using DirectoryInode = std::pair<dev_t, ino_t>;
 
-[[nodiscard]] DirectoryId get_root_directory_id();
+[[nodiscard]] DirectoryInode get_root_directory_id();
 
 // How far one start of a server was seen to get. Other releases read it as a pagepool_progress.
 struct ServerProgress {
@@ -48,8 +48,8 @@ struct AttachTarget {
   // after a change of the server's user. Their locks then exclude no newer process.
   [[nodiscard]] bool has_lost_lock_table(const SharedState& shared) const;
 
-  std::string socket_path;                                  // Absolute.
-  DirectoryId root_directory_id = get_root_directory_id();  // Where `socket_path` starts.
+  std::string socket_path;                                     // Absolute.
+  DirectoryInode root_directory_id = get_root_directory_id();  // Where `socket_path` starts.
   Duration restart_timeout = kDefaultRestartTimeout;
   CallLimit call_limit;
   std::uint64_t lock_epoch = kAnyLockEpoch;
