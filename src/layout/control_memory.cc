@@ -6,7 +6,7 @@ namespace pagepool {
 namespace {
 
 constexpr std::array<const char*, kGrowingTableCount> kTableNames = {
-    "held-frames", "channels", "volumes", "spare-index", "next-nodes", "page-table"};
+    "held-frames", "channels", "volumes", "spare-index", "next-nodes", "page-table", "locations"};
 
 Result<InstanceConfig> read_instance_config(const SegmentInfo& control_segment) {
   PAGEPOOL_ASSIGN(const SharedSegment segment, SharedSegment::attach(control_segment));
@@ -41,18 +41,29 @@ Result<ControlMemory> ControlMemory::attach(int segment_id,
   PAGEPOOL_ASSIGN(const SegmentInfo segment, query_segment(segment_id));
   PAGEPOOL_ASSIGN(const InstanceConfig config, read_instance_config(segment));
   const std::uint64_t size_bytes = SharedState::compute_size(config);
-  // The nodes are the last table.
-  const std::uint64_t optional_bytes =
-      is_attached_process
-          ? config.page_table_node_capacity * sizeof(PageTableNode) - kHugePageSizeBytes
-          : 0;
+  // The two kinds of nodes are the last tables. Each needs at least one huge page.
+  const bool has_locations = config.has_feature(TestFeature::kSegments);
+  const std::uint64_t node_bytes =
+      sizeof(PageTableNode) + (has_locations ? sizeof(LocationNode) : 0);
+  const std::uint64_t optional_bytes = is_attached_process
+                                           ? config.page_table_node_capacity * node_bytes -
+                                                 (has_locations ? 2 : 1) * kHugePageSizeBytes
+                                           : 0;
   PAGEPOOL_ASSIGN(AddressRange addresses,
                   AddressRange::reserve_between(size_bytes - optional_bytes, size_bytes));
   const std::span<std::byte> range = addresses.get_range();
   PAGEPOOL_TRY(attach_segment(segment.identity, range.first(segment.size_bytes)));
   PAGEPOOL_ASSIGN(SharedState state, SharedState::open(range.first(segment.size_bytes)));
-  state.nodes = state.nodes.first(
-      state.nodes.size() - divide_rounding_up(size_bytes - range.size(), sizeof(PageTableNode)));
+  if (range.size() < size_bytes) {
+    const std::uint64_t missing_bytes =
+        size_bytes - range.size() + (has_locations ? kHugePageSizeBytes : 0);
+    state.nodes =
+        state.nodes.first(state.nodes.size() - divide_rounding_up(missing_bytes, node_bytes));
+    std::byte* const nodes_end = std::as_writable_bytes(state.nodes).data() +
+                                 round_up(state.nodes.size_bytes(), kHugePageSizeBytes);
+    if (has_locations)
+      state.location_nodes = {reinterpret_cast<LocationNode*>(nodes_end), state.nodes.size()};
+  }
   if (!is_attached_process) state.table_descriptors = table_descriptors;
   ControlMemory memory(std::move(addresses), segment_id, state);
   PAGEPOOL_TRY(memory.map_tables(table_descriptors));

@@ -7,6 +7,7 @@
 
 #include "base/fixed_string.h"
 #include "base/page_key.h"
+#include "base/store_geometry.h"
 #include "base/test_features.h"
 #include "base/units.h"
 #include "platform/aligned_buffer.h"
@@ -114,6 +115,10 @@ struct InstanceConfig {
     spare_segment_capacity =
         std::max(stored_count, spare_bytes.value_or(default_bytes) / spare_segment_bytes);
   }
+  // For the retained slots, the unsealed ones and those that are assigned ahead.
+  [[nodiscard]] std::uint64_t get_log_slot_capacity() const {
+    return 2 * (log_block_count / geometry.slot_block_count) + 32;
+  }
   [[nodiscard]] std::uint64_t get_writable_block_count() const {
     return log_block_count - log_block_count / 256;
   }
@@ -135,6 +140,8 @@ struct InstanceConfig {
   std::uint32_t page_size_bytes = 8 * kKiB;
   std::uint64_t log_block_count = 0;
   FixedString<4095> data_directory;
+  StoreGeometry geometry;               // Only with segments.
+  std::uint64_t stored_leaf_count = 0;  // Of the volumes in the stored map at the start.
 
   std::uint32_t min_extent_count = 1;
   std::uint32_t max_extent_count = 0;
@@ -191,6 +198,7 @@ struct InstanceConfig {
   std::uint32_t channel_capacity = 65536;
   std::uint32_t volume_capacity = 1U << kVolumeIndexBitCount;
   std::uint32_t page_table_node_capacity = 1U << 24;
+  std::uint32_t volume_record_capacity = 4096;  // Of unsealed ones; at most that of a slot.
   std::uint32_t hint_capacity = 65536;  // Entries in the free frame and access sample rings.
 };
 

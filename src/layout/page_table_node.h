@@ -45,8 +45,8 @@ class PageEntry {
   std::uint64_t bits_ = 0;
 };
 
-// Index into the node array; 0 means that the node does not exist. Only recovery and the
-// wal_writer add nodes. A node that leaves its tree is reused without waiting for any process, but
+// Index into the node array; 0 means that the node does not exist. Only a NodeUser
+// adds nodes. A node that leaves its tree is reused without waiting for any process, but
 // only at the same level. So a stale pointer to an entry still refers to some page's entry, and
 // that entry never has a value, other than 0, that the previous page's had.
 using NodeIndex = std::uint32_t;
@@ -75,12 +75,16 @@ union PageTableNode {
 
 // The redo record of the two stores that move a node into or out of a tree. It has one writer.
 struct NodeMove {
-  struct Store {
-    std::int64_t offset_bytes;  // Of an Atomic<NodeIndex>, from the start of the control segment.
-    NodeIndex value;
+  // The offsets are those of an Atomic<NodeIndex>, from the start of the control segment.
+  struct Stores {
+    std::int64_t link_offset_bytes;
+    std::int64_t cursor_offset_bytes;
+    NodeIndex old_link_value;
+    NodeIndex link_value;
+    NodeIndex cursor_value;
   };
 
-  std::array<Store, 2> stores;
+  Stores stores;
   Atomic<bool> is_pending;
 };
 
@@ -92,13 +96,30 @@ struct NodeQueue {
   Atomic<NodeIndex> first_node;  // The successor of node 0.
 };
 
-// The nodes that are in no tree: those above `last_populated`, and those in `queues`.
-struct NodeSupply {
-  // Written by recovery, and then by the wal_writer. The write that needs the node of a pending
-  // `allocation` is incomplete, so the checkpointer's fence keeps that node in its tree.
-  Atomic<std::uint64_t> reuse_count;  // Incremented before a node of `queues` enters a tree.
-  Atomic<NodeIndex> last_populated;
+// Who adds nodes: recovery and then the wal_writer, and the checkpointer for the stored map.
+enum class NodeUser : std::uint32_t { kWriter, kLoader };
+
+struct alignas(8) NodeClaim {
+  NodeIndex index;
+  NodeUser user;
+};
+
+struct NodeUserState {
+  // The user has an unused node while the first exceeds the second. Any user raises the first.
+  Atomic<NodeIndex> last_claimed;
+  Atomic<NodeIndex> last_linked;
+  // The write that needs the node of a pending move is incomplete, so the checkpointer's fence
+  // keeps that node in its tree.
   NodeMove allocation;
+};
+
+// The nodes that are in no tree: those above `last_claim`, those of `users`, and those in `queues`.
+struct NodeSupply {
+  // The wal_writer increments it before a node of `queues` enters a tree.
+  Atomic<std::uint64_t> reuse_count;
+  // It is copied to its user's `last_claimed` before it changes.
+  Atomic<NodeClaim> last_claim;
+  std::array<NodeUserState, 2> users;
 
   std::array<NodeQueue, kTreeLevelCount> queues;
   NodeMove removal;  // Written by the checkpointer.

@@ -41,6 +41,10 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   constexpr std::uint64_t kMaxRecentWriteCount = 1 << 18;
   regions.assign_array(state.recent_writes,
                        std::min<std::uint64_t>(config.log_block_count, kMaxRecentWriteCount));
+  const bool has_segments = config.has_feature(TestFeature::kSegments);
+  regions.assign_array(state.log_slots, has_segments ? config.get_log_slot_capacity() : 0);
+  regions.assign_array(state.volume_records, has_segments ? config.volume_record_capacity + 1 : 0);
+  regions.assign_array(state.leaf_states, config.stored_leaf_count);
   regions.assign_array(state.runs, config.run_capacity);
   regions.assign_array(state.frame_groups, divide_rounding_up(max_frame_count, kFramesPerGroup),
                        kHugePageSizeBytes);
@@ -57,6 +61,8 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
                        kHugePageSizeBytes);
   regions.assign_array(state.next_nodes, config.page_table_node_capacity, kHugePageSizeBytes);
   regions.assign_array(state.nodes, config.page_table_node_capacity, kHugePageSizeBytes);
+  regions.assign_array(state.location_nodes, has_segments ? config.page_table_node_capacity : 0,
+                       kHugePageSizeBytes);
   return {segment_bytes, regions.get_size()};
 }
 
@@ -107,9 +113,10 @@ std::span<std::byte> SharedState::get_table_memory(GrowingTable table) const {
       std::as_writable_bytes(run_segments).data(),
       std::as_writable_bytes(spare_keys).data() + spare_keys.size_bytes());
   const std::array<std::span<std::byte>, kGrowingTableCount> ranges = {
-      std::as_writable_bytes(held_frames), std::as_writable_bytes(channels),
-      std::as_writable_bytes(volumes),     spare_index,
-      std::as_writable_bytes(next_nodes),  std::as_writable_bytes(nodes)};
+      std::as_writable_bytes(held_frames),   std::as_writable_bytes(channels),
+      std::as_writable_bytes(volumes),       spare_index,
+      std::as_writable_bytes(next_nodes),    std::as_writable_bytes(nodes),
+      std::as_writable_bytes(location_nodes)};
   return ranges[static_cast<std::size_t>(table)];
 }
 

@@ -23,6 +23,7 @@
 #include "layout/restart_state.h"
 #include "layout/spare_state.h"
 #include "layout/stable_header.h"
+#include "layout/store_state.h"
 #include "layout/stream_state.h"
 #include "layout/takeover_state.h"
 #include "layout/volume.h"
@@ -78,6 +79,7 @@ struct ControlHeader {
   LogState log;
   DeferredState deferred;
   SpareState spare;
+  StoreState store;
   StreamState stream;
   LatencyState latency;
   GroupState group;
@@ -91,9 +93,10 @@ enum class GrowingTable : std::uint8_t {
   kVolumes,
   kSpareIndex,
   kNextNodes,
-  kNodes
+  kNodes,
+  kLocationNodes
 };
-inline constexpr std::size_t kGrowingTableCount = 6;
+inline constexpr std::size_t kGrowingTableCount = 7;
 using TableDescriptors = std::array<int, kGrowingTableCount>;
 
 // This process's view of the control segment and of the growing tables, whose addresses follow it.
@@ -130,12 +133,14 @@ struct SharedState {
   Status extend_volumes(std::uint32_t index) const;
   // Makes `run_segments` usable, and the `spare_keys` of `segment_count` segments, which follow it.
   Status extend_spare_index(std::uint64_t segment_count) const;
-  // False, from then on, in an attached process whose `nodes` the page table has outgrown. The
-  // pages of other nodes appear unwritten to it. A node enters its tree before `last_populated`
-  // counts it.
+  // False, from then on, in an attached process whose `nodes` or `location_nodes` their table has
+  // outgrown. The pages of other nodes appear unwritten to it.
   [[nodiscard]] bool maps_all_nodes() const {
     return nodes.size() == next_nodes.size() ||
-           header->node_supply.last_populated.load() + 1 < nodes.size();
+           std::max(header->node_supply.last_claim.load().index,
+                    header->store.last_location_node.load()) +
+                   1 <
+               nodes.size();
   }
 
   ControlHeader* header = nullptr;
@@ -166,8 +171,13 @@ struct SharedState {
   FrameArray<&FrameGroup::probation_ring> probation_ring;
   std::span<Atomic<NodeIndex>> next_nodes;  // By node index: its successor in NodeSupply.
   std::span<PageTableNode> nodes;
+  // These are empty in an instance without segments.
+  std::span<LocationNode> location_nodes;  // As many as `nodes`.
+  std::span<PublishedValue<LogSlot, Owner::kCheckpointer>> log_slots;
+  std::span<LoggedVolumeRecord> volume_records;
+  std::span<Atomic<std::uint32_t>> leaf_states;  // See pool/loaded_leaves.h.
   // -1 in a process that extends no table, and for a table that is not in a file.
-  TableDescriptors table_descriptors{-1, -1, -1, -1, -1, -1};
+  TableDescriptors table_descriptors{-1, -1, -1, -1, -1, -1, -1};
 };
 
 }  // namespace pagepool

@@ -27,7 +27,7 @@ struct alignas(8) ChecksumBlockRange {
 };
 
 // One element of the volume table. Recovery and then the wal_writer write it. The checkpointer
-// removes from `roots`, and writes the last three fields.
+// changes `roots` too, and writes the fields from `first_location_leaf` on.
 struct alignas(64) VolumeSlot {
   // The caller still holds the lock of the checksum file, which it has synced with that version.
   void publish_file_version(VolumeId volume_id, std::uint64_t version) {
@@ -36,6 +36,12 @@ struct alignas(64) VolumeSlot {
 
   Atomic<VolumeStatus, Owner::kWalWriter> status;
   std::array<Atomic<NodeIndex>, kRootsPerVolume> roots;
+  // Only the pages below this can have a version in a leaf that is not loaded yet. It starts as the
+  // size in the stored map, and each truncation lowers it before it clears any entry.
+  Atomic<std::uint32_t, Owner::kCheckpointer> stored_page_count;
+  // The leaves of that first size, and where they begin in SharedState::leaf_states. Constant.
+  std::uint32_t stored_leaf_count;
+  std::uint64_t first_leaf_state_index;
   // names[name_version % 2] is current. The writer fills the other one and then increments this.
   Atomic<std::uint32_t, Owner::kWalWriter> name_version;
   std::array<VolumeName, 2> names;
@@ -47,6 +53,9 @@ struct alignas(64) VolumeSlot {
   // Truncation n left truncated_sizes[n % size] pages. It is counted after its store to `status`.
   Atomic<std::uint64_t, Owner::kWalWriter> truncation_count;
   std::array<Atomic<std::uint32_t, Owner::kWalWriter>, 8> truncated_sizes;
+  // The links of pool/location_table.h, which belong to the index and not to one volume.
+  Atomic<NodeIndex> first_location_leaf;
+  std::array<Atomic<NodeIndex>, kRootsPerVolume> location_roots;
   // The catalog has the applied records of this index below this LSN, or all of them if it is 0.
   Atomic<Lsn, Owner::kCheckpointer> unstored_lsn;
   // The blocks that the other records have added to the checksum file, or in which they added

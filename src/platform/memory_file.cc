@@ -28,6 +28,8 @@ Status extend_memory_file(int descriptor, std::uint64_t size_bytes, bool preallo
                                       : ::ftruncate(descriptor, new_end)) == 0) {
     return {};
   }
+  // The seal refuses the call if another process has extended the file further meanwhile.
+  if (errno == EPERM && ::lseek(descriptor, 0, SEEK_END) >= new_end) return {};
   return make_system_error(errno == ENOSPC ? ENOMEM : errno,
                            "cannot extend a memory file to {} (limits: CommitLimit, ulimit -f)",
                            format_size(size_bytes));

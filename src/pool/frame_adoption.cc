@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "platform/parallel_loop.h"
 #include "pool/free_frames.h"
+#include "pool/loaded_leaves.h"
 #include "pool/volume_table.h"
 
 namespace pagepool {
@@ -24,16 +25,19 @@ bool adopt_frame(const SharedState& shared, const StoppedPool& source, FrameInde
   FrameDescriptor& descriptor = shared.descriptors[index];
   const FrameReference frame{index, descriptor.status.load().version};
   const ObservedRecord record = PageTable(shared).observe_record(key);
-  // A drain leaves a page in two frames.
-  if (!record.value.is_stored_at(lsn) ||
-      !record.entry->compare_and_swap(record.value, PageEntry::make_resident(frame))) {
+  std::uint32_t probation_index = kNoProbationIndex;
+  if (const LoadedLeaves leaves(shared);
+      record.value == PageEntry() && !leaves.is_version_loaded(key)) {
+    probation_index = leaves.find_state(get_map_key(key))->exchange(index + 1) - 1;
+  } else if (!record.value.is_stored_at(lsn) ||  // A drain leaves a page in two frames.
+             !record.entry->compare_and_swap(record.value, PageEntry::make_resident(frame))) {
     return false;
   }
   descriptor.key.store_release(key);
   descriptor.lsn.store_release(lsn);
   const std::uint8_t usage_count = source.get_element(header.frame_usage_counts, index).load();
   descriptor.usage_count.store_release(usage_count <= kMaxUsageCount ? usage_count : 0);
-  descriptor.probation_index.store_release(kNoProbationIndex);
+  descriptor.probation_index.store_release(probation_index);
   descriptor.is_unverified.store_release(true);
   descriptor.status.store_release({FrameState::kResident, 0, frame.version});
   return true;
@@ -90,6 +94,25 @@ void adopt_frames(const SharedState& shared, const StoppedPool& source,
       allocator.free_scan_index.store_minimum(round_down(first_index, kInterleavedFrameCount));
     return Status();
   });
+}
+
+void link_adopted_frames(const SharedState& shared, FrameHolder& holder, MapKey leaf_key,
+                         std::uint32_t leaf_state) {
+  const FrameIndex frame_count =
+      shared.get_config().get_frame_count(shared.header->mapping.usable_extent_count.load());
+  FrameIndex index = leaf_state - 1;
+  // The hint of a reused frame can close a cycle. A drain leaves a page in at most two frames.
+  for (std::uint32_t count = 0; count < 2 * kLeafPageCount; ++count) {
+    if (index >= frame_count || !holder.try_access_descriptors(index)) return;
+    const FrameDescriptor& descriptor = shared.descriptors[index];
+    if (!descriptor.is_unverified.load() ||
+        get_leaf_key(get_map_key(descriptor.key.load())) != leaf_key)
+      return;
+    const FrameIndex next_index = descriptor.probation_index.load();
+    if (!holder.link_resident_frame(index))
+      shared.header->takeover.adopted_page_count.fetch_add(UINT64_MAX);
+    index = next_index;
+  }
 }
 
 void verify_adopted_frame(const SharedState& shared, ObservedRecord record,

@@ -169,6 +169,18 @@ void FrameHolder::restore_frame(FrameIndex index) {
   install_frame(*frame, descriptor.key.load(), lsn);
 }
 
+bool FrameHolder::link_resident_frame(FrameIndex index) {
+  const FrameDescriptor& descriptor = shared_.descriptors[index];
+  const FrameStatus observed = descriptor.status.load();
+  if (observed.state != FrameState::kResident ||
+      page_table_.load_entry(descriptor.key.load()) ==
+          PageEntry::make_resident({index, observed.version})) {
+    return true;
+  }
+  const std::optional<FrameReference> frame = hold_frame(index, observed);
+  return !frame || install_frame(*frame, descriptor.key.load(), descriptor.lsn.load());
+}
+
 void reclaim_held_frames(const SharedState& shared, HeldFrames& held, std::uint16_t owner_index) {
   const std::uint64_t submitting_count = held.submitting_count.load();
   const Channel& channel = shared.channels[held.submitting_channel_index.load()];

@@ -50,6 +50,10 @@ class FrameHolder {
   // otherwise frees the frame. Does nothing to a frame that is not retired.
   void restore_frame(FrameIndex index);
 
+  // Caches the page of a resident frame that no entry references, if it is the newest version.
+  // Otherwise it frees the frame and returns false. Does nothing to any other frame.
+  bool link_resident_frame(FrameIndex index);
+
  private:
   [[nodiscard]] std::optional<FrameReference> hold_frame(FrameIndex index, FrameStatus observed);
   void finish_last_frame(FrameReference frame, FrameState state);

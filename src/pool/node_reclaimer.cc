@@ -40,7 +40,7 @@ bool NodeReclaimer::unlink_subtrees(std::span<Atomic<NodeIndex>> links, int leve
     }
     if (retained_count != 0) continue;
     get_next_node(shared_, queue, queue.tail.load()).store(index);
-    move_node(shared_, supply_.removal, link, 0, queue.tail, index);
+    unlink_node(shared_, supply_.removal, link, queue.tail);
     if (--remaining_node_count == 0) return false;
   }
   return true;

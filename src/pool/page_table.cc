@@ -1,48 +1,40 @@
 #include "pool/page_table.h"
 
+#include "pool/loaded_leaves.h"
 #include "pool/node_move.h"
 
 namespace pagepool {
 
-namespace {
-
-// Adds one huge page after the first `populated_bytes` of the nodes.
-Status add_node_memory(const SharedState& shared, std::uint64_t populated_bytes) {
-  const std::uint64_t size_bytes = populated_bytes + kHugePageSizeBytes;
-  PAGEPOOL_TRY(shared.extend_table(GrowingTable::kNextNodes,
-                                   size_bytes / sizeof(PageTableNode) * sizeof(NodeIndex)));
-  PAGEPOOL_TRY(shared.extend_table(GrowingTable::kNodes, size_bytes));
-  std::byte* huge_page = reinterpret_cast<std::byte*>(shared.nodes.data()) + populated_bytes;
-  PAGEPOOL_TRY(
-      populate_memory({huge_page, kHugePageSizeBytes}, shared.get_config().metadata_backing));
-  return {};
+NodeUserState& PageTable::get_user_state(NodeUser user) const {
+  return shared_.header->node_supply.users[static_cast<std::size_t>(user)];
 }
-
-}  // namespace
 
 void PageTable::allocate_node(Atomic<NodeIndex>& link, int level) {
   NodeSupply& supply = shared_.header->node_supply;
+  NodeUserState& own = get_user_state(user_);
   NodeQueue& queue = supply.queues[level];
-  while (queue.head.load() != queue.tail.load()) {
+  while (user_ == NodeUser::kWriter && queue.head.load() != queue.tail.load()) {
     const NodeIndex free_index = queue.head.load();
     supply.reuse_count.fetch_add(1);
-    move_node(shared_, supply.allocation, link, free_index, queue.head,
+    link_node(shared_, own.allocation, link, free_index, queue.head,
               get_next_node(shared_, queue, free_index).load());
-    if (free_index != 0) return;
+    if (link.load() != 0) return;
   }
-  const NodeIndex index = supply.last_populated.load() + 1;
-  if (index >= shared_.nodes.size()) return;
-  const std::uint64_t populated_bytes =
-      index == 1 ? 0 : round_up(index * sizeof(PageTableNode), kHugePageSizeBytes);
-  if ((index + 1) * sizeof(PageTableNode) > populated_bytes &&
-      !add_node_memory(shared_, populated_bytes))
-    return;
-  move_node(shared_, supply.allocation, link, index, supply.last_populated, index);
+  while (true) {
+    const NodeClaim claim = supply.last_claim.load();
+    get_user_state(claim.user).last_claimed.store_maximum(claim.index);
+    if (const NodeIndex index = own.last_claimed.load(); index > own.last_linked.load())
+      return link_node(shared_, own.allocation, link, index, own.last_linked, index);
+    const NodeIndex index = claim.index + 1;
+    if (index >= shared_.nodes.size() ||
+        !populate_node(shared_, GrowingTable::kNodes, index, sizeof(PageTableNode))) {
+      return;
+    }
+    supply.last_claim.compare_and_swap(claim, {index, user_});
+  }
 }
 
-void PageTable::finish_allocation() {
-  finish_node_move(shared_, shared_.header->node_supply.allocation);
-}
+void PageTable::finish_allocation() { finish_node_move(shared_, get_user_state(user_).allocation); }
 
 PageRecord PageTable::create_record(PageKey key) {
   // Recovery restores versions before it publishes their volumes.
@@ -69,10 +61,11 @@ Status PageTable::restore_version(PageKey key, PageVersion version) {
 Lsn PageTable::load_lsn(PageKey key) const { return load_version(key).lsn; }
 
 PageVersion PageTable::load_version(PageKey key) const {
+  const bool is_loaded = LoadedLeaves(shared_).is_version_loaded(key);
   while (true) {
     const ObservedRecord record = observe_record(key);
     const PageEntry entry = record.value;
-    if (entry == PageEntry()) return {};
+    if (entry == PageEntry()) return {is_loaded ? kUnwrittenLsn : kUnloadedLsn};
     const Lsn lsn = entry.is_resident() ? shared_.descriptors[entry.get_frame().index].lsn.load()
                                         : entry.get_lsn();
     const std::uint32_t checksum = lsn == kUnwrittenLsn ? 0 : record.checksum->load();

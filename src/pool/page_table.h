@@ -7,6 +7,10 @@
 
 namespace pagepool {
 
+// The version of a page that may be in an unloaded leaf; see pool/loaded_leaves.h. It is lower than
+// that of any write since the start, and no entry has it.
+inline constexpr Lsn kUnloadedLsn = 1;
+
 // The page table fields of one page. Both are null if the page's leaf does not exist.
 struct PageRecord {
   Atomic<PageEntry>* entry = nullptr;
@@ -28,7 +32,8 @@ struct ObservedRecord : PageRecord {
 // The radix tree of each volume: two levels of branches and one of leaves.
 class PageTable {
  public:
-  explicit PageTable(const SharedState& shared) : shared_(shared) {}
+  explicit PageTable(const SharedState& shared, NodeUser user = NodeUser::kWriter)
+      : shared_(shared), user_(user) {}
 
   // The volume of `key` need not exist. If the page is removed meanwhile, the result can belong to
   // another page.
@@ -50,16 +55,16 @@ class PageTable {
 
   [[nodiscard]] PageEntry load_entry(PageKey key) const { return observe_record(key).value; }
 
-  // Adds missing nodes. Returns null fields if that fails. For recovery and the wal_writer.
+  // Adds missing nodes. Returns null fields if that fails. For a NodeUser.
   [[nodiscard]] PageRecord create_record(PageKey key);
 
-  // Completes the addition of a node that a killed wal_writer began. For its successor.
+  // Completes the addition of a node that a killed NodeUser began. For its successor.
   void finish_allocation();
 
   // Records that the newest version of a page is on disk. For recovery.
   Status restore_version(PageKey key, PageVersion version);
 
-  // Returns the LSN of the newest published version. Call it inside a step.
+  // Returns the LSN of the newest published version, or kUnloadedLsn. Call it inside a step.
   [[nodiscard]] Lsn load_lsn(PageKey key) const;
 
   // Returns that LSN with its checksum. While the wal_writer is publishing the page, the checksum
@@ -92,10 +97,12 @@ class PageTable {
     return {&leaf.entries[page_index], &leaf.checksums[page_index]};
   }
 
+  [[nodiscard]] NodeUserState& get_user_state(NodeUser user) const;
   // Stores an empty node in `link`, unless there is no memory for one.
   void allocate_node(Atomic<NodeIndex>& link, int level);
 
   const SharedState& shared_;
+  NodeUser user_;
 };
 
 }  // namespace pagepool

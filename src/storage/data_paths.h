@@ -24,6 +24,10 @@ using InstanceId = std::array<std::uint8_t, 16>;
   return std::to_string(volume_id) + ".checksums";
 }
 
+[[nodiscard]] inline std::string get_store_file_name(std::uint32_t file_index) {
+  return "store." + std::to_string(file_index);
+}
+
 // The files of one instance. docs/formats.md specifies their contents.
 struct DataPaths {
   [[nodiscard]] std::string get_manifest_path() const { return data_directory + "/manifest"; }
@@ -56,6 +60,13 @@ struct DataPaths {
   }
   [[nodiscard]] std::string get_checksums_path(VolumeId volume_id) const {
     return get_volume_directory() + "/" + get_checksums_file_name(volume_id);
+  }
+  // In that directory, because an attached process can open files only there.
+  [[nodiscard]] std::string get_store_path(std::uint32_t file_index) const {
+    return get_volume_directory() + "/" + get_store_file_name(file_index);
+  }
+  [[nodiscard]] std::string get_log_segments_path() const {
+    return log_directory + "/wal_segments";
   }
 
   std::string data_directory;

@@ -15,6 +15,7 @@ static_assert(sizeof(InstanceRecord) == 2096 && sizeof(PoolRecord) == 96,
 struct InstanceSection {
   InstanceRecord instance;
   ProgressRecord progress;
+  StoreRecord store;
 };
 
 struct TailRecord {
@@ -105,7 +106,8 @@ Status persist_instance_record(const DataPaths& paths, const InstanceRecord& rec
                   Section::open(paths.get_manifest_path(), RecordKind::kInstance));
   PAGEPOOL_ASSIGN(const auto stored, section.get_record().read_value<InstanceSection>());
   return section.get_record().write_value(
-      InstanceSection{record, {.catalog_update_count = stored.progress.catalog_update_count}},
+      InstanceSection{
+          record, {.catalog_update_count = stored.progress.catalog_update_count}, stored.store},
       record.get_format_version());
 }
 
@@ -203,6 +205,7 @@ Result<Manifest> read_manifest(const DataPaths& paths) {
   PAGEPOOL_TRY(read_section(file, RecordKind::kInstance, section, manifest.needs_repair));
   manifest.instance = section.instance;
   manifest.progress = section.progress;
+  manifest.store = section.store;
   TailRecord tail;
   PAGEPOOL_TRY(read_section(file, RecordKind::kLogTail, tail, manifest.needs_repair));
   manifest.tail_lsn = tail.tail_lsn;
@@ -214,7 +217,7 @@ Result<Manifest> read_manifest(const DataPaths& paths) {
 
 Status write_manifest(const std::string& path, const Manifest& manifest) {
   PAGEPOOL_TRY(write_section(path, RecordKind::kInstance,
-                             InstanceSection{manifest.instance, manifest.progress},
+                             InstanceSection{manifest.instance, manifest.progress, manifest.store},
                              manifest.instance.get_format_version()));
   const TailRecord tail{manifest.tail_lsn, manifest.spare};
   PAGEPOOL_TRY(write_section(path, RecordKind::kLogTail, tail, tail.get_format_version()));

@@ -10,6 +10,8 @@
 #include "base/fixed_string.h"
 #include "base/result.h"
 #include "base/sorted_run.h"
+#include "base/store_geometry.h"
+#include "base/store_root.h"
 #include "base/test_features.h"
 #include "base/units.h"
 #include "storage/data_paths.h"
@@ -74,7 +76,19 @@ struct ProgressRecord {
   std::uint64_t catalog_update_count = 0;  // See Catalog::count_updates().
 };
 
+// The end of the instance record. All zeros in an instance without segments.
+struct StoreRecord {
+  std::uint32_t slot_block_count = 0;
+  std::uint32_t file_segment_count = 0;
+  DirectoryId directory_id{};
+  Lsn upgrade_tail_lsn = 0;
+  std::uint64_t spare_bytes = 0;
+};
+
 struct Manifest {
+  [[nodiscard]] StoreGeometry get_geometry() const {
+    return {instance.page_size_bytes, store.slot_block_count, store.file_segment_count};
+  }
   // The log was durable below this LSN.
   [[nodiscard]] Lsn get_durable_lsn() const {
     return std::max(instance.epoch_start_lsn, progress.durable_lsn);
@@ -86,6 +100,7 @@ struct Manifest {
   SpareRecord spare;
   bool needs_repair = false;  // One copy of a section is damaged or older than the other.
   ProgressRecord progress;
+  StoreRecord store;
 };
 
 // Each function blocks, opens the manifest and waits for the lock of each section that it uses,

@@ -28,7 +28,7 @@ void check_frames(const SharedState& shared) {
   }
 }
 
-// Each node is in one tree or in the queue.
+// Each node is in one tree or in a queue, or is the unused one of a NodeUser.
 void check_nodes(const SharedState& shared) {
   const ScopedAtomicSection section;
   std::set<NodeIndex> indexes;
@@ -54,7 +54,13 @@ void check_nodes(const SharedState& shared) {
       index = shared.nodes[index].branch.children[0].load();
     }
   }
-  for (NodeIndex index = 1; index <= supply.last_populated.load(); ++index) {
+  const NodeClaim claim = supply.last_claim.load();
+  for (const NodeUser user : {NodeUser::kWriter, NodeUser::kLoader}) {
+    const NodeUserState& state = supply.users[static_cast<std::size_t>(user)];
+    const NodeIndex index = claim.user == user ? claim.index : state.last_claimed.load();
+    if (index > state.last_linked.load()) add_node(index);
+  }
+  for (NodeIndex index = 1; index <= claim.index; ++index) {
     SIMULATION_REQUIRE(indexes.contains(index), "page table node {} leaked", index);
   }
 }

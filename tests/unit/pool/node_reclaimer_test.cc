@@ -59,7 +59,7 @@ TEST_F(NodeReclaimerTest, AnotherVolumeReusesTheNodesOfADeletedOne) {
     truncate_volume(volume_id, /*page_count=*/0);
   }
   // Six branches, and the node that stays in each queue.
-  EXPECT_EQ(shared_.header->node_supply.last_populated.load(), kLeafCount + 6 + kTreeLevelCount);
+  EXPECT_EQ(shared_.header->node_supply.last_claim.load().index, kLeafCount + 6 + kTreeLevelCount);
 }
 
 TEST_F(NodeReclaimerTest, TruncationKeepsTheLeafOfTheLastPage) {
