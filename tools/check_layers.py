@@ -17,6 +17,7 @@ LAYERS = [
     ["access", "sizing", "history"],
     ["wal", "pacing"],
     ["resize", "checkpoint", "recovery"],
+    ["store"],
     ["library", "client"],
     ["replication"],
     ["server", "offline"],
@@ -26,7 +27,7 @@ LAYERS = [
 ]
 LAYER_INDEXES = {module: index for index, layer in enumerate(LAYERS) for module in layer}
 # The library runs inside users' processes, which never coordinate a resize or write to disk.
-FORBIDDEN_DEPENDENCIES = {("library", name) for name in ("wal", "resize", "checkpoint", "recovery")}
+FORBIDDEN_DEPENDENCIES = {("library", name) for name in ("wal", "resize", "checkpoint", "recovery", "store")}
 INCLUDE_PATTERN = re.compile(r'\s*#\s*include\s+["<](?:\.\./)*(\w+)/')
 
 

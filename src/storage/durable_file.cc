@@ -1,6 +1,9 @@
 #include "storage/durable_file.h"
 
+#include <algorithm>
+
 #include "base/log.h"
+#include "platform/aligned_buffer.h"
 #include "platform/clock.h"
 
 namespace pagepool {
@@ -40,6 +43,19 @@ Status write_durably(const File& file, std::uint64_t offset_bytes,
     if (status) break;
   }
   return status;
+}
+
+Status write_and_verify(const File& file, std::uint64_t offset_bytes,
+                        std::span<const std::byte> blocks) {
+  const AlignedBuffer stored_blocks(blocks.size());
+  for (int attempt = 0; attempt < kWriteAttemptCount; ++attempt) {
+    PAGEPOOL_TRY(write_durably(file, offset_bytes, blocks));
+    if (file.read_at(offset_bytes, stored_blocks.get_bytes()) &&
+        std::ranges::equal(blocks, stored_blocks.get_bytes()))
+      return {};
+  }
+  return make_system_error(EIO, "cannot read back the record at offset {} of '{}'", offset_bytes,
+                           file.get_path());
 }
 
 Status sync_directory(const std::string& path) {

@@ -22,6 +22,11 @@ Status wait_for_lock(const File& file, std::uint32_t lock_index = 0,
 Status write_durably(const File& file, std::uint64_t offset_bytes,
                      std::span<const std::byte> bytes);
 
+// Writes, syncs and reads back. Another process's sync can fail and discard the write before the
+// sync here, which then succeeds.
+Status write_and_verify(const File& file, std::uint64_t offset_bytes,
+                        std::span<const std::byte> blocks);
+
 Status sync_directory(const std::string& path);
 
 // A new file is written under this name until it is complete.

@@ -9,7 +9,6 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint64_t kRecordMagic = 0x4c4f4f5045474150;  // "PAGEPOOL"
-constexpr int kVerifyAttemptCount = 3;
 
 struct BlockPrefix {
   std::uint64_t magic;
@@ -24,21 +23,6 @@ static_assert(sizeof(BlockPrefix) + MirroredRecord::kMaxPayloadBytes == kBlockSi
 
 std::uint32_t compute_block_checksum(std::span<const std::byte> block) {
   return compute_crc32c(block.subspan(offsetof(BlockPrefix, format_version)));
-}
-
-// Other processes write other records of the file. A sync of theirs can fail and discard this write
-// before the sync here, which then succeeds.
-Status write_and_verify(const File& file, std::uint64_t offset_bytes,
-                        std::span<const std::byte> block) {
-  const AlignedBuffer stored_block(kBlockSizeBytes);
-  for (int attempt = 0; attempt < kVerifyAttemptCount; ++attempt) {
-    PAGEPOOL_TRY(write_durably(file, offset_bytes, block));
-    if (file.read_at(offset_bytes, stored_block.get_bytes()) &&
-        std::ranges::equal(block, stored_block.get_bytes()))
-      return {};
-  }
-  return make_system_error(EIO, "cannot read back the record at offset {} of '{}'", offset_bytes,
-                           file.get_path());
 }
 
 bool is_corrupt(const Result<std::uint64_t>& sequence) {

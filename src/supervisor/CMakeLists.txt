@@ -1,4 +1,4 @@
-pagepool_add_module(supervisor pagepool_checkpoint pagepool_locks pagepool_recovery
+pagepool_add_module(supervisor pagepool_store pagepool_locks pagepool_recovery
                     pagepool_replication pagepool_server pagepool_wal)
 pagepool_grant_views(supervisor SUPERVISOR FILE_MONITOR)
 # It includes a kernel header that conflicts with <sched.h>.

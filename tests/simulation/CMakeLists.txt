@@ -2,7 +2,7 @@
 # the files below that are the supervisor's and the library's interfaces to the kernel.
 set(production_patterns)
 foreach(directory base protocol storage locks layout registry pool access wal checkpoint recovery
-        resize sizing history library server server/commands server/status server/worker supervisor
+        store resize sizing history library server server/commands server/status server/worker supervisor
         supervisor/restart latency pacing replication replication/membership)
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
 endforeach()

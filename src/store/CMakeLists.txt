@@ -1,0 +1,2 @@
+pagepool_add_module(store pagepool_checkpoint)
+pagepool_grant_views(store CHECKPOINTER)

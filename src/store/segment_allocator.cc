@@ -1,0 +1,102 @@
+#include "store/segment_allocator.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "storage/map/segment_summary.h"
+
+namespace pagepool {
+
+// The summary's footer and its padding to a block take up to two blocks.
+std::uint32_t get_segment_capacity_bytes(const StoreGeometry& geometry) {
+  return static_cast<std::uint32_t>(geometry.get_segment_size_bytes() -
+                                    2 * StoreGeometry::kBlockBytes);
+}
+
+std::uint32_t get_record_cost_bytes(const StoreGeometry& geometry,
+                                    std::uint32_t record_size_bytes) {
+  return static_cast<std::uint32_t>(
+      std::max(round_up(record_size_bytes, RecordLocation::kAlignmentBytes) + sizeof(RecordEntry),
+               divide_rounding_up(get_segment_capacity_bytes(geometry), kMaxSummaryEntryCount)));
+}
+
+void SegmentAllocator::apply_entries(std::span<const SegmentEntry> entries) {
+  for (const SegmentEntry& entry : entries) {
+    while (entries_.size() <= entry.segment) {
+      entries_.push_back({static_cast<SegmentNumber>(entries_.size())});
+      ++state_counts_[static_cast<std::size_t>(SegmentState::kAbsent)];
+    }
+    const SegmentEntry old_entry = std::exchange(entries_[entry.segment], entry);
+    --state_counts_[static_cast<std::size_t>(old_entry.state)];
+    ++state_counts_[static_cast<std::size_t>(entry.state)];
+    live_bytes_ = live_bytes_ + entry.live_bytes - old_entry.live_bytes;
+    free_segments_[old_entry.is_fully_written].erase(entry.segment);
+    locked_segments_.erase(entry.segment);
+    reserved_segments_.erase(entry.segment);
+    if (entry.state == SegmentState::kFree) add_free_segment(entry.segment);
+  }
+}
+
+std::optional<SegmentNumber> SegmentAllocator::allocate_segment(SpaceUser user,
+                                                                Preference preference) {
+  while (count_allocatable_segments(user) != 0) {
+    std::size_t index = preference == Preference::kFullyWritten ? 1 : 0;
+    if (free_segments_[index].empty()) index = 1 - index;
+    const SegmentNumber segment =
+        free_segments_[index].extract(free_segments_[index].begin()).value();
+    if (files_.is_locked({segment}).value_or(true)) {
+      locked_segments_.insert(segment);
+      continue;
+    }
+    reserved_segments_[segment] = user;
+    return segment;
+  }
+  return std::nullopt;
+}
+
+void SegmentAllocator::release_segment(SegmentNumber segment) {
+  PAGEPOOL_CHECK(reserved_segments_.erase(segment) == 1, "segment={} is not reserved", segment);
+  add_free_segment(segment);
+}
+
+void SegmentAllocator::check_locked_segments() {
+  std::erase_if(locked_segments_, [this](SegmentNumber segment) {
+    if (files_.is_locked({segment}).value_or(true)) return false;
+    add_free_segment(segment);
+    return true;
+  });
+}
+
+void SegmentAllocator::set_live_bytes(SegmentNumber segment, std::uint32_t live_bytes) {
+  live_bytes_ = live_bytes_ + live_bytes - std::exchange(entries_[segment].live_bytes, live_bytes);
+}
+
+void SegmentAllocator::remove_record(RecordLocation location) {
+  if (!location.is_in_store()) return;
+  const StoreGeometry& geometry = files_.get_geometry();
+  const SegmentNumber segment = geometry.get_segment(location.get_address());
+  if (segment >= entries_.size()) return;
+  set_live_bytes(segment, static_cast<std::uint32_t>(subtract_saturating(
+                              entries_[segment].live_bytes,
+                              get_record_cost_bytes(geometry, location.get_size_bytes()))));
+}
+
+std::uint64_t SegmentAllocator::get_floor(SpaceUser user) const {
+  const auto count_reserved_segments = [this](SpaceUser holder) {
+    return static_cast<std::uint64_t>(std::ranges::count_if(
+        reserved_segments_, [holder](const auto& segment) { return segment.second == holder; }));
+  };
+  if (user < SpaceUser::kCleaner) return 0;
+  const std::uint64_t used_count =
+      count_segments(SegmentState::kLeaves) + count_segments(SegmentState::kTables) +
+      count_segments(SegmentState::kJournal) + count_reserved_segments(SpaceUser::kMap);
+  return get_space_floor(user, subtract_saturating(shares_.metadata_count, used_count)) +
+         subtract_saturating(promised_count_, count_reserved_segments(SpaceUser::kSealer));
+}
+
+std::uint64_t SegmentAllocator::count_allocatable_segments(SpaceUser user) const {
+  return subtract_saturating(count_free_segments(), get_floor(user));
+}
+
+}  // namespace pagepool
