@@ -31,22 +31,42 @@ bool is_corrupt(const Result<std::uint64_t>& sequence) {
 
 }  // namespace
 
+void encode_record_block(const RecordBlockHeader& header, std::span<const std::byte> payload,
+                         std::span<std::byte> block) {
+  BlockPrefix prefix{.magic = kRecordMagic,
+                     .format_version = header.format_version,
+                     .kind = header.kind,
+                     .sequence = header.sequence};
+  std::ranges::fill(block, std::byte{0});
+  std::ranges::copy(payload, &block[sizeof(prefix)]);
+  store_record(prefix, block);
+  prefix.checksum = compute_block_checksum(block);
+  store_record(prefix, block);
+}
+
+std::optional<RecordBlockHeader> decode_record_block(std::span<const std::byte> block,
+                                                     std::span<std::byte> payload) {
+  const auto prefix = load_record<BlockPrefix>(block);
+  if (prefix.magic != kRecordMagic || prefix.checksum != compute_block_checksum(block))
+    return std::nullopt;
+  std::ranges::copy(block.subspan(sizeof(prefix), payload.size()), payload.begin());
+  return RecordBlockHeader{prefix.kind, prefix.format_version, prefix.sequence};
+}
+
 Result<std::uint64_t> MirroredRecord::read_copy(int copy_index, std::span<std::byte> block) const {
   PAGEPOOL_TRY(file_.read_at(offset_bytes_ + copy_index * kBlockSizeBytes, block));
-  const auto prefix = load_record<BlockPrefix>(block);
-  const bool is_intact =
-      prefix.magic == kRecordMagic && prefix.checksum == compute_block_checksum(block);
-  if (is_intact && prefix.format_version > kTestFormatVersion) {
+  const std::optional<RecordBlockHeader> header = decode_record_block(block);
+  if (header && header->format_version > kTestFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "'{}' has format_version={}, but this program reads format_version={}",
-                      file_.get_path(), prefix.format_version, kNewestFormatVersion);
+                      file_.get_path(), header->format_version, kNewestFormatVersion);
   }
-  if (!is_intact || prefix.kind != kind_ || prefix.sequence == 0) {
+  if (!header || header->kind != kind_ || header->sequence == 0) {
     return make_error(ErrorCode::kCorruption,
                       "'{}' has no intact copy of the pagepool record at offset {}",
                       file_.get_path(), offset_bytes_);
   }
-  return prefix.sequence;
+  return header->sequence;
 }
 
 Status MirroredRecord::read_payload(std::span<std::byte> payload, bool* needs_repair) const {
@@ -72,15 +92,8 @@ Status MirroredRecord::write_payload(std::span<const std::byte> payload,
   const Result<std::uint64_t> second = read_copy(1, block);
   const std::uint64_t second_sequence = second.value_or(0);
 
-  BlockPrefix prefix{.magic = kRecordMagic,
-                     .format_version = format_version,
-                     .kind = kind_,
-                     .sequence = std::max(first_sequence, second_sequence) + 1};
-  std::ranges::fill(block, std::byte{0});
-  std::ranges::copy(payload, &block[sizeof(prefix)]);
-  store_record(prefix, block);
-  prefix.checksum = compute_block_checksum(block);
-  store_record(prefix, block);
+  encode_record_block({kind_, format_version, std::max(first_sequence, second_sequence) + 1},
+                      payload, block);
 
   // The older or damaged copy is replaced first, so a torn write never destroys the only good one.
   const int older_index =

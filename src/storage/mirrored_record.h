@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "platform/aligned_buffer.h"
@@ -18,11 +19,25 @@ enum class RecordKind : std::uint32_t {
   kWitness,
   kBackup,
   kFileVersions,
+  kRoot,
   kTermHistory = 16,
   kMemberIdentity = 17,
   kStartHistory = 24,
   kLockEpoch = 32,
 };
+
+struct RecordBlockHeader {
+  RecordKind kind;
+  std::uint32_t format_version;
+  std::uint64_t sequence;
+};
+
+// Fills `block` with one copy of a mirrored record.
+void encode_record_block(const RecordBlockHeader& header, std::span<const std::byte> payload,
+                         std::span<std::byte> block);
+// Fills `payload` and returns the header, unless `block` has no intact copy.
+std::optional<RecordBlockHeader> decode_record_block(std::span<const std::byte> block,
+                                                     std::span<std::byte> payload = {});
 
 // A small record stored in two consecutive blocks of a file. An update makes one copy durable
 // before it writes the other, so a crash leaves the old or the new value, and after the update

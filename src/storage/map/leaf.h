@@ -17,8 +17,6 @@ struct Leaf {
 
   bool operator==(const Leaf&) const = default;
 
-  // Gives every page `lsn`, which is kUnwrittenLsn or kDamagedLsn.
-  void reset_pages(MapKey leaf_key, Lsn lsn);
   // Makes the pages from `first_index` on unwritten.
   void truncate_pages(std::uint32_t first_index);
   void set_page(std::size_t index, PageVersion version, RecordLocation location) {

@@ -11,9 +11,11 @@
 // have a copy StoreGeometry::get_mirror_offset_bytes() later.
 namespace pagepool {
 
+inline constexpr std::size_t kMaxItemSizeBytes = 2 * kMiB;
+
 // The limit is lower than 2 MiB only in the small segments of tests.
 constexpr std::size_t get_max_item_size_bytes(const StoreGeometry& geometry) {
-  return std::min<std::size_t>(2 * kMiB, geometry.get_mirror_offset_bytes());
+  return std::min<std::size_t>(kMaxItemSizeBytes, geometry.get_mirror_offset_bytes());
 }
 
 constexpr std::size_t pad_to_blocks(std::size_t size_bytes) {

@@ -66,7 +66,7 @@ Result<std::span<const Entry>> decode_part(const Part& part, std::span<const std
          entries.back().get_key() < part.end_key))
       return entries;
   }
-  return make_error(ErrorCode::kCorruption, "the part of the {} table at address {} is damaged",
+  return make_error(ErrorCode::kCorruption, "the part of the {} at address {} is damaged",
                     get_table_name(Entry::kTable), reference.address);
 }
 

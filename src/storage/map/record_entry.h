@@ -11,6 +11,11 @@ namespace pagepool {
 // The format version of summaries, leaves, journal records and roots.
 inline constexpr std::uint32_t kMapFormatVersion = 4;
 
+constexpr bool is_valid_page_state(Lsn lsn, RecordLocation location) {
+  static_assert(kUnwrittenLsn == 0 && kDamagedLsn == 2);
+  return (lsn >> kLsnBitCount == 0) & (location.is_none() == ((lsn & ~kDamagedLsn) == 0));
+}
+
 // The format's page entry: it describes a record, in summaries and in the journal. Its 28 bytes are
 // its encoding.
 class RecordEntry {
@@ -33,9 +38,7 @@ class RecordEntry {
     return std::bit_cast<RecordLocation>(location_);
   }
   [[nodiscard]] bool is_valid() const {
-    const Lsn lsn = get_version().lsn;
-    return lsn >> kLsnBitCount == 0 &&
-           get_location().is_none() == (lsn == kUnwrittenLsn || lsn == kDamagedLsn);
+    return is_valid_page_state(get_version().lsn, get_location());
   }
 
  private:

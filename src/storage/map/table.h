@@ -16,6 +16,14 @@ template <typename Entry>
   return {first, entries.end()};
 }
 
+// Returns the entries from `first_key` to below `end_key`.
+template <typename Entry>
+[[nodiscard]] std::span<Entry> select_entries(std::span<Entry> entries, std::uint64_t first_key,
+                                              std::uint64_t end_key) {
+  const std::span<Entry> rest = skip_entries_below(entries, first_key);
+  return rest.first(rest.size() - skip_entries_below(rest, end_key).size());
+}
+
 // Returns whether each entry is valid, and has a higher key than its predecessor.
 template <typename Entry>
 [[nodiscard]] bool are_entries_valid(std::span<const Entry> entries) {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/group_record.h"
 #include "base/store_root.h"
 #include "base/volume_record.h"
 
@@ -11,6 +12,9 @@
 namespace pagepool {
 
 enum class TableId : std::uint8_t { kSlots = 1, kSegments, kVolumes, kTerms, kGroup, kDirectory };
+
+inline constexpr std::array kTableIds = {TableId::kSlots, TableId::kSegments, TableId::kVolumes,
+                                         TableId::kTerms, TableId::kGroup,    TableId::kDirectory};
 
 struct SlotEntry {
   static constexpr TableId kTable = TableId::kSlots;
@@ -93,15 +97,11 @@ struct TermEntry {
   DirectoryId primary_id{};
 };
 
-struct GroupEntry {
+// The newest group record below the tail.
+struct GroupEntry : LoggedGroupRecord {
   static constexpr TableId kTable = TableId::kGroup;
-  bool operator==(const GroupEntry&) const = default;
   [[nodiscard]] static std::uint64_t get_key() { return 0; }
-  [[nodiscard]] static bool is_valid() { return true; }
-
-  std::array<std::byte, 2360> record{};  // The newest group record below the tail.
-  std::uint64_t term = 0;
-  Lsn lsn = 0;
+  [[nodiscard]] bool is_valid() const { return record.member_count <= kMaxListedMemberCount; }
 };
 
 struct DirectoryEntry {
@@ -120,7 +120,7 @@ struct DirectoryEntry {
 };
 
 static_assert(sizeof(SlotEntry) == 24 && sizeof(SegmentEntry) == 24 && sizeof(VolumeEntry) == 160);
-static_assert(sizeof(TermEntry) == 32 && sizeof(GroupEntry) == 2376 &&
+static_assert(sizeof(TermEntry) == 32 && sizeof(GroupEntry) == 1808 &&
               sizeof(DirectoryEntry) == 24);
 
 }  // namespace pagepool

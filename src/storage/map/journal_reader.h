@@ -1,0 +1,12 @@
+#pragma once
+
+#include "storage/map/blocking_reader.h"
+#include "storage/map/journal.h"
+
+namespace pagepool {
+
+// Reads the records of the extents of `root`. Either copy of each record suffices.
+Result<Journal> read_journal(BlockingReader& reader, const StoreGeometry& geometry,
+                             const StoreRoot& root);
+
+}  // namespace pagepool

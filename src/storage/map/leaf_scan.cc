@@ -1,0 +1,28 @@
+#include "storage/map/leaf_scan.h"
+
+namespace pagepool {
+
+std::optional<LeafBatch> LeafScan::poll_batch() {
+  if (!batches_.empty() && batches_.front().is_outdated(map_)) {
+    next_key_ = batches_.front().get_first_key();
+    batches_.clear();
+  }
+  start_batches();
+  if (batches_.empty() || !batches_.front().has_ended()) return std::nullopt;
+  LeafBatch batch = std::move(batches_.front());
+  batches_.pop_front();
+  start_batches();
+  return batch;
+}
+
+void LeafScan::start_batches() {
+  while (next_key_ < end_key_) {
+    const Part part = map_.get_index().find_part(TableId::kDirectory, next_key_);
+    if (!part_ || part_->get_part() != part) part_.emplace(reader_, map_.get_root(), part);
+    if (!part_->has_ended() || batches_.size() == kMaxBatchCount) return;
+    next_key_ = batches_.emplace_back(reader_, map_, *part_, next_key_, end_key_, kBatchLeafCount)
+                    .get_end_key();
+  }
+}
+
+}  // namespace pagepool
