@@ -1,5 +1,7 @@
 #include "access/disk_read.h"
 
+#include <algorithm>
+
 namespace pagepool {
 namespace {
 
@@ -14,14 +16,22 @@ bool is_next_page(const DiskRead& read, PageKey key) {
 
 }  // namespace
 
-bool DiskRead::try_append_fetch(const Fetch& fetch, std::uint64_t page_size_bytes) {
+bool DiskRead::try_append_fetch(const Fetch& fetch, std::uint64_t page_size_bytes, bool is_packed) {
+  if (!is_next_page(*this, fetch.key) || fetch.location.source != location.source) return false;
   const std::uint32_t index = page_count + skipped_count;
-  const std::uint64_t offset_bytes = index * page_size_bytes;
-  if (!is_next_page(*this, fetch.key) || fetch.location.source != location.source ||
-      fetch.location.offset_bytes != location.offset_bytes + offset_bytes) {
-    return false;
-  }
-  location.size_bytes = offset_bytes + fetch.location.size_bytes;
+  const ImageLocation blocks = fetch.location.get_blocks();
+  const std::uint64_t first_bytes = std::min(location.offset_bytes, blocks.offset_bytes);
+  const std::uint64_t size_bytes = std::max(location.offset_bytes + location.size_bytes,
+                                            blocks.offset_bytes + blocks.size_bytes) -
+                                   first_bytes;
+  const bool is_mergeable =
+      is_packed ? size_bytes <= get_max_transfer_size(kMaxMergedPageCount, page_size_bytes) &&
+                      size_bytes <= location.size_bytes + blocks.size_bytes +
+                                        kMaxSkippedPageCount * page_size_bytes
+                : blocks.offset_bytes == location.offset_bytes + index * page_size_bytes;
+  if (!is_mergeable) return false;
+  location.offset_bytes = first_bytes;
+  location.size_bytes = size_bytes;
   fetches[index] = fetch;
   fetches[index].read = this;
   page_count = index + 1;

@@ -42,8 +42,15 @@ struct Fetch {
   ErrorCode code = ErrorCode::kOk;
   int system_errno = 0;
   DiskRead* read = nullptr;
-  std::span<const std::byte> bytes;  // Valid once finished.
+  std::span<const std::byte> bytes;  // Once finished with kOk.
 };
+
+// Returns the most bytes that a read of up to `page_count` pages transfers. A compressed record can
+// start anywhere in a block.
+[[nodiscard]] constexpr std::size_t get_max_transfer_size(std::size_t page_count,
+                                                          std::size_t page_size_bytes) {
+  return page_count * page_size_bytes + kBlockSizeBytes;
+}
 
 // One I/O request for consecutive pages. It is in use until all of its fetches are released.
 struct DiskRead {
@@ -73,8 +80,9 @@ struct DiskRead {
 
   // Before the submission, these take the page after the last one that either has taken.
   // A skipped page needs no fetch from this read, which spans it if a later page is appended.
-  // Images are merged only if each is then read to the start of its own page of `buffer`.
-  bool try_append_fetch(const Fetch& fetch, std::uint64_t page_size_bytes);
+  // With `is_packed`, images are merged if their blocks are near each other, in any order, and
+  // otherwise only if they are where a flat file would have them.
+  bool try_append_fetch(const Fetch& fetch, std::uint64_t page_size_bytes, bool is_packed);
   bool try_skip_page(PageKey key);
 
   State state = State::kFinished;
@@ -84,7 +92,7 @@ struct DiskRead {
   std::uint32_t max_page_count = 0;
   std::uint32_t unreleased_count = 0;
   std::uint64_t sequence = 0;  // In the order of arrival.
-  ImageLocation location;      // From the first image to the end of the last.
+  ImageLocation location;      // The whole blocks that contain all images.
   bool needs_ticket = false;
   int submission_errno = 0;  // If not 0, the next poll fails the read.
   std::optional<DiskTicket> ticket;

@@ -7,6 +7,7 @@
 #include "access/process_errors.h"
 #include "platform/access_time.h"
 #include "pool/volume_table.h"
+#include "storage/page_record.h"
 
 namespace pagepool {
 namespace {
@@ -141,7 +142,7 @@ bool PageFetcher::prefetch_page(PageKey key, PageVersion version, ReadMode mode)
   }
   const Fetch fetch = make_fetch(key, version, mode);
   for (auto read = reads.rbegin(); read != reads.rend() && !read->is_submitted(); ++read) {
-    if (!read->try_append_fetch(fetch, shared_.get_config().page_size_bytes)) continue;
+    if (!read->try_append_fetch(fetch, shared_.get_config().page_size_bytes, is_packed_)) continue;
     skip_page(key);
     return true;
   }
@@ -300,8 +301,8 @@ DiskRead* PageFetcher::create_read(const Fetch& fetch, std::uint32_t max_page_co
   read.page_count = read.skipped_count = 0;
   read.max_page_count = max_page_count;
   read.sequence = ++last_sequence_;
-  read.location = fetch.location;
-  read.try_append_fetch(fetch, shared_.get_config().page_size_bytes);
+  read.location = fetch.location.get_blocks();
+  read.try_append_fetch(fetch, shared_.get_config().page_size_bytes, is_packed_);
   return &read;
 } catch (const std::bad_alloc&) {
   return nullptr;
@@ -476,7 +477,10 @@ void PageFetcher::submit_read(DiskRead& read, int descriptor) {
   std::vector<AlignedBuffer>& buffers = unused_buffers_[is_merged ? 1 : 0];
   try {
     if (buffers.empty()) {
-      buffers.emplace_back((is_merged ? kMaxMergedPageCount : 1) * page_size_bytes);
+      // The pages that are decompressed follow the transfer.
+      const std::size_t page_count = is_merged ? kMaxMergedPageCount : 1;
+      buffers.emplace_back(page_count * page_size_bytes +
+                           (is_packed_ ? get_max_transfer_size(page_count, page_size_bytes) : 0));
     }
     read.buffer = std::move(buffers.back());
     buffers.pop_back();
@@ -575,10 +579,13 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
   }
   const std::size_t page_size_bytes = shared_.get_config().page_size_bytes;
   const std::uint32_t page_index = fetch.key.page_number - read.first_key.page_number;
-  const std::span<std::byte> page =
-      read.buffer.get_bytes().subspan(page_index * page_size_bytes, page_size_bytes);
-  fetch.bytes = page;
-  if (!decode_image(fetch.location, fetch.version, page)) fetch.code = ErrorCode::kCorruption;
+  const std::span<std::byte> buffer = read.buffer.get_bytes();
+  fetch.bytes =
+      decode_record(buffer.subspan(fetch.location.offset_bytes - read.location.offset_bytes,
+                                   fetch.location.size_bytes),
+                    fetch.version.checksum,
+                    buffer.last((page_index + 1) * page_size_bytes).first(page_size_bytes));
+  if (fetch.bytes.empty() || fetch.version.lsn == kDamagedLsn) fetch.code = ErrorCode::kCorruption;
 }
 
 bool PageFetcher::poll_fetches() {

@@ -156,6 +156,7 @@ class PageFetcher {
   EngineOwner engine_owner_;
   PageTable page_table_;
   LivePageLocator locator_{shared_};
+  const bool is_packed_ = shared_.get_config().has_feature(TestFeature::kPackedLog);
   ReadClient default_client_{*this};  // Outside any ReadTurn.
   ReadClient orphan_client_{*this};   // Has the unfinished reads that their clients have released.
   ReadClient* client_ = &default_client_;

@@ -8,6 +8,7 @@
 #include "access/write_admission.h"
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/failpoint.h"
 #include "pool/volume_table.h"
 #include "registry/channels.h"
 
@@ -18,7 +19,11 @@ PageWriter::PageWriter(Participant& participant, const Waker& waker)
       shared_(participant.get_shared_state()),
       waker_(waker),
       holder_(participant),
-      allocator_(shared_, holder_) {}
+      allocator_(shared_, holder_) {
+  const InstanceConfig& config = shared_.get_config();
+  if (config.has_feature(TestFeature::kPackedLog) && config.compression == Compression::kLz4)
+    compressor_.emplace(config.page_size_bytes);
+}
 
 SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t consumed_count,
                                       std::span<const PageWrite> pages, std::uint64_t tag,
@@ -65,6 +70,8 @@ SubmitStatus PageWriter::submit_write(ChannelIndex channel_index, std::uint64_t 
     channel.get_page(write, page_index) = *staged_page;
     participant_.report_progress();
   }
+  if (compressor_ && has_record_frame_budget(shared_, write.page_count))
+    stage_records(channel, write, pages);
   channel.get_write(position) = write;
   if (deferral.is_deferred) channel.get_early_version(position).store_release(0);
   const OrderingListHead head = deferral.is_deferred ? list_.load_head() : OrderingListHead{};
@@ -114,6 +121,14 @@ SubmitStatus PageWriter::request_admission(ChannelIndex channel_index, WriteAdmi
 }
 
 std::optional<StagedPage> PageWriter::stage_page(const PageWrite& page) {
+  if (page.data == nullptr) {
+    return StagedPage{.key = page.key,
+                      .expected_version = page.expected_version,
+                      .checksum = page.logged->checksum,
+                      .is_superseded = true,
+                      .is_omitted = true,
+                      .has_frame = false};
+  }
   const std::optional<FrameReference> frame =
       allocator_.allocate_protected_frame(/*usage_count=*/0);
   if (!frame) return std::nullopt;
@@ -122,6 +137,38 @@ std::optional<StagedPage> PageWriter::stage_page(const PageWrite& page) {
   copy_shared_bytes(frame_data.data(), page.data, frame_data.size());
   shared_.descriptors[frame->index].key.store_release(page.key);
   return StagedPage{*frame, page.key, page.expected_version, compute_page_checksum(frame_data)};
+}
+
+// It follows the plain frames, which the write cannot do without. A page stays plain if it does not
+// compress, or if no frame is left for its record.
+void PageWriter::stage_records(Channel& channel, const WriteRequest& write,
+                               std::span<const PageWrite> pages) {
+  const std::uint32_t page_size_bytes = shared_.get_config().page_size_bytes;
+  PoolMapping& mapping = participant_.get_mapping();
+  std::optional<FrameReference> frame;
+  std::uint32_t used_bytes = 0;  // Of `frame`.
+  for (std::uint32_t page_index = 0; page_index < write.page_count; ++page_index) {
+    StagedPage& page = channel.get_page(write, page_index);
+    // The frame is the source, because an application can change its buffer during the call.
+    const std::span<const std::byte> record =
+        pages[page_index].logged != nullptr
+            ? pages[page_index].logged->bytes
+            : compressor_->compress_page(
+                  {mapping.get_frame_data(page.frame.index), page_size_bytes});
+    participant_.report_progress();
+    if (record.empty() || record.size() == page_size_bytes) continue;
+    if (!frame || used_bytes + record.size() > page_size_bytes) {
+      frame = allocator_.allocate_protected_frame(/*usage_count=*/0);
+      if (!frame) return;
+      used_bytes = 0;
+      PAGEPOOL_FAILPOINT("write.after_record_frame");
+    }
+    copy_shared_bytes(mapping.get_frame_data(frame->index) + used_bytes, record.data(),
+                      record.size());
+    page.record = {*frame, static_cast<std::uint16_t>(used_bytes),
+                   static_cast<std::uint16_t>(record.size())};
+    used_bytes += record.size();
+  }
 }
 
 std::string describe_write_error(const SharedState& shared, const WriteResult& result) {

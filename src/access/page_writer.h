@@ -11,13 +11,21 @@
 #include "pool/ordering_list.h"
 #include "registry/participant.h"
 #include "registry/waker.h"
+#include "storage/page_record.h"
 
 namespace pagepool {
 
+// A page as the primary has logged it.
+struct LoggedRecord {
+  std::span<const std::byte> bytes;  // Empty if a later page of the write has the same key.
+  std::uint32_t checksum;
+};
+
 struct PageWrite {
   PageKey key;
-  const std::byte* data;
+  const std::byte* data;  // Null if `logged` has no record.
   Lsn expected_version = kAnyVersion;
+  const LoggedRecord* logged = nullptr;  // Only for a page of another member's packed batch.
 };
 
 enum class SubmitStatus : std::uint8_t {
@@ -46,6 +54,7 @@ class PageWriter {
   SubmitStatus request_admission(ChannelIndex channel_index, WriteAdmission previous,
                                  std::uint32_t page_count, AdmissionState state);
   [[nodiscard]] std::optional<StagedPage> stage_page(const PageWrite& page);
+  void stage_records(Channel& channel, const WriteRequest& write, std::span<const PageWrite> pages);
 
   Participant& participant_;
   const SharedState& shared_;
@@ -53,6 +62,7 @@ class PageWriter {
   FrameHolder holder_;
   FrameAllocator allocator_;
   OrderingList list_{shared_};
+  std::optional<PageCompressor> compressor_;  // Unless all pages are logged plain.
 };
 
 // Returns the cause of a failed write, as a clause that does not name the page.

@@ -31,6 +31,14 @@ namespace pagepool {
              : limit - (log.unpublished_page_count.load() - bulk_count);
 }
 
+// Whether a write may take frames for compressed records. All of those then fit a quarter of the
+// pool, beside the two quarters of the budgets.
+[[nodiscard]] inline bool has_record_frame_budget(const SharedState& shared,
+                                                  std::uint32_t page_count) {
+  return shared.header->log.unpublished_page_count.load() + page_count <=
+         shared.header->allocator.allocation_limit.load() / 4;
+}
+
 // `sign` is 1 for a submitted write of `page_count` pages, and -1 for a completed one.
 inline void count_unpublished_pages(LogState& log, std::uint32_t page_count, std::int64_t sign) {
   log.unpublished_page_count.fetch_add(sign * page_count);

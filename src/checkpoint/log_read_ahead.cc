@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "access/page_fetcher.h"
+#include "pool/log_index.h"
 
 namespace pagepool {
 namespace {
@@ -22,7 +23,8 @@ LogReadAhead::Window& LogReadAhead::load_window(std::uint64_t window_number) {
     return window;
   }
   const InstanceConfig& config = shared_.get_config();
-  const std::uint64_t max_block_count = kWindowBlockCount + config.get_blocks_per_page() - 1;
+  const std::uint64_t max_block_count =
+      kWindowBlockCount + config.get_blocks_per_page() - (is_packed_ ? 0 : 1);
   const std::uint64_t block_count =
       std::min({max_block_count, published_lsn - first_lsn,
                 config.log_block_count - first_lsn % config.log_block_count});
@@ -38,14 +40,15 @@ LogReadAhead::Window& LogReadAhead::load_window(std::uint64_t window_number) {
 }
 
 std::optional<std::span<const std::byte>> LogReadAhead::read_image(Lsn lsn) {
-  const std::uint64_t window_number = lsn / kWindowBlockCount;
+  const auto [position_bytes, size_bytes] = LogIndex(shared_).get_extent(lsn);
+  const std::uint64_t window_number = position_bytes / kBlockSizeBytes / kWindowBlockCount;
   const Window& window = load_window(window_number);
-  for (std::uint32_t distance = 1; distance < kWindowCount; ++distance) {
+  // The records of a packed batch are not in LSN order, so the previous windows are still of use.
+  for (std::uint32_t distance = 1; distance < kWindowCount / (is_packed_ ? 2 : 1); ++distance) {
     load_window(window_number + distance);
   }
   if (window.is_in_flight) return std::nullopt;
-  const std::size_t offset_bytes = lsn % kWindowBlockCount * kBlockSizeBytes;
-  const std::size_t size_bytes = shared_.get_config().page_size_bytes;
+  const std::size_t offset_bytes = position_bytes % (kWindowBlockCount * kBlockSizeBytes);
   if (offset_bytes + size_bytes > window.buffer.bytes.size()) return std::span<const std::byte>();
   return window.buffer.bytes.subspan(offset_bytes, size_bytes);
 }

@@ -17,9 +17,9 @@ class LogReadAhead {
   LogReadAhead(const SharedState& shared, const File& log_file, IoQueue& queue, BufferPool& buffers)
       : shared_(shared), log_file_(log_file), queue_(queue), buffers_(buffers) {}
 
-  // Returns the unverified page image at `lsn`, which is at least LogState::tail_lsn, or nothing
-  // while it is being read. After a failed or overdue read the image is empty, and the caller reads
-  // the page by itself. The image is valid until the next call.
+  // Returns the unverified record of version `lsn`, which is at least LogState::tail_lsn, or
+  // nothing while it is being read. After a failed or overdue read the image is empty, and the
+  // caller reads the page by itself. The image is valid until the next call.
   [[nodiscard]] std::optional<std::span<const std::byte>> read_image(Lsn lsn);
 
  private:
@@ -34,6 +34,7 @@ class LogReadAhead {
   Window& load_window(std::uint64_t window_number);
 
   const SharedState& shared_;
+  const bool is_packed_ = shared_.get_config().has_feature(TestFeature::kPackedLog);
   const File& log_file_;
   IoQueue& queue_;
   BufferPool& buffers_;

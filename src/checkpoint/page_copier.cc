@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "pool/live_page_locator.h"
 #include "pool/volume_table.h"
+#include "storage/page_record.h"
 #include "storage/repeated_reads.h"
 
 namespace pagepool {
@@ -19,10 +20,10 @@ constexpr std::uint32_t kMaxFailedReadCount = 32;
 bool PageCopier::copy_image(PageKey key, Lsn lsn, std::span<const std::byte> image,
                             std::span<std::byte> destination) {
   const PageVersion version = page_table_.load_version(key);
-  if (image.empty() || version.lsn != lsn || !matches_page_checksum(image, version.checksum)) {
-    return false;
-  }
-  std::memcpy(destination.data(), image.data(), destination.size());
+  if (version.lsn != lsn) return false;
+  const std::span<const std::byte> page = decode_record(image, version.checksum, destination);
+  if (page.empty()) return false;
+  if (page.data() != destination.data()) std::memcpy(destination.data(), page.data(), page.size());
   lost_images_.erase(lsn);
   return true;
 }

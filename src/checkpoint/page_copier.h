@@ -44,6 +44,7 @@ class PageCopier {
                             bool is_in_log_order = false);
 
   // Copies `image`, which the caller has read, if it is intact and `lsn` is the page's version.
+  // Otherwise a compressed image leaves `destination` with unspecified contents.
   [[nodiscard]] bool copy_image(PageKey key, Lsn lsn, std::span<const std::byte> image,
                                 std::span<std::byte> destination);
 

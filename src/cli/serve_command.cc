@@ -70,6 +70,11 @@ void add_storage_options(CLI::App& command, ServeArguments& arguments) {
   add_choice_option(command, "--wal-verification", instance.verifies_log,
                     {{"on", true}, {"off", false}},
                     "Read each log write back and record that durably before its reply");
+  // The help omits it while only a test feature has a packed log.
+  add_choice_option(command, "--compression", arguments.options.config.compression,
+                    {{"lz4", Compression::kLz4}, {"none", Compression::kNone}},
+                    "Compression of newly written pages");
+  command.get_option("--compression")->group("");
   add_state_directory_options(command, arguments.options);
   add_duration_option(command, "--busy-poll", arguments.options.config.busy_poll_time,
                       "Longest poll of the wal_writer for its disk while CPUs are idle, or 0");

@@ -30,14 +30,32 @@ inline constexpr std::uint32_t kChannelWriteCapacity = 128;
 // The expected version of an unconditional write.
 inline constexpr Lsn kAnyVersion = std::numeric_limits<Lsn>::max();
 
+// A page's compressed record. Its frame belongs to the write, and can hold its other records too.
+struct StagedRecord {
+  FrameReference frame{};
+  std::uint16_t offset_bytes = 0;
+  std::uint16_t size_bytes = 0;  // 0 if the page is logged plain.
+};
+
 struct StagedPage {
+  // Returns the size of its record in a packed batch.
+  [[nodiscard]] std::uint32_t get_record_size(std::uint32_t page_size_bytes) const {
+    if (is_omitted) return 0;
+    return record.size_bytes != 0 ? record.size_bytes : page_size_bytes;
+  }
+
   FrameReference frame;
   PageKey key;
   Lsn expected_version;
   std::uint32_t checksum;
-  // Set by the wal_writer if a later page of the same write has this key. It is logged, but no
+  // Set by the wal_writer if a later page of the same write has this key. It gets a version, but no
   // client may see it.
   bool is_superseded = false;
+  // Set by the wal_writer before it records a packed batch in which a later page has this key. The
+  // log gets no record of it, so its frame stays held until that page has replaced it.
+  bool is_omitted = false;
+  bool has_frame = true;  // False for a page that the primary has omitted.
+  StagedRecord record{};
 };
 
 inline constexpr std::uint32_t kMaxConditionCount = 1024;

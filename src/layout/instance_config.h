@@ -54,6 +54,9 @@ enum class DrainMode : std::uint8_t { kLog, kCheckpoint };
 // charges by the operation. kAuto is the first on a quiet disk, and otherwise the cheaper one. See
 // journal/decisions/checkpoint-costs.md.
 enum class CheckpointMode : std::uint8_t { kAuto, kInPlace, kSequential };
+// Of the pages in a packed log. kNone saves the writers' CPU time, and costs disk traffic and
+// space. See journal/decisions/packed-batches.md.
+enum class Compression : std::uint8_t { kLz4, kNone };
 enum class PinTimeoutAction : std::uint8_t { kKill, kRefuse };
 
 // Extents [first, end).
@@ -167,6 +170,7 @@ struct InstanceConfig {
   std::optional<std::uint64_t> resize_cpu_percent;
   Duration slowlog_threshold = std::chrono::milliseconds(10);
   IoBackend io_backend = IoBackend::kAuto;
+  Compression compression = Compression::kLz4;
   SharedFlushPolicy shared_flush = SharedFlushPolicy::kAuto;
   Duration busy_poll_time = std::chrono::microseconds(500);
   BarrierMode barrier_mode = BarrierMode::kConcurrent;

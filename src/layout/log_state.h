@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/batch_origin.h"
 #include "base/page_key.h"
 #include "base/units.h"
 #include "layout/channel.h"
@@ -22,6 +23,12 @@ inline constexpr PageKey kBatchStartKey = {.volume_id = 0, .page_number = 1};
 // The keys in the log index are also counted per segment of this many blocks.
 inline constexpr std::uint32_t kLogSegmentBlockCount = 1024;
 
+// In a packed log, where the record of the version with this element's LSN is.
+struct alignas(8) IndexedRecord {
+  std::int32_t distance_bytes;  // From the position of that LSN.
+  std::uint32_t size_bytes;
+};
+
 struct BatchedWrite {
   ChannelIndex channel_index;
   std::uint64_t position;
@@ -31,8 +38,10 @@ struct BatchedWrite {
 // Everything that a replacement wal_writer needs to write the identical bytes again.
 struct BatchRecord {
   Lsn lsn;
-  Lsn next_lsn;     // Equal to `lsn` if all writes were rejected, so there is nothing to log.
-  Lsn durable_lsn;  // LogPositions::durable_lsn when the batch was formed.
+  Lsn next_lsn;       // Equal to `lsn` if all writes were rejected, so there is nothing to log.
+  Lsn durable_lsn;    // LogPositions::durable_lsn when the batch was formed.
+  Lsn committed_lsn;  // Known to be committed at that time.
+  BatchOrigin origin;
   std::uint32_t previous_checksum;
   std::uint32_t header_checksum;
   std::uint32_t write_count;
@@ -117,6 +126,7 @@ struct LogState : LogPositions {
   Atomic<std::uint64_t, Owner::kWalWriter> block_rate;
   // Of the last batch that published_batch_count includes and that was not abandoned.
   OwnedValue<std::uint32_t, Owner::kWalWriter> published_header_checksum;
+  OwnedValue<BatchOrigin, Owner::kWalWriter> published_origin;  // Of the same batch.
   Atomic<CommitCycle, Owner::kWalWriter> commit_cycle;
   WitnessState witness;
   Lsn recovered_lsn;  // Of this start's first batch.

@@ -99,7 +99,8 @@ struct alignas(64) HeldFrames {
   // channel's submitted_count has reached it.
   Atomic<std::uint32_t> submitting_channel_index;
   Atomic<std::uint64_t> submitting_count;
-  std::array<Atomic<FrameReference>, kMaxWritePageCount + 1> frames;
+  // A written page can take a second frame for its compressed record.
+  std::array<Atomic<FrameReference>, 2 * kMaxWritePageCount + 1> frames;
 };
 
 inline constexpr std::uint32_t kPinsPerGroup = 16;

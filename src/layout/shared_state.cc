@@ -34,6 +34,10 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.inherited_pins, config.inherited_pin_count);
   regions.assign_array(state.start_records, config.start_record_count);
   regions.assign_array(state.log_index, config.log_block_count);
+  const std::uint64_t record_count =
+      config.has_feature(TestFeature::kPackedLog) ? config.log_block_count : 0;
+  regions.assign_array(state.log_records, record_count);
+  regions.assign_array(state.log_checksums, record_count);
   regions.assign_array(state.superseded_images, divide_rounding_up(config.log_block_count, 64));
   // The segments of the tail and the head are both partial, and must not share an element.
   regions.assign_array(state.log_segment_page_counts,

@@ -157,6 +157,9 @@ struct SharedState {
   std::span<VolumeNameHashes> volume_name_hashes;
   std::span<VolumeNameBucket> volume_name_buckets;
   std::span<Atomic<PageKey>> log_index;
+  // Both are parallel to `log_index`, and are empty unless the log is packed.
+  std::span<Atomic<IndexedRecord>> log_records;
+  std::span<Atomic<std::uint32_t>> log_checksums;
   std::span<Atomic<std::uint64_t>> superseded_images;  // One bit per element of `log_index`.
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
   std::span<Atomic<std::uint64_t>> recent_writes;  // See RecentWrites.

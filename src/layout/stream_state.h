@@ -74,6 +74,8 @@ struct alignas(64) StreamState {
   Atomic<Lsn> skip_lsn;
   // By position in kStreamChannelIndex: where the next batch starts.
   std::array<Lsn, kChannelWriteCapacity> next_lsns;
+  std::array<BatchOrigin, kChannelWriteCapacity> origins;  // Likewise, of the batch itself.
+  BatchOrigin volume_origin;  // Of the batch of a replicated volume record.
 
   // For a successor. The term in which `mode` last left LogSource::kStream, and the last one in
   // which DataPath::is_synchronized() was true.

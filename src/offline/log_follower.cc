@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "offline/backup_source.h"
+#include "storage/page_record.h"
 #include "storage/repeated_reads.h"
 
 namespace pagepool {
@@ -21,9 +21,10 @@ Result<LogFollower> LogFollower::create(const DataPaths& paths, const Manifest& 
   follower.manifest_ = manifest;
   PAGEPOOL_ASSIGN(follower.ring_, LogRing::open_file(paths.get_log_path(), manifest.instance));
   const std::uint64_t max_batch_block_count =
-      get_batch_block_count(kMaxBatchPageCount, manifest.instance.page_size_bytes);
+      follower.ring_.get_geometry().count_blocks(kMaxBatchPageCount);
   follower.buffer_ =
       AlignedBuffer(std::max(kMaxWindowBlockCount, max_batch_block_count) * kBlockSizeBytes);
+  follower.page_ = AlignedBuffer(manifest.instance.page_size_bytes);
   follower.next_lsn_ = manifest.tail_lsn;
   follower.durable_lsn_ = manifest.get_durable_lsn();
   return follower;
@@ -150,12 +151,16 @@ Result<bool> LogFollower::visit_window(std::span<const std::byte>& window, Lsn d
     if (!is_intact && header.lsn >= durable_lsn) return false;
     if (header.volume_record)
       PAGEPOOL_TRY(visitor.visit_volume_record(*header.volume_record, header.lsn));
-    for (std::size_t index = 0; index < header.pages.size(); ++index) {
-      const auto& [key, checksum] = header.pages[index];
-      const auto image = ring_.get_image(header, index, window);
-      const Lsn lsn = get_image_lsn(header, index, ring_.instance.page_size_bytes);
-      PAGEPOOL_TRY(visitor.visit_image(key, {lsn, checksum}, image,
-                                       is_intact || matches_page_checksum(image, checksum)));
+    for (const auto& [key, version, extent] :
+         list_logged_pages(header, ring_.instance.page_size_bytes)) {
+      const auto record =
+          window.subspan(extent.position_bytes - header.lsn * kBlockSizeBytes, extent.size_bytes);
+      const bool is_plain = record.size() == ring_.instance.page_size_bytes;
+      const bool is_valid = (is_intact && is_plain) ||
+                            !decode_record(record, version.checksum, page_.get_bytes()).empty();
+      if (!is_valid) std::ranges::fill(page_.get_bytes(), std::byte{0});
+      PAGEPOOL_TRY(
+          visitor.visit_image(key, version, is_plain ? record : page_.get_bytes(), is_valid));
     }
     window =
         window.subspan(std::min((header.next_lsn - header.lsn) * kBlockSizeBytes, window.size()));
@@ -163,8 +168,7 @@ Result<bool> LogFollower::visit_window(std::span<const std::byte>& window, Lsn d
     previous_checksum_ = batch->checksum;
     while (!last_batches_.empty() && last_batches_.front().lsn < header.durable_lsn)
       last_batches_.pop_front();
-    if (header.volume_record || !header.pages.empty())
-      last_batches_.push_back({header.lsn, batch->checksum});
+    if (!header.is_filler()) last_batches_.push_back({header.lsn, batch->checksum});
   }
   return window.size() < ring_.get_max_header_block_count(next_lsn_) * kBlockSizeBytes;
 }
@@ -174,8 +178,8 @@ bool LogFollower::try_repair_images(const BatchHeader& header, std::span<const s
   const std::span<std::byte> bytes = buffer_.get_bytes();
   return has_searched_log_ && header.lsn >= durable_lsn_ &&
          ring_.header_tag.get_value(header.lsn) != 0 &&
-         repair_image(header, bytes.subspan(window.data() - bytes.data(),
-                                            count_blocks(header) * kBlockSizeBytes));
+         repair_images(header, ring_.instance.page_size_bytes,
+                       bytes.subspan(window.data() - bytes.data()));
 }
 
 std::optional<DecodedBatch> LogFollower::decode_next_header(
@@ -186,7 +190,7 @@ std::optional<DecodedBatch> LogFollower::decode_next_header(
 }
 
 std::uint64_t LogFollower::count_blocks(const BatchHeader& header) const {
-  return get_batch_block_count(header.pages.size(), ring_.instance.page_size_bytes);
+  return get_stored_batch_size(header, ring_.instance.page_size_bytes) / kBlockSizeBytes;
 }
 
 Status LogFollower::reload_manifest() {

@@ -74,6 +74,7 @@ class LogFollower {
   DataPaths paths_;
   Manifest manifest_;
   LogRing ring_;
+  AlignedBuffer page_;  // The last one that was decompressed.
   AlignedBuffer buffer_;
   Status read_status_;      // Of the last window.
   Lsn unreadable_lsn_ = 0;  // Its last unreadable block, or 0.

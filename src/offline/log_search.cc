@@ -4,7 +4,6 @@
 #include <cstring>
 #include <filesystem>
 
-#include "base/checksum.h"
 #include "platform/confined_path.h"
 #include "recovery/staged_log.h"
 #include "storage/durable_file.h"
@@ -51,8 +50,7 @@ void remove_superseded_batches(const InstanceRecord& instance, std::vector<Decod
 // An adoption has an epoch of its own, with one empty batch.
 bool is_adoption_batch(std::span<const DecodedBatch> batches, std::size_t index) {
   const BatchHeader& header = batches[index].header;
-  return header.pages.empty() && !header.volume_record && header.previous_checksum == 0 &&
-         header.next_lsn == header.lsn + 1 &&
+  return header.is_filler() && header.previous_checksum == 0 && header.next_lsn == header.lsn + 1 &&
          (index == 0 || batches[index - 1].header.epoch != header.epoch) &&
          (index + 1 == batches.size() || batches[index + 1].header.epoch != header.epoch);
 }
@@ -65,7 +63,7 @@ class LogSearch {
   // Returns the headers of the instance, of any pass over the ring and any epoch.
   std::vector<DecodedBatch> read_all_headers() {
     const std::uint64_t window_block_count =
-        kSearchBlockCount + get_header_block_count(kMaxBatchPageCount);
+        kSearchBlockCount + ring_.get_geometry().count_header_blocks(kMaxBatchPageCount);
     const AlignedBuffer buffer(window_block_count * kBlockSizeBytes);
     std::vector<DecodedBatch> batches;
     for (std::uint64_t first = 0; ring_.file && first < block_count_; first += kSearchBlockCount) {
@@ -77,7 +75,8 @@ class LogSearch {
         if (!is_readable[index]) continue;
         auto batch = ring_.decode_header(first + index, window.subspan(index * kBlockSizeBytes));
         if (!batch || is_in_page_image(first + index)) continue;
-        enclosing_headers_.push_back(batch->header);
+        std::ranges::copy(list_logged_pages(batch->header, ring_.instance.page_size_bytes),
+                          std::back_inserter(enclosing_pages_));
         batches.push_back(std::move(*batch));
       }
     }
@@ -119,9 +118,7 @@ class LogSearch {
     Lsn lsn = range.first_lsn;
     for (const DecodedBatch* previous = nullptr; batches_by_lsn.contains(lsn);) {
       const BatchHeader& header = batches_by_lsn[lsn]->header;
-      const AlignedBuffer blocks(
-          get_batch_block_count(header.pages.size(), ring_.instance.page_size_bytes) *
-          kBlockSizeBytes);
+      const AlignedBuffer blocks(get_stored_batch_size(header, ring_.instance.page_size_bytes));
       if ((previous != nullptr && !continues_chain(*previous, header)) ||
           !ring_.file->read_at(ring_.get_offset_bytes(header.lsn), blocks.get_bytes()) ||
           !ring_.has_intact_images(header, blocks.get_bytes())) {
@@ -143,22 +140,19 @@ class LogSearch {
  private:
   // Whether the block is part of an intact image of an earlier header. Call it in ascending order.
   bool is_in_page_image(std::uint64_t block_index) {
-    const std::uint32_t page_size_bytes = ring_.instance.page_size_bytes;
-    const auto get_lsn = [&](const BatchHeader& header) {
-      return round_down(header.lsn, block_count_) + block_index;
+    const auto locate_image = [this](const LoggedPage& page) {
+      return ImageLocation{ImageSource::kLog,
+                           page.extent.position_bytes % (block_count_ * kBlockSizeBytes),
+                           page.extent.size_bytes};
     };
-    std::erase_if(enclosing_headers_, [&](const BatchHeader& header) {
-      return get_lsn(header) >= get_image_lsn(header, header.pages.size(), page_size_bytes);
+    const std::uint64_t offset_bytes = block_index * kBlockSizeBytes;
+    std::erase_if(enclosing_pages_, [&](const LoggedPage& page) {
+      return offset_bytes >= locate_image(page).offset_bytes + page.extent.size_bytes;
     });
-    return std::ranges::any_of(enclosing_headers_, [&](const BatchHeader& header) {
-      const Lsn first_image_lsn = get_image_lsn(header, 0, page_size_bytes);
-      if (get_lsn(header) < first_image_lsn) return false;
-      const std::size_t index =
-          (get_lsn(header) - first_image_lsn) * kBlockSizeBytes / page_size_bytes;
-      const AlignedBuffer image(page_size_bytes);
-      const Lsn image_lsn = get_image_lsn(header, index, page_size_bytes);
-      return ring_.file->read_at(ring_.get_offset_bytes(image_lsn), image.get_bytes()) &&
-             matches_page_checksum(image.get_bytes(), header.pages[index].checksum);
+    return std::ranges::any_of(enclosing_pages_, [&](const LoggedPage& page) {
+      if (offset_bytes < locate_image(page).offset_bytes) return false;
+      const AlignedBuffer image(ring_.instance.page_size_bytes);
+      return reread_page(*ring_.file, locate_image(page), page.version, image.get_bytes());
     });
   }
 
@@ -170,8 +164,8 @@ class LogSearch {
 
   const LogRing& ring_;
   const std::uint64_t block_count_;
-  std::vector<bool> is_unreadable_;             // By block index.
-  std::vector<BatchHeader> enclosing_headers_;  // Those whose images may include the next block.
+  std::vector<bool> is_unreadable_;          // By block index.
+  std::vector<LoggedPage> enclosing_pages_;  // Those whose images may include the next block.
 };
 
 Result<bool> is_log_copy(const File& log, std::uint64_t size_bytes, const std::string& copy_path) {
@@ -250,14 +244,12 @@ LogRemainder search_log(const LogRing& ring, Lsn first_lsn, Lsn durable_lsn) {
     if (header.lsn > log.end_lsn && get_predecessor_end_lsn(header, block_count) != log.end_lsn)
       log.gaps.push_back({log.end_lsn, header.lsn});
     log.end_lsn = header.next_lsn;
-    for (std::size_t index = 0; index < header.pages.size(); ++index) {
-      const Lsn lsn = get_image_lsn(header, index, ring.instance.page_size_bytes);
-      log.images.push_back({header.pages[index].key, {lsn, header.pages[index].checksum}});
-    }
+    std::ranges::copy(list_logged_pages(header, ring.instance.page_size_bytes),
+                      std::back_inserter(log.images));
   }
   if (durable_lsn > log.end_lsn)
     log.gaps.push_back({std::exchange(log.end_lsn, durable_lsn), durable_lsn});
-  const Lsn lookahead_lsn = log.end_lsn + get_lookahead_block_count(ring.instance.page_size_bytes);
+  const Lsn lookahead_lsn = log.end_lsn + ring.get_geometry().count_lookahead_blocks();
   // The blocks from first_lsn + block_count on hold the batches above, unless there is a gap.
   log.has_unreadable_end =
       search.has_unreadable_block({log.end_lsn, std::min(lookahead_lsn, first_lsn + block_count)});

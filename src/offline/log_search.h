@@ -17,10 +17,10 @@ struct LsnRange {
 
 // What a log file still contains at or above some LSN.
 struct LogRemainder {
-  std::vector<VersionedPage> images;  // In LSN order. A reader verifies their checksums.
-  std::vector<LsnRange> gaps;         // Acknowledged batches that are overwritten or unreadable.
-  Lsn end_lsn = 0;                    // Of the last batch or gap.
-  Lsn highest_next_lsn = 0;           // Of any header in the file, or 0 if it has none.
+  std::vector<LoggedPage> images;  // In LSN order. A reader verifies their checksums.
+  std::vector<LsnRange> gaps;      // Acknowledged batches that are overwritten or unreadable.
+  Lsn end_lsn = 0;                 // Of the last batch or gap.
+  Lsn highest_next_lsn = 0;        // Of any header in the file, or 0 if it has none.
   std::map<Lsn, VolumeRecord> volume_records;
   // Whether a part was written by a release that did not log volume operations.
   bool has_format_1_batches = false;

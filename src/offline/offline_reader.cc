@@ -65,7 +65,10 @@ Status OfflineReader::apply_log(const std::string& log_directory, const Instance
                                 const LogRemainder& log, bool is_complete,
                                 const VolumeObserver& observer) {
   paths_.log_directory = log_directory;
-  PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, {instance, summary_.lsn}));
+  const Manifest manifest{instance, summary_.lsn};
+  PAGEPOOL_ASSIGN(StoredRuns runs, StoredRuns::load(paths_, manifest));
+  PAGEPOOL_ASSIGN(reader_, VolumeReader::create(paths_, manifest, std::move(runs)));
+  reader_.add_logged_pages(log.images);
   std::set<VolumeId> backup_ids;
   for (const CatalogEntry& volume : catalog_.list_volumes()) backup_ids.insert(volume.id);
   roll_catalog_forward(catalog_, log, is_complete, observer);
@@ -75,7 +78,7 @@ Status OfflineReader::apply_log(const std::string& log_directory, const Instance
         lacks_creation_record(log, entry.id))
       mark_adopted_pages(entry, log.adoption_lsns.back());
   }
-  for (const auto& [key, version] : log.images) {
+  for (const auto& [key, version, extent] : log.images) {
     if (catalog_.contains_image(key, version.lsn))
       PAGEPOOL_TRY(versions_.set_version(key, version));
   }

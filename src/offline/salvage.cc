@@ -104,7 +104,8 @@ class VolumeSalvage {
         return Status();
       }));
     }
-    for (const auto& [key, version] : log.images) {
+    reader_.add_logged_pages(log.images);
+    for (const auto& [key, version, extent] : log.images) {
       if (!catalog_.contains_image(key, version.lsn)) continue;
       if (version.lsn >= get_recorded_lsn(key) ||
           stored_versions_.get_version(key).lsn == kDamagedLsn) {

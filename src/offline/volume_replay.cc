@@ -40,7 +40,7 @@ void report_unlogged_creations(const Catalog& catalog, const LogRemainder& log,
 // An image that no record voids belongs to a page that exists, unless its volume was deleted.
 void infer_pages(Catalog& catalog, const LogRemainder& log, const VolumeObserver& observer) {
   std::map<VolumeId, std::uint32_t, std::greater<>> page_counts;
-  for (const auto& [key, version] : log.images) {
+  for (const auto& [key, version, extent] : log.images) {
     if (catalog.get_replayed_truncations().voids_image(key, version.lsn)) continue;
     page_counts[key.volume_id] = std::max(page_counts[key.volume_id], key.page_number + 1);
   }
@@ -119,7 +119,7 @@ void roll_catalog_forward(Catalog& catalog, const LogRemainder& log, bool is_com
   infer_pages(catalog, log, observer);
   if (is_complete) return;
   std::set<VolumeId> written_ids;
-  for (const VersionedPage& image : log.images) written_ids.insert(image.key.volume_id);
+  for (const LoggedPage& image : log.images) written_ids.insert(image.key.volume_id);
   for (const CatalogEntry& backup_volume : backup_volumes) {
     if (const CatalogEntry* volume = catalog.find_volume(backup_volume.id))
       detach_sqlite_journal(catalog, written_ids, *volume, observer);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pool/log_index.h"
 #include "pool/run_table.h"
 #include "storage/page_locator.h"
 
@@ -14,6 +15,9 @@ class LivePageLocator final : public PageLocator {
 
  private:
   [[nodiscard]] Lsn get_tail_lsn() const override { return shared_.header->log.tail_lsn.load(); }
+  [[nodiscard]] LogExtent get_log_extent(Lsn lsn) const override {
+    return LogIndex(shared_).get_extent(lsn);
+  }
   [[nodiscard]] std::optional<std::uint64_t> find_run_image(PageKey key, Lsn lsn) const override {
     const std::optional<std::uint64_t> slot = RunTable(shared_).find_slot(key, lsn);
     return slot ? std::optional(*slot * shared_.get_config().page_size_bytes) : std::nullopt;

@@ -17,10 +17,25 @@ void LogIndex::add_volume_record(const VolumeRecord& record, Lsn lsn) {
     get_element(lsn).store_release({get_volume_index(record.id) + 1, record.page_count});
 }
 
-void LogIndex::add_page(PageKey key, Lsn lsn) {
-  if (get_key(lsn) == key) return;
-  get_element(lsn).store_release(key);
+void LogIndex::add_page(const LoggedPage& page) {
+  const Lsn lsn = page.version.lsn;
+  if (get_key(lsn) == page.key) return;
+  if (!shared_.log_records.empty()) {
+    const std::uint64_t index = lsn % shared_.log_records.size();
+    shared_.log_records[index].store_release(
+        {static_cast<std::int32_t>(page.extent.position_bytes - lsn * kBlockSizeBytes),
+         page.extent.size_bytes});
+    shared_.log_checksums[index].store_release(page.version.checksum);
+  }
+  get_element(lsn).store_release(page.key);
   get_segment_page_count(lsn).add_as_owner(1);
+}
+
+std::optional<LoggedPage> LogIndex::find_page(Lsn lsn) const {
+  const PageKey key = get_key(lsn);
+  if (!is_page_key(key)) return std::nullopt;
+  const std::uint32_t checksum = shared_.log_checksums[lsn % shared_.log_checksums.size()].load();
+  return LoggedPage{key, {lsn, checksum}, get_extent(lsn)};
 }
 
 void LogIndex::remove_page(Lsn lsn) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/logged_page.h"
 #include "layout/shared_state.h"
 
 namespace pagepool {
@@ -19,14 +20,25 @@ class LogIndex {
   // Call it after add_batch() for the batch at `lsn`, which has `record`.
   void add_volume_record(const VolumeRecord& record, Lsn lsn);
 
-  // Records that the newest image of `key` is at `lsn`. It can be repeated after a kill.
-  void add_page(PageKey key, Lsn lsn);
+  // Records that the newest image of its key is `page`. It can be repeated after a kill.
+  void add_page(const LoggedPage& page);
 
   // Records that the image at `lsn` is obsolete. It ignores an LSN below LogState::tail_lsn.
   void remove_page(Lsn lsn);
 
   // Returns the element for a position in [tail_lsn, published_lsn).
   [[nodiscard]] PageKey get_key(Lsn lsn) const { return get_element(lsn).load(); }
+  // For a version in the page table. The result is valid if the tail has not passed it afterwards,
+  // and is always within the limits of a record.
+  [[nodiscard]] LogExtent get_extent(Lsn lsn) const {
+    const std::uint32_t page_size_bytes = shared_.get_config().page_size_bytes;
+    if (shared_.log_records.empty()) return {lsn * kBlockSizeBytes, page_size_bytes};
+    const IndexedRecord record = shared_.log_records[lsn % shared_.log_records.size()].load();
+    return {lsn * kBlockSizeBytes + record.distance_bytes, record.size_bytes};
+  }
+  // In a packed log, returns the page whose version is the position `lsn`, if it has a record. That
+  // includes the superseded ones.
+  [[nodiscard]] std::optional<LoggedPage> find_page(Lsn lsn) const;
   [[nodiscard]] static bool is_page_key(PageKey key) {
     return key.volume_id != get_volume_index(key.volume_id);
   }

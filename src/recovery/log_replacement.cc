@@ -68,9 +68,11 @@ Status write_empty_batches(const std::string& log_path, const InstanceRecord& re
   const AlignedBuffer block(kBlockSizeBytes);
   BatchHeader header{.instance_id = record.instance_id,
                      .epoch = record.start_epoch,
-                     .next_lsn = record.epoch_start_lsn};
+                     .next_lsn = record.epoch_start_lsn,
+                     .format_version = ring.get_geometry().get_format_version(),
+                     .origin = {.history_id = record.instance_id}};
   for (const Lsn end_lsn = header.next_lsn + block_count; header.next_lsn < end_lsn;) {
-    header.lsn = header.durable_lsn = header.next_lsn;
+    header.lsn = header.durable_lsn = header.committed_lsn = header.next_lsn;
     header.next_lsn += std::min({end_lsn - header.lsn, ring.count_blocks_until_wrap(header.lsn),
                                  get_max_skipped_block_count(record.page_size_bytes)});
     header.previous_checksum = encode_batch_header(header, block.get_bytes(), ring.header_tag);

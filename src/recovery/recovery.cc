@@ -194,18 +194,19 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
                  const SharedState& shared) {
   LogState& state = shared.header->log;
   state.tail_lsn.store(tail_lsn);
+  state.published_origin = BatchOrigin{.history_id = shared.get_config().instance_id};
   LogIndex log_index(shared);
   for (const auto& [header, checksum] : log.batches) {
     log_index.add_batch(header.lsn, header.next_lsn);
     if (header.volume_record) log_index.add_volume_record(*header.volume_record, header.lsn);
-    for (std::size_t index = 0; index < header.pages.size(); ++index) {
-      const PageKey key = header.pages[index].key;
-      const Lsn lsn = get_image_lsn(header, index, shared.get_config().page_size_bytes);
-      if (check_page_key(shared, key) == ErrorCode::kOk && versions.get_version(key).lsn == lsn) {
-        log_index.add_page(key, lsn);
+    for (const LoggedPage& page : list_logged_pages(header, shared.get_config().page_size_bytes)) {
+      if (check_page_key(shared, page.key) == ErrorCode::kOk &&
+          versions.get_version(page.key).lsn == page.version.lsn) {
+        log_index.add_page(page);
       }
     }
     state.published_header_checksum = checksum;
+    state.published_origin = header.origin;
   }
   state.recovered_lsn = log.end_lsn;
   if (shared.get_config().start_epoch > 1)

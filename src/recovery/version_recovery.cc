@@ -135,11 +135,9 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
   PAGEPOOL_TRY(discard_torn_tail(ring, replayed_lsn, log));
 
   for (const auto& [header, header_checksum] : log.batches) {
-    for (std::size_t index = 0; index < header.pages.size(); ++index) {
-      const auto& [key, checksum] = header.pages[index];
-      const Lsn lsn = get_image_lsn(header, index, manifest.instance.page_size_bytes);
-      if (catalog.contains_image(key, lsn)) {
-        PAGEPOOL_TRY(table.set_version(key, {lsn, checksum}));
+    for (const LoggedPage& page : list_logged_pages(header, manifest.instance.page_size_bytes)) {
+      if (catalog.contains_image(page.key, page.version.lsn)) {
+        PAGEPOOL_TRY(table.set_version(page.key, page.version));
       }
     }
   }

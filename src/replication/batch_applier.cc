@@ -1,6 +1,5 @@
 #include "replication/batch_applier.h"
 
-#include "base/checksum.h"
 #include "registry/channels.h"
 
 namespace pagepool {
@@ -45,9 +44,10 @@ Result<bool> BatchApplier::submit_batch(const EncodedBatch& batch) {
   const std::uint64_t position = channel_.submitted_count.load();
   if (has_volume_request_ || position - consumed_count_ == kChannelWriteCapacity) return false;
   context_.shared.header->stream.next_lsns[position % kChannelWriteCapacity] = header.next_lsn;
+  context_.shared.header->stream.origins[position % kChannelWriteCapacity] = header.origin;
   if (header.volume_record) {
     if (!is_idle()) return false;
-    submit_volume_record(*header.volume_record);
+    submit_volume_record(*header.volume_record, header.origin);
   } else if (header.pages.empty()) {
     const WriteRequest& previous = channel_.get_write(position - 1);
     channel_.get_write(position) = {
@@ -63,22 +63,51 @@ Result<bool> BatchApplier::submit_batch(const EncodedBatch& batch) {
   return true;
 }
 
-Result<bool> BatchApplier::submit_pages(const EncodedBatch& batch) {
-  pages_.clear();
-  for (const auto& [key, checksum] : batch.header.pages) {
-    const auto image = batch.get_image(pages_.size());
-    if (verified_lsn_ != next_lsn_ && !matches_page_checksum(image, checksum)) {
-      return make_error(ErrorCode::kProtocol, "the batch at lsn={} was damaged in transit",
-                        next_lsn_);
+// Returns false unless all records are valid. The pages are decompressed here, so that the standby
+// confirms only what it can read, and has them cached for a failover.
+bool BatchApplier::decode_pages(const EncodedBatch& batch) {
+  const std::size_t page_size_bytes = context_.shared.get_config().page_size_bytes;
+  const std::size_t page_count = batch.header.pages.size();
+  if (decompressed_pages_.get_bytes().size() < page_count * page_size_bytes)
+    decompressed_pages_ = AlignedBuffer(page_count * page_size_bytes);
+  for (std::size_t index = 0; index < page_count; ++index) {
+    context_.participant.report_progress();
+    if (batch.header.has_record(index) &&
+        decode_record(
+            batch.get_image(index), batch.header.pages[index].checksum,
+            decompressed_pages_.get_bytes().subspan(index * page_size_bytes, page_size_bytes))
+            .empty()) {
+      return false;
     }
-    pages_.push_back({key, image.data()});
+  }
+  return true;
+}
+
+Result<bool> BatchApplier::submit_pages(const EncodedBatch& batch) {
+  if (verified_lsn_ != next_lsn_ && !decode_pages(batch)) {
+    return make_error(ErrorCode::kProtocol, "the batch at lsn={} was damaged in transit",
+                      next_lsn_);
   }
   verified_lsn_ = next_lsn_;
+  const std::size_t page_size_bytes = context_.shared.get_config().page_size_bytes;
+  pages_.clear();
+  records_.resize(batch.header.pages.size());
+  for (std::size_t index = 0; index < records_.size(); ++index) {
+    const std::span<const std::byte> record = batch.get_image(index);
+    records_[index] = {record, batch.header.pages[index].checksum};
+    const std::byte* data = record.size() == page_size_bytes
+                                ? record.data()
+                                : &decompressed_pages_.get_bytes()[index * page_size_bytes];
+    pages_.push_back({.key = batch.header.pages[index].key,
+                      .data = record.empty() ? nullptr : data,
+                      .logged = &records_[index]});
+  }
   return writer_.submit_write(kStreamChannelIndex, consumed_count_, pages_, /*tag=*/next_lsn_) ==
          SubmitStatus::kSubmitted;
 }
 
-void BatchApplier::submit_volume_record(const VolumeRecord& record) {
+void BatchApplier::submit_volume_record(const VolumeRecord& record, const BatchOrigin& origin) {
+  context_.shared.header->stream.volume_origin = origin;
   submit_control_request(context_.shared, context_.waker, kStreamChannelIndex,
                          ServiceId::kCheckpointer, /*tag=*/context_.log.get_end_lsn(),
                          VolumeRequest{.operation = VolumeOperation::kReplicate,

@@ -29,10 +29,11 @@ class BatchApplier {
 
   // Returns false if the call must be repeated in a later step.
   Result<bool> submit_batch(const EncodedBatch& batch);
-  // Requires is_idle(). The record takes one LSN.
-  void submit_volume_record(const VolumeRecord& record);
+  // Requires is_idle(). The record takes one LSN. Without an `origin`, the batch is this member's.
+  void submit_volume_record(const VolumeRecord& record, const BatchOrigin& origin = {});
 
  private:
+  [[nodiscard]] bool decode_pages(const EncodedBatch& batch);
   Result<bool> submit_pages(const EncodedBatch& batch);
 
   StreamContext& context_;
@@ -41,7 +42,9 @@ class BatchApplier {
   std::uint64_t consumed_count_;
   bool has_volume_request_ = false;
   Lsn next_lsn_;
-  Lsn verified_lsn_ = 0;  // Of the last batch whose images matched their checksums.
+  Lsn verified_lsn_ = 0;              // Of the last batch whose images matched their checksums.
+  AlignedBuffer decompressed_pages_;  // Of that batch, by page index.
+  std::vector<LoggedRecord> records_;
   std::vector<PageWrite> pages_;
 };
 

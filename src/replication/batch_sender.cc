@@ -13,6 +13,7 @@ Result<BatchSender::StoredBatches> read_stored_batches(const File& file,
                                                        Lsn end_lsn, std::uint64_t max_block_count) {
   const LogRing ring{.instance = {.instance_id = config.instance_id,
                                   .page_size_bytes = config.page_size_bytes,
+                                  .features = config.features,
                                   .log_block_count = config.log_block_count}};
   const AlignedBuffer window(
       std::min({max_block_count, end_lsn - first_lsn, ring.count_blocks_until_wrap(first_lsn)}) *

@@ -44,12 +44,12 @@ Result<PeerHello> decode_hello_message(PeerMessage message, const PeerHello& own
 EncodedMessage encode_batch_message(const BatchHeader& header,
                                     std::span<const std::span<const std::byte>> images,
                                     const std::function<void()>& report_progress) {
-  const std::size_t header_bytes = get_packed_header_size(header);
+  const std::size_t header_bytes = get_contiguous_header_size(header);
   std::size_t size_bytes = header_bytes;
   for (const std::span<const std::byte> image : images) size_bytes += image.size();
   std::vector<std::byte> bytes = begin_message(PeerMessageType::kBatch, size_bytes);
   bytes.resize(bytes.size() + header_bytes);
-  encode_packed_header(header, std::span(bytes).last(header_bytes));
+  encode_contiguous_header(header, std::span(bytes).last(header_bytes));
   for (const std::span<const std::byte> image : images) {
     bytes.insert(bytes.end(), image.begin(), image.end());
     report_progress();
@@ -66,11 +66,12 @@ EncodedMessage encode_batch_message(const EncodedBatch& batch) {
 
 Result<EncodedBatch> decode_batch_message(const PeerMessage& message,
                                           const InstanceConfig& config) {
-  std::optional<DecodedBatch> decoded = decode_packed_header(message.payload);
-  if (!decoded) return make_message_error(message);
+  std::optional<DecodedBatch> decoded = decode_contiguous_header(message.payload);
+  const auto geometry = BatchGeometry::create(config);
+  if (!decoded || !has_valid_sizes(decoded->header, geometry)) return make_message_error(message);
   EncodedBatch batch{std::move(decoded->header), decoded->checksum, message.payload};
   const BatchHeader& header = batch.header;
-  std::size_t size_bytes = get_packed_header_size(header);
+  std::size_t size_bytes = get_contiguous_header_size(header);
   batch.extents = locate_batch_images(header, size_bytes, config.page_size_bytes);
   for (const ImageExtent& extent : batch.extents) size_bytes += extent.size_bytes;
   const std::uint64_t block_count = header.next_lsn - header.lsn;
@@ -78,7 +79,7 @@ Result<EncodedBatch> decode_batch_message(const PeerMessage& message,
       header.next_lsn >> kLsnBitCount != 0 ||
       block_count > config.log_block_count - header.lsn % config.log_block_count ||
       (!batch.is_empty() &&
-       block_count != get_batch_block_count(header.pages.size(), config.page_size_bytes))) {
+       header.next_lsn != get_image_lsn(header, header.pages.size(), config.page_size_bytes))) {
     return make_message_error(message);
   }
   return batch;

@@ -56,20 +56,17 @@ EncodedMessage RecentBatches::encode_batch(const BatchRecord& batch) {
     return stream_.abandoned_sequence.load_after_copy() == sequence;
   };
   if (is_abandoned()) return nullptr;
-  BatchHeader header{.lsn = batch.lsn, .next_lsn = batch.next_lsn};
-  if (batch.volume_record_number != 0)
-    header.volume_record = context_.shared.header->volume_operation.record;
+  BatchHeader header;
+  fill_batch_header(context_.shared, batch, header);
   pages_.clear();
-  visit_logged_pages(context_.shared, batch, [&](const StagedPage& page, Lsn /*lsn*/) {
-    pages_.push_back(page);
-    header.pages.push_back({page.key, page.checksum});
-  });
+  visit_logged_pages(context_.shared, batch,
+                     [&](const StagedPage& page, Lsn /*lsn*/) { pages_.push_back(page); });
   if (is_abandoned()) return nullptr;
 
   images_.clear();
   for (const StagedPage& page : pages_) {
-    images_.emplace_back(context_.participant.get_mapping().get_frame_data(page.frame.index),
-                         context_.shared.get_config().page_size_bytes);
+    images_.push_back(get_staged_record(context_.participant.get_mapping(), page,
+                                        context_.shared.get_config().page_size_bytes));
   }
   EncodedMessage message =
       encode_batch_message(header, images_, [this] { context_.participant.report_progress(); });

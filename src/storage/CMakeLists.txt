@@ -1,1 +1,1 @@
-pagepool_add_module(storage pagepool_platform)
+pagepool_add_module(storage pagepool_platform lz4)

@@ -13,8 +13,8 @@ namespace pagepool {
 // decoder of each format know how the pages are laid out; everybody else uses `extents`.
 struct EncodedBatch {
   // Whether it only skips the LSNs from header.lsn to header.next_lsn.
-  [[nodiscard]] bool is_empty() const { return header.pages.empty() && !header.volume_record; }
-  // Returns the encoded image of header.pages[page_index].
+  [[nodiscard]] bool is_empty() const { return header.is_filler(); }
+  // Returns the record of header.pages[page_index], which is empty if the page has none.
   [[nodiscard]] std::span<const std::byte> get_image(std::size_t page_index) const {
     return bytes.subspan(extents[page_index].offset_bytes, extents[page_index].size_bytes);
   }

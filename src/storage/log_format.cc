@@ -5,21 +5,20 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <utility>
 
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/units.h"
 #include "platform/aligned_buffer.h"
 #include "storage/encoding.h"
+#include "storage/packed_header.h"
+#include "storage/page_record.h"
+#include "storage/parity.h"
 
 namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kBatchMagic = 0x424c5050;  // "PPLB"
-// The encoded header is split into fragments. Block i holds fragment i in each of its halves, so
-// the position of the second copy does not depend on any field of the first.
-constexpr std::size_t kFragmentSizeBytes = kBlockSizeBytes / 2;
 
 struct EncodedPrefix {
   [[nodiscard]] bool has_volume_record() const { return page_count == 0 && content_word != 0; }
@@ -122,11 +121,8 @@ std::optional<DecodedBatch> decode_copy(std::span<const std::byte> blocks,
                 kFragmentSizeBytes);
     if (is_masked) toggle_tag(tag_value, fragment);
   }
-  return decode_packed_header(encoded);
+  return decode_contiguous_header(encoded);
 }
-
-// A repair tries each part, so smaller parts would make a wrong match of the checksum too likely.
-constexpr std::size_t kMinParitySizeBytes = 256;
 
 // Returns 0 if the padding is too short.
 std::size_t get_parity_size(std::size_t page_count) {
@@ -136,63 +132,75 @@ std::size_t get_parity_size(std::size_t page_count) {
   return size_bytes >= kMinParitySizeBytes ? size_bytes : 0;
 }
 
-// The size of `destination` is a multiple of kMinParitySizeBytes.
-void xor_bytes(const std::byte* source, std::span<std::byte> destination) {
-  using Vector [[gnu::vector_size(16)]] = std::uint64_t;
-  for (std::size_t offset = 0; offset < destination.size(); offset += sizeof(Vector)) {
-    Vector left;
-    Vector right;
-    std::memcpy(&left, &destination[offset], sizeof(left));
-    std::memcpy(&right, source + offset, sizeof(right));
-    left ^= right;
-    std::memcpy(&destination[offset], &left, sizeof(left));
-  }
+// In the formats 1 to 3, the parity precedes the tag of the header's second copy.
+std::span<std::byte> get_stored_parity(const BatchHeader& header, std::span<std::byte> blocks) {
+  if (header.is_packed()) return packed_header::get_parity(header, blocks);
+  return blocks.first(count_header_blocks(header) * kBlockSizeBytes - sizeof(HeaderTag::value))
+      .last(get_parity_size(header.pages.size()));
 }
 
-void add_parts_to_parity(std::span<const std::byte> images, std::span<std::byte> parity) {
-  for (std::size_t offset = 0; offset < images.size(); offset += parity.size())
-    xor_bytes(&images[offset], parity);
-}
-
-// The parity precedes the tag of the header's second copy.
-std::span<std::byte> get_stored_parity(std::size_t page_count, std::span<std::byte> blocks) {
-  return blocks
-      .first(get_header_block_count(page_count) * kBlockSizeBytes - sizeof(HeaderTag::value))
-      .last(get_parity_size(page_count));
+std::uint32_t get_record_size(const BatchHeader& header, std::size_t page_index,
+                              std::uint32_t page_size_bytes) {
+  return header.is_packed() ? header.pages[page_index].record_size_bytes : page_size_bytes;
 }
 
 }  // namespace
 
-void encode_image_parity(std::size_t page_count, std::span<std::byte> blocks) {
-  const std::span<std::byte> parity = get_stored_parity(page_count, blocks);
-  if (!parity.empty())
-    add_parts_to_parity(blocks.subspan(get_header_block_count(page_count) * kBlockSizeBytes),
-                        parity);
+std::uint32_t BatchGeometry::count_header_blocks(std::size_t page_count) const {
+  if (!is_packed) return get_header_block_count(page_count);
+  return divide_rounding_up(
+      packed_header::kPrefixSizeBytes + page_count * packed_header::kPageItemSizeBytes,
+      kFragmentSizeBytes);
 }
 
-std::optional<std::size_t> repair_image(const BatchHeader& header, std::span<std::byte> blocks) {
-  const std::size_t page_count = header.pages.size();
-  const std::span<const std::byte> parity = get_stored_parity(page_count, blocks);
-  if (parity.empty()) return std::nullopt;
-  const auto images = blocks.subspan(get_header_block_count(page_count) * kBlockSizeBytes);
-  const std::size_t page_size_bytes = images.size() / page_count;
-  const auto get_image = [&](std::size_t index) {
-    return images.subspan(index * page_size_bytes, page_size_bytes);
-  };
-  const auto is_intact = [&](std::size_t index) {
-    return compute_page_checksum(get_image(index)) == header.pages[index].checksum;
-  };
-  std::optional<std::size_t> damaged_index;
-  for (std::size_t index = 0; index < page_count; ++index) {
-    if (!is_intact(index) && std::exchange(damaged_index, index)) return std::nullopt;
+void finish_stored_batch(const BatchHeader& header, std::span<const ImageExtent> extents,
+                         std::span<std::byte> blocks) {
+  const std::size_t header_size_bytes = count_header_blocks(header) * kBlockSizeBytes;
+  std::size_t end_bytes = header_size_bytes;
+  for (const auto& [offset_bytes, size_bytes] : extents) {
+    std::fill_n(blocks.begin() + offset_bytes + size_bytes,
+                round_up(size_bytes, kRecordAlignmentBytes) - size_bytes, std::byte{0});
+    end_bytes = std::max<std::size_t>(end_bytes, offset_bytes + size_bytes);
   }
-  if (!damaged_index) return std::nullopt;
+  std::ranges::fill(blocks.subspan(end_bytes), std::byte{0});
+  if (const std::span<std::byte> parity = get_stored_parity(header, blocks); !parity.empty())
+    add_parts_to_parity(blocks.subspan(header_size_bytes), parity);
+}
+
+std::vector<std::size_t> find_damaged_images(const BatchHeader& header,
+                                             std::uint32_t page_size_bytes,
+                                             std::span<const std::byte> blocks) {
+  const std::vector<ImageExtent> extents = locate_stored_images(header, page_size_bytes);
+  std::vector<std::byte> page(page_size_bytes);
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < extents.size(); ++index) {
+    const auto record = blocks.subspan(extents[index].offset_bytes, extents[index].size_bytes);
+    if (!record.empty() && decode_record(record, header.pages[index].checksum, page).empty())
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::optional<std::size_t> repair_images(const BatchHeader& header, std::uint32_t page_size_bytes,
+                                         std::span<std::byte> blocks) {
+  blocks = blocks.first(get_stored_batch_size(header, page_size_bytes));
+  const std::span<const std::byte> parity = get_stored_parity(header, blocks);
+  const std::vector<std::size_t> indexes = find_damaged_images(header, page_size_bytes, blocks);
+  if (parity.empty() || indexes.empty()) return std::nullopt;
   std::vector<std::byte> difference(parity.begin(), parity.end());
-  add_parts_to_parity(images, difference);
-  for (auto rest = get_image(*damaged_index); !rest.empty(); rest = rest.subspan(parity.size())) {
-    xor_bytes(difference.data(), rest.first(parity.size()));
-    if (is_intact(*damaged_index)) return damaged_index;
-    xor_bytes(difference.data(), rest.first(parity.size()));
+  add_parts_to_parity(blocks.subspan(count_header_blocks(header) * kBlockSizeBytes), difference);
+  // The wrong part overlaps every damaged record. It can overlap intact ones too.
+  const ImageExtent extent = locate_stored_images(header, page_size_bytes)[indexes.front()];
+  const auto record = blocks.subspan(extent.offset_bytes, extent.size_bytes);
+  std::vector<std::byte> page(page_size_bytes);
+  for (std::size_t offset = round_down(extent.offset_bytes, parity.size());
+       offset < extent.offset_bytes + extent.size_bytes; offset += parity.size()) {
+    xor_bytes(difference.data(), blocks.subspan(offset, parity.size()));
+    if (!decode_record(record, header.pages[indexes.front()].checksum, page).empty() &&
+        find_damaged_images(header, page_size_bytes, blocks).empty()) {
+      return round_down(offset, kBlockSizeBytes);
+    }
+    xor_bytes(difference.data(), blocks.subspan(offset, parity.size()));
   }
   return std::nullopt;
 }
@@ -209,14 +217,34 @@ std::uint64_t get_batch_block_count(std::size_t page_count, std::uint32_t page_s
   return get_header_block_count(page_count) + page_count * (page_size_bytes / kBlockSizeBytes);
 }
 
+std::uint32_t count_header_blocks(const BatchHeader& header) {
+  return divide_rounding_up(get_contiguous_header_size(header), kFragmentSizeBytes);
+}
+
 Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
                   std::uint32_t page_size_bytes) {
-  return header.lsn + get_header_block_count(header.pages.size()) +
+  return header.lsn + count_header_blocks(header) +
          page_index * (page_size_bytes / kBlockSizeBytes);
 }
 
+bool has_valid_sizes(const BatchHeader& header, BatchGeometry geometry) {
+  const std::uint64_t block_count = header.next_lsn - header.lsn;
+  const std::uint64_t min_block_count =
+      get_image_lsn(header, header.pages.size(), geometry.page_size_bytes) - header.lsn;
+  if (header.is_packed() != geometry.is_packed || block_count < min_block_count) return false;
+  if (!header.is_packed() || header.is_filler()) return true;
+  return block_count == min_block_count &&
+         std::ranges::all_of(header.pages, [&](const LogPageRecord& page) {
+           return page.record_size_bytes == 0 ||
+                  is_valid_record_size(page.record_size_bytes, geometry.page_size_bytes);
+         });
+}
+
 std::size_t get_stored_batch_size(const BatchHeader& header, std::uint32_t page_size_bytes) {
-  return get_batch_block_count(header.pages.size(), page_size_bytes) * kBlockSizeBytes;
+  std::size_t size_bytes = count_header_blocks(header) * kBlockSizeBytes;
+  for (std::size_t index = 0; index < header.pages.size(); ++index)
+    size_bytes += round_up(get_record_size(header, index, page_size_bytes), kRecordAlignmentBytes);
+  return round_up(size_bytes, kBlockSizeBytes);
 }
 
 std::vector<ImageExtent> locate_batch_images(const BatchHeader& header,
@@ -224,25 +252,50 @@ std::vector<ImageExtent> locate_batch_images(const BatchHeader& header,
                                              std::uint32_t page_size_bytes) {
   std::vector<ImageExtent> extents(header.pages.size());
   auto offset_bytes = static_cast<std::uint32_t>(header_size_bytes);
-  for (ImageExtent& extent : extents) {
-    extent = {offset_bytes, page_size_bytes};
-    offset_bytes += extent.size_bytes;
+  for (std::size_t index = 0; index < extents.size(); ++index) {
+    extents[index] = {offset_bytes, get_record_size(header, index, page_size_bytes)};
+    offset_bytes += extents[index].size_bytes;
   }
   return extents;
 }
 
 std::vector<ImageExtent> locate_stored_images(const BatchHeader& header,
                                               std::uint32_t page_size_bytes) {
-  return locate_batch_images(
-      header, std::size_t{get_header_block_count(header.pages.size())} * kBlockSizeBytes,
-      page_size_bytes);
+  std::vector<ImageExtent> extents(header.pages.size());
+  std::uint32_t offset_bytes = count_header_blocks(header) * kBlockSizeBytes;
+  for (const bool is_plain : {true, false}) {
+    for (std::size_t index = 0; index < extents.size(); ++index) {
+      const std::uint32_t size_bytes = get_record_size(header, index, page_size_bytes);
+      if ((size_bytes == page_size_bytes) != is_plain) continue;
+      extents[index] = {offset_bytes, size_bytes};
+      offset_bytes += round_up(size_bytes, kRecordAlignmentBytes);
+    }
+  }
+  return extents;
 }
 
-std::size_t get_packed_header_size(const BatchHeader& header) {
+std::vector<LoggedPage> list_logged_pages(const BatchHeader& header,
+                                          std::uint32_t page_size_bytes) {
+  const std::vector<ImageExtent> extents = locate_stored_images(header, page_size_bytes);
+  std::vector<LoggedPage> pages;
+  pages.reserve(extents.size());
+  for (std::size_t index = 0; index < extents.size(); ++index) {
+    if (!header.has_record(index)) continue;
+    pages.push_back(
+        {header.pages[index].key,
+         {get_image_lsn(header, index, page_size_bytes), header.pages[index].checksum},
+         {header.lsn * kBlockSizeBytes + extents[index].offset_bytes, extents[index].size_bytes}});
+  }
+  return pages;
+}
+
+std::size_t get_contiguous_header_size(const BatchHeader& header) {
+  if (header.is_packed()) return packed_header::get_size(header);
   return get_encoded_size(header.pages.size(), header.volume_record.has_value());
 }
 
-std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byte> encoded) {
+std::uint32_t encode_contiguous_header(const BatchHeader& header, std::span<std::byte> encoded) {
+  if (header.is_packed()) return packed_header::encode_copy(header, encoded);
   const auto page_count = static_cast<std::uint32_t>(header.pages.size());
   EncodedPrefix prefix{.magic = kBatchMagic,
                        .format_version = header.format_version,
@@ -258,8 +311,8 @@ std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byt
   store_record(prefix, encoded);
   if (header.volume_record) store_record(*header.volume_record, encoded.subspan(sizeof(prefix)));
   for (std::size_t index = 0; index < page_count; ++index) {
-    const auto& [key, checksum] = header.pages[index];
-    store_record(EncodedPage{key.volume_id, key.page_number, checksum},
+    const LogPageRecord& page = header.pages[index];
+    store_record(EncodedPage{page.key.volume_id, page.key.page_number, page.checksum},
                  std::span(encoded).subspan(get_encoded_size(index)));
   }
   prefix.checksum = compute_header_checksum(encoded, prefix);
@@ -267,12 +320,8 @@ std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byt
   return prefix.checksum;
 }
 
-bool is_valid_volume_record(const VolumeRecord& record) {
-  if (record.is_live()) return record.id != get_volume_index(record.id);
-  return record.state == VolumeState::kFree && record.page_count == 0;
-}
-
-std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> encoded) {
+std::optional<DecodedBatch> decode_contiguous_header(std::span<const std::byte> encoded) {
+  if (auto batch = packed_header::decode_copy(encoded)) return batch;
   if (encoded.size() < sizeof(EncodedPrefix)) return std::nullopt;
   const auto prefix = load_record<EncodedPrefix>(encoded);
   if (!is_valid_prefix(prefix) || encoded.size() < get_encoded_size(prefix)) {
@@ -299,13 +348,14 @@ std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> enco
 
 std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks,
                                   HeaderTag tag) {
+  if (header.is_packed()) return packed_header::encode_blocks(header, blocks, tag.value);
   const auto page_count = static_cast<std::uint32_t>(header.pages.size());
   const std::size_t block_count = get_header_block_count(page_count);
   PAGEPOOL_CHECK(page_count <= kMaxBatchPageCount && blocks.size() >= block_count * kBlockSizeBytes,
                  "page_count={} buffer_size_bytes={}", page_count, blocks.size());
   EncodedHeader encoded;
   std::memset(encoded.data(), 0, block_count * kFragmentSizeBytes);
-  const std::uint32_t checksum = encode_packed_header(header, encoded);
+  const std::uint32_t checksum = encode_contiguous_header(header, encoded);
   for (std::size_t index = 0; index < 2 * block_count; ++index) {
     std::memcpy(&blocks[index * kFragmentSizeBytes], &encoded[index / 2 * kFragmentSizeBytes],
                 kFragmentSizeBytes);
@@ -317,6 +367,7 @@ std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte
 
 std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks, HeaderTag tag) {
   if (blocks.size() < kBlockSizeBytes) return std::nullopt;
+  if (auto batch = packed_header::decode_blocks(blocks, tag.value)) return batch;
   if (auto batch = decode_copy(blocks, 0, tag)) return batch;
   return decode_copy(blocks, kFragmentSizeBytes, tag);
 }

@@ -6,46 +6,15 @@
 #include <span>
 #include <vector>
 
-#include "base/page_key.h"
-#include "base/volume_record.h"
-#include "storage/data_paths.h"
-#include "storage/encoding.h"
+#include "base/logged_page.h"
+#include "base/test_features.h"
+#include "storage/batch_header.h"
 
+// The layout of a batch, in the formats 1 to 3 and packed.
 namespace pagepool {
 
-inline constexpr std::uint32_t kMaxBatchPageCount = 1024;
 // Recovery searches this many largest batches past the last header, to detect a gap in the log.
 inline constexpr std::uint64_t kLookaheadBatchCount = 4;
-inline constexpr std::uint32_t kImagesChecksumFormatVersion = 2;
-
-struct LogPageRecord {
-  bool operator==(const LogPageRecord&) const = default;
-
-  PageKey key;
-  std::uint32_t checksum;  // Of the page image.
-};
-
-// A batch is its header blocks followed by one image per element of `pages`. It never wraps around
-// the ring: a batch without pages, whose next_lsn is the end of the ring, fills the remainder. Such
-// a batch can also skip blocks elsewhere.
-struct BatchHeader {
-  bool operator==(const BatchHeader&) const = default;
-  [[nodiscard]] bool has_images_checksum() const {
-    return format_version == kImagesChecksumFormatVersion && !pages.empty();
-  }
-
-  InstanceId instance_id{};
-  std::uint64_t epoch = 0;
-  Lsn lsn = 0;
-  Lsn next_lsn = 0;
-  Lsn durable_lsn = 0;  // The log was durable below this LSN when the batch was formed.
-  std::uint32_t previous_checksum = 0;
-  std::vector<LogPageRecord> pages;
-  std::optional<VolumeRecord> volume_record;  // Only in a batch without pages.
-  // The release that wrote version 1 did not log volume operations.
-  std::uint32_t format_version = kNewestFormatVersion;
-  std::uint32_t images_checksum = 0;  // Only if has_images_checksum().
-};
 
 // A random value that each header of one log has from `first_lsn` on. No client can read it, so no
 // page image passes for such a header.
@@ -56,7 +25,7 @@ struct HeaderTag {
   Lsn first_lsn = 0;
 };
 
-// The position of one page's image within the bytes of its batch.
+// The position of one page's record within the bytes of its batch. Its size is 0 if there is none.
 struct ImageExtent {
   bool operator==(const ImageExtent&) const = default;
 
@@ -64,75 +33,110 @@ struct ImageExtent {
   std::uint32_t size_bytes;
 };
 
-struct DecodedBatch {
-  BatchHeader header;
-  std::uint32_t checksum = 0;
+// How many LSNs the batches of one instance take.
+struct BatchGeometry {
+  // `instance` is an InstanceRecord or an InstanceConfig.
+  template <typename Instance>
+  [[nodiscard]] static BatchGeometry create(const Instance& instance) {
+    return {instance.page_size_bytes, instance.has_feature(TestFeature::kPackedLog)};
+  }
+
+  [[nodiscard]] std::uint32_t get_format_version() const {
+    return is_packed ? kPackedFormatVersion : kNewestFormatVersion;
+  }
+  [[nodiscard]] std::uint32_t count_header_blocks(std::size_t page_count) const;
+  // Includes the header.
+  [[nodiscard]] std::uint64_t count_blocks(std::size_t page_count) const {
+    return count_header_blocks(page_count) + page_count * (page_size_bytes / kBlockSizeBytes);
+  }
+  // Only a single larger write exceeds this. Up to here a header has one block, and a parity.
+  [[nodiscard]] std::uint32_t get_max_grouped_page_count() const { return is_packed ? 104 : 128; }
+  [[nodiscard]] std::uint64_t count_lookahead_blocks() const {
+    return kLookaheadBatchCount * count_blocks(kMaxBatchPageCount);
+  }
+
+  std::uint32_t page_size_bytes = 0;
+  bool is_packed = false;
 };
 
 // Returns the CRC-32 (gzip) of all images of a batch of version 2, whose page checksums cannot
 // distinguish pages that end in their own CRC32C.
 [[nodiscard]] std::uint32_t compute_images_checksum(std::span<const std::byte> images);
 
-[[nodiscard]] bool is_valid_volume_record(const VolumeRecord& record);
-
+// These two are for a batch that is not packed. The second includes the header.
 [[nodiscard]] std::uint32_t get_header_block_count(std::size_t page_count);
-
-// Returns the LSNs that a batch of `page_count` pages takes, its header included.
 [[nodiscard]] std::uint64_t get_batch_block_count(std::size_t page_count,
                                                   std::uint32_t page_size_bytes);
 
-[[nodiscard]] inline std::uint64_t get_lookahead_block_count(std::uint32_t page_size_bytes) {
-  return kLookaheadBatchCount * get_batch_block_count(kMaxBatchPageCount, page_size_bytes);
-}
-
-// Returns how many blocks a batch without pages may skip, besides a remainder that is too short for
-// a batch. If its header is damaged, recovery then still finds the next one.
+// Returns how many blocks a filler may skip, besides a remainder that is too short for a batch. If
+// its header is damaged, recovery then still finds the next one.
 [[nodiscard]] inline std::uint64_t get_max_skipped_block_count(std::uint32_t page_size_bytes) {
   return (kLookaheadBatchCount - 1) * get_batch_block_count(kMaxBatchPageCount, page_size_bytes) -
          1;
 }
 
-// Returns the LSN of the image of header.pages[page_index].
+[[nodiscard]] std::uint32_t count_header_blocks(const BatchHeader& header);
+
+// Returns the version of header.pages[page_index]. That of the index after the last one is the
+// lowest valid next_lsn.
 [[nodiscard]] Lsn get_image_lsn(const BatchHeader& header, std::size_t page_index,
                                 std::uint32_t page_size_bytes);
+
+// Whether `header` has the format of `geometry`, and its record sizes and its LSN range agree with
+// it. The functions that locate records require that.
+[[nodiscard]] bool has_valid_sizes(const BatchHeader& header, BatchGeometry geometry);
 
 // Returns how many bytes the log stores for the batch, from the position of header.lsn on. They are
 // whole blocks.
 [[nodiscard]] std::size_t get_stored_batch_size(const BatchHeader& header,
                                                 std::uint32_t page_size_bytes);
 
-// Returns the extents of the batch's images, which follow `header_size_bytes` of header.
+// Returns the extents of records that follow `header_size_bytes` of header, in the header's order
+// and without padding, as in a message.
 [[nodiscard]] std::vector<ImageExtent> locate_batch_images(const BatchHeader& header,
                                                            std::size_t header_size_bytes,
                                                            std::uint32_t page_size_bytes);
 
-// The same within the bytes that the log stores.
+// Returns their extents within the bytes that the log stores.
 [[nodiscard]] std::vector<ImageExtent> locate_stored_images(const BatchHeader& header,
                                                             std::uint32_t page_size_bytes);
 
-// A packed header is one contiguous copy of the header's bytes, without padding.
-[[nodiscard]] std::size_t get_packed_header_size(const BatchHeader& header);
+// Returns the pages of the batch that have a record, in the header's order.
+[[nodiscard]] std::vector<LoggedPage> list_logged_pages(const BatchHeader& header,
+                                                        std::uint32_t page_size_bytes);
 
-// Fills the first get_packed_header_size() bytes of `encoded` and returns the header's checksum.
-std::uint32_t encode_packed_header(const BatchHeader& header, std::span<std::byte> encoded);
+// A contiguous header is one copy of the header's bytes, without padding.
+[[nodiscard]] std::size_t get_contiguous_header_size(const BatchHeader& header);
 
-// Returns nothing unless `encoded` starts with a complete and intact packed header.
-[[nodiscard]] std::optional<DecodedBatch> decode_packed_header(std::span<const std::byte> encoded);
+// Fills the first get_contiguous_header_size() bytes of `encoded` and returns the checksum.
+std::uint32_t encode_contiguous_header(const BatchHeader& header, std::span<std::byte> encoded);
 
-// Fills the first get_header_block_count() blocks of `blocks` and returns the header's checksum.
+// Returns nothing unless `encoded` starts with a complete and intact contiguous header.
+[[nodiscard]] std::optional<DecodedBatch> decode_contiguous_header(
+    std::span<const std::byte> encoded);
+
+// Fills the first count_header_blocks() blocks of `blocks` and returns the header's checksum.
 std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks,
                                   HeaderTag tag = {});
-
-// `blocks` are a whole encoded batch of `page_count` pages. Stores the XOR of all equal parts of
-// its images in the padding of its header.
-void encode_image_parity(std::size_t page_count, std::span<std::byte> blocks);
-
-// Restores the only damaged image in `blocks` if one part of it is wrong, and returns its index.
-[[nodiscard]] std::optional<std::size_t> repair_image(const BatchHeader& header,
-                                                      std::span<std::byte> blocks);
 
 // Returns nothing unless `blocks` starts with a complete header that has `tag` and one intact copy.
 [[nodiscard]] std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks,
                                                               HeaderTag tag = {});
+
+// `blocks` are the stored bytes of a batch, with its header and with its records at `extents`.
+// Zeroes the padding of the records, and stores their parity in the padding of the header.
+void finish_stored_batch(const BatchHeader& header, std::span<const ImageExtent> extents,
+                         std::span<std::byte> blocks);
+
+// Returns the indexes of the pages whose records in the stored `blocks` are invalid.
+[[nodiscard]] std::vector<std::size_t> find_damaged_images(const BatchHeader& header,
+                                                           std::uint32_t page_size_bytes,
+                                                           std::span<const std::byte> blocks);
+
+// Restores the damaged records in the stored `blocks` if one part of the parity's size is wrong,
+// and returns the offset of the block that it has changed.
+[[nodiscard]] std::optional<std::size_t> repair_images(const BatchHeader& header,
+                                                       std::uint32_t page_size_bytes,
+                                                       std::span<std::byte> blocks);
 
 }  // namespace pagepool

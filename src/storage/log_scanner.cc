@@ -33,7 +33,7 @@ class LogScanner {
         summary_file_(summary_file),
         first_lsn_(scan.end_lsn),
         limit_lsn_(limit_lsn),
-        lookahead_block_count_(get_lookahead_block_count(ring.instance.page_size_bytes)),
+        lookahead_block_count_(ring.get_geometry().count_lookahead_blocks()),
         highest_next_lsn_(first_lsn_),
         scan_(scan) {}
 
@@ -223,8 +223,7 @@ std::optional<DecodedBatch> LogRing::decode_header(Lsn lsn,
   const std::uint64_t block_count = header.next_lsn - header.lsn;
   if (header.instance_id != instance.instance_id ||
       get_offset_bytes(header.lsn) != get_offset_bytes(lsn) || header.durable_lsn > header.lsn ||
-      block_count < get_batch_block_count(header.pages.size(), instance.page_size_bytes) ||
-      block_count > count_blocks_until_wrap(lsn)) {
+      !has_valid_sizes(header, get_geometry()) || block_count > count_blocks_until_wrap(lsn)) {
     return std::nullopt;
   }
   return batch;
@@ -239,23 +238,13 @@ bool LogRing::is_successor(const BatchHeader& header, Lsn lsn,
          (!previous_checksum || header.previous_checksum == *previous_checksum);
 }
 
-std::span<const std::byte> LogRing::get_image(const BatchHeader& header, std::size_t page_index,
-                                              std::span<const std::byte> blocks) const {
-  const Lsn image_lsn = get_image_lsn(header, page_index, instance.page_size_bytes);
-  return blocks.subspan((image_lsn - header.lsn) * kBlockSizeBytes, instance.page_size_bytes);
-}
-
 bool LogRing::has_intact_images(const BatchHeader& header,
                                 std::span<const std::byte> blocks) const {
-  for (std::size_t index = 0; index < header.pages.size(); ++index) {
-    if (!matches_page_checksum(get_image(header, index, blocks), header.pages[index].checksum)) {
-      return false;
-    }
-  }
-  if (!header.has_images_checksum()) return true;
-  const std::span images(get_image(header, 0, blocks).data(),
-                         header.pages.size() * instance.page_size_bytes);
-  return compute_images_checksum(images) == header.images_checksum;
+  if (!find_damaged_images(header, instance.page_size_bytes, blocks).empty()) return false;
+  return !header.has_images_checksum() ||
+         compute_images_checksum(blocks.subspan(count_header_blocks(header) * kBlockSizeBytes,
+                                                header.pages.size() * instance.page_size_bytes)) ==
+             header.images_checksum;
 }
 
 std::optional<EncodedBatch> LogRing::decode_batch(DecodedBatch batch,
@@ -269,24 +258,27 @@ std::optional<EncodedBatch> LogRing::decode_batch(DecodedBatch batch,
 
 Result<bool> LogRing::verify_stored_images(const BatchHeader& header) const {
   if (header.pages.empty()) return true;
-  const AlignedBuffer blocks(get_batch_block_count(header.pages.size(), instance.page_size_bytes) *
-                             kBlockSizeBytes);
+  const AlignedBuffer blocks(get_stored_batch_size(header, instance.page_size_bytes));
   for (std::uint32_t count = 0; count < kReadAttemptCount; ++count) {
     PAGEPOOL_TRY(file->read_at(get_offset_bytes(header.lsn), blocks.get_bytes()));
     if (has_intact_images(header, blocks.get_bytes())) return true;
   }
   // The releases that wrote no tag wrote no parity either.
   if (header_tag.get_value(header.lsn) == 0) return false;
-  const std::optional<std::size_t> page_index = repair_image(header, blocks.get_bytes());
-  if (!page_index) return false;
-  const Lsn lsn = get_image_lsn(header, *page_index, instance.page_size_bytes);
+  const std::vector<std::size_t> page_indexes =
+      find_damaged_images(header, instance.page_size_bytes, blocks.get_bytes());
+  const std::optional<std::size_t> offset_bytes =
+      repair_images(header, instance.page_size_bytes, blocks.get_bytes());
+  if (!offset_bytes) return false;
   if (unstored_repair_lsns != nullptr) {
-    unstored_repair_lsns->insert(lsn);
+    for (const std::size_t index : page_indexes)
+      unstored_repair_lsns->insert(get_image_lsn(header, index, instance.page_size_bytes));
     return true;
   }
   PAGEPOOL_ASSIGN(const File writable, File::open_path(file->get_path(), O_RDWR | O_DIRECT));
-  PAGEPOOL_TRY(write_durably(writable, get_offset_bytes(lsn),
-                             get_image(header, *page_index, blocks.get_bytes())));
+  PAGEPOOL_TRY(write_durably(writable, get_offset_bytes(header.lsn) + *offset_bytes,
+                             blocks.get_bytes().subspan(*offset_bytes, kBlockSizeBytes)));
+  const Lsn lsn = get_image_lsn(header, page_indexes.front(), instance.page_size_bytes);
   log_warning("repaired the torn or damaged image at lsn={} in '{}'", lsn, file->get_path());
   return true;
 }

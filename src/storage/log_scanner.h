@@ -19,6 +19,7 @@ struct LogRing {
   // Opens the log at `path` for reading, and reads its header tag.
   static Result<LogRing> open_file(const std::string& path, const InstanceRecord& instance);
 
+  [[nodiscard]] BatchGeometry get_geometry() const { return BatchGeometry::create(instance); }
   [[nodiscard]] std::uint64_t get_offset_bytes(Lsn lsn) const {
     return lsn % instance.log_block_count * kBlockSizeBytes;
   }
@@ -27,7 +28,7 @@ struct LogRing {
   }
 
   [[nodiscard]] std::uint64_t get_max_header_block_count(Lsn lsn) const {
-    return std::min<std::uint64_t>(get_header_block_count(kMaxBatchPageCount),
+    return std::min<std::uint64_t>(get_geometry().count_header_blocks(kMaxBatchPageCount),
                                    count_blocks_until_wrap(lsn));
   }
 
@@ -40,10 +41,6 @@ struct LogRing {
   [[nodiscard]] bool is_successor(const BatchHeader& header, Lsn lsn,
                                   std::optional<std::uint32_t> previous_checksum) const;
 
-  // Returns the image of header.pages[page_index] within the blocks of its batch.
-  [[nodiscard]] std::span<const std::byte> get_image(const BatchHeader& header,
-                                                     std::size_t page_index,
-                                                     std::span<const std::byte> blocks) const;
   [[nodiscard]] bool has_intact_images(const BatchHeader& header,
                                        std::span<const std::byte> blocks) const;
   // Returns nothing unless `blocks` start with the whole batch, and its images are intact.

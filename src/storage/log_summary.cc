@@ -23,11 +23,11 @@ SegmentSummary::SegmentSummary(Lsn segment_lsn) : segment_lsn_(segment_lsn), byt
 }
 
 void SegmentSummary::add_header(const BatchHeader& header) {
-  const std::size_t size_bytes = get_packed_header_size(header);
+  const std::size_t size_bytes = get_contiguous_header_size(header);
   is_full_ |= bytes_.size() + size_bytes > kSlotSizeBytes;
   if (is_full_) return;
   bytes_.resize(bytes_.size() + size_bytes);
-  encode_packed_header(header, std::span(bytes_).last(size_bytes));
+  encode_contiguous_header(header, std::span(bytes_).last(size_bytes));
 }
 
 Status write_log_summaries(const std::string& path, std::uint64_t log_block_count,
@@ -50,14 +50,14 @@ std::vector<DecodedBatch> read_log_summary(const File& file, std::uint64_t log_b
 
   std::vector<DecodedBatch> batches;
   std::span<const std::byte> bytes = std::span(slot).subspan(sizeof(Lsn));
-  while (std::optional<DecodedBatch> batch = decode_packed_header(bytes)) {
+  while (std::optional<DecodedBatch> batch = decode_contiguous_header(bytes)) {
     const BatchHeader& header = batch->header;
     if (round_down(header.lsn, kScanSegmentBlockCount) != segment_lsn) break;
     if (!batches.empty() && (header.lsn != batches.back().header.next_lsn ||
                              header.previous_checksum != batches.back().checksum)) {
       break;
     }
-    bytes = bytes.subspan(get_packed_header_size(header));
+    bytes = bytes.subspan(get_contiguous_header_size(header));
     batches.push_back(std::move(*batch));
   }
   return batches;

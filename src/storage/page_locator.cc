@@ -1,7 +1,9 @@
 #include "storage/page_locator.h"
 
+#include <vector>
+
 #include "base/checksum.h"
-#include "platform/aligned_buffer.h"
+#include "storage/page_record.h"
 
 namespace pagepool {
 
@@ -11,13 +13,18 @@ const char* describe_image_source(ImageSource source) {
 }
 
 bool decode_image(const ImageLocation& location, PageVersion version, std::span<std::byte> page) {
-  return location.size_bytes == page.size() && version.lsn != kDamagedLsn &&
-         matches_page_checksum(page, version.checksum);
+  if (version.lsn == kDamagedLsn || location.size_bytes > page.size()) return false;
+  if (location.size_bytes == page.size()) return matches_page_checksum(page, version.checksum);
+  const std::vector<std::byte> record(page.begin(), page.begin() + location.size_bytes);
+  return !decode_record(record, version.checksum, page).empty();
 }
 
 ImageLocation PageLocator::locate_image(PageKey key, Lsn lsn) const {
-  if (lsn >= get_tail_lsn())
-    return {ImageSource::kLog, lsn % log_block_count_ * kBlockSizeBytes, page_size_bytes_};
+  if (lsn >= get_tail_lsn()) {
+    const LogExtent extent = get_log_extent(lsn);
+    return {ImageSource::kLog, extent.position_bytes % (log_block_count_ * kBlockSizeBytes),
+            extent.size_bytes};
+  }
   if (const std::optional<std::uint64_t> offset_bytes = find_run_image(key, lsn))
     return {ImageSource::kSpare, *offset_bytes, page_size_bytes_};
   return {ImageSource::kVolume, std::uint64_t{key.page_number} * page_size_bytes_,

@@ -2,10 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 
-#include "base/page_key.h"
+#include "base/logged_page.h"
+#include "base/units.h"
+#include "platform/aligned_buffer.h"
 
 // How all readers of stored pages get from a key and a version to the page's bytes: locate the
 // image, read it into the start of a page's buffer, and decode it there.
@@ -21,11 +24,24 @@ struct ImageLocation {
   bool operator==(const ImageLocation&) const = default;
   // Whether the file is that of the page's volume. All volumes share the other sources.
   [[nodiscard]] bool is_in_volume_file() const { return source == ImageSource::kVolume; }
+  // Returns the whole blocks that a direct read of the image transfers.
+  [[nodiscard]] ImageLocation get_blocks() const {
+    ImageLocation blocks = *this;
+    blocks.offset_bytes = round_down(offset_bytes, kBlockSizeBytes);
+    blocks.size_bytes = round_up(offset_bytes + size_bytes, kBlockSizeBytes) - blocks.offset_bytes;
+    return blocks;
+  }
 
   ImageSource source = ImageSource::kVolume;
   std::uint64_t offset_bytes = 0;
-  std::uint32_t size_bytes = 0;  // At most the page size.
+  std::uint32_t size_bytes = 0;  // Below the page size if the image is compressed.
 };
+
+// Copies the image from `blocks`, which were read from location.get_blocks(), to `page`.
+inline void copy_image(const ImageLocation& location, std::span<const std::byte> blocks,
+                       std::byte* page) {
+  std::memcpy(page, blocks.data() + location.offset_bytes % kBlockSizeBytes, location.size_bytes);
+}
 
 // Verifies the image that was read from `location` into the start of `page`, and replaces it with
 // the page's bytes. Returns false, with unspecified contents, unless those are `version`.
@@ -48,12 +64,15 @@ class PageLocator {
       : page_size_bytes_(page_size_bytes), log_block_count_(log_block_count) {}
   ~PageLocator() = default;
 
+  std::uint32_t page_size_bytes_;
+
  private:
   [[nodiscard]] virtual Lsn get_tail_lsn() const = 0;
+  // For a version from the tail on.
+  [[nodiscard]] virtual LogExtent get_log_extent(Lsn lsn) const = 0;
   // Returns the offset in the spare file of an image that the sweep has not passed.
   [[nodiscard]] virtual std::optional<std::uint64_t> find_run_image(PageKey key, Lsn lsn) const = 0;
 
-  std::uint32_t page_size_bytes_;
   std::uint64_t log_block_count_;
 };
 

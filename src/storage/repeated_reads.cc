@@ -9,8 +9,10 @@ namespace pagepool {
 
 bool reread_page(const File& file, const ImageLocation& location, PageVersion version,
                  std::span<std::byte> page) {
+  const AlignedBuffer blocks(location.get_blocks().size_bytes);
   for (std::uint32_t count = 1; count < kReadAttemptCount; ++count) {
-    if (!file.read_at(location.offset_bytes, page.first(location.size_bytes))) return false;
+    if (!file.read_at(location.get_blocks().offset_bytes, blocks.get_bytes())) return false;
+    copy_image(location, blocks.get_bytes(), page.data());
     if (decode_image(location, version, page)) return true;
   }
   return false;

@@ -24,9 +24,10 @@ Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
   for (const auto& [file, location, page_index] : reads) {
     is_readable[page_index] = true;
     pipeline.enqueue_read(
-        file, location.offset_bytes, location.size_bytes,
-        [page = &pages[page_index * page_size_bytes]](std::span<const std::byte> image) {
-          std::ranges::copy(image, page);
+        file, location.get_blocks().offset_bytes, location.get_blocks().size_bytes,
+        [location = location,
+         page = &pages[page_index * page_size_bytes]](std::span<const std::byte> blocks) {
+          copy_image(location, blocks, page);
           return Status();
         });
   }
@@ -37,17 +38,25 @@ Status read_images(IoPipeline& pipeline, std::span<const ImageRead> reads,
   { const IoPipeline failed_pipeline = std::move(pipeline); }  // Waits for its transfers.
   PAGEPOOL_ASSIGN(pipeline, IoPipeline::create());
   for (const auto& [file, location, page_index] : reads) {
+    const AlignedBuffer blocks(location.get_blocks().size_bytes);
     is_readable[page_index] =
-        read_with_retries(*file, location.offset_bytes,
-                          pages.subspan(page_index * page_size_bytes, location.size_bytes))
+        read_with_retries(*file, location.get_blocks().offset_bytes, blocks.get_bytes())
             .has_value();
+    if (is_readable[page_index])
+      copy_image(location, blocks.get_bytes(), &pages[page_index * page_size_bytes]);
   }
   return {};
 }
 
 Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest& manifest) {
   PAGEPOOL_ASSIGN(StoredRuns runs, StoredRuns::load(paths, manifest));
-  return create(paths, manifest, std::move(runs));
+  PAGEPOOL_ASSIGN(VolumeReader reader, create(paths, manifest, std::move(runs)));
+  if (paths.log_directory.empty() || !reader.ring_.get_geometry().is_packed) return reader;
+  PAGEPOOL_ASSIGN(const LogRing ring, LogRing::open_file(paths.get_log_path(), manifest.instance));
+  PAGEPOOL_ASSIGN(const LogScan log, scan_log(ring, manifest.tail_lsn, reader.pipeline_));
+  for (const auto& [header, checksum] : log.batches)
+    reader.add_logged_pages(list_logged_pages(header, ring.instance.page_size_bytes));
+  return reader;
 }
 
 Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest& manifest,
@@ -63,6 +72,11 @@ Result<VolumeReader> VolumeReader::create(const DataPaths& paths, const Manifest
   PAGEPOOL_ASSIGN(reader.pipeline_, IoPipeline::create());
   reader.buffer_ = allocate_huge_buffer(kPagesPerChunk * manifest.instance.page_size_bytes);
   return reader;
+}
+
+void VolumeReader::add_logged_pages(std::span<const LoggedPage> pages) {
+  if (!ring_.get_geometry().is_packed) return;
+  for (const LoggedPage& page : pages) log_extents_[page.version.lsn] = page.extent;
 }
 
 Status VolumeReader::read_volume(VolumeId volume_id, std::span<const PageVersion> versions,
@@ -99,13 +113,14 @@ Status VolumeReader::copy_images_to_volume(VolumeId volume_id,
     if (location.is_in_volume_file()) continue;
     const SharedFile& file = get_shared_file(location.source);
     pipeline.enqueue_read(
-        file, location.offset_bytes, location.size_bytes,
-        [&, page_number, version, location, file](std::span<const std::byte> image) {
+        file, location.get_blocks().offset_bytes, location.get_blocks().size_bytes,
+        [&, page_number, version, location, file](std::span<const std::byte> blocks) {
           const std::span<std::byte> page = buffer_.get_bytes().first(page_size_bytes);
-          std::ranges::copy(image, page.begin());
+          copy_image(location, blocks, page.data());
           if (!decode_image(location, version, page) &&
               !reread_page(*file, location, version, page)) {
-            std::ranges::copy(image, page.begin());
+            std::ranges::fill(page, std::byte{0});
+            copy_image(location, blocks, page.data());
           }
           pipeline.enqueue_write(borrowed_pages, page_number * page_size_bytes, page);
           return Status();

@@ -43,8 +43,10 @@ class VolumeReader {
   // Versions at or above manifest.tail_lsn come from the log. A backup has none, and its
   // paths.log_directory is empty.
   static Result<VolumeReader> create(const DataPaths& paths, const Manifest& manifest);
+  // The caller then supplies the log's pages.
   static Result<VolumeReader> create(const DataPaths& paths, const Manifest& manifest,
                                      StoredRuns runs);
+  void add_logged_pages(std::span<const LoggedPage> pages);
 
   using ChunkVisitor = std::function<Status(const PageChunk&)>;
 
@@ -70,7 +72,9 @@ class VolumeReader {
                      const ChunkVisitor& visit_chunk, std::uint64_t first_page_number);
   Status read_chunk(const File* file, VolumeId volume_id, std::span<const PageVersion> versions,
                     PageChunk& chunk);
-  [[nodiscard]] StoredPageLocator get_locator() const { return {ring_.instance, tail_lsn_, runs_}; }
+  [[nodiscard]] StoredPageLocator get_locator() const {
+    return {ring_.instance, tail_lsn_, runs_, &log_extents_};
+  }
   // For a location that is not in a volume file.
   [[nodiscard]] const SharedFile& get_shared_file(ImageSource source) const {
     return source == ImageSource::kLog ? ring_.file : runs_.get_file();
@@ -79,6 +83,7 @@ class VolumeReader {
   DataPaths paths_;
   LogRing ring_;
   StoredRuns runs_;
+  LogExtents log_extents_;  // Empty unless the log is packed.
   Lsn tail_lsn_ = 0;
   IoPipeline pipeline_;
   AlignedBuffer buffer_;

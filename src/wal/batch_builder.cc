@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "pool/recent_writes.h"
 #include "pool/volume_table.h"
-#include "storage/log_format.h"
 #include "wal/batch_record.h"
 
 namespace pagepool {
@@ -50,7 +49,7 @@ void BatchBuilder::forget_batch(const BatchRecord& batch) {
 }
 
 std::uint64_t BatchBuilder::count_blocks(std::uint32_t page_count) const {
-  return get_batch_block_count(page_count, shared_.get_config().page_size_bytes);
+  return geometry_.count_blocks(page_count);
 }
 
 // The inverse of count_blocks(), for a header of one block.
@@ -193,7 +192,7 @@ bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
     const std::uint32_t new_page_count = page_count + request->page_count;
     const Lsn new_next_lsn = batch.lsn + count_blocks(new_page_count);
     if (batch.write_count == kMaxBatchWriteCount ||
-        (page_count != 0 && new_page_count > kMaxGroupedPageCount) ||
+        (page_count != 0 && new_page_count > geometry_.get_max_grouped_page_count()) ||
         (rejection.code == ErrorCode::kOk && new_next_lsn > limit_lsn)) {
       return true;
     }
@@ -216,7 +215,7 @@ bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
     channel_queue_.push_back(channel_index);
     if (request->condition_count != 0) update_reservation(write);
   }
-  return page_count >= kMaxGroupedPageCount;
+  return page_count >= geometry_.get_max_grouped_page_count();
 }
 
 void BatchBuilder::add_listed_writes(BatchRecord& batch, std::span<const ListedWrite> writes) {
@@ -242,7 +241,7 @@ std::uint32_t BatchBuilder::count_listable_pages(const BatchRecord& batch, Lsn l
     return 0;
   }
   const std::uint32_t max_count =
-      std::min(count_pages(limit_lsn - batch.lsn), kMaxGroupedPageCount);
+      std::min(count_pages(limit_lsn - batch.lsn), geometry_.get_max_grouped_page_count());
   return std::min(max_count - count_pages(batch.next_lsn - batch.lsn),
                   kMaxBatchWriteCount - batch.write_count);
 }

@@ -9,14 +9,12 @@
 #include "layout/shared_state.h"
 #include "pool/page_table.h"
 #include "registry/channels.h"
+#include "storage/log_format.h"
 #include "wal/admission_queue.h"
 #include "wal/ordering_list_owner.h"
 #include "wal/read_reservation.h"
 
 namespace pagepool {
-
-// Only a single larger write exceeds this. Up to here a batch header has one block.
-inline constexpr std::uint32_t kMaxGroupedPageCount = 128;
 
 // Takes submitted writes from the channels in turn, decides their results and assigns their LSNs.
 // Its state is private: a successor rebuilds it from the recorded batches.
@@ -85,6 +83,7 @@ class BatchBuilder {
   void end_reservation();
 
   const SharedState& shared_;
+  const BatchGeometry geometry_ = BatchGeometry::create(shared_.get_config());
   PageTable page_table_;
   ReadyChannels ready_channels_;
   AdmissionQueue admission_queue_;

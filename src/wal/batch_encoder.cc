@@ -1,6 +1,8 @@
 #include "wal/batch_encoder.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 #include "wal/batch_record.h"
 
@@ -16,25 +18,28 @@ std::shared_ptr<BufferedBatch> BatchEncoder::allocate_batch() {
                                   : batches_.emplace_back(std::make_shared<BufferedBatch>());
 }
 
-void BatchEncoder::fill_header(const BatchRecord& batch, BatchHeader& header) const {
-  header.instance_id = shared_.get_config().instance_id;
-  header.epoch = shared_.get_config().start_epoch;
-  header.lsn = batch.lsn;
-  header.next_lsn = batch.next_lsn;
-  header.durable_lsn = batch.durable_lsn;
-  header.previous_checksum = batch.previous_checksum;
-  header.volume_record.reset();
-  if (batch.volume_record_number != 0)
-    header.volume_record = shared_.header->volume_operation.record;
-  header.pages.clear();
-  visit_logged_pages(shared_, batch, [&](const StagedPage& page, Lsn /*lsn*/) {
-    header.pages.push_back({page.key, page.checksum});
-  });
+// It depends only on the batch's writes, so a successor comes to the same result.
+void BatchEncoder::omit_superseded_pages(const BatchRecord& batch) {
+  staged_pages_.clear();
+  visit_logged_pages(shared_, batch,
+                     [this](StagedPage& page, Lsn /*lsn*/) { staged_pages_.push_back(&page); });
+  // A hash table with linear probing. No volume has the id 0.
+  later_keys_.assign(std::bit_ceil(2 * staged_pages_.size()), PageKey{});
+  for (auto page = staged_pages_.rbegin(); page != staged_pages_.rend(); ++page) {
+    const PageKey key = (*page)->key;
+    std::size_t index = PageKeyHash()(key) % later_keys_.size();
+    while (later_keys_[index] != key && later_keys_[index] != PageKey{})
+      index = (index + 1) % later_keys_.size();
+    // The page's cache line is its writer's, so only a change is stored.
+    const bool is_omitted = std::exchange(later_keys_[index], key) == key;
+    if ((*page)->is_omitted != is_omitted) (*page)->is_omitted = is_omitted;
+  }
 }
 
 std::shared_ptr<const BufferedBatch> BatchEncoder::encode_batch(const BatchRecord& batch) {
   const std::shared_ptr<BufferedBatch> encoded = allocate_batch();
-  fill_header(batch, encoded->header);
+  if (shared_.get_config().has_feature(TestFeature::kPackedLog)) omit_superseded_pages(batch);
+  fill_batch_header(shared_, batch, encoded->header);
   const std::uint32_t page_size_bytes = shared_.get_config().page_size_bytes;
   const std::size_t size_bytes = get_stored_batch_size(encoded->header, page_size_bytes);
   if (encoded->buffer.get_bytes().size() < size_bytes)
@@ -43,9 +48,8 @@ std::shared_ptr<const BufferedBatch> BatchEncoder::encode_batch(const BatchRecor
   encoded->extents = locate_stored_images(encoded->header, page_size_bytes);
   auto extent = encoded->extents.begin();
   visit_logged_pages(shared_, batch, [&](const StagedPage& page, Lsn /*lsn*/) {
-    pending_images_.push_back(
-        {encoded->get_blocks().subspan(extent->offset_bytes, extent->size_bytes),
-         page.frame.index});
+    if (extent->size_bytes != 0)
+      pending_images_.push_back({&encoded->get_blocks()[extent->offset_bytes], page});
     ++extent;
   });
   summary_writer_.add_header(encoded->header);
@@ -56,14 +60,15 @@ std::shared_ptr<const BufferedBatch> BatchEncoder::encode_batch(const BatchRecor
 }
 
 void BatchEncoder::copy_images() {
-  for (const auto& [destination, frame_index] : pending_images_) {
-    copy_shared_bytes(destination.data(), participant_.get_mapping().get_frame_data(frame_index),
-                      destination.size());
+  for (const auto& [destination, page] : pending_images_) {
+    const std::span<const std::byte> record =
+        get_staged_record(participant_.get_mapping(), page, shared_.get_config().page_size_bytes);
+    copy_shared_bytes(destination, record.data(), record.size());
     participant_.report_progress();
   }
   pending_images_.clear();
   for (const auto& batch : pending_batches_)
-    encode_image_parity(batch->header.pages.size(), batch->get_blocks());
+    finish_stored_batch(batch->header, batch->extents, batch->get_blocks());
   pending_batches_.clear();
 }
 

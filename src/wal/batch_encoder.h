@@ -28,7 +28,7 @@ class BatchEncoder {
   BatchEncoder(Participant& participant, HeaderTag header_tag);
 
   // The result lacks its images until copy_images(). Its buffer is reused once it has no other
-  // owner.
+  // owner. It sets StagedPage::is_omitted, so `batch` gets no more writes.
   [[nodiscard]] std::shared_ptr<const BufferedBatch> encode_batch(const BatchRecord& batch);
 
   // Call it before the encoded batches are written, and before their frames are freed.
@@ -36,18 +36,20 @@ class BatchEncoder {
 
  private:
   struct PendingImage {
-    std::span<std::byte> destination;
-    FrameIndex frame_index;
+    std::byte* destination;
+    StagedPage page;
   };
 
   [[nodiscard]] std::shared_ptr<BufferedBatch> allocate_batch();
-  void fill_header(const BatchRecord& batch, BatchHeader& header) const;
+  void omit_superseded_pages(const BatchRecord& batch);
 
   const SharedState& shared_;
   Participant& participant_;
   HeaderTag header_tag_;
   LogSummaryWriter summary_writer_{shared_.get_config()};
   std::vector<std::shared_ptr<BufferedBatch>> batches_;
+  std::vector<StagedPage*> staged_pages_;
+  std::vector<PageKey> later_keys_;
   std::vector<PendingImage> pending_images_;
   std::vector<std::shared_ptr<BufferedBatch>> pending_batches_;  // Those of `pending_images_`.
 };

@@ -31,8 +31,15 @@ void BatchPublisher::install_batch(const BatchRecord& batch) {
           lsn, {RecentWrites::compute_hash(page.key, page.checksum), write.channel_index});
     });
   }
-  visit_logged_pages(shared_, batch,
-                     [this](const StagedPage& page, Lsn lsn) { publish_page(page, lsn); });
+  fill_batch_header(shared_, batch, header_);
+  const std::vector<ImageExtent> extents =
+      locate_stored_images(header_, shared_.get_config().page_size_bytes);
+  auto extent = extents.begin();
+  visit_logged_pages(shared_, batch, [&](const StagedPage& page, Lsn lsn) {
+    publish_page(page, lsn,
+                 {batch.lsn * kBlockSizeBytes + extent->offset_bytes, extent->size_bytes});
+    ++extent;
+  });
   if (batch.volume_record_number != 0) publish_volume_record(batch.lsn);
   visible_lsn.store_release(batch.next_lsn);
 }
@@ -44,6 +51,7 @@ void BatchPublisher::acknowledge_batch(const BatchRecord& batch, bool is_committ
   }
   LogState& log = shared_.header->log;
   log.published_header_checksum = batch.header_checksum;
+  log.published_origin = batch.origin;
   log.published_lsn.store(batch.next_lsn);
   if (has_incomplete_volume_record(batch)) {
     VolumeOperationState& operation = shared_.header->volume_operation;
@@ -86,11 +94,12 @@ void BatchPublisher::complete_volume_record(ErrorCode result) {
   waker_.wake_service(ServiceId::kCheckpointer);
 }
 
-void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
+// An omitted version is visible like any other, but cannot be evicted, so no miss looks for it.
+void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn, LogExtent extent) {
   const Lsn old_lsn = page_table_.load_lsn(page.key);
   if (old_lsn > lsn) return;
   if (page.is_superseded) return shared_.header->log.written_page_count.add_as_owner(1);
-  log_index_.add_page(page.key, lsn);
+  if (!page.is_omitted) log_index_.add_page({page.key, {lsn, page.checksum}, extent});
   const PageRecord record = page_table_.find_record(page.key);
   if (old_lsn != lsn) {
     link_written_frame(shared_, record, page.frame, lsn);
@@ -99,7 +108,11 @@ void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn) {
     return;  // A predecessor published the page.
   }
   deferred_.remove_page(lsn);
-  finish_written_frame(shared_, record, page.frame, page.checksum);
+  if (page.is_omitted) {
+    record.checksum->store_release(page.checksum);
+  } else {
+    finish_written_frame(shared_, record, page.frame, page.checksum);
+  }
   shared_.header->log.written_page_count.add_as_owner(1);
 }
 
@@ -126,7 +139,10 @@ void BatchPublisher::complete_write(const BatchedWrite& write, const WriteResult
   Channel& channel = shared_.channels[write.channel_index];
   if (channel.completed_count.load() == write.position) {
     visit_pages(shared_, write, [&](const StagedPage& page, Lsn /*lsn*/) {
-      if (!is_installed || page.is_superseded) free_frame(shared_, page.frame, FrameState::kHeld);
+      if (page.has_frame && (!is_installed || page.is_superseded || page.is_omitted))
+        free_frame(shared_, page.frame, FrameState::kHeld);
+      if (page.record.size_bytes != 0 && page.record.offset_bytes == 0)
+        free_frame(shared_, page.record.frame, FrameState::kHeld);
     });
     WriteRequest& request = channel.get_write(write.position);
     request.result = result;

@@ -6,6 +6,7 @@
 #include "layout/shared_state.h"
 #include "pool/log_index.h"
 #include "pool/page_table.h"
+#include "storage/batch_header.h"
 #include "wal/deferred_publisher.h"
 #include "wal/wake_dispatcher.h"
 
@@ -54,7 +55,7 @@ class BatchPublisher {
 
   [[nodiscard]] bool has_incomplete_volume_record(const BatchRecord& batch) const;
   void publish_volume_record(Lsn lsn);
-  void publish_page(const StagedPage& page, Lsn lsn);
+  void publish_page(const StagedPage& page, Lsn lsn, LogExtent extent);
   void complete_write(const BatchedWrite& write, const WriteResult& result,
                       bool is_installed = false);
   void wake_owners();
@@ -64,6 +65,7 @@ class BatchPublisher {
   WakeDispatcher wake_dispatcher_;
   PageTable page_table_;
   LogIndex log_index_;
+  BatchHeader header_;  // Of the last batch that was installed.
   DeferredPublisher deferred_{shared_};
   // After a kill they stay in the log index, and a checkpoint finds that they are obsolete.
   std::deque<SupersededImage> superseded_images_;

@@ -4,6 +4,8 @@
 #include <span>
 
 #include "layout/shared_state.h"
+#include "registry/pool_mapping.h"
+#include "storage/log_format.h"
 
 namespace pagepool {
 
@@ -35,6 +37,39 @@ void visit_logged_pages(const SharedState& shared, const BatchRecord& batch, Vis
   for (const BatchedWrite& write : get_writes(batch)) {
     if (write.result.code == ErrorCode::kOk) visit_pages(shared, write, visit);
   }
+}
+
+// Requires that no write of `batch` has completed.
+inline void fill_batch_header(const SharedState& shared, const BatchRecord& batch,
+                              BatchHeader& header) {
+  const InstanceConfig& config = shared.get_config();
+  header.instance_id = config.instance_id;
+  header.epoch = config.start_epoch;
+  header.lsn = batch.lsn;
+  header.next_lsn = batch.next_lsn;
+  header.durable_lsn = batch.durable_lsn;
+  header.previous_checksum = batch.previous_checksum;
+  header.format_version = BatchGeometry::create(config).get_format_version();
+  header.committed_lsn = batch.committed_lsn;
+  header.origin = batch.origin;
+  header.volume_record.reset();
+  if (batch.volume_record_number != 0)
+    header.volume_record = shared.header->volume_operation.record;
+  header.pages.clear();
+  visit_logged_pages(shared, batch, [&](const StagedPage& page, Lsn /*lsn*/) {
+    header.pages.push_back({page.key, page.checksum, page.get_record_size(config.page_size_bytes)});
+  });
+}
+
+// Returns the bytes that the log stores for `page`, in the frames of `mapping`.
+[[nodiscard]] inline std::span<const std::byte> get_staged_record(PoolMapping& mapping,
+                                                                  const StagedPage& page,
+                                                                  std::uint32_t page_size_bytes) {
+  if (page.is_omitted) return {};
+  if (page.record.size_bytes == 0)
+    return {mapping.get_frame_data(page.frame.index), page_size_bytes};
+  return {mapping.get_frame_data(page.record.frame.index) + page.record.offset_bytes,
+          page.record.size_bytes};
 }
 
 }  // namespace pagepool

@@ -101,14 +101,24 @@ ErrorCode GroupGate::check_streamed_pages(const WriteRequest& request) const {
   return ErrorCode::kOk;
 }
 
+void GroupGate::restore_volume_origin(BatchRecord& batch) const {
+  if (shared_.header->volume_operation.kind == VolumeOperation::kReplicate &&
+      stream_.volume_origin != BatchOrigin{}) {
+    batch.origin = stream_.volume_origin;
+  }
+}
+
 void GroupGate::fill_streamed_batch(BatchRecord& batch, const WriteResult& rejection) {
   const WriteRequest& request = shared_.channels[kStreamChannelIndex].get_write(stream_position_);
   WriteResult result = rejection;
   if (result.code == ErrorCode::kOk)
     result.code = request.tag == batch.lsn ? check_streamed_pages(request) : ErrorCode::kConflict;
   if (result.code == ErrorCode::kOk) {
-    result.lsn = batch.lsn + get_header_block_count(request.page_count);
+    result.lsn =
+        batch.lsn +
+        BatchGeometry::create(shared_.get_config()).count_header_blocks(request.page_count);
     batch.next_lsn = stream_.next_lsns[stream_position_ % kChannelWriteCapacity];
+    batch.origin = stream_.origins[stream_position_ % kChannelWriteCapacity];
   }
   batch.writes[batch.write_count++] = {kStreamChannelIndex, stream_position_, result};
 }

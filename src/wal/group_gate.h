@@ -46,6 +46,8 @@ class GroupGate {
   [[nodiscard]] std::optional<std::uint64_t> poll_streamed_batch(Lsn head_lsn);
   // Makes the empty `batch` that one. Unless the code of `rejection` is kOk, it gets that result.
   void fill_streamed_batch(BatchRecord& batch, const WriteResult& rejection);
+  // If the volume record of `batch` is from another member's batch, gives it that one's origin.
+  void restore_volume_origin(BatchRecord& batch) const;
 
  private:
   void load_source();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <system_error>
+#include <utility>
 
 #include "base/check.h"
 #include "base/failpoint.h"
@@ -122,9 +123,11 @@ class WalWriter final : public Service {
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
     head_lsn_ = log_.published_lsn.load();
     head_checksum_ = log_.published_header_checksum;
+    head_origin_ = log_.published_origin;
     if (count_unpublished_batches() != 0) {
       head_lsn_ = get_batch_record(log_, recorded_count - 1).next_lsn;
       head_checksum_ = get_batch_record(log_, recorded_count - 1).header_checksum;
+      head_origin_ = get_batch_record(log_, recorded_count - 1).origin;
       log_.ordered_lsn.store_maximum(head_lsn_);
     }
     if (recorded_count != 0) idle_marker_time_ = now + kIdleMarkerDelay;
@@ -183,6 +186,7 @@ class WalWriter final : public Service {
     awaits_witness_ = false;
     head_lsn_ = log_.published_lsn.load();
     head_checksum_ = log_.published_header_checksum;
+    head_origin_ = log_.published_origin;
     // A start refuses a log that ends below the host witness.
     if (!witness_.try_lower_copy() || !appender_.try_erase_abandoned_batches(now)) return;
     log_.write_errno.store(0);
@@ -333,6 +337,7 @@ class WalWriter final : public Service {
     if (block_count > 1) return record_empty_batch(block_count);
     BatchRecord& batch = begin_batch();
     builder_.fill_volume_batch(batch);
+    gate_.restore_volume_origin(batch);
     commit_batch(batch);
     idle_marker_time_ = now + kIdleMarkerDelay;
   }
@@ -417,9 +422,9 @@ class WalWriter final : public Service {
     extend_open_batch(
         [&](BatchRecord& batch) { is_full = builder_.fill_batch(batch, limit_lsn, rejection); });
     // A client that finds the list full has to wait for the next step.
-    return is_full ||
-           (list_.has_recent_writes(now) &&
-            builder_.count_listable_pages(get_open_batch(), limit_lsn) < kMaxGroupedPageCount / 4);
+    return is_full || (list_.has_recent_writes(now) &&
+                       builder_.count_listable_pages(get_open_batch(), limit_lsn) <
+                           geometry_.get_max_grouped_page_count() / 4);
   }
 
   // Clients assign the LSNs at the head of the log until this is called.
@@ -449,7 +454,7 @@ class WalWriter final : public Service {
             log_.published_lsn.load() + shared_.get_config().get_deferred_block_count()));
     if (page_count == 0 || (!has_open_batch_ && now < throttle_.get_resume_time(free_count)))
       return false;
-    list_.open_list(std::max(batch.next_lsn, batch.lsn + get_header_block_count(page_count)),
+    list_.open_list(std::max(batch.next_lsn, batch.lsn + geometry_.count_header_blocks(page_count)),
                     page_count);
     return true;
   }
@@ -472,6 +477,7 @@ class WalWriter final : public Service {
     if (!std::exchange(has_open_batch_, false)) return;
     BatchRecord& batch = get_open_batch();
     batch.durable_lsn = log_.durable_lsn.load();
+    batch.origin = make_origin();
     commit_batch(batch);
     log_.open_batch.store_release({});
     if (batch.next_lsn == batch.lsn) return;
@@ -493,11 +499,21 @@ class WalWriter final : public Service {
     commit_batch(batch);
   }
 
+  // Returns the origin of a batch that this member forms now.
+  [[nodiscard]] BatchOrigin make_origin() const {
+    BatchOrigin origin = head_origin_;
+    if (!geometry_.is_packed) return origin;
+    const std::int64_t time_us = get_unix_time() / std::chrono::microseconds(1);
+    if (std::cmp_greater(time_us, origin.commit_time_us)) origin.commit_time_us = time_us;
+    return origin;
+  }
+
   BatchRecord& begin_batch() {
     BatchRecord& batch = get_open_batch();
     batch.lsn = head_lsn_;
     batch.next_lsn = head_lsn_;
     batch.durable_lsn = gate_.get_header_durable_lsn(head_lsn_);
+    batch.origin = make_origin();
     batch.previous_checksum = head_checksum_;
     batch.write_count = 0;
     batch.volume_record_number = 0;
@@ -506,7 +522,12 @@ class WalWriter final : public Service {
 
   void commit_batch(BatchRecord& batch) {
     PAGEPOOL_CHECK(!list_.is_open(), "clients may have assigned lsn={}", batch.next_lsn);
-    if (batch.next_lsn != batch.lsn) head_checksum_ = append_batch(batch);
+    if (batch.next_lsn != batch.lsn) {
+      batch.committed_lsn = std::min(batch.durable_lsn, log_.published_lsn.load());
+      head_checksum_ = append_batch(batch);
+      head_origin_ = batch.origin;
+    }
+    batch.origin = head_origin_;
     batch.header_checksum = head_checksum_;
     head_lsn_ = batch.next_lsn;
     PAGEPOOL_FAILPOINT("wal_writer.before_record");
@@ -533,6 +554,7 @@ class WalWriter final : public Service {
 
   const SharedState& shared_;
   LogState& log_;
+  const BatchGeometry geometry_ = BatchGeometry::create(shared_.get_config());
   std::uint64_t log_block_count_;
   Waker& waker_;
   WitnessWriter witness_;
@@ -554,6 +576,7 @@ class WalWriter final : public Service {
   bool has_answered_early_ = false;
   Lsn head_lsn_ = 0;  // Where the open batch, or else the next one, starts.
   std::uint32_t head_checksum_ = 0;
+  BatchOrigin head_origin_;
   WriteThrottle throttle_{shared_};
   BusyPoller poller_{get_time()};
   TimePoint idle_marker_time_ = TimePoint::max();

@@ -35,7 +35,7 @@ foreach(source ${production_sources})
 endforeach()
 target_include_directories(pagepool_simulated_modules
                            PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(pagepool_simulated_modules PUBLIC fmt isal)
+target_link_libraries(pagepool_simulated_modules PUBLIC fmt isal lz4)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(pagepool_simulation ${sources})
@@ -58,6 +58,10 @@ if(PAGEPOOL_SANITIZERS OR PAGEPOOL_FAILPOINTS)
 else()
   add_test(NAME simulation COMMAND pagepool_simulation 1 3000)
   add_test(NAME group_simulation COMMAND pagepool_simulation --group 1 200)
+  add_test(NAME packed_simulation COMMAND pagepool_simulation 1 400)
+  add_test(NAME packed_group_simulation COMMAND pagepool_simulation --group 1 30)
+  set_tests_properties(packed_simulation packed_group_simulation PROPERTIES
+                       ENVIRONMENT PAGEPOOL_TEST_FEATURES=packed_log)
   # The output includes the number of preemption points.
   add_test(NAME simulation_is_deterministic
            COMMAND sh -c "first=$(\"$0\" 1 100) && test \"$first\" = \"$(\"$0\" 1 100)\""

@@ -71,9 +71,11 @@ void CommitChecker::observe_log_write(std::uint64_t offset_bytes,
     const Lsn excluded_lsn = first_lsn + (lsn - first_lsn) % block_count;
     if (excluded_lsn < end_lsn && log_.write_errno.load() == 0) lsn = excluded_lsn;
   }
-  for (; !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes)) {
+  const bool is_packed = config_.has_feature(TestFeature::kPackedLog);
+  if (is_packed) history_.record_packed_batches(bytes);
+  for (; !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes), ++lsn) {
     unpublished_blocks_[lsn].assign(bytes.begin(), bytes.begin() + kBlockSizeBytes);
-    history_.record_log_block(lsn++, bytes.first(kBlockSizeBytes));
+    if (!is_packed) history_.record_log_block(lsn, bytes.first(kBlockSizeBytes));
   }
   check_published_blocks();
 }

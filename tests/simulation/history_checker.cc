@@ -4,28 +4,38 @@
 #include <bit>
 #include <cstring>
 
-#include "simulation/scheduler.h"
+#include "base/checksum.h"
+#include "simulation/scenario.h"
 #include "simulation/workload.h"
+#include "storage/log_format.h"
 
 namespace pagepool::simulation {
 namespace {
 
-// Every word of a written page has this value. No header of the log starts with the marker.
+// Every word of a written page has this value, except the random ones of a packed log. No header of
+// the log starts with the marker.
 struct PageWord {
   std::uint32_t write_id;
   std::uint16_t position;
   std::uint16_t marker = 0x5157;
 };
 
-// Returns nothing unless all words of `page` are equal.
+bool has_packed_log() {
+  static const bool is_packed = get_simulated_features().has_feature(TestFeature::kPackedLog);
+  return is_packed;
+}
+
+// Returns nothing unless `page` is zeros, or the result of make_page().
 std::optional<PageWord> parse_page(std::span<const std::byte> page) {
+  if (page.size() != kPageSizeBytes) return std::nullopt;
   PageWord word;
-  if (page.size() != kPageSizeBytes ||
-      std::memcmp(page.data(), &page[sizeof(word)], page.size() - sizeof(word)) != 0) {
-    return std::nullopt;
-  }
   std::memcpy(&word, page.data(), sizeof(word));
-  return word;
+  const bool is_intact =
+      has_packed_log() && word.marker == PageWord().marker
+          ? std::memcmp(page.data(), HistoryChecker::make_page(word.write_id, word.position).data(),
+                        page.size()) == 0
+          : std::memcmp(page.data(), &page[sizeof(word)], page.size() - sizeof(word)) == 0;
+  return is_intact ? std::optional(word) : std::nullopt;
 }
 
 bool overlaps_event(std::uint64_t initial_count, std::uint64_t current_count) {
@@ -46,6 +56,15 @@ Page HistoryChecker::make_page(WriteId write_id, std::size_t position) {
   std::array<std::uint64_t, kPageSizeBytes / sizeof(PageWord)> words;
   words.fill(std::bit_cast<std::uint64_t>(
       PageWord{static_cast<std::uint32_t>(write_id), static_cast<std::uint16_t>(position)}));
+  if (has_packed_log()) {
+    // The records get all sizes, and about a third are plain.
+    const auto hash = [&](std::size_t index) {
+      return PageKeyHash()({static_cast<VolumeId>(write_id),
+                            static_cast<std::uint32_t>(position * words.size() + index)});
+    };
+    const std::size_t end_index = std::min(hash(0) % (words.size() * 4 / 3), words.size());
+    for (std::size_t index = 1; index < end_index; ++index) words[index] = hash(index);
+  }
   return std::bit_cast<Page>(words);
 }
 
@@ -55,20 +74,43 @@ void HistoryChecker::record_recovery(Lsn end_lsn) {
 
 void HistoryChecker::record_log_block(Lsn lsn, std::span<const std::byte> block) {
   const std::optional<PageWord> word = parse_page(block);
-  if (!word || word->marker != PageWord().marker) return;
-  Write& write = writes_.at(word->write_id);
-  const Lsn first_version = lsn - word->position;
+  if (word && word->marker == PageWord().marker)
+    record_logged_page(lsn, word->write_id, word->position);
+}
+
+void HistoryChecker::record_packed_batches(std::span<const std::byte> blocks) {
+  const std::optional<DecodedBatch> batch = decode_batch_header(blocks);
+  if (!batch) return;  // Zeros that erase abandoned batches.
+  const BatchHeader& header = batch->header;
+  SIMULATION_REQUIRE(get_stored_batch_size(header, kPageSizeBytes) == blocks.size() &&
+                         find_damaged_images(header, kPageSizeBytes, blocks).empty(),
+                     "the batch at lsn={} is written with invalid records", header.lsn);
+  for (std::size_t index = 0; index < header.pages.size(); ++index) {
+    const auto& [key, checksum, size_bytes] = header.pages[index];
+    ++get_scheduler().counters[size_bytes == 0                ? "records: omitted"
+                               : size_bytes == kPageSizeBytes ? "records: plain"
+                                                              : "records: compressed"];
+    const auto source = page_sources_.find({checksum, key.page_number});
+    if (source == page_sources_.end()) continue;
+    record_logged_page(get_image_lsn(header, index, kPageSizeBytes), source->second.first,
+                       source->second.second);
+  }
+}
+
+void HistoryChecker::record_logged_page(Lsn lsn, WriteId write_id, std::size_t position) {
+  Write& write = writes_.at(write_id);
+  const Lsn first_version = lsn - position;
   if (std::exchange(write.is_lost, false) && !write.is_confirmed && !write.is_rejected) {
     ++get_scheduler().counters["lost writes that were logged again"];
     write.first_version.reset();
     write.is_void = false;
   }
   SIMULATION_REQUIRE(write.first_version.value_or(first_version) == first_version,
-                     "write {} was logged twice, as versions {} and {}", word->write_id,
+                     "write {} was logged twice, as versions {} and {}", write_id,
                      write.first_version.value_or(0), first_version);
   write.first_version = first_version;
   write.host_indexes.insert(get_scheduler().get_host_index());
-  pages_[write.pages.at(word->position).page_index].logged_versions.insert(lsn);
+  pages_[write.pages.at(position).page_index].logged_versions.insert(lsn);
 }
 
 PageOperation HistoryChecker::start_operation(PageIndex page_index) const {
@@ -209,6 +251,10 @@ Lsn HistoryChecker::finish_read(const PageOperation& read, std::span<const std::
 
 WriteId HistoryChecker::start_write(std::vector<PageOperation> pages,
                                     std::vector<WriteId> dependencies) {
+  for (std::size_t position = 0; has_packed_log() && position < pages.size(); ++position) {
+    page_sources_[{compute_page_checksum(make_page(writes_.size(), position)),
+                   pages[position].page_index % kMainPageCount}] = {writes_.size(), position};
+  }
   writes_.push_back({.pages = std::move(pages), .dependencies = std::move(dependencies)});
   return writes_.size() - 1;
 }

@@ -56,6 +56,8 @@ class HistoryChecker {
   void record_recovery(Lsn end_lsn);
   // Call it for each block of each log write.
   void record_log_block(Lsn lsn, std::span<const std::byte> block);
+  // The same for a whole write to a packed log.
+  void record_packed_batches(std::span<const std::byte> blocks);
 
   [[nodiscard]] PageOperation start_operation(PageIndex page_index) const;
   // Returns the version of `page`, which must equal the one that the reply has.
@@ -123,6 +125,7 @@ class HistoryChecker {
   // Returns the write and the position in it, or nothing for an unwritten page.
   [[nodiscard]] std::optional<std::pair<WriteId, std::size_t>> identify_page(
       const PageOperation& read, std::span<const std::byte> page) const;
+  void record_logged_page(Lsn lsn, WriteId write_id, std::size_t position);
   void check_read_order(const PageOperation& read, Lsn version) const;
   void observe_version(const PageOperation& operation, Lsn version);
   Lsn confirm_write(WriteId write_id);
@@ -131,6 +134,8 @@ class HistoryChecker {
   std::vector<PageHistory> pages_;
   std::deque<Write> writes_;
   std::map<Lsn, WriteId> ordered_versions_;
+  // The write and the position in it, by checksum and page number. Only for a packed log.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::pair<WriteId, std::size_t>> page_sources_;
   std::uint64_t outage_count_ = 1;
 };
 

@@ -12,6 +12,13 @@
 
 namespace pagepool::simulation {
 
+TestFeatures get_simulated_features() {
+  const char* text = std::getenv("PAGEPOOL_TEST_FEATURES");
+  const Result<TestFeatures> features = parse_test_features(text != nullptr ? text : "");
+  SIMULATION_REQUIRE(features, "{}", features.error().message);
+  return *features;
+}
+
 InstanceConfig draw_config(Scheduler& scheduler) {
   return {
       .page_size_bytes = kPageSizeBytes,
@@ -23,6 +30,7 @@ InstanceConfig draw_config(Scheduler& scheduler) {
       .pin_timeout_action =
           scheduler.draw_element({PinTimeoutAction::kKill, PinTimeoutAction::kRefuse}),
       .checkpoint_start_percent = scheduler.draw_element({0U, 30U, 90U}),
+      .features = get_simulated_features(),
       .extent_size_bytes = std::uint64_t{12} * kPageSizeBytes,
       .max_eager_extent_count = scheduler.draw_element({1U, 5U}),
       .huge_page_size_bytes = scheduler.draw_element<std::uint64_t>({1, 3}) * kPageSizeBytes,

@@ -5,6 +5,8 @@
 
 namespace pagepool::simulation {
 
+// Returns those of the environment variable PAGEPOOL_TEST_FEATURES.
+[[nodiscard]] TestFeatures get_simulated_features();
 [[nodiscard]] InstanceConfig draw_config(Scheduler& scheduler);
 [[nodiscard]] FaultRates draw_fault_rates(Scheduler& scheduler, bool allows_io_errors);
 

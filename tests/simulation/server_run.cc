@@ -93,6 +93,7 @@ ServerRun::ServerRun(Workload& workload, const InstanceConfig& config, const Gro
                        .page_size_bytes = kPageSizeBytes,
                        .log_size_bytes = config.log_block_count * kBlockSizeBytes,
                        .pool_bytes = 2 * config.extent_size_bytes,
+                       .features = config.features,
                        .instance_id =
                            InstanceId{1, static_cast<std::uint8_t>(group.advertised_address.port)},
                        .min_log_size_bytes = 0},
@@ -102,6 +103,8 @@ ServerRun::ServerRun(Workload& workload, const InstanceConfig& config, const Gro
       supervisor_(scheduler_.start_process("supervisor", FaultExposure::kNone,
                                            [this] { run_server(std::nullopt); })) {
   if (scheduler_.draw_boolean(0.1)) options_.config.shared_flush = SharedFlushPolicy::kOff;
+  if (config.has_feature(TestFeature::kPackedLog) && scheduler_.draw_boolean(0.1))
+    options_.config.compression = Compression::kNone;
   supervisor_.host_index = group.advertised_address.port;
   supervisor_.exit_handlers.emplace_back([this] { held_segments_.reset(); });
 }

@@ -164,7 +164,7 @@ class FileMonitor {
   void record_log_length() {
     const InstanceConfig& config = shared_.get_config();
     const LogState& log = shared_.header->log;
-    const Lsn lookahead_count = get_lookahead_block_count(config.page_size_bytes);
+    const Lsn lookahead_count = BatchGeometry::create(config).count_lookahead_blocks();
     const Lsn published_lsn = log.published_lsn.load();
     if (const std::optional<Status> result = length_task_.take_result(); result && !*result)
       recorded_lsn_ = 0;

@@ -202,7 +202,7 @@ TEST_P(RandomLogTest, SearchReturnsTheAcknowledgedImages) {
     EXPECT_TRUE(remainder.gaps.empty());
     EXPECT_EQ(remainder.end_lsn, log.acknowledged_headers.back().next_lsn);
     EXPECT_TRUE(std::ranges::equal(remainder.images, expected_lsns, {},
-                                   [](const VersionedPage& page) { return page.version.lsn; }));
+                                   [](const LoggedPage& page) { return page.version.lsn; }));
   }
 }
 

@@ -109,7 +109,7 @@ RC_GTEST_FIXTURE_PROP(PoolProperty, DirtyPageCountMatchesTheLogAboveTheTail, ())
     const Lsn next_lsn = lsn + draw_integer(2, 100);
     const std::uint32_t page_number = draw_integer(0, 50);
     log_index.add_batch(lsn, next_lsn);
-    log_index.add_page({kVolumeId, page_number}, next_lsn - 1);
+    log_index.add_page({{kVolumeId, page_number}, {next_lsn - 1}});
     log_index.remove_page(std::exchange(newest_lsns[page_number], next_lsn - 1));
     lsn = next_lsn;
     log.published_lsn.store(lsn);

@@ -25,7 +25,7 @@ TEST(PeerProtocolTest, MutatedBatchIsRefusedOrFitsTheRing) {
     ASSERT_EQ(batch->header, header);
     ASSERT_EQ(batch->extents.size(), header.pages.size());
     ASSERT_EQ(batch->bytes.size(),
-              get_packed_header_size(header) + header.pages.size() * config.page_size_bytes);
+              get_contiguous_header_size(header) + header.pages.size() * config.page_size_bytes);
     ASSERT_GT(header.next_lsn, header.lsn + header.pages.size() * config.get_blocks_per_page());
     ASSERT_EQ(header.lsn / 64, (header.next_lsn - 1) / 64);
   }

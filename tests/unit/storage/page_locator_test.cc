@@ -22,6 +22,9 @@ class FakePageLocator final : public PageLocator {
 
  private:
   [[nodiscard]] Lsn get_tail_lsn() const override { return tail_lsn; }
+  [[nodiscard]] LogExtent get_log_extent(Lsn lsn) const override {
+    return {lsn * kBlockSizeBytes, kLocatorPageSizeBytes};
+  }
   [[nodiscard]] std::optional<std::uint64_t> find_run_image(PageKey /*key*/,
                                                             Lsn /*lsn*/) const override {
     return run_offset_bytes;
