@@ -10,7 +10,15 @@
 
 namespace pagepool {
 
-enum class StoreJob : std::uint8_t { kOpening, kCommit, kSealing, kCleaning, kWriteBack, kCount };
+enum class StoreJob : std::uint8_t {
+  kOpening,
+  kCommit,
+  kSealing,
+  kCleaning,
+  kWriteBack,
+  kLoading,
+  kCount
+};
 
 // Reports the failures of the checkpointer's jobs in the log and the status, and spaces their
 // attempts. While a job fails, writes that find no space fail too instead of waiting.

@@ -24,6 +24,7 @@ class SegmentIo {
 
   [[nodiscard]] SegmentFiles& get_files() { return files_; }
   [[nodiscard]] const StoreGeometry& get_geometry() const { return files_.get_geometry(); }
+  [[nodiscard]] IoQueue& get_queue() { return queue_; }
   [[nodiscard]] ChunkPool& get_chunks() { return chunks_; }
 
   // Offsets are within the segment. `limit` counts the transfer, and outlives this object's use.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/store_geometry.h"
 #include "storage/map/record_entry.h"
 #include "storage/map/table_entries.h"
 
@@ -45,5 +46,9 @@ struct Leaf {
 
 inline constexpr std::size_t kLeafSizeBytes = 12'288;
 static_assert(sizeof(Leaf) == kLeafSizeBytes);
+
+constexpr std::size_t count_leaves_per_segment(const StoreGeometry& geometry) {
+  return geometry.get_segment_size_bytes() / kLeafSizeBytes;
+}
 
 }  // namespace pagepool

@@ -47,7 +47,7 @@ void LeafBatch::start_reads(StoreReader& reader, const StoredMap& map) {
       auto* leaf = reinterpret_cast<Leaf*>(buffer->get_bytes().data());
       bool is_complete = true;
       for (const DirectoryEntry& entry : adjacent) {
-        if (!leaves->has_leaf(entry.leaf_key)) {
+        if (leaves->find_leaf(entry.leaf_key) == nullptr) {
           const bool is_valid = leaf->matches_entry(entry);
           if (is_valid) leaves->add_leaf({buffer, leaf});
           is_complete &= is_valid;
@@ -79,7 +79,7 @@ Result<LeafSet*> LeafBatch::merge_leaves(const StoredMap& map, std::uint64_t las
   }
 
   for (const DirectoryEntry& entry : entries_) {
-    if (!leaves_->has_leaf(entry.leaf_key)) damaged_keys_.push_back(entry.leaf_key);
+    if (leaves_->find_leaf(entry.leaf_key) == nullptr) damaged_keys_.push_back(entry.leaf_key);
   }
   if (part_.is_damaged()) {
     const auto volumes = map.get_tables().volumes.get_entries();

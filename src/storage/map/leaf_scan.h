@@ -24,8 +24,6 @@ class LeafScan {
   std::optional<LeafBatch> poll_batch();
   // Continues at `key`, or behind the batches that have started if they reach further.
   void skip_to_key(MapKey key) { next_key_ = std::max(next_key_, key); }
-  // Does not change a batch that has started.
-  void extend_to_key(MapKey end_key) { end_key_ = std::max(end_key_, end_key); }
 
  private:
   void start_batches();

@@ -8,8 +8,9 @@ std::size_t LeafSet::count_leaves_below(MapKey key) const {
   return std::ranges::lower_bound(keys_, key) - keys_.begin();
 }
 
-bool LeafSet::has_leaf(MapKey leaf_key) const {
-  return std::ranges::binary_search(keys_, leaf_key);
+Leaf* LeafSet::find_leaf(MapKey leaf_key) const {
+  const std::size_t index = count_leaves_below(leaf_key);
+  return index < keys_.size() && keys_[index] == leaf_key ? leaves_[index].get() : nullptr;
 }
 
 void LeafSet::add_leaf(std::shared_ptr<Leaf> leaf) {
@@ -19,15 +20,12 @@ void LeafSet::add_leaf(std::shared_ptr<Leaf> leaf) {
 }
 
 Leaf& LeafSet::find_or_add_leaf(MapKey key, Lsn lsn) {
-  const MapKey leaf_key = get_leaf_key(key);
-  const std::size_t index = count_leaves_below(leaf_key);
-  if (index == keys_.size() || keys_[index] != leaf_key) {
-    auto leaf = std::make_shared<Leaf>();
-    leaf->first_key = leaf_key;
-    leaf->versions.fill(lsn);
-    add_leaf(std::move(leaf));
-  }
-  return *leaves_[index];
+  if (Leaf* leaf = find_leaf(get_leaf_key(key))) return *leaf;
+  const auto leaf = std::make_shared<Leaf>();
+  leaf->first_key = get_leaf_key(key);
+  leaf->versions.fill(lsn);
+  add_leaf(leaf);
+  return *leaf;
 }
 
 void LeafSet::apply_truncation(const MapTruncation& truncation) {

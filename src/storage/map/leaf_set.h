@@ -19,7 +19,8 @@ class LeafSet {
   [[nodiscard]] MapKey get_end_key() const { return end_key_; }
   // In key order.
   [[nodiscard]] std::span<const std::shared_ptr<Leaf>> get_leaves() const { return leaves_; }
-  [[nodiscard]] bool has_leaf(MapKey leaf_key) const;
+  // Returns null if the set lacks the leaf.
+  [[nodiscard]] Leaf* find_leaf(MapKey leaf_key) const;
 
   // `leaf` may share the buffer into which it was read.
   void add_leaf(std::shared_ptr<Leaf> leaf);
