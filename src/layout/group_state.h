@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/fixed_string.h"
+#include "base/group_record.h"
 #include "layout/single_writer.h"
 #include "platform/clock.h"
 
@@ -86,6 +87,17 @@ struct StoreHistory {
   std::optional<BootTime> snapshot_restore_time;  // When a server last showed such a restore.
 };
 
+// What a replacement of the replicator must know under majority commits. It is stored before
+// anything that depends on it is sent, and ends with the instance.
+struct ConsensusRecord {
+  bool operator==(const ConsensusRecord&) const = default;
+
+  std::uint64_t primary_term = 0;   // 0 unless the member is the primary of that term.
+  GroupRecord record;               // The newest that this primary has decided to append.
+  bool needs_new_versions = false;  // The term is forced, and the log may lack acknowledged writes.
+  bool is_admitted = false;
+};
+
 enum class GroupRole : std::uint8_t { kCatchingUp, kStandby, kPrimary };
 
 struct MemberStatus {
@@ -156,6 +168,7 @@ struct GroupState {
   Atomic<std::uint64_t> start_id;  // Random. The instance's first replicator chooses it.
   PublishedValue<MembershipRecord> record;
   PublishedValue<StoreHistory> store_history;
+  PublishedValue<ConsensusRecord> consensus;
   PublishedValue<GroupStatus> status;
 };
 
