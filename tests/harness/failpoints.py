@@ -69,6 +69,9 @@ class Failpoints:
         self._table.rule_count = index + 1
         return self._table.rules[index]
 
+    def disarm_all(self):
+        self._table.rule_count = 0
+
     def close(self):
         self._file.close()
 

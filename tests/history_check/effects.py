@@ -1,0 +1,81 @@
+"""Derives from a record which writes have taken effect, by when, and which reads are binding."""
+
+import bisect
+import collections
+import math
+
+from history_check.record import Outcome
+
+
+def list_faults(requests, attribute):
+    """Returns the faults that have `attribute`, such as "is_outage"."""
+    return [entry for entry in requests if entry.operation == "fault" and entry.details[attribute]]
+
+
+def has_overlap(faults, start_time, end_time):
+    return any(fault.start_time <= end_time and start_time <= fault.end_time for fault in faults)
+
+
+class Effects:
+    """`deadlines` has the time by which each write has taken effect if it ever does, and
+    `applied_ids` the writes that certainly have. `confirmed_ids` are the successful requests that
+    no crash may undo: all but the deferred ones without a flush."""
+
+    def __init__(self, requests):
+        self.writes = {entry.request_id: entry for entry in requests if entry.written_pages}
+        self._fences = collections.defaultdict(list)
+        for request in requests:
+            if request.operation == "fence" and request.outcome == Outcome.OK:
+                self._fences[request.client].append(request)
+        self.confirmed_ids = self._find_confirmed_ids(requests)
+        self.deadlines = {
+            write_id: write.end_time if write.outcome == Outcome.OK else self._get_fence_time(write)
+            for write_id, write in self.writes.items()
+        }
+        self.applied_ids = self.confirmed_ids & self.writes.keys()
+        for request in requests:
+            if request.request_id in self.confirmed_ids:
+                self.applied_ids.update(write_id for _, write_id, _ in request.reads)
+        self.applied_ids &= self.writes.keys()
+        self.skipped_writes = []  # Pairs of a rejected write and a later one that was applied.
+        self._apply_sequence_prefixes()
+
+    def _get_fence_time(self, request):
+        fences = self._fences[request.client]
+        index = bisect.bisect(fences, request.start_time, key=lambda fence: fence.start_time)
+        return fences[index].end_time if index < len(fences) else math.inf
+
+    def _find_confirmed_ids(self, requests):
+        crashes = list_faults(requests, "may_lose_deferred_writes")
+        flushed_sequence_ids = {
+            request.sequence_id
+            for request in requests
+            if request.operation == "flush" and request.outcome == Outcome.OK
+        }
+
+        def is_confirmed(request):
+            if not request.is_deferred or request.sequence_id in flushed_sequence_ids:
+                return True
+            fence_time = self._get_fence_time(request)
+            return fence_time < math.inf and not has_overlap(
+                crashes, request.start_time, fence_time
+            )
+
+        return {
+            request.request_id
+            for request in requests
+            if request.outcome == Outcome.OK and is_confirmed(request)
+        }
+
+    def _apply_sequence_prefixes(self):
+        applied_successors = {}
+        for write_id, write in reversed(self.writes.items()):
+            if write.sequence_id is None or (write.error or "").startswith("CONFLICT"):
+                continue
+            successor = applied_successors.get(write.sequence_id)
+            if successor and write.outcome == Outcome.REJECTED:
+                self.skipped_writes.append((write, successor))
+            elif successor:
+                self.applied_ids.add(write_id)
+            elif write_id in self.applied_ids:
+                applied_successors[write.sequence_id] = write

@@ -1,0 +1,115 @@
+"""Checks P1 and P3, and the promises about versions, transactions and the order of writes."""
+
+import bisect
+import collections
+import math
+
+from harness.history import Operation, find_violations
+from history_check.effects import Effects
+from history_check.record import Outcome
+from history_check.workload import ATOMIC_SETS, SHARED_PAGES
+
+
+def check_pages(requests):
+    effects = Effects(requests)
+    write_ids = _collect_versions(requests, effects)
+    yield from _check_linearizability(requests, effects, write_ids)
+    yield from _check_version_uniqueness(requests, write_ids)
+    yield from _check_version_order(requests, effects)
+    yield from _check_conditions(effects, write_ids)
+    yield from _check_snapshots(requests)
+    for rejected, applied in effects.skipped_writes:
+        yield f"write order: {applied} took effect after the loss of {rejected}"
+
+
+def _list_versions(request):
+    """Returns the rows of page_number, write_id and version that the request has shown."""
+    pairs = zip(request.written_pages, request.written_versions, strict=False)
+    rows = [row for row in request.reads if row[2] is not None]
+    return rows + [(page_number, request.request_id, version) for page_number, version in pairs]
+
+
+def _collect_versions(requests, effects):
+    """Returns the write_id of each confirmed version, by page."""
+    write_ids = collections.defaultdict(dict)
+    for request in requests:
+        if request.request_id in effects.confirmed_ids:
+            for page_number, write_id, version in _list_versions(request):
+                write_ids[page_number][version] = write_id
+    return write_ids
+
+
+def _check_linearizability(requests, effects, write_ids):
+    """A rejected write is left out, so a read that returns it is a violation. A partly applied
+    write is one too, because all pages of a write count once any of them was read."""
+    operations = []
+    for request in requests:
+        request_id, start_time = request.request_id, request.start_time
+        if request_id in effects.applied_ids and request.outcome != Outcome.REJECTED:
+            deadline = effects.deadlines[request_id]
+            operations += [
+                Operation(page_number, request_id, True, start_time, deadline)
+                for page_number in request.written_pages
+            ]
+        is_confirmed = request_id in effects.confirmed_ids
+        operations += [
+            Operation(page_number, write_id, False, start_time, request.end_time)
+            for page_number, write_id, version in request.reads
+            if is_confirmed or write_ids[page_number].get(version) == write_id
+        ]
+    for message in find_violations(operations):
+        yield f"P1, P3: {message}"
+
+
+def _check_version_uniqueness(requests, write_ids):
+    """The version of a lost deferred write is not used again either."""
+    first_write_ids = {}
+    for request in requests:
+        for page_number, write_id, version in _list_versions(request):
+            first_write_id = first_write_ids.setdefault((page_number, version), write_id)
+            if first_write_id != write_id or (version == 0) != (write_id == 0):
+                yield f"versions: page {page_number} repeats version {version} in {request}"
+    for page_number, page_write_ids in write_ids.items():
+        for write_id, count in collections.Counter(page_write_ids.values()).items():
+            if count > 1:
+                yield f"versions: write_id={write_id} took effect twice on page {page_number}"
+
+
+def _check_version_order(requests, effects):
+    observations = collections.defaultdict(list)
+    for request in requests:
+        if request.request_id in effects.confirmed_ids:
+            for page_number, _, version in _list_versions(request):
+                observations[page_number].append((-version, request.start_time, request.end_time))
+    for page_number, rows in observations.items():
+        min_end_time = math.inf  # Of the requests with higher versions.
+        current_version, pending_end_time = None, math.inf
+        for negated_version, start_time, end_time in sorted(rows):
+            if negated_version != current_version:
+                current_version, min_end_time = negated_version, pending_end_time
+            pending_end_time = min(pending_end_time, end_time)
+            if min_end_time < start_time:
+                yield f"versions: page {page_number} returned to {-negated_version} at {start_time}"
+                break
+
+
+def _check_conditions(effects, write_ids):
+    sorted_versions = {page_number: sorted(versions) for page_number, versions in write_ids.items()}
+    for write_id, write in effects.writes.items():
+        is_private = write.written_pages[0] > max(SHARED_PAGES[-1], ATOMIC_SETS[-1][-1])
+        if is_private and write.expected_versions and (write.error or "").startswith("CONFLICT"):
+            yield f"conditions: no other client writes the page of {write}"
+        if write_id not in effects.confirmed_ids:
+            continue
+        rows = write.written_pages, write.expected_versions, write.written_versions
+        for page_number, expected_version, version in zip(*rows, strict=False):
+            versions = sorted_versions[page_number]
+            index = bisect.bisect(versions, expected_version)
+            if versions[index : index + 1] != [version]:
+                yield f"conditions: {write} replaced a later version than it expected"
+
+
+def _check_snapshots(requests):
+    for request in requests:
+        if request.operation == "transaction" and len({read[1] for read in request.reads}) > 1:
+            yield f"transactions: {request} read a part of a write"
