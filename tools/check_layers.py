@@ -15,7 +15,7 @@ LAYERS = [
     ["registry"],
     ["pool"],
     ["access", "sizing", "history"],
-    ["wal", "pacing"],
+    ["wal", "pacing", "volumes"],
     ["resize", "checkpoint", "recovery"],
     ["store"],
     ["library", "client"],

@@ -1,2 +1,2 @@
-pagepool_add_module(checkpoint pagepool_access pagepool_pacing pagepool_sizing)
+pagepool_add_module(checkpoint pagepool_pacing pagepool_sizing pagepool_volumes)
 pagepool_grant_views(checkpoint CHECKPOINTER)

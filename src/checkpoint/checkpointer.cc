@@ -5,9 +5,10 @@
 #include "checkpoint/checkpoint_scheduler.h"
 #include "checkpoint/hot_page_loader.h"
 #include "checkpoint/hot_page_saver.h"
-#include "checkpoint/volume_manager.h"
+#include "checkpoint/volume_file_space.h"
 #include "checkpoint/witness_writer.h"
 #include "platform/delegated_engine.h"
+#include "volumes/volume_manager.h"
 
 namespace pagepool {
 namespace {
@@ -23,8 +24,9 @@ class Checkpointer final : public Service {
         writer_(shared_, paths, queue_, buffers_),
         catalog_writer_(shared_, waker, paths, writer_),
         scheduler_(shared_, waker, paths, copier_, writer_, catalog_writer_, queue_, buffers_),
-        volume_manager_(shared_, waker, paths, writer_, catalog_writer_,
-                        scheduler_.get_spare_space()),
+        volume_space_(shared_, waker, paths, writer_, catalog_writer_,
+                      scheduler_.get_spare_space()),
+        volume_manager_(shared_, waker, volume_space_),
         witness_writer_(shared_, paths),
         hot_page_loader_(participant, files, paths.get_hot_pages_path()),
         hot_page_saver_(shared_, paths.get_hot_pages_path()) {}
@@ -35,7 +37,7 @@ class Checkpointer final : public Service {
     queue_.process_completions();
     copier_.process_completions();
     VolumeId excluded_volume_id =
-        catalog_writer_.find_awaited_volume().value_or(volume_manager_.get_excluded_volume());
+        catalog_writer_.find_awaited_volume().value_or(volume_space_.get_excluded_volume());
     if (excluded_volume_id == 0)
       excluded_volume_id = shared_.header->stream.excluded_volume_id.load();
     const Duration timeout = std::min({scheduler_.run_step(excluded_volume_id),
@@ -59,6 +61,7 @@ class Checkpointer final : public Service {
   VolumeFileWriter writer_;
   CatalogWriter catalog_writer_;
   CheckpointScheduler scheduler_;
+  VolumeFileSpace volume_space_;
   VolumeManager volume_manager_;
   WitnessWriter witness_writer_;
   HotPageLoader hot_page_loader_;

@@ -96,6 +96,11 @@ struct VolumeRequest {
 
 // The volume operation in progress. A replacement checkpointer continues it.
 struct VolumeOperationState {
+  [[nodiscard]] bool is_creation() const { return record.is_live() && !was_live; }
+  [[nodiscard]] bool needs_space() const {
+    return is_creation() || record.page_count > record.old_page_count;
+  }
+
   // Stored after the next six fields, and cleared after the reply.
   Atomic<bool, Owner::kCheckpointer> is_active;
   OwnedValue<std::uint32_t, Owner::kCheckpointer> channel_index;

@@ -1,4 +1,4 @@
-#include "checkpoint/volume_manager.h"
+#include "volumes/volume_manager.h"
 
 #include <limits>
 #include <system_error>
@@ -8,55 +8,25 @@
 #include "pool/page_table.h"
 #include "pool/page_versions.h"
 #include "registry/service.h"
-#include "storage/reserve_file.h"
-#include "storage/space_reservation.h"
 #include "storage/volume_store.h"
 
 namespace pagepool {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(500);
-// An operation waits this long for the spare file's space while checkpoints fail.
-constexpr Duration kFailingSweepTimeout = std::chrono::milliseconds(500);
 constexpr std::uint32_t kMaxClearedEntriesPerStep = 65536;
 constexpr const char* kNotPrimaryMessage =
     "this member is not the primary of its group, so the volume operation has no effect";
 constexpr const char* kSteppedDownMessage =
     "this member has stepped down, so the volume operation may or may not take effect";
 
-// Writing that many checksum blocks later could delay a checkpoint round, so the operation does it.
-bool is_large_range(ChecksumBlockRange blocks) {
-  return blocks.end_index - blocks.first_index > CatalogWriter::kMaxUnstoredBlockCount;
-}
-
-// After a snapshot, the record of a deletion needs disk space before the deletion frees any.
-void free_space_for_record(const DataPaths& paths, const LogState& log) {
-  constexpr std::uint64_t kRecordSpaceBytes = kMiB;
-  constexpr Duration kResumeTimeout = std::chrono::milliseconds(500);
-  const auto is_log_stopped = [&] { return is_full_disk_errno(log.write_errno.load()); };
-  while (is_log_stopped() && shrink_reserve(paths, kRecordSpaceBytes)) {
-    const TimePoint deadline = get_time() + kResumeTimeout;
-    while (is_log_stopped() && get_time() < deadline) sleep_for(kPollInterval);
-  }
-  const Result<File> file = File::open_path(paths.get_log_path(), O_PATH);
-  if (file && file->get_disk_space().value_or(DiskSpace{}).free_bytes < kRecordSpaceBytes &&
-      count_unreserved_bytes(paths.get_log_path()) != 0) {
-    shrink_reserve(paths, kRecordSpaceBytes);
-  }
-}
-
 }  // namespace
 
-VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const DataPaths& paths,
-                             const VolumeFileWriter& checkpoint_writer,
-                             CatalogWriter& catalog_writer, SpareSpace& spare)
+VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, VolumeSpace& space)
     : shared_(shared),
       operation_(shared.header->volume_operation),
       waker_(waker),
-      paths_(paths),
-      checkpoint_writer_(checkpoint_writer),
-      catalog_writer_(catalog_writer),
-      spare_(spare),
+      space_(space),
       volume_table_(shared),
       node_reclaimer_(shared),
       ready_channels_(shared, ServiceId::kCheckpointer) {
@@ -70,54 +40,19 @@ VolumeManager::VolumeManager(const SharedState& shared, Waker& waker, const Data
     waker.wake_slot(channel.owner_slot_index.load());
   }
   if (!operation_.is_active.load()) return;
-  stage_ = Stage::kReserve;
+  stage_ = Stage::kAllocate;
   if (operation_.submitted_number.load() == operation_.record_number) submit_record();
 }
 
-// Not while the operation waits for log space, or for writes that may need a checkpoint.
-VolumeId VolumeManager::get_excluded_volume() const {
-  if (stage_ == Stage::kDiscard) return operation_.preallocated_volume_id.load();
-  const bool uses_files = stage_ == Stage::kAllocate || stage_ >= Stage::kClear;
-  return uses_files ? operation_.record.id : 0;
-}
-
 Duration VolumeManager::run_step() {
-  const std::optional<Status> result = task_.take_result();
-  if (!result) return task_.is_pending() ? kMaxServiceSleep : advance_stage();
-  // That only wastes disk space.
-  if (stage_ >= Stage::kRelease && !*result) log_warning("{}", result->error().message);
-  if (stage_ == Stage::kRelease) {
-    finish_operation(std::exchange(result_, {}));
-  } else if (stage_ == Stage::kDiscard) {
-    operation_.preallocated_volume_id.store(0);
-    stage_ = Stage::kIdle;
-  } else if (*result) {
-    finish_allocation();
-  } else if (!is_full_disk_errno(result->error().system_errno) || !try_reclaim_space()) {
-    cancel_operation(result->error());
-  }
-  return Duration::zero();
-}
-
-Duration VolumeManager::advance_stage() {
-  if (checkpoint_writer_.is_volume_open(get_excluded_volume())) return kPollInterval;
   switch (stage_) {
-    case Stage::kReserve:
-      return reserve_space();
     case Stage::kAllocate:
-      start_allocation();
-      break;
-    case Stage::kReclaim:
-      if (shared_.header->log.checkpoint_errno.load() == 0)
-        reclaim_deadline_ = get_time() + kFailingSweepTimeout;
-      if (spare_.is_reclaiming() && get_time() < reclaim_deadline_) return kMaxServiceSleep;
-      stage_ = Stage::kAllocate;
-      break;
+      return allocate_space();
     case Stage::kStandbys:
       return wait_for_standbys();
+    case Stage::kRelease:
     case Stage::kDiscard:
-      discard_preallocation();
-      break;
+      return release_space();
     case Stage::kLog:
       if (operation_.completed_number.load() < operation_.record_number) return kMaxServiceSleep;
       handle_log_result();
@@ -136,17 +71,13 @@ Duration VolumeManager::advance_stage() {
       finish_operation({});
       break;
     case Stage::kClear:
+      if (!space_.try_begin_removal()) return space_.get_sleep_time();
       clear_entries();
       break;
     default:
       return start_next_request();
   }
   return Duration::zero();
-}
-
-void VolumeManager::start_task(Stage stage, std::function<Status()> function) {
-  stage_ = stage;
-  task_.start(std::move(function), [this] { waker_.wake_service(ServiceId::kCheckpointer); });
 }
 
 Duration VolumeManager::start_next_request() {
@@ -157,7 +88,7 @@ Duration VolumeManager::start_next_request() {
     channel_queue_.pop_front();
   }
   if (operation_.preallocated_volume_id.load() != 0 && !needs_preallocation()) {
-    stage_ = Stage::kDiscard;
+    discard_preallocation();
     return Duration::zero();
   }
   if (channel_queue_.empty()) return kMaxServiceSleep;
@@ -189,7 +120,7 @@ Duration VolumeManager::start_next_request() {
                                 : Failure(Error{ErrorCode::kReadOnly, kNotPrimaryMessage}));
   } else {
     operation_.is_active.store(true);
-    stage_ = Stage::kReserve;
+    stage_ = Stage::kAllocate;
   }
   return Duration::zero();
 }
@@ -230,11 +161,6 @@ Result<VolumeRecord> VolumeManager::make_replicated_record(const VolumeRequest& 
       request.sequence,  request.name,  local.page_count};
 }
 
-bool VolumeManager::is_creation() const {
-  const VolumeRecord& record = operation_.record;
-  return record.is_live() && !operation_.was_live;
-}
-
 // No other record can be ordered before this one, so the checks still hold when it is.
 Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
   using enum VolumeOperation;
@@ -270,82 +196,15 @@ Result<VolumeRecord> VolumeManager::make_record(const VolumeRequest& request) {
   return record;
 }
 
-// Returns the checksum blocks that get new pages. For a creation the range is never empty.
-ChecksumBlockRange VolumeManager::get_added_blocks() const {
-  const VolumeRecord& record = operation_.record;
-  if (!is_creation() && record.page_count <= record.old_page_count) return {};
-  return {record.old_page_count / kChecksumsPerBlock,
-          (std::max(record.page_count, 1U) - 1) / kChecksumsPerBlock + 1};
-}
-
-// An operation that frees space needs nothing of the catalog, so it works while that fails.
-Duration VolumeManager::reserve_space() {
-  const std::uint32_t index = get_volume_index(operation_.record.id);
-  std::optional<Status> result = Status();
-  // A copy also logs the free entries of the primary, which this catalog may not have yet.
-  if (!operation_.record.frees_space() || !operation_.was_live) {
-    // A forced promotion waits for such an entry, so it must fit on a full disk.
-    result = catalog_writer_.reserve_index(index, /*may_use_reserve=*/!operation_.record.is_live());
-    if (result && *result) result = catalog_writer_.limit_backlog(index, get_added_blocks());
-  }
-  if (!result) return kMaxServiceSleep;
-  PAGEPOOL_FAILPOINT("volume.before_commit");
-  if (!*result) {
-    finish_operation(*result);
-  } else if (get_added_blocks().end_index != 0 && !preallocation_) {
-    stage_ = Stage::kAllocate;
-  } else if (operation_.record.frees_space()) {
-    // At a thread limit it fails here, instead of keeping its disk space until the next start.
-    start_task(Stage::kAllocate, [this] {
-      free_space_for_record(paths_, shared_.header->log);
-      return Status();
-    });
+Duration VolumeManager::allocate_space() {
+  const std::optional<Status> result = space_.allocate_space(preallocation_.has_value());
+  if (!result) return space_.get_sleep_time();
+  if (*result) {
+    finish_allocation();
   } else {
-    submit_record();
+    cancel_operation(result->error());
   }
   return Duration::zero();
-}
-
-void VolumeManager::start_allocation() {
-  can_reclaim_ = spare_.may_hold_space() && reclaim_count_ < 2;
-  // An allocation that fails keeps the disk full until its space is released.
-  const std::uint64_t min_free_bytes =
-      can_reclaim_ && reclaim_count_ == 0 ? estimate_volume_space(count_added_bytes()) : 0;
-  start_task(Stage::kAllocate,
-             [this, is_creation = is_creation(), min_free_bytes, record = operation_.record,
-              blocks = get_added_blocks()]() -> Status {
-               if (is_creation) PAGEPOOL_TRY(remove_volume_files(paths_, record.id));
-               PAGEPOOL_ASSIGN(const auto files, LockedVolumeFiles::open(
-                                                     paths_, record.id, is_creation ? O_CREAT : 0));
-               if (min_free_bytes != 0) {
-                 PAGEPOOL_ASSIGN(const DiskSpace space, files.pages.get_disk_space());
-                 if (space.free_bytes < min_free_bytes)
-                   return make_system_error(ENOSPC, "cannot extend '{}'", files.pages.get_path());
-               }
-               PAGEPOOL_TRY(files.allocate_pages(record.old_page_count, record.page_count,
-                                                 shared_.get_config().page_size_bytes));
-               PAGEPOOL_FAILPOINT("volume.after_allocation");
-               if (!is_large_range(blocks)) return {};
-               // The version in block 0 may still need its guard.
-               const std::uint64_t guard_version =
-                   shared_.volumes[get_volume_index(record.id)].file_version.load() + 1;
-               return write_checksum_blocks(files.checksums, record.id, blocks.first_index + 1,
-                                            record.page_count, {}, guard_version);
-             });
-}
-
-std::uint64_t VolumeManager::count_added_bytes() const {
-  const std::uint64_t page_count = operation_.record.page_count - operation_.record.old_page_count;
-  return page_count * shared_.get_config().page_size_bytes;
-}
-
-// The second attempt takes all of the spare file's space, because the estimate was too low.
-bool VolumeManager::try_reclaim_space() {
-  if (!std::exchange(can_reclaim_, false)) return false;
-  spare_.begin_reclaim(count_added_bytes(), /*takes_all=*/++reclaim_count_ == 2);
-  reclaim_deadline_ = get_time() + kFailingSweepTimeout;
-  stage_ = Stage::kReclaim;
-  return true;
 }
 
 void VolumeManager::finish_allocation() {
@@ -355,7 +214,7 @@ void VolumeManager::finish_allocation() {
     finish_operation({});
     preallocation_ = VolumeStatus{record.id, record.page_count};
   } else if (shared_.get_config().is_group_member && shared_.header->group.min_copy_count > 1 &&
-             operation_.kind != VolumeOperation::kReplicate && get_added_blocks().end_index != 0) {
+             operation_.kind != VolumeOperation::kReplicate && operation_.needs_space()) {
     auto& request = shared_.header->stream.preallocation_request;
     request.store({request.get_version() + 1, record.id, record.page_count});
     waker_.wake_service(ServiceId::kReplicator);
@@ -435,9 +294,7 @@ void VolumeManager::handle_log_result() {
 void VolumeManager::mark_record_applied() {
   const Lsn lsn = operation_.unapplied_lsn.load();
   if (lsn == 0) return;
-  ChecksumBlockRange blocks = get_added_blocks();
-  if (is_large_range(blocks)) blocks.end_index = blocks.first_index + 1;
-  catalog_writer_.add_record(get_volume_index(operation_.record.id), lsn, blocks);
+  space_.add_record(lsn);
   PAGEPOOL_FAILPOINT("volume.during_apply");
   operation_.unapplied_lsn.store(0);
 }
@@ -473,14 +330,17 @@ void VolumeManager::record_worker_steps() {
 void VolumeManager::clear_entries() {
   const VolumeId id = operation_.record.id;
   const PageTable page_table(shared_);
+  shared_.volumes[get_volume_index(id)].stored_page_count.store_minimum(
+      operation_.record.page_count);
   for (std::uint32_t count = 0; next_cleared_page_ < operation_.record.old_page_count; ++count) {
     if (count == kMaxClearedEntriesPerStep) return;
-    Atomic<PageEntry>* entry =
-        page_table.find_record({id, static_cast<std::uint32_t>(next_cleared_page_++)}).entry;
+    const auto [entry, checksum] =
+        page_table.find_record({id, static_cast<std::uint32_t>(next_cleared_page_++)});
     if (entry == nullptr) {
       next_cleared_page_ = round_up(next_cleared_page_, kPagesPerLeaf);
     } else {
       clear_page_entry(shared_, *entry);
+      checksum->store_release(0);  // The loader expects that of a reused node.
     }
   }
   if (!node_reclaimer_.unlink_nodes(id, operation_.record.page_count)) return;
@@ -495,16 +355,29 @@ void VolumeManager::clear_entries() {
 
 void VolumeManager::start_release(const VolumeRecord& volume, Stage stage) {
   PAGEPOOL_FAILPOINT("volume.before_release");
-  start_task(stage, [this, volume] {
-    return release_volume_space(paths_, volume, shared_.get_config().page_size_bytes);
-  });
+  released_volume_ = volume;
+  stage_ = stage;
+}
+
+Duration VolumeManager::release_space() {
+  const std::optional<Status> result = space_.release_space(released_volume_);
+  if (!result) return space_.get_sleep_time();
+  if (!*result) log_warning("{}", result->error().message);
+  if (stage_ == Stage::kRelease) {
+    finish_operation(std::exchange(result_, {}));
+  } else {
+    operation_.preallocated_volume_id.store(0);
+    stage_ = Stage::kIdle;
+  }
+  return Duration::zero();
 }
 
 // If the record is durable after all, recovery allocates the space again.
 void VolumeManager::cancel_operation(const Error& error) {
-  if (get_added_blocks().end_index == 0) return finish_operation(Failure(error));
+  if (!operation_.needs_space()) return finish_operation(Failure(error));
   result_ = Failure(error);
-  start_release({operation_.record.id, is_creation() ? VolumeState::kFree : VolumeState::kLive,
+  start_release({operation_.record.id,
+                 operation_.is_creation() ? VolumeState::kFree : VolumeState::kLive,
                  operation_.record.old_page_count});
 }
 
@@ -520,9 +393,7 @@ void VolumeManager::finish_operation(const Status& result) {
   complete_control_request(shared_, waker_, operation_.channel_index, operation_.request_position,
                            reply);
   operation_.is_active.store(false);
-  spare_.end_reclaim();
-  reclaim_count_ = 0;
-  can_reclaim_ = false;
+  space_.end_operation();
   stage_ = Stage::kIdle;
 }
 

@@ -1,0 +1,2 @@
+pagepool_add_module(volumes pagepool_access)
+pagepool_grant_views(volumes CHECKPOINTER)
