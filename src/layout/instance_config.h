@@ -122,6 +122,10 @@ struct InstanceConfig {
   [[nodiscard]] std::uint64_t get_log_slot_capacity() const {
     return 2 * (log_block_count / geometry.slot_block_count) + 32;
   }
+  // No batch crosses a multiple of this: the end of the ring, or of a slot.
+  [[nodiscard]] std::uint64_t get_wrap_block_count() const {
+    return has_feature(TestFeature::kSegments) ? geometry.slot_block_count : log_block_count;
+  }
   [[nodiscard]] std::uint64_t get_writable_block_count() const {
     return log_block_count - log_block_count / 256;
   }

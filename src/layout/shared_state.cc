@@ -47,6 +47,7 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
                        std::min<std::uint64_t>(config.log_block_count, kMaxRecentWriteCount));
   const bool has_segments = config.has_feature(TestFeature::kSegments);
   regions.assign_array(state.log_slots, has_segments ? config.get_log_slot_capacity() : 0);
+  regions.assign_array(state.log_slot_ends, state.log_slots.size());
   regions.assign_array(state.volume_records, has_segments ? config.volume_record_capacity + 1 : 0);
   regions.assign_array(state.leaf_states, config.stored_leaf_count);
   regions.assign_array(state.runs, config.run_capacity);

@@ -160,6 +160,7 @@ struct SharedState {
   // Both are parallel to `log_index`, and are empty unless the log is packed.
   std::span<Atomic<IndexedRecord>> log_records;
   std::span<Atomic<std::uint32_t>> log_checksums;
+  std::span<SlotEnd> log_slot_ends;  // Parallel to `log_slots`. See LogIndex::get_slot_end().
   std::span<Atomic<std::uint64_t>> superseded_images;  // One bit per element of `log_index`.
   std::span<Atomic<std::int32_t>> log_segment_page_counts;
   std::span<Atomic<std::uint64_t>> recent_writes;  // See RecentWrites.

@@ -3,10 +3,12 @@
 #include <array>
 #include <cstdint>
 
+#include "base/batch_origin.h"
 #include "base/store_root.h"
 #include "base/volume_record.h"
 #include "layout/page_table_node.h"
 #include "layout/single_writer.h"
+#include "layout/store_space_state.h"
 #include "platform/atomic.h"
 
 // The log-structured store of spec/store-format.md. Recovery and then the checkpointer write all of
@@ -41,6 +43,21 @@ struct LoggedVolumeRecord {
   VolumeRecord record;
 };
 
+// The last batch of a slot.
+struct SlotEnd {
+  std::uint32_t header_checksum;
+  BatchOrigin origin;
+};
+
+// The wal_writer's request to discard the batches from `first_lsn` on, whose slots it no longer
+// writes. It stores the LSN and then raises the number, and only while no request is incomplete.
+struct SlotReplacement {
+  Atomic<Lsn, Owner::kWalWriter> first_lsn;
+  Atomic<std::uint64_t, Owner::kWalWriter> requested_number;
+  // Stored once the slot table has other segments and generations for the slots from that LSN on.
+  Atomic<std::uint64_t, Owner::kCheckpointer> completed_number;
+};
+
 struct StoreState {
   // For a segment of any file. Segments share counters, which only causes repeated reads.
   [[nodiscard]] std::uint32_t load_generation(SegmentNumber segment) const {
@@ -61,8 +78,11 @@ struct StoreState {
   alignas(64) Atomic<Lsn, Owner::kCheckpointer> assigned_end_lsn;
   // Any process raises this to have the batches below it sealed soon.
   Atomic<Lsn> requested_seal_lsn;
+  SlotReplacement replacement;
   // Record n is in SharedState::volume_records[n % size]. See pool/unsealed_volume_records.h.
   Atomic<std::uint64_t, Owner::kCheckpointer> volume_record_count;
+
+  StoreSpaceState space;
 
   // The nodes of SharedState::location_nodes that are in no tree: those above the first field, and
   // the list from the second.

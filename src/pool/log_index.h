@@ -23,6 +23,18 @@ class LogIndex {
   // Records that the newest image of its key is `page`. It can be repeated after a kill.
   void add_page(const LoggedPage& page);
 
+  // Call it for each batch with LSNs, before LogState::published_lsn reaches its `next_lsn`.
+  void finish_batch(Lsn next_lsn, const SlotEnd& batch) {
+    const std::span<SlotEnd> ends = shared_.log_slot_ends;
+    const std::uint64_t block_count = shared_.get_config().get_wrap_block_count();
+    if (!ends.empty() && next_lsn % block_count == 0)
+      ends[(next_lsn / block_count - 1) % ends.size()] = batch;
+  }
+  // For a slot that is published and not sealed.
+  [[nodiscard]] SlotEnd get_slot_end(std::uint64_t slot_number) const {
+    return shared_.log_slot_ends[slot_number % shared_.log_slot_ends.size()];
+  }
+
   // Records that the image at `lsn` is obsolete. It ignores an LSN below LogState::tail_lsn.
   void remove_page(Lsn lsn);
 

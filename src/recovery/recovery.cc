@@ -205,6 +205,7 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
         log_index.add_page(page);
       }
     }
+    log_index.finish_batch(header.next_lsn, {checksum, header.origin});
     state.published_header_checksum = checksum;
     state.published_origin = header.origin;
   }

@@ -1,6 +1,6 @@
 #include "replication/batch_sender.h"
 
-#include "storage/log_scanner.h"
+#include "pool/live_log.h"
 
 namespace pagepool {
 namespace {
@@ -8,17 +8,12 @@ namespace {
 constexpr std::size_t kSendWindowBytes = 4 * kMiB;
 
 // The wal_writer may overwrite the range meanwhile, which the checksums then show.
-Result<BatchSender::StoredBatches> read_stored_batches(const File& file,
-                                                       const InstanceConfig& config, Lsn first_lsn,
+Result<BatchSender::StoredBatches> read_stored_batches(const LogRing& ring, Lsn first_lsn,
                                                        Lsn end_lsn, std::uint64_t max_block_count) {
-  const LogRing ring{.instance = {.instance_id = config.instance_id,
-                                  .page_size_bytes = config.page_size_bytes,
-                                  .features = config.features,
-                                  .log_block_count = config.log_block_count}};
   const AlignedBuffer window(
       std::min({max_block_count, end_lsn - first_lsn, ring.count_blocks_until_wrap(first_lsn)}) *
       kBlockSizeBytes);
-  const Status status = file.read_at(ring.get_offset_bytes(first_lsn), window.get_bytes());
+  const Status status = ring.read_blocks(first_lsn, window.get_bytes());
   BatchSender::StoredBatches stored{.end_lsn = first_lsn};
   for (Lsn& lsn = stored.end_lsn;
        status && (lsn - first_lsn) * kBlockSizeBytes < window.get_bytes().size();) {
@@ -26,9 +21,9 @@ Result<BatchSender::StoredBatches> read_stored_batches(const File& file,
     std::optional<DecodedBatch> decoded = ring.decode_header(lsn, blocks);
     if (!decoded || decoded->header.lsn != lsn) break;
     const std::uint64_t block_count =
-        get_stored_batch_size(decoded->header, config.page_size_bytes) / kBlockSizeBytes;
+        get_stored_batch_size(decoded->header, ring.instance.page_size_bytes) / kBlockSizeBytes;
     if (block_count > max_block_count && lsn == first_lsn)
-      return read_stored_batches(file, config, first_lsn, end_lsn, block_count);
+      return read_stored_batches(ring, first_lsn, end_lsn, block_count);
     const std::optional<EncodedBatch> batch = ring.decode_batch(std::move(*decoded), blocks);
     if (!batch) break;
     stored.messages.push_back(encode_batch_message(*batch));
@@ -37,7 +32,7 @@ Result<BatchSender::StoredBatches> read_stored_batches(const File& file,
   if (!stored.messages.empty()) return stored;
   return make_error(ErrorCode::kOutOfRange,
                     "the batch at lsn={} is overwritten or unreadable in '{}'", first_lsn,
-                    file.get_path());
+                    ring.file->get_path());
 }
 
 }  // namespace
@@ -67,10 +62,11 @@ Status BatchSender::queue_batches(PeerConnection& connection, const RecentBatche
   }
   stored_batches_ = std::make_shared<StoredBatches>();
   read_task_.start(
-      [&file = context_.files.log, &config = context_.shared.get_config(), lsn = next_lsn_, end_lsn,
+      [&shared = context_.shared, &paths = context_.paths, lsn = next_lsn_, end_lsn,
        stored = stored_batches_]() -> Status {
-        PAGEPOOL_ASSIGN(*stored, read_stored_batches(file, config, lsn, end_lsn,
-                                                     kSendWindowBytes / kBlockSizeBytes));
+        PAGEPOOL_ASSIGN(const LogRing ring, open_live_log(shared, paths, lsn, lsn + 1));
+        PAGEPOOL_ASSIGN(
+            *stored, read_stored_batches(ring, lsn, end_lsn, kSendWindowBytes / kBlockSizeBytes));
         return {};
       },
       context_.make_wake_function());

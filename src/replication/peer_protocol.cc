@@ -77,7 +77,7 @@ Result<EncodedBatch> decode_batch_message(const PeerMessage& message,
   const std::uint64_t block_count = header.next_lsn - header.lsn;
   if (batch.bytes.size() != size_bytes || header.next_lsn <= header.lsn ||
       header.next_lsn >> kLsnBitCount != 0 ||
-      block_count > config.log_block_count - header.lsn % config.log_block_count ||
+      block_count > config.get_wrap_block_count() - header.lsn % config.get_wrap_block_count() ||
       (!batch.is_empty() &&
        header.next_lsn != get_image_lsn(header, header.pages.size(), config.page_size_bytes))) {
     return make_message_error(message);

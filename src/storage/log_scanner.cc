@@ -11,6 +11,7 @@
 #include "storage/log_file.h"
 #include "storage/log_summary.h"
 #include "storage/repeated_reads.h"
+#include "storage/segment_files.h"
 
 namespace pagepool {
 namespace {
@@ -33,13 +34,15 @@ class LogScanner {
         summary_file_(summary_file),
         first_lsn_(scan.end_lsn),
         limit_lsn_(limit_lsn),
-        lookahead_block_count_(ring.get_geometry().count_lookahead_blocks()),
+        lookahead_block_count_(
+            std::max(ring.get_geometry().count_lookahead_blocks(), 3 * ring.slot_block_count)),
         highest_next_lsn_(first_lsn_),
         scan_(scan) {}
 
   // Returns false if the block at the new scan.end_lsn was skipped, so that the log may continue.
   // Without `uses_first_summary`, it either returns true or adds a batch.
   Result<bool> extend_scan(bool uses_first_summary) {
+    if (first_lsn_ == limit_lsn_) return true;
     if (!uses_first_summary) enqueue_read(add_segment(first_lsn_), kWindowBlockCount);
     start_segments();
     PAGEPOOL_TRY(pipeline_.wait_until_idle());
@@ -98,7 +101,10 @@ class LogScanner {
     std::vector<DecodedBatch> batches =
         read_log_summary(*summary_file_, ring_.instance.log_block_count,
                          round_down(segment.position, kScanSegmentBlockCount));
-    if (batches.empty() || batches.back().header.lsn < segment.position) return false;
+    if (batches.empty() || batches.back().header.lsn < segment.position ||
+        (ring_.has_slots() && batches.back().header.lsn >= limit_lsn_)) {
+      return false;
+    }
     segment.batches = std::move(batches);
     const Lsn last_lsn = segment.batches.back().header.lsn;
     // The next segments start without waiting for this read. A wrong value only widens the search.
@@ -137,7 +143,7 @@ class LogScanner {
 
   void enqueue_blocks(Lsn lsn, std::size_t size_bytes, IoPipeline::ReadHandler handler) {
     pipeline_.enqueue_read(
-        ring_.file, ring_.get_offset_bytes(lsn), size_bytes, std::move(handler),
+        ring_.get_file(lsn), ring_.get_offset_bytes(lsn), size_bytes, std::move(handler),
         [this, lsn](std::span<std::byte> blocks) { return read_each_block(lsn, blocks); });
   }
 
@@ -146,7 +152,7 @@ class LogScanner {
     std::uint64_t error_count = 0;
     for (; !blocks.empty(); ++lsn, blocks = blocks.subspan(kBlockSizeBytes)) {
       const std::span<std::byte> block = blocks.first(kBlockSizeBytes);
-      Status status = ring_.file->read_at(ring_.get_offset_bytes(lsn), block);
+      Status status = ring_.read_blocks(lsn, block);
       if (status) continue;
       if (++error_count == kWindowBlockCount) return status;
       std::ranges::fill(block, std::byte{});
@@ -215,15 +221,53 @@ Result<LogRing> LogRing::open_file(const std::string& path, const InstanceRecord
   return LogRing{file, instance, identity.header_tag};
 }
 
+Result<LogRing> LogRing::open_slots(const DataPaths& paths, const Manifest& manifest,
+                                    std::span<const SlotEntry> entries) {
+  PAGEPOOL_ASSIGN(LogRing ring, open_file(paths.get_log_segments_path(), manifest.instance));
+  ring.slot_block_count = manifest.store.slot_block_count;
+  SegmentFiles files(paths, manifest.get_geometry());
+  for (const SlotEntry& entry : entries) {
+    const SegmentId segment{entry.segment, entry.is_in_log_file != 0};
+    PAGEPOOL_ASSIGN(SharedFile file, files.open_for_reads(segment));
+    ring.slots[entry.slot_number] = {std::move(file), files.get_offset_bytes(segment),
+                                     entry.generation};
+  }
+  return ring;
+}
+
+Lsn LogRing::get_limit_lsn(Lsn first_lsn) const {
+  if (!has_slots()) return first_lsn + instance.log_block_count;
+  Lsn lsn = first_lsn;
+  while (slots.contains(lsn / slot_block_count)) lsn += count_blocks_until_wrap(lsn);
+  return lsn;
+}
+
+Status LogRing::read_blocks(Lsn lsn, std::span<std::byte> blocks) const {
+  if (has_slots() && !slots.contains(lsn / slot_block_count))
+    return make_error(ErrorCode::kOutOfRange, "the log has no slot for lsn={}", lsn);
+  return get_file(lsn)->read_at(get_offset_bytes(lsn), blocks);
+}
+
+Result<DecodedBatch> LogRing::read_header(Lsn lsn) const {
+  const AlignedBuffer blocks(get_max_header_block_count(lsn) * kBlockSizeBytes);
+  PAGEPOOL_TRY(read_blocks(lsn, blocks.get_bytes()));
+  std::optional<DecodedBatch> batch = decode_header(lsn, blocks.get_bytes());
+  if (batch && batch->header.lsn == lsn) return std::move(*batch);
+  return make_error(ErrorCode::kCorruption, "the batch header at lsn={} in '{}' is damaged", lsn,
+                    get_file(lsn)->get_path());
+}
+
 std::optional<DecodedBatch> LogRing::decode_header(Lsn lsn,
                                                    std::span<const std::byte> blocks) const {
-  auto batch = decode_batch_header(blocks, header_tag);
+  if (has_slots() && !slots.contains(lsn / slot_block_count)) return std::nullopt;
+  auto batch = decode_batch_header(blocks, get_header_tag(lsn));
   if (!batch) return std::nullopt;
   const BatchHeader& header = batch->header;
   const std::uint64_t block_count = header.next_lsn - header.lsn;
   if (header.instance_id != instance.instance_id ||
-      get_offset_bytes(header.lsn) != get_offset_bytes(lsn) || header.durable_lsn > header.lsn ||
-      !has_valid_sizes(header, get_geometry()) || block_count > count_blocks_until_wrap(lsn)) {
+      (has_slots() ? header.lsn != lsn : get_offset_bytes(header.lsn) != get_offset_bytes(lsn)) ||
+      header.durable_lsn > header.lsn || !has_valid_sizes(header, get_geometry()) ||
+      block_count > count_blocks_until_wrap(lsn)) {
     return std::nullopt;
   }
   return batch;
@@ -260,7 +304,7 @@ Result<bool> LogRing::verify_stored_images(const BatchHeader& header) const {
   if (header.pages.empty()) return true;
   const AlignedBuffer blocks(get_stored_batch_size(header, instance.page_size_bytes));
   for (std::uint32_t count = 0; count < kReadAttemptCount; ++count) {
-    PAGEPOOL_TRY(file->read_at(get_offset_bytes(header.lsn), blocks.get_bytes()));
+    PAGEPOOL_TRY(read_blocks(header.lsn, blocks.get_bytes()));
     if (has_intact_images(header, blocks.get_bytes())) return true;
   }
   // The releases that wrote no tag wrote no parity either.
@@ -275,11 +319,12 @@ Result<bool> LogRing::verify_stored_images(const BatchHeader& header) const {
       unstored_repair_lsns->insert(get_image_lsn(header, index, instance.page_size_bytes));
     return true;
   }
-  PAGEPOOL_ASSIGN(const File writable, File::open_path(file->get_path(), O_RDWR | O_DIRECT));
+  const std::string& path = get_file(header.lsn)->get_path();
+  PAGEPOOL_ASSIGN(const File writable, File::open_path(path, O_RDWR | O_DIRECT));
   PAGEPOOL_TRY(write_durably(writable, get_offset_bytes(header.lsn) + *offset_bytes,
                              blocks.get_bytes().subspan(*offset_bytes, kBlockSizeBytes)));
   const Lsn lsn = get_image_lsn(header, page_indexes.front(), instance.page_size_bytes);
-  log_warning("repaired the torn or damaged image at lsn={} in '{}'", lsn, file->get_path());
+  log_warning("repaired the torn or damaged image at lsn={} in '{}'", lsn, path);
   return true;
 }
 
@@ -288,7 +333,7 @@ Result<LogScan> scan_log(const LogRing& ring, Lsn first_lsn, IoPipeline& pipelin
   const Result<File> summary_file = File::open_path(summary_path, O_RDONLY);
   LogScan scan{.end_lsn = first_lsn};
   for (bool is_first_pass = true;; is_first_pass = false) {
-    LogScanner scanner(ring, first_lsn + ring.instance.log_block_count, pipeline,
+    LogScanner scanner(ring, ring.get_limit_lsn(first_lsn), pipeline,
                        summary_file ? &*summary_file : nullptr, scan);
     PAGEPOOL_ASSIGN(const bool is_complete, scanner.extend_scan(is_first_pass));
     if (is_complete) return scan;

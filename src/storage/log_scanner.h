@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -10,22 +11,52 @@
 #include "storage/encoded_batch.h"
 #include "storage/io_pipeline.h"
 #include "storage/log_format.h"
+#include "storage/log_slots.h"
 #include "storage/manifest.h"
+#include "storage/map/table_entries.h"
 
 namespace pagepool {
 
-// A log file with the values that are needed to interpret it.
+// The files of a log, with the values that are needed to interpret it: one ring, or slots.
 struct LogRing {
+  struct Slot {
+    SharedFile file;
+    std::uint64_t offset_bytes;
+    std::uint64_t generation;
+  };
+
   // Opens the log at `path` for reading, and reads its header tag.
   static Result<LogRing> open_file(const std::string& path, const InstanceRecord& instance);
+  // The same for an instance with segments, whose slot table has `entries`.
+  static Result<LogRing> open_slots(const DataPaths& paths, const Manifest& manifest,
+                                    std::span<const SlotEntry> entries);
 
   [[nodiscard]] BatchGeometry get_geometry() const { return BatchGeometry::create(instance); }
+  [[nodiscard]] bool has_slots() const { return slot_block_count != 0; }
+  // Returns the end of the LSNs that have a position, if the log starts at `first_lsn`.
+  [[nodiscard]] Lsn get_limit_lsn(Lsn first_lsn) const;
+
+  // These three require that `lsn` has a position.
+  [[nodiscard]] const SharedFile& get_file(Lsn lsn) const {
+    return has_slots() ? get_slot(lsn).file : file;
+  }
   [[nodiscard]] std::uint64_t get_offset_bytes(Lsn lsn) const {
-    return lsn % instance.log_block_count * kBlockSizeBytes;
+    if (!has_slots()) return lsn % instance.log_block_count * kBlockSizeBytes;
+    return get_slot(lsn).offset_bytes + lsn % slot_block_count * kBlockSizeBytes;
   }
+  [[nodiscard]] HeaderTag get_header_tag(Lsn lsn) const {
+    return has_slots() ? get_slot_tag(header_tag, get_slot(lsn).generation) : header_tag;
+  }
+
+  // Up to the end of the ring or the slot.
   [[nodiscard]] std::uint64_t count_blocks_until_wrap(Lsn lsn) const {
-    return instance.log_block_count - lsn % instance.log_block_count;
+    const std::uint64_t block_count = has_slots() ? slot_block_count : instance.log_block_count;
+    return block_count - lsn % block_count;
   }
+  // Reads at most that many blocks. Fails if `lsn` has no position.
+  Status read_blocks(Lsn lsn, std::span<std::byte> blocks) const;
+  // Fails unless the batch at `lsn` has an intact header.
+  Result<DecodedBatch> read_header(Lsn lsn) const;
 
   [[nodiscard]] std::uint64_t get_max_header_block_count(Lsn lsn) const {
     return std::min<std::uint64_t>(get_geometry().count_header_blocks(kMaxBatchPageCount),
@@ -51,11 +82,15 @@ struct LogRing {
   // using the log.
   Result<bool> verify_stored_images(const BatchHeader& header) const;
 
-  SharedFile file;
+  [[nodiscard]] const Slot& get_slot(Lsn lsn) const { return slots.at(lsn / slot_block_count); }
+
+  SharedFile file;  // It has the log identity.
   InstanceRecord instance;
   HeaderTag header_tag;
   // If not null, it receives the LSNs of the restorable images, and none is written back.
   std::set<Lsn>* unstored_repair_lsns = nullptr;
+  std::uint64_t slot_block_count = 0;
+  std::map<std::uint64_t, Slot> slots;  // By slot number.
 };
 
 struct LogScan {

@@ -217,6 +217,11 @@ std::optional<DecodedBatch> decode_blocks(std::span<const std::byte> blocks, std
   return decode_fragments(blocks, kFragmentSizeBytes, tag);
 }
 
+void store_tag(std::uint64_t tag, std::span<std::byte> blocks) {
+  for (const std::size_t copy_offset_bytes : {std::size_t{0}, kFragmentSizeBytes})
+    store_record(tag, blocks.subspan(copy_offset_bytes + offsetof(Prefix, tag)));
+}
+
 std::span<std::byte> get_parity(const BatchHeader& header, std::span<std::byte> blocks) {
   const std::size_t padded_size_bytes = round_up(get_size(header), kFragmentSizeBytes);
   const std::size_t size_bytes = std::bit_floor(padded_size_bytes - get_size(header));

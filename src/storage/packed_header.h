@@ -30,6 +30,9 @@ std::uint32_t encode_blocks(const BatchHeader& header, std::span<std::byte> bloc
 [[nodiscard]] std::optional<DecodedBatch> decode_blocks(std::span<const std::byte> blocks,
                                                         std::uint64_t tag);
 
+// Replaces the tag in both copies of the header that `blocks` start with.
+void store_tag(std::uint64_t tag, std::span<std::byte> blocks);
+
 // Returns the parity within the header's `blocks`. It is empty if the padding is too short.
 [[nodiscard]] std::span<std::byte> get_parity(const BatchHeader& header,
                                               std::span<std::byte> blocks);

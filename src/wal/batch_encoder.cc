@@ -4,6 +4,9 @@
 #include <bit>
 #include <utility>
 
+#include "base/check.h"
+#include "pool/slot_table.h"
+#include "storage/log_slots.h"
 #include "wal/batch_record.h"
 
 namespace pagepool {
@@ -16,6 +19,14 @@ std::shared_ptr<BufferedBatch> BatchEncoder::allocate_batch() {
       std::ranges::find_if(batches_, [](const auto& batch) { return batch.use_count() == 1; });
   return unused != batches_.end() ? *unused
                                   : batches_.emplace_back(std::make_shared<BufferedBatch>());
+}
+
+HeaderTag BatchEncoder::get_header_tag(Lsn lsn) const {
+  const InstanceConfig& config = shared_.get_config();
+  if (!config.has_feature(TestFeature::kSegments)) return header_tag_;
+  const auto slot = SlotTable(shared_).find_slot(config.geometry.get_slot_number(lsn));
+  PAGEPOOL_CHECK(slot, "the slot of lsn={} has no segment", lsn);
+  return get_slot_tag(header_tag_, slot->generation);
 }
 
 // It depends only on the batch's writes, so a successor comes to the same result.
@@ -54,7 +65,7 @@ std::shared_ptr<const BufferedBatch> BatchEncoder::encode_batch(const BatchRecor
   });
   summary_writer_.add_header(encoded->header);
   encoded->header_checksum =
-      encode_batch_header(encoded->header, encoded->get_blocks(), header_tag_);
+      encode_batch_header(encoded->header, encoded->get_blocks(), get_header_tag(batch.lsn));
   pending_batches_.push_back(encoded);
   return encoded;
 }

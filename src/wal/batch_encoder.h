@@ -41,6 +41,7 @@ class BatchEncoder {
   };
 
   [[nodiscard]] std::shared_ptr<BufferedBatch> allocate_batch();
+  [[nodiscard]] HeaderTag get_header_tag(Lsn lsn) const;
   void omit_superseded_pages(const BatchRecord& batch);
 
   const SharedState& shared_;

@@ -41,6 +41,7 @@ void BatchPublisher::install_batch(const BatchRecord& batch) {
     ++extent;
   });
   if (batch.volume_record_number != 0) publish_volume_record(batch.lsn);
+  log_index_.finish_batch(batch.next_lsn, {batch.header_checksum, batch.origin});
   visible_lsn.store_release(batch.next_lsn);
 }
 

@@ -15,9 +15,10 @@ class ExcludedRanges {
  public:
   ExcludedRanges(LogState& log, const InstanceConfig& config)
       : log_(log),
-        log_block_count_(config.log_block_count),
+        log_block_count_(config.get_wrap_block_count()),
         // The members of a group have one sequence of batches, so none can skip blocks by itself.
-        max_block_count_(config.is_group_member
+        // The lock of a segment protects it instead.
+        max_block_count_(config.is_group_member || config.has_feature(TestFeature::kSegments)
                              ? 0
                              : std::min(log_block_count_ / 4,
                                         get_max_skipped_block_count(config.page_size_bytes))),

@@ -7,6 +7,7 @@
 #include "access/page_fetcher.h"
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "platform/file_attributes.h"
 #include "storage/log_file.h"
 
 namespace pagepool {
@@ -32,10 +33,12 @@ constexpr Duration kEraseRetryDelay = std::chrono::milliseconds(200);
 }  // namespace
 
 LogAppender::LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine,
-                         WitnessWriter& witness, bool verifies_log, CommitWriter commit_writer)
+                         WitnessWriter& witness, bool verifies_log, CommitWriter commit_writer,
+                         std::unique_ptr<SlotFiles> slots)
     : shared_(shared),
       log_(shared.header->log),
-      log_file_(std::move(log_file)),
+      log_file_(std::make_shared<const File>(std::move(log_file))),
+      slots_(std::move(slots)),
       verifies_log_(verifies_log),
       commit_writer_(std::move(commit_writer)),
       witness_(witness),
@@ -46,6 +49,10 @@ LogAppender::LogAppender(const SharedState& shared, File log_file, std::unique_p
 
 void LogAppender::append_batch(const std::shared_ptr<const BufferedBatch>& batch) {
   images_[batch->header.lsn].batch = batch;
+}
+
+bool LogAppender::has_unlinked_file() const {
+  return is_file_unlinked(*log_file_) || (slots_ && slots_->has_unlinked_file());
 }
 
 Lsn LogAppender::get_durable_lsn() const {
@@ -144,6 +151,7 @@ void LogAppender::submit_writes(TimePoint now) {
     const bool is_overdue = depth <= kMaxReissuedBatchCount && image.in_flight_count == 1 &&
                             has_overdue_attempt(lsn, now);
     if ((image.in_flight_count != 0 && !is_overdue) || now < retry_time_) continue;
+    if (!try_open_target(lsn, image, now)) continue;
     if (image.first_sync_tag) {
       if (can_sync) enqueue_sync(lsn, now);
       continue;
@@ -174,11 +182,28 @@ AlignedBuffer LogAppender::take_read_back_buffer(std::size_t size_bytes) {
                                                  : allocate_huge_buffer(size_bytes);
 }
 
+bool LogAppender::try_open_target(Lsn batch_lsn, BatchImage& image, TimePoint now) {
+  if (image.target.file) return true;
+  Result<LogTarget> target =
+      slots_ ? slots_->open_target(batch_lsn)
+             : LogTarget{log_file_, shared_.get_config().get_log_offset_bytes(batch_lsn)};
+  if (target) {
+    image.target = std::move(*target);
+    return true;
+  }
+  log_warning("{}", target.error().message);
+  handle_failure(target.error().system_errno != 0 ? target.error().system_errno : EIO,
+                 log_file_->get_path(), failure_count_, now);
+  return false;
+}
+
 void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now,
                                   std::uint64_t sync_tag) {
   BatchImage& image = images_.at(batch_lsn);
   ++image.in_flight_count;
   Attempt attempt{operation, batch_lsn, failure_count_, now, sync_tag};
+  attempt.target = image.target;
+  attempt.batch = image.batch;
   std::span<std::byte> buffer = image.batch->get_blocks();
   if (operation == IoOperation::kRead) {
     ++image.read_count;
@@ -186,8 +211,8 @@ void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoin
     buffer = attempt.read_back_buffer.get_bytes().first(buffer.size());
   }
   engine_->enqueue_request({.operation = operation,
-                            .descriptor = log_file_.get_descriptor(),
-                            .offset_bytes = shared_.get_config().get_log_offset_bytes(batch_lsn),
+                            .descriptor = image.target.file->get_descriptor(),
+                            .offset_bytes = image.target.offset_bytes,
                             .buffer = buffer,
                             .tag = next_tag_});
   attempts_.emplace(next_tag_++, std::move(attempt));
@@ -195,9 +220,11 @@ void LogAppender::enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoin
 
 void LogAppender::enqueue_sync(Lsn batch_lsn, TimePoint now) {
   if (batch_lsn != kNoBatch) ++images_.at(batch_lsn).in_flight_count;
+  const LogTarget target =
+      batch_lsn != kNoBatch ? images_.at(batch_lsn).target : LogTarget{log_file_};
   cycle_end_time_.reset();
   engine_->enqueue_request({.operation = IoOperation::kSyncData,
-                            .descriptor = log_file_.get_descriptor(),
+                            .descriptor = target.file->get_descriptor(),
                             .tag = next_tag_});
   attempts_.emplace(next_tag_++,
                     Attempt{.operation = IoOperation::kSyncData,
@@ -206,7 +233,8 @@ void LogAppender::enqueue_sync(Lsn batch_lsn, TimePoint now) {
                             .start_time = now,
                             .commit_lsn = commit_writer_.get_unflushed_lsn(),
                             .witness_lsn = witness_.get_unflushed_lsn(),
-                            .witness_replacement_count = witness_.get_replacement_count()});
+                            .witness_replacement_count = witness_.get_replacement_count(),
+                            .target = target});
 }
 
 void LogAppender::process_completions(TimePoint now) {
@@ -224,11 +252,18 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
     return;
   }
   Attempt attempt = std::move(attempts_.extract(completion.tag).mapped());
-  if (attempt.is_obsolete) return;
+  if (attempt.is_obsolete) {
+    // A failed sync may have discarded the writes that have followed the abandoned one.
+    if (attempt.is_sync() && completion.result < 0)
+      handle_failure(completion.get_errno(0), attempt.target.file->get_path(),
+                     attempt.failure_count, now);
+    return;
+  }
   if (attempt.operation == IoOperation::kSyncData) {
     if (attempt.batch_lsn != kNoBatch) --images_.at(attempt.batch_lsn).in_flight_count;
     if (const int system_errno = completion.get_errno(0); system_errno != 0)
-      return handle_failure(system_errno, log_file_.get_path(), attempt.failure_count, now);
+      return handle_failure(system_errno, attempt.target.file->get_path(), attempt.failure_count,
+                            now);
     return handle_flush(attempt, completion.tag, now);
   }
   BatchImage& image = images_.at(attempt.batch_lsn);
@@ -241,7 +276,8 @@ void LogAppender::handle_completion(const IoCompletion& completion, TimePoint no
     return;
   }
   if (system_errno != 0)
-    return handle_failure(system_errno, log_file_.get_path(), attempt.failure_count, now);
+    return handle_failure(system_errno, attempt.target.file->get_path(), attempt.failure_count,
+                          now);
   if (attempt.failure_count != failure_count_) return;
   average_write_latency_ += (now - attempt.start_time - average_write_latency_) / 8;
   if (attempt.operation == IoOperation::kDurableWrite)
@@ -254,7 +290,10 @@ void LogAppender::handle_flush(const Attempt& attempt, std::uint64_t sync_tag, T
   commit_writer_.handle_flush(attempt.commit_lsn);
   witness_.handle_flush(attempt.witness_lsn, attempt.witness_replacement_count);
   for (const auto& [lsn, image] : images_) {
-    if (image.first_sync_tag && *image.first_sync_tag <= sync_tag) handle_sync(lsn, sync_tag, now);
+    if (image.first_sync_tag && *image.first_sync_tag <= sync_tag &&
+        image.target.file_index == attempt.target.file_index) {
+      handle_sync(lsn, sync_tag, now);
+    }
   }
 }
 
@@ -286,7 +325,7 @@ std::uint32_t LogAppender::count_late_writes(Lsn batch_lsn) const {
       has_predecessor_io && batch_lsn < predecessor_end_lsn_ ? kMaxWritesPerBatch : 0;
   for (const auto& [tag, attempt] : attempts_) {
     // A durable write precedes its own sync.
-    if (attempt.batch_lsn == batch_lsn && attempt.is_write() &&
+    if (attempt.batch_lsn == batch_lsn && attempt.is_write() && !attempt.is_obsolete &&
         (verifies_log_ || has_predecessor_io || sync_count > (attempt.is_sync() ? 1 : 0))) {
       ++count;
     }
@@ -311,7 +350,8 @@ void LogAppender::handle_read(BatchImage& image, const Attempt& attempt, int sys
     system_errno = EIO;
   }
   if (system_errno != 0)
-    return handle_failure(system_errno, log_file_.get_path(), attempt.failure_count, now);
+    return handle_failure(system_errno, attempt.target.file->get_path(), attempt.failure_count,
+                          now);
   if (attempt.failure_count == failure_count_) handle_matching_read(image, attempt.sync_tag, now);
 }
 
@@ -344,7 +384,7 @@ void LogAppender::handle_failure(int system_errno, const std::string& path,
   retry_time_ = stop_errno_ == 0 ? now + kAppendRetryDelay : TimePoint::max();
 }
 
-// Requires that only reads are in flight, which change no block.
+// Requires that only reads are in flight, or that the image's segment is being replaced.
 LogAppender::ImageIterator LogAppender::remove_image(ImageIterator image) {
   for (auto& [tag, attempt] : attempts_) attempt.is_obsolete |= attempt.batch_lsn == image->first;
   return images_.erase(image);
@@ -364,7 +404,13 @@ void LogAppender::release_published_images(TimePoint now) {
     consecutive_failure_count_ = 0;
     image = remove_image(image);
   }
-  if (has_predecessor_io_) has_predecessor_io_ = log_file_.is_locked_by_others().value_or(true);
+  if (slots_) {
+    slots_->close_slots(published_lsn);
+    has_predecessor_io_ = slots_->has_predecessor_io();
+    // A write to a published slot can only store the same bytes again, and its lock delays a reuse.
+    return log_.oldest_in_flight_lsn.store_release(published_lsn);
+  }
+  if (has_predecessor_io_) has_predecessor_io_ = log_file_->is_locked_by_others().value_or(true);
   if (!has_predecessor_io_)
     excluded_ranges_.remove_ended_ranges([this](Lsn lsn) { return images_.contains(lsn); });
   if (has_predecessor_io_ && !is_predecessor_io_excluded_) return;
@@ -374,29 +420,40 @@ void LogAppender::release_published_images(TimePoint now) {
       oldest == images_.end() ? published_lsn : std::min(published_lsn, oldest->first));
 }
 
+// Whether a write is in flight that would undo the erasure from `first_lsn` on.
+bool LogAppender::has_abandoned_io(Lsn first_lsn) const {
+  const bool includes_predecessors = first_lsn < predecessor_end_lsn_;
+  if ((includes_predecessors && commit_writer_.has_predecessor_io()) ||
+      commit_writer_.has_write_above(first_lsn)) {
+    return true;
+  }
+  if (slots_) return false;  // It reaches only a segment that the log leaves.
+  return (includes_predecessors && has_predecessor_io_) ||
+         std::any_of(images_.lower_bound(first_lsn), images_.end(), [](const auto& image) {
+           return image.second.in_flight_count != image.second.read_count;
+         });
+}
+
 // A late write of an abandoned batch would replace the zeros, so they wait until there is none. One
 // of a published batch reaches only its own blocks, or blocks that an empty batch skips. The commit
 // file is lowered first, because a start refuses a log that ends below it.
 bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
-  if (const std::optional<Status> result = erase_task_.take_result(); result && *result) {
+  const Lsn first_lsn = log_.published_lsn.load();
+  if (const std::optional<Status> result = erase_task_.take_result(); result && *result)
+    has_finished_erase_task_ = true;
+  if (has_finished_erase_task_) {
+    if (slots_ && first_lsn < log_.ordered_lsn.load() && !slots_->try_replace_slots(first_lsn))
+      return false;
+    has_finished_erase_task_ = false;
     stop_errno_ = 0;
     consecutive_failure_count_ = 0;
     retry_time_ = now;
     commit_writer_.handle_reset();
     return true;
   }
-  if (erase_task_.is_pending() || now < erase_time_) return false;
-  const Lsn first_lsn = log_.published_lsn.load();
-  auto abandoned = images_.lower_bound(first_lsn);
-  if ((first_lsn < predecessor_end_lsn_ &&
-       (has_predecessor_io_ || commit_writer_.has_predecessor_io())) ||
-      commit_writer_.has_write_above(first_lsn) ||
-      std::any_of(abandoned, images_.end(), [](const auto& image) {
-        return image.second.in_flight_count != image.second.read_count;
-      })) {
-    return false;
-  }
-  while (abandoned != images_.end()) abandoned = remove_image(abandoned);
+  if (erase_task_.is_pending() || now < erase_time_ || has_abandoned_io(first_lsn)) return false;
+  for (auto image = images_.lower_bound(first_lsn); image != images_.end();)
+    image = remove_image(image);
   erase_time_ = now + kEraseRetryDelay;
   erase_task_.start(
       [this, first_lsn, end_lsn = log_.ordered_lsn.load(),
@@ -406,9 +463,10 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
            verifies_log_ || has_predecessor_io_ || has_sync_since(TimePoint::min())]() -> Status {
         const std::uint64_t block_count = shared_.get_config().log_block_count;
         if (first_lsn < end_lsn) PAGEPOOL_TRY(reset_commit_file());
-        PAGEPOOL_TRY(erase_log_range(log_file_, block_count, first_lsn, end_lsn));
+        if (slots_) return {};
+        PAGEPOOL_TRY(erase_log_range(*log_file_, block_count, first_lsn, end_lsn));
         return has_other_sync
-                   ? check_log_range_is_erased(log_file_, block_count, first_lsn, end_lsn)
+                   ? check_log_range_is_erased(*log_file_, block_count, first_lsn, end_lsn)
                    : Status();
       },
       [] {});

@@ -16,6 +16,7 @@
 #include "wal/batch_encoder.h"
 #include "wal/commit_writer.h"
 #include "wal/excluded_ranges.h"
+#include "wal/slot_files.h"
 #include "wal/witness_writer.h"
 
 namespace pagepool {
@@ -36,9 +37,11 @@ namespace pagepool {
 // flush once for all of them. See journal/decisions/commit-cycle.md.
 class LogAppender {
  public:
-  // `log_file` holds a shared lock, which shows successors that its I/O may be in flight.
+  // `log_file` holds a shared lock, which shows successors that its I/O may be in flight. With
+  // `slots`, the batches go to their segments instead.
   LogAppender(const SharedState& shared, File log_file, std::unique_ptr<IoEngine> engine,
-              WitnessWriter& witness, bool verifies_log = false, CommitWriter commit_writer = {});
+              WitnessWriter& witness, bool verifies_log = false, CommitWriter commit_writer = {},
+              std::unique_ptr<SlotFiles> slots = nullptr);
 
   // The next submit_writes() writes `batch`, so the caller records it in between.
   void append_batch(const std::shared_ptr<const BufferedBatch>& batch);
@@ -59,11 +62,13 @@ class LogAppender {
   // Returns the last errno value once repeating the writes has failed too often, and otherwise 0.
   [[nodiscard]] int get_stop_errno() const { return stop_errno_; }
 
-  // Call it in each step once the unpublished batches are abandoned. Returns true when zeros have
-  // durably replaced them, so that no recovery applies them, and batches can be appended again.
+  // Call it in each step once the unpublished batches are abandoned. Returns true when zeros, or
+  // other segments, have durably replaced them, so that no recovery applies them, and batches can
+  // be appended again.
   bool try_erase_abandoned_batches(TimePoint now);
 
-  [[nodiscard]] const File& get_log_file() const { return log_file_; }
+  // Whether a file that gets the next batches has been removed.
+  [[nodiscard]] bool has_unlinked_file() const;
   [[nodiscard]] const ExcludedRanges& get_excluded_ranges() const { return excluded_ranges_; }
   [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
 
@@ -72,6 +77,7 @@ class LogAppender {
 
   struct BatchImage {
     std::shared_ptr<const BufferedBatch> batch;
+    LogTarget target;                     // From its first request on.
     std::optional<TimePoint> start_time;  // Of the first write.
     std::uint32_t in_flight_count = 0;
     std::uint32_t read_count = 0;  // Of those in flight.
@@ -100,10 +106,12 @@ class LogAppender {
     TimePoint start_time;
     std::uint64_t sync_tag;  // For a read, of the sync that it verifies.
     AlignedBuffer read_back_buffer;
-    bool is_obsolete = false;  // A read whose image no longer exists.
+    bool is_obsolete = false;  // Its image no longer exists.
     Lsn commit_lsn = 0;        // The records that a sync covers.
     Lsn witness_lsn = 0;
     std::uint64_t witness_replacement_count = 0;
+    LogTarget target;
+    std::shared_ptr<const BufferedBatch> batch;  // Has the buffer of a write.
   };
 
   using ImageIterator = std::map<Lsn, BatchImage>::iterator;
@@ -111,6 +119,7 @@ class LogAppender {
   [[nodiscard]] bool has_sync_since(TimePoint time) const;
   [[nodiscard]] bool has_overdue_attempt(Lsn batch_lsn, TimePoint now) const;
   [[nodiscard]] std::uint32_t count_late_writes(Lsn batch_lsn) const;
+  [[nodiscard]] bool try_open_target(Lsn batch_lsn, BatchImage& image, TimePoint now);
   void enqueue_request(IoOperation operation, Lsn batch_lsn, TimePoint now,
                        std::uint64_t sync_tag = 0);
   void enqueue_sync(Lsn batch_lsn, TimePoint now);
@@ -131,10 +140,12 @@ class LogAppender {
                       TimePoint now);
   ImageIterator remove_image(ImageIterator image);
   void release_published_images(TimePoint now);
+  [[nodiscard]] bool has_abandoned_io(Lsn first_lsn) const;
 
   const SharedState& shared_;
   LogState& log_;
-  File log_file_;
+  SharedFile log_file_;
+  std::unique_ptr<SlotFiles> slots_;  // Null for a ring.
   bool verifies_log_;
   CommitWriter commit_writer_;
   WitnessWriter& witness_;
@@ -157,6 +168,7 @@ class LogAppender {
   TimePoint retry_time_;
   TimePoint erase_time_;  // The earliest start of the next `erase_task_`.
   BackgroundTask erase_task_;
+  bool has_finished_erase_task_ = false;
   std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.
 };
 

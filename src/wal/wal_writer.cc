@@ -16,8 +16,8 @@
 #include "wal/disk_queue_controller.h"
 #include "wal/group_gate.h"
 #include "wal/log_appender.h"
+#include "wal/store_throttle.h"
 #include "wal/witness_writer.h"
-#include "wal/write_throttle.h"
 
 namespace pagepool {
 namespace {
@@ -37,7 +37,8 @@ class WalWriter final : public Service {
  public:
   WalWriter(Participant& participant, Waker& waker, File log_file, std::unique_ptr<IoEngine> engine,
             HeaderTag header_tag, bool verifies_log, CommitWriter commit_writer,
-            const HostWitness& host_witness, const FileAttributes& log_attributes)
+            const HostWitness& host_witness, const FileAttributes& log_attributes,
+            std::unique_ptr<SlotFiles> slots)
       : shared_(participant.get_shared_state()),
         log_(shared_.header->log),
         log_block_count_(shared_.get_config().log_block_count),
@@ -49,7 +50,7 @@ class WalWriter final : public Service {
         publisher_(shared_, waker),
         encoder_(participant, header_tag),
         appender_(shared_, std::move(log_file), std::move(engine), witness_, verifies_log,
-                  std::move(commit_writer)) {}
+                  std::move(commit_writer), std::move(slots)) {}
 
   Duration run_step() override {
     const TimePoint now = get_time();
@@ -71,6 +72,9 @@ class WalWriter final : public Service {
       if (gate_.orders_batches()) skip_lsns(now);
       complete_batches();
     }
+    if (has_slots_ &&
+        log_.published_lsn.load() / wrap_block_count_ != published_lsn / wrap_block_count_)
+      waker_.wake_service(ServiceId::kCheckpointer);
     take_listed_writes();
     const Duration timeout = has_unreported_log_removal() ? kMaxServiceSleep : record_requests(now);
     gate_.notify_replicator();
@@ -105,8 +109,7 @@ class WalWriter final : public Service {
 
   // A write to such a log would be lost in a crash. It waits until the file_monitor rejects it.
   [[nodiscard]] bool has_unreported_log_removal() const {
-    return counts_log_links_ && !log_.files.stops_writes() &&
-           is_file_unlinked(appender_.get_log_file());
+    return counts_log_links_ && !log_.files.stops_writes() && appender_.has_unlinked_file();
   }
 
   // Returns how long the wal_writer can sleep.
@@ -198,6 +201,7 @@ class WalWriter final : public Service {
     for (const Lsn end_lsn = log_.ordered_lsn.load(); head_lsn_ < end_lsn;) {
       record_empty_batch(std::min(end_lsn - head_lsn_, count_blocks_until_wrap()));
     }
+    end_requested_slot(now);
     const Lsn end_lsn = gate_.get_skip_lsn();
     if (head_lsn_ < end_lsn) take_listed_writes();
     while (head_lsn_ < end_lsn && !has_open_batch_ &&
@@ -205,6 +209,22 @@ class WalWriter final : public Service {
       if (count_free_blocks() == 0) return request_log_space(now);
       record_empty_batch(
           std::min({end_lsn - head_lsn_, count_blocks_until_wrap(), count_free_blocks()}));
+    }
+  }
+
+  // Only whole slots are sealed.
+  void end_requested_slot(TimePoint now) {
+    const auto is_requested = [this] {
+      return has_slots_ && head_lsn_ % wrap_block_count_ != 0 &&
+             std::max(shared_.header->store.requested_seal_lsn.load(),
+                      log_.requested_checkpoint_lsn.load()) >
+                 round_down(head_lsn_, wrap_block_count_);
+    };
+    if (!is_requested()) return;
+    close_batch(now);
+    if (is_requested() && count_unpublished_batches() < kMaxUnpublishedBatchCount &&
+        count_reusable_blocks() >= count_blocks_until_wrap()) {
+      record_empty_batch(count_blocks_until_wrap());
     }
   }
 
@@ -231,7 +251,7 @@ class WalWriter final : public Service {
       WriteResult rejection{.code = ErrorCode::kOk, .log_errno = log_.write_errno.load()};
       if (rejection.log_errno != 0 || log_.files.stops_writes()) {
         rejection.code = ErrorCode::kIo;
-      } else if (throttle_.count_admitted_blocks(head_lsn_, count_free_blocks()) < *block_count) {
+      } else if (throttle_->count_admitted_blocks(head_lsn_, count_free_blocks()) < *block_count) {
         request_log_space(now);
         break;
       }
@@ -295,7 +315,7 @@ class WalWriter final : public Service {
   }
 
   [[nodiscard]] std::uint64_t count_blocks_until_wrap() const {
-    return log_block_count_ - head_lsn_ % log_block_count_;
+    return wrap_block_count_ - head_lsn_ % wrap_block_count_;
   }
 
   [[nodiscard]] std::uint64_t count_empty_batch_blocks() const {
@@ -305,16 +325,18 @@ class WalWriter final : public Service {
   }
 
   // A position is reused only once it is checkpointed and no earlier write to it is in flight.
-  [[nodiscard]] std::uint64_t count_reusable_blocks() const {
-    const Lsn end_lsn =
-        std::min(log_.tail_lsn.load(), log_.oldest_in_flight_lsn.load()) + log_block_count_;
+  [[nodiscard]] std::uint64_t count_reusable_blocks(std::uint64_t reserve_count = 0) const {
+    Lsn end_lsn = std::min(log_.tail_lsn.load(), log_.oldest_in_flight_lsn.load()) +
+                  log_block_count_ - reserve_count;
+    if (const StoreState& store = shared_.header->store; has_slots_)
+      end_lsn =
+          std::min({end_lsn, store.assigned_end_lsn.load(), store.space.control_end_lsn.load()});
     return end_lsn - std::min(end_lsn, head_lsn_);
   }
 
   [[nodiscard]] std::uint64_t count_free_blocks() const {
-    const std::uint64_t block_count = count_reusable_blocks();
-    return block_count - std::min(block_count, log_block_count_ -
-                                                   shared_.get_config().get_writable_block_count());
+    return count_reusable_blocks(log_block_count_ -
+                                 shared_.get_config().get_writable_block_count());
   }
 
   void record_volume_operation(TimePoint now) {
@@ -358,7 +380,7 @@ class WalWriter final : public Service {
         break;
       }
       const std::uint64_t free_count =
-          throttle_.count_admitted_blocks(head_lsn_, count_free_blocks());
+          throttle_->count_admitted_blocks(head_lsn_, count_free_blocks());
       const std::uint64_t contiguous_count = excluded_ranges_.count_contiguous_blocks(head_lsn_);
       const std::uint64_t next_block_count = required_count <= contiguous_count
                                                  ? required_count
@@ -382,7 +404,7 @@ class WalWriter final : public Service {
       } else if (required_count > contiguous_count) {
         record_empty_batch(next_block_count);
         continue;
-      } else if (const TimePoint time = throttle_.get_resume_time(free_count); now < time) {
+      } else if (const TimePoint time = throttle_->get_resume_time(free_count); now < time) {
         shared_.header->latency.log_space_wait_time.store_release(time);
         return std::min(timeout, time - now);
       }
@@ -445,14 +467,14 @@ class WalWriter final : public Service {
       return false;
     }
     const std::uint64_t free_count =
-        throttle_.count_admitted_blocks(head_lsn_, count_free_blocks());
+        throttle_->count_admitted_blocks(head_lsn_, count_free_blocks());
     const BatchRecord& batch = has_open_batch_ ? get_open_batch() : begin_batch();
     const std::uint32_t page_count = builder_.count_listable_pages(
         batch,
         std::min(
             head_lsn_ + std::min(free_count, excluded_ranges_.count_contiguous_blocks(head_lsn_)),
             log_.published_lsn.load() + shared_.get_config().get_deferred_block_count()));
-    if (page_count == 0 || (!has_open_batch_ && now < throttle_.get_resume_time(free_count)))
+    if (page_count == 0 || (!has_open_batch_ && now < throttle_->get_resume_time(free_count)))
       return false;
     list_.open_list(std::max(batch.next_lsn, batch.lsn + geometry_.count_header_blocks(page_count)),
                     page_count);
@@ -481,7 +503,7 @@ class WalWriter final : public Service {
     commit_batch(batch);
     log_.open_batch.store_release({});
     if (batch.next_lsn == batch.lsn) return;
-    throttle_.record_batch(batch.next_lsn - batch.lsn, now);
+    throttle_->record_batch(batch.next_lsn - batch.lsn, now);
     idle_marker_time_ = now + kIdleMarkerDelay;
   }
 
@@ -556,6 +578,8 @@ class WalWriter final : public Service {
   LogState& log_;
   const BatchGeometry geometry_ = BatchGeometry::create(shared_.get_config());
   std::uint64_t log_block_count_;
+  const std::uint64_t wrap_block_count_ = shared_.get_config().get_wrap_block_count();
+  const bool has_slots_ = shared_.get_config().has_feature(TestFeature::kSegments);
   Waker& waker_;
   WitnessWriter witness_;
   bool verifies_log_;
@@ -569,7 +593,7 @@ class WalWriter final : public Service {
   LogAppender appender_;
   const ExcludedRanges& excluded_ranges_ = appender_.get_excluded_ranges();
   // False on a file system that reports no links for any file.
-  const bool counts_log_links_ = !is_file_unlinked(appender_.get_log_file());
+  const bool counts_log_links_ = !appender_.has_unlinked_file();
   bool has_queue_controller_ = false;
   bool has_resumed_ = false;
   bool has_open_batch_ = false;
@@ -577,7 +601,9 @@ class WalWriter final : public Service {
   Lsn head_lsn_ = 0;  // Where the open batch, or else the next one, starts.
   std::uint32_t head_checksum_ = 0;
   BatchOrigin head_origin_;
-  WriteThrottle throttle_{shared_};
+  const std::unique_ptr<WriteThrottle> throttle_ = has_slots_
+                                                       ? std::make_unique<StoreThrottle>(shared_)
+                                                       : std::make_unique<WriteThrottle>(shared_);
   BusyPoller poller_{get_time()};
   TimePoint idle_marker_time_ = TimePoint::max();
   TimePoint full_log_time_ = TimePoint::max();  // Since when the log has been full.
@@ -610,15 +636,25 @@ Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Wak
                                                    bool verifies_log,
                                                    const HostWitness& host_witness) {
   PAGEPOOL_ASSIGN(File log_file, File::open_path(paths.get_log_path(), O_RDWR | O_DIRECT));
-  PAGEPOOL_ASSIGN(const bool is_locked, log_file.try_lock(File::LockMode::kShared));
-  if (!is_locked) {
-    return make_error(ErrorCode::kBusy, "'{}' is locked by another program", log_file.get_path());
+  const SharedState& shared = participant.get_shared_state();
+  const InstanceConfig& config = shared.get_config();
+  PAGEPOOL_ASSIGN(FileAttributes log_attributes, get_file_attributes(log_file));
+  std::unique_ptr<SlotFiles> slots;
+  if (config.has_feature(TestFeature::kSegments)) {
+    PAGEPOOL_ASSIGN(slots, SlotFiles::create(shared, waker, paths, log_file));
+    // A record shares the flush of the file that has the slots.
+    if (shared.header->store.recorded_root.load().log_segment_count == 0) {
+      PAGEPOOL_ASSIGN(const File store_file, File::open_path(paths.get_store_path(0), O_RDONLY));
+      PAGEPOOL_ASSIGN(log_attributes, get_file_attributes(store_file));
+    }
+  } else {
+    PAGEPOOL_ASSIGN(const bool is_locked, log_file.try_lock(File::LockMode::kShared));
+    if (!is_locked)
+      return make_error(ErrorCode::kBusy, "'{}' is locked by another program", log_file.get_path());
   }
   // Deep enough for two attempts per batch, beside attempts that are stuck.
   constexpr std::uint32_t kQueueDepth = 4 * kMaxUnpublishedBatchCount;
-  const InstanceConfig& config = participant.get_shared_state().get_config();
   PAGEPOOL_ASSIGN(auto engine, create_io_engine(config.io_backend, kQueueDepth));
-  PAGEPOOL_ASSIGN(const FileAttributes log_attributes, get_file_attributes(log_file));
   const CommitRecord record{header_tag.value, config.start_epoch,
                             get_inherited_durable_lsn(participant.get_shared_state().header->log)};
   CommitWriter commit_writer =
@@ -626,7 +662,7 @@ Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Wak
                    : CommitWriter();
   return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine),
                                      header_tag, verifies_log, std::move(commit_writer),
-                                     host_witness, log_attributes);
+                                     host_witness, log_attributes, std::move(slots));
 }
 
 }  // namespace pagepool

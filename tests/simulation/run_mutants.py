@@ -153,7 +153,7 @@ MUTANTS = {
     ),
     "log_reuse_ignores_late_writes": (
         "wal/log_appender.cc",
-        "log_file_.is_locked_by_others().value_or(true)",
+        "log_file_->is_locked_by_others().value_or(true)",
         "false",
     ),
     "record_precedes_the_read_back": (
