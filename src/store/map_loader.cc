@@ -10,7 +10,10 @@ namespace {
 
 // Nobody wakes the checkpointer for a request.
 constexpr Duration kLeafRequestPollInterval = std::chrono::milliseconds(1);
-// These two bound a step to a few milliseconds.
+// While requests wait, the scan leaves them most of the CPU and of the disk.
+constexpr Duration kBatchPauseForRequests = std::chrono::milliseconds(10);
+// These bound the duration of a step.
+constexpr std::size_t kMaxAddedFilterCount = 32;
 constexpr std::size_t kMaxRequestedLeafCount = 256;
 constexpr std::size_t kMaxInstalledLeafCount = 8192;  // Of one batch. Most of those are empty.
 
@@ -27,6 +30,7 @@ Duration MapLoader::run_step() {
       delay != Duration::zero())
     return delay;
 
+  const bool has_added_filter = extend_filters();
   const Result<bool> has_request_progress = advance_requests();
   const Result<bool> has_progress = has_request_progress ? advance_scan() : has_request_progress;
   if (!has_progress) {
@@ -36,10 +40,21 @@ Duration MapLoader::run_step() {
   }
   if (first_unloaded_key_ == kMapKeyEnd) {
     is_finished_ = true;
+    context_.map.get_journal().drop_filters();
     context_.failures.record_outcome(StoreJob::kLoading, {});
     discard_reads();
   }
-  return *has_progress || *has_request_progress ? Duration::zero() : kLeafRequestPollInterval;
+  return has_added_filter || *has_progress || *has_request_progress ? Duration::zero()
+                                                                    : kLeafRequestPollInterval;
+}
+
+// Building a filter takes about as long as one lookup without filters. So a single request does not
+// wait for them, and many requests get them before their reads end.
+bool MapLoader::extend_filters() {
+  const std::size_t max_count = std::min(1 + requests_.size(), kMaxAddedFilterCount);
+  std::size_t count = 0;
+  while (count < max_count && context_.map.get_journal().extend_filters()) ++count;
+  return count != 0;
 }
 
 void MapLoader::discard_reads() {
@@ -85,6 +100,7 @@ const DirectoryPartRead& MapLoader::find_or_read_part(MapKey key) {
 }
 
 Result<bool> MapLoader::advance_scan() {
+  if (!requests_.empty() && get_time() < batch_time_ + kBatchPauseForRequests) return false;
   if (!scan_) {
     first_unloaded_key_ = installer_.find_unloaded_leaf(first_unloaded_key_).value_or(kMapKeyEnd);
     scan_.emplace(reader_, context_.map, first_unloaded_key_, kMapKeyEnd);
@@ -92,6 +108,7 @@ Result<bool> MapLoader::advance_scan() {
   std::optional<LeafBatch> batch = scan_->poll_batch();
   if (!batch) return false;
   PAGEPOOL_ASSIGN(const MapKey end_key, install_batch(*batch));
+  batch_time_ = get_time();
   first_unloaded_key_ =
       installer_.find_unloaded_leaf(std::max(first_unloaded_key_, end_key)).value_or(kMapKeyEnd);
   if (first_unloaded_key_ < batch->get_end_key()) {
@@ -106,13 +123,9 @@ Result<bool> MapLoader::advance_scan() {
 Result<MapKey> MapLoader::install_batch(LeafBatch& batch) {
   PAGEPOOL_FAILPOINT("loader.after_read");
   PAGEPOOL_ASSIGN(const LeafSet* leaves, batch.merge_leaves(context_.map));
-  const LoadedLeaves loaded_leaves(context_.shared);
-  for (const MapKey key : batch.get_damaged_keys()) {
-    if (loaded_leaves.is_leaf_loaded(key)) continue;
-    log_error(
-        "the map's leaf of volume_index={} from page_number={} is damaged; reads of its {} "
-        "pages fail unless they were written recently",
-        get_key_volume_index(key), get_key_page_number(key), kLeafPageCount);
+  if (!batch.get_damaged_keys().empty()) {
+    log_error("{}; reads of their pages fail unless those were loaded or written recently",
+              batch.describe_damage());
   }
 
   MapKey key = batch.get_first_key();

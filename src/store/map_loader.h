@@ -23,7 +23,8 @@ class MapLoader {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
-  // Both return whether they can continue without waiting.
+  // These three return whether they can continue without waiting.
+  bool extend_filters();
   Result<bool> advance_requests();
   Result<bool> advance_scan();
   // Returns whether the leaf is loaded.
@@ -39,6 +40,7 @@ class MapLoader {
   bool is_finished_ = false;
 
   std::optional<LeafScan> scan_;
+  TimePoint batch_time_;           // When the scan installed its last batch.
   MapKey first_unloaded_key_ = 0;  // No leaf below it is unloaded.
   // By leaf key. A request has no batch while the part of the directory is being read.
   std::map<MapKey, std::optional<LeafBatch>> requests_;

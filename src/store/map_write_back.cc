@@ -37,7 +37,10 @@ Duration MapWriteBack::run_step() {
   if (!has_progress)
     context_.failures.record_outcome(StoreJob::kWriteBack, Failure(has_progress.error()));
   const Duration pause = limit_.take_pause();
-  return has_progress.value_or(true) ? Duration::zero() : pause;
+  if (has_progress.value_or(true)) return Duration::zero();
+  // Nothing announces the turn or the end of the commit.
+  constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+  return phase_ == Phase::kTurn || phase_ == Phase::kCommit ? kPollInterval : pause;
 }
 
 bool MapWriteBack::begin_step() {
@@ -89,12 +92,11 @@ Result<bool> MapWriteBack::advance_leaves() {
 Status MapWriteBack::add_batch(LeafBatch& batch) {
   PAGEPOOL_ASSIGN(const LeafSet* leaves,
                   batch.merge_leaves(context_.map, directory_.front().covered_sequence));
+  if (!batch.get_damaged_keys().empty())
+    log_warning("{}; those that are loaded are written from memory", batch.describe_damage());
   for (const MapKey key : batch.get_damaged_keys()) {
-    const bool is_loaded = LoadedLeaves(context_.shared).is_leaf_loaded(key);
-    log_warning("the map's leaf of volume_index={} from page_number={} is damaged; storing {}",
-                get_key_volume_index(key), get_key_page_number(key),
-                is_loaded ? "its copy in memory" : "its pages as damaged");
-    if (is_loaded) copy_loaded_leaf(*leaves->find_leaf(key));
+    if (LoadedLeaves(context_.shared).is_leaf_loaded(key))
+      copy_loaded_leaf(*leaves->find_leaf(key));
   }
   for (const auto& leaf : leaves->get_leaves()) {
     if (!leaf->is_empty()) leaf_writer_->add_leaf(*leaf);

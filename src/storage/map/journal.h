@@ -3,9 +3,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <vector>
 
 #include "storage/map/journal_record.h"
 #include "storage/map/leaf_set.h"
+#include "storage/map/record_filter.h"
 
 namespace pagepool {
 
@@ -32,7 +34,16 @@ class Journal {
   [[nodiscard]] MapKey limit_key_range(SequenceRange sequences, MapKey first_key, MapKey end_key,
                                        std::size_t max_leaf_count) const;
 
+  // Filters make apply_changes() for a single leaf about 30 times faster, and take 2 bytes per
+  // entry. They are a cache. This adds one, and returns false if there is none to add.
+  bool extend_filters() const;
+  void drop_filters() const { filters_.clear(); }
+
  private:
+  // Returns those that may change the key range, oldest first.
+  [[nodiscard]] std::vector<const JournalRecord*> select_records(SequenceRange sequences,
+                                                                 MapKey first_key,
+                                                                 MapKey end_key) const;
   [[nodiscard]] std::size_t count_records_through(std::uint64_t sequence) const;
   // Calls visit(record, its page entries from first_key on), oldest first. It may skip records
   // without a change below `end_key`.
@@ -41,6 +52,10 @@ class Journal {
                      const Visit& visit) const;
 
   std::deque<JournalRecord> records_;
+  // Each is for the next RecordFilter::kRecordCount records. The first one also counts this many
+  // dropped ones.
+  mutable std::deque<RecordFilter> filters_;
+  mutable std::size_t dropped_record_count_ = 0;
 };
 
 }  // namespace pagepool

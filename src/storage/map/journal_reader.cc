@@ -7,7 +7,7 @@
 namespace pagepool {
 namespace {
 
-constexpr std::size_t kParallelExtentCount = 4;
+constexpr std::size_t kParallelExtentCount = 3;
 
 // The valid records that reads of one extent have returned. A copy can also have those of an
 // earlier use of its segment, so only the chain of checksums from the root tells which ones count.
@@ -47,9 +47,16 @@ class ExtentRecords {
 }  // namespace
 
 Result<Journal> read_journal(BlockingReader& reader, const StoreGeometry& geometry,
-                             const StoreRoot& root) {
+                             const StoreRoot& root, std::uint64_t after_sequence) {
   const std::span<const JournalExtent> extents = root.get_extents();
   std::vector<std::shared_ptr<ExtentRecords>> candidates;
+  for (const JournalExtent& extent : extents) {
+    if (extent.end_bytes > geometry.get_mirror_offset_bytes()) {
+      return make_error(ErrorCode::kCorruption, "the extent in segment {} ends at offset {}",
+                        extent.segment, extent.end_bytes);
+    }
+    candidates.push_back(std::make_shared<ExtentRecords>(extent));
+  }
   // Without `last_checksum`, the first attempt completes the read.
   const auto start_read = [&](std::size_t index, std::optional<std::uint32_t> last_checksum) {
     const JournalExtent& extent = extents[index];
@@ -62,21 +69,14 @@ Result<Journal> read_journal(BlockingReader& reader, const StoreGeometry& geomet
         });
   };
 
-  std::vector<ReadOutcome> outcomes;
-  for (std::size_t index = 0; index < extents.size() + kParallelExtentCount; ++index) {
-    if (index >= kParallelExtentCount)
-      PAGEPOOL_TRY(reader.wait_for_outcome(outcomes[index - kParallelExtentCount]));
-    if (index >= extents.size()) continue;
-    if (extents[index].end_bytes > geometry.get_mirror_offset_bytes()) {
-      return make_error(ErrorCode::kCorruption, "the journal's extent in segment {} ends at {}",
-                        extents[index].segment, extents[index].end_bytes);
-    }
-    candidates.push_back(std::make_shared<ExtentRecords>(extents[index]));
-    outcomes.push_back(start_read(index, std::nullopt));
-  }
-
+  std::vector<ReadOutcome> outcomes(extents.size());
+  std::size_t unread_count = extents.size();
   std::vector<JournalRecord> records;  // Newest first.
   for (std::size_t index = extents.size(); index-- > 0;) {
+    if (!records.empty() && records.back().sequence <= after_sequence + 1) break;
+    for (; unread_count != 0 && unread_count + kParallelExtentCount > index + 1; --unread_count)
+      outcomes[unread_count - 1] = start_read(unread_count - 1, std::nullopt);
+    PAGEPOOL_TRY(reader.wait_for_outcome(outcomes[index]));
     const std::uint32_t checksum =
         records.empty() ? root.journal_checksum : records.back().previous_checksum;
     if (candidates[index]->find_chain(checksum).empty())

@@ -70,6 +70,13 @@ bool LeafBatch::is_outdated(const StoredMap& map) const {
   return map.get_index().find_part(TableId::kDirectory, get_first_key()) != part_.get_part();
 }
 
+std::string LeafBatch::describe_damage() const {
+  return fmt::format(
+      "the store's map has damaged leaves: leaf_count={}, from volume_index={} page_number={}",
+      damaged_keys_.size(), get_key_volume_index(damaged_keys_.front()),
+      get_key_page_number(damaged_keys_.front()));
+}
+
 Result<LeafSet*> LeafBatch::merge_leaves(const StoredMap& map, std::uint64_t last_sequence) {
   PAGEPOOL_CHECK(has_ended() && !is_outdated(map), "first_key={}", get_first_key());
   if (!part_.is_damaged()) PAGEPOOL_TRY(part_.get_status());

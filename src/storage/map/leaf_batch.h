@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "storage/map/leaf_set.h"
@@ -34,6 +35,8 @@ class LeafBatch {
   Result<LeafSet*> merge_leaves(const StoredMap& map, std::uint64_t last_sequence = UINT64_MAX);
   // Valid after merge_leaves().
   [[nodiscard]] std::span<const MapKey> get_damaged_keys() const { return damaged_keys_; }
+  // Requires a damaged key.
+  [[nodiscard]] std::string describe_damage() const;
 
  private:
   void start_reads(StoreReader& reader, const StoredMap& map);

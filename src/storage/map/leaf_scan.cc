@@ -1,6 +1,14 @@
 #include "storage/map/leaf_scan.h"
 
+#include "base/check.h"
+
 namespace pagepool {
+
+LeafScan::LeafScan(StoreReader& reader, const StoredMap& map, MapKey first_key, MapKey end_key)
+    : reader_(reader), map_(map), next_key_(first_key), end_key_(end_key) {
+  PAGEPOOL_CHECK(map.get_journal().count_bytes_after(0) == map.get_root().get_journal_size_bytes(),
+                 "the map of sequence={} lacks journal records", map.get_root().sequence);
+}
 
 std::optional<LeafBatch> LeafScan::poll_batch() {
   if (!batches_.empty() && batches_.front().is_outdated(map_)) {

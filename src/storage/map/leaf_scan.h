@@ -15,8 +15,7 @@ class LeafScan {
   static constexpr std::size_t kMaxBatchCount = 4;
 
   // Both keys are those of leaves.
-  LeafScan(StoreReader& reader, const StoredMap& map, MapKey first_key, MapKey end_key)
-      : reader_(reader), map_(map), next_key_(first_key), end_key_(end_key) {}
+  LeafScan(StoreReader& reader, const StoredMap& map, MapKey first_key, MapKey end_key);
 
   [[nodiscard]] bool is_complete() const { return next_key_ >= end_key_ && batches_.empty(); }
   // Starts reads, and returns the next batch once it has ended. That is never outdated: the scan

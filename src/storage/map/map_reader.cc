@@ -62,7 +62,7 @@ Status read_table(BlockingReader& reader, const StoreRoot& root, const PartIndex
 }  // namespace
 
 Result<StoredMap> read_stored_map(const DataPaths& paths, const StoreGeometry& geometry,
-                                  const StoreRoot& root) {
+                                  const StoreRoot& root, MapScope scope) {
   PAGEPOOL_ASSIGN(const auto reader, BlockingReader::create(paths, geometry));
   PAGEPOOL_ASSIGN(PartIndex index,
                   name_map_item(read_part_index(*reader, geometry, root), "index"));
@@ -71,7 +71,13 @@ Result<StoredMap> read_stored_map(const DataPaths& paths, const StoreGeometry& g
   PAGEPOOL_TRY(read_table(*reader, root, index, tables.volumes));
   PAGEPOOL_TRY(read_table(*reader, root, index, tables.terms));
   PAGEPOOL_TRY(read_table(*reader, root, index, tables.group));
-  PAGEPOOL_ASSIGN(Journal journal, name_map_item(read_journal(*reader, geometry, root), "journal"));
+  std::uint64_t after_sequence = root.sequence;
+  for (const PartReference& reference : index.get_references()) {
+    if (scope == MapScope::kPages || reference.get_table() != TableId::kDirectory)
+      after_sequence = std::min(after_sequence, reference.covered_sequence);
+  }
+  PAGEPOOL_ASSIGN(Journal journal,
+                  name_map_item(read_journal(*reader, geometry, root, after_sequence), "journal"));
   return StoredMap(geometry, root, std::move(index), std::move(tables), std::move(journal));
 }
 

@@ -11,9 +11,16 @@
 // lock. Beside a running server, kCorruption can also mean that the root has become outdated.
 namespace pagepool {
 
-// Step 2 of a start: reads the index, the journal and the tables other than segments and directory.
+enum class MapScope : std::uint8_t {
+  kPages,
+  // For step 2 of a start. Of the journal, this has only about what was added since the last step
+  // of write-back, so no leaf can be read with it.
+  kTables,
+};
+
+// Reads the index, the journal, and the tables other than the segment table and the directory.
 Result<StoredMap> read_stored_map(const DataPaths& paths, const StoreGeometry& geometry,
-                                  const StoreRoot& root);
+                                  const StoreRoot& root, MapScope scope = MapScope::kPages);
 
 // Gives `map` its segment table. A damaged part is rebuilt from the whole map.
 Status read_segment_table(const DataPaths& paths, StoredMap& map);

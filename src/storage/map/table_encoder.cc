@@ -7,14 +7,6 @@
 #include "storage/map/mirrored_item.h"
 
 namespace pagepool {
-namespace {
-
-std::uint64_t find_min_covered_sequence(const PartIndex& index, TableId table) {
-  return std::ranges::min(index.get_references(table), {}, &PartReference::covered_sequence)
-      .covered_sequence;
-}
-
-}  // namespace
 
 TableEncoder::TableEncoder(const StoredMap& map, std::span<const DirectoryRange> directory,
                            Table<SegmentEntry> segments)
@@ -24,17 +16,10 @@ TableEncoder::TableEncoder(const StoredMap& map, std::span<const DirectoryRange>
     add_parts(std::span(range.entries), range.covered_sequence, range.first_key, range.end_key);
   // encode_tables() changes these entries in place.
   add_parts(segments_.get_entries(), sequence);
-
-  const std::uint64_t directory_sequence =
-      find_min_covered_sequence(written_.index, TableId::kDirectory);
-  const auto add_table_if_oldest = [&]<typename Entry>(const Table<Entry>& table) {
-    if (find_min_covered_sequence(written_.index, Entry::kTable) <= directory_sequence)
-      add_parts(table.get_entries(), sequence);
-  };
-  add_table_if_oldest(map.get_tables().slots);
-  add_table_if_oldest(map.get_tables().volumes);
-  add_table_if_oldest(map.get_tables().terms);
-  add_table_if_oldest(map.get_tables().group);
+  add_parts(map.get_tables().slots.get_entries(), sequence);
+  add_parts(map.get_tables().volumes.get_entries(), sequence);
+  add_parts(map.get_tables().terms.get_entries(), sequence);
+  add_parts(map.get_tables().group.get_entries(), sequence);
   index_item_ = place_item(written_.index.get_bytes());
 }
 
@@ -156,8 +141,7 @@ void TableEncoder::free_unreachable_segments() {
     if (reference.entry_count != 0) named_segments.insert(geometry.get_segment(reference.address));
   }
   // The root that stored a part's leaves has a higher sequence number than the part covers.
-  const std::uint64_t max_unreachable_age =
-      find_min_covered_sequence(written_.index, TableId::kDirectory);
+  const std::uint64_t max_unreachable_age = written_.index.get_min_covered_sequence();
   for (const SegmentEntry& entry : segments_.get_entries()) {
     if (entry.state == SegmentState::kLeaves
             ? entry.age <= max_unreachable_age

@@ -30,8 +30,8 @@ struct EncodedTables {
   WrittenTables written;
 };
 
-// Forms the parts, the index and the root of a write-back's commit. It writes the whole segment
-// table, and the other tables when they would otherwise keep the journal from being trimmed.
+// Forms the parts, the index and the root of a write-back's commit. It writes all tables other than
+// the directory whole, so that a start needs only the end of the journal.
 class TableEncoder {
  public:
   // `directory` is consecutive ranges that replace whole parts. `segments` is the current segment
