@@ -585,6 +585,12 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
                                    fetch.location.size_bytes),
                     fetch.version.checksum,
                     buffer.last((page_index + 1) * page_size_bytes).first(page_size_bytes));
+  // A member publishes a version of its uncommitted tail without a frame, and its checksum later.
+  if (fetch.bytes.empty() && shared_.get_config().has_majority_commits() &&
+      (fetch.version.lsn >= shared_.header->log.published_lsn.load() ||
+       page_table_.load_version(fetch.key) != fetch.version)) {
+    return release_fetch(fetch);
+  }
   if (fetch.bytes.empty() || fetch.version.lsn == kDamagedLsn) fetch.code = ErrorCode::kCorruption;
 }
 

@@ -132,6 +132,12 @@ struct InstanceConfig {
   [[nodiscard]] Lsn get_deferred_block_count() const {
     return std::min(max_deferred_block_count, count_deferred_blocks(log_block_count));
   }
+  // A term starts with this many unused LSNs, because a client of the previous primary may have
+  // seen that many uncommitted versions.
+  [[nodiscard]] Lsn get_term_gap_block_count() const { return get_deferred_block_count() + 1; }
+  [[nodiscard]] bool has_majority_commits() const {
+    return is_group_member && has_feature(TestFeature::kMajority);
+  }
   // A longer checkpoint round merges more writes, but frees its log space only at its end. The
   // maximum keeps its sort under 50 ms.
   [[nodiscard]] std::uint64_t get_round_block_count() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -8,6 +9,7 @@
 #include "base/units.h"
 #include "layout/channel.h"
 #include "layout/commit_state.h"
+#include "layout/control_record.h"
 #include "layout/file_status.h"
 #include "platform/atomic.h"
 
@@ -37,6 +39,10 @@ struct BatchedWrite {
 
 // Everything that a replacement wal_writer needs to write the identical bytes again.
 struct BatchRecord {
+  [[nodiscard]] bool has_control_record() const {
+    return volume_record_number != 0 || control.kind != ControlKind::kNone;
+  }
+
   Lsn lsn;
   Lsn next_lsn;       // Equal to `lsn` if all writes were rejected, so there is nothing to log.
   Lsn durable_lsn;    // LogPositions::durable_lsn when the batch was formed.
@@ -48,6 +54,7 @@ struct BatchRecord {
   // If not 0, the batch has no writes and logs VolumeOperationState::record.
   std::uint64_t volume_record_number;
   std::array<BatchedWrite, kMaxBatchWriteCount> writes;
+  ControlRecord control;  // A group record, or another member's volume record.
 };
 
 // The ordered writes of the batch that is still being filled.
@@ -83,6 +90,14 @@ struct LogState : LogPositions {
     const OpenBatch batch = open_batch.load();
     return batch.write_count != 0 &&
            batch.number == static_cast<std::uint16_t>(recorded_batch_count.load());
+  }
+
+  [[nodiscard]] bool has_uncommitted_tail() const {
+    return detached_lsn.load() > published_lsn.load();
+  }
+  // Returns the LSN at which the batches that have a BatchRecord begin.
+  [[nodiscard]] Lsn get_window_lsn() const {
+    return std::max(detached_lsn.load(), published_lsn.load());
   }
 
   // Written by the checkpointer. Every page version below it is in its volume file or in a
@@ -132,6 +147,8 @@ struct LogState : LogPositions {
   Lsn recovered_lsn;  // Of this start's first batch.
   // No write gets a lower version, because a client may have seen that one before a crash.
   Atomic<Lsn> min_version_lsn;
+  // If above `published_lsn`, the end of the uncommitted tail; see MemberState.
+  Atomic<Lsn, Owner::kWalWriter> detached_lsn;
   // Valid if has_open_batch().
   Atomic<OpenBatch, Owner::kWalWriter> open_batch;
   // Batch n is in batches[n % size], and is complete before recorded_batch_count exceeds n. It is

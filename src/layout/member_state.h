@@ -6,6 +6,7 @@
 #include "base/group_record.h"
 #include "layout/channel.h"
 #include "layout/control_record.h"
+#include "layout/log_state.h"
 #include "layout/single_writer.h"
 #include "platform/atomic.h"
 
@@ -20,6 +21,7 @@ struct StoredMemberState {
   MemberRecord record;
   // The log is confirmed up to here. It is below record.confirmed while the witness is ahead.
   MemberRank log_rank;
+  LoggedGroupRecord log_group;  // The newest one up to there.
 };
 
 // How the replicator directs the log under majority commits, beside StreamState. Recovery
@@ -30,6 +32,11 @@ struct StoredMemberState {
 // LogState::detached_lsn. They are only in the log: they have no BatchRecord and hold no frame.
 // While there is one, clients' writes and volume operations fail with kReadOnly.
 struct alignas(64) MemberState {
+  // Whether another member's volume record is logged and not published.
+  [[nodiscard]] bool has_unpublished_volume_record(const LogState& log) const {
+    return volume_record_end_lsn.load() > log.published_lsn.load();
+  }
+
   // The replicator writes these, and then wakes the wal_writer.
 
   // It is durable once `stored` has it. That needs no log space and no commit.
@@ -63,6 +70,18 @@ struct alignas(64) MemberState {
   PublishedValue<LoggedGroupRecord, Owner::kWalWriter> newest_group;
   // Stored before `newest_group` has the first record of this member's term.
   Atomic<Lsn, Owner::kWalWriter> term_gap_end_lsn;
+
+  // For a successor of the wal_writer.
+
+  Atomic<std::uint64_t, Owner::kWalWriter> record_sequence;     // The highest that may be written.
+  Atomic<std::uint32_t, Owner::kWalWriter> commit_range_index;  // Has the newest durable record.
+  // The batches below it are published only from the tail.
+  Atomic<Lsn, Owner::kWalWriter> forced_detach_lsn;
+  Atomic<Lsn, Owner::kWalWriter> volume_record_end_lsn;
+  // The last volume record of the tail whose publication has begun, and its operation's number.
+  Atomic<Lsn, Owner::kWalWriter> tail_volume_lsn;
+  Atomic<std::uint64_t, Owner::kWalWriter> tail_volume_number;
+  Lsn recovered_end_lsn;  // The end of the log at this start.
 };
 
 }  // namespace pagepool

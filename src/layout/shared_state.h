@@ -16,6 +16,7 @@
 #include "layout/latency_state.h"
 #include "layout/log_state.h"
 #include "layout/mapping_state.h"
+#include "layout/member_state.h"
 #include "layout/pacing_state.h"
 #include "layout/page_table_node.h"
 #include "layout/process_slot.h"
@@ -83,6 +84,7 @@ struct ControlHeader {
   StreamState stream;
   LatencyState latency;
   GroupState group;
+  MemberState member;
 };
 
 // The arrays whose capacities are far beyond their usual use. Each is a memory file that ends after

@@ -92,10 +92,10 @@ Result<bool> HostWitness::repair_mapped_file() {
   return true;
 }
 
-Result<File> HostWitness::replace_copy(std::uint64_t lsn, bool is_durable) const {
+Result<File> HostWitness::replace_copy(std::span<const std::byte> contents, bool is_durable) const {
   PAGEPOOL_TRY(create_state_directory(get_state_directory()));
   PAGEPOOL_ASSIGN(File copy,
-                  replace_witness_file(get_state_directory(), name_, make_block(lsn), is_durable));
+                  replace_witness_file(get_state_directory(), name_, contents, is_durable));
   for (const std::string& directory : std::span(name_.copy_directories).subspan(1))
     remove_witness_files(read_witness_files(directory, name_), name_);
   return copy;

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -102,7 +103,12 @@ class HostWitness {
 
   // Replaces the copy by a new file, which no write to the previous one can reach. Then it removes
   // those in earlier state directories.
-  Result<File> replace_copy(std::uint64_t lsn, bool is_durable = true) const;
+  Result<File> replace_copy(std::uint64_t lsn, bool is_durable = true) const {
+    const HostWitnessBlock block = make_block(lsn);
+    return replace_copy(std::as_bytes(std::span(&block, 1)), is_durable);
+  }
+  // `contents` start with a HostWitnessBlock. Zeros fill their last block.
+  Result<File> replace_copy(std::span<const std::byte> contents, bool is_durable = true) const;
   // Whether `copy` still has its names.
   [[nodiscard]] bool is_copy_linked(const File& copy) const;
   // For the end of a start, once the wal_writer has exited. Leaves only a current copy, or else

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
-#include <cstring>
 #include <filesystem>
 
 #include "base/checksum.h"
+#include "base/units.h"
 #include "platform/aligned_buffer.h"
 #include "platform/file_extents.h"
 #include "platform/state_directory.h"
@@ -59,10 +59,10 @@ void remove_oldest_witness_files(const std::string& directory, const HostWitness
 
 // Afterwards the path of `staged` is the caller's to remove.
 Status install_witness_file(const File& staged, const std::string& directory,
-                            const HostWitnessName& name, const HostWitnessBlock& block,
+                            const HostWitnessName& name, std::span<const std::byte> contents,
                             bool is_durable) {
-  std::array<std::byte, kBlockSizeBytes> bytes{};
-  std::memcpy(bytes.data(), &block, sizeof(block));
+  std::vector<std::byte> bytes(contents.begin(), contents.end());
+  bytes.resize(round_up(bytes.size(), kBlockSizeBytes));
   disable_copy_on_write(staged);
   PAGEPOOL_TRY(staged.write_at(0, bytes));
   PAGEPOOL_TRY(staged.try_lock(File::LockMode::kShared));
@@ -150,7 +150,7 @@ bool has_witness_names(const std::string& directory, const HostWitnessName& name
 }
 
 Result<File> replace_witness_file(const std::string& directory, const HostWitnessName& name,
-                                  const HostWitnessBlock& block, bool is_durable) {
+                                  std::span<const std::byte> contents, bool is_durable) {
   for (const WitnessFile& file : read_witness_files(directory, name))
     PAGEPOOL_TRY(file.check_is_replaceable(name));
   const std::string path = fmt::format("{}/{}", directory, name.file_names.front());
@@ -158,7 +158,7 @@ Result<File> replace_witness_file(const std::string& directory, const HostWitnes
   FileDescriptor descriptor(::mkostemp(staging_path.data(), O_CLOEXEC));
   if (!descriptor.is_valid()) return make_system_error(errno, "cannot create '{}'", path);
   File staged(std::move(descriptor), staging_path);
-  if (const Status status = install_witness_file(staged, directory, name, block, is_durable);
+  if (const Status status = install_witness_file(staged, directory, name, contents, is_durable);
       !status) {
     ::unlink(staging_path.c_str());
     return Failure(status.error());

@@ -35,6 +35,11 @@ Result<HostWitnessName> make_witness_name(const HostWitnessKey& key);
 
 // Gives the names to a new file. The result holds a shared lock.
 Result<File> replace_witness_file(const std::string& directory, const HostWitnessName& name,
-                                  const HostWitnessBlock& block, bool is_durable = true);
+                                  std::span<const std::byte> contents, bool is_durable);
+inline Result<File> replace_witness_file(const std::string& directory, const HostWitnessName& name,
+                                         const HostWitnessBlock& block) {
+  return replace_witness_file(directory, name, std::as_bytes(std::span(&block, 1)),
+                              /*is_durable=*/true);
+}
 
 }  // namespace pagepool

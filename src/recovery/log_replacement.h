@@ -4,6 +4,7 @@
 #include <string>
 
 #include "recovery/instance_directory.h"
+#include "storage/member_record.h"
 
 namespace pagepool {
 
@@ -12,7 +13,8 @@ namespace pagepool {
 // The new log begins with batches without pages that cover `skipped_block_count` blocks.
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
                            std::uint64_t block_count, ExistingLog existing_log,
-                           std::uint64_t skipped_block_count = 0);
+                           std::uint64_t skipped_block_count = 0,
+                           std::optional<SequencedMemberRecord> member = std::nullopt);
 
 // Copies every logged page to its volume file, calls switch_to_empty_log(), and removes the old log
 // unless it may belong to another data directory.

@@ -17,6 +17,7 @@
 #include "recovery/instance_directory.h"
 #include "recovery/instance_id.h"
 #include "recovery/log_replacement.h"
+#include "recovery/member_recovery.h"
 #include "recovery/start_token.h"
 #include "recovery/version_recovery.h"
 #include "storage/checksum_file.h"
@@ -226,7 +227,8 @@ Result<HeaderTag> choose_header_tag(const DataPaths& paths) {
   return HeaderTag{std::uniform_int_distribution<std::uint64_t>(1)(random_device)};
 }
 
-Status begin_epoch(const DataPaths& paths, const InstanceRecord& record, HeaderTag tag) {
+Status begin_epoch(const DataPaths& paths, const InstanceRecord& record, HeaderTag tag,
+                   Lsn published_lsn) {
   PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(paths.get_log_path()));
   tag.first_lsn = record.epoch_start_lsn;
   if (identity.header_tag.value == tag.value)
@@ -236,8 +238,8 @@ Status begin_epoch(const DataPaths& paths, const InstanceRecord& record, HeaderT
   PAGEPOOL_TRY(persist_instance_record(paths, record));
   PAGEPOOL_FAILPOINT("recovery.after_epoch_commit");
   PAGEPOOL_ASSIGN(const DirectoryRecord directory, make_directory_record(paths.data_directory));
-  return persist_witness(paths.witness_path, {record.instance_id, record.start_epoch,
-                                              record.epoch_start_lsn, directory});
+  return persist_witness(paths.witness_path,
+                         {record.instance_id, record.start_epoch, published_lsn, directory});
 }
 
 // It follows begin_epoch(), whose record then covers the previous LSN. A failure is not fatal,
@@ -311,8 +313,14 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, instance.record.instance_id));
   SharedVersionTable versions(shared);
   PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));
-  Result<LogScan> recovered =
-      recover_versions(paths, manifest, catalog, runs, versions, shared.get_config().io_backend);
+  const bool has_majority_commits = shared.get_config().has_majority_commits();
+  std::optional<SequencedMemberRecord> member;
+  if (has_majority_commits) {
+    PAGEPOOL_ASSIGN(member, load_member_record(paths, manifest.instance));
+  }
+  Result<LogScan> recovered = recover_versions(
+      paths, manifest, catalog, runs, versions, shared.get_config().io_backend,
+      /*unstored_repair_lsns=*/nullptr, member ? member->record.committed.lsn : UINT64_MAX);
   if (!recovered && recovered.error().code == ErrorCode::kNotFound)
     PAGEPOOL_TRY(check_volume_files_exist(paths, catalog));  // Its message has the remedy.
   PAGEPOOL_ASSIGN(const LogScan log, std::move(recovered));
@@ -323,18 +331,22 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_TRY(publish_volumes(paths, store.get_catalog(), shared));
   PAGEPOOL_TRY(publish_runs(runs, manifest.spare, shared));
   publish_log(log, manifest.tail_lsn, versions, shared);
+  if (has_majority_commits) {
+    PAGEPOOL_TRY(run_with_reserve(
+        paths, [&] { return recover_member(paths, instance.header_tag, member, log, shared); }));
+  }
 
   InstanceRecord record = instance.record;
   record.start_epoch = shared.get_config().start_epoch;
-  record.epoch_start_lsn = log.end_lsn;
+  record.epoch_start_lsn = shared.header->log.get_window_lsn();
   shared.header->is_format_upgrade_pending.store(record.get_format_version() <
                                                  kNewestFormatVersion);
   PAGEPOOL_CHECK(record.start_epoch == manifest.instance.start_epoch + 1,
                  "config.start_epoch={} must be OpenInstance::record.start_epoch={}",
                  record.start_epoch, instance.record.start_epoch);
-  PAGEPOOL_TRY(
-      run_with_reserve(paths, [&] { return begin_epoch(paths, record, instance.header_tag); }));
-  if (instance.verifies_log) prepare_commit_file(instance, record);
+  PAGEPOOL_TRY(run_with_reserve(
+      paths, [&] { return begin_epoch(paths, record, instance.header_tag, log.end_lsn); }));
+  if (instance.verifies_log && !has_majority_commits) prepare_commit_file(instance, record);
   if (record.get_format_version() >= kFileVersionFormatVersion) {
     store_first_file_versions(paths, shared);
     upgrade_page_checksums(paths, shared, versions.get_old_checksum_volume_ids());

@@ -103,11 +103,28 @@ Status discard_torn_tail(const LogRing& ring, Lsn replayed_lsn, LogScan& log) {
                     ring.file->get_path(), replayed_lsn);
 }
 
+// A checksum file names only published versions, which the stored `committed_lsn` can trail. It
+// trails no published volume record.
+void split_uncommitted_batches(Lsn committed_lsn, std::span<const VersionedPage> logged_pages,
+                               LogScan& log) {
+  Lsn published_lsn = 0;
+  for (const VersionedPage& page : logged_pages)
+    published_lsn = std::max(published_lsn, page.version.lsn);
+  const auto first = std::ranges::find_if(log.batches, [=](const DecodedBatch& batch) {
+    return batch.header.lsn >= committed_lsn &&
+           (batch.header.lsn > published_lsn || batch.header.volume_record);
+  });
+  if (first == log.batches.end()) return;
+  log.end_lsn = first->header.lsn;
+  std::move(first, log.batches.end(), std::back_inserter(log.uncommitted_batches));
+  log.batches.erase(first, log.batches.end());
+}
+
 }  // namespace
 
 Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifest, Catalog& catalog,
                                  const StoredRuns& runs, VersionTable& table, IoBackend io_backend,
-                                 std::set<Lsn>* unstored_repair_lsns) {
+                                 std::set<Lsn>* unstored_repair_lsns, Lsn committed_lsn) {
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create(io_backend));
   PAGEPOOL_TRY(check_catalog_is_current(paths, manifest, catalog));
   PAGEPOOL_ASSIGN(LogRing ring, LogRing::open_file(paths.get_log_path(), manifest.instance));
@@ -118,7 +135,7 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
                                      read_stored_commit(paths, manifest.instance.start_epoch)));
   PAGEPOOL_ASSIGN(const Lsn replayed_lsn, find_torn_tail(ring, log, acknowledged_lsn));
   for (const auto& [header, checksum] : log.batches) {
-    if (header.volume_record && header.lsn < replayed_lsn)
+    if (header.volume_record && header.lsn < std::min(replayed_lsn, committed_lsn))
       catalog.apply_record(*header.volume_record, header.lsn);
   }
 
@@ -133,6 +150,7 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
   }
   PAGEPOOL_TRY(check_log_is_complete(paths, ring, log));
   PAGEPOOL_TRY(discard_torn_tail(ring, replayed_lsn, log));
+  split_uncommitted_batches(committed_lsn, logged_pages, log);
 
   for (const auto& [header, header_checksum] : log.batches) {
     for (const LoggedPage& page : list_logged_pages(header, manifest.instance.page_size_bytes)) {

@@ -10,11 +10,14 @@ namespace pagepool {
 // Applies the log's volume records to the read-only `catalog`, and fills `table` with the newest
 // version of every page, from the checksum files, the runs and the log. Returns the log without its
 // torn tail. Fails if the log lacks writes that were acknowledged. It writes only repaired images,
-// and none with LogRing::unstored_repair_lsns. No process may be writing to the instance.
+// and none with LogRing::unstored_repair_lsns. No process may be writing to the instance. The
+// batches from `committed_lsn` on become LogScan::uncommitted_batches, unless a checkpoint has used
+// them.
 Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifest, Catalog& catalog,
                                  const StoredRuns& runs, VersionTable& table,
                                  IoBackend io_backend = IoBackend::kAuto,
-                                 std::set<Lsn>* unstored_repair_lsns = nullptr);
+                                 std::set<Lsn>* unstored_repair_lsns = nullptr,
+                                 Lsn committed_lsn = UINT64_MAX);
 
 // The same for a caller that needs only the catalog.
 Result<Catalog> recover_catalog(const DataPaths& paths, const Manifest& manifest);

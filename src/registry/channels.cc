@@ -27,7 +27,7 @@ bool notify_pending_requests(const SharedState& shared, const Waker& waker,
 
 bool may_have_undecided_requests(const SharedState& shared) {
   const StreamState& stream = shared.header->stream;
-  return shared.header->log.write_errno.load() != 0 ||
+  return shared.header->log.write_errno.load() != 0 || shared.header->log.has_uncommitted_tail() ||
          stream.has_abandoned_batches(stream.applied_mode.load());
 }
 

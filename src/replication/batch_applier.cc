@@ -1,6 +1,7 @@
 #include "replication/batch_applier.h"
 
 #include "registry/channels.h"
+#include "wal/batch_record.h"
 
 namespace pagepool {
 
@@ -110,12 +111,7 @@ void BatchApplier::submit_volume_record(const VolumeRecord& record, const BatchO
   context_.shared.header->stream.volume_origin = origin;
   submit_control_request(context_.shared, context_.waker, kStreamChannelIndex,
                          ServiceId::kCheckpointer, /*tag=*/context_.log.get_end_lsn(),
-                         VolumeRequest{.operation = VolumeOperation::kReplicate,
-                                       .volume_id = record.id,
-                                       .page_count = record.page_count,
-                                       .name = record.name,
-                                       .state = record.state,
-                                       .sequence = record.sequence});
+                         make_replication_request(record));
   has_volume_request_ = true;
 }
 

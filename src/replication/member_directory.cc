@@ -4,9 +4,7 @@
 #include <cstddef>
 #include <span>
 
-#include "base/checksum.h"
 #include "base/log.h"
-#include "recovery/witness_key.h"
 #include "replication/membership/configuration.h"
 #include "replication/membership/member_identity.h"
 #include "storage/durable_file.h"
@@ -87,6 +85,9 @@ Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOp
   if (member.has_joined_group || (!group.name.empty() && !group.may_create_group))
     options.volumes.clear();
   PAGEPOOL_ASSIGN(OpenInstance instance, open_instance(options));
+  // A confirmation counts toward a commit, so it must not name a batch that the disk has dropped.
+  instance.verifies_log |=
+      !group.name.empty() && instance.record.has_feature(TestFeature::kMajority);
   if (member.has_joined_group) return instance;
   if (!group.name.empty()) {
     PAGEPOOL_TRY(
@@ -97,14 +98,6 @@ Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOp
     PAGEPOOL_TRY(sync_directory(directory));
   }
   return instance;
-}
-
-HostWitnessKey make_member_witness_key(const DataPaths& paths, const SharedState& shared) {
-  const std::string_view address = shared.header->group.own_address.get_text();
-  HostWitnessKey key = make_host_witness_key(paths, shared.get_config().instance_id);
-  key.instance_id += fmt::format("-{:08x}", compute_crc32c(std::as_bytes(std::span(address))));
-  key.configured_directory.clear();
-  return key;
 }
 
 HostWitnessKey make_configuration_witness_key(const DataPaths& paths, const SharedState& shared) {

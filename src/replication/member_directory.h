@@ -6,6 +6,7 @@
 #include "layout/shared_state.h"
 #include "platform/file.h"
 #include "platform/host_witness.h"
+#include "recovery/member_recovery.h"
 #include "recovery/recovery.h"
 #include "replication/group_options.h"
 
@@ -18,9 +19,6 @@ Status check_member_directory(const InstanceOptions& options, const GroupOptions
 // outside its group or lose its own volumes, and gives a new member its identity file.
 Result<OpenInstance> open_member_instance(InstanceOptions options, const GroupOptions& group);
 
-// A member starts with an older disk too, so its host witness is not the one that recovery checks.
-[[nodiscard]] HostWitnessKey make_member_witness_key(const DataPaths& paths,
-                                                     const SharedState& shared);
 // An idle member's log shows no rollback, so a second witness has the number of its stored
 // configuration, in the place of the epoch.
 [[nodiscard]] HostWitnessKey make_configuration_witness_key(const DataPaths& paths,

@@ -73,6 +73,11 @@ struct DecodedBatch {
   std::uint32_t checksum = 0;
 };
 
+// Requires that `header` has one.
+[[nodiscard]] inline LoggedGroupRecord load_group_record(const BatchHeader& header) {
+  return {load_record<GroupRecord>(header.group_record), header.origin.term, header.lsn};
+}
+
 [[nodiscard]] inline bool is_valid_volume_record(const VolumeRecord& record) {
   if (record.is_live()) return record.id != get_volume_index(record.id);
   return record.state == VolumeState::kFree && record.page_count == 0;

@@ -56,20 +56,32 @@ bool has_other_log(const DataPaths& previous, const DataPaths& paths) {
   return !log || !log->is_same_file(*previous_log);
 }
 
+Result<File> create_commit_file(const std::string& path) {
+  // A copy on btrfs would need new space for each write.
+  if (const Result<File> old_file = File::open_path(path, O_RDONLY);
+      old_file && is_copy_on_write(*old_file))
+    PAGEPOOL_TRY(remove_file(path));
+  PAGEPOOL_ASSIGN(File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT));
+  disable_copy_on_write(file);
+  return file;
+}
+
 }  // namespace
 
-void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot) {
+void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot,
+                          const SequencedMemberRecord* member) {
   std::ranges::fill(slot, std::byte{0});
+  if (member != nullptr) encode_member_record(*member, slot);
   store_record(
       EncodedCommitRecord{record, compute_crc32c(get_record_bytes(record)), kFormatVersion}, slot);
 }
 
-Status reset_commit_slots(const File& file, const CommitRecord& record,
-                          CommitSlotSet skipped_slots) {
+Status reset_commit_slots(const File& file, const CommitRecord& record, CommitSlotSet skipped_slots,
+                          const SequencedMemberRecord* member) {
   const AlignedBuffer slots(kCommitFileSizeBytes);
   for (std::uint32_t index = 0; index < kCommitSlotCount; ++index) {
-    encode_commit_record(record,
-                         slots.get_bytes().subspan(index * kBlockSizeBytes, kBlockSizeBytes));
+    encode_commit_record(
+        record, slots.get_bytes().subspan(index * kBlockSizeBytes, kBlockSizeBytes), member);
     PAGEPOOL_ASSIGN(const bool is_locked, file.is_locked_by_others(index / kSlotsPerCommitRange));
     if (is_locked) skipped_slots.set(index);
   }
@@ -87,15 +99,22 @@ Status reset_commit_slots(const File& file, const CommitRecord& record,
 
 Status reset_commit_file(const DataPaths& paths, const CommitRecord& record) {
   const std::string path = paths.get_commit_path();
-  // A copy on btrfs would need new space for each write.
-  if (const Result<File> old_file = File::open_path(path, O_RDONLY);
-      old_file && is_copy_on_write(*old_file))
-    PAGEPOOL_TRY(remove_file(path));
-  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT));
-  disable_copy_on_write(file);
+  PAGEPOOL_ASSIGN(const File file, create_commit_file(path));
   const Status status = reset_commit_slots(file, record);
   if (!status && is_full_disk_errno(status.error().system_errno)) std::ignore = remove_file(path);
   return status ? sync_directory(paths.log_directory) : status;
+}
+
+Status store_member_record(const DataPaths& paths, std::uint64_t header_tag,
+                           const SequencedMemberRecord& member) {
+  PAGEPOOL_ASSIGN(const File file, create_commit_file(paths.get_commit_path()));
+  PAGEPOOL_TRY(file.sync_data());
+  PAGEPOOL_ASSIGN(const auto previous, read_member_record(file.get_path(), member.instance_id));
+  const CommitRecord record{header_tag, member.epoch, member.record.committed.lsn};
+  CommitSlotSet skipped_slots;
+  if (previous) skipped_slots.set(previous->block_index);
+  PAGEPOOL_TRY(reset_commit_slots(file, record, skipped_slots, &member));
+  return sync_directory(paths.log_directory);
 }
 
 StoredCommit read_stored_commit(const DataPaths& paths, std::uint64_t epoch,

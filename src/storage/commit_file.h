@@ -11,6 +11,7 @@
 #include "platform/aligned_buffer.h"
 #include "platform/file.h"
 #include "storage/data_paths.h"
+#include "storage/member_record.h"
 
 // The last batch of a log looks the same whether it is torn or damaged. So before a batch is
 // acknowledged, a second synced write stores its end in the commit file, in any one of the slots.
@@ -29,16 +30,23 @@ struct CommitRecord {
   Lsn durable_lsn = 0;
 };
 
-void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot);
+// With `member`, record.durable_lsn is its committed LSN, below which no batch is ever discarded.
+void encode_commit_record(const CommitRecord& record, std::span<std::byte> slot,
+                          const SequencedMemberRecord* member = nullptr);
 
 using CommitSlotSet = std::bitset<kCommitSlotCount>;
 
 // Durably stores `record` in all slots except `skipped_slots` and those that others have locked.
 Status reset_commit_slots(const File& file, const CommitRecord& record,
-                          CommitSlotSet skipped_slots = {});
+                          CommitSlotSet skipped_slots = {},
+                          const SequencedMemberRecord* member = nullptr);
 // The same for the file of `paths`, which it creates if necessary. Without disk space for it, it
 // removes the file, so that the log's writes do not fail too.
 Status reset_commit_file(const DataPaths& paths, const CommitRecord& record);
+
+// The same for a member, whose file is never removed. It spares the block of the previous record.
+Status store_member_record(const DataPaths& paths, std::uint64_t header_tag,
+                           const SequencedMemberRecord& member);
 
 struct StoredCommit {
   Lsn lsn = 0;

@@ -96,6 +96,8 @@ struct LogRing {
 struct LogScan {
   std::vector<DecodedBatch> batches;  // Consecutive from the first LSN; images are not verified.
   Lsn end_lsn = 0;
+  // Only a member's start has these. They follow `end_lsn`, and their images are verified.
+  std::vector<DecodedBatch> uncommitted_batches;
   // The highest values in `batches` and in the headers that were found from end_lsn on.
   Lsn durable_lsn = 0;
   std::uint64_t epoch = 0;

@@ -64,7 +64,11 @@ Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
   HostWitnessKey key = make_host_witness_key(paths, instance.storage.record.instance_id);
   HostWitnessRecord record{instance.storage.record.start_epoch,
                            instance.shared.header->log.recovered_lsn};
-  if (instance.shared.get_config().is_group_member) {
+  const bool has_majority_commits = instance.shared.get_config().has_majority_commits();
+  if (has_majority_commits) {
+    remove_host_witness(key);
+    PAGEPOOL_ASSIGN(instance.host_witness, create_member_witness(paths, instance.shared));
+  } else if (instance.shared.get_config().is_group_member) {
     remove_host_witness(std::exchange(key, make_member_witness_key(paths, instance.shared)));
     PAGEPOOL_ASSIGN(const WitnessedProgress progress,
                     record_witness_check(paths, instance.shared, has_witness_file));
@@ -77,7 +81,7 @@ Result<RunningInstance> start_witnessed_instance(const ServerOptions& options) {
       std::ignore = configuration.replace_copy(progress.known_number, /*is_durable=*/false);
     instance.shared.header->group.has_host_witness = true;
   }
-  instance.host_witness = HostWitness::create(key, record);
+  if (!has_majority_commits) instance.host_witness = HostWitness::create(key, record);
   if (const Status status = record_state_directory(paths); !status)
     log_warning("{}; offline commands may not find the host witness", status.error().message);
   return instance;

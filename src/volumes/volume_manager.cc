@@ -310,6 +310,8 @@ Error VolumeManager::describe_log_failure() const {
                         operation_.log_result == ErrorCode::kIo ? "has no effect"
                                                                 : "may or may not be durable")};
   }
+  if (operation_.log_result == ErrorCode::kOutcomeUnknown)
+    return {ErrorCode::kOutcomeUnknown, kSteppedDownMessage};
   if (log.files.stops_writes()) return log.files.get_error();
   return {ErrorCode::kIo,
           "the log is full because checkpoints fail, so the volume operation has no effect; read "

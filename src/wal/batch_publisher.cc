@@ -117,14 +117,36 @@ void BatchPublisher::publish_page(const StagedPage& page, Lsn lsn, LogExtent ext
   shared_.header->log.written_page_count.add_as_owner(1);
 }
 
+void BatchPublisher::abandon_volume_record(const BatchRecord& batch) {
+  if (!has_incomplete_volume_record(batch)) return;
+  const ChannelIndex channel_index = shared_.header->volume_operation.channel_index;
+  shared_.channels[channel_index].abandoned_end_lsn.store(batch.next_lsn);
+  complete_volume_record(ErrorCode::kOutcomeUnknown);
+}
+
+void BatchPublisher::detach_batch(const BatchRecord& batch, bool has_client_requests) {
+  if (has_client_requests && batch.next_lsn != batch.lsn) {
+    deferred_.discard_pages();
+    deferred_.take_waiters(owner_slot_indexes_);
+  }
+  abandon_volume_record(batch);
+  for (const BatchedWrite& write : get_writes(batch)) {
+    WriteResult result = write.result;
+    if (has_client_requests && result.code == ErrorCode::kOk) {
+      shared_.channels[write.channel_index].abandoned_end_lsn.store(batch.next_lsn);
+      result = {ErrorCode::kOutcomeUnknown};
+    } else if (has_client_requests && !is_write_loss(result.code)) {
+      result = {ErrorCode::kReadOnly};  // It can depend on an uncommitted version.
+    }
+    complete_write(write, result);
+  }
+  wake_owners();
+}
+
 void BatchPublisher::abandon_batch(const BatchRecord& batch) {
   deferred_.discard_pages();
   deferred_.take_waiters(owner_slot_indexes_);
-  if (has_incomplete_volume_record(batch)) {
-    const ChannelIndex channel_index = shared_.header->volume_operation.channel_index;
-    shared_.channels[channel_index].abandoned_end_lsn.store(batch.next_lsn);
-    complete_volume_record(ErrorCode::kOutcomeUnknown);
-  }
+  abandon_volume_record(batch);
   for (const BatchedWrite& write : get_writes(batch)) {
     const bool may_be_logged = write.result.code == ErrorCode::kOk;
     if (may_be_logged)

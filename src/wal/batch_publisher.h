@@ -39,6 +39,12 @@ class BatchPublisher {
   // Fails the writes of a batch that could not be made durable.
   void abandon_batch(const BatchRecord& batch);
 
+  // Completes the writes of a durable batch without publishing it. Clients learn no outcome.
+  void detach_batch(const BatchRecord& batch, bool has_client_requests);
+
+  // Makes the submitted volume record visible, as the batch at `lsn`.
+  void publish_volume_record(Lsn lsn);
+
   // Reports the result of the submitted volume record to the checkpointer.
   void complete_volume_record(ErrorCode result);
 
@@ -54,7 +60,7 @@ class BatchPublisher {
   };
 
   [[nodiscard]] bool has_incomplete_volume_record(const BatchRecord& batch) const;
-  void publish_volume_record(Lsn lsn);
+  void abandon_volume_record(const BatchRecord& batch);
   void publish_page(const StagedPage& page, Lsn lsn, LogExtent extent);
   void complete_write(const BatchedWrite& write, const WriteResult& result,
                       bool is_installed = false);

@@ -55,10 +55,26 @@ inline void fill_batch_header(const SharedState& shared, const BatchRecord& batc
   header.volume_record.reset();
   if (batch.volume_record_number != 0)
     header.volume_record = shared.header->volume_operation.record;
+  if (batch.control.kind == ControlKind::kVolume) header.volume_record = batch.control.volume;
+  header.group_record.clear();
+  if (batch.control.kind == ControlKind::kGroup) {
+    const std::span<const std::byte> bytes = get_record_bytes(batch.control.group.record);
+    header.group_record.assign(bytes.begin(), bytes.end());
+  }
   header.pages.clear();
   visit_logged_pages(shared, batch, [&](const StagedPage& page, Lsn /*lsn*/) {
     header.pages.push_back({page.key, page.checksum, page.get_record_size(config.page_size_bytes)});
   });
+}
+
+// Returns the request with which the checkpointer applies another member's `record`.
+[[nodiscard]] inline VolumeRequest make_replication_request(const VolumeRecord& record) {
+  return {.operation = VolumeOperation::kReplicate,
+          .volume_id = record.id,
+          .page_count = record.page_count,
+          .name = record.name,
+          .state = record.state,
+          .sequence = record.sequence};
 }
 
 // Returns the bytes that the log stores for `page`, in the frames of `mapping`.

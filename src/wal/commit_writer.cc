@@ -23,8 +23,16 @@ Result<CommitWriter> CommitWriter::open_file(const DataPaths& paths, const Commi
   return writer;
 }
 
+void CommitWriter::follow_member_record(const SequencedMemberRecord& record, MemberState& state) {
+  static_assert(RecordSlots::kSlotCount == kSlotsPerCommitRange);
+  member_record_ = &record;
+  member_state_ = &state;
+  requested_lsn_ = 0;
+}
+
 bool CommitWriter::try_lock_range() {
   for (std::uint32_t index = 0; index < kCommitRangeCount && !first_slot_index_; ++index) {
+    if (member_state_ != nullptr && member_state_->commit_range_index.load() == index) continue;
     if (file_.try_lock(File::LockMode::kExclusive, index).value_or(false))
       first_slot_index_ = index * kSlotsPerCommitRange;
   }
@@ -43,12 +51,15 @@ void CommitWriter::enqueue_write(IoEngine& engine, Lsn lsn, TimePoint now) {
   requested_lsn_ = std::max(requested_lsn_, lsn);
   for (std::uint32_t count = 0; count < kSlotsPerCommitRange; ++count) {
     slot_index_ = (slot_index_ + 1) % kSlotsPerCommitRange;
-    if (pending_writes_[slot_index_]) continue;
+    if (pending_writes_[slot_index_] || !member_slots_.is_reusable(slot_index_, stored_lsn_))
+      continue;
     pending_writes_[slot_index_] = PendingWrite{requested_lsn_, now};
     slot_lsns_[slot_index_] = requested_lsn_;
     const std::span<std::byte> slot =
         buffer_.get_bytes().subspan(slot_index_ * kBlockSizeBytes, kBlockSizeBytes);
-    encode_commit_record({record_.header_tag, record_.epoch, requested_lsn_}, slot);
+    const Lsn record_lsn =
+        member_record_ == nullptr ? requested_lsn_ : member_record_->record.committed.lsn;
+    encode_commit_record({record_.header_tag, record_.epoch, record_lsn}, slot, member_record_);
     return engine.enqueue_request(
         {.operation = shares_flush_ ? IoOperation::kWrite : IoOperation::kDurableWrite,
          .descriptor = file_.get_descriptor(),
@@ -63,32 +74,43 @@ int CommitWriter::handle_completion(const IoCompletion& completion) {
   const int system_errno = completion.get_errno(kBlockSizeBytes);
   if (!write || system_errno != 0 || write->may_be_discarded) return system_errno;
   written_lsn_ = std::max(written_lsn_, write->lsn);
+  if (member_record_ != nullptr) member_slots_.record_write(completion.tag - kFirstTag, write->lsn);
   if (!shares_flush_) handle_flush(write->lsn);
   return 0;
+}
+
+void CommitWriter::handle_flush(Lsn lsn) {
+  if (lsn <= stored_lsn_) return;
+  stored_lsn_ = lsn;
+  if (member_state_ != nullptr)
+    member_state_->commit_range_index.store_release(first_slot_index_.value_or(0) /
+                                                    kSlotsPerCommitRange);
 }
 
 void CommitWriter::forget_unflushed_writes() {
   if (!shares_flush_) return;
   written_lsn_ = 0;
+  member_slots_.forget_writes(stored_lsn_);
   for (std::optional<PendingWrite>& write : pending_writes_) {
     if (write) write->may_be_discarded = true;
   }
 }
 
 bool CommitWriter::has_write_above(Lsn lsn) const {
-  return std::ranges::any_of(pending_writes_,
-                             [lsn](const auto& write) { return write && write->lsn > lsn; });
+  return needs_resets() && std::ranges::any_of(pending_writes_, [lsn](const auto& write) {
+           return write && write->lsn > lsn;
+         });
 }
 
 bool CommitWriter::has_predecessor_io() const {
-  for (std::uint32_t index = 0; is_enabled() && index < kCommitRangeCount; ++index) {
+  for (std::uint32_t index = 0; needs_resets() && index < kCommitRangeCount; ++index) {
     if (file_.is_locked_by_others(index).value_or(true)) return true;
   }
   return false;
 }
 
 std::function<Status()> CommitWriter::prepare_reset(Lsn lsn, bool includes_predecessors) {
-  if (!is_enabled()) return [] { return Status(); };
+  if (!needs_resets()) return [] { return Status(); };
   if (!try_lock_range())  // The lock makes a successor wait for the reset.
     return
         [this]() -> Status { return make_error(ErrorCode::kBusy, "'{}' is locked", get_path()); };
@@ -118,7 +140,7 @@ Status CommitWriter::check_slots_are_lowered(Lsn lsn, CommitSlotSet skipped_slot
 }
 
 void CommitWriter::handle_reset() {
-  if (is_enabled()) stored_lsn_ = written_lsn_ = requested_lsn_ = 0;
+  if (needs_resets()) stored_lsn_ = written_lsn_ = requested_lsn_ = 0;
 }
 
 }  // namespace pagepool

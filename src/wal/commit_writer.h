@@ -7,12 +7,14 @@
 #include <optional>
 #include <string>
 
+#include "layout/member_state.h"
 #include "platform/aligned_buffer.h"
 #include "platform/clock.h"
 #include "platform/file.h"
 #include "platform/io_engine.h"
 #include "platform/shared_flush.h"
 #include "storage/commit_file.h"
+#include "wal/record_slots.h"
 
 namespace pagepool {
 
@@ -23,6 +25,10 @@ class CommitWriter {
   // `record` has the log's tag and epoch, and the lowest LSN to store. `log` has its attributes.
   static Result<CommitWriter> open_file(const DataPaths& paths, const CommitRecord& record,
                                         const FileAttributes& log, SharedFlushPolicy policy);
+
+  // From now on each write stores `record` as it is then, and the LSNs of this class are its
+  // sequence numbers. They never decrease, so the file needs no reset.
+  void follow_member_record(const SequencedMemberRecord& record, MemberState& state);
 
   [[nodiscard]] Lsn get_stored_lsn() const { return stored_lsn_; }
   [[nodiscard]] const std::string& get_path() const { return file_.get_path(); }
@@ -40,7 +46,7 @@ class CommitWriter {
   [[nodiscard]] Lsn get_unflushed_lsn() const {
     return written_lsn_ > stored_lsn_ ? written_lsn_ : 0;
   }
-  void handle_flush(Lsn lsn) { stored_lsn_ = std::max(stored_lsn_, lsn); }
+  void handle_flush(Lsn lsn);
   // A failed flush may have discarded any write that no earlier one covered.
   void forget_unflushed_writes();
 
@@ -62,7 +68,9 @@ class CommitWriter {
     bool may_be_discarded = false;
   };
 
-  [[nodiscard]] bool is_enabled() const { return file_.get_descriptor() >= 0; }
+  [[nodiscard]] bool needs_resets() const {
+    return file_.get_descriptor() >= 0 && member_record_ == nullptr;
+  }
 
   [[nodiscard]] bool try_lock_range();
   Status check_slots_are_lowered(Lsn lsn, CommitSlotSet skipped_slots) const;
@@ -78,6 +86,9 @@ class CommitWriter {
   Lsn written_lsn_ = 0;
   Lsn stored_lsn_ = UINT64_MAX;
   bool shares_flush_ = false;
+  const SequencedMemberRecord* member_record_ = nullptr;
+  MemberState* member_state_ = nullptr;
+  RecordSlots member_slots_;
 };
 
 }  // namespace pagepool

@@ -14,7 +14,8 @@ void DeferredPublisher::add_write(const BatchedWrite& write) {
 void DeferredPublisher::answer_writes(std::vector<SlotIndex>& slot_indexes) {
   // A deposed primary publishes uncommitted batches, whose versions the next term can assign again.
   if (shared_.get_config().is_group_member &&
-      shared_.header->stream.applied_mode.load().source == LogSource::kStream)
+      (shared_.header->stream.applied_mode.load().source == LogSource::kStream ||
+       shared_.header->member.forced_detach_lsn.load() > shared_.header->log.published_lsn.load()))
     writes_.clear();
   const Lsn blocks_per_page = shared_.get_config().get_blocks_per_page();
   for (; !writes_.empty(); writes_.pop_front()) {

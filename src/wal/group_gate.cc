@@ -15,6 +15,23 @@ void GroupGate::load_source() {
   source_ = stream_.has_abandoned_batches(mode) ? LogSource::kStream : mode.source;
 }
 
+// A write is checked only against the page table and the window, and it must not get a version that
+// a client of the previous primary has seen.
+bool GroupGate::awaits_publication() const {
+  return log_.published_lsn.load() <
+         std::max({log_.detached_lsn.load(), member_.forced_detach_lsn.load(),
+                   member_.term_gap_end_lsn.load()});
+}
+
+// The gap follows the commit of the term's record, so that terms which fail do not fill the log.
+Lsn GroupGate::get_skip_lsn() const {
+  if (!has_majority_commits_) return is_group_member_ ? stream_.skip_lsn.load() : 0;
+  const Lsn gap_end_lsn = member_.term_gap_end_lsn.load();
+  if (log_.published_lsn.load() + shared_.get_config().get_term_gap_block_count() <= gap_end_lsn)
+    return 0;
+  return std::max(gap_end_lsn, stream_.skip_lsn.load());
+}
+
 void GroupGate::apply_mode() {
   const LogMode mode = stream_.mode.load();
   if (const LogMode applied_mode = stream_.applied_mode.load(); mode != applied_mode) {
@@ -92,6 +109,10 @@ std::optional<std::uint64_t> GroupGate::poll_streamed_batch(Lsn head_lsn) {
 }
 
 ErrorCode GroupGate::check_streamed_pages(const WriteRequest& request) const {
+  if (has_majority_commits_) {
+    if (member_.truncation_lsn.load() != 0) return ErrorCode::kConflict;
+    if (member_.has_unpublished_volume_record(log_)) return ErrorCode::kOk;
+  }
   for (std::uint32_t page_index = 0; page_index < request.page_count; ++page_index) {
     const PageKey key = shared_.channels[kStreamChannelIndex].get_page(request, page_index).key;
     if (const ErrorCode code = check_page_key(shared_, key); code != ErrorCode::kOk) return code;
@@ -99,6 +120,13 @@ ErrorCode GroupGate::check_streamed_pages(const WriteRequest& request) const {
       return ErrorCode::kResourceExhausted;
   }
   return ErrorCode::kOk;
+}
+
+bool GroupGate::is_streamed_control_record() const {
+  return has_majority_commits_ &&
+         shared_.channels[kStreamChannelIndex].get_write(stream_position_).page_count == 0 &&
+         member_.streamed_records[stream_position_ % kChannelWriteCapacity].kind !=
+             ControlKind::kNone;
 }
 
 void GroupGate::restore_volume_origin(BatchRecord& batch) const {
@@ -119,6 +147,8 @@ void GroupGate::fill_streamed_batch(BatchRecord& batch, const WriteResult& rejec
         BatchGeometry::create(shared_.get_config()).count_header_blocks(request.page_count);
     batch.next_lsn = stream_.next_lsns[stream_position_ % kChannelWriteCapacity];
     batch.origin = stream_.origins[stream_position_ % kChannelWriteCapacity];
+    if (has_majority_commits_ && request.page_count == 0)
+      batch.control = member_.streamed_records[stream_position_ % kChannelWriteCapacity];
   }
   batch.writes[batch.write_count++] = {kStreamChannelIndex, stream_position_, result};
 }

@@ -33,9 +33,11 @@ class GroupGate {
 
   // Whether this member forms its own batches, empty ones included.
   [[nodiscard]] bool orders_batches() const { return source_ != LogSource::kStream; }
-  [[nodiscard]] bool accepts_writes() const { return source_ == LogSource::kClients; }
+  [[nodiscard]] bool accepts_writes() const {
+    return source_ == LogSource::kClients && !(has_majority_commits_ && awaits_publication());
+  }
   [[nodiscard]] bool accepts_volume_operation() const;
-  [[nodiscard]] Lsn get_skip_lsn() const { return is_group_member_ ? stream_.skip_lsn.load() : 0; }
+  [[nodiscard]] Lsn get_skip_lsn() const;
   // Whether no other in-sync member has the batches that this one orders.
   [[nodiscard]] bool is_only_copy() const;
   // Returns BatchHeader::durable_lsn for a batch at `lsn`.
@@ -44,6 +46,8 @@ class GroupGate {
   // Returns the size in blocks of the next batch from another member, if one is submitted. It is 0
   // if that batch does not start at `head_lsn`.
   [[nodiscard]] std::optional<std::uint64_t> poll_streamed_batch(Lsn head_lsn);
+  // Whether that batch has a group or volume record.
+  [[nodiscard]] bool is_streamed_control_record() const;
   // Makes the empty `batch` that one. Unless the code of `rejection` is kOk, it gets that result.
   void fill_streamed_batch(BatchRecord& batch, const WriteResult& rejection);
   // If the volume record of `batch` is from another member's batch, gives it that one's origin.
@@ -51,6 +55,7 @@ class GroupGate {
 
  private:
   void load_source();
+  [[nodiscard]] bool awaits_publication() const;
   [[nodiscard]] ErrorCode check_streamed_pages(const WriteRequest& request) const;
 
   const SharedState& shared_;
@@ -58,6 +63,8 @@ class GroupGate {
   StreamState& stream_;
   const Waker& waker_;
   bool is_group_member_;
+  const MemberState& member_ = shared_.header->member;
+  const bool has_majority_commits_ = shared_.get_config().has_majority_commits();
   LogSource source_ = LogSource::kClients;
   std::uint64_t notified_count_ = UINT64_MAX;
   std::uint64_t stream_position_ = 0;  // Of the last poll.

@@ -55,7 +55,31 @@ bool LogAppender::has_unlinked_file() const {
   return is_file_unlinked(*log_file_) || (slots_ && slots_->has_unlinked_file());
 }
 
+void LogAppender::follow_member_recorder(MemberRecorder& recorder) {
+  member_recorder_ = &recorder;
+  commit_writer_.follow_member_record(recorder.get_record(), shared_.header->member);
+  witness_.follow_member_record(recorder.get_record());
+}
+
+Lsn LogAppender::get_verified_lsn() const {
+  Lsn lsn = log_.get_window_lsn();
+  for (auto image = images_.lower_bound(lsn); image != images_.end() && image->second.is_durable;
+       ++image) {
+    lsn = image->second.batch->header.next_lsn;
+  }
+  return lsn;
+}
+
+void LogAppender::publish_member_state() {
+  const std::uint64_t sequence = member_recorder_->find_stored_sequence(
+      std::min(commit_writer_.get_stored_lsn(), witness_.get_synced_lsn()), get_verified_lsn());
+  if (sequence == 0) return;
+  witness_.store_acknowledged_lsn(sequence);
+  member_recorder_->publish_state(sequence);
+}
+
 Lsn LogAppender::get_durable_lsn() const {
+  if (member_recorder_ != nullptr) return member_recorder_->get_stored_state().log_rank.end_lsn;
   Lsn lsn = log_.durable_lsn.load();
   for (auto image = images_.lower_bound(lsn); image != images_.end() && image->second.is_durable;
        ++image) {
@@ -80,6 +104,7 @@ void LogAppender::enqueue_records(TimePoint now) {
        image != images_.end() && image->second.is_durable; ++image) {
     if (!image->second.batch->is_empty()) lsn = image->second.batch->header.next_lsn;
   }
+  if (member_recorder_ != nullptr) lsn = member_recorder_->update_record(get_verified_lsn(), now);
   commit_writer_.enqueue_write(*engine_, lsn, now);
   witness_.raise_copy(lsn, now);
   witness_.enqueue_write(*engine_);
@@ -135,7 +160,9 @@ bool LogAppender::has_overdue_attempt(Lsn batch_lsn, TimePoint now) const {
 }
 
 void LogAppender::submit_writes(TimePoint now) {
-  const bool can_write = now >= retry_time_ && log_.write_errno.load() == 0;
+  const bool can_write = member_recorder_ != nullptr
+                             ? now >= member_retry_time_
+                             : now >= retry_time_ && log_.write_errno.load() == 0;
   if (can_write) enqueue_records(now);
   const bool delays_sync = has_sync_since(now - kIoReissueDelay) || is_cycle_incomplete(now);
   std::uint32_t depth = 0;
@@ -240,6 +267,7 @@ void LogAppender::enqueue_sync(Lsn batch_lsn, TimePoint now) {
 void LogAppender::process_completions(TimePoint now) {
   engine_->reap_completions(completions_);
   for (const IoCompletion& completion : completions_) handle_completion(completion, now);
+  if (member_recorder_ != nullptr) publish_member_state();
   release_published_images(now);
 }
 
@@ -368,8 +396,7 @@ void LogAppender::handle_failure(int system_errno, const std::string& path,
   ++failure_count_;
   commit_writer_.forget_unflushed_writes();
   witness_.forget_unflushed_writes();
-  for (auto image = images_.lower_bound(log_.published_lsn.load()); image != images_.end();
-       ++image) {
+  for (auto image = images_.lower_bound(log_.get_window_lsn()); image != images_.end(); ++image) {
     image->second.is_durable = false;
     image->second.first_sync_tag.reset();
     image->second.matching_read_count = 0;
@@ -381,6 +408,7 @@ void LogAppender::handle_failure(int system_errno, const std::string& path,
     if (system_errno != ECANCELED && ++consecutive_failure_count_ == kMaxConsecutiveFailureCount)
       stop_errno_ = system_errno;
   }
+  member_retry_time_ = now + kAppendRetryDelay;
   retry_time_ = stop_errno_ == 0 ? now + kAppendRetryDelay : TimePoint::max();
 }
 
@@ -392,7 +420,8 @@ LogAppender::ImageIterator LogAppender::remove_image(ImageIterator image) {
 
 void LogAppender::release_published_images(TimePoint now) {
   const Lsn published_lsn = log_.published_lsn.load();
-  for (auto image = images_.begin(); image != images_.end() && image->first < published_lsn;) {
+  const Lsn window_lsn = log_.get_window_lsn();
+  for (auto image = images_.begin(); image != images_.end() && image->first < window_lsn;) {
     if (auto& [lsn, published] = *image; published.in_flight_count != published.read_count) {
       if (!published.is_excluded && has_overdue_attempt(lsn, now)) {
         published.is_excluded = excluded_ranges_.try_add_range(
@@ -437,8 +466,9 @@ bool LogAppender::has_abandoned_io(Lsn first_lsn) const {
 // A late write of an abandoned batch would replace the zeros, so they wait until there is none. One
 // of a published batch reaches only its own blocks, or blocks that an empty batch skips. The commit
 // file is lowered first, because a start refuses a log that ends below it.
-bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
-  const Lsn first_lsn = log_.published_lsn.load();
+bool LogAppender::try_erase_abandoned_batches(TimePoint now,
+                                              std::function<Status(Lsn)> prepare_erasure) {
+  const Lsn first_lsn = log_.get_window_lsn();
   if (const std::optional<Status> result = erase_task_.take_result(); result && *result)
     has_finished_erase_task_ = true;
   if (has_finished_erase_task_) {
@@ -456,13 +486,15 @@ bool LogAppender::try_erase_abandoned_batches(TimePoint now) {
     image = remove_image(image);
   erase_time_ = now + kEraseRetryDelay;
   erase_task_.start(
-      [this, first_lsn, end_lsn = log_.ordered_lsn.load(),
+      [this, prepare_erasure = std::move(prepare_erasure), first_lsn,
+       end_lsn = log_.ordered_lsn.load(),
        reset_commit_file =
            commit_writer_.prepare_reset(first_lsn, first_lsn < predecessor_end_lsn_),
        has_other_sync =
            verifies_log_ || has_predecessor_io_ || has_sync_since(TimePoint::min())]() -> Status {
         const std::uint64_t block_count = shared_.get_config().log_block_count;
         if (first_lsn < end_lsn) PAGEPOOL_TRY(reset_commit_file());
+        if (prepare_erasure) PAGEPOOL_TRY(prepare_erasure(first_lsn));
         if (slots_) return {};
         PAGEPOOL_TRY(erase_log_range(*log_file_, block_count, first_lsn, end_lsn));
         return has_other_sync

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,6 +17,7 @@
 #include "wal/batch_encoder.h"
 #include "wal/commit_writer.h"
 #include "wal/excluded_ranges.h"
+#include "wal/member_recorder.h"
 #include "wal/slot_files.h"
 #include "wal/witness_writer.h"
 
@@ -43,6 +45,10 @@ class LogAppender {
               WitnessWriter& witness, bool verifies_log = false, CommitWriter commit_writer = {},
               std::unique_ptr<SlotFiles> slots = nullptr);
 
+  // From now on the commit record and the witness get the states of `recorder`, for empty batches
+  // too, and a batch is durable once that has shown it.
+  void follow_member_recorder(MemberRecorder& recorder);
+
   // The next submit_writes() writes `batch`, so the caller records it in between.
   void append_batch(const std::shared_ptr<const BufferedBatch>& batch);
 
@@ -65,7 +71,8 @@ class LogAppender {
   // Call it in each step once the unpublished batches are abandoned. Returns true when zeros, or
   // other segments, have durably replaced them, so that no recovery applies them, and batches can
   // be appended again.
-  bool try_erase_abandoned_batches(TimePoint now);
+  // `prepare_erasure` gets their first LSN, and may block.
+  bool try_erase_abandoned_batches(TimePoint now, std::function<Status(Lsn)> prepare_erasure = {});
 
   // Whether a file that gets the next batches has been removed.
   [[nodiscard]] bool has_unlinked_file() const;
@@ -124,6 +131,8 @@ class LogAppender {
                        std::uint64_t sync_tag = 0);
   void enqueue_sync(Lsn batch_lsn, TimePoint now);
   void enqueue_records(TimePoint now);
+  [[nodiscard]] Lsn get_verified_lsn() const;
+  void publish_member_state();
   [[nodiscard]] bool has_attempt(IoOperation operation, TimePoint min_start_time,
                                  TimePoint max_start_time = TimePoint::max()) const;
   [[nodiscard]] bool has_unflushed_record() const;
@@ -149,6 +158,7 @@ class LogAppender {
   bool verifies_log_;
   CommitWriter commit_writer_;
   WitnessWriter& witness_;
+  MemberRecorder* member_recorder_ = nullptr;
   std::map<Lsn, BatchImage> images_;           // Unpublished, or with a write in flight.
   std::map<std::uint64_t, Attempt> attempts_;  // By I/O tag.
   std::uint64_t next_tag_ = 0;
@@ -166,7 +176,8 @@ class LogAppender {
   int stop_errno_ = 0;
   Duration average_write_latency_{};
   TimePoint retry_time_;
-  TimePoint erase_time_;  // The earliest start of the next `erase_task_`.
+  TimePoint member_retry_time_;  // Its records are written while the log has stopped too.
+  TimePoint erase_time_;         // The earliest start of the next `erase_task_`.
   BackgroundTask erase_task_;
   bool has_finished_erase_task_ = false;
   std::unique_ptr<IoEngine> engine_;  // Last, so that it is destroyed before the buffers.

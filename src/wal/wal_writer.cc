@@ -16,6 +16,7 @@
 #include "wal/disk_queue_controller.h"
 #include "wal/group_gate.h"
 #include "wal/log_appender.h"
+#include "wal/majority_log.h"
 #include "wal/store_throttle.h"
 #include "wal/witness_writer.h"
 
@@ -35,10 +36,10 @@ constexpr Duration kRateInterval = std::chrono::seconds(1);
 
 class WalWriter final : public Service {
  public:
-  WalWriter(Participant& participant, Waker& waker, File log_file, std::unique_ptr<IoEngine> engine,
-            HeaderTag header_tag, bool verifies_log, CommitWriter commit_writer,
-            const HostWitness& host_witness, const FileAttributes& log_attributes,
-            std::unique_ptr<SlotFiles> slots)
+  WalWriter(Participant& participant, Waker& waker, const DataPaths& paths, File log_file,
+            std::unique_ptr<IoEngine> engine, HeaderTag header_tag, bool verifies_log,
+            CommitWriter commit_writer, const HostWitness& host_witness,
+            const FileAttributes& log_attributes, std::unique_ptr<SlotFiles> slots)
       : shared_(participant.get_shared_state()),
         log_(shared_.header->log),
         log_block_count_(shared_.get_config().log_block_count),
@@ -50,7 +51,11 @@ class WalWriter final : public Service {
         publisher_(shared_, waker),
         encoder_(participant, header_tag),
         appender_(shared_, std::move(log_file), std::move(engine), witness_, verifies_log,
-                  std::move(commit_writer), std::move(slots)) {}
+                  std::move(commit_writer), std::move(slots)) {
+    if (!shared_.get_config().has_majority_commits()) return;
+    majority_.emplace(shared_, waker, paths, gate_, builder_, publisher_);
+    appender_.follow_member_recorder(majority_->get_recorder());
+  }
 
   Duration run_step() override {
     const TimePoint now = get_time();
@@ -58,7 +63,7 @@ class WalWriter final : public Service {
     const Lsn published_lsn = log_.published_lsn.load();
     if (!has_queue_controller_)
       has_queue_controller_ = start_disk_queue_controller(shared_, waker_).has_value();
-    witness_.run_step(/*is_awaited=*/verifies_log_ && gate_.is_only_copy(), now);
+    witness_.run_step(/*is_awaited=*/majority_ || (verifies_log_ && gate_.is_only_copy()), now);
     if (const CommitCycle cycle = appender_.get_commit_cycle(); cycle != log_.commit_cycle.load())
       log_.commit_cycle.store_release(cycle);
     if (!std::exchange(has_resumed_, true)) resume_recorded_batches(now);
@@ -69,8 +74,9 @@ class WalWriter final : public Service {
     if (log_.write_errno.load() != 0) abandon_batches(now);
     if (log_.write_errno.load() == 0) {
       submit_writes(now);  // The next sync runs while this one's batches are published.
-      if (gate_.orders_batches()) skip_lsns(now);
+      if (gate_.orders_batches() && !majority_) skip_lsns(now);
       complete_batches();
+      if (majority_) end_uncommitted_waits(now);
     }
     if (has_slots_ &&
         log_.published_lsn.load() / wrap_block_count_ != published_lsn / wrap_block_count_)
@@ -86,7 +92,8 @@ class WalWriter final : public Service {
     if (std::exchange(has_answered_early_, false) && ticket.spin_for_wake())
       return Duration::zero();
     const Duration sleep_time = std::min({timeout, admission_queue.get_expiry_time() - now,
-                                          awaits_witness_ ? kWitnessPollInterval : timeout});
+                                          awaits_witness_ ? kWitnessPollInterval : timeout,
+                                          awaits_background_work() ? kListPollInterval : timeout});
     const Duration poll_time = std::min(sleep_time, get_poll_time(published_lsn));
     if (poll_time <= Duration::zero()) return sleep_time;
     poller_.sample_idle_cpus(now);
@@ -107,6 +114,12 @@ class WalWriter final : public Service {
                                                       : std::min(max_time, kNextWriteDelay);
   }
 
+  // Neither the checkpointer's reply nor the end of an erasure wakes the wal_writer.
+  [[nodiscard]] bool awaits_background_work() const {
+    return majority_ && (majority_->get_tail().awaits_checkpointer() ||
+                         shared_.header->member.truncation_lsn.load() != 0);
+  }
+
   // A write to such a log would be lost in a crash. It waits until the file_monitor rejects it.
   [[nodiscard]] bool has_unreported_log_removal() const {
     return counts_log_links_ && !log_.files.stops_writes() && appender_.has_unlinked_file();
@@ -114,6 +127,11 @@ class WalWriter final : public Service {
 
   // Returns how long the wal_writer can sleep.
   Duration record_requests(TimePoint now) {
+    if (majority_ && log_.write_errno.load() == 0) {
+      record_group_record(now);
+      // The term's record precedes each filler, and may just have been published.
+      if (gate_.orders_batches() && majority_->poll_group_record() == nullptr) skip_lsns(now);
+    }
     record_volume_operation(now);
     const Duration timeout = std::min(record_streamed_batches(now), record_batches(now));
     return try_open_list(now) ? std::min(timeout, kListPollInterval) : timeout;
@@ -124,7 +142,7 @@ class WalWriter final : public Service {
     if (log_.write_errno.load() == 0) publish_durable_batches();
     publisher_.wake_all_writers();
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
-    head_lsn_ = log_.published_lsn.load();
+    head_lsn_ = log_.get_window_lsn();
     head_checksum_ = log_.published_header_checksum;
     head_origin_ = log_.published_origin;
     if (count_unpublished_batches() != 0) {
@@ -179,6 +197,7 @@ class WalWriter final : public Service {
 
   // Fails the unpublished batches, and resumes writes once the log can be written.
   void abandon_batches(TimePoint now) {
+    if (majority_) majority_->prepare_abandonment(now);
     const std::uint64_t recorded_count = log_.recorded_batch_count.load();
     for (std::uint64_t number = log_.published_batch_count.load(); number < recorded_count;) {
       builder_.forget_batch(get_batch_record(log_, number));
@@ -187,13 +206,52 @@ class WalWriter final : public Service {
     }
     log_.durable_batch_count.store(recorded_count);
     awaits_witness_ = false;
-    head_lsn_ = log_.published_lsn.load();
+    if (!try_erase_batches(now)) return;
+    log_.write_errno.store(0);
+    log_info("the log can be written again; writes resume");
+  }
+
+  // Ends the log where the empty window begins. Returns true once that is durable.
+  bool try_erase_batches(TimePoint now) {
+    head_lsn_ = log_.get_window_lsn();
     head_checksum_ = log_.published_header_checksum;
     head_origin_ = log_.published_origin;
     // A start refuses a log that ends below the host witness.
-    if (!witness_.try_lower_copy() || !appender_.try_erase_abandoned_batches(now)) return;
-    log_.write_errno.store(0);
-    log_info("the log can be written again; writes resume");
+    if (!majority_) return witness_.try_lower_copy() && appender_.try_erase_abandoned_batches(now);
+    rate_start_lsn_ = std::min(rate_start_lsn_, head_lsn_);
+    if (!majority_->get_recorder().is_record_stored() ||
+        !appender_.try_erase_abandoned_batches(
+            now, std::bind_front(&MajorityLog::prepare_erasure, &*majority_))) {
+      return false;
+    }
+    majority_->finish_erasure();
+    return true;
+  }
+
+  void end_uncommitted_waits(TimePoint now) {
+    if (majority_->has_commit_timed_out(now)) {
+      close_batch(now);
+      majority_->detach_window(head_lsn_);
+      majority_->retire_batches(now);
+    }
+    if (shared_.header->member.truncation_lsn.load() == 0) return;
+    close_batch(now);
+    if (majority_->try_lower_log_end() &&
+        (log_.ordered_lsn.load() == log_.get_window_lsn() || try_erase_batches(now))) {
+      majority_->finish_truncation();
+    }
+  }
+
+  // It may use the log's reserve: only its commit lets a checkpoint free an uncommitted tail.
+  void record_group_record(TimePoint now) {
+    if (majority_->poll_group_record() == nullptr) return;
+    close_batch(now);
+    if (count_unpublished_batches() == kMaxUnpublishedBatchCount || log_.files.stops_writes())
+      return;
+    if (count_reusable_blocks() == 0) return request_log_space(now);
+    BatchRecord& batch = begin_batch();
+    majority_->fill_group_batch(batch);
+    commit_batch(batch);
   }
 
   // A version is never assigned twice: a backup may have read an abandoned batch.
@@ -233,9 +291,11 @@ class WalWriter final : public Service {
       close_batch(now);
       gate_.apply_mode();
     }
+    if (majority_) std::ignore = majority_->poll_group_record();  // It holds clients back.
     gate_.add_requested_leaves();
     if (const Lsn tail_lsn = log_.tail_lsn.load();
         tail_lsn > head_lsn_ && count_unpublished_batches() == 0) {
+      if (majority_) majority_->prepare_log_restart(tail_lsn);
       head_lsn_ = rate_start_lsn_ = tail_lsn;  // See StreamState::restart_lsn.
       for (auto* position :
            {&log_.ordered_lsn, &log_.durable_lsn, &log_.visible_lsn, &log_.published_lsn})
@@ -251,7 +311,10 @@ class WalWriter final : public Service {
       WriteResult rejection{.code = ErrorCode::kOk, .log_errno = log_.write_errno.load()};
       if (rejection.log_errno != 0 || log_.files.stops_writes()) {
         rejection.code = ErrorCode::kIo;
-      } else if (throttle_->count_admitted_blocks(head_lsn_, count_free_blocks()) < *block_count) {
+      } else if ((gate_.is_streamed_control_record()
+                      ? count_reusable_blocks()
+                      : throttle_->count_admitted_blocks(head_lsn_, count_free_blocks())) <
+                 *block_count) {
         request_log_space(now);
         break;
       }
@@ -289,6 +352,7 @@ class WalWriter final : public Service {
   }
 
   void publish_durable_batches() {
+    if (majority_) return majority_->retire_batches(get_time());
     const std::uint64_t durable_count = count_publishable_batches();
     std::uint64_t number = log_.published_batch_count.load();
     for (awaits_witness_ = false; number < durable_count;) {
@@ -341,7 +405,7 @@ class WalWriter final : public Service {
 
   void record_volume_operation(TimePoint now) {
     const VolumeRecord* record = builder_.poll_volume_record();
-    if (record == nullptr) return;
+    if (record == nullptr || (majority_ && majority_->get_tail().owns_volume_operation())) return;
     close_batch(now);
     if (count_unpublished_batches() == kMaxUnpublishedBatchCount) return;
     if (!gate_.accepts_volume_operation())
@@ -539,6 +603,7 @@ class WalWriter final : public Service {
     batch.previous_checksum = head_checksum_;
     batch.write_count = 0;
     batch.volume_record_number = 0;
+    batch.control.kind = ControlKind::kNone;
     return batch;
   }
 
@@ -546,6 +611,7 @@ class WalWriter final : public Service {
     PAGEPOOL_CHECK(!list_.is_open(), "clients may have assigned lsn={}", batch.next_lsn);
     if (batch.next_lsn != batch.lsn) {
       batch.committed_lsn = std::min(batch.durable_lsn, log_.published_lsn.load());
+      if (majority_) majority_->prepare_batch(batch);
       head_checksum_ = append_batch(batch);
       head_origin_ = batch.origin;
     }
@@ -556,6 +622,7 @@ class WalWriter final : public Service {
     log_.recorded_batch_count.add_as_owner(1);
     PAGEPOOL_FAILPOINT("wal_writer.after_record");
     log_.ordered_lsn.store_maximum(head_lsn_);
+    if (majority_) majority_->handle_recorded_batch(batch);
   }
 
   // Returns the header checksum.
@@ -589,6 +656,7 @@ class WalWriter final : public Service {
   BatchBuilder builder_;
   OrderingListOwner list_{shared_};
   BatchPublisher publisher_;
+  std::optional<MajorityLog> majority_;
   BatchEncoder encoder_;
   LogAppender appender_;
   const ExcludedRanges& excluded_ranges_ = appender_.get_excluded_ranges();
@@ -657,12 +725,16 @@ Result<std::unique_ptr<Service>> create_wal_writer(Participant& participant, Wak
   PAGEPOOL_ASSIGN(auto engine, create_io_engine(config.io_backend, kQueueDepth));
   const CommitRecord record{header_tag.value, config.start_epoch,
                             get_inherited_durable_lsn(participant.get_shared_state().header->log)};
-  CommitWriter commit_writer =
-      verifies_log ? open_commit_writer(paths, record, log_attributes, config.shared_flush)
-                   : CommitWriter();
-  return std::make_unique<WalWriter>(participant, waker, std::move(log_file), std::move(engine),
-                                     header_tag, verifies_log, std::move(commit_writer),
-                                     host_witness, log_attributes, std::move(slots));
+  CommitWriter commit_writer;
+  if (config.has_majority_commits()) {
+    PAGEPOOL_ASSIGN(commit_writer,
+                    CommitWriter::open_file(paths, record, log_attributes, config.shared_flush));
+  } else if (verifies_log) {
+    commit_writer = open_commit_writer(paths, record, log_attributes, config.shared_flush);
+  }
+  return std::make_unique<WalWriter>(
+      participant, waker, paths, std::move(log_file), std::move(engine), header_tag, verifies_log,
+      std::move(commit_writer), host_witness, log_attributes, std::move(slots));
 }
 
 }  // namespace pagepool

@@ -18,11 +18,6 @@ constexpr Duration kReplacementRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kWitnessCheckInterval = std::chrono::seconds(1);
 constexpr Duration kTimeoutReportInterval = std::chrono::minutes(1);
 
-void encode_witness_block(const HostWitnessBlock& block, std::span<std::byte> bytes) {
-  std::ranges::fill(bytes, std::byte{0});
-  store_record(block, bytes);
-}
-
 }  // namespace
 
 WitnessWriter::WitnessWriter(const SharedState& shared, const Waker& waker, HostWitness witness,
@@ -57,6 +52,28 @@ void WitnessWriter::run_step(bool is_awaited, TimePoint now) {
 void WitnessWriter::repair_mapped_file() {
   if (witness_.repair_mapped_file().value_or(false))
     log_info("created the host witness in '{}' again", kMappedWitnessDirectory);
+}
+
+void WitnessWriter::encode_block(Lsn lsn, std::span<std::byte> bytes) const {
+  std::ranges::fill(bytes, std::byte{0});
+  store_record(witness_.make_block(lsn), bytes);
+  if (member_record_ != nullptr) encode_member_record(*member_record_, bytes);
+}
+
+// Outside a group only the first sector changes, so one block suffices.
+bool WitnessWriter::try_choose_block() {
+  static_assert(RecordSlots::kSlotCount == kMemberWitnessBlockCount);
+  if (member_record_ == nullptr) return true;
+  for (std::uint32_t count = 0; count < RecordSlots::kSlotCount; ++count) {
+    block_index_ = (block_index_ + 1) % RecordSlots::kSlotCount;
+    if (member_slots_.is_reusable(block_index_, synced_lsn_)) return true;
+  }
+  return false;
+}
+
+void WitnessWriter::record_write(Lsn lsn) {
+  written_lsn_ = std::max(written_lsn_, lsn);
+  member_slots_.record_write(block_index_, lsn);
 }
 
 void WitnessWriter::raise_copy(Lsn lsn, TimePoint now) {
@@ -98,7 +115,7 @@ bool WitnessWriter::try_lower_copy() {
 bool WitnessWriter::has_timed_out(TimePoint now) {
   timeout_start_time_ = timeout_start_time_.value_or(now);
   if (now - *timeout_start_time_ < timeout_) return false;
-  if (now >= timeout_report_time_) {
+  if (now >= timeout_report_time_ && member_record_ == nullptr) {
     timeout_report_time_ = now + kTimeoutReportInterval;
     log_info("a sync of the host witness takes over {}; writes do not wait for it",
              format_duration(timeout_));
@@ -120,7 +137,7 @@ void WitnessWriter::record_delay(Duration delay) {
 
 void WitnessWriter::start_next_job(TimePoint now) {
   if (!thread_ || job_ != Job::kNone) return;
-  const Lsn acknowledged_lsn = witness_.get_acknowledged_lsn();
+  const Lsn acknowledged_lsn = get_min_lsn();
   if (needs_replacement_) {
     if (now < retry_time_) return;
     needs_replacement_ = false;
@@ -141,7 +158,14 @@ void WitnessWriter::start_next_job(TimePoint now) {
 }
 
 void WitnessWriter::start_job(Job job, Lsn lsn) {
-  if (job == Job::kWrite) log_.witness.max_copy_lsn.store_maximum(requested_lsn_);
+  if (job == Job::kWrite) {
+    if (!try_choose_block()) return;
+    log_.witness.max_copy_lsn.store_maximum(requested_lsn_);
+  }
+  const bool has_all_blocks = job == Job::kReplace && member_record_ != nullptr;
+  job_bytes_.resize((has_all_blocks ? kMemberWitnessBlockCount : 1) * kBlockSizeBytes);
+  for (std::size_t offset = 0; offset < job_bytes_.size(); offset += kBlockSizeBytes)
+    encode_block(lsn, std::span(job_bytes_).subspan(offset, kBlockSizeBytes));
   job_ = job;
   job_lsn_ = lsn;
   thread_->start_job([this] { return run_job(); });
@@ -154,12 +178,10 @@ Status WitnessWriter::run_job() {
                       copy_.get_path());
   }
   if (job_ == Job::kWrite) {
-    std::array<std::byte, kBlockSizeBytes> bytes;
-    encode_witness_block(witness_.make_block(job_lsn_), bytes);
-    PAGEPOOL_TRY(copy_.write_at(0, bytes));
+    PAGEPOOL_TRY(copy_.write_at(block_index_ * kBlockSizeBytes, job_bytes_));
     return copy_.sync_data();
   }
-  PAGEPOOL_ASSIGN(copy_, witness_.replace_copy(job_lsn_));
+  PAGEPOOL_ASSIGN(copy_, witness_.replace_copy(job_bytes_));
   flush_sharing_copy_.reset();
   if (flushed_log_ && can_share_flush(copy_, *flushed_log_, flush_policy_)) {
     PAGEPOOL_ASSIGN(flush_sharing_copy_, get_file_attributes(copy_));
@@ -180,6 +202,8 @@ void WitnessWriter::finish_job(const Status& result, TimePoint now) {
   timeout_start_time_.reset();
   if (!result) return handle_failure(result.error(), now);
   written_lsn_ = synced_lsn_ = job_lsn_;
+  if (job == Job::kReplace) member_slots_ = {};
+  record_write(job_lsn_);
   if (job == Job::kReplace) adopt_new_copy();
 }
 
@@ -202,6 +226,10 @@ void WitnessWriter::handle_failure(const Error& error, TimePoint now) {
   delay_ = {};
   log_.witness.health.store(WitnessHealth::kFailing);
   if (std::exchange(has_failed_, true)) return;
+  if (member_record_ != nullptr) {
+    return log_error("{}; this member confirms no batch and grants no vote without its witness; {}",
+                     error.message, kFailingWitnessRemedy);
+  }
   log_warning(
       "{}; writes do not wait for the host witness, so a rollback of the data directory can go "
       "undetected; {}",
@@ -210,14 +238,15 @@ void WitnessWriter::handle_failure(const Error& error, TimePoint now) {
 
 void WitnessWriter::enqueue_write(IoEngine& engine) {
   if (!shares_flush() || direct_write_ || needs_replacement_ || job_ == Job::kWrite ||
-      requested_lsn_ <= written_lsn_) {
+      requested_lsn_ <= written_lsn_ || !try_choose_block()) {
     return;
   }
   log_.witness.max_copy_lsn.store_maximum(requested_lsn_);
-  direct_write_ = {direct_file_, std::max(requested_lsn_, witness_.get_acknowledged_lsn())};
-  encode_witness_block(witness_.make_block(direct_write_->lsn), direct_buffer_.get_bytes());
+  direct_write_ = {direct_file_, std::max(requested_lsn_, get_min_lsn())};
+  encode_block(direct_write_->lsn, direct_buffer_.get_bytes());
   engine.enqueue_request({.operation = IoOperation::kWrite,
                           .descriptor = direct_file_->get_descriptor(),
+                          .offset_bytes = block_index_ * kBlockSizeBytes,
                           .buffer = direct_buffer_.get_bytes(),
                           .tag = kTag});
 }
@@ -230,11 +259,12 @@ void WitnessWriter::handle_completion(const IoCompletion& completion, TimePoint 
     return handle_failure(
         make_system_error(system_errno, "cannot write '{}'", write->file->get_path()).value(), now);
   }
-  written_lsn_ = std::max(written_lsn_, write->lsn);
+  record_write(write->lsn);
 }
 
 void WitnessWriter::forget_unflushed_writes() {
   written_lsn_ = synced_lsn_;
+  member_slots_.forget_writes(synced_lsn_);
   if (direct_write_) direct_write_->lsn = 0;
 }
 

@@ -2,12 +2,15 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "layout/shared_state.h"
 #include "platform/aligned_buffer.h"
 #include "platform/host_witness.h"
 #include "platform/io_engine.h"
+#include "storage/member_record.h"
 #include "wal/isolated_thread.h"
+#include "wal/record_slots.h"
 #include "wal/witness_delay.h"
 
 namespace pagepool {
@@ -23,6 +26,12 @@ class WitnessWriter {
   // The copy can share the flush of `flushed_log`, if there is one.
   WitnessWriter(const SharedState& shared, const Waker& waker, HostWitness witness,
                 std::optional<FileAttributes> flushed_log);
+
+  // From now on each write stores `record` as it is then, and the LSNs of this class are its
+  // sequence numbers. The caller awaits get_synced_lsn() without a timeout.
+  void follow_member_record(const SequencedMemberRecord& record) { member_record_ = &record; }
+  [[nodiscard]] Lsn get_synced_lsn() const { return synced_lsn_; }
+  void store_acknowledged_lsn(Lsn lsn) const { witness_.store_acknowledged_lsn(lsn); }
 
   // Unless `is_awaited`, the copy follows the acknowledgements every 100 ms.
   void run_step(bool is_awaited, TimePoint now);
@@ -64,6 +73,13 @@ class WitnessWriter {
     Lsn lsn;  // 0 if the write no longer counts.
   };
 
+  // No new copy has less.
+  [[nodiscard]] Lsn get_min_lsn() const {
+    return member_record_ == nullptr ? witness_.get_acknowledged_lsn() : member_record_->sequence;
+  }
+  [[nodiscard]] bool try_choose_block();
+  void encode_block(Lsn lsn, std::span<std::byte> bytes) const;
+  void record_write(Lsn lsn);
   void repair_mapped_file();
   void start_next_job(TimePoint now);
   void start_job(Job job, Lsn lsn);
@@ -79,11 +95,15 @@ class WitnessWriter {
   HostWitness witness_;
   std::optional<FileAttributes> flushed_log_;
   SharedFlushPolicy flush_policy_;
+  const SequencedMemberRecord* member_record_ = nullptr;
+  RecordSlots member_slots_;
+  std::uint32_t block_index_ = 0;  // Of the last write.
 
   // A job has these while it runs.
   std::shared_ptr<IsolatedThread> thread_;
   Job job_ = Job::kNone;
   Lsn job_lsn_ = 0;
+  std::vector<std::byte> job_bytes_;
   File copy_;  // Its descriptor belongs to the thread.
   std::optional<FileAttributes> flush_sharing_copy_;
 

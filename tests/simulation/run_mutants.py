@@ -232,7 +232,7 @@ MUTANTS = {
     ),
     "witness_is_not_lowered": (
         "wal/wal_writer.cc",
-        "!witness_.try_lower_copy() || ",
+        "witness_.try_lower_copy() && ",
         "",
     ),
     "successor_does_not_lower_the_witness": (

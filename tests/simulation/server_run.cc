@@ -160,7 +160,12 @@ Status ServerRun::start_instance(bool is_restart) {
   scheduler_.counters["adopted pages"] +=
       instance.shared.header->takeover.adopted_page_count.load();
   scheduler_.counters["inherited pins"] += instance.shared.inherited_pins.size();
-  instance.host_witness = create_host_witness(instance);
+  if (config.has_majority_commits()) {
+    PAGEPOOL_ASSIGN(instance.host_witness,
+                    create_member_witness(instance.storage.paths, instance.shared));
+  } else {
+    instance.host_witness = create_host_witness(instance);
+  }
   instance_ = &instances_.emplace_back(std::move(instance));
   enforce_memory_owners(instance_->shared);
   workload_.instances.push_back(instance_->shared);

@@ -45,7 +45,8 @@ bool HostWitness::is_copy_linked(const File& copy) const {
 }
 // NOLINTEND(readability-convert-member-functions-to-static)
 
-Result<File> HostWitness::replace_copy(std::uint64_t lsn, bool /*is_durable*/) const {
+Result<File> HostWitness::replace_copy(std::span<const std::byte> contents,
+                                       bool /*is_durable*/) const {
   if (get_disk().rejects_witness_creation)
     return make_system_error(EROFS, "cannot create '{}'", kWitnessCopyPath);
   const std::string staging_path =
@@ -54,8 +55,8 @@ Result<File> HostWitness::replace_copy(std::uint64_t lsn, bool /*is_durable*/) c
   const auto inode = get_kernel_object<OpenFile>(copy.get_descriptor())->inode;
   inode->is_discarded_by_any_sync = true;
   inode->observe_submitted_write = get_disk().observe_witness_write;
-  std::array<std::byte, kBlockSizeBytes> bytes{};
-  store_record(make_block(lsn), bytes);
+  std::vector<std::byte> bytes(contents.begin(), contents.end());
+  bytes.resize(round_up(bytes.size(), kBlockSizeBytes));
   PAGEPOOL_TRY(copy.write_at(0, bytes));
   PAGEPOOL_TRY(copy.sync_data());
   PAGEPOOL_TRY(rename_file(staging_path, kWitnessCopyPath));
