@@ -136,6 +136,7 @@ struct LogState : LogPositions {
   alignas(64) Atomic<Lsn, Owner::kWalWriter> oldest_in_flight_lsn;
   PublishedValue<ExcludedRangeArray, Owner::kWalWriter> excluded_ranges;
   Atomic<std::uint64_t, Owner::kWalWriter> written_page_count;
+  Atomic<std::uint64_t, Owner::kWalWriter> written_bytes;  // Batches and their commit records.
   Atomic<std::uint64_t, Owner::kWalWriter> reissued_batch_count;
   // Log blocks written per second, averaged over about one second.
   Atomic<std::uint64_t, Owner::kWalWriter> block_rate;

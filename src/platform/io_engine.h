@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -80,7 +81,13 @@ class IoEngine {
   virtual ~IoEngine() = default;
 
   // Queues `request` in this process. There is no limit on queued requests.
-  void enqueue_request(const IoRequest& request) { queued_requests_.push_back(request); }
+  void enqueue_request(const IoRequest& request) {
+    queued_requests_.push_back(request);
+    if (request.operation == IoOperation::kWrite || request.operation == IoOperation::kDurableWrite)
+      written_bytes_ += request.buffer.size();
+  }
+  // Returns the size of the writes that were enqueued since the previous call.
+  [[nodiscard]] std::uint64_t take_written_bytes() { return std::exchange(written_bytes_, 0); }
 
   [[nodiscard]] bool has_queued_requests() const { return !queued_requests_.empty(); }
 
@@ -115,6 +122,7 @@ class IoEngine {
 
  private:
   std::vector<IoCompletion> local_completions_;
+  std::uint64_t written_bytes_ = 0;
 };
 
 // Performs `request` with one blocking system call.

@@ -18,11 +18,12 @@ std::uint64_t get_slot_offset(std::uint64_t log_block_count, Lsn segment_lsn) {
 
 }  // namespace
 
-SegmentSummary::SegmentSummary(Lsn segment_lsn) : segment_lsn_(segment_lsn), bytes_(sizeof(Lsn)) {
+LogSegmentSummary::LogSegmentSummary(Lsn segment_lsn)
+    : segment_lsn_(segment_lsn), bytes_(sizeof(Lsn)) {
   store_record(segment_lsn, bytes_);
 }
 
-void SegmentSummary::add_header(const BatchHeader& header) {
+void LogSegmentSummary::add_header(const BatchHeader& header) {
   const std::size_t size_bytes = get_contiguous_header_size(header);
   is_full_ |= bytes_.size() + size_bytes > kSlotSizeBytes;
   if (is_full_) return;
@@ -31,9 +32,9 @@ void SegmentSummary::add_header(const BatchHeader& header) {
 }
 
 Status write_log_summaries(const std::string& path, std::uint64_t log_block_count,
-                           std::span<const SegmentSummary> summaries) {
+                           std::span<const LogSegmentSummary> summaries) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_WRONLY | O_CREAT));
-  for (const SegmentSummary& summary : summaries) {
+  for (const LogSegmentSummary& summary : summaries) {
     PAGEPOOL_TRY(file.write_at(get_slot_offset(log_block_count, summary.get_segment_lsn()),
                                summary.get_bytes()));
   }

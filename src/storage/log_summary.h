@@ -22,9 +22,9 @@ inline constexpr std::uint64_t kScanSegmentBlockCount = 8 * kMiB / kBlockSizeByt
 
 // Copies of the first batch headers of one segment, which recovery gets with one read. The file of
 // summaries is a hint: it is never synced, and any part of it may be missing, stale or torn.
-class SegmentSummary {
+class LogSegmentSummary {
  public:
-  explicit SegmentSummary(Lsn segment_lsn);
+  explicit LogSegmentSummary(Lsn segment_lsn);
 
   // Takes the headers in LSN order, and omits all from the first one that does not fit.
   void add_header(const BatchHeader& header);
@@ -40,7 +40,7 @@ class SegmentSummary {
 
 // All batches in `summaries` must be durable.
 Status write_log_summaries(const std::string& path, std::uint64_t log_block_count,
-                           std::span<const SegmentSummary> summaries);
+                           std::span<const LogSegmentSummary> summaries);
 
 // Returns the intact headers at the start of the segment's summary, each of which has the checksum
 // of the previous one. So all are those of the log if the last one is. An error returns none.

@@ -67,4 +67,18 @@ StoreShares compute_store_shares(const StoreSettings& settings, const StoreConte
   return shares;
 }
 
+std::uint64_t count_buffered_segments(const StoreSettings& settings, std::uint64_t pool_bytes) {
+  const std::uint64_t budget_bytes = pool_bytes * 3 / 16 / (settings.has_log_file ? 2 : 1);
+  return std::clamp<std::uint64_t>(budget_bytes / settings.geometry.get_segment_size_bytes(), 1,
+                                   std::uint64_t{2} * kCleanerStreamCount);
+}
+
+std::uint64_t compute_store_buffer_bytes(const StoreSettings& settings, std::uint64_t pool_bytes) {
+  constexpr std::uint64_t kTransferBytes = 16 * kMiB;  // For reads and read-backs.
+  const std::uint64_t job_bytes = count_buffered_segments(settings, pool_bytes) *
+                                      round_up(settings.geometry.get_segment_size_bytes(), kMiB) +
+                                  kTransferBytes;
+  return settings.has_log_file ? 2 * job_bytes : job_bytes;
+}
+
 }  // namespace pagepool

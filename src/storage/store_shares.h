@@ -64,6 +64,15 @@ struct StoreShares {
   return settings.has_log_file ? static_cast<std::uint32_t>(slot_count + 1) : 0;
 }
 
+// Returns how many segments the cleaner holds in memory beside a pool of `pool_bytes`. Sealing by
+// copy holds as many.
+[[nodiscard]] std::uint64_t count_buffered_segments(const StoreSettings& settings,
+                                                    std::uint64_t pool_bytes);
+// Returns the limit of all of the checkpointer's buffers for records, apart from those of stuck
+// transfers.
+[[nodiscard]] std::uint64_t compute_store_buffer_bytes(const StoreSettings& settings,
+                                                       std::uint64_t pool_bytes);
+
 // By rising floor.
 enum class SpaceUser : std::uint8_t {
   kMap,     // The journal and write-back.

@@ -15,6 +15,7 @@ enum class StoreJob : std::uint8_t {
   kCommit,
   kSealing,
   kCleaning,
+  kReplacement,
   kWriteBack,
   kLoading,
   kCount

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "storage/map/mirrored_item.h"
 #include "storage/map/segment_summary.h"
 
 namespace pagepool {
@@ -14,11 +15,16 @@ std::uint32_t get_segment_capacity_bytes(const StoreGeometry& geometry) {
                                     2 * StoreGeometry::kBlockBytes);
 }
 
+// The entries of two segments leave an eighth of a journal record for the other changes.
+std::size_t get_max_record_count(const StoreGeometry& geometry) {
+  return std::min(kMaxSummaryEntryCount, get_max_item_size_bytes(geometry) / 64);
+}
+
 std::uint32_t get_record_cost_bytes(const StoreGeometry& geometry,
                                     std::uint32_t record_size_bytes) {
-  return static_cast<std::uint32_t>(
-      std::max(round_up(record_size_bytes, RecordLocation::kAlignmentBytes) + sizeof(RecordEntry),
-               divide_rounding_up(get_segment_capacity_bytes(geometry), kMaxSummaryEntryCount)));
+  return static_cast<std::uint32_t>(std::max(
+      round_up(record_size_bytes, RecordLocation::kAlignmentBytes) + sizeof(RecordEntry),
+      divide_rounding_up(get_segment_capacity_bytes(geometry), get_max_record_count(geometry))));
 }
 
 void SegmentAllocator::apply_entries(std::span<const SegmentEntry> entries) {
@@ -33,7 +39,7 @@ void SegmentAllocator::apply_entries(std::span<const SegmentEntry> entries) {
     live_bytes_ = live_bytes_ + entry.live_bytes - old_entry.live_bytes;
     free_segments_[old_entry.is_fully_written].erase(entry.segment);
     locked_segments_.erase(entry.segment);
-    reserved_segments_.erase(entry.segment);
+    end_reservation(entry.segment);
     if (entry.state == SegmentState::kFree) add_free_segment(entry.segment);
   }
 }
@@ -50,13 +56,20 @@ std::optional<SegmentNumber> SegmentAllocator::allocate_segment(SpaceUser user,
       continue;
     }
     reserved_segments_[segment] = user;
+    ++reserved_counts_[static_cast<std::size_t>(user)];
     return segment;
   }
   return std::nullopt;
 }
 
+bool SegmentAllocator::end_reservation(SegmentNumber segment) {
+  const auto reservation = reserved_segments_.extract(segment);
+  if (reservation) --reserved_counts_[static_cast<std::size_t>(reservation.mapped())];
+  return !reservation.empty();
+}
+
 void SegmentAllocator::release_segment(SegmentNumber segment) {
-  PAGEPOOL_CHECK(reserved_segments_.erase(segment) == 1, "segment={} is not reserved", segment);
+  PAGEPOOL_CHECK(end_reservation(segment), "segment={} is not reserved", segment);
   add_free_segment(segment);
 }
 
@@ -82,16 +95,17 @@ void SegmentAllocator::remove_record(RecordLocation location) {
                               get_record_cost_bytes(geometry, location.get_size_bytes()))));
 }
 
+std::uint64_t SegmentAllocator::get_metadata_budget() const {
+  // A segment of the journal, and one step of write-back.
+  constexpr std::uint64_t kMinUnusedCount = 4;
+  return std::max(shares_.metadata_count, count_metadata_segments() + kMinUnusedCount);
+}
+
 std::uint64_t SegmentAllocator::get_floor(SpaceUser user) const {
-  const auto count_reserved_segments = [this](SpaceUser holder) {
-    return static_cast<std::uint64_t>(std::ranges::count_if(
-        reserved_segments_, [holder](const auto& segment) { return segment.second == holder; }));
-  };
   if (user < SpaceUser::kCleaner) return 0;
   const std::uint64_t used_count =
-      count_segments(SegmentState::kLeaves) + count_segments(SegmentState::kTables) +
-      count_segments(SegmentState::kJournal) + count_reserved_segments(SpaceUser::kMap);
-  return get_space_floor(user, subtract_saturating(shares_.metadata_count, used_count)) +
+      count_metadata_segments() + count_reserved_segments(SpaceUser::kMap);
+  return get_space_floor(user, subtract_saturating(get_metadata_budget(), used_count)) +
          subtract_saturating(promised_count_, count_reserved_segments(SpaceUser::kSealer));
 }
 

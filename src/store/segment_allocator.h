@@ -21,6 +21,9 @@ namespace pagepool {
 // Returns the sum of those costs that such a segment holds.
 [[nodiscard]] std::uint32_t get_segment_capacity_bytes(const StoreGeometry& geometry);
 
+// Returns the most records that those costs allow in one segment.
+[[nodiscard]] std::size_t get_max_record_count(const StoreGeometry& geometry);
+
 // The checkpointer's view of the store's segments: the committed table with current live counts,
 // and the free segments that its jobs have taken. A successor starts again from the table.
 class SegmentAllocator {
@@ -63,6 +66,9 @@ class SegmentAllocator {
   [[nodiscard]] std::uint64_t count_free_segments() const {
     return free_segments_[0].size() + free_segments_[1].size();
   }
+  [[nodiscard]] std::uint64_t count_reserved_segments(SpaceUser user) const {
+    return reserved_counts_[static_cast<std::size_t>(user)];
+  }
   [[nodiscard]] bool has_fully_written_segment() const { return !free_segments_[1].empty(); }
   [[nodiscard]] std::uint64_t get_floor(SpaceUser user) const;
   // Returns how many segments `user` can allocate.
@@ -70,6 +76,12 @@ class SegmentAllocator {
   [[nodiscard]] std::uint64_t count_segments(SegmentState state) const {
     return state_counts_[static_cast<std::size_t>(state)];
   }
+  [[nodiscard]] std::uint64_t count_metadata_segments() const {
+    return count_segments(SegmentState::kLeaves) + count_segments(SegmentState::kTables) +
+           count_segments(SegmentState::kJournal);
+  }
+  // That of the shares, or more while the map still has the leaves of removed pages.
+  [[nodiscard]] std::uint64_t get_metadata_budget() const;
   [[nodiscard]] std::uint64_t count_present_segments() const {
     return entries_.size() - count_segments(SegmentState::kAbsent);
   }
@@ -80,6 +92,9 @@ class SegmentAllocator {
     free_segments_[entries_[segment].is_fully_written].insert(segment);
   }
 
+  // Returns false if `segment` was not reserved.
+  bool end_reservation(SegmentNumber segment);
+
   SegmentFiles& files_;
   std::vector<SegmentEntry> entries_;
   std::array<std::uint64_t, 7> state_counts_{};
@@ -88,6 +103,7 @@ class SegmentAllocator {
   std::array<std::set<SegmentNumber>, 2> free_segments_;  // By is_fully_written.
   std::set<SegmentNumber> locked_segments_;
   std::map<SegmentNumber, SpaceUser> reserved_segments_;
+  std::array<std::uint64_t, static_cast<std::size_t>(SpaceUser::kPages) + 1> reserved_counts_{};
   StoreShares shares_;
   std::uint64_t promised_count_ = 0;
 };

@@ -26,7 +26,8 @@ class StoreCommitter {
   using FormFunction = std::function<void(Commit&)>;
   // Runs after step 6.
   using DoneFunction = std::function<void()>;
-  // Receives each location that step 6 replaces or clears, and the new one.
+  // Receives each location that step 6 replaces, and the new one. For a location that a truncation
+  // clears, the key is the truncation's first.
   using LocationObserver = std::function<void(MapKey, RecordLocation, RecordLocation)>;
 
   // If a predecessor has recorded a commit and not applied it, run_step() completes that first.
@@ -37,9 +38,8 @@ class StoreCommitter {
   Duration run_step();
 
   // False until the predecessor's commit is complete. No other job may run before.
-  [[nodiscard]] bool is_ready() const { return phase_ != Phase::kInherited; }
+  [[nodiscard]] bool is_ready() const { return !is_inherited_; }
 
-  // Both need the segment table.
   void request_commit(FormFunction form, DoneFunction on_done = {});
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
 
@@ -59,36 +59,45 @@ class StoreCommitter {
   void set_location_observer(LocationObserver observer) { observe_location_ = std::move(observer); }
 
  private:
-  enum class Phase : std::uint8_t { kInherited, kIdle, kWriteBackTurn, kJournal, kRoot };
+  enum class Phase : std::uint8_t { kIdle, kWriteBackTurn, kJournal, kRoot, kMemory };
   struct Request {
     FormFunction form;  // Empty for write-back.
     DoneFunction on_done;
   };
 
-  // Each returns false if it must wait.
-  bool begin_turn();
-  bool advance_journal_write();
-  bool advance_root_write();
+  void begin_turn();
+  void advance_journal_write();
+  void advance_root_write();
+  // Returns true once all are applied.
+  bool apply_locations();
 
-  [[nodiscard]] std::optional<StoreAddress> find_record_address();
-  void record_root(const StoreRoot& root);
-  Status start_root_write();
-  void apply_commit();
-  void apply_locations(const JournalRecord& record);
-  void apply_to_shared_memory(std::span<const SegmentEntry> freed_candidates);
+  [[nodiscard]] bool can_append_record() const;
+  [[nodiscard]] std::optional<StoreAddress> find_record_address(std::size_t size_bytes);
+  void start_journal_write();
+  void record_root();
+  void start_root_write();
+  void apply_to_map();
+  void replace_location(MapKey key, RecordLocation old_location, RecordLocation new_location);
+  void finish_commit();
 
   const StoreContext& context_;
   FormFunction extend_commit_;
   LocationObserver observe_location_;
   std::deque<Request> requests_;
   Phase phase_ = Phase::kIdle;
+  bool is_inherited_ = false;
+  Duration pause_ = Duration::max();  // What the current step waits for, besides I/O.
 
   // The commit in progress.
   DoneFunction on_done_;
   Commit commit_;
   JournalRecord record_;
   std::optional<WrittenTables> written_tables_;
+  Table<SegmentEntry> written_segments_;  // Those of `written_tables_`.
   StoreRoot root_;
+  // What step 6 has yet to apply of `record_`.
+  std::span<const MapTruncation> remaining_truncations_;
+  std::span<const RecordEntry> remaining_pages_;
 
   TransferLimit limit_;
   std::optional<VerifiedWrite> journal_write_;

@@ -10,6 +10,7 @@
 #include "resize/coordinator.h"
 #include "server/metrics/metrics_server.h"
 #include "server/worker/worker.h"
+#include "store/store_checkpointer.h"
 #include "supervisor/file_monitor/file_monitor.h"
 #include "supervisor/scheduling.h"
 #include "wal/wal_writer.h"
@@ -101,7 +102,10 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
     {Role::kCheckpointer, ServiceId::kCheckpointer,
      [](Participant& participant, Waker& waker, const RunningInstance& instance) {
        reserve_task_threads();
-       return create_checkpointer(participant, waker, instance.storage.paths, instance.files);
+       const bool has_segments =
+           participant.get_shared_state().get_config().has_feature(TestFeature::kSegments);
+       return (has_segments ? create_store_checkpointer : create_checkpointer)(
+           participant, waker, instance.storage.paths, instance.files);
      },
      ProcessKind::kCheckpointer,
      [](const SharedState& shared) {

@@ -78,6 +78,7 @@ class LogAppender {
   [[nodiscard]] bool has_unlinked_file() const;
   [[nodiscard]] const ExcludedRanges& get_excluded_ranges() const { return excluded_ranges_; }
   [[nodiscard]] int get_io_descriptor() const { return engine_->get_descriptor(); }
+  [[nodiscard]] std::uint64_t take_written_bytes() { return engine_->take_written_bytes(); }
 
  private:
   static constexpr Lsn kNoBatch = UINT64_MAX;

@@ -42,7 +42,7 @@ void LogSummaryWriter::write_durable_summaries(Lsn durable_lsn) {
   }
   if (task_.is_pending() || durable_lsn < summaries_.back().get_segment_lsn()) return;
 
-  std::vector<SegmentSummary> complete_summaries = std::exchange(summaries_, {});
+  std::vector<LogSegmentSummary> complete_summaries = std::exchange(summaries_, {});
   summaries_.push_back(std::move(complete_summaries.back()));
   complete_summaries.pop_back();
   task_.start(

@@ -25,8 +25,8 @@ class LogSummaryWriter {
   std::string path_;
   std::uint64_t log_block_count_;
   Lsn next_lsn_ = 0;
-  std::optional<Lsn> segment_lsn_;         // Of the previous header.
-  std::vector<SegmentSummary> summaries_;  // Unwritten. The last one is incomplete.
+  std::optional<Lsn> segment_lsn_;            // Of the previous header.
+  std::vector<LogSegmentSummary> summaries_;  // Unwritten. The last one is incomplete.
   BackgroundTask task_;
   bool has_failed_ = false;
 };

@@ -86,6 +86,8 @@ class WalWriter final : public Service {
     gate_.notify_replicator();
     submit_writes(now);
     update_block_rate(now);
+    if (const std::uint64_t size_bytes = appender_.take_written_bytes(); size_bytes != 0)
+      log_.written_bytes.add_as_owner(size_bytes);
     AdmissionQueue& admission_queue = builder_.get_admission_queue();
     publisher_.wake_channel_owners(admission_queue.grant_admissions(now));
     // The next deferred write is likely to follow at once, and its client may hold a latch.

@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import os
 import random
 import signal
 import subprocess
@@ -12,8 +11,7 @@ from pathlib import Path
 
 from harness.binaries import REPOSITORY_DIRECTORY
 from history_check import resp_clients
-from history_check.backup_client import BackupClient
-from history_check.library_client import LibraryClient, LockingClient
+from history_check.library_client import LibraryClient
 from history_check.record import RecordWriter
 
 _CLIENT_CLASSES = {
@@ -24,8 +22,6 @@ _CLIENT_CLASSES = {
     "resize": resp_clients.ResizeClient,
     "durable": LibraryClient,
     "deferred": LibraryClient,
-    "locking": LockingClient,
-    "backup": BackupClient,
 }
 
 
@@ -43,14 +39,11 @@ class ClientProcess:
     def start(self):
         arguments = json.dumps([next(self._process_indexes), *self._arguments])
         self.process = subprocess.Popen(
-            [sys.executable, "-m", __name__, arguments],
-            cwd=REPOSITORY_DIRECTORY / "tests",
-            process_group=0,
+            [sys.executable, "-m", __name__, arguments], cwd=REPOSITORY_DIRECTORY / "tests"
         )
 
     def kill(self):
-        if self.process.returncode is None:
-            os.killpg(self.process.pid, signal.SIGKILL)  # With the command that it runs.
+        self.process.kill()
         self.process.wait()
 
     def restart_if_killed(self):

@@ -29,7 +29,6 @@ class Fault(NamedTuple):
     may_lose_deferred_writes: bool = False
     fails_io: bool = False
     replaces_disk: bool = False
-    ends_lock_epoch: bool = False
     needs_fault_disk: bool = False
     needs_group: bool = False
     is_minority: bool = False  # A group of three must serve while it lasts.
@@ -69,14 +68,13 @@ def _choose_child_pid(scenario, node):
     return pid
 
 
-def _cut_power(scenario, node, must_reboot=False):
-    """If only the disk loses its power, the next start can take the cache over."""
+def _cut_power(scenario, node):
+    """Without the kill of its attached processes, the next start can take the cache over."""
     node.cut_power(scenario.random.randrange(1000))
-    if scenario.random.random() < 0.6 or must_reboot:
+    if scenario.random.random() < 0.5:
         for client in scenario.clients:
             if client.node is node:
                 client.kill()
-        node.discard_memory()
 
 
 def _start_node(scenario, node):
@@ -84,7 +82,7 @@ def _start_node(scenario, node):
     if scenario.random.random() < 0.25:
         node.launch()
         time.sleep(scenario.random.uniform(0, 0.25))
-        _cut_power(scenario, node)
+        node.cut_power(scenario.random.randrange(1000))
     node.start()
 
 
@@ -221,12 +219,6 @@ def take_memory(scenario, _node):
     def get_available_bytes():
         return node.get_status()["available_memory_bytes"]
 
-    def has_only_its_pool():
-        status = node.get_status()
-        return status["available_memory_bytes"] + status["pool_bytes"] >= 800 * MIB
-
-    # A start that has lost the file `segment` cannot free the previous pool. Its last pin does.
-    wait_until(has_only_its_pool, "the release of earlier pools")
     with consume_memory(512 * MIB, get_available_bytes, command_prefix=node.command_prefix):
         yield
 
@@ -302,8 +294,7 @@ def cut_power_of_group(scenario, _node):
 def replace_disk(scenario, node):
     """An empty or older disk, on the same host or another. The other members have their data."""
     scenario.wait_until_in_sync()
-    # An attached process would keep the old pool, which the first node has no memory for.
-    _cut_power(scenario, node, must_reboot=node is scenario.nodes[0])
+    _cut_power(scenario, node)
     uses_snapshot = node.has_snapshot() and scenario.random.random() < 0.7
     keeps_witness = scenario.random.random() < 0.5
     scenario.log_event(f"  uses_snapshot={uses_snapshot} keeps_witness={keeps_witness}")

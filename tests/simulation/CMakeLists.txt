@@ -1,7 +1,7 @@
 # The production modules, compiled with preemption points. The simulation replaces src/platform, and
 # the files below that are the supervisor's and the library's interfaces to the kernel.
 set(production_patterns)
-foreach(directory base protocol storage locks layout registry pool access wal volumes checkpoint recovery
+foreach(directory base protocol storage storage/map locks layout registry pool access wal volumes checkpoint recovery
         store resize sizing history library server server/commands server/status server/worker supervisor
         supervisor/restart latency pacing replication replication/membership)
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)

@@ -66,6 +66,11 @@ constexpr StatusMetric kStatusMetrics[] = {
     {"unreserved_bytes", "unreserved_bytes", "Size of the data whose next write needs free space."},
     {"spilled_page_count", "spilled_pages_total", "Pages copied to sorted runs."},
     {"checkpoint_written_bytes", "checkpoint_written_bytes_total", "Bytes that checkpoints wrote."},
+    {"disk_written_bytes", "disk_written_bytes_total", "Bytes that the log and checkpoints wrote."},
+    {"store_bytes", "store_bytes", "Size of the store's segments."},
+    {"store_live_bytes", "store_live_bytes", "Part of the store that holds current pages."},
+    {"store_free_bytes", "store_free_bytes", "Size of the store's free segments."},
+    {"cleaned_bytes", "cleaned_bytes_total", "Size of the segments that the cleaner filled."},
     {"log_headroom_seconds", "log_headroom_seconds",
      "Time that the free log lasts at the current write rate."},
 };
@@ -79,7 +84,7 @@ void write_status_metrics(MetricsWriter& writer, const nlohmann::json& status) {
   writer.begin_metric("info", "Identity and modes of the instance.");
   writer.add_sample(labels + '}', 1);
   for (const StatusMetric& metric : kStatusMetrics) {
-    if (status.at(metric.field).is_null()) continue;
+    if (!status.contains(metric.field) || status.at(metric.field).is_null()) continue;
     writer.begin_metric(metric.name, metric.help);
     writer.add_sample("", status.at(metric.field).dump());
   }

@@ -89,6 +89,13 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   status["unreserved_bytes"] = snapshot.unreserved_bytes;
   status["spilled_page_count"] = snapshot.spilled_page_count;
   status["checkpoint_written_bytes"] = snapshot.checkpoint_written_bytes;
+  status["disk_written_bytes"] = snapshot.disk_written_bytes;
+  if (snapshot.store_bytes != 0) {
+    status["store_bytes"] = snapshot.store_bytes;
+    status["store_live_bytes"] = snapshot.store_live_bytes;
+    status["store_free_bytes"] = snapshot.store_free_bytes;
+    status["cleaned_bytes"] = snapshot.cleaned_bytes;
+  }
   status["log_headroom_seconds"] =
       snapshot.log_headroom_seconds ? ordered_json(*snapshot.log_headroom_seconds) : ordered_json();
   const ordered_json file_error =

@@ -44,7 +44,13 @@ void read_log_state(const SharedState& shared, StatusSnapshot& status) {
   status.disk_free_bytes = spare.disk_free_bytes.load();
   status.unreserved_bytes = spare.unreserved_bytes.load();
   status.spilled_page_count = spare.spilled_page_count.load();
-  status.checkpoint_written_bytes = spare.written_bytes.load();
+  const StoreSpaceState& store = shared.header->store.space;
+  status.checkpoint_written_bytes = spare.written_bytes.load() + store.written_bytes.load();
+  status.disk_written_bytes = status.checkpoint_written_bytes + log.written_bytes.load();
+  status.store_bytes = store.size_bytes.load();
+  status.store_live_bytes = store.live_bytes.load();
+  status.store_free_bytes = store.free_bytes.load();
+  status.cleaned_bytes = store.cleaned_bytes.load();
   if (const std::uint64_t block_rate = log.block_rate.load(); block_rate != 0) {
     const std::uint64_t max_count =
         config.get_writable_block_count() - config.get_round_block_count();

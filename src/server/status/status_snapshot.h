@@ -50,6 +50,11 @@ struct StatusSnapshot {
   std::uint64_t unreserved_bytes = 0;
   std::uint64_t spilled_page_count = 0;
   std::uint64_t checkpoint_written_bytes = 0;
+  std::uint64_t disk_written_bytes = 0;
+  std::uint64_t store_bytes = 0;  // 0 in an instance without segments.
+  std::uint64_t store_live_bytes = 0;
+  std::uint64_t store_free_bytes = 0;
+  std::uint64_t cleaned_bytes = 0;
   std::optional<double> log_headroom_seconds;  // Empty while nothing is written.
   int write_errno = 0;
   int checkpoint_errno = 0;

@@ -19,7 +19,7 @@ class LogSummaryTest : public testing::Test {
     for (std::uint32_t number = 0; instance_.next_lsn < 2 * kSegmentLsn + 100; ++number) {
       instance_.append_batch({{number % 500, static_cast<int>(number)}});
     }
-    std::vector<SegmentSummary> summaries{SegmentSummary(kSegmentLsn)};
+    std::vector<LogSegmentSummary> summaries{LogSegmentSummary(kSegmentLsn)};
     expected_log_ = scan_stored_log();
     for (const DecodedBatch& batch : expected_log_.batches) {
       if (batch.header.lsn / kSegmentLsn == 1) summaries[0].add_header(batch.header);

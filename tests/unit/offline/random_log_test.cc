@@ -39,14 +39,14 @@ class RandomLog {
     for (const auto& [index, block] : blocks_)
       require_value(file.write_at(index * kBlockSizeBytes, block));
     ring.file = std::make_shared<const File>(require_value(File::open_path(log_path_, O_RDONLY)));
-    std::vector<SegmentSummary> summaries;
+    std::vector<LogSegmentSummary> summaries;
     for (const BatchHeader& header : acknowledged_headers) {
       const Lsn segment_lsn = round_down(header.lsn, kScanSegmentBlockCount);
       if (summaries.empty() || summaries.back().get_segment_lsn() != segment_lsn)
         summaries.emplace_back(segment_lsn);
       summaries.back().add_header(header);
     }
-    std::erase_if(summaries, [&](const SegmentSummary&) { return choose_number(0, 1) == 0; });
+    std::erase_if(summaries, [&](const LogSegmentSummary&) { return choose_number(0, 1) == 0; });
     require_value(write_log_summaries(summary_path, kBlockCount, summaries));
   }
 
