@@ -100,6 +100,13 @@ def client(server):
 
 
 @pytest.fixture
+def packed_log(monkeypatch):
+    """New instances get a packed log, and most results of make_page() compress."""
+    monkeypatch.setenv("PAGEPOOL_TEST_FEATURES", "packed_log")
+    monkeypatch.setenv("PAGEPOOL_TEST_COMPRESSIBLE_PAGES", "1")
+
+
+@pytest.fixture
 def etcd(tmp_path_factory):
     etcd = Etcd(tmp_path_factory.mktemp("etcd"))
     yield etcd.start()

@@ -1,5 +1,6 @@
 """Self-describing pages: a page's header determines all of its other bytes."""
 
+import os
 import random
 import struct
 import zlib
@@ -21,12 +22,19 @@ def make_key(page_number, volume="main"):
 
 
 def make_page(page_number, write_id=1):
-    """Returns an incompressible page. write_id 0 represents a page that was never written."""
+    """write_id 0 represents a page that was never written.
+
+    The page is incompressible, unless the environment has PAGEPOOL_TEST_COMPRESSIBLE_PAGES. Then
+    about two thirds of the pages compress, to any size.
+    """
     if write_id == 0:
         return ZERO_PAGE
     header = _HEADER.pack(page_number, write_id)
     offset = zlib.crc32(header) % MIB
-    return header + _BODY_SOURCE[offset : offset + PAGE_SIZE_BYTES - _HEADER.size]
+    body_size_bytes = PAGE_SIZE_BYTES - _HEADER.size
+    if "PAGEPOOL_TEST_COMPRESSIBLE_PAGES" in os.environ:
+        body_size_bytes = min(body_size_bytes, offset % (PAGE_SIZE_BYTES * 4 // 3))
+    return (header + _BODY_SOURCE[offset : offset + body_size_bytes]).ljust(PAGE_SIZE_BYTES, b"p")
 
 
 def parse_write_id(page_number, page):
