@@ -66,11 +66,13 @@ def compute_sizes(volume_count, volume_bytes):
     cycle_bytes = (
         directory_bytes + volume_table_bytes + STEPS_PER_CYCLE * (index_bytes + segment_table_bytes)
     )
+    leaf_segment_count = ceil(map_bytes * 9 / 8 / geometry.count_segment_bytes())
     metadata_count = (
         geometry.count_mirrored_segments(journal_bytes)
         + geometry.count_mirrored_segments(2 * cycle_bytes)
-        + ceil(map_bytes * 9 / 8 / geometry.count_segment_bytes())
+        + leaf_segment_count
         + 2
+        + min(STEPS_PER_CYCLE, leaf_segment_count)
     )
     spare_count = ceil(data_count / 10) + metadata_count + RESERVED_SEGMENT_COUNT
     branch_count = volume_count * (ceil(volume_page_count / PAGES_PER_LEAF / 1024) + 1)
@@ -82,7 +84,7 @@ def compute_sizes(volume_count, volume_bytes):
         "Segment table": segment_table_bytes,
         "Volume table": volume_table_bytes,
         "Journal limit": journal_bytes,
-        "Read by a start, without the log": index_bytes + volume_table_bytes + journal_bytes,
+        "Read before the first leaf, without the log": index_bytes + volume_table_bytes + journal_bytes,
         "Memory: versions, checksums and locations": table_bytes,
         "Memory: journal, directory and segment table": (
             journal_bytes + directory_bytes + segment_table_bytes
