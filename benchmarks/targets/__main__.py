@@ -13,6 +13,7 @@ from targets import (
     disk_floor,
     isolation,
     memory_overhead,
+    neighbors,
     operations,
     overload,
     read_backlog,
@@ -55,6 +56,7 @@ TARGETS = {
     "T27": sustained_load.define_double_rates,
     "T28": sustained_load.define_scattered_writes,
     "T29": write_amplification.define_write_amplification,
+    "T33": neighbors.define_neighbors,
     "operations": operations.define_operations,
 }
 

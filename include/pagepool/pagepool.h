@@ -44,6 +44,8 @@ enum pagepool_error {
 
 enum pagepool_commit_mode { PAGEPOOL_COMMIT_DURABLE = 0, PAGEPOOL_COMMIT_DEFERRED = 1 };
 
+enum pagepool_priority { PAGEPOOL_PRIORITY_NORMAL = 0, PAGEPOOL_PRIORITY_BACKGROUND = 1 };
+
 enum pagepool_lock_mode { PAGEPOOL_LOCK_SHARED = 0, PAGEPOOL_LOCK_EXCLUSIVE = 1 };
 
 /* One thread at a time uses a handle. After fork(), the child's first call on an inherited handle
@@ -165,6 +167,10 @@ int pagepool_scan_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t fi
 /* Starts reading the pages that are not cached, as far as the handle has free read buffers. */
 int pagepool_prefetch_pages(pagepool_handle* handle, uint32_t volume_id, uint64_t first_page_number,
                             size_t page_count);
+
+/* With PAGEPOOL_PRIORITY_BACKGROUND, the handle's misses and writes give way to all others while
+ * the disk is saturated. */
+int pagepool_set_priority(pagepool_handle* handle, int priority);
 
 /* Deferred commit */
 

@@ -81,6 +81,9 @@ class Handle {
     throw_on_error(pagepool_write_page(get(), volume_id, page_number, buffer));
   }
 
+  void set_priority(pagepool_priority priority) const {
+    throw_on_error(pagepool_set_priority(get(), priority));
+  }
   void set_commit_mode(pagepool_commit_mode mode) const {
     throw_on_error(pagepool_set_commit_mode(get(), mode));
   }

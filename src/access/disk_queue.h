@@ -12,18 +12,9 @@ namespace pagepool {
   return static_cast<std::int32_t>(ticket - origin);
 }
 
-// In the order of decreasing urgency.
-enum class ReadClass : std::uint8_t {
-  kNormal,
-  kBulk,  // Of a scan, or of a request with many pages.
-  kBackground,
-};
-
 // The right to start one disk read. Its holder only passes it back to the DiskQueue.
 struct DiskTicket {
   ReadTicket number;
-  VolumeId volume_id;
-  ReadClass read_class;
 };
 
 // The one queue of all processes in front of the disk. A read takes a ticket, starts once fewer
@@ -34,10 +25,7 @@ class DiskQueue {
   explicit DiskQueue(const SharedState& shared)
       : shared_(shared), state_(shared.header->disk_queue) {}
 
-  // The order of admission is that of these calls, whatever the volume and the class.
-  [[nodiscard]] DiskTicket take_ticket(VolumeId volume_id, ReadClass read_class) const {
-    return {state_.next_ticket.fetch_add(1), volume_id, read_class};
-  }
+  [[nodiscard]] DiskTicket take_ticket() const { return {state_.next_ticket.fetch_add(1)}; }
   // Returns whether `ticket` is admitted. If not, its admission will wake `slot_index`.
   [[nodiscard]] bool poll_ticket(const DiskTicket& ticket, SlotIndex slot_index) const;
   // Returns when a ticket from `take_time` has waited too long. A queue that is only long keeps its
@@ -67,9 +55,10 @@ class DiskQueue {
   [[nodiscard]] std::uint32_t count_admitted_reads() const {
     return std::min(count_reads(), get_limit());
   }
-  // Whether reads wait for admission or the log is slower than usual.
+  // Whether clients wait for admission or for their share, or the log is slower than usual.
   [[nodiscard]] bool is_congested() const {
-    return count_reads() > get_limit() || state_.is_log_slow.load();
+    return count_reads() > get_limit() || state_.is_log_slow.load() ||
+           state_.read_shares.has_client_backlog.load();
   }
   [[nodiscard]] bool may_be_stalled() const { return state_.may_be_stalled.load(); }
 

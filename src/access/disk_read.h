@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 
+#include "access/disk_queue.h"
 #include "access/read_mode.h"
 #include "platform/aligned_buffer.h"
 #include "platform/clock.h"
@@ -33,7 +34,7 @@ struct Fetch {
   State state = State::kUnused;
   PageKey key{};
   PageVersion version;
-  ReadClass read_class = ReadClass::kNormal;
+  TrafficClass traffic_class = TrafficClass::kNormal;
   bool should_cache = false;
   bool is_cached = false;  // Set by the caller; the fetch is then kept only until its client runs.
   ImageLocation location;
@@ -91,12 +92,13 @@ struct DiskRead {
   std::uint32_t skipped_count = 0;  // After the last fetch.
   std::uint32_t max_page_count = 0;
   std::uint32_t unreleased_count = 0;
-  std::uint64_t sequence = 0;  // In the order of arrival.
-  ImageLocation location;      // The whole blocks that contain all images.
+  std::uint64_t sequence = 0;     // In the order of arrival.
+  ImageLocation location;         // The whole blocks that contain all images.
+  std::optional<FlowIndex> flow;  // Unless it passes the DiskShares and the DiskQueue.
   bool needs_ticket = false;
   int submission_errno = 0;  // If not 0, the next poll fails the read.
   std::optional<DiskTicket> ticket;
-  TimePoint state_time;          // When it took its ticket, was started, or finished.
+  TimePoint state_time;  // When its share is due, or it took its ticket, started or finished.
   std::uint64_t poll_count = 0;  // The poll in which it finished.
   ReadClient* client = nullptr;
   std::list<DiskRead>::iterator position;  // In the list of `client`.

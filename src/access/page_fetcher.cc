@@ -35,7 +35,12 @@ constexpr std::uint32_t kMaxBusyPrefetchCount = 8;
 constexpr Duration kFetchLifetime = std::chrono::milliseconds(250);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kOverduePollInterval = std::chrono::milliseconds(20);
+constexpr Duration kPacingPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kEngineRetryInterval = std::chrono::seconds(1);
+
+std::uint32_t get_read_cost(const DiskRead& read) {
+  return kReadOperationCost + read.location.size_bytes / kBlockSizeBytes;
+}
 
 int get_read_errno(const Error& error) {
   return error.system_errno != 0 ? error.system_errno : EIO;
@@ -142,7 +147,10 @@ bool PageFetcher::prefetch_page(PageKey key, PageVersion version, ReadMode mode)
   }
   const Fetch fetch = make_fetch(key, version, mode);
   for (auto read = reads.rbegin(); read != reads.rend() && !read->is_submitted(); ++read) {
+    const std::uint32_t old_cost = get_read_cost(*read);
     if (!read->try_append_fetch(fetch, shared_.get_config().page_size_bytes, is_packed_)) continue;
+    if (read->flow && disk_shares_.is_pacing())
+      disk_shares_.reserve_start_time(*read->flow, get_read_cost(*read) - old_cost, get_time());
     skip_page(key);
     return true;
   }
@@ -169,7 +177,7 @@ Fetch PageFetcher::make_fetch(PageKey key, PageVersion version, ReadMode mode) c
   return {.state = Fetch::State::kPending,
           .key = key,
           .version = version,
-          .read_class = get_read_class(mode),
+          .traffic_class = is_background_ ? TrafficClass::kBackground : get_traffic_class(mode),
           .should_cache = is_caching_mode(mode),
           .location = locator_.locate_image(key, version.lsn)};
 }
@@ -314,13 +322,38 @@ void PageFetcher::queue_read(DiskRead& read, bool is_repeated) {
   const bool is_checkpoint =
       slot_.role.load() == Role::kCheckpointer && !read.fetches.front().should_cache;
   read.needs_ticket = !is_repeated && !is_checkpoint;
+  read.flow.reset();
+  read.state_time = {};
+  if (read.needs_ticket) {
+    read.flow = get_flow_index(read.first_key.volume_id, read.fetches.front().traffic_class);
+    read.state_time = disk_shares_.reserve_start_time(*read.flow, get_read_cost(read), get_time());
+  }
+  if (read.state_time == TimePoint()) {
+    enter_disk_queue(read, /*is_first=*/is_repeated);
+    return start_queued_reads();
+  }
+  DiskRead** link = &first_delayed_;
+  while (*link != nullptr && (*link)->state_time <= read.state_time) link = &(*link)->next_queued;
+  read.next_queued = std::exchange(*link, &read);
+}
+
+void PageFetcher::enter_disk_queue(DiskRead& read, bool is_first) {
   if (first_queued_ == nullptr) last_queued_ = &read;
-  if (first_queued_ == nullptr || is_repeated) {
+  if (first_queued_ == nullptr || is_first) {
     read.next_queued = std::exchange(first_queued_, &read);
   } else {
     std::exchange(last_queued_, &read)->next_queued = &read;
   }
-  start_queued_reads();
+}
+
+void PageFetcher::resume_delayed_reads() {
+  if (first_delayed_ == nullptr) return;
+  const TimePoint end_time = disk_shares_.is_pacing() ? get_time() : TimePoint::max();
+  while (first_delayed_ != nullptr && first_delayed_->state_time <= end_time) {
+    DiskRead& read = *first_delayed_;
+    first_delayed_ = std::exchange(read.next_queued, nullptr);
+    enter_disk_queue(read, /*is_first=*/false);
+  }
 }
 
 std::size_t PageFetcher::count_startable_reads() const {
@@ -357,7 +390,7 @@ void PageFetcher::extend_read_limit(TimePoint now) try {
 
 void PageFetcher::take_ticket(DiskRead& read) {
   if (!std::exchange(read.needs_ticket, false)) return;
-  read.ticket = disk_queue_.take_ticket(read.first_key.volume_id, read.fetches.front().read_class);
+  read.ticket = disk_queue_.take_ticket();
   read.state_time = get_time();
 }
 
@@ -536,6 +569,7 @@ void PageFetcher::set_read_state(DiskRead& read, DiskRead::State state) {
 
 void PageFetcher::finish_read(DiskRead& read, int system_errno) {
   release_ticket(read);
+  if (read.flow) disk_shares_.record_completion(*read.flow, get_read_cost(read));
   std::erase(started_reads_, &read);
   if (read.state == DiskRead::State::kOverdue) slot_.overdue_read_count.store(--overdue_count_);
   if (engine_owner_ == EngineOwner::kApplication && read.volume_file.use_count() == 1)
@@ -631,12 +665,20 @@ bool PageFetcher::poll_fetches() {
     slot_.overdue_read_count.store(++overdue_count_);
     has_progress = true;
   }
+  resume_delayed_reads();
   extend_read_limit(now);
   start_queued_reads();
   return std::exchange(has_scheduled_retry_, false) || has_progress;
 }
 
 Duration PageFetcher::get_sleep_limit() const {
+  const Duration timeout = get_admission_timeout();
+  if (first_delayed_ == nullptr) return timeout;
+  return std::clamp(first_delayed_->state_time - get_time(), Duration::zero(),
+                    std::min(timeout, kPacingPollInterval));
+}
+
+Duration PageFetcher::get_admission_timeout() const {
   if (!awaits_admission()) return get_completion_timeout();
   const DiskRead& read = *first_queued_;
   if (!read.ticket || disk_queue_.poll_ticket(*read.ticket, slot_index_)) return Duration::zero();

@@ -11,6 +11,7 @@
 
 #include "access/disk_queue.h"
 #include "access/disk_read.h"
+#include "access/disk_shares.h"
 #include "access/page_files.h"
 #include "access/read_engines.h"
 #include "access/volume_file_cache.h"
@@ -63,10 +64,10 @@ class ReadClient {
 
 // Reads page versions from where the PageLocator finds them, and decodes them.
 //
-// Reads start in the order of the DiskQueue, and each client may prefetch an equal share of those
-// in flight. A finished read keeps its buffer for its client and no longer counts as in flight, so
-// a client that stalls delays no other. Only the constructor throws: a later allocation failure
-// fails the fetch.
+// A read waits for its flow's share of the disk, and then in the DiskQueue. Each client may
+// prefetch an equal share of the reads in flight. A finished read keeps its buffer for its client
+// and no longer counts as in flight, so a client that stalls delays no other. Only the constructor
+// throws: a later allocation failure fails the fetch.
 class PageFetcher {
  public:
   PageFetcher(const SharedState& shared, ProcessSlot& slot, const PageFiles& files);
@@ -83,6 +84,9 @@ class PageFetcher {
   bool skip_page(PageKey key);
 
   void release_fetch(Fetch& fetch);
+
+  // Applies to the reads that are requested from now on. A service starts with true.
+  void set_background_priority(bool is_background) { is_background_ = is_background; }
 
   // Finishes the reads that have ended. Returns true if demand_page() may give another answer.
   bool poll_fetches();
@@ -128,6 +132,9 @@ class PageFetcher {
 
   [[nodiscard]] DiskRead* create_read(const Fetch& fetch, std::uint32_t max_page_count);
   void queue_read(DiskRead& read, bool is_repeated);
+  void enter_disk_queue(DiskRead& read, bool is_first);
+  void resume_delayed_reads();
+  [[nodiscard]] Duration get_admission_timeout() const;
   [[nodiscard]] std::size_t count_startable_reads() const;
   void reserve_reads(std::size_t read_count);
   void extend_read_limit(TimePoint now);
@@ -152,6 +159,8 @@ class PageFetcher {
   ProcessSlot& slot_;
   SlotIndex slot_index_;
   DiskQueue disk_queue_;
+  DiskShares disk_shares_{shared_.header->disk_queue.read_shares};
+  bool is_background_ = slot_.role.load() != Role::kWorker && slot_.role.load() != Role::kAttached;
   const PageFiles& files_;
   EngineOwner engine_owner_;
   PageTable page_table_;
@@ -163,6 +172,7 @@ class PageFetcher {
   std::uint32_t reading_client_count_ = 0;  // The clients that have reads.
   std::list<DiskRead> unused_reads_;
   std::array<std::vector<AlignedBuffer>, 2> unused_buffers_;  // For one page, and for several.
+  DiskRead* first_delayed_ = nullptr;  // These wait for their share, in the order of `state_time`.
   DiskRead* first_queued_ = nullptr;
   DiskRead* last_queued_ = nullptr;
   std::vector<DiskRead*> started_reads_;  // In the order of their start, until they finish.

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "access/disk_queue.h"
+#include "layout/disk_share_state.h"
 
 namespace pagepool {
 
@@ -23,9 +23,9 @@ enum class ReadMode : std::uint8_t {
 
 [[nodiscard]] constexpr bool is_caching_mode(ReadMode mode) { return mode <= ReadMode::kBulk; }
 
-[[nodiscard]] constexpr ReadClass get_read_class(ReadMode mode) {
-  if (mode == ReadMode::kCached) return ReadClass::kNormal;
-  return mode == ReadMode::kMaintenance ? ReadClass::kBackground : ReadClass::kBulk;
+[[nodiscard]] constexpr TrafficClass get_traffic_class(ReadMode mode) {
+  if (mode == ReadMode::kCached) return TrafficClass::kNormal;
+  return mode == ReadMode::kMaintenance ? TrafficClass::kBackground : TrafficClass::kBulk;
 }
 
 }  // namespace pagepool

@@ -109,6 +109,7 @@ struct WriteDeferral {
   // The write fails if one of its channel at this position or a later one was lost.
   std::uint64_t consumed_count = std::numeric_limits<std::uint64_t>::max();
   LateWriteGuard late_guard{};
+  bool is_background = false;  // See TrafficClass.
 };
 
 // The state of the OrderingList, with its newest write unless `page_count` is 0.

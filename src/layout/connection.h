@@ -98,6 +98,7 @@ struct ConnectionState {
   AccessLevel access_level;
   bool expects_primary;  // INFO or ROLE has last reported the role `master`.
   bool uses_resp3;
+  bool is_background;    // CLIENT PRIORITY
   char sent_reply_type;  // The first byte of the next reply if that is in the output or sent, or 0.
   bool is_closing;       // No further request runs.
 };

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "layout/disk_share_state.h"
 #include "layout/process_slot.h"
 #include "platform/clock.h"
 
@@ -47,6 +48,9 @@ struct DiskQueueState {
   Atomic<ReadTicket> timed_out_end;
   // By ticket: the slot to wake at its admission.
   alignas(64) std::array<Atomic<WaitingSlot>, kWaitingSlotCount> waiting_slots;
+
+  DiskShareState read_shares;
+  DiskShareState write_shares;
 };
 
 }  // namespace pagepool

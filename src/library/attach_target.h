@@ -54,6 +54,7 @@ struct AttachTarget {
   CallLimit call_limit;
   std::uint64_t lock_epoch = kAnyLockEpoch;
   bool defers_commits = false;
+  bool is_background = false;
   CommitDependencies dependencies;  // On the start that `progress` describes.
   // Set by the first session. The caller's volume ids mean nothing to another instance.
   std::optional<decltype(InstanceConfig::instance_id)> instance_id;

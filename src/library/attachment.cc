@@ -172,6 +172,7 @@ Status Attachment::adopt_session(std::unique_ptr<Session> session) {
   }
   target_.progress = ServerProgress::load(session->get_shared_state());
   target_.call_limit.set_futex_word(session->get_waiter().wake_count);
+  session->set_background_priority(target_.is_background);
   session->set_dependencies(target_.defers_commits ? &target_.dependencies : nullptr);
   session->set_rollback_epoch(target_.progress.rollback_epoch);
   session->set_lock_epoch(target_.lock_epoch);
@@ -464,6 +465,11 @@ Status Attachment::flush_writes() {
       ErrorCode::kOutcomeUnknown,
       "data that this handle has written or read since its last flush may be lost, "
       "because the server stopped or could not write its log; read the pages again");
+}
+
+void Attachment::set_background_priority(bool is_background) {
+  target_.is_background = is_background;
+  if (session_) session_->set_background_priority(is_background);
 }
 
 Status Attachment::set_commit_mode(bool defers_commits) {

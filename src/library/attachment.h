@@ -59,6 +59,7 @@ class Attachment {
   // Waits for the writes that any process has submitted.
   Status wait_for_writes();
 
+  void set_background_priority(bool is_background);
   Status set_commit_mode(bool defers_commits);
   // Waits until everything that the handle has written or read is committed.
   Status flush_writes();

@@ -61,6 +61,15 @@ int api::interrupt_call(pagepool_handle* handle) {
   return PAGEPOOL_OK;
 }
 
+int api::set_priority(pagepool_handle* handle, int priority) {
+  return call_attachment(handle, [=](Attachment& attachment) -> Status {
+    if (priority != PAGEPOOL_PRIORITY_NORMAL && priority != PAGEPOOL_PRIORITY_BACKGROUND)
+      return make_error(ErrorCode::kInvalidArgument, "priority={} is unknown", priority);
+    attachment.set_background_priority(priority == PAGEPOOL_PRIORITY_BACKGROUND);
+    return {};
+  });
+}
+
 int api::set_commit_mode(pagepool_handle* handle, int mode) {
   return call_attachment(handle, [=](Attachment& attachment) -> Status {
     if (mode != PAGEPOOL_COMMIT_DURABLE && mode != PAGEPOOL_COMMIT_DEFERRED)

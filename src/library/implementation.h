@@ -75,7 +75,8 @@ int pagepool_repeat_step(pagepool_handle* handle, int (*run_step)(void*), void* 
   F(bind_lock_table, (, uint64_t table_id, uint64_t lock_epoch, int check), \
     (, table_id, lock_epoch, check)) \
   F(has_unfinished_writes, (), ()) \
-  F(repeat_step, (, int (*run_step)(void*), void* context), (, run_step, context))
+  F(repeat_step, (, int (*run_step)(void*), void* context), (, run_step, context)) \
+  F(set_priority, (, int priority), (, priority))
 // clang-format on
 
 #define PAGEPOOL_EXPAND_LIST(...) __VA_ARGS__
@@ -137,6 +138,7 @@ struct TransferredHandle {
   std::uint64_t is_call_interrupted;
   std::uint64_t rollback_epoch;
   std::uint64_t lock_table_id;  // Release 0.5.0 sends neither this field nor a later one.
+  std::uint64_t priority;
 };
 
 struct Implementation {

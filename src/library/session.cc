@@ -100,6 +100,7 @@ bool Session::has_lost_dependencies() {
 SubmitStatus Session::submit_write(std::span<const PageWrite> pages) {
   WriteDeferral deferral;
   if (dependencies_ != nullptr) deferral = {true, dependencies_->get_oldest_lsn()};
+  deferral.is_background = is_background_;
   deferral.lock_epoch = lock_epoch_;
   deferral.consumed_count = consumed_write_count_;
   return writer_.submit_write(channel_index_, consumed_write_count_, pages, /*tag=*/0,

@@ -156,6 +156,10 @@ class Session {
     reader_.set_dependencies(dependencies);
   }
   [[nodiscard]] bool has_lost_dependencies();
+  void set_background_priority(bool is_background) {
+    is_background_ = is_background;
+    reader_.get_fetcher().set_background_priority(is_background);
+  }
 
   // Inside a step. Results are taken in submission order.
   [[nodiscard]] SubmitStatus submit_write(std::span<const PageWrite> pages);
@@ -222,6 +226,7 @@ class Session {
   TimePoint wake_pipe_retry_time_;
   bool awaits_wake_pipe_ = false;
   bool is_revoked_ = false;
+  bool is_background_ = false;
 };
 
 }  // namespace pagepool::library

@@ -10,26 +10,28 @@ namespace {
 
 TransferredHandle describe_target(const AttachTarget& target) {
   const CommitDependencies& dependencies = target.dependencies;
-  return {.socket_path = target.socket_path.c_str(),
-          .root_directory_id = {target.root_directory_id.first, target.root_directory_id.second},
-          .restart_timeout_ns = std::chrono::nanoseconds(target.restart_timeout).count(),
-          .call_timeout_ns = std::chrono::nanoseconds(target.call_limit.timeout).count(),
-          .instance_id = target.instance_id ? &*target.instance_id : nullptr,
-          .volume_directory_creation_time_ns =
-              target.volume_directory_creation_time.time_since_epoch().count(),
-          .start_epoch = target.progress.start_epoch,
-          .durable_lsn = target.progress.durable_lsn,
-          .commit_mode = target.defers_commits ? PAGEPOOL_COMMIT_DEFERRED : PAGEPOOL_COMMIT_DURABLE,
-          .has_lost_dependencies = dependencies.is_lost || !dependencies.is_empty() ? 1 : 0,
-          .lock_epoch = target.lock_epoch,
-          .control_segment_id = target.progress.control_segment.id,
-          .control_segment_creator_pid = target.progress.control_segment.creator_pid,
-          .oldest_dependency_lsn = dependencies.get_oldest_lsn(),
-          .newest_dependency_lsn = dependencies.is_lost ? 0 : dependencies.get_newest_lsn(),
-          .call_deadline_ns = target.call_limit.get_deadline().time_since_epoch().count(),
-          .is_call_interrupted = target.call_limit.is_interrupted() ? 1U : 0U,
-          .rollback_epoch = target.progress.rollback_epoch,
-          .lock_table_id = std::bit_cast<std::uint64_t>(target.lock_table)};
+  return {
+      .socket_path = target.socket_path.c_str(),
+      .root_directory_id = {target.root_directory_id.first, target.root_directory_id.second},
+      .restart_timeout_ns = std::chrono::nanoseconds(target.restart_timeout).count(),
+      .call_timeout_ns = std::chrono::nanoseconds(target.call_limit.timeout).count(),
+      .instance_id = target.instance_id ? &*target.instance_id : nullptr,
+      .volume_directory_creation_time_ns =
+          target.volume_directory_creation_time.time_since_epoch().count(),
+      .start_epoch = target.progress.start_epoch,
+      .durable_lsn = target.progress.durable_lsn,
+      .commit_mode = target.defers_commits ? PAGEPOOL_COMMIT_DEFERRED : PAGEPOOL_COMMIT_DURABLE,
+      .has_lost_dependencies = dependencies.is_lost || !dependencies.is_empty() ? 1 : 0,
+      .lock_epoch = target.lock_epoch,
+      .control_segment_id = target.progress.control_segment.id,
+      .control_segment_creator_pid = target.progress.control_segment.creator_pid,
+      .oldest_dependency_lsn = dependencies.get_oldest_lsn(),
+      .newest_dependency_lsn = dependencies.is_lost ? 0 : dependencies.get_newest_lsn(),
+      .call_deadline_ns = target.call_limit.get_deadline().time_since_epoch().count(),
+      .is_call_interrupted = target.call_limit.is_interrupted() ? 1U : 0U,
+      .rollback_epoch = target.progress.rollback_epoch,
+      .lock_table_id = std::bit_cast<std::uint64_t>(target.lock_table),
+      .priority = target.is_background ? PAGEPOOL_PRIORITY_BACKGROUND : PAGEPOOL_PRIORITY_NORMAL};
 }
 
 void restore_target(const TransferredHandle& state, AttachTarget& target) {
@@ -48,8 +50,10 @@ void restore_target(const TransferredHandle& state, AttachTarget& target) {
   target.defers_commits = state.commit_mode == PAGEPOOL_COMMIT_DEFERRED;
   target.dependencies.is_lost = state.has_lost_dependencies != 0;
   target.lock_epoch = state.lock_epoch;
-  if (state.size_bytes > offsetof(TransferredHandle, lock_table_id))
+  if (state.size_bytes > offsetof(TransferredHandle, lock_table_id)) {
     target.lock_table = std::bit_cast<SegmentIdentity>(state.lock_table_id);
+    target.is_background = state.priority == PAGEPOOL_PRIORITY_BACKGROUND;
+  }
   if (state.newest_dependency_lsn == 0) return;
   target.dependencies.is_lost = false;
   target.dependencies.add_version(state.oldest_dependency_lsn);

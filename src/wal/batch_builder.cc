@@ -40,6 +40,11 @@ void BatchBuilder::adopt_batch(const BatchRecord& batch) {
 
 void BatchBuilder::forget_batch(const BatchRecord& batch) {
   if (batch.volume_record_number != 0) unpublished_volume_record_.reset();
+  for (const BatchedWrite& write : get_writes(batch)) {
+    Channel& channel = shared_.channels[write.channel_index];
+    if (write.result.code == ErrorCode::kOk && channel.completed_count.load() <= write.position)
+      pacer_.record_completion(write.channel_index, channel.get_write(write.position));
+  }
   visit_logged_pages(shared_, batch, [this](const StagedPage& page, Lsn lsn) {
     const auto version = unpublished_versions_.find(page.key);
     if (version != unpublished_versions_.end() && version->second.lsn == lsn) {
@@ -70,6 +75,7 @@ std::uint64_t BatchBuilder::poll_next_write() {
     }
   }
   admission_queue_.add_waiters(channel_indexes);
+  pacer_.resume_channels(poll_time_, channel_queue_);
   const WriteRequest* request = find_next_write();
   return request == nullptr ? 0 : count_blocks(request->page_count);
 }
@@ -84,6 +90,10 @@ const WriteRequest* BatchBuilder::find_next_write() {
         channel_queue_.front() == kStreamChannelIndex && shared_.get_config().is_group_member;
     if (!is_streamed && cursor.batched_count < channel.submitted_count.load()) {
       const WriteRequest& request = channel.get_write(cursor.batched_count);
+      if (std::exchange(cursor.paced_count, cursor.batched_count + 1) <= cursor.batched_count &&
+          pacer_.try_delay_write(channel_queue_.front(), request)) {
+        continue;
+      }
       if (!reservation_ || !reservation_->blocks_write(channel, request)) return &request;
       blocked_channels_.push_back(channel_queue_.front());
     } else {
@@ -228,6 +238,7 @@ void BatchBuilder::add_listed_writes(BatchRecord& batch, std::span<const ListedW
     ChannelCursor& cursor = get_cursor(channel_index);
     const std::uint64_t position = std::max(cursor.batched_count, channel.completed_count.load());
     cursor.batched_count = position + 1;
+    pacer_.charge_listed_write(channel_index, channel.get_write(position));
     BatchedWrite& write = batch.writes[batch.write_count++];
     write = {channel_index, position, {.code = ErrorCode::kOk, .lsn = lsn}};
     add_unpublished_versions(write);
@@ -237,7 +248,8 @@ void BatchBuilder::add_listed_writes(BatchRecord& batch, std::span<const ListedW
 
 std::uint32_t BatchBuilder::count_listable_pages(const BatchRecord& batch, Lsn limit_lsn) const {
   if (!channel_queue_.empty() || reservation_ || unpublished_volume_record_ ||
-      poll_volume_record() != nullptr || limit_lsn <= batch.next_lsn) {
+      poll_volume_record() != nullptr || limit_lsn <= batch.next_lsn ||
+      !pacer_.allows_listed_writes(poll_time_)) {
     return 0;
   }
   const std::uint32_t max_count =

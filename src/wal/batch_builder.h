@@ -13,6 +13,7 @@
 #include "wal/admission_queue.h"
 #include "wal/ordering_list_owner.h"
 #include "wal/read_reservation.h"
+#include "wal/write_pacer.h"
 
 namespace pagepool {
 
@@ -53,6 +54,9 @@ class BatchBuilder {
   // Makes the empty `batch` log that record. Later writes are checked against its result.
   void fill_volume_batch(BatchRecord& batch);
 
+  // Returns when a write that waits for its share of the disk is due, or TimePoint::max().
+  [[nodiscard]] TimePoint get_resume_time() const { return pacer_.get_resume_time(); }
+
   // Each poll adds the writes that have started to wait for frames.
   [[nodiscard]] AdmissionQueue& get_admission_queue() { return admission_queue_; }
 
@@ -61,6 +65,7 @@ class BatchBuilder {
     std::uint64_t batched_count = 0;
     // As in Channel, but before the completion. A successor decides an unrecorded write again.
     std::uint64_t lost_end_position = 0;
+    std::uint64_t paced_count = 0;  // The WritePacer has seen the writes below this position.
     bool is_queued = false;
     TimePoint absence_time{};  // Of the last poll before the one that queued the channel.
   };
@@ -87,6 +92,7 @@ class BatchBuilder {
   PageTable page_table_;
   ReadyChannels ready_channels_;
   AdmissionQueue admission_queue_;
+  WritePacer pacer_{shared_};
   std::deque<ChannelIndex> channel_queue_;
   std::vector<ChannelCursor> cursors_;  // By channel index.
   std::unordered_map<PageKey, UnpublishedVersion, PageKeyHash> unpublished_versions_;

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kUpdateInterval = std::chrono::milliseconds(10);
 // An admitted ticket expires after one to two of these.
 constexpr Duration kExpiryInterval = std::chrono::milliseconds(30);
+// The period of the rate limits of a cgroup.
+constexpr Duration kSampleInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -25,8 +27,9 @@ std::optional<Duration> LatencyMeter::take_mean() {
       static_cast<double>(sample_count - std::exchange(sample_count_, sample_count)));
 }
 
-DiskQueueController::DiskQueueController(const SharedState& shared, Waker& waker)
+DiskQueueController::DiskQueueController(const SharedState& shared, Waker& waker, TimePoint now)
     : state_(shared.header->disk_queue),
+      latency_(shared.header->latency),
       queue_(shared),
       waker_(waker),
       limit_(shared.get_config().min_read_limit, shared.get_config().max_read_limit),
@@ -35,7 +38,15 @@ DiskQueueController::DiskQueueController(const SharedState& shared, Waker& waker
       log_latency_(shared.header->latency, LatencyKind::kLogWrite),
       read_latency_(shared.header->latency, LatencyKind::kDiskRead),
       released_count_(state_.release_counts.load() >> 32),
-      read_sample_count_(read_latency_.get_sample_count()) {}
+      read_sample_count_(read_latency_.get_sample_count()),
+      read_shares_(state_.read_shares,
+                   DiskCapacity(/*window_size=*/4, std::chrono::milliseconds(2)), now),
+      // One write can be most of a sample.
+      write_shares_(state_.write_shares,
+                    DiskCapacity(/*window_size=*/8, std::chrono::milliseconds(8)), now),
+      sample_time_(now),
+      sampled_log_latency_(latency_, LatencyKind::kLogWrite),
+      sampled_read_latency_(latency_, LatencyKind::kDiskRead) {}
 
 Duration DiskQueueController::run_step(TimePoint now) {
   if (now >= update_time_) {
@@ -48,10 +59,12 @@ Duration DiskQueueController::run_step(TimePoint now) {
     skip_timed_out_tickets();
     update_limit(now);
   }
+  if (now - sample_time_ >= kSampleInterval) update_shares(now);
   wake_admitted_slots();
   const bool is_idle = state_.log_wait_start_time.load() == TimePoint() &&
                        state_.window.load().first_valid == state_.next_ticket.load();
-  return is_idle ? kMaxServiceSleep : update_time_ - now;
+  return std::min(is_idle ? kMaxServiceSleep : update_time_ - now,
+                  sample_time_ + kSampleInterval - now);
 }
 
 void DiskQueueController::update_limit(TimePoint now) {
@@ -63,6 +76,34 @@ void DiskQueueController::update_limit(TimePoint now) {
   state_.limit.store(limit_.get_limit());
   state_.is_log_slow.store_release(limit_.is_log_slow());
   state_.may_be_stalled.store_release(has_stuck_reads_ || wait_time >= kExpiryInterval);
+}
+
+void DiskQueueController::update_shares(TimePoint now) {
+  const TimePoint start_time = std::exchange(sample_time_, now);
+  read_shares_.measure_flows(now);
+  write_shares_.measure_flows(now);
+  std::uint32_t flow_count = 0;
+  for (FlowIndex flow = 0; flow < kFlowCount; ++flow)
+    flow_count += read_shares_.is_flow_active(flow) || write_shares_.is_flow_active(flow) ? 1 : 0;
+
+  const std::uint64_t old_count = sampled_read_latency_.get_sample_count();
+  std::optional<Duration> read_delay = sampled_read_latency_.take_mean();
+  if (read_delay) {
+    const std::uint32_t waiting_count = queue_.count_reads() - queue_.count_admitted_reads();
+    *read_delay += (now - start_time) * waiting_count /
+                   static_cast<std::int64_t>(sampled_read_latency_.get_sample_count() - old_count);
+  } else if (has_stuck_reads_) {
+    read_delay = now - start_time;
+  }
+  read_shares_.update_shares(read_delay, flow_count > 1);
+
+  std::optional<Duration> write_delay = sampled_log_latency_.take_mean();
+  const TimePoint wait_start_time = state_.log_wait_start_time.load();
+  if (latency_.log_space_wait_time.load() > start_time ||
+      (wait_start_time != TimePoint() && wait_start_time < start_time)) {
+    write_delay = std::max(write_delay.value_or(Duration()), now - start_time);
+  }
+  write_shares_.update_shares(write_delay, flow_count > 1);
 }
 
 // A killed worker leaves up to 32 waiting tickets. If each expired in its turn, they would delay
@@ -127,7 +168,7 @@ void DiskQueueController::skip_timed_out_tickets() {
 Status start_disk_queue_controller(const SharedState& shared, Waker& waker) {
   DiskQueueState& state = shared.header->disk_queue;
   Status status = start_thread([&shared, &waker, &state] {
-    for (DiskQueueController controller(shared, waker);;) {
+    for (DiskQueueController controller(shared, waker, get_time());;) {
       WaitTicket ticket(state.controller);
       ticket.wait_for_wake(controller.run_step(get_time()));
     }
@@ -135,6 +176,8 @@ Status start_disk_queue_controller(const SharedState& shared, Waker& waker) {
   if (!status) {
     state.limit.store(0);
     state.is_log_slow.store(false);
+    for (DiskShareState* shares : {&state.read_shares, &state.write_shares})
+      shares->unit_time.store({});
   }
   return status;
 }

@@ -3,6 +3,7 @@
 #include "access/disk_queue.h"
 #include "platform/clock.h"
 #include "registry/waker.h"
+#include "wal/disk_share_controller.h"
 #include "wal/read_limit.h"
 
 namespace pagepool {
@@ -27,10 +28,10 @@ class LatencyMeter {
 
 // Adapts the limit of the DiskQueue to the disk's latency, expires the tickets of stuck reads and
 // of processes that are dead, stopped or do not poll, and wakes the waiters that nobody else has
-// woken. A successor needs none of its private state.
+// woken. It also sets the DiskShares. A successor needs none of its private state.
 class DiskQueueController {
  public:
-  DiskQueueController(const SharedState& shared, Waker& waker);
+  DiskQueueController(const SharedState& shared, Waker& waker, TimePoint now);
 
   // Returns how long it can sleep unless DiskQueueState::controller is woken.
   Duration run_step(TimePoint now);
@@ -40,9 +41,11 @@ class DiskQueueController {
   void expire_tickets(TimePoint now);
   void skip_timed_out_tickets();
   void update_limit(TimePoint now);
+  void update_shares(TimePoint now);
   void wake_admitted_slots();
 
   DiskQueueState& state_;
+  const LatencyState& latency_;
   DiskQueue queue_;
   Waker& waker_;
   ReadLimit limit_;
@@ -56,6 +59,11 @@ class DiskQueueController {
   TimePoint update_time_;
   TimePoint expiry_time_;
   bool has_stuck_reads_ = false;
+  DiskShareController read_shares_;
+  DiskShareController write_shares_;
+  TimePoint sample_time_;  // Of those two. The rest is since then.
+  LatencyMeter sampled_log_latency_;
+  LatencyMeter sampled_read_latency_;
 };
 
 // Runs a controller on a new thread, because a log write blocks the wal_writer's own while the

@@ -441,6 +441,7 @@ class WalWriter final : public Service {
     if (is_stopped) close_batch(now);
     while (count_unpublished_batches() < kMaxUnpublishedBatchCount) {
       const std::uint64_t required_count = builder_.poll_next_write();
+      timeout = std::min(timeout, builder_.get_resume_time() - now);
       if (required_count == 0 && !has_open_batch_) {
         if (count_unpublished_batches() == 0) handle_idle_log(now);
         break;
@@ -494,6 +495,7 @@ class WalWriter final : public Service {
   }
 
   void handle_idle_log(TimePoint now) {
+    if (builder_.get_resume_time() != TimePoint::max()) return;
     if (log_.unpublished_page_count.load() != 0) log_.unpublished_page_count.store(0);
     if (log_.unpublished_bulk_page_count.load() != 0) log_.unpublished_bulk_page_count.store(0);
     if (now >= idle_marker_time_ && gate_.accepts_writes() && log_.write_errno.load() == 0 &&

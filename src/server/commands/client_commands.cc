@@ -75,6 +75,17 @@ std::string describe_connection(const ServerState& server, const ConnectionRecor
   return record.accept_sequence.load() == sequence && !record.is_closed.load() ? line : "";
 }
 
+CommandResult run_client_priority(Request& request) {
+  const std::string_view name = request.arguments.size() == 3 ? request.arguments[2] : "";
+  const bool is_background = matches_keyword(name, "BACKGROUND");
+  if (!is_background && !matches_keyword(name, "NORMAL")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "syntax error: expected CLIENT PRIORITY normal|background");
+  }
+  request.state.is_background = is_background;
+  return request.write_ok();
+}
+
 CommandResult run_client_list(Request& request) {
   const Arguments options = request.arguments.subspan(2);
   std::unordered_set<std::uint64_t> ids;
@@ -179,6 +190,7 @@ CommandResult run_client(Request& request) {
         describe_connection(*request.environment.connections.server, request.get_record()));
   }
   if (matches_keyword(subcommand, "SETINFO")) return request.write_ok();
+  if (matches_keyword(subcommand, "PRIORITY")) return run_client_priority(request);
   if (matches_keyword(subcommand, "GETNAME")) {
     const ClientName name = request.get_record().name.load();
     if (!name.get_text().empty()) return request.write_bulk_string(name.get_text());
@@ -192,7 +204,8 @@ CommandResult run_client(Request& request) {
   }
   return make_error(
       ErrorCode::kInvalidArgument,
-      "syntax error at {}: expected CLIENT ID, GETNAME, SETNAME name, SETINFO, INFO, LIST or KILL",
+      "syntax error at {}: expected CLIENT ID, GETNAME, SETNAME name, SETINFO, INFO, LIST, KILL or "
+      "PRIORITY normal|background",
       quote_argument(subcommand));
 }
 

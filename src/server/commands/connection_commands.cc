@@ -124,6 +124,7 @@ CommandResult run_reset(Request& request) {
   request.get_record().name.store({});
   request.state.transaction = {};
   request.state.uses_resp3 = false;
+  request.state.is_background = false;
   request.state.access_level = request.get_record().origin.load().access_level;
   return request.write_encoded("+RESET\r\n");
 }

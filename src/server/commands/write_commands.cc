@@ -74,7 +74,8 @@ Result<SubmitStatus> submit_page_writes(const Request& request, std::uint64_t ta
                                       environment.page_writes, tag, condition_count,
                                       {.lock_epoch = get_request_lock_epoch(request),
                                        .consumed_count = request.state.consumed_write_count,
-                                       .late_guard = make_late_write_guard(request)});
+                                       .late_guard = make_late_write_guard(request),
+                                       .is_background = request.state.is_background});
   PAGEPOOL_FAILPOINT("worker.after_write_submit");
   return status;
 }

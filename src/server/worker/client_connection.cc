@@ -156,6 +156,7 @@ bool ClientConnection::run_first_request() {
     return false;
   }
 
+  environment_.reader.get_fetcher().set_background_priority(state_.is_background);
   const std::uint32_t reply_offset = state_.output_end;
   status_ = execute_request(request, get_fault_count(record_, state_.request_sequence));
   status_ = apply_reply_probe(request, status_, reply_offset);

@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedConnection, descriptor, acc
                                                 access_level, uses_resp3, expects_primary,
                                                 is_closing, input, output, step_index, operand,
                                                 transaction, writes, control_reply, sent_reply_type,
-                                                idle_lsn, fence_epoch)
+                                                idle_lsn, fence_epoch, is_background)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResize, size_bytes, deadline_ns, generation,
                                                 request_id, is_asynchronous, accept_sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedListener, address, descriptor)

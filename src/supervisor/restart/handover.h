@@ -76,6 +76,7 @@ struct SavedConnection {
   AccessLevel initial_access_level = AccessLevel::kNone;
   AccessLevel access_level = AccessLevel::kNone;
   bool uses_resp3 = false;
+  bool is_background = false;
   bool expects_primary = false;
   bool is_closing = false;
   std::uint8_t sent_reply_type = 0;  // Unless it is 0, it overrides `is_closing`.

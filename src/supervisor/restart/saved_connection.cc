@@ -140,6 +140,7 @@ SavedConnection save_connection(const RunningInstance& instance, ChannelIndex in
       .initial_access_level = origin.access_level,
       .access_level = state.access_level,
       .uses_resp3 = state.uses_resp3,
+      .is_background = state.is_background,
       .expects_primary = state.expects_primary,
       // Release 0.4.0 would send the first byte of the reply again.
       .is_closing = state.is_closing || state.sent_reply_type != 0,
@@ -192,6 +193,7 @@ void restore_connection(const RunningInstance& instance, ChannelIndex index,
       .access_level = saved.access_level,
       .expects_primary = saved.expects_primary,
       .uses_resp3 = saved.uses_resp3,
+      .is_background = saved.is_background,
       .sent_reply_type = static_cast<char>(saved.sent_reply_type),
       .is_closing = saved.is_closing && saved.sent_reply_type == 0};
   record.idle_lsn.store(std::min(record.idle_lsn.load(), saved.idle_lsn));

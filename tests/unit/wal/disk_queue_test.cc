@@ -25,10 +25,10 @@ class DiskQueueTest : public PoolFixture {
     state.release_counts.store(std::uint64_t{kFirstTicket} << 32);
     state.window.store({kFirstTicket, kFirstTicket});
     queue_.emplace(shared_);
-    controller_.emplace(shared_, waker_);
+    controller_.emplace(shared_, waker_, now_);
   }
 
-  DiskTicket take_ticket() { return queue_->take_ticket(kVolumeId, ReadClass::kNormal); }
+  DiskTicket take_ticket() { return queue_->take_ticket(); }
 
   std::deque<DiskTicket> take_tickets(std::uint32_t count) {
     std::deque<DiskTicket> tickets;
@@ -151,7 +151,7 @@ TEST_F(DiskQueueTest, LimitIsExactAfterHoldersAndControllersHaveDiedOrStopped) {
                            waiting_tickets.front());
       waiting_tickets.push_back(take_ticket());
     }
-    if (step < 19'000 && generator() % 500 == 0) controller_.emplace(shared_, waker_);
+    if (step < 19'000 && generator() % 500 == 0) controller_.emplace(shared_, waker_, now_);
     run_controller(1ms);
     for (; !held_tickets.empty() && held_tickets.begin()->first <= now_;
          held_tickets.erase(held_tickets.begin())) {
