@@ -55,7 +55,9 @@ bool DiskCapacity::add_sample(const DiskSample& sample) {
   if (sample.cost > 1.3 * rate * to_seconds(sample.duration)) return false;  // It is ending.
   delayed_count_ = 0;
   const Duration previous_delay = std::exchange(saturated_delay_, *sample.delay);
-  if (permitted_rate && !has_drained_ && rate >= 0.95 * *permitted_rate) {
+  const bool keeps_up = permitted_rate && rate >= 0.8 * *permitted_rate &&
+                        *sample.delay < window_.at(1).delay.value_or(Duration()) * 5 / 4;
+  if (keeps_up && !has_drained_) {
     if (*sample.delay >= previous_delay * 8 / 10) {
       // The disk keeps up and a pause has not helped, so no queue causes the delay.
       base_delay_ = std::min(*sample.delay, kMaxBaseDelay);
@@ -70,7 +72,7 @@ bool DiskCapacity::add_sample(const DiskSample& sample) {
     if (remaining_noise_time_ <= Duration())
       recovery_time_ = std::min(3 * recovery_time_, kMaxRecoveryTime);
   } else {
-    if (!permitted_rate || rate < 0.95 * *permitted_rate || rate > capacity_) capacity_ = rate;
+    if (!keeps_up || rate > capacity_) capacity_ = rate;
     recovery_time_ = kMinRecoveryTime;
   }
   elapsed_time_ = {};
