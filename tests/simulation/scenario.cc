@@ -116,6 +116,7 @@ class Scenario {
     if (workload_.history.allows_io_errors)
       scheduler_.fault_rates.slow_commit_probability = scheduler_.draw_element({0.0, 0.15});
     state_fault_probability_ = scheduler_.draw_element({0.0, 0.0, 0.02});
+    pacing_probability_ = scheduler_.draw_element({0.0, 0.0, 0.1});
     has_delay_bound_ =
         !workload_.history.allows_io_errors && servers_.empty() && scheduler_.draw_boolean(0.3);
     const bool can_restart = !workload_.history.allows_io_errors && !has_delay_bound_;
@@ -138,10 +139,20 @@ class Scenario {
         fail_log_temporarily();
       if (stage_ == Stage::kServing && scheduler_.draw_boolean(state_fault_probability_))
         inject_state_directory_fault();
+      if (stage_ == Stage::kServing && scheduler_.draw_boolean(pacing_probability_))
+        pace_requests();
       // It is no outage: every client stays, and no request may fail.
       if (stage_ == Stage::kServing && scheduler_.draw_boolean(restart_probability_))
         servers_.back().request_restart();
     }
+  }
+
+  // The controller needs a long saturation for this, and undoes it at its next sample.
+  void pace_requests() {
+    ++scheduler_.counters["paced periods"];
+    DiskQueueState& state = workload_.shared.header->disk_queue;
+    (scheduler_.draw_boolean(0.5) ? state.read_shares : state.write_shares)
+        .unit_time.store(scheduler_.draw_duration(1ms, 200ms));
   }
 
   // Usually for long enough to stop the writes, which must then resume.
@@ -351,6 +362,7 @@ class Scenario {
   double memory_failure_probability_ = 0;  // Applies from Stage::kServing on.
   double attached_stop_probability_ = 0;
   double restart_probability_ = 0;
+  double pacing_probability_ = 0;
   double state_fault_probability_ = 0;
   bool has_delay_bound_ = false;  // This start has only the faults under which P4 holds.
   std::size_t resp_client_count_ = 0;

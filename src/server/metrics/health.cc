@@ -92,6 +92,12 @@ std::string format_health_metrics(const SharedState& shared, const ServerState& 
   writer.add_sample("", read_count);
   writer.begin_metric("disk_read_limit", "Reads that all processes may have at the disk.");
   writer.add_sample("", DiskQueue(shared).get_limit());
+  writer.begin_metric("disk_sharing", "1 while a saturated disk is divided among the clients.");
+  const DiskQueueState& queue = shared.header->disk_queue;
+  writer.add_sample(
+      "", queue.read_shares.unit_time.load() + queue.write_shares.unit_time.load() != Duration()
+              ? 1
+              : 0);
   write_disk_metrics(writer, paths);
   return writer.take_text();
 }
