@@ -28,9 +28,9 @@ bool DiskCapacity::add_sample(const DiskSample& sample) {
   const double rate = compute_window_rate();
   recent_peak_rate_ = std::max(rate, recent_peak_rate_ * std::exp2(-to_seconds(sample.duration) /
                                                                    to_seconds(kPeakHalfLife)));
-  if (sample.delay) base_delay_ = std::min(base_delay_.value_or(kMaxBaseDelay), *sample.delay);
+  base_delay_ = std::min(base_delay_, sample.delay.value_or(base_delay_));
   const Duration allowed_delay = capacity_ == 0 ? 2 * allowed_delay_ : allowed_delay_;
-  const bool is_delayed = sample.delay && *sample.delay > 2 * *base_delay_ + allowed_delay;
+  const bool is_delayed = sample.delay && *sample.delay > 2 * base_delay_ + allowed_delay;
   delayed_count_ = is_delayed ? delayed_count_ + 1 : 0;
   delayed_time_ = is_delayed ? delayed_time_ + sample.duration : Duration();
   if (delayed_time_ > kMaxStallTime) recent_peak_rate_ = rate;

@@ -37,7 +37,7 @@ class DiskCapacity {
   std::size_t window_size_;
   Duration allowed_delay_;
   std::deque<DiskSample> window_;
-  std::optional<Duration> base_delay_;
+  Duration base_delay_{};  // Only a limit can show that a delay is no queue.
   double recent_peak_rate_ = 0;
   std::size_t delayed_count_ = 0;  // Of the last samples, in a row.
   Duration delayed_time_{};        // The same, but a decision does not reset it.

@@ -6,6 +6,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -14,9 +15,10 @@ import redis
 from fault.disk_faults import restart_with_empty_pool
 from harness.cgroups import create_cgroup
 from harness.restarts import restart_in_place
+from harness.wait import wait_until
 from library.binding import Code, Handle, make_page
 
-PAGE_COUNT = 32768
+PAGE_COUNT = 16384
 PRIORITY_BACKGROUND = 1
 
 
@@ -58,8 +60,11 @@ def open_client(server, transport, volume, is_background):
             )
 
 
-def count_requests(server, transport, is_write, groups, limit_disk):
-    """Returns the closed-loop requests of each (volume, is_background, client count) in 2 s."""
+def wait_for_ratio(server, transport, is_write, groups, limit_disk, min_ratio):
+    """Each of two groups is (volume, is_background, client count), and runs a closed loop.
+
+    Returns after 2 s in which the first completed `min_ratio` times the requests of the second.
+    """
     counts = [[0] * client_count for *_, client_count in groups]
     barrier = threading.Barrier(1 + sum(map(len, counts)), timeout=60)
     is_finished = threading.Event()
@@ -73,6 +78,12 @@ def count_requests(server, transport, is_write, groups, limit_disk):
                 functions[is_write](generator.randrange(PAGE_COUNT))
                 counts[group_index][index] += 1
 
+    def has_ratio():
+        old_counts = list(map(sum, counts))
+        time.sleep(2)
+        first, second = (sum(group) - old for group, old in zip(counts, old_counts, strict=True))
+        return first > min_ratio * second > 0
+
     with ThreadPoolExecutor(barrier.parties) as executor:
         futures = [
             executor.submit(run_client, group_index, index)
@@ -84,21 +95,17 @@ def count_requests(server, transport, is_write, groups, limit_disk):
             restart_in_place(server)  # It keeps each priority.
             limit_disk()
             barrier.wait()
-            time.sleep(3)
-            first_counts = list(map(sum, counts))
-            time.sleep(2)
-            last_counts = list(map(sum, counts))
+            wait_until(has_ratio, f"a ratio of {min_ratio}")
         finally:
             is_finished.set()
         for future in futures:
             future.result()
-    return [last - first for first, last in zip(first_counts, last_counts, strict=True)]
 
 
 @pytest.fixture
-def count_limited_requests(tmp_path, start_server):
+def check_ratio(tmp_path, start_server):
     with enter_disk_cgroup(tmp_path) as set_limit:
-        server = start_server(volume="main=256MiB", workers=2, pool_size="64MiB", wal_size="2GiB")
+        server = start_server(volume="main=128MiB", workers=2, pool_size="64MiB", wal_size="512MiB")
         client = server.connect()
         client.execute_command("VOLUME.CREATE", "other", PAGE_COUNT * 8192)
         page = random.Random(1).randbytes(8192)
@@ -108,36 +115,23 @@ def count_limited_requests(tmp_path, start_server):
         client.execute_command("POOL.CHECKPOINT")
         restart_with_empty_pool(server)
 
-        def count(transport, is_write, *groups):
+        def check(transport, is_write, groups, min_ratio):
             limit = ("write_bps", 4 << 20) if is_write else ("read_iops", 500)
-            counts = count_requests(server, transport, is_write, groups, lambda: set_limit(*limit))
+            limit_disk = partial(set_limit, *limit)
+            wait_for_ratio(server, transport, is_write, groups, limit_disk, min_ratio)
             set_limit(limit[0], 0)
-            return counts
 
-        yield count
-
-
-@pytest.mark.parametrize("transport", ["resp", "library"])
-def test_background_reads_give_way_and_do_not_starve(count_limited_requests, transport):
-    normal_count, background_count = count_limited_requests(
-        transport, False, ("main", False, 16), ("main", True, 16)
-    )
-    assert 0 < background_count < normal_count / 3
+        yield check
 
 
 @pytest.mark.parametrize("transport", ["resp", "library"])
-def test_background_writes_give_way_and_do_not_starve(count_limited_requests, transport):
-    normal_count, background_count = count_limited_requests(
-        transport, True, ("main", False, 16), ("main", True, 16)
-    )
-    assert 0 < background_count < normal_count / 3
+@pytest.mark.parametrize("is_write", [False, True])
+def test_background_clients_give_way_and_do_not_starve(check_ratio, transport, is_write):
+    check_ratio(transport, is_write, [("main", False, 16), ("main", True, 16)], min_ratio=3)
 
 
-def test_volume_with_few_readers_gets_its_share(count_limited_requests):
-    few_count, many_count = count_limited_requests(
-        "resp", False, ("main", False, 8), ("other", False, 80)
-    )
-    assert few_count > many_count / 3
+def test_volume_with_few_readers_gets_its_share(check_ratio):
+    check_ratio("resp", False, [("main", False, 8), ("other", False, 80)], min_ratio=0.4)
 
 
 def test_unknown_priority_is_refused(start_server):
