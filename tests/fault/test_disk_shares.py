@@ -53,7 +53,9 @@ def open_client(server, transport, volume, is_background):
             yield handle.read_page, lambda number: handle.write_pages([number], 2)
     else:
         with server.connect(single_connection_client=True) as client:
-            client.execute_command("CLIENT", "PRIORITY", "background" if is_background else "normal")
+            client.execute_command(
+                "CLIENT", "PRIORITY", "background" if is_background else "normal"
+            )
             yield (
                 lambda number: client.get(f"{volume}:{number}"),
                 lambda number: client.set(f"{volume}:{number}", make_page(number, 2)),

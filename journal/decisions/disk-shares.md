@@ -1,0 +1,36 @@
+# Shares of a saturated disk
+
+## Problem
+
+All misses waited in one queue, and all writes in another. On a disk limited to 3,000 reads a second, 100 random readers of one volume raised
+the p99 of a light client on another from under 1 ms to over 3 s.
+
+## Decision
+
+A *flow* is one class of requests on one volume. While the disk is saturated, each flow has a clock in shared memory, which a request advances by its cost over the
+flow's rate. The request then waits for that time, before it enters the [queue](disk-queue.md) or a batch. A flow below its share never waits. Nothing is released
+and nobody is woken, so a dead or stopped client costs only its own flow the time that it had reserved. Reads and writes have separate instances of the same code.
+
+| Option | Why not |
+|---|---|
+| Round-robin among the volumes' tickets (not built) | It orders only what has not reached the disk. A limit of a cgroup serves the reads of 100 ms in a burst, and then stops all, whatever the depth. Only a rate below the limit avoids that |
+| Pacing whenever the disk is saturated | With one flow it helps nobody, and costs a tenth |
+| A fixed rate as an option | Users do not know it, and it depends on the requests' sizes |
+
+## Finding the capacity
+
+`DiskCapacity` takes the rate of 300 ms in which requests queued, and permits 87% of it. The rate rises to 100% within 1 s, and then faster. Each time that the disk saturates at the same
+rate, that takes three times as long, up to 9 s. Most rules came from a failure, first in the models of `disk_shares_test.cc` and then on a real cgroup:
+
+| Failure | Rule |
+|---|---|
+| A stall of 1 s set a limit that kept a backlog of 0.8 s afterwards | A rate far below the recent peak is no capacity |
+| Then a newly limited disk got no shares for 25 s | Unless the delay has lasted 2 s |
+| The queue drained too slowly, and passed for the disk's own latency | Flows over their share pause for twice the mean delay |
+| A short excess measured 3,700 reads a second on a disk of 3,000, because the limit had saved credit | It raises the estimate by at most 3% |
+| A latency of 8 ms that no queue caused lowered the limit again and again, to a backlog of 0.5 s | If the disk keeps up and the delay neither rises nor falls, that is its base, and the limit ends |
+| A server that started on a saturated disk took the delay for its base | The base starts at 0 |
+
+A longest period of 27 s gave a p99 of 8 to 16 ms in the model of a cgroup, against 12 to 14 ms in the worse seeds with 9 s. We did not keep it, because a disk that recovers stays limited for that long.
+
+**The cost.** A delay that is no queue still limits the busiest flows for a moment. In a model whose latency jumps between 0.2 and 8 ms at random, the longest backlog of a minute was under 0.3 s for four seeds of five, and 0.32 s for one.
