@@ -27,7 +27,9 @@ LAYERS = [
 ]
 LAYER_INDEXES = {module: index for index, layer in enumerate(LAYERS) for module in layer}
 # The library runs inside users' processes, which never coordinate a resize or write to disk.
-FORBIDDEN_DEPENDENCIES = {("library", name) for name in ("wal", "resize", "checkpoint", "recovery", "store")}
+FORBIDDEN_DEPENDENCIES = {
+    ("library", name) for name in ("wal", "resize", "checkpoint", "recovery", "store")
+}
 INCLUDE_PATTERN = re.compile(r'\s*#\s*include\s+["<](?:\.\./)*(\w+)/')
 
 

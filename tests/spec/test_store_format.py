@@ -84,7 +84,9 @@ def compute_sizes(volume_count, volume_bytes):
         "Segment table": segment_table_bytes,
         "Volume table": volume_table_bytes,
         "Journal limit": journal_bytes,
-        "Read before the first leaf, without the log": index_bytes + volume_table_bytes + journal_bytes,
+        "Read before the first leaf, without the log": index_bytes
+        + volume_table_bytes
+        + journal_bytes,
         "Memory: versions, checksums and locations": table_bytes,
         "Memory: journal, directory and segment table": (
             journal_bytes + directory_bytes + segment_table_bytes
