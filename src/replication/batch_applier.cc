@@ -20,7 +20,7 @@ BatchApplier::BatchApplier(StreamContext& context)
       channel_(context.shared.channels[kStreamChannelIndex]),
       writer_(context.participant, context.waker),
       consumed_count_(channel_.submitted_count.load()),
-      next_lsn_(context.log.get_end_lsn()) {}
+      next_lsn_(context.log.get_confirmed_lsn()) {}
 
 Status BatchApplier::check_results() {
   for (const std::uint64_t count = channel_.completed_count.load(); consumed_count_ < count;) {
@@ -43,13 +43,16 @@ Result<bool> BatchApplier::submit_batch(const EncodedBatch& batch) {
                       header.lsn, next_lsn_);
   }
   const std::uint64_t position = channel_.submitted_count.load();
-  if (has_volume_request_ || position - consumed_count_ == kChannelWriteCapacity) return false;
+  if (has_volume_request_) return false;
+  if (position - consumed_count_ == kChannelWriteCapacity) return request_capacity();
   context_.shared.header->stream.next_lsns[position % kChannelWriteCapacity] = header.next_lsn;
   context_.shared.header->stream.origins[position % kChannelWriteCapacity] = header.origin;
-  if (header.volume_record) {
+  const bool has_majority_commits = context_.log.has_majority_commits();
+  if (header.volume_record && !has_majority_commits) {
     if (!is_idle()) return false;
     submit_volume_record(*header.volume_record, header.origin);
   } else if (header.pages.empty()) {
+    if (has_majority_commits) store_control_record(header, position);
     const WriteRequest& previous = channel_.get_write(position - 1);
     channel_.get_write(position) = {
         .tag = header.lsn,
@@ -58,10 +61,39 @@ Result<bool> BatchApplier::submit_batch(const EncodedBatch& batch) {
     context_.waker.wake_service(ServiceId::kWalWriter);
   } else {
     PAGEPOOL_ASSIGN(const bool is_submitted, submit_pages(batch));
-    if (!is_submitted) return false;
+    if (!is_submitted) return request_capacity();
   }
   next_lsn_ = header.next_lsn;
   return true;
+}
+
+// It is logged at once, and a volume record is applied only after its commit.
+void BatchApplier::store_control_record(const BatchHeader& header, std::uint64_t position) {
+  ControlRecord& record =
+      context_.shared.header->member.streamed_records[position % kChannelWriteCapacity];
+  record.kind = ControlKind::kNone;
+  if (header.volume_record) {
+    record = {.kind = ControlKind::kVolume, .volume = *header.volume_record};
+    volume_record_end_lsn_ = header.next_lsn;
+  } else if (!header.group_record.empty()) {
+    record = {.kind = ControlKind::kGroup, .group = load_group_record(header)};
+  }
+}
+
+bool BatchApplier::is_changing_volume() const {
+  return has_volume_request_ || context_.log.get_end_lsn() < volume_record_end_lsn_ ||
+         context_.shared.header->member.has_unpublished_volume_record(context_.shared.header->log);
+}
+
+// The commit that would free the capacity may need the next batch. Returns false.
+bool BatchApplier::request_capacity() {
+  if (context_.log.has_majority_commits() && !is_idle() &&
+      context_.shared.header->member.committed_lsn.load() <= context_.log.get_end_lsn() &&
+      context_.log.get_confirmed_lsn() >= next_lsn_ &&
+      !context_.shared.header->member.needs_stream_capacity.exchange(true)) {
+    context_.waker.wake_service(ServiceId::kWalWriter);
+  }
+  return false;
 }
 
 // Returns false unless all records are valid. The pages are decompressed here, so that the standby

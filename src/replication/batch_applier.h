@@ -22,7 +22,7 @@ class BatchApplier {
   // Returns the first error of anything that was submitted.
   Status check_results();
   // Both are as of the last check_results().
-  [[nodiscard]] bool is_changing_volume() const { return has_volume_request_; }
+  [[nodiscard]] bool is_changing_volume() const;
   [[nodiscard]] bool is_idle() const {
     return !has_volume_request_ && consumed_count_ == channel_.submitted_count.load();
   }
@@ -34,6 +34,8 @@ class BatchApplier {
 
  private:
   [[nodiscard]] bool decode_pages(const EncodedBatch& batch);
+  void store_control_record(const BatchHeader& header, std::uint64_t position);
+  bool request_capacity();
   Result<bool> submit_pages(const EncodedBatch& batch);
 
   StreamContext& context_;
@@ -41,6 +43,7 @@ class BatchApplier {
   PageWriter writer_;
   std::uint64_t consumed_count_;
   bool has_volume_request_ = false;
+  Lsn volume_record_end_lsn_ = 0;  // Of the last one that has not used the mailbox.
   Lsn next_lsn_;
   Lsn verified_lsn_ = 0;              // Of the last batch whose images matched their checksums.
   AlignedBuffer decompressed_pages_;  // Of that batch, by page index.

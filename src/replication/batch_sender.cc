@@ -37,7 +37,8 @@ Result<BatchSender::StoredBatches> read_stored_batches(const LogRing& ring, Lsn 
 
 }  // namespace
 
-Status BatchSender::queue_batches(PeerConnection& connection, const RecentBatches* recent) {
+Status BatchSender::queue_batches(PeerConnection& connection, const RecentBatches* recent,
+                                  Lsn max_lsn) {
   if (std::optional<Status> result = read_task_.take_result()) {
     PAGEPOOL_TRY(std::move(*result));
     for (EncodedMessage& message : stored_batches_->messages)
@@ -47,16 +48,17 @@ Status BatchSender::queue_batches(PeerConnection& connection, const RecentBatche
   PAGEPOOL_TRY(connection.flush_output());
   if (read_task_.is_pending() || connection.count_unsent_bytes() >= kSendWindowBytes) return {};
   while (const auto* batch = recent != nullptr ? recent->find_batch(next_lsn_) : nullptr) {
+    if (next_lsn_ >= max_lsn) return {};
     connection.queue_message(batch->message);
     next_lsn_ = batch->next_lsn;
     if (connection.count_unsent_bytes() < kSendWindowBytes) continue;
     context_.limit_sleep(Duration::zero());
     return {};
   }
-  const Lsn end_lsn = context_.log.get_end_lsn();
+  const Lsn end_lsn = std::min(context_.log.get_confirmed_lsn(), max_lsn);
   if (next_lsn_ >= end_lsn) {
     // A predecessor has released the next batch, which is not published yet.
-    if (recent != nullptr && next_lsn_ < recent->get_head_lsn())
+    if (recent != nullptr && next_lsn_ < std::min(recent->get_head_lsn(), max_lsn))
       context_.limit_sleep(kStreamPollInterval);
     return {};
   }

@@ -14,7 +14,9 @@ class BatchSender {
   BatchSender(StreamContext& context, Lsn lsn) : context_(context), next_lsn_(lsn) {}
 
   // `recent` may be null. Fails with kOutOfRange if the log file no longer has the next batch.
-  Status queue_batches(PeerConnection& connection, const RecentBatches* recent);
+  // It sends nothing from the batch at `max_lsn` on.
+  Status queue_batches(PeerConnection& connection, const RecentBatches* recent,
+                       Lsn max_lsn = UINT64_MAX);
 
   struct StoredBatches {
     std::vector<EncodedMessage> messages;

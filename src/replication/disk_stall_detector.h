@@ -13,14 +13,14 @@ class DiskStallDetector {
  public:
   explicit DiskStallDetector(const SharedState& shared) : header_(*shared.header) {}
 
-  void run_step(TimePoint now) {
+  // `needs_sync` means that something waits for `durable_lsn` or another sync of the log.
+  void run_step(TimePoint now, Lsn durable_lsn, bool needs_sync) {
     const LogState& log = header_.log;
-    const std::pair range(log.tail_lsn.load(), log.durable_lsn.load());
+    const std::pair range(log.tail_lsn.load(), durable_lsn);
     const bool needs_checkpoint =
         log.requested_tail_lsn.load() > range.first &&
         (log.checkpoint_errno.load() != 0 ||
          header_.latency.log_space_wait_time.load() > now - 2 * kMaxServiceSleep);
-    const bool needs_sync = log.recorded_batch_count.load() > log.durable_batch_count.load();
     if (std::exchange(durable_range_, range) != range || (!needs_checkpoint && !needs_sync))
       progress_time_ = now;
   }

@@ -21,6 +21,8 @@ struct EtcdOptions {
   std::string ca_path;
   std::string certificate_path;  // These two are optional.
   std::string key_path;
+  // Whether each connection reads /metrics. A group with majority commits needs only cluster ids.
+  bool detects_restarts = true;
 };
 
 // The replication options of `pagepool serve`.

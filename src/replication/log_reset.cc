@@ -71,7 +71,7 @@ Result<bool> LogReset::advance() {
   const bool is_settled = context_.log.is_settled();
   PAGEPOOL_TRY(applier_.check_results());
   context_.limit_sleep(kStreamPollInterval);
-  if (!is_settled) return false;
+  if (!is_settled || context_.log.get_end_lsn() < context_.log.get_confirmed_lsn()) return false;
   if (!changes_.empty()) {
     applier_.submit_volume_record(changes_.front());
     changes_.pop_front();

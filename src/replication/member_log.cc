@@ -20,10 +20,26 @@ void MemberLog::run_step(TimePoint now) {
     retry_time_ = now + kHistoryRetryDelay;
   }
   if (is_history_pending() && !task_.is_pending() && now >= retry_time_) start_task();
+  if (has_majority_commits_) load_stored_state();
+}
+
+void MemberLog::load_stored_state() const {
+  if (const std::uint64_t version = member_.stored.get_version();
+      std::exchange(stored_version_, version) != version) {
+    stored_ = member_.stored.load();
+  }
+}
+
+void MemberLog::commit_log(Lsn lsn) {
+  lsn = std::min(lsn, get_confirmed_lsn());
+  if (lsn <= member_.committed_lsn.load()) return;
+  member_.committed_lsn.store_maximum(lsn);
+  waker_.wake_service(ServiceId::kWalWriter);
 }
 
 void MemberLog::store_history(const TermHistory& history) {
-  if (raised_lock_epoch_ == 0 &&
+  // With majority commits, the lock epoch follows from the log.
+  if (raised_lock_epoch_ == 0 && !has_majority_commits_ &&
       (history.is_copying != 0 || history.terms.terms.back() != history_->terms.terms.back())) {
     const std::uint64_t start_epoch = shared_.get_config().start_epoch;
     raised_lock_epoch_ = std::max(stream_.load_lock_epoch(), get_start_lock_epoch(start_epoch)) + 1;
@@ -43,6 +59,8 @@ void MemberLog::store_copy_start(const TermList& primary_terms, bool may_reuse_v
   const bool is_prefix =
       last_start.term != 0 && primary_terms.find_term(get_end_lsn()) == last_start;
   is_rolled_back_ |= is_forced && !is_prefix && may_reuse_volume_id;
+  if (has_majority_commits_ && is_rolled_back_)
+    raised_lock_epoch_ = primary_terms.terms.back().term;
   TermHistory history = *history_;
   history.is_copying = 1;
   history.terms = {};
@@ -59,13 +77,13 @@ void MemberLog::begin_store(const TermHistory& history) {
 void MemberLog::start_task() {
   task_.start(
       [&paths = paths_, &stream = stream_, history = pending_history_, is_loaded = has_history(),
-       lock_epoch = raised_lock_epoch_,
+       lock_epoch = raised_lock_epoch_, has_own_epoch = !has_majority_commits_,
        is_rollback =
            is_rolled_back_ && raised_lock_epoch_ > stream_.rollback_epoch.load()]() -> Status {
-        if (lock_epoch > stream.load_lock_epoch() || is_rollback) {
+        if ((has_own_epoch && lock_epoch > stream.load_lock_epoch()) || is_rollback) {
           PAGEPOOL_TRY(raise_lock_epoch(paths, lock_epoch, is_rollback));
           if (is_rollback) stream.rollback_epoch.store_maximum(lock_epoch);
-          stream.stored_lock_epoch.store_maximum(lock_epoch);
+          if (has_own_epoch) stream.stored_lock_epoch.store_maximum(lock_epoch);
         }
         if (is_loaded) return persist_term_history(paths, *history);
         PAGEPOOL_ASSIGN(*history, load_term_history(paths));
@@ -87,6 +105,8 @@ bool MemberLog::is_settled() const {
   const LogState& log = shared_.header->log;
   const Channel& channel = shared_.channels[kStreamChannelIndex];
   const LogMode mode = stream_.mode.load();
+  if (has_majority_commits_ && mode.source == LogSource::kStream && !is_tail_settled())
+    return false;
   if (is_history_pending() || mode.source != LogSource::kStream ||
       stream_.applied_mode.load() != mode || stream_.leaf_key_count.load() != 0 ||
       channel.completed_count.load() != channel.submitted_count.load() ||
@@ -95,6 +115,35 @@ bool MemberLog::is_settled() const {
   }
   return log.published_batch_count.load() >= stream_.client_batch_count.load() &&
          log.write_errno.load() == 0 && stream_.restart_lsn.load() <= get_end_lsn();
+}
+
+bool MemberLog::is_tail_settled() const {
+  const LogState& log = shared_.header->log;
+  const Channel& channel = shared_.channels[kStreamChannelIndex];
+  const bool has_batches = channel.completed_count.load() != channel.submitted_count.load() ||
+                           log.published_batch_count.load() < stream_.client_batch_count.load();
+  if (!member_.needs_stream_capacity.exchange(has_batches) && has_batches)
+    waker_.wake_service(ServiceId::kWalWriter);
+  if (has_batches || stream_.applied_mode.load() != stream_.mode.load() ||
+      member_.truncation_lsn.load() != 0 || is_control_request_pending(channel.mailbox)) {
+    return false;
+  }
+  load_stored_state();
+  return stored_.log_rank.end_lsn == log.get_window_lsn() &&
+         stream_.restart_lsn.load() <= stored_.log_rank.end_lsn;
+}
+
+bool MemberLog::has_space() const {
+  const LogState& log = shared_.header->log;
+  const InstanceConfig& config = shared_.get_config();
+  const std::uint64_t round_count = config.get_round_block_count();
+  // Checkpoints leave that much in the log on purpose, and free it on demand.
+  const std::uint64_t paced_count =
+      config.log_block_count * config.checkpoint_start_percent / 100 + round_count;
+  const Lsn tail_lsn = log.tail_lsn.load();
+  return log.checkpoint_errno.load() == 0 && (get_end_lsn() <= tail_lsn + paced_count ||
+                                              get_end_lsn() + get_term_gap(config) + round_count <
+                                                  tail_lsn + config.get_writable_block_count());
 }
 
 bool MemberLog::has_failed() const {

@@ -32,13 +32,28 @@ class MemberLog {
 
   void set_source(LogSource source);
   // Whether the source is LogSource::kStream, and nothing is pending that would change the log.
+  // With majority commits, it makes the wal_writer release the batches that wait for their commit.
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] bool has_failed() const;
   // See DataPath::is_log_stuck().
   [[nodiscard]] bool is_stuck(TimePoint now) const;
 
+  // See DataPath::has_log_space().
+  [[nodiscard]] bool has_space() const;
+
+  [[nodiscard]] bool has_majority_commits() const { return has_majority_commits_; }
+  // With majority commits. It is as of the last run_step() or is_settled().
+  [[nodiscard]] const StoredMemberState& get_stored_state() const { return stored_; }
+  // With majority commits. Raises the committed LSN to `lsn`, as far as the log is confirmed.
+  void commit_log(Lsn lsn);
+
+  // Returns the end of the published batches.
   [[nodiscard]] Lsn get_end_lsn() const { return shared_.header->log.published_lsn.load(); }
-  [[nodiscard]] MemberPosition get_position() const { return {get_end_lsn(), *history_}; }
+  // Returns the end of the batches that this member may confirm, committed or not.
+  [[nodiscard]] Lsn get_confirmed_lsn() const {
+    return has_majority_commits_ ? stored_.log_rank.end_lsn : get_end_lsn();
+  }
+  [[nodiscard]] MemberPosition get_position() const { return {get_confirmed_lsn(), *history_}; }
   [[nodiscard]] LogRank get_rank() const;
   // Returns the newest term that has blocks after its gap, or one with term 0.
   [[nodiscard]] TermStart find_served_term() const;
@@ -46,11 +61,17 @@ class MemberLog {
  private:
   void begin_store(const TermHistory& history);
   void start_task();
+  void load_stored_state() const;
+  [[nodiscard]] bool is_tail_settled() const;
 
   const SharedState& shared_;
   StreamState& stream_;
   const Waker& waker_;
   const DataPaths& paths_;
+  MemberState& member_ = shared_.header->member;
+  const bool has_majority_commits_ = shared_.get_config().has_majority_commits();
+  mutable StoredMemberState stored_;
+  mutable std::uint64_t stored_version_ = 0;
   std::optional<TermHistory> history_;
   std::shared_ptr<TermHistory> pending_history_ = std::make_shared<TermHistory>();
   std::uint64_t raised_lock_epoch_ = 0;  // Since this member's last term, or 0.

@@ -40,6 +40,9 @@ Result<bool> MemberSession::handle_message(PeerMessage message) {
   } else if (message.type == PeerMessageType::kPosition && !position_) {
     PAGEPOOL_ASSIGN(position_, take_fixed_part<MemberPosition>(message));
     PAGEPOOL_ASSIGN(details_, take_fixed_part<PositionDetails>(message));
+    if (context_.log.has_majority_commits()) {
+      PAGEPOOL_ASSIGN(standing_, take_fixed_part<MemberStanding>(message));
+    }
   } else if (message.type == PeerMessageType::kBatch && applier_) {
     if (context_.log.is_history_pending()) return false;
     PAGEPOOL_ASSIGN(const auto batch, decode_batch_message(message, context_.shared.get_config()));
@@ -92,6 +95,13 @@ Status MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) 
   const Lsn end_lsn = position_->end_lsn;
   const MemberPosition own{recent.get_head_lsn(), history};
   const bool is_prefix = is_log_prefix(*position_, own);
+  const bool has_majority_commits = context_.log.has_majority_commits();
+  if (const Lsn lsn = std::max(find_common_lsn(*position_, own), standing_.committed_lsn);
+      has_majority_commits && lsn < end_lsn) {
+    connection_.queue_message(PeerMessageType::kTruncate, lsn);
+    position_.reset();
+    return {};
+  }
   if (position_->history.is_copying == 0)
     shared_history_ = {position_->history.instance_id, end_lsn, find_common_lsn(*position_, own)};
   if (shared_history_ && shared_history_->instance_id == position_->history.instance_id &&
@@ -108,19 +118,55 @@ Status MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) 
   }
   report_.is_copying = 1;
   const Lsn published_lsn = context_.log.get_end_lsn();
-  // A later skip may be unable to commit until this member has completed its copy.
-  if (published_lsn < std::max(min_reset_lsn_, get_term_lsn()) ||
-      !recent.has_stable_volumes(published_lsn)) {
+  const std::optional<LoggedGroupRecord> group =
+      has_majority_commits ? find_group_record(published_lsn) : std::nullopt;
+  // A later skip may be unable to commit until this member has completed its copy. With majority
+  // commits that is so for the term's start too, and a copy must not discard a committed batch.
+  const bool may_copy = has_majority_commits ? group && !(is_prefix && end_lsn > published_lsn)
+                                             : published_lsn >= get_term_lsn();
+  if (!may_copy || published_lsn < min_reset_lsn_ || !recent.has_stable_volumes(published_lsn)) {
     context_.limit_sleep(kStreamPollInterval);
     return {};
   }
-  std::vector<VolumeRecord> volumes;
+  std::vector<std::byte> records;
+  const auto append_record = [&](const auto& record) {
+    std::ranges::copy(get_record_bytes(record), std::back_inserter(records));
+  };
+  if (group) append_record(*group);
   for (std::uint32_t index = 0; index < shared.get_used_volumes().size(); ++index)
-    volumes.push_back(VolumeTable(shared).load_record(index));
+    append_record(VolumeTable(shared).load_record(index));
   connection_.queue_message(PeerMessageType::kReset, ResetOrder{published_lsn, history.terms},
-                            std::as_bytes(std::span(volumes)));
+                            records);
   first_lsn_ = published_lsn;
   return {};
+}
+
+// No group record is published before it is stored as committed.
+std::optional<LoggedGroupRecord> MemberSession::find_group_record(Lsn lsn) const {
+  const LoggedGroupRecord group =
+      context_.shared.header->member.stored.load().record.committed.group;
+  return group.term != 0 && group.lsn < lsn ? std::optional(group) : std::nullopt;
+}
+
+void MemberSession::queue_commit() {
+  constexpr Duration kMinCommitInterval = std::chrono::milliseconds(2);
+  const Lsn lsn = context_.shared.header->member.committed_lsn.load();
+  if (std::exchange(sent_committed_lsn_, lsn) == lsn) return;
+  connection_.queue_message(PeerMessageType::kCommit, lsn);
+  min_commit_time_ = context_.now + kMinCommitInterval;
+}
+
+// Between two kCommit, the member learns of commits from the headers of later batches.
+Status MemberSession::queue_log(const RecentBatches& recent, bool is_awaited) {
+  if (!context_.log.has_majority_commits()) return sender_->queue_batches(connection_, &recent);
+  const Lsn committed_lsn = recent.get_committed_lsn();
+  if (context_.now < min_commit_time_) {
+    if (sent_committed_lsn_ < committed_lsn) context_.limit_sleep(min_commit_time_ - context_.now);
+  } else if (connection_.count_unsent_bytes() == 0 || !is_awaited || report_.is_copying != 0) {
+    queue_commit();
+  }
+  const bool is_voter = is_awaited && report_.is_copying == 0;
+  return sender_->queue_batches(connection_, &recent, is_voter ? UINT64_MAX : sent_committed_lsn_);
 }
 
 // The log would repeat that allocation, but a copy gives each volume only its present size.
@@ -140,10 +186,11 @@ Status MemberSession::send_messages(const RecentBatches* recent, bool is_awaited
   if (recent != nullptr && position_ && first_lsn_ == 0)
     PAGEPOOL_TRY(queue_order(*recent, is_awaited));
   if (recent != nullptr && sender_) {
-    PAGEPOOL_TRY(sender_->queue_batches(connection_, recent));
+    PAGEPOOL_TRY(queue_log(*recent, is_awaited));
     PAGEPOOL_TRY(connection_.flush_output());
     PAGEPOOL_TRY(differences_.queue_pages(connection_, recent->get_head_lsn()));
-    if (!has_sent_synchronized_ && is_awaited && get_progress(*recent).has_committed_log) {
+    if (!has_sent_synchronized_ && !context_.log.has_majority_commits() && is_awaited &&
+        get_progress(*recent).has_committed_log) {
       connection_.queue_message(encode_message(PeerMessageType::kSynchronized));
       has_sent_synchronized_ = true;
     }
@@ -180,7 +227,7 @@ MemberProgress MemberSession::get_progress(const RecentBatches& recent) const {
   progress.state = MemberProgress::State::kStreaming;
   progress.durable_lsn = report_.durable_lsn;
   progress.has_committed_log =
-      report_.durable_lsn >= std::max(recent.get_released_lsn(), get_term_lsn());
+      report_.durable_lsn >= std::max(recent.get_committed_lsn(), get_term_lsn());
   const RecentBatches::Batch* batch = recent.find_batch(report_.durable_lsn);
   if (batch != nullptr) progress.wait_start_time = batch->capture_time;
   if (report_.durable_lsn >= recent.get_head_lsn()) progress.wait_start_time = TimePoint::max();

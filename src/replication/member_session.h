@@ -40,7 +40,11 @@ class MemberSession {
   [[nodiscard]] Lsn get_logged_lsn() const { return report_.durable_lsn; }
   // For a member that is not awaited. Returns up to which LSN batches may commit.
   [[nodiscard]] Lsn limit_commits(const RecentBatches& recent);
+  // With majority commits. Zeros until the member has reported it.
+  [[nodiscard]] const DirectoryId& get_directory_id() const { return standing_.directory_id; }
+
   void request_repair(PageKey key) {
+    if (context_.log.has_majority_commits()) queue_commit();
     connection_.queue_message(PeerMessageType::kRepairRequest, key);
   }
   // Returns the member's result for the current PreallocationRequest, once it has one.
@@ -50,6 +54,10 @@ class MemberSession {
   Result<bool> handle_message(PeerMessage message);
   Status handle_stream_message(PeerMessage message);
   Status queue_order(const RecentBatches& recent, bool is_awaited);
+  // Returns the newest group record below `lsn`, or nothing while that is unknown.
+  [[nodiscard]] std::optional<LoggedGroupRecord> find_group_record(Lsn lsn) const;
+  void queue_commit();
+  Status queue_log(const RecentBatches& recent, bool is_awaited);
   [[nodiscard]] bool is_failed_allocation_obsolete() const;
   // Returns where the gap at the start of this term ends.
   [[nodiscard]] Lsn get_term_lsn() const;
@@ -62,6 +70,9 @@ class MemberSession {
   Lsn min_reset_lsn_ = 0;  // Of the member's last kSkipRequest.
   std::optional<MemberPosition> position_;
   PositionDetails details_;
+  MemberStanding standing_;
+  Lsn sent_committed_lsn_ = 0;
+  TimePoint min_commit_time_;  // Of the next kCommit.
   std::optional<BatchApplier> applier_;
   Lsn first_lsn_ = 0;  // Of the stream; 0 until the member has been told.
   std::optional<BatchSender> sender_;

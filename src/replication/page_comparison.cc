@@ -167,7 +167,11 @@ Status DifferenceSender::queue_pages(PeerConnection& connection, Lsn head_lsn) {
       context_.limit_sleep(kStreamPollInterval);
       return {};
     }
-    connection.queue_message(PeerMessageType::kCompared, head_lsn);
+    // The page table has only committed versions, and later batches may need this member's vote.
+    connection.queue_message(PeerMessageType::kCompared,
+                             context_.log.has_majority_commits()
+                                 ? context_.shared.header->member.committed_lsn.load()
+                                 : head_lsn);
     requests_.pop_front();
   }
   if (!load_task_.is_pending() || pause != Duration::zero()) context_.limit_sleep(pause);

@@ -101,10 +101,15 @@ Status PageInstaller::run_step() {
   if (std::optional<Status> result = task_.take_result()) {
     PAGEPOOL_TRY(std::move(*result));
     budget_.charge_time(context_.now - start_time_);
-    publish_pages();
+    has_written_chunk_ = true;
   }
   if (task_.is_pending() || is_idle()) return {};
   context_.limit_sleep(kStreamPollInterval);
+  submitted_keys_ = list_submitted_keys();
+  // A batch that has left the channel unpublished can change any entry. It is committed, though.
+  if (context_.shared.header->log.has_uncommitted_tail()) return {};
+  if (std::exchange(has_written_chunk_, false)) publish_pages();
+  if (is_idle()) return {};
   if (!writing_chunk_) {
     // Checkpoints keep the files while the stream waits for log space.
     const LogState& log = context_.shared.header->log;
@@ -194,9 +199,8 @@ Status PageInstaller::start_write() {
 // The files can change although publish_pages() never runs. The next comparison reads only the page
 // table, and copies each page again that is damaged there.
 void PageInstaller::invalidate_pages() {
-  const std::set<PageKey> submitted_keys = list_submitted_keys();
   for (const Chunk::Page& page : writing_chunk_->pages) {
-    if (submitted_keys.contains(page.key) || is_superseded(page.key)) continue;
+    if (submitted_keys_.contains(page.key) || is_superseded(page.key)) continue;
     clear_page_entry(context_.shared, *page_table_.find_record(page.key).entry,
                      PageEntry::make_stored(kDamagedLsn));
   }
@@ -206,14 +210,13 @@ void PageInstaller::publish_pages() {
   const std::shared_ptr<Chunk> chunk = std::exchange(writing_chunk_, nullptr);
   // The wal_writer can change these entries at any time. Waiting for it would deadlock with a full
   // log, whose checkpoint needs the files.
-  const std::set<PageKey> submitted_keys = list_submitted_keys();
-  if (!submitted_keys.empty()) {
+  if (!submitted_keys_.empty()) {
     const std::uint64_t position =
         context_.shared.channels[kStreamChannelIndex].submitted_count.load() - 1;
     required_lsn_ = stream_.next_lsns[position % kChannelWriteCapacity];
   }
   for (const auto& [key, version, image] : chunk->pages) {
-    if (submitted_keys.contains(key) || is_superseded(key)) continue;
+    if (submitted_keys_.contains(key) || is_superseded(key)) continue;
     const PageRecord record = page_table_.find_record(key);
     clear_page_entry(context_.shared, *record.entry, PageEntry::make_stored(kDamagedLsn));
     record.checksum->store_release(version.checksum);

@@ -49,6 +49,8 @@ class PageInstaller {
   std::shared_ptr<Chunk> writing_chunk_;
   BackgroundTask task_;
   TimePoint start_time_;
+  std::set<PageKey> submitted_keys_;  // As of this step.
+  bool has_written_chunk_ = false;
   bool has_requested_leaves_ = false;
 };
 

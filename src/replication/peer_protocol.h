@@ -19,6 +19,7 @@ namespace pagepool {
 // Increment it after any change to this file that an earlier release would misread. PeerHello keeps
 // it as its first field.
 inline constexpr std::uint32_t kPeerProtocolVersion = 1;
+inline constexpr std::uint32_t kMajorityProtocolVersion = 2;
 inline constexpr std::size_t kMaxPeerMessageBytes =
     (kMaxBatchPageCount + 1) * std::size_t{kMaxPageSizeBytes};
 
@@ -44,6 +45,11 @@ enum class PeerMessageType : std::uint32_t {
   kPassword,  // The sender's own, on a control connection that it has opened with another one.
   kPreallocationRequest,  // PreallocationRequest.
   kPreallocationReply,    // PreallocationReply, then the error message if it has failed.
+
+  // Only with majority commits. kPosition then ends with a MemberStanding, and kReset has a
+  // LoggedGroupRecord before its volumes: the newest one below ResetOrder::first_lsn.
+  kTruncate,  // Lsn: discard the uncommitted batches from there on, and send kPosition again.
+  kCommit,    // Lsn: the batches below it are committed.
 };
 
 struct MessageHeader {
@@ -71,6 +77,11 @@ struct PositionDetails {
   VolumeId failed_volume_id = 0;
   std::uint32_t failed_page_count = 0;
   std::uint64_t failed_total_page_count = 0;  // Of all volumes after that record.
+};
+
+struct MemberStanding {
+  DirectoryId directory_id{};
+  Lsn committed_lsn = 0;
 };
 
 struct ResetOrder {

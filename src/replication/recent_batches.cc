@@ -16,7 +16,7 @@ const BatchRecord& read_batch_record(const LogState& log, std::uint64_t number) 
 // The record of the last released batch is reused only after the next one is recorded.
 Lsn load_released_lsn(LogState& log, std::uint64_t released_count) {
   const Lsn lsn = log.published_batch_count.load() >= released_count
-                      ? log.published_lsn.load()
+                      ? log.get_window_lsn()
                       : read_batch_record(log, released_count - 1).next_lsn;
   return log.recorded_batch_count.load_after_copy() > released_count
              ? read_batch_record(log, released_count).lsn
@@ -89,6 +89,18 @@ void RecentBatches::drop_batches(Lsn lsn) {
        batches_.pop_front()) {
     retained_bytes_ -= batches_.front().message->size();
   }
+}
+
+Lsn RecentBatches::get_committed_lsn() const {
+  return context_.log.has_majority_commits() ? context_.shared.header->member.committed_lsn.load()
+                                             : released_lsn_;
+}
+
+bool RecentBatches::has_stable_volumes(Lsn published_lsn) const {
+  if (volume_record_lsn_ < published_lsn) return true;
+  // An uncommitted tail can have further volume records.
+  return (context_.log.has_majority_commits() ? published_lsn : volume_record_lsn_) >=
+         get_committed_lsn();
 }
 
 const RecentBatches::Batch* RecentBatches::find_batch(Lsn lsn) const {

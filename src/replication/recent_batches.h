@@ -30,10 +30,9 @@ class RecentBatches {
   [[nodiscard]] const Batch* find_batch(Lsn lsn) const;
   [[nodiscard]] Lsn get_head_lsn() const { return head_lsn_; }
   [[nodiscard]] Lsn get_released_lsn() const { return released_lsn_; }
-  // Whether the volume table has its state at `published_lsn` until the next release.
-  [[nodiscard]] bool has_stable_volumes(Lsn published_lsn) const {
-    return volume_record_lsn_ < published_lsn || volume_record_lsn_ >= released_lsn_;
-  }
+  [[nodiscard]] Lsn get_committed_lsn() const;
+  // Whether the volume table has its state at `published_lsn` until the next commit.
+  [[nodiscard]] bool has_stable_volumes(Lsn published_lsn) const;
 
  private:
   // Returns null if the wal_writer has abandoned the batch, and so may have freed its frames.

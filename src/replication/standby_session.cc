@@ -51,8 +51,13 @@ void StandbySession::queue_position() {
     details.failed_total_page_count =
         count_volume_pages(context_.shared) - (local ? local->page_count : 0) + failed->page_count;
   }
-  connection_.queue_message(PeerMessageType::kPosition, context_.log.get_position(),
-                            get_record_bytes(details));
+  const MemberStanding standing{context_.log.get_stored_state().record.voter.directory_id,
+                                context_.shared.header->member.committed_lsn.load()};
+  std::vector<std::byte> bytes;
+  std::ranges::copy(get_record_bytes(details), std::back_inserter(bytes));
+  if (context_.log.has_majority_commits())
+    std::ranges::copy(get_record_bytes(standing), std::back_inserter(bytes));
+  connection_.queue_message(PeerMessageType::kPosition, context_.log.get_position(), bytes);
 }
 
 Result<bool> StandbySession::handle_order(PeerMessage message) {
@@ -67,65 +72,97 @@ Result<bool> StandbySession::handle_order(PeerMessage message) {
     context_.log.store_history(history);
     stage_ = Stage::kPreparing;
   } else if (message.type == PeerMessageType::kReset) {
-    PAGEPOOL_TRY(begin_reset(message));
+    return begin_reset(message);
+  } else if (message.type == PeerMessageType::kTruncate && context_.log.has_majority_commits()) {
+    PAGEPOOL_ASSIGN(const Lsn lsn, take_fixed_part<Lsn>(message));
+    MemberState& member = context_.shared.header->member;
+    member.truncation_lsn.store(std::max(lsn, member.committed_lsn.load()));
+    context_.waker.wake_service(ServiceId::kWalWriter);
+    stage_ = Stage::kSettling;
   } else {
     return make_message_error(message);
   }
   return true;
 }
 
-Status StandbySession::begin_reset(PeerMessage message) {
+Result<bool> StandbySession::begin_reset(PeerMessage message) {
+  // What the truncation has left is committed. Its volume records change the plan.
+  if (context_.log.has_majority_commits()) {
+    context_.log.commit_log(context_.log.get_confirmed_lsn());
+    context_.limit_sleep(kStreamPollInterval);
+    if (context_.log.get_end_lsn() < context_.log.get_confirmed_lsn() || !context_.log.is_settled())
+      return false;
+  }
   PAGEPOOL_ASSIGN(const auto order, take_fixed_part<ResetOrder>(message));
   if (order.first_lsn >> kLsnBitCount != 0) return make_message_error(message);
+  LoggedGroupRecord group;
+  if (context_.log.has_majority_commits()) {
+    PAGEPOOL_ASSIGN(group, take_fixed_part<LoggedGroupRecord>(message));
+  }
   PAGEPOOL_ASSIGN(const auto volumes, decode_array<VolumeRecord>(message));
   PAGEPOOL_ASSIGN(auto changes, plan_volume_changes(context_.shared, volumes));
   if (const TermStart served = context_.log.find_served_term();
       !supersedes_term(order.terms, served)) {
     context_.copy_obstacle =
         fmt::format("this member has the writes of term {}, which the primary lacks", served.term);
-    return {};
+    return true;
   }
   // The copy must leave a gap in the log, which tells a restore and cached descriptors about it. A
   // repeated reset already has one, and a primary that awaits this member could not commit a skip.
-  const bool needs_gap = context_.log.get_rank().term != 0 || !changes.empty();
-  const Lsn min_lsn = context_.log.get_end_lsn() + changes.size() + (needs_gap ? 1 : 0);
+  const bool needs_gap = context_.log.get_rank().term != 0 || !changes.empty() ||
+                         group != context_.log.get_stored_state().log_group;
+  const Lsn min_lsn = context_.log.get_confirmed_lsn() + changes.size() + (needs_gap ? 1 : 0);
   if (min_lsn > order.first_lsn + get_max_skip_block_count(context_.shared)) {
     context_.copy_obstacle =
         fmt::format("this member's log ends at LSN {}, far beyond the primary's LSN {}",
                     context_.log.get_end_lsn(), order.first_lsn);
-    return {};
+    return true;
   }
   if (order.first_lsn < min_lsn) {
     connection_.queue_message(PeerMessageType::kSkipRequest, min_lsn);
-    return {};
+    return true;
   }
   log_info("copying the pages that differ from the primary's: end_lsn={} primary_lsn={}",
            context_.log.get_end_lsn(), order.first_lsn);
+  if (context_.log.has_majority_commits())
+    context_.shared.header->member.restart_group.store(group);
   reset_.emplace(context_, order, std::move(changes));
   stage_ = Stage::kPreparing;
-  return {};
+  return true;
 }
 
 Status StandbySession::advance_stream() {
   PAGEPOOL_TRY(applier_->check_results());
-  const ProgressReport progress{context_.log.get_end_lsn(), context_.log.get_history().is_copying};
+  const ProgressReport progress{context_.log.get_confirmed_lsn(),
+                                context_.log.get_history().is_copying};
   if (std::exchange(reported_progress_, progress) != progress) {
     connection_.queue_message(PeerMessageType::kProgress, progress);
     PAGEPOOL_TRY(connection_.flush_output());
   }
   PAGEPOOL_TRY(context_.dispatch_messages(
       connection_, std::bind_front(&StandbySession::handle_stream_message, this)));
+  if (context_.log.has_majority_commits()) context_.log.commit_log(committed_lsn_);
   if (copy_) return advance_copy();
   warmer_.run_step(connection_);
-  preallocation_.run_step(connection_);
+  if (!context_.log.has_majority_commits() || !applier_->is_changing_volume())
+    preallocation_.run_step(connection_);
   for (const PageKey key : damage_reports_.take_keys())
     connection_.queue_message(PeerMessageType::kRepairRequest, key);
-  std::ignore = repair_loader_.load_pages([this](const StreamedPage& page) {
+  answer_repair_requests();
+  return {};
+}
+
+void StandbySession::answer_repair_requests() {
+  const Lsn published_lsn = context_.log.get_end_lsn();
+  for (; !repair_requests_.empty() && repair_requests_.front().first <= published_lsn;
+       repair_requests_.pop_front()) {
+    repair_loader_.add_page(repair_requests_.front().second);
+  }
+  std::ignore = repair_loader_.load_pages([&](const StreamedPage& page) {
     // A page that is being published may still show its previous checksum.
-    if (page.version.lsn < reported_progress_.durable_lsn)
+    if (page.version.lsn < published_lsn)
       connection_.queue_message(encode_page_message(PeerMessageType::kRepairPage, page));
   });
-  return {};
 }
 
 Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
@@ -133,6 +170,7 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
   switch (message.type) {
     case PeerMessageType::kBatch: {
       PAGEPOOL_ASSIGN(const EncodedBatch batch, decode_batch_message(message, config));
+      if (context_.log.has_majority_commits() && !prepare_log_space(batch.header)) return false;
       // A copied page must not reappear after a truncation that follows it.
       if (copy_ && batch.header.volume_record && !copy_->installer.is_idle()) return false;
       return applier_->submit_batch(batch);
@@ -157,7 +195,12 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
       return true;
     case PeerMessageType::kRepairRequest: {
       PAGEPOOL_ASSIGN(const auto key, take_fixed_part<PageKey>(message));
-      repair_loader_.add_page(key);
+      repair_requests_.emplace_back(committed_lsn_, key);
+      return true;
+    }
+    case PeerMessageType::kCommit: {
+      PAGEPOOL_ASSIGN(const Lsn lsn, take_fixed_part<Lsn>(message));
+      committed_lsn_ = std::max(committed_lsn_, lsn);
       return true;
     }
     case PeerMessageType::kPreallocationRequest:
@@ -167,6 +210,16 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
       break;
   }
   return make_message_error(message);
+}
+
+// The primary had the space for the batch with what it had committed. A submitted batch must not
+// need a later commit, because the next session could not begin while it waits.
+bool StandbySession::prepare_log_space(const BatchHeader& header) {
+  committed_lsn_ = std::max(committed_lsn_, header.committed_lsn);
+  context_.log.commit_log(committed_lsn_);
+  const Lsn local_lsn = context_.shared.header->member.committed_lsn.load();
+  return local_lsn >= header.committed_lsn ||
+         header.next_lsn - local_lsn <= context_.shared.get_config().log_block_count / 4;
 }
 
 Status StandbySession::advance_copy() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "replication/batch_sender.h"
@@ -27,10 +28,13 @@ class StandbySession {
   Status advance_stage();
   void queue_position();
   Result<bool> handle_order(PeerMessage message);
-  Status begin_reset(PeerMessage message);
+  Result<bool> begin_reset(PeerMessage message);
   Status advance_stream();
   Result<bool> handle_stream_message(PeerMessage message);
+  // Returns false if the batch must wait.
+  [[nodiscard]] bool prepare_log_space(const BatchHeader& header);
   Status advance_copy();
+  void answer_repair_requests();
 
   struct Copy {
     Copy(StreamContext& context, Lsn end_lsn)
@@ -49,6 +53,9 @@ class StandbySession {
   std::optional<BatchApplier> applier_;
   std::optional<Copy> copy_;
   ProgressReport reported_progress_;
+  Lsn committed_lsn_ = 0;  // The primary's, with majority commits.
+  // Each is answered once the log is published up to its LSN.
+  std::deque<std::pair<Lsn, PageKey>> repair_requests_;
   CacheWarmer warmer_{context_};
   DamageReports damage_reports_{context_};
   PageLoader repair_loader_{context_};

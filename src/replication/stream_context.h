@@ -24,7 +24,9 @@ struct StreamContext {
 
   // `term` is as in PeerHello.
   [[nodiscard]] PeerHello make_hello(Term term) const {
-    return {.page_size_bytes = shared.get_config().page_size_bytes,
+    return {.protocol_version =
+                log.has_majority_commits() ? kMajorityProtocolVersion : kPeerProtocolVersion,
+            .page_size_bytes = shared.get_config().page_size_bytes,
             .log_block_count = shared.get_config().log_block_count,
             .term = term,
             .group_name = decltype(PeerHello::group_name)(identity.group_name),

@@ -4,6 +4,7 @@
 #include "base/failpoint.h"
 #include "checkpoint/checkpointer.h"
 #include "platform/background_task.h"
+#include "replication/majority_replicator.h"
 #include "replication/membership/membership_service.h"
 #include "replication/replicator.h"
 #include "replication/socket_network.h"
@@ -61,6 +62,10 @@ Result<std::unique_ptr<Service>> create_member_replicator(Participant& participa
   const DataPaths& paths = instance.storage.paths;
   PAGEPOOL_ASSIGN(auto network,
                   create_socket_network(group, instance.peer_sockets.remote_end.get()));
+  if (participant.get_shared_state().get_config().has_majority_commits()) {
+    return create_majority_replicator(participant, waker, paths, instance.files, group,
+                                      std::move(network));
+  }
   return create_replicator(participant, waker, paths, instance.files,
                            {group.name, format_socket_address(group.advertised_address)},
                            std::move(network), [&](DataPath& data_path, ControlLink& link) {

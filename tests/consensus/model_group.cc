@@ -74,9 +74,9 @@ std::string Group::describe_hosts() const {
     if (!host.is_running()) continue;
     const MemberRank rank = host.witness->confirmed.get_rank();
     text +=
-        fmt::format("\nhost={} address={} id={:.8} term={} rank={}/{} committed={} voters={}: {}",
-                    host.index, host.address, format_id(host.disk.ballot.id), host.disk.ballot.term,
-                    rank.term, rank.end_lsn, host.committed_count_ + 1,
+        fmt::format("\nhost={} address={} id={} term={} rank={}/{} committed={} voters={}: {}",
+                    host.index, host.address, format_id(host.disk.ballot.id).substr(24),
+                    host.disk.ballot.term, rank.term, rank.end_lsn, host.committed_count_ + 1,
                     describe_voters(host.get_voters()), host.get_status().waiting_for.get_text());
   }
   return text;

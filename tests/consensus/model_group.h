@@ -56,6 +56,8 @@ class Host final : public Replica, public ControlLink, public ConfigurationStore
   void store_group_id(std::uint64_t group_id) override { requested_group_id_ = group_id; }
   void set_orders(const ReplicaOrders& orders) override;
   [[nodiscard]] std::string get_copy_obstacle() const override { return ""; }
+  [[nodiscard]] bool has_attached_processes() const override { return false; }
+  void record_common_lsn(Lsn /*lsn*/) override {}
   [[nodiscard]] std::optional<TermOpening> get_term_opening() const override { return opening_; }
   [[nodiscard]] ReplicaProgress get_progress(const MemberAddress& member) const override;
   void commit_log(Lsn committed_lsn, Lsn acknowledged_lsn) override;

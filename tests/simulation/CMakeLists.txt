@@ -3,7 +3,7 @@
 set(production_patterns)
 foreach(directory base protocol storage storage/map locks layout registry pool access wal volumes checkpoint recovery
         store resize sizing history library server server/commands server/status server/worker supervisor
-        supervisor/restart latency pacing replication replication/membership)
+        supervisor/restart latency pacing replication replication/consensus replication/membership)
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
 endforeach()
 file(GLOB production_sources CONFIGURE_DEPENDS ${production_patterns})
@@ -47,7 +47,7 @@ target_link_options(pagepool_simulation PRIVATE LINKER:--gc-sections)
 # Each has a SIMULATED_FUNCTION.
 foreach(function accept4 clock_gettime close epoll_create1 epoll_ctl epoll_wait fcntl getpid
         getsockopt poll pthread_mutex_lock pthread_mutex_unlock recv send shutdown sigaction
-        socketpair syscall timerfd_create timerfd_settime)
+        socketpair syscall timerfd_create timerfd_settime _ZNSt13random_device9_M_getvalEv)
   target_link_options(pagepool_simulation PRIVATE LINKER:--wrap=${function})
 endforeach()
 

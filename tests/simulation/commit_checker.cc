@@ -35,6 +35,13 @@ CommitChecker::CommitChecker(const RunningInstance& instance, HistoryChecker& hi
       commit_file_(find_inode(disk_.entries, instance.storage.paths.get_commit_path())) {
   const bool verifies_log = instance.storage.verifies_log;
   log_file_->is_discarded_by_any_sync = verifies_log;
+  if (config_.has_majority_commits()) {  // Its records have another format.
+    log_file_->observe_submitted_write = [this](auto /*offset_bytes*/, auto bytes) {
+      const ScopedAtomicSection section;
+      history_.record_packed_batches(bytes);
+    };
+    return;
+  }
   log_file_->observe_submitted_write = std::bind_front(&CommitChecker::observe_log_write, this);
   if (!verifies_log || (commit_file_ && commit_file_->get_size() < kCommitFileSizeBytes))
     commit_file_.reset();

@@ -103,6 +103,7 @@ struct Disk {
 
   bool has_state_disk = false;     // kStateDirectory is then outside `write_cache`.
   TimePoint state_stall_end_time;  // I/O in kStateDirectory waits until then.
+  std::string witness_id;          // HostWitnessKey::instance_id of the host's only witness.
   bool rejects_witness_creation = false;
   WriteObserver observe_witness_write;
   std::function<HostWitnessRecord()> read_mapped_witness;  // Empty after a power loss.

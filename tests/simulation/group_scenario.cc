@@ -232,13 +232,48 @@ class GroupScenario {
 
   // A group survives the loss of one disk since it was last healthy, or else that of etcd's data.
   void restore_snapshot(Host& host) {
-    if (restores_etcd_) {
+    if (has_majority_commits_) {
+      if (restores_etcd_ && scheduler_.draw_boolean(0.5)) {
+        network_.etcd_value = scheduler_.draw_boolean(0.5) ? etcd_snapshot_ : StoredValue();
+        ++network_.etcd_cluster_id;
+      } else if (!std::exchange(has_lost_disk_, true)) {
+        lose_data_or_witness(host);
+      }
+    } else if (restores_etcd_) {
       network_.etcd_value = scheduler_.draw_boolean(0.5) ? etcd_snapshot_ : StoredValue();
     } else if (!std::exchange(has_lost_disk_, true)) {
       host.disk_after_start =
           host.snapshot ? host.snapshot->copy_after_power_loss() : Disk::create_empty();
       lose_power(host);
     }
+  }
+
+  // The two do not return to an older state together.
+  void lose_data_or_witness(Host& host) {
+    lose_power(host);
+    Disk& disk = *host.disk_after_start;
+    const auto witness = disk.entries.extract(kWitnessCopyPath);
+    const std::string witness_id = disk.witness_id;
+    const bool keeps_data = scheduler_.draw_boolean(0.2);
+    if (!keeps_data) {
+      disk = host.snapshot && scheduler_.draw_boolean(0.8) ? host.snapshot->copy_after_power_loss()
+                                                           : Disk::create_empty();
+    }
+    disk.entries.erase(kWitnessCopyPath);
+    if (!keeps_data && witness && scheduler_.draw_boolean(0.6)) {
+      witness.mapped()->write_cache = disk.create_inode(kWitnessCopyPath)->write_cache;
+      disk.entries[kWitnessCopyPath] = witness.mapped();
+      disk.witness_id = witness_id;
+    }
+    disk.durable_entries = disk.entries;
+  }
+
+  // A member that has lost its id is a fourth voter until the group has removed that id.
+  [[nodiscard]] bool has_final_voters(const Host& host) const {
+    if (!has_majority_commits_) return true;
+    const MemberRecord record = host.get_shared_state().header->member.stored.load().record;
+    return record.committed.group.record.member_count == kHostCount &&
+           record.committed.group == record.confirmed.group;
   }
 
   void repair_group() {
@@ -252,8 +287,8 @@ class GroupScenario {
 
   [[nodiscard]] bool is_healthy() const {
     return std::ranges::count_if(hosts_, &Host::is_primary) == 1 &&
-           std::ranges::all_of(hosts_, [](const Host& host) {
-             return host.is_running() && !host.disk_after_start &&
+           std::ranges::all_of(hosts_, [this](const Host& host) {
+             return host.is_running() && !host.disk_after_start && has_final_voters(host) &&
                     host.get_snapshot().role != GroupRole::kCatchingUp &&
                     host.get_snapshot().waiting_for.get_text().empty() &&
                     std::ranges::count_if(host.get_snapshot().get_members(),
@@ -349,6 +384,17 @@ class GroupScenario {
           header.stream.restart_lsn.load(), header.stream.excluded_volume_id.load(),
           header.stream.leaf_key_count.load(), header.log.checkpointed_lsn.load(),
           header.log.write_errno.load(), header.log.checkpoint_errno.load());
+      if (has_majority_commits_) {
+        const StoredMemberState stored = header.member.stored.load();
+        text += fmt::format(
+            " term={} rank={}/{} confirmed_lsn={} committed_lsn={} detached_lsn={} "
+            "truncation_lsn={} voter_count={} is_copying={}",
+            stored.record.voter.term, stored.record.confirmed.group.term,
+            stored.record.confirmed.lsn, stored.log_rank.end_lsn,
+            header.member.committed_lsn.load(), header.log.detached_lsn.load(),
+            header.member.truncation_lsn.load(), stored.log_group.record.member_count,
+            stored.record.voter.is_copying);
+      }
       text += fmt::format("\nhost_index={} waiting_for={}\n{}", host.index,
                           host.get_snapshot().waiting_for.get_text(),
                           describe_state(host.get_shared_state()));
@@ -390,6 +436,7 @@ class GroupScenario {
   Scheduler& scheduler_ = get_scheduler();
   Network& network_ = get_network();
   InstanceConfig config_ = draw_config(scheduler_);
+  const bool has_majority_commits_ = config_.has_feature(TestFeature::kMajority);
   Workload workload_;
   std::array<Host, kHostCount> hosts_{{{0}, {1}, {2}}};
   StoredValue etcd_snapshot_;

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <random>
 
 #include "platform/commit_limit.h"
 #include "platform/cpu_load.h"
@@ -10,6 +11,7 @@
 #include "platform/process_exit.h"
 #include "platform/socket_owner.h"
 #include "platform/text_file.h"
+#include "simulation/descriptors.h"
 #include "supervisor/resource_limits.h"
 #include "supervisor/scheduling.h"
 #include "supervisor/signals.h"
@@ -68,3 +70,9 @@ Result<uid_t> find_peer_user_id(int /*socket*/) { std::abort(); }
 void terminate_process_after(std::chrono::seconds /*timeout*/) { std::abort(); }
 
 }  // namespace pagepool
+
+// std::random_device, since the ids of a group's members decide their elections.
+SIMULATED_FUNCTION(unsigned, _ZNSt13random_device9_M_getvalEv)(void* /*device*/) {
+  static std::mt19937 random;
+  return random();
+}

@@ -198,6 +198,7 @@ Result<StoredValue> run_etcd_request(const std::optional<StoredValue>& replaceme
         network.etcd_value = {++network.etcd_revision, replacement->text};
       if (network.is_cut[kEtcdHostIndex][host_index]) return;
       network.etcd_value.server_uptime = network.etcd_uptime;
+      network.etcd_value.server.cluster_id = network.etcd_cluster_id;
       scheduler.schedule_event(draw_network_delay(), [response, value = network.etcd_value] {
         response->value = value;
         response->waiters.wake_threads();

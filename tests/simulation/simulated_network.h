@@ -23,6 +23,7 @@ struct Network {
   std::uint64_t reset_count = 0;
   StoredValue etcd_value;
   std::uint64_t etcd_revision = 0;
+  std::uint64_t etcd_cluster_id = 0;
   Duration etcd_uptime{};  // In each reply. With 0, members must assume that it was just restored.
 };
 

@@ -25,6 +25,7 @@ HostWitness HostWitness::create(const HostWitnessKey& key, HostWitnessRecord rec
   HostWitness witness;
   witness.name_.copy_directories = {key.state_directory};
   witness.epoch_ = record.epoch;
+  get_disk().witness_id = key.instance_id;
   witness.mapping_ = std::make_shared<MappedRecord>();
   witness.mapping_->epoch = record.epoch;
   witness.store_acknowledged_lsn(record.acknowledged_lsn);
@@ -67,7 +68,7 @@ Result<File> HostWitness::replace_copy(std::span<const std::byte> contents,
 StoredHostWitness read_host_witness(const HostWitnessKey& key) {
   const simulation::Disk& disk = get_disk();
   StoredHostWitness stored;
-  if (key.instance_id.ends_with("-configuration")) return stored;
+  if (key.instance_id != disk.witness_id) return stored;
   if (disk.read_mapped_witness) stored.record = stored.mapped_record = disk.read_mapped_witness();
   const auto entry = disk.entries.find(kWitnessCopyPath);
   if (entry == disk.entries.end()) return stored;

@@ -395,9 +395,9 @@ MemberReport Consensus::make_report() const {
       .successor_id = has_waiver ? successor_id_ : DirectoryId{},
       .role = is_ballot_durable() ? role_ : MemberRole::kFollower,
       .is_list_committed = is_list_committed(),
-      .is_complete = local_.is_complete,
+      .is_complete = local_.is_complete && !local_.has_unapplied_commits,
       .is_eligible = is_eligible(),
-      .is_healthy = !local_.has_failed && !local_.is_stuck && local_.has_log_space,
+      .is_healthy = is_healthy(),
       // The standbys wait for a primary that restarts, but not for one that stops.
       .is_restarting = inputs_.is_restarting && !(inputs_.is_stopping && is_primary()),
       .requests_promotion = !is_primary() && is_promotion_requested(),

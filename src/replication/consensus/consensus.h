@@ -26,7 +26,6 @@ struct ConsensusInputs {
   Duration unix_time{};
   bool is_restarting = false;  // A restart or a stop is about to end this process.
   bool is_stopping = false;    // It is a stop.
-  bool has_attached_processes = false;
 };
 
 // Decides which member is the primary, what is committed and who votes, by the rules of
@@ -84,6 +83,10 @@ class Consensus {
   [[nodiscard]] bool is_primary() const { return role_ == MemberRole::kPrimary; }
   [[nodiscard]] bool is_ballot_durable() const { return local_.ballot == ballot_; }
   [[nodiscard]] bool has_list() const { return local_.record_term != 0; }
+  [[nodiscard]] bool is_healthy() const {
+    return !local_.has_failed && !local_.is_stuck && local_.has_log_space &&
+           !local_.has_unapplied_commits;
+  }
   [[nodiscard]] bool is_promotion_forced() const {
     return inputs_.now < state_.forced_promotion_deadline.load();
   }
@@ -170,6 +173,7 @@ class Consensus {
   // Ends the lease and the term. `successor_id` is as in MemberReport.
   void release_term(const DirectoryId& successor_id);
   void run_primary();
+  void record_progress();
   [[nodiscard]] bool is_record_logged() const;
   [[nodiscard]] bool has_committed_own_term() const;
   [[nodiscard]] BootTime compute_lease_deadline(const VoterList& voters) const;

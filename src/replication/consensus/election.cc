@@ -1,6 +1,7 @@
 // What a member does while it is not the primary: it follows one, votes, or stands for a term.
 
 #include <algorithm>
+#include <bit>
 
 #include "base/log.h"
 #include "replication/consensus/consensus.h"
@@ -66,6 +67,8 @@ void Consensus::update_confirmation() {
     // The two lists differ for a moment after each change.
     if (report.list_id == local_.record.list_id) {
       is_in_sync_ = (report.in_sync_voter_mask >> index & 1) != 0;
+      if (std::popcount(report.in_sync_voter_mask) == kTargetVoterCount)
+        replica_.record_common_lsn(local_.committed_lsn);
     } else if (has_elapsed(confirmation_time_, kMaxInSyncLag)) {
       is_in_sync_ = false;
     }
@@ -121,6 +124,7 @@ bool Consensus::is_eligible() const {
 
 bool Consensus::should_defer_candidacy() const {
   if (inputs_.now < min_candidacy_time_ || inputs_.is_restarting) return true;
+  if (!is_healthy() && !has_elapsed(search_start_time_, kElectionTimeout)) return true;
   if (released_term_ == ballot_.term) {
     if (successor_id_ == DirectoryId{} || successor_id_ == ballot_.id) return false;
     const PeerEntry* successor = find_peer(successor_id_);

@@ -55,7 +55,7 @@ bool Consensus::is_disk_much_slower() {
       std::min(inputs_.now - std::exchange(slowness_sample_time_, inputs_.now), kHeartbeatInterval);
   slow_disk_duration_ = std::clamp(slow_disk_duration_ + (is_slower ? elapsed : -elapsed / 2),
                                    Duration::zero(), kSlowDiskTimeout);
-  return slow_disk_duration_ == kSlowDiskTimeout && !inputs_.has_attached_processes &&
+  return slow_disk_duration_ == kSlowDiskTimeout && !replica_.has_attached_processes() &&
          has_elapsed(role_time_, kMinSlowTermDuration);
 }
 
@@ -63,7 +63,7 @@ void Consensus::hand_over_term() {
   if (!handover_address_.empty()) return continue_handover();
   const bool has_begun = local_.record_term == ballot_.term ||
                          !has_elapsed(role_time_, kDiskStallTimeout - kMemberTimeout);
-  if (!local_.is_stuck && has_begun) writable_time_ = inputs_.now;
+  if (!local_.is_stuck && !local_.has_unapplied_commits && has_begun) writable_time_ = inputs_.now;
   const bool is_slow = is_disk_much_slower();
   const PeerEntry* successor = nullptr;
   if (has_elapsed(std::max(writable_time_, resume_time_), kMemberTimeout)) {

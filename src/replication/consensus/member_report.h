@@ -34,7 +34,7 @@ struct MemberReport {
 
   MemberRole role = MemberRole::kFollower;
   bool is_list_committed = false;
-  bool is_complete = false;
+  bool is_complete = false;  // And it applies what has committed.
   bool is_eligible = false;  // It would stand for a term.
   bool is_healthy = false;   // Its log accepts batches, and has the space for a term.
   bool is_restarting = false;

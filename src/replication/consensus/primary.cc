@@ -55,10 +55,7 @@ void Consensus::run_primary() {
     return release_term({});
   }
   if (has_lease()) lease_time_ = inputs_.now;
-  for (auto& entry : peers_) {
-    if (is_in_sync(entry)) entry.second.in_sync_time = inputs_.now;
-    if (has_lag_below(entry, kMemberTimeout)) entry.second.current_time = inputs_.now;
-  }
+  record_progress();
   if (is_blocked() && has_recent_key() &&
       (!plan_takeover().empty() ||
        (has_lost_majority_of_ids() && find_comparison_obstacle().empty()))) {
@@ -73,6 +70,19 @@ void Consensus::run_primary() {
   }
   change_list();
   hand_over_term();
+}
+
+void Consensus::record_progress() {
+  std::size_t in_sync_count = 1;
+  Lsn common_lsn = committed_lsn_;
+  for (auto& entry : peers_) {
+    if (has_lag_below(entry, kMemberTimeout)) entry.second.current_time = inputs_.now;
+    if (!is_in_sync(entry)) continue;
+    entry.second.in_sync_time = inputs_.now;
+    ++in_sync_count;
+    common_lsn = std::min(common_lsn, replica_.get_progress(entry.first).confirmed_lsn);
+  }
+  if (in_sync_count == kTargetVoterCount) replica_.record_common_lsn(common_lsn);
 }
 
 bool Consensus::is_record_logged() const {

@@ -44,6 +44,7 @@ struct ReplicaState {
   bool has_failed = false;   // The log cannot be written. A primary has lost its term by that.
   bool is_stuck = false;     // See DataPath::is_log_stuck().
   bool has_log_space = true;
+  bool has_unapplied_commits = false;  // For a while, as after a volume that does not fit.
 };
 
 // The state that the log stream is to have. A primary's unacknowledged writes end with
@@ -94,6 +95,9 @@ class Replica {
   virtual void set_orders(const ReplicaOrders& orders) = 0;
   // Returns why this standby refuses to copy the pages of its primary, or "".
   [[nodiscard]] virtual std::string get_copy_obstacle() const = 0;
+  [[nodiscard]] virtual bool has_attached_processes() const = 0;
+  // Each of three voters has the log below `lsn`, so none will need older changes in a copy.
+  virtual void record_common_lsn(Lsn lsn) = 0;
 
   // The rest is for a primary.
   [[nodiscard]] virtual std::optional<TermOpening> get_term_opening() const = 0;

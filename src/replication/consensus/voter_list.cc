@@ -34,7 +34,7 @@ std::string format_id(const DirectoryId& id) { return fmt::format("{:02x}", fmt:
 std::string describe_voters(const VoterList& voters) {
   std::vector<std::string> texts;
   for (const auto& [id, address] : voters)
-    texts.push_back(fmt::format("{}/{:.8}", address, format_id(id)));
+    texts.push_back(fmt::format("{}/{}", address, format_id(id).substr(24)));
   return fmt::format("{}", fmt::join(texts, ","));
 }
 

@@ -67,12 +67,15 @@ Result<TlsContext> load_etcd_tls_context(const EtcdOptions& options) {
 Result<StoredValue> EtcdConnection::run_request(const std::optional<StoredValue>& replacement,
                                                 Duration timeout) {
   deadline_ = std::chrono::steady_clock::now() + timeout;
-  if (std::chrono::steady_clock::now() - reply_time_ > kMaxEtcdIdleTime) stream_.reset();
+  if (options_.detects_restarts &&
+      std::chrono::steady_clock::now() - reply_time_ > kMaxEtcdIdleTime)
+    stream_.reset();
   while (true) {
     const bool was_open = stream_.has_value();
     Result<StoredValue> value = run_transaction(replacement);
     if (value) {
-      if (!std::exchange(has_requested_metrics_, true)) read_server_metrics();
+      if (options_.detects_restarts && !std::exchange(has_requested_metrics_, true))
+        read_server_metrics();
       reply_time_ = std::chrono::steady_clock::now();
       value->server_uptime = reply_time_ - server_start_time_;
       value->server.start_unix_time_ms = server_start_unix_time_ms_;
@@ -141,7 +144,7 @@ Result<StoredValue> EtcdConnection::run_transaction(
   if (!stream_) PAGEPOOL_TRY(open_stream());
   const std::string key = convert_base64(key_, EVP_EncodeBlock);
   const Json read = {{"request_range", {{"key", key}}}};
-  const bool is_server_known = has_requested_metrics_ ||
+  const bool is_server_known = !options_.detects_restarts || has_requested_metrics_ ||
                                std::chrono::steady_clock::now() - reply_time_ < kMinEtcdRestoreTime;
   Json transaction;
   if (replacement && (is_server_known || replacement->revision == make_write_probe().revision)) {
