@@ -13,35 +13,10 @@
 #include "storage/log_format.h"
 #include "storage/private_version_table.h"
 #include "storage/volume_store.h"
+#include "support/file_contents.h"
 #include "support/temporary_directory.h"
 
 namespace pagepool {
-
-// Returns the value of `result`, and aborts with its message if it has none.
-template <typename T>
-T require_value(Result<T> result) {
-  PAGEPOOL_CHECK(result.has_value(), "{}", result.error().message);
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
-
-inline void overwrite_file(const std::string& path, std::uint64_t offset_bytes,
-                           std::span<const std::byte> bytes) {
-  require_value(require_value(File::open_path(path, O_WRONLY)).write_at(offset_bytes, bytes));
-}
-
-inline std::vector<std::byte> read_file_bytes(const std::string& path) {
-  const File file = require_value(File::open_path(path, O_RDONLY));
-  std::vector<std::byte> bytes(require_value(file.get_size()));
-  require_value(file.read_at(0, bytes));
-  return bytes;
-}
-
-inline void flip_bit(const std::string& path, std::uint64_t offset_bytes) {
-  std::byte value{};
-  require_value(require_value(File::open_path(path, O_RDONLY)).read_at(offset_bytes, {&value, 1}));
-  value ^= std::byte{0x10};
-  overwrite_file(path, offset_bytes, {&value, 1});
-}
 
 // The files of an instance with the volume "main", written as the server's processes write them.
 class StoredInstance {

@@ -26,6 +26,7 @@ endforeach()
 target_link_libraries(checkpoint_test PRIVATE pagepool_resize)
 target_link_libraries(pacing_test PRIVATE pagepool_resize)
 target_link_libraries(pool_test PRIVATE pagepool_resize)
+target_link_libraries(store_test PRIVATE pagepool_resize)
 target_link_libraries(wal_test PRIVATE pagepool_resize)
 target_link_libraries(bench_test PRIVATE lz4)
 # resize/mapping_cost_test.cc counts these calls.
