@@ -1,11 +1,12 @@
-"""The planted bugs of the simulation still apply to the sources."""
+"""The planted bugs of the simulation and of the map's tests still apply to the sources."""
 
 from simulation.run_mutants import MUTANTS, ROOT_DIRECTORY
+from unit.store.run_map_mutants import MAP_MUTANTS
 
 
 def test_each_mutant_matches_its_source_once():
     assert [
         name
-        for name, (relative_path, original, _) in MUTANTS.items()
+        for name, (relative_path, original, _) in (MUTANTS | MAP_MUTANTS).items()
         if (ROOT_DIRECTORY / "src" / relative_path).read_text().count(original) != 1
     ] == []
