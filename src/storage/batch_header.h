@@ -68,6 +68,15 @@ struct BatchHeader {
   std::vector<std::byte> group_record;
 };
 
+// A random value that each header of one log has from `first_lsn` on. No client can read it, so no
+// page image passes for such a header.
+struct HeaderTag {
+  [[nodiscard]] std::uint64_t get_value(Lsn lsn) const { return lsn >= first_lsn ? value : 0; }
+
+  std::uint64_t value = 0;  // 0 for no tag.
+  Lsn first_lsn = 0;
+};
+
 struct DecodedBatch {
   BatchHeader header;
   std::uint32_t checksum = 0;

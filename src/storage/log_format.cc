@@ -348,7 +348,8 @@ std::optional<DecodedBatch> decode_contiguous_header(std::span<const std::byte> 
 
 std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte> blocks,
                                   HeaderTag tag) {
-  if (header.is_packed()) return packed_header::encode_blocks(header, blocks, tag.value);
+  if (header.is_packed())
+    return packed_header::encode_blocks(header, blocks, tag.get_value(header.lsn));
   const auto page_count = static_cast<std::uint32_t>(header.pages.size());
   const std::size_t block_count = get_header_block_count(page_count);
   PAGEPOOL_CHECK(page_count <= kMaxBatchPageCount && blocks.size() >= block_count * kBlockSizeBytes,
@@ -367,7 +368,7 @@ std::uint32_t encode_batch_header(const BatchHeader& header, std::span<std::byte
 
 std::optional<DecodedBatch> decode_batch_header(std::span<const std::byte> blocks, HeaderTag tag) {
   if (blocks.size() < kBlockSizeBytes) return std::nullopt;
-  if (auto batch = packed_header::decode_blocks(blocks, tag.value)) return batch;
+  if (auto batch = packed_header::decode_blocks(blocks, tag)) return batch;
   if (auto batch = decode_copy(blocks, 0, tag)) return batch;
   return decode_copy(blocks, kFragmentSizeBytes, tag);
 }

@@ -16,15 +16,6 @@ namespace pagepool {
 // Recovery searches this many largest batches past the last header, to detect a gap in the log.
 inline constexpr std::uint64_t kLookaheadBatchCount = 4;
 
-// A random value that each header of one log has from `first_lsn` on. No client can read it, so no
-// page image passes for such a header.
-struct HeaderTag {
-  [[nodiscard]] std::uint64_t get_value(Lsn lsn) const { return lsn >= first_lsn ? value : 0; }
-
-  std::uint64_t value = 0;  // 0 for no tag.
-  Lsn first_lsn = 0;
-};
-
 // The position of one page's record within the bytes of its batch. Its size is 0 if there is none.
 struct ImageExtent {
   bool operator==(const ImageExtent&) const = default;

@@ -7,7 +7,7 @@ namespace pagepool {
 Status retag_batches(std::span<std::byte> blocks, Lsn first_lsn, HeaderTag old_tag,
                      HeaderTag new_tag) {
   for (Lsn lsn = first_lsn; !blocks.empty();) {
-    const std::optional<DecodedBatch> batch = packed_header::decode_blocks(blocks, old_tag.value);
+    const std::optional<DecodedBatch> batch = packed_header::decode_blocks(blocks, old_tag);
     if (!batch || batch->header.lsn != lsn || batch->header.next_lsn <= lsn ||
         batch->header.next_lsn - lsn > blocks.size() / kBlockSizeBytes) {
       return make_error(ErrorCode::kCorruption, "the batch header at lsn={} is damaged", lsn);

@@ -107,11 +107,11 @@ bool has_newest_records(std::span<const LogPageRecord> pages) {
 }
 
 std::optional<DecodedBatch> decode_fragments(std::span<const std::byte> blocks,
-                                             std::size_t copy_offset_bytes, std::uint64_t tag) {
+                                             std::size_t copy_offset_bytes, HeaderTag tag) {
   const auto prefix = load_record<Prefix>(blocks.subspan(copy_offset_bytes));
   const std::size_t block_count = divide_rounding_up(compute_size(prefix), kFragmentSizeBytes);
   if (block_count == 0 || blocks.size() < block_count * kBlockSizeBytes ||
-      (tag != 0 && prefix.tag != tag)) {
+      (tag.get_value(prefix.lsn) != 0 && prefix.tag != tag.value)) {
     return std::nullopt;
   }
   PaddedCopy encoded;
@@ -211,7 +211,7 @@ std::uint32_t encode_blocks(const BatchHeader& header, std::span<std::byte> bloc
   return checksum;
 }
 
-std::optional<DecodedBatch> decode_blocks(std::span<const std::byte> blocks, std::uint64_t tag) {
+std::optional<DecodedBatch> decode_blocks(std::span<const std::byte> blocks, HeaderTag tag) {
   if (blocks.size() < kBlockSizeBytes) return std::nullopt;
   if (auto batch = decode_fragments(blocks, 0, tag)) return batch;
   return decode_fragments(blocks, kFragmentSizeBytes, tag);

@@ -26,9 +26,9 @@ std::uint32_t encode_copy(const BatchHeader& header, std::span<std::byte> encode
 // Fills the header's blocks, with a parity of zeros, and returns its checksum.
 std::uint32_t encode_blocks(const BatchHeader& header, std::span<std::byte> blocks,
                             std::uint64_t tag);
-// Returns nothing unless `blocks` start with an intact copy that has `tag`. Any tag matches 0.
+// Returns nothing unless `blocks` start with an intact copy that has `tag`, where that applies.
 [[nodiscard]] std::optional<DecodedBatch> decode_blocks(std::span<const std::byte> blocks,
-                                                        std::uint64_t tag);
+                                                        HeaderTag tag);
 
 // Replaces the tag in both copies of the header that `blocks` start with.
 void store_tag(std::uint64_t tag, std::span<std::byte> blocks);

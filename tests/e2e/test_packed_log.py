@@ -131,6 +131,9 @@ def test_offline_commands_read_the_log(start_server, tmp_path):
     assert export_path.read_bytes().startswith(b"".join(map(make_page, range(300))))
     server.options["wal_size"] = "40MiB"
     assert read_write_ids(server.start().connect(), range(300)) == [1] * 300
+    # The fillers of the new log precede its tag.
+    server.restart(kill=True)
+    assert read_write_ids(server.connect(), range(300)) == [1] * 300
 
 
 def test_standby_stores_the_records_of_the_primary(start_group):
