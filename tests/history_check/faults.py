@@ -68,13 +68,14 @@ def _choose_child_pid(scenario, node):
     return pid
 
 
-def _cut_power(scenario, node):
-    """Without the kill of its attached processes, the next start can take the cache over."""
+def _cut_power(scenario, node, must_reboot=False):
+    """If only the disk loses its power, the next start can take the cache over."""
     node.cut_power(scenario.random.randrange(1000))
-    if scenario.random.random() < 0.5:
+    if scenario.random.random() < 0.6 or must_reboot:
         for client in scenario.clients:
             if client.node is node:
                 client.kill()
+        node.discard_memory()
 
 
 def _start_node(scenario, node):
@@ -82,7 +83,7 @@ def _start_node(scenario, node):
     if scenario.random.random() < 0.25:
         node.launch()
         time.sleep(scenario.random.uniform(0, 0.25))
-        node.cut_power(scenario.random.randrange(1000))
+        _cut_power(scenario, node)
     node.start()
 
 
@@ -294,7 +295,8 @@ def cut_power_of_group(scenario, _node):
 def replace_disk(scenario, node):
     """An empty or older disk, on the same host or another. The other members have their data."""
     scenario.wait_until_in_sync()
-    _cut_power(scenario, node)
+    # An attached process would keep the old pool, which the first node has no memory for.
+    _cut_power(scenario, node, must_reboot=node is scenario.nodes[0])
     uses_snapshot = node.has_snapshot() and scenario.random.random() < 0.7
     keeps_witness = scenario.random.random() < 0.5
     scenario.log_event(f"  uses_snapshot={uses_snapshot} keeps_witness={keeps_witness}")

@@ -58,12 +58,15 @@ class Node(Server):
                 return json.loads(client.execute_command("POOL.STATUS"))
 
     def cut_power(self, seed):
-        """Leaves the server down, with only what a reboot would keep."""
+        """Leaves the server down, and its disk without a subset of what was not synced."""
         if self.file_system:
             self.file_system.cut_power(seed)
         self.kill()
         if self.file_system:
             self.file_system.restore_power()
+
+    def discard_memory(self):
+        """Like a reboot. The attached processes must have ended too."""
         (self._backing_root / "data/segment").unlink(missing_ok=True)
         for path in self.list_host_witness_files():
             if path.parent.samefile("/dev/shm"):
@@ -82,6 +85,7 @@ class Node(Server):
         if uses_snapshot:
             self._snapshot_directory.rename(self._backing_root / "data")
         if not keeps_witness:
+            self.remove_host_witness()
             shutil.rmtree(self._backing_root / "state", ignore_errors=True)
 
     def close(self):
