@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import random
 import signal
 import subprocess
@@ -11,7 +12,8 @@ from pathlib import Path
 
 from harness.binaries import REPOSITORY_DIRECTORY
 from history_check import resp_clients
-from history_check.library_client import LibraryClient
+from history_check.backup_client import BackupClient
+from history_check.library_client import LibraryClient, LockingClient
 from history_check.record import RecordWriter
 
 _CLIENT_CLASSES = {
@@ -22,6 +24,8 @@ _CLIENT_CLASSES = {
     "resize": resp_clients.ResizeClient,
     "durable": LibraryClient,
     "deferred": LibraryClient,
+    "locking": LockingClient,
+    "backup": BackupClient,
 }
 
 
@@ -39,11 +43,14 @@ class ClientProcess:
     def start(self):
         arguments = json.dumps([next(self._process_indexes), *self._arguments])
         self.process = subprocess.Popen(
-            [sys.executable, "-m", __name__, arguments], cwd=REPOSITORY_DIRECTORY / "tests"
+            [sys.executable, "-m", __name__, arguments],
+            cwd=REPOSITORY_DIRECTORY / "tests",
+            process_group=0,
         )
 
     def kill(self):
-        self.process.kill()
+        if self.process.returncode is None:
+            os.killpg(self.process.pid, signal.SIGKILL)  # With the command that it runs.
         self.process.wait()
 
     def restart_if_killed(self):

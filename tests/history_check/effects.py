@@ -17,9 +17,8 @@ def has_overlap(faults, start_time, end_time):
 
 
 class Effects:
-    """`deadlines` has the time by which each write has taken effect if it ever does, and
-    `applied_ids` the writes that certainly have. `confirmed_ids` are the successful requests that
-    no crash may undo: all but the deferred ones without a flush."""
+    """`applied_ids` are the writes that have certainly taken effect. `confirmed_ids` are the
+    successful requests that no crash may undo: all but backups and unflushed deferred ones."""
 
     def __init__(self, requests):
         self.writes = {entry.request_id: entry for entry in requests if entry.written_pages}
@@ -28,10 +27,7 @@ class Effects:
             if request.operation == "fence" and request.outcome == Outcome.OK:
                 self._fences[request.client].append(request)
         self.confirmed_ids = self._find_confirmed_ids(requests)
-        self.deadlines = {
-            write_id: write.end_time if write.outcome == Outcome.OK else self._get_fence_time(write)
-            for write_id, write in self.writes.items()
-        }
+        self._disk_faults = list_faults(requests, "fails_io")
         self.applied_ids = self.confirmed_ids & self.writes.keys()
         for request in requests:
             if request.request_id in self.confirmed_ids:
@@ -39,6 +35,18 @@ class Effects:
         self.applied_ids &= self.writes.keys()
         self.skipped_writes = []  # Pairs of a rejected write and a later one that was applied.
         self._apply_sequence_prefixes()
+
+    def may_be_abandoned(self, request):
+        """A log failure hides the deferred writes that are not durable, but a start or the next
+        primary can still apply them."""
+        return request.request_id not in self.confirmed_ids and has_overlap(
+            self._disk_faults, request.start_time, self._get_fence_time(request)
+        )
+
+    def get_deadline(self, write):
+        """Returns the time by which the write has taken effect, if it ever does."""
+        is_decided = write.outcome == Outcome.OK and not self.may_be_abandoned(write)
+        return write.end_time if is_decided else self._get_fence_time(write)
 
     def _get_fence_time(self, request):
         fences = self._fences[request.client]
@@ -64,7 +72,9 @@ class Effects:
         return {
             request.request_id
             for request in requests
-            if request.outcome == Outcome.OK and is_confirmed(request)
+            if request.outcome == Outcome.OK
+            and request.operation != "backup"
+            and is_confirmed(request)
         }
 
     def _apply_sequence_prefixes(self):

@@ -29,6 +29,7 @@ class Fault(NamedTuple):
     may_lose_deferred_writes: bool = False
     fails_io: bool = False
     replaces_disk: bool = False
+    ends_lock_epoch: bool = False
     needs_fault_disk: bool = False
     needs_group: bool = False
     is_minority: bool = False  # A group of three must serve while it lasts.
@@ -220,6 +221,12 @@ def take_memory(scenario, _node):
     def get_available_bytes():
         return node.get_status()["available_memory_bytes"]
 
+    def has_only_its_pool():
+        status = node.get_status()
+        return status["available_memory_bytes"] + status["pool_bytes"] >= 800 * MIB
+
+    # A start that has lost the file `segment` cannot free the previous pool. Its last pin does.
+    wait_until(has_only_its_pool, "the release of earlier pools")
     with consume_memory(512 * MIB, get_available_bytes, command_prefix=node.command_prefix):
         yield
 

@@ -8,6 +8,7 @@ from harness.pages import PAGE_SIZE_BYTES
 from history_check.record import Outcome
 from history_check.workload import (
     ATOMIC_SETS,
+    LOCKED_PAGE,
     add_read,
     choose_shared_pages,
     get_private_pages,
@@ -23,6 +24,7 @@ from library.binding import (
     get_last_error,
     load_library,
 )
+from library.lock_owner import LockOwner
 
 _MAX_PIN_COUNT = 12
 
@@ -64,8 +66,12 @@ class LibraryClient:
     def run_step(self):
         self._check_pins()
         if self._needs_fence and not self._fence_requests():
+            self._unpin_pages(max_count=len(self._pins) // 2)
             time.sleep(0.02)
             return
+        self._send_requests()
+
+    def _send_requests(self):
         draw = self._random.random()
         if draw < 0.25:
             self._read_pages(choose_shared_pages(self._random, self._random.choice([1, 1, 8])))
@@ -160,18 +166,18 @@ class LibraryClient:
             request.written_versions = batch.get_versions()
         self._end_request(request, code)
 
-    def _write_pages(self, page_numbers, expected_versions=()):
+    def _write_pages(self, page_numbers, expected_versions=(), sends_versions=True):
         request = self._begin_request(
             "write", written_pages=page_numbers, expected_versions=expected_versions
         )
         batch = self._build_batch(request)
-        name = "write_pages_if_unchanged" if expected_versions else "write_pages"
+        name = "write_pages_if_unchanged" if expected_versions and sends_versions else "write_pages"
         self._end_write(request, batch, self._handle.try_call(name, *batch.arguments))
 
-    def _update_pages(self, page_numbers):
+    def _update_pages(self, page_numbers, sends_versions=True):
         reads = self._read_pages(page_numbers).reads
         if len(reads) == len(page_numbers):
-            self._write_pages(page_numbers, [version for _, _, version in reads])
+            self._write_pages(page_numbers, [version for _, _, version in reads], sends_versions)
 
     def _submit_writes(self):
         sequence_id = self._writer.allocate_id()
@@ -193,9 +199,7 @@ class LibraryClient:
                 self._end_write(*pending_writes.pop(completion.tag), completion.error_code)
 
     def _pin_page(self, page_number):
-        if len(self._pins) == _MAX_PIN_COUNT:
-            address, _ = self._pins.pop(self._random.randrange(_MAX_PIN_COUNT))
-            self._handle.call_function("unpin_page", address)
+        self._unpin_pages(max_count=_MAX_PIN_COUNT - 1)
         request = self._begin_request("pin", reads=[])
         address, version = ctypes.c_void_p(), ctypes.c_uint64()
         arguments = self._handle.volume_id, page_number, *map(ctypes.byref, (address, version))
@@ -204,6 +208,11 @@ class LibraryClient:
             self._pins.append((address, ctypes.string_at(address, PAGE_SIZE_BYTES)))
             add_read(self._writer, request, page_number, self._pins[-1][1], version.value)
         self._end_request(request, code)
+
+    def _unpin_pages(self, max_count):
+        while len(self._pins) > max_count:
+            address, _ = self._pins.pop(self._random.randrange(len(self._pins)))
+            self._handle.call_function("unpin_page", address)
 
     def _check_pins(self):
         for address, page in self._pins:
@@ -218,3 +227,24 @@ class LibraryClient:
             size = {"generation": info.generation, "pool_bytes": info.pool_bytes}
             request.details = size | {"port": self._port}
         self._end_request(request, code)
+
+
+class LockingClient(LibraryClient):
+    """Its lock takes the place of a write's condition, also against the clients of other nodes."""
+
+    _owner = None
+
+    def _send_requests(self):
+        request = self._writer.begin_request("lock")
+        try:
+            self._owner = self._owner or LockOwner(self._handle)
+        except AssertionError:  # The server has stopped. The fence records that.
+            self._needs_fence = True
+            return
+        if self._end_request(request, self._owner.try_acquire(self._handle, 1, timeout_ms=1000)):
+            self._update_pages([LOCKED_PAGE], sends_versions=False)
+            if not self._needs_fence:
+                self._owner.release(self._handle, 1)
+        if self._needs_fence:
+            self._owner.close()
+            self._owner = None

@@ -5,21 +5,30 @@ import collections
 import math
 
 from harness.history import Operation, find_violations
-from history_check.effects import Effects
+from history_check.effects import Effects, list_faults
 from history_check.record import Outcome
-from history_check.workload import ATOMIC_SETS, SHARED_PAGES
+from history_check.workload import ATOMIC_SETS, FIRST_PRIVATE_PAGE
 
 
 def check_pages(requests):
     effects = Effects(requests)
     write_ids = _collect_versions(requests, effects)
     yield from _check_linearizability(requests, effects, write_ids)
-    yield from _check_version_uniqueness(requests, write_ids)
+    repair_end_time = _get_repair_end_time(requests)
+    yield from _check_version_uniqueness(requests)
+    yield from _check_repetitions(effects, write_ids, repair_end_time)
     yield from _check_version_order(requests, effects)
     yield from _check_conditions(effects, write_ids)
     yield from _check_snapshots(requests)
     for rejected, applied in effects.skipped_writes:
         yield f"write order: {applied} took effect after the loss of {rejected}"
+
+
+def _get_repair_end_time(requests):
+    """A primary that outlives its disk for a moment repairs the pages that it cannot read, which
+    gives them new versions. Returns the end of the last such fault."""
+    faults = list_faults(requests, "fails_io") if list_faults(requests, "ends_lock_epoch") else []
+    return max((fault.end_time for fault in faults), default=-math.inf)
 
 
 def _list_versions(request):
@@ -31,7 +40,7 @@ def _list_versions(request):
 
 def _collect_versions(requests, effects):
     """Returns the write_id of each confirmed version, by page."""
-    write_ids = collections.defaultdict(dict)
+    write_ids = collections.defaultdict(lambda: {0: 0})
     for request in requests:
         if request.request_id in effects.confirmed_ids:
             for page_number, write_id, version in _list_versions(request):
@@ -46,22 +55,33 @@ def _check_linearizability(requests, effects, write_ids):
     for request in requests:
         request_id, start_time = request.request_id, request.start_time
         if request_id in effects.applied_ids and request.outcome != Outcome.REJECTED:
-            deadline = effects.deadlines[request_id]
+            deadline = effects.get_deadline(request)
             operations += [
                 Operation(page_number, request_id, True, start_time, deadline)
                 for page_number in request.written_pages
             ]
+        if request.operation == "backup":  # It can have writes that are not visible yet, or never.
+            operations += [
+                Operation(page_number, write_id, False, start_time, math.inf)
+                for page_number, write_id, _ in request.reads
+                if write_id in effects.applied_ids or write_id not in effects.writes
+            ]
+            continue
         is_confirmed = request_id in effects.confirmed_ids
         operations += [
             Operation(page_number, write_id, False, start_time, request.end_time)
             for page_number, write_id, version in request.reads
-            if is_confirmed or write_ids[page_number].get(version) == write_id
+            if is_confirmed
+            or (
+                write_ids[page_number].get(version) == write_id
+                and not effects.may_be_abandoned(request)
+            )
         ]
     for message in find_violations(operations):
         yield f"P1, P3: {message}"
 
 
-def _check_version_uniqueness(requests, write_ids):
+def _check_version_uniqueness(requests):
     """The version of a lost deferred write is not used again either."""
     first_write_ids = {}
     for request in requests:
@@ -69,9 +89,13 @@ def _check_version_uniqueness(requests, write_ids):
             first_write_id = first_write_ids.setdefault((page_number, version), write_id)
             if first_write_id != write_id or (version == 0) != (write_id == 0):
                 yield f"versions: page {page_number} repeats version {version} in {request}"
+
+
+def _check_repetitions(effects, write_ids, repair_end_time):
     for page_number, page_write_ids in write_ids.items():
         for write_id, count in collections.Counter(page_write_ids.values()).items():
-            if count > 1:
+            write = effects.writes.get(write_id)
+            if count > 1 and not (write and write.start_time < repair_end_time):
                 yield f"versions: write_id={write_id} took effect twice on page {page_number}"
 
 
@@ -96,7 +120,7 @@ def _check_version_order(requests, effects):
 def _check_conditions(effects, write_ids):
     sorted_versions = {page_number: sorted(versions) for page_number, versions in write_ids.items()}
     for write_id, write in effects.writes.items():
-        is_private = write.written_pages[0] > max(SHARED_PAGES[-1], ATOMIC_SETS[-1][-1])
+        is_private = write.written_pages[0] >= FIRST_PRIVATE_PAGE
         if is_private and write.expected_versions and (write.error or "").startswith("CONFLICT"):
             yield f"conditions: no other client writes the page of {write}"
         if write_id not in effects.confirmed_ids:
@@ -104,8 +128,10 @@ def _check_conditions(effects, write_ids):
         rows = write.written_pages, write.expected_versions, write.written_versions
         for page_number, expected_version, version in zip(*rows, strict=False):
             versions = sorted_versions[page_number]
-            index = bisect.bisect(versions, expected_version)
-            if versions[index : index + 1] != [version]:
+            first, last = (
+                bisect.bisect_left(versions, entry) for entry in (expected_version, version)
+            )
+            if len({write_ids[page_number][entry] for entry in versions[first:last]}) != 1:
                 yield f"conditions: {write} replaced a later version than it expected"
 
 
@@ -113,3 +139,7 @@ def _check_snapshots(requests):
     for request in requests:
         if request.operation == "transaction" and len({read[1] for read in request.reads}) > 1:
             yield f"transactions: {request} read a part of a write"
+        if request.operation == "backup":
+            write_ids = {page_number: write_id for page_number, write_id, _ in request.reads}
+            if any(len(set(map(write_ids.get, pages))) > 1 for pages in ATOMIC_SETS):
+                yield f"backups: request_id={request.request_id} has a part of a write"

@@ -158,7 +158,7 @@ class Scenario:
         ]
 
     def _wait_for_clients(self):
-        """Waits until each kind of client has had a successful request beyond its fence."""
+        """Waits until each kind of client but the slow one has had a request beyond its fence."""
 
         def has_all_kinds():
             requests = load_record(self.record_directory)
@@ -167,7 +167,7 @@ class Scenario:
                 for request in requests
                 if request.outcome == Outcome.OK and request.operation != "fence"
             }
-            return kinds >= {client.name.partition("-")[0] for client in self.clients}
+            return kinds >= {client.name.partition("-")[0] for client in self.clients} - {"backup"}
 
         self._wait_for_service(has_all_kinds, "a request of each kind of client")
 
@@ -230,7 +230,7 @@ class Scenario:
         if self.network:
             self.wait_until_in_sync()
             # A group may change its primary at any time, and has no bound on delays.
-            fault = Fault(None, is_outage=True, may_lose_deferred_writes=True)
+            fault = Fault(None, is_outage=True, may_lose_deferred_writes=True, ends_lock_epoch=True)
             self._begin_fault("group", fault, self.nodes[0])
 
     def _start_clients(self, ports, timeout_s):
@@ -246,7 +246,9 @@ class Scenario:
         for node in self.nodes:
             for kind in "reading", "resize":
                 add_client(kind, ports=[node.port], timeout_s=90)
-            for kind in "durable", "deferred":
+            directory = str(self._directory / node.name / "backups")
+            add_client("backup", node, socket_path=str(node.socket_path), directory=directory)
+            for kind in "durable", "deferred", "locking", "locking":
                 options = {"socket_path": str(node.socket_path), "port": node.port}
                 add_client(
                     kind, node, timeout_s=timeout_s, is_deferred=kind == "deferred", **options

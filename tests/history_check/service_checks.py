@@ -56,9 +56,11 @@ def check_errors(requests):
     """A client notices an outage by its next durable request. No fault here damages a page."""
     outages, disk_faults = list_faults(requests, "is_outage"), list_faults(requests, "fails_io")
     replacements = list_faults(requests, "replaces_disk")
+    failovers = list_faults(requests, "ends_lock_epoch")
     success_times = collections.defaultdict(lambda: -math.inf)
     for request in requests:
         times = success_times[request.client], request.end_time
+        handle_faults = replacements + failovers * request.client.startswith("locking")
         if request.operation == "violation":
             yield request.error
         elif request.outcome == Outcome.OK and not request.is_deferred:
@@ -68,7 +70,7 @@ def check_errors(requests):
             request.error.startswith(_NORMAL_ERRORS)
             or (request.error.startswith(_OUTAGE_ERRORS) and has_overlap(outages, *times))
             or (request.error.startswith(_DISK_ERRORS) and has_overlap(disk_faults, *times))
-            or (request.error.startswith("PROTOCOL_ERROR") and has_overlap(replacements, *times))
+            or (request.error.startswith("PROTOCOL_ERROR") and has_overlap(handle_faults, *times))
         ):
             yield f"P4: a request failed: {request}"
 

@@ -9,7 +9,7 @@ from history_check.checks import list_violations
 from history_check.faults import Fault
 from history_check.record import Outcome, RecordWriter, Request, load_record
 from history_check.service_checks import check_delays
-from history_check.workload import add_read, get_private_pages, make_page
+from history_check.workload import ATOMIC_SETS, add_read, get_private_pages, make_page
 
 OK, REJECTED, UNKNOWN = Outcome
 PRIVATE_PAGE = get_private_pages(0)[0]
@@ -109,6 +109,11 @@ CASES = {
         [make_write(1, **DEFERRED), CRASH, make_request("fence", 4), make_read(5, 0)],
         [make_fault(2)],
     ),
+    "deferred_write_appears_late": (
+        "P1",
+        [make_write(1, **DEFERRED), make_fault(2, fails_io=True), make_read(3, 0), make_read(4, 1)],
+        [CRASH],
+    ),
     "flushed_read_is_lost": (
         "P1",
         [
@@ -147,6 +152,16 @@ CASES = {
         "transactions",
         [make_write(1, [0, 1], duration_s=1.9)],
         [make_request("transaction", 2, reads=[(0, 1, 5), (1, 0, 0)])],
+    ),
+    "stale_backup": (
+        "P1",
+        [make_write(2), make_request("backup", 1, reads=[(0, 0, None)])],
+        [make_request("backup", 3, reads=[(0, 0, None)])],
+    ),
+    "backup_has_a_part_of_a_write": (
+        "backups",
+        [make_write(1, ATOMIC_SETS[0], outcome=UNKNOWN)],
+        [make_request("backup", 2, reads=[(page, page % 2, None) for page in ATOMIC_SETS[0]])],
     ),
     "generation_decreases": (
         "P2",

@@ -11,7 +11,8 @@ HOT_PAGES = range(16)
 SHARED_PAGES = range(11776)
 # Every write covers a whole set, so a snapshot has one write_id in all of its pages.
 ATOMIC_SETS = [list(range(first, first + 4)) for first in range(11776, 11808, 4)]
-_FIRST_PRIVATE_PAGE = 11808
+LOCKED_PAGE = 11808  # Only the holder of a lock writes it.
+FIRST_PRIVATE_PAGE = 11809
 _PRIVATE_PAGE_COUNT = 8
 
 _HEADER = struct.Struct("<QQ")  # page_number, write_id
@@ -19,7 +20,7 @@ _RANDOM_BYTES = random.Random(0).randbytes(MIB + PAGE_SIZE_BYTES)
 
 
 def get_private_pages(client_index):
-    first_page = _FIRST_PRIVATE_PAGE + client_index * _PRIVATE_PAGE_COUNT
+    first_page = FIRST_PRIVATE_PAGE + client_index * _PRIVATE_PAGE_COUNT
     return list(range(first_page, first_page + _PRIVATE_PAGE_COUNT))
 
 
