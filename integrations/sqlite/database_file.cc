@@ -226,10 +226,8 @@ void DatabaseFile::prepare_database_commit() {
                                        make_prepared_write(PreparedWrite::Target::kDatabase));
 }
 
-// With the EXCLUSIVE lock, the next transaction begins without DeferredCommits::prepare_snapshot().
 bool DatabaseFile::may_defer_commit() const {
-  return commits_.may_defer_commit() && (lock_.get_level() != SQLITE_LOCK_EXCLUSIVE ||
-                                         !has_ordinary_database(commits_.get_connection()));
+  return commits_.may_defer_commit(lock_.get_level() == SQLITE_LOCK_EXCLUSIVE);
 }
 
 // Frames have no effect without the header of their commit frame.

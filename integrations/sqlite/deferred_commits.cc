@@ -8,6 +8,7 @@
 
 #include "sqlite/database_file.h"
 #include "sqlite/sqlite_error.h"
+#include "sqlite/statement_trace.h"
 #include "sqlite/volume_file.h"
 #include "sqlite/written_databases.h"
 
@@ -87,12 +88,20 @@ void DeferredCommits::add_connection(sqlite3* const* current_connection) {
 
 // Waiting for newer commits would let a continuous writer make SQLite repeat its lock call forever.
 bool DeferredCommits::prepare_snapshot() {
+  sqlite3* const connection = get_connection();
   reads_durably_ =
-      is_enabled_ && load_snapshot().write_number != 0 &&
-      (has_ordinary_database(get_connection()) || is_in_read_only_transaction(get_connection()));
+      is_enabled_ && (has_ordinary_database(connection) ||
+                      (!is_in_traced_statement(connection) && has_running_statement(connection)));
   if (!reads_durably_ || is_intact(cached_snapshot_, durable_handle_)) return true;
   cached_snapshot_ = {};
   return false;
+}
+
+// With the EXCLUSIVE lock, the next transaction begins without prepare_snapshot().
+bool DeferredCommits::may_defer_commit(bool has_exclusive_lock) const {
+  if (!is_enabled_ || has_changed_schema_) return false;
+  if (!has_exclusive_lock) return !reads_durably_;
+  return is_in_traced_statement(get_connection()) && !has_ordinary_database(get_connection());
 }
 
 // In a shared cache, SQLITE_FCNTL_PDB can name the connection of another thread.
@@ -189,22 +198,34 @@ void DeferredCommits::report_loss_to_writers() noexcept {
   });
 }
 
+std::vector<std::shared_ptr<DeferredCommits::PublishedSnapshot>> DeferredCommits::list_snapshots(
+    sqlite3* connection) {
+  const std::lock_guard guard(table_mutex);
+  const auto entry = get_snapshot_table().find(connection);
+  if (entry == get_snapshot_table().end()) return {};
+  return {entry->second.begin(), entry->second.end()};
+}
+
+void DeferredCommits::require_published_snapshot(PublishedSnapshot& published,
+                                                 pagepool_commit_mode mode) {
+  const std::lock_guard guard(published.mutex);
+  if (published.table == nullptr) return;
+  ThreadHandle handle(published.handle, mode);
+  if (!verify_snapshot(*published.table, published.snapshot, handle)) throw_loss_error();
+}
+
+void DeferredCommits::require_intact_snapshots(sqlite3* connection) {
+  for (const std::shared_ptr<PublishedSnapshot>& published : list_snapshots(connection))
+    require_published_snapshot(*published, PAGEPOOL_COMMIT_DEFERRED);
+}
+
 void DeferredCommits::verify_attached_snapshots(pagepool_commit_mode same_server_mode,
                                                 pagepool_commit_mode other_server_mode) {
-  std::vector<std::shared_ptr<PublishedSnapshot>> others;
-  {
-    const std::lock_guard guard(table_mutex);
-    const auto entry = get_snapshot_table().find(get_connection());
-    if (entry == get_snapshot_table().end()) return;
-    std::ranges::remove_copy(entry->second, std::back_inserter(others), published_snapshot_);
-  }
-  for (const std::shared_ptr<PublishedSnapshot>& other : others) {
-    const std::lock_guard guard(other->mutex);
-    if (other->table == nullptr) continue;
+  for (const std::shared_ptr<PublishedSnapshot>& other : list_snapshots(get_connection())) {
+    if (other == published_snapshot_) continue;
     const bool is_same_server =
         other->handle.get_socket_path() == durable_handle_.get_socket_path();
-    ThreadHandle handle(other->handle, is_same_server ? same_server_mode : other_server_mode);
-    if (!verify_snapshot(*other->table, other->snapshot, handle)) throw_loss_error();
+    require_published_snapshot(*other, is_same_server ? same_server_mode : other_server_mode);
   }
 }
 
@@ -264,7 +285,7 @@ void DeferredCommits::write_pages(std::span<pagepool_page> pages) {
   write.page_number.store(pages.back().page_number, std::memory_order_release);
   write.version.store(pages.back().version, std::memory_order_release);
   table_->write_count.store(write_number);
-  reads_durably_ = reads_durably_ && has_ordinary_database(get_connection());
+  reads_durably_ = false;
   take_snapshot();
   cached_snapshot_ = *snapshot_;
 }

@@ -10,6 +10,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <vector>
 
 #include "sqlite/thread_handle.h"
 
@@ -51,10 +52,10 @@ class DeferredCommits {
   // Null selects a private table, for a connection that shares no index.
   void set_table(DeferredCommitTable* table);
 
-  // This VFS cannot fail the commit of an ordinary file or of a read-only transaction, so those
-  // read only durable commits. Call this before a snapshot: it waits for the commits in SQLite's
-  // page cache, and returns false, once, if they are lost. A newer commit makes SQLite clear that
-  // cache, and the read of page 1 then waits.
+  // Nothing can fail the commit of an ordinary file, or a read-only one without the statement
+  // trace, so such connections read and write only durable commits. Call this before a snapshot: it
+  // waits for the commits in SQLite's page cache, and returns false, once, if they are lost. A
+  // newer commit makes SQLite clear that cache, and the read of page 1 then waits.
   [[nodiscard]] bool prepare_snapshot();
   // A snapshot covers the writes until now. Take it after SQLite has read the index header.
   void take_snapshot();
@@ -83,7 +84,7 @@ class DeferredCommits {
   // loss. So a commit that changes it is not deferred. The first two ignore other pages.
   void record_read_page(std::span<const std::byte> page);
   void record_written_page(std::span<const std::byte> page);
-  [[nodiscard]] bool may_defer_commit() const { return is_enabled_ && !has_changed_schema_; }
+  [[nodiscard]] bool may_defer_commit(bool has_exclusive_lock) const;
 
   void set_full_sync(bool has_full_sync) { has_full_sync_ = has_full_sync; }
   void set_has_commit_frame(bool has_commit_frame) { has_commit_frame_ = has_commit_frame; }
@@ -102,6 +103,8 @@ class DeferredCommits {
   void require_attached_snapshots(pagepool_commit_mode mode);
   // The same test without a wait for the disk, for a commit that stores nothing.
   void require_intact_attached_snapshots();
+  // The same for all databases of `connection`, for a commit that holds no write lock.
+  static void require_intact_snapshots(sqlite3* connection);
   // Phase two ends the snapshots of a connection's databases in order. So call this before the read
   // lock is released: after a loss, it makes that test fail in each write-locked database.
   void report_loss_to_writers() noexcept;
@@ -133,6 +136,9 @@ class DeferredCommits {
   using SnapshotTable = std::map<sqlite3*, std::set<std::shared_ptr<PublishedSnapshot>>>;
 
   [[nodiscard]] static SnapshotTable& get_snapshot_table();  // The caller holds table_mutex.
+  [[nodiscard]] static std::vector<std::shared_ptr<PublishedSnapshot>> list_snapshots(
+      sqlite3* connection);
+  static void require_published_snapshot(PublishedSnapshot& published, pagepool_commit_mode mode);
   void set_snapshot(const std::optional<Snapshot>& snapshot);
   [[nodiscard]] Snapshot load_snapshot() const;
   // With a durable handle, these two wait until `snapshot` is durable.

@@ -26,6 +26,10 @@ bool is_full_path(std::string_view path) {
   return path.starts_with(kPathPrefix) && path.substr(kPathPrefix.size()).starts_with('/');
 }
 
+bool is_deferred_path(std::string_view path) {
+  return path.starts_with(fmt::format("{}{}/", kPathPrefix, kDeferredPrefix));
+}
+
 std::string make_full_path(const char* socket_path, const std::string& database_name,
                            pagepool_commit_mode commit_mode) {
   if (socket_path == nullptr || *socket_path == '\0') {

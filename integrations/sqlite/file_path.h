@@ -18,6 +18,7 @@ struct FilePath {
 };
 
 [[nodiscard]] bool is_full_path(std::string_view path);
+[[nodiscard]] bool is_deferred_path(std::string_view path);
 
 // These throw SqliteError for an invalid argument. `socket_path` may be null or relative.
 [[nodiscard]] std::string make_full_path(const char* socket_path, const std::string& database_name,

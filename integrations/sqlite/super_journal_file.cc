@@ -8,6 +8,7 @@
 
 #include "sqlite/bounded_text.h"
 #include "sqlite/database_file.h"
+#include "sqlite/written_databases.h"
 
 namespace pagepool::sqlite {
 namespace {
@@ -153,14 +154,22 @@ std::uint64_t SuperJournalFile::get_size() {
   return journal_list_ ? journal_list_->size() : OpenFile::get_size();
 }
 
-// Each write is the path of one journal and a NUL byte.
-void SuperJournalFile::write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> source) {
+// Each write appends the path of one journal and a NUL byte, from SQLite's own copy of that path.
+void SuperJournalFile::write_bytes(std::uint64_t /*offset_bytes*/,
+                                   std::span<const std::byte> source) {
   const std::string path(reinterpret_cast<const char*>(source.data()), source.size());
+  if (DatabaseFile* const database =
+          OwnedPath::find_database(reinterpret_cast<const char*>(source.data()))) {
+    connection_ = database->get_deferred_commits().get_connection();
+  }
+  // A file that is only write-locked, as by BEGIN IMMEDIATE, needs no entry.
+  if (!is_full_path(path) && connection_ != nullptr && !may_change_ordinary_database(connection_))
+    return;
   prepare_stored_path(get_handle(), get_contents(), path);
   written_file = this;
   get_contents().set_owner_id(
       hash_database_id(get_contents().get_owner_id(), parse_full_path(path)));
-  get_contents().write_bytes(offset_bytes, source);
+  get_contents().write_bytes(get_contents().get_size(), source);
 }
 
 std::uint64_t SuperJournalFile::hash_database_id(std::uint64_t hash, const FilePath& journal) {

@@ -67,6 +67,7 @@ class SuperJournalFile final : public OpenFile {
   [[nodiscard]] std::string read_journal_list();
 
   std::string volume_name_;
+  sqlite3* connection_ = nullptr;  // Known once it has listed a journal of this VFS.
   DatabaseFile* prepared_database_ = nullptr;
   std::optional<std::string> journal_list_;  // What SQLite reads during a recovery.
 };

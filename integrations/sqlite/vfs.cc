@@ -7,6 +7,7 @@
 #include "sqlite/file_path.h"
 #include "sqlite/io_methods.h"
 #include "sqlite/journal_file.h"
+#include "sqlite/statement_trace.h"
 #include "sqlite/super_journal_file.h"
 #include "sqlite/wal_file.h"
 
@@ -152,6 +153,11 @@ int register_vfs() {
       .xGetLastError = call_system_vfs<&sqlite3_vfs::xGetLastError>,
       .xCurrentTimeInt64 = call_system_vfs<&sqlite3_vfs::xCurrentTimeInt64>,
   };
+  if (const int result =
+          sqlite3_auto_extension(reinterpret_cast<void (*)()>(install_statement_trace));
+      result != SQLITE_OK) {
+    return result;
+  }
   return sqlite3_vfs_register(&vfs, /*makeDflt=*/0);
 }
 

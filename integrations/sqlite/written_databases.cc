@@ -151,19 +151,6 @@ bool has_ordinary_database(sqlite3* connection) {
   return false;
 }
 
-// A write statement takes the read lock before the write lock. Without a running statement, SQLite
-// reads the schema, and then ends that snapshot.
-bool is_in_read_only_transaction(sqlite3* connection) {
-  if (connection == nullptr || sqlite3_get_autocommit(connection) != 0) return false;
-  for (sqlite3_stmt* statement = sqlite3_next_stmt(connection, nullptr); statement != nullptr;
-       statement = sqlite3_next_stmt(connection, statement)) {
-    if (sqlite3_stmt_busy(statement) == 0 || sqlite3_stmt_readonly(statement) == 0) continue;
-    return std::ranges::all_of(list_attached_files(connection, SQLITE_TXN_WRITE),
-                               [](const AttachedFile& file) { return file.database == nullptr; });
-  }
-  return false;
-}
-
 // A WAL of this VFS shows no change before its own phase one.
 bool may_change_other_databases(sqlite3* connection, const DatabaseFile& database) {
   if (!has_database_names()) return true;
@@ -178,6 +165,14 @@ bool may_change_other_databases(sqlite3* connection, const DatabaseFile& databas
     }
   }
   return false;
+}
+
+bool may_change_ordinary_database(sqlite3* connection) {
+  return !has_database_names() ||
+         std::ranges::any_of(
+             list_attached_files(connection, SQLITE_TXN_WRITE), [&](const AttachedFile& file) {
+               return file.database == nullptr && has_journaled_change(connection, file.name);
+             });
 }
 
 // SQLite opens a super-journal through the VFS of the main database, unless that has no path, and

@@ -24,13 +24,12 @@ struct AttachedFile {
 // Whether `connection` can write a file of another VFS.
 [[nodiscard]] bool has_ordinary_database(sqlite3* connection);
 
-// Whether a read-only statement is running in an explicit transaction that has no write lock in
-// this VFS. The COMMIT of such a transaction calls no method of this VFS that can fail.
-[[nodiscard]] bool is_in_read_only_transaction(sqlite3* connection);
-
 // Call it in phase one of `database`. It does not see the changes of an earlier WAL of this VFS,
 // which has a JointCommit part, of another VFS's WAL, or of a file with journal_mode=OFF.
 [[nodiscard]] bool may_change_other_databases(sqlite3* connection, const DatabaseFile& database);
+
+// Call it before phase one. It has the same limits.
+[[nodiscard]] bool may_change_ordinary_database(sqlite3* connection);
 
 // Call it in phase one of a commit. Returns whether `connection` may write several databases of
 // this VFS, and certainly does not reach phase two with a super-journal in another VFS. With one,

@@ -10,8 +10,11 @@ an ordinary super-journal before anything is stored. The splits in the known iss
 **Fix.** The database reads the journal headers of the other write-locked databases. If none shows a change, it omits the super-journal's record and commits in phase one, where SQLite still reports a failure.
 The first page that the write lock gives an empty main database is no change. A later database with `journal_mode=OFF` shows nothing, and commits separately, as in stock SQLite.
 
-**Still refused.** A later pagepool database in WAL mode shows no change either, and a split would be worse than the refusal. With a pagepool main database, a write-locked ordinary file would get the path of a super-journal that its own recovery cannot find.
-The write lock gives an empty attached database its first page, and its journal does not tell that from a change. `test_no_write_lock_refuses_a_commit_of_one_database` has the three cases as expected failures.
+A pagepool super-journal likewise omits an ordinary file whose journal shows no change.
+
+**Still refused.** SQLite ignores errors of phase two here, so a database must decide in its own phase one. A later pagepool database in WAL mode gets no call before that, and none at all if it is unchanged;
+a split would be worse than the refusal. The write lock gives an empty attached database its first page, and its journal does not tell that from a change. `test_no_write_lock_refuses_a_commit_of_one_database`
+has both as expected failures. With a pagepool main database, a changed ordinary file would get the path of a super-journal that its own recovery cannot find.
 
 **Rejected.** A joint write in phase two would cover every mode, if `SQLITE_NOMEM` from a nested statement reported its failure. But `sqlite3_interrupt` or an authorizer stops that statement, and the failed commit would then succeed.
 

@@ -36,6 +36,32 @@ SQLite's `mptest` passed with 3.40.1 and 3.56, with and without the parameter, d
 The first power loss tests failed because their clients outlive the simulated loss, which had replaced the volume file that they locked. They now make that file durable first.
 The first client of the random test never reopened a connection, and so stayed failed after a checkpoint that could not write, as documented.
 
+## Failing a read-only commit
+
+A transaction without a write lock must not commit once a crash has lost what it read. Its `COMMIT` calls only `xShmLock` to unlock, whose result SQLite ignores. With a private index and
+cached pages, or under an open cursor, SQLite calls the VFS at no point from `BEGIN` to `COMMIT`. So no VFS method can do it.
+
+| Option | Verdict |
+|---|---|
+| A read in an explicit transaction waits until its snapshot is durable | Built first. `BEGIN; SELECT; UPDATE` fell to the rate of `FULL`, and it missed an open cursor, `locking_mode=EXCLUSIVE` and a first read by a write of a temporary table |
+| Every read without a write lock waits | Alternating writes and reads would run at the rate of `FULL` |
+| The commit hook | SQLite calls it only for a transaction that writes |
+| A trace callback, which SQLite calls at the start of each statement (chosen) | It makes the test when `COMMIT`, `END` or `RELEASE` starts, and nothing waits |
+
+A connection has one trace callback, and no call reads it. So an automatic extension sets it before the application can, and a statement that it has not seen gets durable reads and commits.
+
+There were three ways to fail the statement from the callback. `sqlite3_interrupt` also fails the following `ROLLBACK` while a cursor is open. A nested `ROLLBACK` gives "no transaction is active",
+which the random test's client rightly refused, since the manual promises `SQLITE_IOERR`. A temporary virtual table whose `xSync` fails gives that code; the `ROLLBACK` remains for `query_only`.
+
+Per second, in three alternating 1 s runs of one Python process on a busy 32-core host:
+
+| | Waiting reads | Trace callback |
+|---|---|---|
+| `BEGIN; SELECT; UPDATE; COMMIT`, 500,000 rows | 413, 530, 506 | 24,869, 32,345, 40,983 |
+| The same with `BEGIN IMMEDIATE` | 27,877, 31,568, 30,751 | 30,682, 29,950, 35,217 |
+| Point reads of an unrelated in-memory database, in thousands | 450, 555, 763 | 470, 612, 728 |
+| Scans of its 100,000 rows, with one callback per row | 30, 34, 50 | 29, 30, 46 |
+
 ## A connection per request
 
 Requests per second; each row adds to the previous one. Only the last row is a median of three runs; each run was beside one of the stock VFS.

@@ -816,8 +816,15 @@ def test_write_locks_beside_an_ordinary_main_database_refuse_no_commit_of_one_da
         assert get_common_revisions(reader) == {1: row_count}
 
 
-@pytest.mark.xfail(raises=BugAssertionError, strict=True, reason="a write lock passes for a change")
-@pytest.mark.parametrize("other", ["empty", "wal", "ordinary"])
+INVISIBLE_CHANGE = pytest.mark.xfail(
+    raises=BugAssertionError, strict=True, reason="a write lock passes for a change"
+)
+
+
+@pytest.mark.parametrize(
+    "other",
+    [*(pytest.param(other, marks=INVISIBLE_CHANGE) for other in ["empty", "wal"]), "ordinary"],
+)
 def test_no_write_lock_refuses_a_commit_of_one_database(server, tmp_path, other):
     uris = [f"file:{tmp_path}/ordinary.db?vfs=unix", make_uri(server, "other")]
     main_uri, other_uri = reversed(uris) if other == "ordinary" else uris
@@ -831,6 +838,13 @@ def test_no_write_lock_refuses_a_commit_of_one_database(server, tmp_path, other)
         connection.executescript("BEGIN IMMEDIATE; UPDATE first.items SET revision = 1")
         with mark_bug_assertion(sqlite3.OperationalError):
             connection.commit()
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            connection.executescript(
+                "BEGIN IMMEDIATE; DELETE FROM first.items; DELETE FROM other.items; COMMIT"
+            )
+        assert get_revisions(connection, "other.items") == {0: 10}
+    with open_database(server) as reader:
+        assert get_revisions(reader) == {1: 10}
 
 
 def test_kill_leaves_no_part_of_a_large_commit_beside_an_ordinary_super_journal(server, tmp_path):

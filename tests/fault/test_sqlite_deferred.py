@@ -20,7 +20,6 @@ from fault.sqlite_chain import (
     create_chain,
     run_chain_client,
 )
-from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.wait import wait_until
 from library.sqlite_client import (
     assert_integrity,
@@ -226,7 +225,9 @@ def test_commit_fails_if_it_has_read_a_lost_commit_of_another_database(
     assert get_revisions(writer, "copies") == {1: 40}
 
 
-@pytest.mark.parametrize("source", ["own commit", "exclusive commit", "other connection"])
+@pytest.mark.parametrize(
+    "source", ["own commit", "exclusive commit", "open cursor", "other connection"]
+)
 def test_ordinary_file_gets_no_row_of_a_commit_that_is_then_lost(
     file_system, server, connect, writer, tmp_path, source
 ):
@@ -236,12 +237,14 @@ def test_ordinary_file_gets_no_row_of_a_commit_that_is_then_lost(
     copier.executescript(
         f"ATTACH 'file:{tmp_path}/copy.db?vfs=unix' AS other; CREATE TABLE other.copies (revision)"
     )
+    cursor = copier.execute("SELECT * FROM items" if source == "open cursor" else "")
     with (
         lose_writes(file_system, server, "log failure"),
         contextlib.suppress(sqlite3.OperationalError),
     ):
         set_revision(writer, 2)
         copier.execute("INSERT INTO copies SELECT revision FROM items")
+    cursor.close()
     assert get_revisions(copier, "copies") in ({}, {1: 40})
 
 
@@ -254,7 +257,7 @@ def run_read_only_transaction(connection):
 
 @pytest.mark.parametrize("fault", LOSS_FAULTS)
 @pytest.mark.parametrize("source", ["own commit", "cached commit", "new commit"])
-def test_read_only_transaction_never_returns_a_commit_that_is_then_lost(
+def test_connection_with_its_own_trace_callback_never_returns_a_commit_that_is_then_lost(
     file_system, server, connect, writer, fault, source
 ):
     reader = writer if source == "own commit" else connect()
@@ -263,6 +266,7 @@ def test_read_only_transaction_never_returns_a_commit_that_is_then_lost(
         set_revision(writer, 2)
         if source == "cached commit":
             assert get_revisions(reader) == {2: 40}
+        reader.set_trace_callback(len)
         transaction = executor.submit(run_read_only_transaction, reader)
         assert not wait([transaction], timeout=0.1).done
     if error := transaction.exception():
@@ -276,9 +280,7 @@ def test_read_only_transaction_never_returns_a_commit_that_is_then_lost(
 @pytest.mark.parametrize(
     "begin_script", ["BEGIN", "SAVEPOINT first", "BEGIN; CREATE TEMP TABLE scratch (revision)"]
 )
-def test_only_a_read_without_a_write_lock_waits_in_a_transaction(
-    file_system, connect, writer, begin_script
-):
+def test_no_read_waits_in_a_transaction(file_system, connect, writer, begin_script):
     update, select = "UPDATE items SET revision = revision + 1", "SELECT * FROM items"
     assert_only_last_script_waits(
         file_system,
@@ -286,9 +288,33 @@ def test_only_a_read_without_a_write_lock_waits_in_a_transaction(
         (writer, f"BEGIN IMMEDIATE; {select}; {update}; COMMIT"),
         (writer, f"BEGIN; {update}; {select}; COMMIT"),
         (connect(), f"BEGIN; {update}; {select}; COMMIT"),
-        (writer, f"{select}; {begin_script}; {select}"),
+        (writer, f"{select}; {begin_script}; {select}; COMMIT"),
+        (writer, f"BEGIN; {select}; {update} RETURNING revision; COMMIT"),
+        (connect(""), select),
     )
-    assert get_revisions(writer) == {5: 40}
+    assert get_revisions(writer) == {6: 40}
+
+
+@pytest.mark.parametrize("main", ["memory", "durable", "own trace callback", "exclusive"])
+def test_commits_are_deferred_only_with_the_trace_callback_of_the_extension(
+    file_system, server, writer, main
+):
+    writer.close()
+    main_uri = make_uri(server, "other") if main == "durable" else ":memory:"
+    with open_uri(main_uri) as connection:
+        statements = []
+        if main in ("own trace callback", "exclusive"):
+            connection.set_trace_callback(statements.append)
+        connection.executescript(
+            f"""PRAGMA locking_mode = {"exclusive" if main == "exclusive" else "normal"};
+                ATTACH '{make_uri(server)}{DEFERRED}' AS test; PRAGMA test.synchronous = NORMAL;
+                UPDATE items SET revision = 2"""
+        )
+        steps = [(connection, "UPDATE items SET revision = 3")]
+        if main == "memory":
+            steps.append((connection, "PRAGMA test.wal_checkpoint"))
+        assert_only_last_script_waits(file_system, *steps)
+        assert bool(statements) == (main in ("own trace callback", "exclusive"))
 
 
 def test_read_only_transaction_waits_for_no_commit_after_its_snapshot(file_system, connect, writer):
@@ -330,24 +356,57 @@ def test_commit_without_changes_fails_if_it_has_read_a_lost_commit(
     assert get_revisions(writer) == {1: 40}
 
 
-@pytest.mark.xfail(
-    raises=BugAssertionError, strict=True, reason="SQLite calls no VFS method that can fail"
+@pytest.mark.parametrize(
+    ("case", "fault", "commit_statement"),
+    [
+        *itertools.product(
+            ["own commit", "cached commit", "new commit", "shared cache"], LOSS_FAULTS, ["COMMIT"]
+        ),
+        ("open cursor", "log failure", "COMMIT"),
+        ("exclusive lock", "log failure", "COMMIT"),
+        ("temporary table", "log failure", "COMMIT"),
+        ("unfinished cursor", "power loss", "\ufeff;/*/ ROLLBACK */ -- ROLLBACK\n\tend"),
+        ("query only", "power loss", "COMMIT"),
+        ("savepoint", "power loss", "RELEASE first"),
+    ],
 )
-@pytest.mark.parametrize("case", ["open cursor", "exclusive lock", "temporary table"])
-def test_transaction_that_skips_the_wait_commits_no_lost_read(file_system, server, writer, case):
+def test_read_only_transaction_commits_no_lost_read(
+    file_system, server, connect, writer, case, fault, commit_statement
+):
+    reader = connect() if case in ("cached commit", "new commit") else writer
+    if case == "shared cache":
+        reader, cache_user = (connect(f"{DEFERRED}&cache=shared") for _ in range(2))
     if case == "exclusive lock":
         writer.executescript("PRAGMA locking_mode = exclusive; UPDATE items SET revision = 1")
-    with lose_writes(file_system, server, "log failure"):
+    with lose_writes(file_system, server, fault):
         set_revision(writer, 2)
+        if case == "cached commit":
+            assert get_revisions(reader) == {2: 40}
+        if case == "query only":
+            reader.execute("PRAGMA query_only = on")
+        if case in ("unfinished cursor", "shared cache"):
+            cursor = (cache_user if case == "shared cache" else reader).execute(
+                "SELECT * FROM items"
+            )
         if case == "open cursor":
-            begin_without_waiting(writer, "items")
+            begin_without_waiting(reader, "items")
         else:
-            writer.execute("BEGIN")
+            reader.execute("SAVEPOINT first" if case == "savepoint" else "BEGIN")
         if case == "temporary table":
-            writer.execute("CREATE TEMP TABLE copies AS SELECT revision FROM items")
-        assert get_revisions(writer) == {2: 40}
-    with mark_bug_assertion(pytest.fail.Exception), pytest.raises(sqlite3.OperationalError):
-        writer.commit()
+            reader.execute("CREATE TEMP TABLE copies AS SELECT revision FROM items")
+        assert get_revisions(reader) == {2: 40}
+    if case == "savepoint":
+        reader.execute("SAVEPOINT second")
+        reader.execute("RELEASE second")
+    message = "no transaction is active" if case == "query only" else "disk I/O error"
+    with pytest.raises(sqlite3.OperationalError, match=message):
+        reader.execute(commit_statement)
+    assert reader.execute("SELECT * FROM sqlite_temp_master").fetchall() == []
+    reader.rollback()  # After any failed RELEASE, SQLite stays in an empty transaction.
+    if case in ("unfinished cursor", "shared cache"):
+        cursor.close()
+    if case != "exclusive lock":
+        assert run_read_only_transaction(reader) == {1: 40}
 
 
 def test_exclusive_lock_extends_an_old_snapshot(file_system, server, connect, writer):
