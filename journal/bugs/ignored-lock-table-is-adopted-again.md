@@ -9,5 +9,6 @@ an update and corrupted the database. In WAL mode, new connections mapped its ou
 
 **Fix.** The table has the epoch of the last start that used it, and a start adopts it only if `DIR/starts` has no later one. The epochs alone would not do, because a new log skips some.
 The adoption precedes the recovery, so a start that is killed afterwards voids no lock.
+A start sets the epoch of each table that it passes over to 0, because a rollback of the directory makes epochs recur. Without `DIR/starts` it adopts only the table of the preceding epoch.
 
-**Tests.** `test_table_that_one_start_has_ignored_stays_void` and `test_locks_last_through_a_killed_start_and_a_new_log` in `tests/e2e/test_library_locks.py`.
+**Tests.** `test_table_that_one_start_has_ignored_stays_void`, the two that follow it, and `test_locks_last_through_a_killed_start_and_a_new_log` in `tests/e2e/test_library_locks.py`.

@@ -9,8 +9,7 @@
 **First fix.** The restore printed the LSN from which writes are not restored, but succeeded, because an empty mount point looks like the replacement of a lost log disk. A script did not notice.
 
 **Fix.** It fails before it creates anything, unless `--allow-stale-pages` is given. Refusing every empty directory would also break a trial restore. So a backup records its instance's log directory, and the restore
-continues if the log is still there, or was in the data directory and no witness shows a later start.
+continues if the log is still there, or was in the data directory and a witness shows that no start followed. A missing witness first passed for that proof,
+so a restore on another host exited with 0 after the log had moved.
 
-**Not fixed.** The log moves out of the data directory after the backup, its disk is unmounted, and the restore has no witness, as on another host. It then only prints `not restored`.
-
-**Tests.** `test_restore_refuses_an_unmounted_log_disk` and the two that follow it.
+**Tests.** `test_restore_refuses_an_unmounted_log_disk` and the three that follow it.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <map>
 
 namespace pagepool {
 namespace {
@@ -31,12 +32,12 @@ Status set_segment_permissions(int segment_id, shmid_ds& attributes) {
 
 }  // namespace
 
-Result<std::optional<LockSegment>> LockSegment::find(
+Result<std::vector<LockSegment>> LockSegment::list_tables(
     const std::array<std::uint8_t, 16>& instance_id, const FileAttributes& directory) {
   shm_info totals{};
   const int last_index = ::shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&totals));
   if (last_index < 0) return make_system_error(errno, "cannot list the shared memory segments");
-  std::optional<LockSegment> newest;
+  std::multimap<std::uint64_t, LockSegment, std::greater<>> segments_by_epoch;
   for (int index = 0; index <= last_index; ++index) {
     shmid_ds attributes{};
     const int segment_id = ::shmctl(index, SHM_STAT, &attributes);
@@ -53,12 +54,11 @@ Result<std::optional<LockSegment>> LockSegment::find(
     }
     PAGEPOOL_ASSIGN(const LockTableKey key, make_lock_table_key(instance_id, directory));
     const LockTable& table = segment->get_table();
-    if (table.key == key &&
-        (!newest || table.start_epoch.load() > newest->get_table().start_epoch.load())) {
-      newest.emplace(std::move(*segment));
-    }
+    if (table.key == key) segments_by_epoch.emplace(table.start_epoch.load(), std::move(*segment));
   }
-  return newest;
+  std::vector<LockSegment> segments;
+  for (auto& [epoch, segment] : segments_by_epoch) segments.push_back(std::move(segment));
+  return segments;
 }
 
 Result<LockSegment> LockSegment::create(const std::array<std::uint8_t, 16>& instance_id,

@@ -2,7 +2,7 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
+#include <vector>
 
 #include "base/result.h"
 #include "locks/lock_table.h"
@@ -16,10 +16,10 @@ class LockSegment {
   // The next two take the attributes of the directory of pagepool_open_lock_descriptor(). Their
   // caller has locked the data directory.
 
-  // Returns the table that processes have kept from the latest start, if there is one. No file
-  // names it, so no file can be lost or outdated.
-  static Result<std::optional<LockSegment>> find(const std::array<std::uint8_t, 16>& instance_id,
-                                                 const FileAttributes& directory);
+  // Returns the tables that processes have kept from earlier starts, the latest first. No file
+  // names them, so no file can be lost or outdated.
+  static Result<std::vector<LockSegment>> list_tables(
+      const std::array<std::uint8_t, 16>& instance_id, const FileAttributes& directory);
   static Result<LockSegment> create(const std::array<std::uint8_t, 16>& instance_id,
                                     const FileAttributes& directory);
   // If the segment no longer exists, the error's errno is EIDRM.

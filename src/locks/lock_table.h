@@ -76,7 +76,8 @@ struct LockTable {
   // Apart from the records, so that a search reads 8 bytes per owner, which readers rarely change.
   std::array<Atomic<ExclusiveLocks>, kRecordCount> exclusive_locks;
   std::array<LockRecord, kRecordCount> records;
-  // Of the last start that has created or adopted the table. Only supervisors write it.
+  // Of the last start that has created or adopted the table, or 0 once a start has passed it over.
+  // Only supervisors write it.
   alignas(64) Atomic<std::uint64_t> start_epoch;
 };
 

@@ -11,6 +11,7 @@
 #include "offline/backup.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <optional>
 
 #include "base/checksum.h"
@@ -391,8 +392,13 @@ class Backup {
         get_unix_milliseconds() - get_instance_creation_time(manifest.instance.instance_id);
     BackupRecord record{manifest.instance, follower_.get_next_lsn(), manifest.pool, age.count()};
     record.last_header_checksum = follower_.find_last_header_checksum();
-    if (record.instance.log_directory.get_text().empty())
-      record.instance.log_directory = FixedString<kMaxLogDirectoryLength>(kDefaultLogDirectory);
+    std::error_code error;
+    const std::string path = std::filesystem::canonical(source_.data_directory, error).string() +
+                             std::string(kDefaultLogDirectorySuffix);
+    if (record.instance.log_directory.get_text().empty() && !error &&
+        path.size() <= kMaxLogDirectoryLength) {
+      record.instance.log_directory = FixedString<kMaxLogDirectoryLength>(path);
+    }
     record.instance.set_format_version(options_.uses_format_1 ? kFormatVersion
                                                               : kNewestFormatVersion);
     PAGEPOOL_TRY(copy_initial_volume_ids(source_, {options_.backup_directory}));

@@ -29,9 +29,9 @@ Status check_volumes_are_unlocked(const DataPaths& paths, const InstanceId& inst
                                   const Catalog& catalog) {
   PAGEPOOL_ASSIGN(const FileAttributes directory,
                   get_file_attributes(paths.get_volume_directory()));
-  PAGEPOOL_ASSIGN(const auto segment, LockSegment::find(instance_id, directory));
-  if (!segment) return {};
-  const std::optional<VolumeId> volume_id = find_locked_volume(segment->get_table());
+  PAGEPOOL_ASSIGN(const auto segments, LockSegment::list_tables(instance_id, directory));
+  if (segments.empty()) return {};
+  const std::optional<VolumeId> volume_id = find_locked_volume(segments.front().get_table());
   if (!volume_id) return {};
   const CatalogEntry* const volume = catalog.find_volume(*volume_id);
   return make_error(

@@ -41,14 +41,13 @@ bool may_hide_log(const DataPaths& paths, const BackupRecord& backup,
   const InstanceRecord& instance = backup.instance;
   const std::string recorded_directory(instance.log_directory.get_text());
   if (recorded_directory.empty()) return true;
-  if (recorded_directory == kDefaultLogDirectory) {
-    // A later start may have moved the log.
-    const auto host = read_host_witness(make_host_witness_key(paths, instance.instance_id)).record;
-    return std::max(witness.epoch, host.epoch) > instance.start_epoch;
-  }
   const Result<LogIdentity> identity =
       read_log_identity(DataPaths{paths.data_directory, recorded_directory}.get_log_path());
-  return !identity || identity->instance_id != instance.instance_id;
+  if (identity && identity->instance_id == instance.instance_id) return false;
+  if (!recorded_directory.ends_with(kDefaultLogDirectorySuffix)) return true;
+  // The log was lost with the data directory, if a witness shows that no later start has moved it.
+  const auto host = read_host_witness(make_host_witness_key(paths, instance.instance_id)).record;
+  return std::max(witness.epoch, host.epoch) != instance.start_epoch;
 }
 
 Result<std::optional<SurvivingLog>> open_surviving_log(const DataPaths& paths,

@@ -40,12 +40,14 @@ Status write_initial_volume_ids(const DataPaths& paths, const InitialVolumeIds& 
   return commit_staged_file(path);
 }
 
-// The catalog does not tell a rename from a resize. So this accepts each changed volume, unless one
-// of `volumes` has its name and another size, and no missing one has its size.
+// The catalog does not tell a rename from a resize. So this accepts each changed volume, unless it
+// had only one change, one of `volumes` has its name and another size, and no missing one its size.
 bool may_have_renamed_volume(const Catalog& catalog, const std::vector<InitialVolume>& volumes,
                              std::uint32_t page_size_bytes) {
   return std::ranges::any_of(catalog.get_entries(), [&](const CatalogEntry& entry) {
     if (!entry.is_live() || entry.sequence == 0) return false;
+    constexpr std::uint32_t kMaxSequenceAfterOneChange = 3;
+    if (entry.sequence > kMaxSequenceAfterOneChange) return true;
     const auto suggests_rename = [&](const InitialVolume& volume) {
       const CatalogEntry* const named_entry = catalog.find_volume(volume.name);
       return (named_entry == nullptr || named_entry->id == entry.id) &&

@@ -28,8 +28,9 @@ struct BackupPoolRecord {
 
 static_assert(sizeof(BackupPoolRecord) == 88, "increment kFormatVersion");
 
-// The log_directory of a backup whose instance had its log in the data directory.
-inline constexpr std::string_view kDefaultLogDirectory = ".";
+// The log_directory of a backup whose instance had its log in the data directory is the absolute
+// path of that directory with this suffix.
+inline constexpr std::string_view kDefaultLogDirectorySuffix = "/.";
 
 // A backup directory has the catalog and volume files of a data directory, and this record in
 // place of the manifest and the log. It is written last.

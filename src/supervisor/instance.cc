@@ -129,15 +129,21 @@ Status set_group_access(const RunningInstance& instance, std::optional<std::uint
 Status adopt_lock_table(RunningInstance& instance) {
   PAGEPOOL_ASSIGN(const FileAttributes directory,
                   get_file_attributes(instance.files.volume_directory));
-  PAGEPOOL_ASSIGN(std::optional<LockSegment> table,
-                  LockSegment::find(instance.storage.record.instance_id, directory));
-  if (!table) return {};
-  Atomic<std::uint64_t>& table_epoch = table->get_table().start_epoch;
+  PAGEPOOL_ASSIGN(std::vector<LockSegment> tables,
+                  LockSegment::list_tables(instance.storage.record.instance_id, directory));
   const std::span<const StartRecord> starts = instance.shared.start_records;
-  if (starts.size() > 1 && table_epoch.load() < starts[starts.size() - 2].start_epoch) return {};
-  table_epoch.store(starts.back().start_epoch);
-  instance.shared.header->lock_table.store(table->get_identity());
-  instance.previous_lock_table.emplace(std::move(*table));
+  const std::uint64_t start_epoch = starts.back().start_epoch;
+  const std::uint64_t previous_epoch =
+      starts.size() > 1 ? starts[starts.size() - 2].start_epoch : start_epoch - 1;
+  const bool is_current = !tables.empty() && tables.front().get_table().start_epoch.load() >=
+                                                 std::max<std::uint64_t>(previous_epoch, 1);
+  // After a rollback of the data directory, their epochs would look recent again.
+  for (LockSegment& table : std::span(tables).subspan(is_current ? 1 : 0))
+    table.get_table().start_epoch.store(0);
+  if (!is_current) return {};
+  tables.front().get_table().start_epoch.store(start_epoch);
+  instance.shared.header->lock_table.store(tables.front().get_identity());
+  instance.previous_lock_table.emplace(std::move(tables.front()));
   return {};
 }
 

@@ -86,9 +86,14 @@ def test_start_without_the_recorded_ids_does_not_create_a_renamed_volume(
     assert "--volume does not create 'main'" in server.read_log()
 
 
-def test_start_without_the_recorded_ids_does_not_create_a_volume_that_replaced_another(server):
+@pytest.mark.parametrize("is_resized", [False, True])
+def test_start_without_the_recorded_ids_does_not_create_a_volume_that_replaced_another(
+    server, is_resized
+):
     server.options["config"].write_text("volume = main=1MiB\nvolume = staging=2MiB\n")
     server.restart()
+    if is_resized:
+        server.execute_command("VOLUME.RESIZE", "staging", "3MiB")
     server.execute_command("VOLUME.DELETE", "main")
     server.execute_command("VOLUME.RENAME", "staging", "main")
     (server.data_directory / "initial_volumes").unlink()

@@ -6,6 +6,7 @@ import gc
 import itertools
 import os
 import random
+import shutil
 import signal
 import struct
 import tempfile
@@ -365,10 +366,7 @@ def test_table_that_one_start_has_ignored_stays_void(server, handle, owner):
 
     owner.acquire(handle, 1)
     owner.try_map_memory(MIB)[1].value = 1
-    replace_table_magic(TABLE_MAGIC, TABLE_MAGIC.upper())
-    server.restart()
-    assert try_in_new_process(server, 1) == Code.OK
-    replace_table_magic(TABLE_MAGIC.upper(), TABLE_MAGIC)
+    restart_without_lock_table(server)
     server.restart()
     assert handle.try_write(0, 1) == Code.PROTOCOL_ERROR
     assert call_in_child(read_memory) == 0
@@ -377,6 +375,41 @@ def test_table_that_one_start_has_ignored_stays_void(server, handle, owner):
         server.restart()  # It finds both tables.
         assert try_in_new_process(server, 1) == Code.BUSY
         new_handle.write_pages([0], 2)
+
+
+def restart_without_lock_table(server):
+    replace_table_magic(TABLE_MAGIC, TABLE_MAGIC.upper())
+    server.restart()
+    assert try_in_new_process(server, 1) == Code.OK
+    replace_table_magic(TABLE_MAGIC.upper(), TABLE_MAGIC)
+
+
+def test_ignored_table_stays_void_without_the_history_of_starts(server, handle, owner):
+    owner.acquire(handle, 1)
+    restart_without_lock_table(server)
+    server.stop()
+    (server.data_directory / "starts").unlink()
+    assert try_in_new_process(server.start(), 1) == Code.OK
+
+
+def test_ignored_table_stays_void_after_a_rollback_in_place(server, handle, owner, tmp_path):
+    server.stop()
+    shutil.copytree(
+        server.data_directory, tmp_path / "snapshot", ignore=shutil.ignore_patterns("*.sock")
+    )
+    server.start().restart()
+    server.restart()
+    owner.acquire(handle, 1)
+    restart_without_lock_table(server)
+    server.restart()
+    with Handle(server.socket_path) as new_handle, LockOwner(new_handle) as new_owner:
+        new_owner.acquire(new_handle, 2)
+        server.stop()
+        shutil.copytree(tmp_path / "snapshot", server.data_directory, dirs_exist_ok=True)
+        server.remove_host_witness()
+        server.start().restart()
+        assert try_in_new_process(server, 1) == Code.OK
+        assert try_in_new_process(server, 2) == Code.BUSY
 
 
 def test_locks_last_through_a_killed_start_and_a_new_log(start_server):

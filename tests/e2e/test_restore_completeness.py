@@ -165,6 +165,26 @@ def test_restore_refuses_an_unmounted_log_disk(
     assert read_write_ids(server.start().connect(), [0]) == [1]
 
 
+@pytest.mark.parametrize("has_witness", [False, True])
+@pytest.mark.parametrize("is_moved_after_backup", [False, True])
+def test_only_a_witness_shows_that_the_log_was_lost_with_the_data_directory(
+    start_server, tmp_path, is_moved_after_backup, has_witness
+):
+    server = start_server(**OPTIONS)
+    server.run_cli("backup", tmp_path / "backup")
+    server.options["wal_dir"] = tmp_path / "log"
+    if is_moved_after_backup:
+        server.restart()
+        write_pages(server.connect(), [0])
+    lose_data_directory(server)
+    shutil.rmtree(tmp_path / "log", ignore_errors=True)
+    # The host witness belongs to the path of the data directory.
+    data_directory = server.data_directory if has_witness else tmp_path / "other"
+    paths = "--data-dir", data_directory, "--wal-dir", tmp_path / "log"
+    exit_code = 0 if has_witness and not is_moved_after_backup else 1
+    run_cli("restore", tmp_path / "backup", *paths, expected_exit_code=exit_code)
+
+
 def test_restore_reports_that_its_log_directory_has_no_log(start_server, tmp_path):
     server = start_server(wal_dir=tmp_path / "log", **OPTIONS)
     server.run_cli("backup", tmp_path / "backup")
