@@ -38,14 +38,19 @@ def wait_for_witness(container, path, file_count=1):
     wait_until(lambda: len(container.list_witness_files(path)) == file_count, f"files in {path}")
 
 
-def wait_for_current_copy(container):
-    """A write does not wait for a sync that takes over 50 ms."""
+def assert_after_write(server, condition):
+    """An acknowledged write implies `condition`, unless the log reports the witness's timeout."""
+    if not condition():
+        wait_for_log(server, "a sync of the host witness takes over")
+        wait_until(condition, "the end of that sync")
 
+
+def has_current_copy(container):
     def read_files(path):
         files = container.list_witness_files(path)
         return [file.read_bytes() for file in files if "configuration" not in file.name]
 
-    wait_until(lambda: read_files(SYSTEM_STATE_DIRECTORY) == read_files("/dev/shm"), "the copy")
+    return read_files(SYSTEM_STATE_DIRECTORY) == read_files("/dev/shm") != []
 
 
 def get_witness_state(server):
@@ -197,7 +202,7 @@ def test_member_takes_over_the_files_of_release_0_5_0(container, create_member, 
     member.restart()  # The first start has no stored configuration.
     Group([member]).wait_for_primary()
     save_and_write(member)
-    wait_for_current_copy(container)
+    wait_until(lambda: has_current_copy(container), "the copy")  # A member's writes do not wait.
     member.stop()
     convert_to_release_0_5_0(container)
     if is_rolled_back:
@@ -249,7 +254,7 @@ def test_each_recreated_file_refuses_a_rollback(
     wait_until(lambda: copy_path.exists() and mapped_path.exists(), "both files")
     wait_for_log(server, "was removed or replaced")
     save_and_write(server)
-    wait_for_current_copy(container)
+    assert_after_write(server, lambda: has_current_copy(container))
     server.kill_and_discard_pool()
     container.run_cli("verify", "--data-dir", server.data_directory)  # Waits for the exits.
     (copy_path if kept_path == "/dev/shm" else mapped_path).unlink()
@@ -259,7 +264,7 @@ def test_each_recreated_file_refuses_a_rollback(
 def test_stop_directly_after_a_removal_leaves_a_witness(container, create_server):
     server = container.create_server(create_server).start()
     save_and_write(server)
-    wait_for_witness(container, SYSTEM_STATE_DIRECTORY)
+    assert_after_write(server, lambda: has_current_copy(container))
     container.list_witness_files(SYSTEM_STATE_DIRECTORY)[0].unlink()
     container.clear_shared_memory()
     server.stop()
@@ -347,7 +352,7 @@ def original(container, directory, create_server):
     write_pages(server.connect(), [0], 1)
     container.run_cli("backup", directory / "backup", "--server", server.socket_path)
     save_and_write(server)
-    wait_for_witness(container, SYSTEM_STATE_DIRECTORY)
+    assert_after_write(server, lambda: has_current_copy(container))
     return server
 
 
@@ -381,7 +386,7 @@ def test_trial_restore_leaves_the_state_directory_of_a_running_original_alone(
     container, directory, create_server, original, shared_paths
 ):
     _, trial_server = start_trial(directory, container, original, create_server, shared_paths)
-    wait_until(lambda: get_witness_state(trial_server) == "failing", "host_witness.state=failing")
+    assert_after_write(trial_server, lambda: get_witness_state(trial_server) == "failing")
     wait_for_log(trial_server, "give each its own --state-dir")
     original.stop()
     write_pages(trial_server.connect(), [0], 10)
@@ -430,7 +435,7 @@ def test_start_without_a_writable_directory_warns_and_keeps_the_mapped_file(
     break_state_directories()
     server = container.create_server(create_server, state_dir=state_directory).start()
     save_and_write(server)
-    wait_until(lambda: get_witness_state(server) == "failing", "the report")
+    assert_after_write(server, lambda: get_witness_state(server) == "failing")
     remedy = server.get_status()["host_witness"]["remedy"]
     assert "--state-dir" in remedy
     wait_for_log(server, remedy)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "platform/aligned_buffer.h"
 #include "simulation/memory_owners.h"
 #include "storage/commit_file.h"
@@ -74,17 +75,36 @@ void CommitChecker::observe_log_write(std::uint64_t offset_bytes,
   const Lsn min_lsn = log_.oldest_in_flight_lsn.load();
   Lsn lsn = round_down(min_lsn, block_count) + offset_bytes / kBlockSizeBytes;
   if (lsn < min_lsn) lsn += block_count;
-  for (const auto& [first_lsn, end_lsn] : log_.excluded_ranges.load()) {
-    const Lsn excluded_lsn = first_lsn + (lsn - first_lsn) % block_count;
-    if (excluded_lsn < end_lsn && log_.write_errno.load() == 0) lsn = excluded_lsn;
-  }
+  lsn = find_excluded_lsn(lsn).value_or(lsn);
   const bool is_packed = config_.has_feature(TestFeature::kPackedLog);
   if (is_packed) history_.record_packed_batches(bytes);
   for (; !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes), ++lsn) {
-    unpublished_blocks_[lsn].assign(bytes.begin(), bytes.begin() + kBlockSizeBytes);
-    if (!is_packed) history_.record_log_block(lsn, bytes.first(kBlockSizeBytes));
+    const std::span<const std::byte> block = bytes.first(kBlockSizeBytes);
+    // A stuck write can still reach this block, so only a repetition of that write is safe here.
+    const std::optional<Lsn> excluded_lsn = find_excluded_lsn(lsn);
+    const std::uint32_t checksum = compute_page_checksum(block);
+    std::optional<std::uint32_t>& last_checksum = submitted_checksums_[lsn % block_count];
+    SIMULATION_REQUIRE(!excluded_lsn || (excluded_lsn == lsn && (lsn >= log_.published_lsn.load() ||
+                                                                 last_checksum == checksum)),
+                       "a write of lsn={} changes the excluded log block of lsn={}", lsn,
+                       excluded_lsn.value_or(0));
+    if (excluded_lsn) ++get_scheduler().counters["repeated writes of excluded blocks"];
+    last_checksum = checksum;
+    unpublished_blocks_[lsn].assign(block.begin(), block.end());
+    if (!is_packed) history_.record_log_block(lsn, block);
   }
   check_published_blocks();
+}
+
+std::optional<Lsn> CommitChecker::find_excluded_lsn(Lsn lsn) const {
+  if (log_.write_errno.load() != 0) return std::nullopt;  // An erasure changes these blocks too.
+  const std::uint64_t block_count = config_.log_block_count;
+  for (const auto& [first_lsn, end_lsn] : log_.excluded_ranges.load()) {
+    const Lsn excluded_lsn =
+        first_lsn + (lsn + block_count - first_lsn % block_count) % block_count;
+    if (excluded_lsn < end_lsn) return excluded_lsn;
+  }
+  return std::nullopt;
 }
 
 void CommitChecker::observe_witness_write(std::span<const std::byte> bytes) {

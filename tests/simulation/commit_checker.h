@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,8 @@ class CommitChecker {
   };
 
   void observe_log_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes);
+  // Returns the LSN of an excluded range that has the same block as `lsn`.
+  [[nodiscard]] std::optional<Lsn> find_excluded_lsn(Lsn lsn) const;
   void observe_witness_write(std::span<const std::byte> bytes);
   void check_published_blocks();
   void check_recorded_blocks(const char* record_name, Lsn end_lsn) const;
@@ -47,7 +50,8 @@ class CommitChecker {
   std::shared_ptr<Inode> log_file_;
   std::shared_ptr<Inode> commit_file_;                        // Null if no write waits for it.
   std::map<Lsn, std::vector<std::byte>> unpublished_blocks_;  // Of the log, at the last check.
-  std::array<TimePoint, 3> witness_write_times_{};            // The oldest one is first.
+  std::map<std::uint64_t, std::optional<std::uint32_t>> submitted_checksums_;  // By block index.
+  std::array<TimePoint, 3> witness_write_times_{};  // The oldest one is first.
   // Records are not read back, so an unreported failure of a sync can lose those up to this LSN.
   Lsn unreported_failure_lsn_ = 0;
   Lsn failure_lsn_ = 0;  // Of any sync. A witness with its own sync learns of no other failure.

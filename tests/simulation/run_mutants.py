@@ -435,6 +435,11 @@ MUTANTS = {
         "std::min(operation_.get_unpopulated_extents().first, max_end)",
         "max_end",
     ),
+    "batch_in_an_excluded_range": (
+        "wal/excluded_ranges.h",
+        "std::min(get_wrap_lsn(lsn), find_excluded_lsn(lsn + 1) - 1) - lsn",
+        "get_wrap_lsn(lsn) - lsn",
+    ),
     "grow_successor_releases_usable_memory": (
         "resize/resize_machine.cc",
         "plan_release(exclude_usable_extents(shared_, operation_.get_unpopulated_extents()))",
