@@ -8,7 +8,6 @@
 #include "access/write_admission.h"
 #include "base/check.h"
 #include "base/checksum.h"
-#include "base/failpoint.h"
 #include "pool/volume_table.h"
 #include "registry/channels.h"
 
@@ -161,7 +160,6 @@ void PageWriter::stage_records(Channel& channel, const WriteRequest& write,
       frame = allocator_.allocate_protected_frame(/*usage_count=*/0);
       if (!frame) return;
       used_bytes = 0;
-      PAGEPOOL_FAILPOINT("write.after_record_frame");
     }
     copy_shared_bytes(mapping.get_frame_data(frame->index) + used_bytes, record.data(),
                       record.size());

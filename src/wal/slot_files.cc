@@ -71,14 +71,14 @@ bool SlotFiles::try_replace_slots(Lsn first_lsn) {
   // The request may be a predecessor's, which is then repeated.
   if (replacement.completed_number.load() < replacement.requested_number.load()) return false;
   if (std::exchange(has_requested_replacement_, false)) {
-    PAGEPOOL_FAILPOINT("wal_writer.after_slot_replacement");
+    PAGEPOOL_FAILPOINT("store.after_slot_replacement");
     return true;
   }
   open_slots_.clear();
   replacement.first_lsn.store(first_lsn);
   replacement.requested_number.add_as_owner(1);
   has_requested_replacement_ = true;
-  PAGEPOOL_FAILPOINT("wal_writer.during_slot_replacement");
+  PAGEPOOL_FAILPOINT("store.during_slot_replacement");
   waker_.wake_service(ServiceId::kCheckpointer);
   return false;
 }
