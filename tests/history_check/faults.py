@@ -298,16 +298,59 @@ def cut_power_of_group(scenario, _node):
         time.sleep(scenario.random.uniform(0, 1.5))
 
 
-@register_fault(needs_group=True, is_exclusive=True, replaces_disk=True, **_POWER_LOSS)
-def replace_disk(scenario, node):
-    """An empty or older disk, on the same host or another. The other members have their data."""
-    scenario.wait_until_in_sync()
+def _lose_data(scenario, node):
+    """An empty or older disk, on the same host or another, or a removed file."""
     # An attached process would keep the old pool, which the first node has no memory for.
     _cut_power(scenario, node, must_reboot=node is scenario.nodes[0])
-    uses_snapshot = node.has_snapshot() and scenario.random.random() < 0.7
-    keeps_witness = scenario.random.random() < 0.5
-    scenario.log_event(f"  uses_snapshot={uses_snapshot} keeps_witness={keeps_witness}")
-    node.replace_disk(uses_snapshot, keeps_witness)
+    losses = ["disk", "disk", "no file", "terms", "wal_commit"] + [
+        "writes"
+    ] * 5 * node.has_snapshot()
+    loss = scenario.random.choice(losses)
+    loses_witness = loss == "no file" or scenario.random.random() < 0.4
+    scenario.log_event(f"  {node.name} loses {loss}; loses_witness={loses_witness}")
+    if loss in ("disk", "writes"):
+        node.replace_disk(uses_snapshot=loss == "writes")
+    elif loss != "no file":
+        node.remove_file(loss)
+    if loses_witness:
+        node.remove_state_directory()
+
+
+_DATA_LOSS = _POWER_LOSS | {"needs_group": True, "is_exclusive": True, "replaces_disk": True}
+
+
+@register_fault(**_DATA_LOSS)
+def replace_disk(scenario, node):
+    scenario.wait_until_in_sync()
+    _lose_data(scenario, node)
     yield
     node.start()
+    scenario.wait_until_in_sync()
+
+
+@register_fault(weight=3, **_DATA_LOSS)
+def replace_disk_of_quorum(scenario, node):
+    """`node` loses writes that only one other member has, and then meets the one without them."""
+    scenario.wait_until_in_sync()
+    if scenario.random.random() < 0.5:
+        _cut_power(scenario, node)
+        node.save_snapshot()
+        node.start()
+        scenario.wait_until_in_sync()
+    current, *outdated = scenario.random.sample(
+        [other for other in scenario.nodes if other is not node], len(scenario.nodes) - 1
+    )
+    endpoints = [*scenario.nodes, ETCD]
+    directions = [pair for other in outdated for pair in _list_directions(other, endpoints)]
+    with _delay_links(scenario, directions, math.inf):
+        time.sleep(0.5)
+        scenario.wait_for_write()
+        scenario.log_event(f"  {current.name} stops")
+        current.kill()
+        _lose_data(scenario, node)
+        scenario.network.reset_connections()
+    node.start()
+    time.sleep(2)
+    yield
+    current.start()
     scenario.wait_until_in_sync()

@@ -80,13 +80,17 @@ class Node(Server):
         ignore = shutil.ignore_patterns("*.sock")
         shutil.copytree(self._backing_root / "data", self._snapshot_directory, ignore=ignore)
 
-    def replace_disk(self, uses_snapshot, keeps_witness):
+    def replace_disk(self, uses_snapshot):
         shutil.rmtree(self._backing_root / "data")
         if uses_snapshot:
             self._snapshot_directory.rename(self._backing_root / "data")
-        if not keeps_witness:
-            self.remove_host_witness()
-            shutil.rmtree(self._backing_root / "state", ignore_errors=True)
+
+    def remove_file(self, name):
+        (self._backing_root / "data" / name).unlink()
+
+    def remove_state_directory(self):
+        self.remove_host_witness()
+        shutil.rmtree(self._backing_root / "state", ignore_errors=True)
 
     def close(self):
         super().close()

@@ -2,10 +2,11 @@
 
 import bisect
 import collections
+import itertools
 import math
 
 from harness.history import Operation, find_violations
-from history_check.effects import Effects, list_faults
+from history_check.effects import Effects, has_overlap, list_faults
 from history_check.record import Outcome
 from history_check.workload import ATOMIC_SETS, FIRST_PRIVATE_PAGE
 
@@ -14,21 +15,13 @@ def check_pages(requests):
     effects = Effects(requests)
     write_ids = _collect_versions(requests, effects)
     yield from _check_linearizability(requests, effects, write_ids)
-    repair_end_time = _get_repair_end_time(requests)
     yield from _check_version_uniqueness(requests)
-    yield from _check_repetitions(effects, write_ids, repair_end_time)
+    yield from _check_repetitions(requests, effects, write_ids)
     yield from _check_version_order(requests, effects)
     yield from _check_conditions(effects, write_ids)
     yield from _check_snapshots(requests)
     for rejected, applied in effects.skipped_writes:
         yield f"write order: {applied} took effect after the loss of {rejected}"
-
-
-def _get_repair_end_time(requests):
-    """A primary that outlives its disk for a moment repairs the pages that it cannot read, which
-    gives them new versions. Returns the end of the last such fault."""
-    faults = list_faults(requests, "fails_io") if list_faults(requests, "ends_lock_epoch") else []
-    return max((fault.end_time for fault in faults), default=-math.inf)
 
 
 def _list_versions(request):
@@ -87,16 +80,34 @@ def _check_version_uniqueness(requests):
     for request in requests:
         for page_number, write_id, version in _list_versions(request):
             first_write_id = first_write_ids.setdefault((page_number, version), write_id)
-            if first_write_id != write_id or (version == 0) != (write_id == 0):
+            if first_write_id != write_id or (version == 0 and write_id != 0):
                 yield f"versions: page {page_number} repeats version {version} in {request}"
 
 
-def _check_repetitions(effects, write_ids, repair_end_time):
+def _check_repetitions(requests, effects, write_ids):
+    """A primary that outlives its disk for a moment repairs the pages that it cannot read. That
+    gives the current bytes the next version, between the last sight of one and the first of the
+    other."""
+    faults = list_faults(requests, "fails_io") if list_faults(requests, "ends_lock_epoch") else []
+    min_end_times, max_start_times = {}, {}
+    for request in requests:
+        if request.request_id in effects.confirmed_ids:
+            for page_number, _, version in _list_versions(request):
+                key = page_number, version
+                min_end_times[key] = min(request.end_time, min_end_times.get(key, math.inf))
+                max_start_times[key] = request.start_time
     for page_number, page_write_ids in write_ids.items():
-        for write_id, count in collections.Counter(page_write_ids.values()).items():
-            write = effects.writes.get(write_id)
-            if count > 1 and not (write and write.start_time < repair_end_time):
+        earlier_ids = {0}
+        for previous, version in itertools.pairwise(sorted(page_write_ids)):
+            write_id = page_write_ids[version]
+            is_repair = page_write_ids[previous] == write_id and has_overlap(
+                faults,
+                max_start_times.get((page_number, previous), -math.inf),
+                min_end_times[page_number, version],
+            )
+            if write_id in earlier_ids and not is_repair:
                 yield f"versions: write_id={write_id} took effect twice on page {page_number}"
+            earlier_ids.add(write_id)
 
 
 def _check_version_order(requests, effects):

@@ -133,6 +133,15 @@ CASES = {
         [make_write(1, written_versions=[5]), make_read(2, 1, version=5)],
         [make_read(2, 1, version=6)],
     ),
+    "repair_without_a_read_error": (
+        "twice",
+        [
+            make_write(1, written_versions=[5]),
+            make_fault(2, fails_io=True, ends_lock_epoch=True),
+            make_read(3, 1, version=7),
+        ],
+        [make_read(4, 1, version=8)],
+    ),
     "version_decreases": (
         "returned to",
         [make_write(1, written_versions=[5]), make_write(2, written_versions=[6])],
