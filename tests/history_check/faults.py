@@ -2,8 +2,6 @@
 
 import contextlib
 import errno
-import itertools
-import math
 import signal
 import time
 from collections.abc import Callable
@@ -16,7 +14,7 @@ from harness.memory_consumer import consume_memory
 from harness.pages import MIB
 from harness.server import ServerExitedError, send_signal
 from harness.wait import wait_until
-from history_check.links import ETCD
+from history_check.cluster import log_event
 
 
 class Fault(NamedTuple):
@@ -38,7 +36,7 @@ class Fault(NamedTuple):
 
 FAULTS = {}
 _CRASH = {"is_outage": True, "may_lose_deferred_writes": True}
-_POWER_LOSS = _CRASH | {"fails_io": True}
+POWER_LOSS = _CRASH | {"fails_io": True}
 
 
 def register_fault(**attributes):
@@ -65,11 +63,11 @@ def _choose_child_pid(scenario, node):
     names = {child.pid: child.as_dict(["name"])["name"] for child in children if child.is_running()}
     weights = [5 if name in ("pp:wal_writer", "pp:checkpointer") else 1 for name in names.values()]
     [pid] = scenario.random.choices(list(names), weights)
-    scenario.log_event(f"  {names[pid]} {pid}")
+    log_event(f"  {names[pid]} {pid}")
     return pid
 
 
-def _cut_power(scenario, node, must_reboot=False):
+def lose_power(scenario, node, must_reboot=False):
     """If only the disk loses its power, the next start can take the cache over."""
     node.cut_power(scenario.random.randrange(1000))
     if scenario.random.random() < 0.6 or must_reboot:
@@ -84,7 +82,7 @@ def _start_node(scenario, node):
     if scenario.random.random() < 0.25:
         node.launch()
         time.sleep(scenario.random.uniform(0, 0.25))
-        _cut_power(scenario, node)
+        lose_power(scenario, node)
     node.start()
 
 
@@ -118,7 +116,7 @@ def pause_node(_scenario, node):
         yield
 
 
-@register_fault(weight=3, is_minority=True, **_POWER_LOSS)
+@register_fault(weight=3, is_minority=True, **POWER_LOSS)
 def crash_node(scenario, node):
     if scenario.random.random() < 0.5:
         node.kill()
@@ -142,48 +140,56 @@ def restart_in_place(scenario, node):
         node.execute_command("POOL.RESTART")
     except redis.ResponseError as error:
         assert str(error).startswith(("REFUSED", "BUSY")), error
-        scenario.log_event(f"  {error}")
+        log_event(f"  {error}")
     yield
 
 
-@register_fault(weight=5, needs_fault_disk=True, is_minority=True, **_POWER_LOSS)
+@register_fault(weight=5, needs_fault_disk=True, is_minority=True, **POWER_LOSS)
 def cut_power(scenario, node):
     """The power fails during an operation on any file, or on one of the rarer ones."""
     generator = scenario.random
     paths = sorted(path.name for path in node.data_directory.rglob("*") if path.is_file())
     pattern = generator.choice(["*", "*/" + generator.choice(paths)])
     operation, seed = generator.choice(["write", "sync"]), generator.randrange(1000)
-    scenario.log_event(f"  {operation} {pattern} {seed}")
+    log_event(f"  {operation} {pattern} {seed}")
     rule = node.file_system.add_rule(
         operation, pattern, "cut_power", seed, skip_count=generator.randrange(4)
     )
     with contextlib.suppress(TimeoutError):
         rule.wait_until_fired(timeout_s=1.5)
     rule.remove()
-    _cut_power(scenario, node)
+    lose_power(scenario, node)
     if generator.random() < 0.5:
         node.save_snapshot()
     yield
     _start_node(scenario, node)
 
 
-@register_fault(weight=6, is_exclusive=True, **_POWER_LOSS)
-def trigger_failpoints(scenario, node):
+@contextlib.contextmanager
+def arm_failpoints(scenario, node, names):
     generator = scenario.random
     action = generator.choice([Action.KILL, Action.KILL, Action.KILL_INSTANCE, Action.SLEEP])
     rules = [
-        node.failpoints.arm(name, action, skip_count=generator.randrange(3), sleep_duration_ms=600)
-        for name in generator.sample(discover_failpoint_names(), 6)
+        node.failpoints.arm(
+            name, action, skip_count=generator.choice([0, 0, 1, 2]), sleep_duration_ms=600
+        )
+        for name in names
     ]
     yield
     fired_names = [rule.name.decode() for rule in rules if rule.fire_count]
     node.failpoints.disarm_all()
-    scenario.log_event(f"  {action.name} {fired_names}")
+    log_event(f"  {action.name} {fired_names}")
     with contextlib.suppress(ServerExitedError):
         node.wait_until_ready()
     if not node.is_running():
-        _cut_power(scenario, node)
+        lose_power(scenario, node)
         node.start()
+
+
+@register_fault(weight=6, is_exclusive=True, **POWER_LOSS)
+def trigger_failpoints(scenario, node):
+    with arm_failpoints(scenario, node, scenario.random.sample(discover_failpoint_names(), 6)):
+        yield
 
 
 @register_fault(weight=3, needs_fault_disk=True, delays_requests=True)
@@ -193,7 +199,7 @@ def delay_disk(scenario, node):
     operation = generator.choice(["write", "write", "sync", "read"])
     action = generator.choice(["delay", "delay_reply"])
     delay_ms, count = generator.choice([(5000, 1), (5000, 2), (30, None), (400, None)])
-    scenario.log_event(f"  {operation} {action} {delay_ms} {count}")
+    log_event(f"  {operation} {action} {delay_ms} {count}")
     rule = node.file_system.add_rule(
         operation, "*/data/*", action, delay_ms, count, generator.randrange(8)
     )
@@ -203,10 +209,10 @@ def delay_disk(scenario, node):
         rule.remove()
 
 
-@register_fault(needs_fault_disk=True, is_exclusive=True, **_POWER_LOSS)
+@register_fault(needs_fault_disk=True, is_exclusive=True, **POWER_LOSS)
 def fail_disk_writes(scenario, node):
     count = scenario.random.choice([1, 3, 12, None])
-    scenario.log_event(f"  count={count}")
+    log_event(f"  count={count}")
     rule = node.file_system.add_rule("write", "*/data/*", "fail", errno.EIO, count)
     yield
     rule.remove()
@@ -229,128 +235,3 @@ def take_memory(scenario, _node):
     wait_until(has_only_its_pool, "the release of earlier pools")
     with consume_memory(512 * MIB, get_available_bytes, command_prefix=node.command_prefix):
         yield
-
-
-@contextlib.contextmanager
-def _delay_links(scenario, directions, delay_s):
-    network = scenario.network
-    network.delays_s.update(dict.fromkeys(directions, delay_s))
-    try:
-        yield
-    finally:
-        if scenario.random.random() < 0.5:
-            network.reset_connections()
-        network.delays_s.update(dict.fromkeys(directions, 0.0))
-
-
-def _list_directions(node, endpoints):
-    return [pair for other in endpoints for pair in ((node, other), (other, node))]
-
-
-@register_fault(weight=6, needs_group=True, is_minority=True)
-def isolate_node(scenario, node):
-    """Its clients still reach it."""
-    with _delay_links(scenario, _list_directions(node, [*scenario.nodes, ETCD]), math.inf):
-        yield
-
-
-@register_fault(weight=5, needs_group=True)
-def cut_links(scenario, _node):
-    directions = list(itertools.permutations([*scenario.nodes, ETCD], 2))
-    directions = scenario.random.sample(directions, scenario.random.randint(1, 4))
-    scenario.log_event(f"  {[[getattr(end, 'name', end) for end in pair] for pair in directions]}")
-    with _delay_links(scenario, directions, math.inf):
-        yield
-
-
-@register_fault(weight=3, needs_group=True)
-def slow_links(scenario, node):
-    delay_s = scenario.random.choice([0.02, 0.15, 0.45])
-    with _delay_links(scenario, _list_directions(node, scenario.nodes), delay_s):
-        yield
-
-
-@register_fault(weight=3, needs_group=True)
-def promote_node(scenario, _node):
-    with contextlib.suppress(redis.RedisError):
-        node = scenario.random.choice(scenario.nodes)
-        node.connect(socket_timeout=10).execute_command("POOL.PROMOTE")
-    yield
-
-
-@register_fault(needs_group=True)
-def restart_etcd(scenario, _node):
-    scenario.etcd.kill()
-    yield
-    scenario.etcd.start()
-
-
-@register_fault(needs_group=True, needs_fault_disk=True, is_exclusive=True, **_POWER_LOSS)
-def cut_power_of_group(scenario, _node):
-    nodes = scenario.random.sample(scenario.nodes, scenario.random.randint(2, len(scenario.nodes)))
-    for node in nodes:
-        node.file_system.cut_power(scenario.random.randrange(1000))
-    for node in nodes:
-        _cut_power(scenario, node)
-    yield
-    for node in nodes:
-        node.start()
-        time.sleep(scenario.random.uniform(0, 1.5))
-
-
-def _lose_data(scenario, node):
-    """An empty or older disk, on the same host or another, or a removed file."""
-    # An attached process would keep the old pool, which the first node has no memory for.
-    _cut_power(scenario, node, must_reboot=node is scenario.nodes[0])
-    losses = ["disk", "disk", "no file", "terms", "wal_commit"] + [
-        "writes"
-    ] * 5 * node.has_snapshot()
-    loss = scenario.random.choice(losses)
-    loses_witness = loss == "no file" or scenario.random.random() < 0.4
-    scenario.log_event(f"  {node.name} loses {loss}; loses_witness={loses_witness}")
-    if loss in ("disk", "writes"):
-        node.replace_disk(uses_snapshot=loss == "writes")
-    elif loss != "no file":
-        node.remove_file(loss)
-    if loses_witness:
-        node.remove_state_directory()
-
-
-_DATA_LOSS = _POWER_LOSS | {"needs_group": True, "is_exclusive": True, "replaces_disk": True}
-
-
-@register_fault(**_DATA_LOSS)
-def replace_disk(scenario, node):
-    scenario.wait_until_in_sync()
-    _lose_data(scenario, node)
-    yield
-    node.start()
-    scenario.wait_until_in_sync()
-
-
-@register_fault(weight=3, **_DATA_LOSS)
-def replace_disk_of_quorum(scenario, node):
-    """`node` loses writes that only one other member has, and then meets the one without them."""
-    scenario.wait_until_in_sync()
-    if scenario.random.random() < 0.5:
-        _cut_power(scenario, node)
-        node.save_snapshot()
-        node.start()
-        scenario.wait_until_in_sync()
-    current, *outdated = scenario.random.sample(
-        [other for other in scenario.nodes if other is not node], len(scenario.nodes) - 1
-    )
-    endpoints = [*scenario.nodes, ETCD]
-    directions = [pair for other in outdated for pair in _list_directions(other, endpoints)]
-    with _delay_links(scenario, directions, math.inf):
-        time.sleep(0.5)
-        scenario.wait_for_write()
-        scenario.log_event(f"  {current.name} stops")
-        current.kill()
-        _lose_data(scenario, node)
-        scenario.network.reset_connections()
-    node.start()
-    time.sleep(2)
-    yield
-    current.start()
-    scenario.wait_until_in_sync()

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import math
 import os
 import queue
 import socket
@@ -43,11 +44,11 @@ class _Listener(socketserver.ThreadingTCPServer):
 
 
 class Network:
-    """An endpoint is a Server or ETCD. `delays_s` has the one-way delay of each pair of a sender
-    and a receiver. With math.inf, data arrives only once the delay is removed, as over TCP."""
+    """An endpoint is a Server or ETCD. A direction is a pair of a sender and a receiver. With an
+    infinite delay, data arrives only once the delay is removed, as over TCP."""
 
     def __init__(self, members):
-        self.delays_s = collections.defaultdict(float)
+        self._delays_s = collections.defaultdict(float)
         self._members = members
         self._last_sender_pids = {}
         self._listeners = []
@@ -63,6 +64,14 @@ class Network:
         self._listeners.append(listener)
         return f"127.0.0.1:{listener.server_address[1]}"
 
+    @contextlib.contextmanager
+    def delay_links(self, directions, delay_s=math.inf):
+        self._delays_s.update(dict.fromkeys(directions, delay_s))
+        try:
+            yield
+        finally:
+            self._delays_s.update(dict.fromkeys(directions, 0.0))
+
     def reset_connections(self):
         """Discards the data that is under way."""
         for connection in list(self._connections):
@@ -70,7 +79,7 @@ class Network:
                 connection.shutdown(socket.SHUT_RDWR)
 
     def close(self):
-        self.delays_s.clear()
+        self._delays_s.clear()
         self.reset_connections()
         for listener in self._listeners:
             listener.shutdown()
@@ -111,7 +120,7 @@ class Network:
         def send_chunks():
             while True:
                 receive_time, data = chunks.get()
-                while (wait_s := receive_time + self.delays_s[direction] - time.monotonic()) > 0:
+                while (wait_s := receive_time + self._delays_s[direction] - time.monotonic()) > 0:
                     time.sleep(min(wait_s, 0.05))
                 if not data:
                     break

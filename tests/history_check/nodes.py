@@ -57,6 +57,9 @@ class Node(Server):
             with contextlib.closing(client):
                 return json.loads(client.execute_command("POOL.STATUS"))
 
+    def query_role(self):
+        return (status := self.query_status()) and status["replication"]["role"]
+
     def cut_power(self, seed):
         """Leaves the server down, and its disk without a subset of what was not synced."""
         if self.file_system:

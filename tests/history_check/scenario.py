@@ -7,23 +7,18 @@ import random
 import re
 import time
 
-import redis
-
 from harness.binaries import run_cli
 from harness.cgroups import create_cgroup
-from harness.etcd import Etcd
-from harness.group import GROUP_NAME
 from harness.pages import MIB
-from harness.wait import wait_until
+from history_check import group_faults  # noqa: F401
 from history_check.client_processes import ClientProcess
+from history_check.cluster import Cluster, log_event
 from history_check.faults import FAULTS, Fault
-from history_check.links import ETCD, Network
-from history_check.nodes import Node, choose_options
+from history_check.nodes import choose_options
 from history_check.record import Outcome, RecordWriter, load_record
 from history_check.resp_clients import AuditClient
 
 _MEMORY_LIMIT_BYTES = 1024 * MIB
-_PROGRESS_TIMEOUT_S = 60
 _CRASH_PATTERN = re.compile(r"^.*(reason_code=signal_(4|6|7|8|11)\b|check failed).*$", re.MULTILINE)
 
 
@@ -34,11 +29,12 @@ class Scenario:
         self.random = random.Random(seed)
         self.record_directory = directory / "record"
         self.nodes, self.clients = [], []
-        self.network = self.etcd = None
+        self.cluster = None
         self.fault_counts = collections.Counter()
         self._directory = directory
         self._seed = seed
         self._member_count = member_count
+        self._is_group = member_count > 1
         self._has_fault_disk = has_fault_disk
         self._server_options = server_options or {}
         self._was_in_sync = False
@@ -56,7 +52,7 @@ class Scenario:
             self._start_nodes()
             ports = [node.port for node in self.nodes]
             # In a group a client must leave a primary that is cut off.
-            timeout_s = 2 if self.network else 90
+            timeout_s = 2 if self._is_group else 90
             self._auditor = AuditClient(
                 audit_writer, random.Random(self._seed), 0, ports, timeout_s
             )
@@ -69,14 +65,11 @@ class Scenario:
     def __exit__(self, *error):
         return self._exit_stack.__exit__(*error)
 
-    def log_event(self, text):
-        print(f"{time.strftime('%T', time.gmtime())} {time.monotonic():.3f} {text}", flush=True)
-
     def list_fault_names(self):
         return [
             name
             for name, fault in FAULTS.items()
-            if (self.network or not fault.needs_group)
+            if (self._is_group or not fault.needs_group)
             and (self._has_fault_disk or not fault.needs_fault_disk)
         ]
 
@@ -101,7 +94,7 @@ class Scenario:
         with contextlib.ExitStack() as stack:
             records = []
             for name, node in zip(names, itertools.cycle(nodes), strict=False):
-                self.log_event(f"{name} {node.name}")
+                log_event(f"{name} {node.name}")
                 self.fault_counts[name] += 1
                 records.append(self._begin_fault(name, FAULTS[name], node))
                 stack.enter_context(FAULTS[name].inject(self, node))
@@ -118,18 +111,10 @@ class Scenario:
         time.sleep(self.random.uniform(0, 0.5))
 
     def wait_for_write(self):
-        self._wait_for_service(self._auditor.run_step, "an acknowledged write")
+        self.cluster.wait_for_service(self._auditor.run_step, "an acknowledged write")
 
     def read_all_pages(self):
-        self._wait_for_service(self._auditor.read_all_pages, "a read of all pages")
-
-    def wait_until_in_sync(self):
-        def is_in_sync():
-            statuses = [node.query_status() for node in self.nodes]
-            roles = sorted(status["replication"]["role"] for status in statuses if status)
-            return roles == ["primary"] + ["standby"] * (len(self.nodes) - 1)
-
-        self._wait_for_service(is_in_sync, "one primary and its standbys")
+        self.cluster.wait_for_service(self._auditor.read_all_pages, "a read of all pages")
 
     def finish(self):
         """Reads all pages from the disk of each node."""
@@ -139,10 +124,10 @@ class Scenario:
         final_fault = Fault(None, is_outage=True)
         record = self._begin_fault("finish", final_fault, self.nodes[0])
         for node in self.nodes:
-            self.log_event(f"finish {node.name}")
+            log_event(f"finish {node.name}")
             node.restart()
-            if self.network:
-                self._wait_for_service(lambda node=node: self._try_promotion(node), "a promotion")
+            if self._is_group:
+                self.cluster.promote_node(node)
             self.read_all_pages()
         self._fault_writer.end_request(record)
         for node in self.nodes:
@@ -169,22 +154,7 @@ class Scenario:
             }
             return kinds >= {client.name.partition("-")[0] for client in self.clients} - {"backup"}
 
-        self._wait_for_service(has_all_kinds, "a request of each kind of client")
-
-    def _try_promotion(self, node):
-        self.wait_until_in_sync()
-        with contextlib.suppress(redis.ResponseError):
-            node.execute_command("POOL.PROMOTE")
-        return node.get_status()["replication"]["role"] == "primary"
-
-    def _wait_for_service(self, condition, description):
-        try:
-            wait_until(condition, description, _PROGRESS_TIMEOUT_S)
-        except TimeoutError:
-            for node in self.nodes:
-                status = node.query_status() or {}
-                self.log_event(f"{node.name}: {status.get('replication', status)}")
-            raise
+        self.cluster.wait_for_service(has_all_kinds, "a request of each kind of client")
 
     def _order_nodes(self):
         """Returns the nodes in a random order, more often with the primary first."""
@@ -192,12 +162,9 @@ class Scenario:
         prefers_primary = self.random.random() < 0.4
         for node in nodes:
             assert node.is_running(), f"{node.name} has exited: {node.read_log()[-2000:]}"
-        if self.network:
-            roles = {
-                node: (node.query_status() or {}).get("replication", {}).get("role")
-                for node in nodes
-            }
-            self.log_event(f"roles {[roles[node] for node in self.nodes]}")
+        if self._is_group:
+            roles = {node: node.query_role() for node in nodes}
+            log_event(f"roles {[roles[node] for node in self.nodes]}")
             self._was_in_sync = set(roles.values()) == {"primary", "standby"}
             nodes.sort(key=lambda node: not (prefers_primary and roles[node] == "primary"))
         return nodes
@@ -211,24 +178,15 @@ class Scenario:
         stack = self._exit_stack
         cgroup = stack.enter_context(create_cgroup("memory"))
         cgroup.set_memory_limit(_MEMORY_LIMIT_BYTES)
-        if self._member_count > 1:
-            self.etcd = stack.enter_context(contextlib.closing(Etcd(self._directory))).start()
-            self.network = stack.enter_context(contextlib.closing(Network(self.nodes)))
+        cluster = Cluster(self._directory, self._is_group, self._has_fault_disk)
+        self.cluster = stack.enter_context(contextlib.closing(cluster))
+        self.nodes = cluster.nodes
         for index in range(self._member_count):
             options = choose_options(self.random, self._has_fault_disk) | self._server_options
-            self.log_event(f"node{index} has {options}")
-            options["command_prefix"] = cgroup.command_prefix if index == 0 else ()
-            node = Node(self._directory / f"node{index}", self._has_fault_disk, **options)
-            self.nodes.append(stack.enter_context(contextlib.closing(node)))
-            if self.network:
-                address = self.network.add_listener(node, node.port)
-                etcd_url = "http://" + self.network.add_listener(ETCD, self.etcd.port, node)
-                node.options |= {"group": GROUP_NAME, "etcd": etcd_url, "advertise": address}
-            node.options["init"] = index == 0
-            node.start()
-            node.options["init"] = False
-        if self.network:
-            self.wait_until_in_sync()
+            log_event(f"node{index} has {options}")
+            cluster.add_node(command_prefix=cgroup.command_prefix if index == 0 else (), **options)
+        cluster.start_nodes()
+        if self._is_group:
             # A group may change its primary at any time, and has no bound on delays.
             fault = Fault(None, is_outage=True, may_lose_deferred_writes=True, ends_lock_epoch=True)
             self._begin_fault("group", fault, self.nodes[0])
