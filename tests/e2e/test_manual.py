@@ -129,7 +129,8 @@ def read_help_texts(*subcommands):
 
 def test_documented_options_exist():
     known_options = find_options(read_help_texts()) | OTHER_OPTIONS
-    for pattern in ("benchmarks/**/*.py", "benchmarks/tpcb/main.cc", "test", "tests/conftest.py"):
+    patterns = "benchmarks/**/*.py", "benchmarks/tpcb/main.cc", "test", "tests/conftest.py"
+    for pattern in (*patterns, "tools/check_history.sh"):
         for path in REPOSITORY_DIRECTORY.glob(pattern):
             known_options |= find_options(path.read_text())
     text = "".join(path.read_text() for path in PAGES.values())
