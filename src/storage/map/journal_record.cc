@@ -63,8 +63,10 @@ void sort_record_entries(std::vector<RecordEntry>& entries) {
     if (left.get_key() != right.get_key()) return left.get_key() < right.get_key();
     return left.get_version().lsn > right.get_version().lsn;
   });
-  const auto duplicates = std::ranges::unique(entries, {}, &RecordEntry::get_key);
-  entries.erase(duplicates.begin(), duplicates.end());
+  const auto has_same_key = [](const RecordEntry& left, const RecordEntry& right) {
+    return left.get_key() == right.get_key();
+  };
+  entries.erase(std::unique(entries.begin(), entries.end(), has_same_key), entries.end());
 }
 
 JournalRecord encode_journal_record(const JournalChanges& changes, std::uint64_t sequence,
