@@ -17,7 +17,10 @@ bool is_next_page(const DiskRead& read, PageKey key) {
 }  // namespace
 
 bool DiskRead::try_append_fetch(const Fetch& fetch, std::uint64_t page_size_bytes, bool is_packed) {
-  if (!is_next_page(*this, fetch.key) || fetch.location.source != location.source) return false;
+  if (!is_next_page(*this, fetch.key) || fetch.location.source != location.source ||
+      fetch.location.file_index != location.file_index) {
+    return false;
+  }
   const std::uint32_t index = page_count + skipped_count;
   const ImageLocation blocks = fetch.location.get_blocks();
   const std::uint64_t first_bytes = std::min(location.offset_bytes, blocks.offset_bytes);

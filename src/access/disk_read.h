@@ -65,8 +65,11 @@ struct DiskRead {
 
   [[nodiscard]] bool is_submitted() const { return state > State::kStarted; }
   // For a read that has started and not finished.
-  [[nodiscard]] bool awaits_volume_file() const {
-    return location.is_in_volume_file() && !volume_file;
+  [[nodiscard]] bool awaits_volume_file() const { return get_file_id() != 0 && !volume_file; }
+  // For the VolumeFileCache; 0 if the file is one of PageFiles.
+  [[nodiscard]] VolumeId get_file_id() const {
+    if (location.source == ImageSource::kStore) return location.file_index + 1;
+    return location.is_in_volume_file() ? first_key.volume_id : 0;
   }
   [[nodiscard]] std::span<Fetch> get_fetches() { return std::span(fetches).first(page_count); }
   [[nodiscard]] bool covers_page(PageKey key) const {

@@ -6,6 +6,7 @@
 
 #include "access/process_errors.h"
 #include "platform/access_time.h"
+#include "pool/segment_locator.h"
 #include "pool/volume_table.h"
 #include "storage/page_record.h"
 
@@ -61,7 +62,7 @@ PageFetcher::PageFetcher(const SharedState& shared, ProcessSlot& slot, const Pag
       engines_(shared.get_config().io_backend, engine_owner_) {
   if (slot.role.load() == Role::kWorker) {
     extent_caches_ = {ExtentCache(files.volume_directory), ExtentCache(files.spare),
-                      ExtentCache(files.log)};
+                      ExtentCache(files.log), ExtentCache(files.volume_directory)};
   }
   for (std::vector<AlignedBuffer>& buffers : unused_buffers_) buffers.reserve(kMaxUnusedCount);
   reserve_reads(ReadEngines::kQueueDepth);
@@ -124,8 +125,9 @@ Fetch* PageFetcher::demand_page(PageKey key, PageVersion version, ReadMode mode)
 
   if (client.reads_.size() < kMaxClientReadCount || release_oldest_read() ||
       abandon_overdue_read(key)) {
-    DiskRead* read =
-        create_read(make_fetch(key, version, mode), is_repeated ? 1 : kMaxMergedPageCount);
+    const std::optional<Fetch> fetch = make_fetch(key, version, mode);
+    if (!fetch) return nullptr;
+    DiskRead* read = create_read(*fetch, is_repeated ? 1 : kMaxMergedPageCount);
     if (read == nullptr) return &allocation_failure_;
     if (!is_repeated) client.demanded_sequence_ = read->sequence;
     client.awaited_key_ = key;
@@ -145,10 +147,11 @@ bool PageFetcher::prefetch_page(PageKey key, PageVersion version, ReadMode mode)
     skip_page(key);
     return true;
   }
-  const Fetch fetch = make_fetch(key, version, mode);
+  const std::optional<Fetch> fetch = make_fetch(key, version, mode);
+  if (!fetch) return false;
   for (auto read = reads.rbegin(); read != reads.rend() && !read->is_submitted(); ++read) {
     const std::uint32_t old_cost = get_read_cost(*read);
-    if (!read->try_append_fetch(fetch, shared_.get_config().page_size_bytes, is_packed_)) continue;
+    if (!read->try_append_fetch(*fetch, shared_.get_config().page_size_bytes, is_packed_)) continue;
     if (read->flow && disk_shares_.is_pacing())
       disk_shares_.reserve_start_time(*read->flow, get_read_cost(*read) - old_cost, get_time());
     skip_page(key);
@@ -160,7 +163,7 @@ bool PageFetcher::prefetch_page(PageKey key, PageVersion version, ReadMode mode)
     release_stale_fetches();
     if (!can_prefetch()) return false;
   }
-  DiskRead* read = create_read(fetch, kMaxMergedPageCount);
+  DiskRead* read = create_read(*fetch, kMaxMergedPageCount);
   if (read != nullptr) queue_read(*read, /*is_repeated=*/false);
   return read != nullptr;
 }
@@ -173,13 +176,27 @@ bool PageFetcher::skip_page(PageKey key) {
   return false;
 }
 
-Fetch PageFetcher::make_fetch(PageKey key, PageVersion version, ReadMode mode) const {
-  return {.state = Fetch::State::kPending,
-          .key = key,
-          .version = version,
-          .traffic_class = is_background_ ? TrafficClass::kBackground : get_traffic_class(mode),
-          .should_cache = is_caching_mode(mode),
-          .location = locator_.locate_image(key, version.lsn)};
+// Returns nothing while the page's leaf is unloaded.
+std::optional<Fetch> PageFetcher::make_fetch(PageKey key, PageVersion version, ReadMode mode) {
+  const std::optional<ImageLocation> location =
+      has_segments_ ? SegmentLocator(shared_).locate_image(key, version.lsn)
+                    : locator_.locate_image(key, version.lsn);
+  if (!location) {
+    schedule_retry();
+    return std::nullopt;
+  }
+  return Fetch{
+      .state = Fetch::State::kPending,
+      .key = key,
+      .version = version,
+      .traffic_class = is_background_ ? TrafficClass::kBackground : get_traffic_class(mode),
+      .should_cache = is_caching_mode(mode),
+      .location = *location};
+}
+
+bool PageFetcher::has_image_moved(const Fetch& fetch) const {
+  return has_segments_ ? SegmentLocator(shared_).has_image_moved(fetch.location)
+                       : locator_.has_image_moved(fetch.key, fetch.version.lsn, fetch.location);
 }
 
 bool PageFetcher::is_current(const Fetch& fetch) const {
@@ -456,7 +473,7 @@ void PageFetcher::fail_read(DiskRead& read, int system_errno) {
 Status PageFetcher::prepare_read(DiskRead& read) try {
   const auto open_volume_file = [&]() -> Status {
     if (!read.awaits_volume_file()) return {};
-    PAGEPOOL_ASSIGN(read.volume_file, volume_files_.open_file(read.first_key.volume_id));
+    PAGEPOOL_ASSIGN(read.volume_file, volume_files_.open_file(read.get_file_id()));
     return {};
   };
   // First, because an application can do without the descriptor of an engine.
@@ -477,7 +494,7 @@ Status PageFetcher::prepare_read(DiskRead& read) try {
 void PageFetcher::resume_reads(const VolumeFileCache::FinishedOpen& open) {
   for (std::size_t index = 0; index < started_reads_.size();) {
     DiskRead& read = *started_reads_[index];
-    if (!read.awaits_volume_file() || read.first_key.volume_id != open.volume_id) {
+    if (!read.awaits_volume_file() || read.get_file_id() != open.volume_id) {
       ++index;
     } else if (open.file) {
       read.volume_file = open.file;
@@ -574,7 +591,7 @@ void PageFetcher::finish_read(DiskRead& read, int system_errno) {
   if (read.state == DiskRead::State::kOverdue) slot_.overdue_read_count.store(--overdue_count_);
   if (engine_owner_ == EngineOwner::kApplication && read.volume_file.use_count() == 1)
     unused_files_.push_back(read.volume_file);
-  volume_files_.release_file(read.first_key.volume_id, std::move(read.volume_file));
+  volume_files_.release_file(read.get_file_id(), std::move(read.volume_file));
   set_read_state(read, DiskRead::State::kFinished);
   read.state_time = get_time();
   read.poll_count = poll_count_;
@@ -599,9 +616,10 @@ void PageFetcher::finish_fetch(const DiskRead& read, Fetch& fetch, int system_er
   }
   // The bytes may have been overwritten if the page was rewritten, was removed or has moved.
   if (!is_current(fetch) || check_page_key(shared_, fetch.key) != ErrorCode::kOk ||
-      locator_.has_image_moved(fetch.key, fetch.version.lsn, fetch.location)) {
+      has_image_moved(fetch)) {
     return release_fetch(fetch);
   }
+  if (fetch.location.size_bytes == 0 && !shared_.maps_all_nodes()) system_errno = ENOMEM;
   fetch.state = Fetch::State::kFinished;
   fetch.system_errno = system_errno;
   if (system_errno != 0) {

@@ -88,6 +88,9 @@ class PageFetcher {
   // Applies to the reads that are requested from now on. A service starts with true.
   void set_background_priority(bool is_background) { is_background_ = is_background; }
 
+  // Makes a poll return true soon, for a client that waits for something other than a read.
+  void schedule_retry() { has_scheduled_retry_ = true; }
+
   // Finishes the reads that have ended. Returns true if demand_page() may give another answer.
   bool poll_fetches();
 
@@ -112,7 +115,8 @@ class PageFetcher {
   friend class ReadClient;
   friend class ReadTurn;
 
-  [[nodiscard]] Fetch make_fetch(PageKey key, PageVersion version, ReadMode mode) const;
+  [[nodiscard]] std::optional<Fetch> make_fetch(PageKey key, PageVersion version, ReadMode mode);
+  [[nodiscard]] bool has_image_moved(const Fetch& fetch) const;
   [[nodiscard]] bool is_current(const Fetch& fetch) const;
   [[nodiscard]] const DiskRead* find_caching_read(PageKey key, PageVersion version) const;
   [[nodiscard]] bool is_read_in_flight(std::uint64_t sequence) const;
@@ -165,6 +169,7 @@ class PageFetcher {
   EngineOwner engine_owner_;
   PageTable page_table_;
   LivePageLocator locator_{shared_};
+  bool has_segments_ = shared_.get_config().has_feature(TestFeature::kSegments);
   const bool is_packed_ = shared_.get_config().has_feature(TestFeature::kPackedLog);
   ReadClient default_client_{*this};  // Outside any ReadTurn.
   ReadClient orphan_client_{*this};   // Has the unfinished reads that their clients have released.

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "platform/page_copy.h"
 #include "pool/frame_adoption.h"
+#include "pool/loaded_leaves.h"
 #include "pool/pins.h"
 #include "pool/volume_table.h"
 
@@ -158,12 +159,29 @@ void PageReader::record_resident_read(PageKey key, FrameDescriptor& descriptor, 
   if (is_caching_mode(mode)) sample_access(shared_, key);
 }
 
-// Returns nothing if the page is resident or its entry is changing.
-std::optional<PageVersion> PageReader::load_stored_version(PageKey key) const {
+bool PageReader::awaits_version(PageKey key) {
+  if (page_table_.load_lsn(key) != kUnloadedLsn) return false;
+  request_version(key);
+  return true;
+}
+
+void PageReader::request_version(PageKey key) {
+  LoadedLeaves(shared_).request_leaf(get_map_key(key));
+  fetcher_.schedule_retry();
+}
+
+// Returns nothing if the page is resident or its entry is changing. After kUnloadedLsn, the caller
+// waits as for a disk read.
+std::optional<PageVersion> PageReader::load_stored_version(PageKey key) {
+  const bool is_loaded = LoadedLeaves(shared_).is_version_loaded(key);
   const ObservedRecord record = page_table_.observe_record(key);
   const PageEntry observed = record.value;
   if (observed.is_resident()) return std::nullopt;
-  if (observed.get_lsn() == kUnwrittenLsn) return PageVersion{};
+  if (observed.get_lsn() == kUnwrittenLsn) {
+    if (is_loaded) return PageVersion{};
+    request_version(key);
+    return PageVersion{kUnloadedLsn};
+  }
   const std::uint32_t checksum = record.checksum->load();
   if (record.entry->load() != observed) return std::nullopt;
   return PageVersion{observed.get_lsn(), checksum};
@@ -173,6 +191,7 @@ std::optional<ReadResult> PageReader::read_stored_page(PageKey key, std::byte* d
                                                        ReadMode mode) {
   const std::optional<PageVersion> version = load_stored_version(key);
   if (!version) return std::nullopt;
+  if (version->lsn == kUnloadedLsn) return ReadResult{ErrorCode::kBusy};
   if (version->lsn == kUnwrittenLsn) {
     if (!shared_.maps_all_nodes()) return find_mapping_error();
     std::fill_n(destination, page_size_bytes_, std::byte{0});
@@ -223,7 +242,7 @@ bool PageReader::prefetch_page(PageKey key, ReadMode mode) {
   if (check_page_key(shared_, key) != ErrorCode::kOk) return true;
   const std::optional<PageVersion> version = load_stored_version(key);
   if (version && version->lsn != kUnwrittenLsn) {
-    return fetcher_.prefetch_page(key, *version, mode);
+    return version->lsn != kUnloadedLsn && fetcher_.prefetch_page(key, *version, mode);
   }
   fetcher_.skip_page(key);
   return true;
@@ -234,7 +253,10 @@ bool PageReader::process_completions() {
   if (!fetcher_.poll_fetches()) return awaited_commit;
   for (Fetch* fetch : fetcher_.get_finished_fetches()) {
     if (fetch->code != ErrorCode::kOk || !fetch->should_cache) continue;
-    if (fetch->location.source == ImageSource::kLog) slot_.log_read_count.add_as_owner(1);
+    if (fetch->location.source == ImageSource::kLog ||
+        (fetch->location.source == ImageSource::kStore &&
+         fetch->version.lsn >= shared_.header->log.tail_lsn.load()))
+      slot_.log_read_count.add_as_owner(1);
     cache_fetch(*fetch, kPrefetchedUsageCount);
   }
   return true;
@@ -309,6 +331,7 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, std::uint32_t
                                                       const std::byte*& page) {
   const std::optional<PageVersion> version = load_stored_version(key);
   if (!version) return std::nullopt;
+  if (version->lsn == kUnloadedLsn) return ReadResult{ErrorCode::kBusy};
   if (version->lsn == kUnwrittenLsn) {
     if (!shared_.maps_all_nodes()) return find_mapping_error();
     page = kZeroPage.data();

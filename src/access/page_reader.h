@@ -57,6 +57,9 @@ class PageReader {
   // Whether that has returned true since process_completions().
   [[nodiscard]] bool awaits_commit() const { return awaits_commit_; }
 
+  // Whether a request must wait, as for a disk read, until the version of `key` is loaded.
+  [[nodiscard]] bool awaits_version(PageKey key);
+
   // Unless null, clients' reads return deferred writes at once, and record them in `dependencies`.
   void set_dependencies(CommitDependencies* dependencies) { dependencies_ = dependencies; }
 
@@ -69,7 +72,8 @@ class PageReader {
   bool unpin_page(const std::byte* page);
 
   // Starts reading a page that is not cached, and ignores an invalid key. Returns false if the
-  // client has its share of the disk reads. Call it for cached pages too, so that reads span them.
+  // client has its share of the disk reads, or the page's leaf is unloaded. Call it for cached
+  // pages too, so that reads span them.
   bool prefetch_page(PageKey key, ReadMode mode = ReadMode::kCached);
 
   // Verifies and caches the pages that have arrived. Returns true if a pending read may advance.
@@ -87,7 +91,8 @@ class PageReader {
   [[nodiscard]] Duration get_sleep_limit() const { return fetcher_.get_sleep_limit(); }
 
  private:
-  [[nodiscard]] std::optional<PageVersion> load_stored_version(PageKey key) const;
+  [[nodiscard]] std::optional<PageVersion> load_stored_version(PageKey key);
+  void request_version(PageKey key);
   [[nodiscard]] ReadResult read_deferred_page(PageKey key, std::byte* destination, ReadMode mode,
                                               Lsn& deferred_end_lsn);
   void record_dependency(Lsn version);

@@ -12,6 +12,10 @@ namespace {
 
 constexpr std::size_t kMaxOpenVolumeCount = 16;
 
+std::string get_cached_file_name(VolumeId id) {
+  return id == get_volume_index(id) ? get_store_file_name(id - 1) : get_pages_file_name(id);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<File>> VolumeFileCache::open_file(VolumeId volume_id) {
@@ -27,7 +31,7 @@ Result<std::shared_ptr<File>> VolumeFileCache::open_file(VolumeId volume_id) {
     if (!pending_opens_.contains(volume_id)) enqueue_open(volume_id);
     return nullptr;
   }
-  Result<File> file = directory_.open_child(get_pages_file_name(volume_id), O_RDONLY | O_DIRECT);
+  Result<File> file = directory_.open_child(get_cached_file_name(volume_id), O_RDONLY | O_DIRECT);
   if (file) return add_file(volume_id, std::move(*file));
   if (free_descriptors(file.error().system_errno)) return open_file(volume_id);
   return Failure(file.error());
@@ -61,7 +65,7 @@ std::optional<VolumeFileCache::FinishedOpen> VolumeFileCache::finish_request(
 }
 
 void VolumeFileCache::enqueue_open(VolumeId volume_id) {
-  PendingOpen& open = pending_opens_[volume_id] = {get_pages_file_name(volume_id), restart_lsn_};
+  PendingOpen& open = pending_opens_[volume_id] = {get_cached_file_name(volume_id), restart_lsn_};
   engines_.acquire_engine().enqueue_request({.operation = IoOperation::kOpenForReads,
                                              .descriptor = directory_.get_descriptor(),
                                              .buffer = std::as_writable_bytes(std::span(open.name)),

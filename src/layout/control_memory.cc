@@ -6,7 +6,8 @@ namespace pagepool {
 namespace {
 
 constexpr std::array<const char*, kGrowingTableCount> kTableNames = {
-    "held-frames", "channels", "volumes", "spare-index", "next-nodes", "page-table", "locations"};
+    "held-frames", "channels",   "volumes",    "spare-index",
+    "leaf-states", "next-nodes", "page-table", "locations"};
 
 Result<InstanceConfig> read_instance_config(const SegmentInfo& control_segment) {
   PAGEPOOL_ASSIGN(const SharedSegment segment, SharedSegment::attach(control_segment));

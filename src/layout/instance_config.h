@@ -153,8 +153,7 @@ struct InstanceConfig {
   std::uint32_t page_size_bytes = 8 * kKiB;
   std::uint64_t log_block_count = 0;
   FixedString<4095> data_directory;
-  StoreGeometry geometry;               // Only with segments.
-  std::uint64_t stored_leaf_count = 0;  // Of the volumes in the stored map at the start.
+  StoreGeometry geometry;  // Only with segments.
 
   std::uint32_t min_extent_count = 1;
   std::uint32_t max_extent_count = 0;

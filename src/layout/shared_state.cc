@@ -49,7 +49,6 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.log_slots, has_segments ? config.get_log_slot_capacity() : 0);
   regions.assign_array(state.log_slot_ends, state.log_slots.size());
   regions.assign_array(state.volume_records, has_segments ? config.volume_record_capacity + 1 : 0);
-  regions.assign_array(state.leaf_states, config.stored_leaf_count);
   regions.assign_array(state.runs, config.run_capacity);
   regions.assign_array(state.frame_groups, divide_rounding_up(max_frame_count, kFramesPerGroup),
                        kHugePageSizeBytes);
@@ -63,6 +62,8 @@ LayoutSizes assign_arrays(SharedState& state, const InstanceConfig& config) {
   regions.assign_array(state.run_segments, 4 * config.spare_segment_capacity, kHugePageSizeBytes);
   regions.assign_array(state.spare_keys,
                        config.spare_segment_capacity * config.get_segment_page_count(),
+                       kHugePageSizeBytes);
+  regions.assign_array(state.leaf_states, has_segments ? 2 * config.page_table_node_capacity : 0,
                        kHugePageSizeBytes);
   regions.assign_array(state.next_nodes, config.page_table_node_capacity, kHugePageSizeBytes);
   regions.assign_array(state.nodes, config.page_table_node_capacity, kHugePageSizeBytes);
@@ -118,10 +119,10 @@ std::span<std::byte> SharedState::get_table_memory(GrowingTable table) const {
       std::as_writable_bytes(run_segments).data(),
       std::as_writable_bytes(spare_keys).data() + spare_keys.size_bytes());
   const std::array<std::span<std::byte>, kGrowingTableCount> ranges = {
-      std::as_writable_bytes(held_frames),   std::as_writable_bytes(channels),
-      std::as_writable_bytes(volumes),       spare_index,
-      std::as_writable_bytes(next_nodes),    std::as_writable_bytes(nodes),
-      std::as_writable_bytes(location_nodes)};
+      std::as_writable_bytes(held_frames), std::as_writable_bytes(channels),
+      std::as_writable_bytes(volumes),     spare_index,
+      std::as_writable_bytes(leaf_states), std::as_writable_bytes(next_nodes),
+      std::as_writable_bytes(nodes),       std::as_writable_bytes(location_nodes)};
   return ranges[static_cast<std::size_t>(table)];
 }
 

@@ -94,11 +94,12 @@ enum class GrowingTable : std::uint8_t {
   kChannels,
   kVolumes,
   kSpareIndex,
+  kLeafStates,
   kNextNodes,
   kNodes,
   kLocationNodes
 };
-inline constexpr std::size_t kGrowingTableCount = 7;
+inline constexpr std::size_t kGrowingTableCount = 8;
 using TableDescriptors = std::array<int, kGrowingTableCount>;
 
 // This process's view of the control segment and of the growing tables, whose addresses follow it.
@@ -183,7 +184,7 @@ struct SharedState {
   std::span<LoggedVolumeRecord> volume_records;
   std::span<Atomic<std::uint32_t>> leaf_states;  // See pool/loaded_leaves.h.
   // -1 in a process that extends no table, and for a table that is not in a file.
-  TableDescriptors table_descriptors{-1, -1, -1, -1, -1, -1, -1};
+  TableDescriptors table_descriptors{-1, -1, -1, -1, -1, -1, -1, -1};
 };
 
 }  // namespace pagepool

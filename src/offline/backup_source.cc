@@ -50,6 +50,7 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
   DataPaths& paths = source.paths;
   PAGEPOOL_ASSIGN(const PinnedPath data_pin, PinnedPath::pin_directory(data_directory));
   PAGEPOOL_ASSIGN(source.manifest, read_manifest(paths));
+  PAGEPOOL_TRY(check_has_no_segments(source.manifest.instance, "backup"));
   if (server) PAGEPOOL_TRY(check_server_identity(source, *server));
   paths.log_directory = find_source_log_directory(data_directory, source.manifest.instance);
   PAGEPOOL_TRY(check_log_file(paths.get_log_path(), source.manifest.instance));
@@ -57,7 +58,7 @@ Result<BackupSource> open_backup_source(const std::string& data_directory,
   PAGEPOOL_ASSIGN(source.start_token, find_start_token(data_pin));
   if (server && server->start_token) source.start_token = server->start_token;
   if (source.start_token) {
-    PAGEPOOL_ASSIGN(source.pins, pin_instance_files(data_pin, paths));
+    PAGEPOOL_ASSIGN(source.pins, pin_instance_files(data_pin, paths, source.manifest.instance));
     PAGEPOOL_TRY(check_start_token(paths, source.pins, *source.start_token));
   } else if (source.manifest.instance.get_format_version() == kFormatVersion && is_in_use(paths)) {
     return make_error(

@@ -35,7 +35,24 @@ Result<OfflineReader> OfflineReader::open(const DataPaths& paths) {
   return reader;
 }
 
+Result<OfflineReader> OfflineReader::open_store(const StoppedInstance& instance) {
+  if (instance.manifest.needs_repair) {
+    log_warning("one copy of the manifest in '{}' is damaged or outdated; the other copy is used",
+                instance.paths.data_directory);
+  }
+  OfflineReader reader(Catalog::create_in_memory({}));
+  reader.page_size_bytes_ = instance.manifest.instance.page_size_bytes;
+  PAGEPOOL_ASSIGN(reader.store_reader_,
+                  StoreReader::open(instance.paths, instance.manifest, reader.versions_));
+  const StoppedStore& store = reader.store_reader_->get_store();
+  const std::span<const CatalogEntry> entries = store.catalog.get_entries();
+  reader.catalog_ = Catalog::create_in_memory({entries.begin(), entries.end()});
+  reader.summary_.lsn = store.log.end_lsn;
+  return reader;
+}
+
 Result<OfflineReader> OfflineReader::open_locked_instance(const StoppedInstance& instance) {
+  if (instance.manifest.instance.has_feature(TestFeature::kSegments)) return open_store(instance);
   PAGEPOOL_ASSIGN(OfflineReader reader, create(instance.paths, instance.manifest));
   PAGEPOOL_ASSIGN(const LogScan log,
                   recover_versions(instance.paths, instance.manifest, reader.catalog_,
@@ -118,6 +135,8 @@ Status OfflineReader::read_volume(const CatalogEntry& volume, const ChunkVisitor
 
 Status OfflineReader::read_pages(VolumeId volume_id, std::span<const PageVersion> versions,
                                  const ChunkVisitor& visit_chunk, std::uint64_t first_page_number) {
+  if (store_reader_)
+    return store_reader_->read_volume(volume_id, versions, visit_chunk, first_page_number);
   return catalog_.count_stored_pages(volume_id) != 0
              ? reader_.read_volume(volume_id, versions, visit_chunk, first_page_number)
              : reader_.read_logged_pages(versions, visit_chunk, first_page_number);

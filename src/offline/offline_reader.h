@@ -5,6 +5,7 @@
 #include <string>
 
 #include "offline/log_search.h"
+#include "offline/store_reader.h"
 #include "offline/volume_observer.h"
 #include "recovery/instance_directory.h"
 #include "storage/private_version_table.h"
@@ -49,6 +50,7 @@ class OfflineReader {
  private:
   explicit OfflineReader(Catalog catalog) : catalog_(std::move(catalog)) {}
   static Result<OfflineReader> create(const DataPaths& paths, const Manifest& manifest);
+  static Result<OfflineReader> open_store(const StoppedInstance& instance);
   // Marks the pages of `volume` as damaged that an adoption at `lsn` may have given their contents.
   void mark_adopted_pages(const CatalogEntry& volume, Lsn lsn);
   Status read_pages(VolumeId volume_id, std::span<const PageVersion> versions,
@@ -61,6 +63,7 @@ class OfflineReader {
   std::uint32_t page_size_bytes_ = 0;
   PrivateVersionTable versions_;
   VolumeReader reader_;
+  std::optional<StoreReader> store_reader_;  // It replaces `reader_` in an instance with segments.
   VolumeObserver observer_;
   VolumeSummary summary_;
   std::uint64_t completed_page_count_ = 0;

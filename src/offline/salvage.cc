@@ -412,6 +412,7 @@ Result<VolumeSummary> salvage_instance(const SalvageOptions& options,
   PAGEPOOL_TRY(wait_for_manifest_writers(paths));
   PAGEPOOL_TRY(check_file_is_not_saved(paths.get_manifest_path()));
   PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
+  PAGEPOOL_TRY(check_has_no_segments(manifest.instance, "salvage"));
   const InstanceRecord& record = manifest.instance;
   if (options.log_size_bytes)
     PAGEPOOL_TRY(validate_log_size(*options.log_size_bytes, record.page_size_bytes));

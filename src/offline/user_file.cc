@@ -18,8 +18,10 @@
 namespace pagepool {
 namespace {
 
-bool has_catalog(const std::filesystem::path& directory) {
-  return File::open_path(DataPaths{directory}.get_catalog_path(0), O_PATH).has_value();
+bool has_volumes(const std::filesystem::path& directory) {
+  const DataPaths paths{directory};
+  return File::open_path(paths.get_catalog_path(0), O_PATH) ||
+         File::open_path(paths.get_store_path(0), O_PATH);
 }
 
 // These refuse a lease whenever their server has not delegated the file.
@@ -38,15 +40,15 @@ bool is_reserved_path(const std::string& path) {
       std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
   const std::filesystem::path directory = resolved.parent_path();
   if (DataPaths{directory.parent_path()}.get_volume_directory() == directory &&
-      has_catalog(directory.parent_path())) {
+      has_volumes(directory.parent_path())) {
     return true;
   }
-  if (!has_catalog(directory)) return read_log_identity(path).has_value();
+  if (!has_volumes(directory)) return read_log_identity(path).has_value();
   const DataPaths paths{directory, directory};
   const auto matches_path = [&](const std::string& reserved_path) {
     return resolved == reserved_path || resolved == get_staging_path(reserved_path);
   };
-  return std::ranges::any_of(list_required_files(paths), matches_path) ||
+  return std::ranges::any_of(list_required_files(paths, /*has_segments=*/false), matches_path) ||
          std::ranges::any_of(list_optional_files(paths), matches_path) ||
          matches_path(get_backup_record_path(directory)) ||
          matches_path(get_group_file_path(directory)) || matches_path(paths.get_terms_path());

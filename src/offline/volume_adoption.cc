@@ -197,6 +197,7 @@ Status adopt_volume(const AdoptionOptions& options, const VolumeObserver& observ
         options.input_path, options.paths.data_directory);
   }
   PAGEPOOL_ASSIGN(StoppedInstance instance, load_stopped_instance(options.paths));
+  PAGEPOOL_TRY(check_has_no_segments(instance.manifest.instance, "volume adopt"));
   const DataPaths& paths = instance.paths;
   PAGEPOOL_TRY(check_log_is_not_inherited(paths));
   const std::uint32_t page_size_bytes = instance.manifest.instance.page_size_bytes;

@@ -23,6 +23,13 @@ class LoadedLeaves {
            is_leaf_loaded(get_map_key(key));
   }
 
+  // Returns the opposite, and then requests the leaf.
+  [[nodiscard]] bool awaits_version(PageKey key) const {
+    if (is_version_loaded(key)) return false;
+    request_leaf(get_map_key(key));
+    return true;
+  }
+
   // Has the leaf of `key` loaded before the others. The caller polls, and repeats the request.
   void request_leaf(MapKey key) const {
     auto& requests = shared_.header->store.leaf_requests;

@@ -80,23 +80,23 @@ bool needs_creation(const std::string& name, const Catalog& catalog,
 
 }  // namespace
 
-Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
-                              std::uint32_t page_size_bytes,
-                              const std::vector<InitialVolume>& volumes, bool is_restart) {
+Status create_initial_volumes(
+    const DataPaths& paths, const Catalog& catalog,
+    const std::function<Status(std::string_view, std::uint32_t)>& create_volume,
+    std::uint32_t page_size_bytes, const std::vector<InitialVolume>& volumes, bool is_restart) {
   const Result<InitialVolumeIds> previous_ids = read_initial_volume_ids(paths);
   if (is_unusable(previous_ids)) log_warning("{}", previous_ids.error().message);
   InitialVolumeIds ids = previous_ids.value_or(InitialVolumeIds());
   // Releases before 0.5.0 stored no ids, so the previous start may have had any of these names.
   const bool may_be_renamed =
-      !previous_ids && may_have_renamed_volume(store.get_catalog(), volumes, page_size_bytes);
+      !previous_ids && may_have_renamed_volume(catalog, volumes, page_size_bytes);
   for (const auto& [name, size_bytes] : volumes) {
-    if (!may_be_renamed && needs_creation(name, store.get_catalog(), previous_ids, is_restart)) {
-      PAGEPOOL_ASSIGN(const VolumeId volume_id, store.choose_volume_id());
+    if (!may_be_renamed && needs_creation(name, catalog, previous_ids, is_restart)) {
       PAGEPOOL_ASSIGN(const auto page_count, count_volume_pages(size_bytes, page_size_bytes));
-      PAGEPOOL_TRY(store.create_volume(volume_id, name, page_count));
+      PAGEPOOL_TRY(create_volume(name, page_count));
     }
     VolumeId& id = ids[name];
-    if (const CatalogEntry* entry = store.get_catalog().find_volume(name)) {
+    if (const CatalogEntry* entry = catalog.find_volume(name)) {
       id = entry->id;
     } else {
       log_warning(

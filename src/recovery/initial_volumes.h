@@ -17,9 +17,11 @@ struct InitialVolume {
 
 // Creates each volume unless it exists under this or a new name. With `is_restart`, a deleted one
 // is not created either.
-Status create_initial_volumes(const DataPaths& paths, VolumeStore& store,
-                              std::uint32_t page_size_bytes,
-                              const std::vector<InitialVolume>& volumes, bool is_restart);
+// `create_volume` gets the name and the page count, and adds the volume to `catalog`.
+Status create_initial_volumes(
+    const DataPaths& paths, const Catalog& catalog,
+    const std::function<Status(std::string_view, std::uint32_t)>& create_volume,
+    std::uint32_t page_size_bytes, const std::vector<InitialVolume>& volumes, bool is_restart);
 
 // For a backup and a restore. Does nothing if `source` has no readable file.
 Status copy_initial_volume_ids(const DataPaths& source, const DataPaths& target);

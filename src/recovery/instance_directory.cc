@@ -8,6 +8,8 @@
 #include "recovery/directory_copy.h"
 #include "recovery/replaced_files.h"
 #include "recovery/staged_log.h"
+#include "recovery/stopped_store.h"
+#include "recovery/store_creation.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
 #include "storage/log_scanner.h"
@@ -142,6 +144,10 @@ Result<Lsn> find_log_end(const DataPaths& paths, const Manifest& manifest) {
 
 // Fails if the recorded log has writes that the one in requested.log_directory lacks.
 Status check_moved_log(const StoppedInstance& instance, const DataPaths& requested) {
+  if (instance.manifest.instance.has_feature(TestFeature::kSegments)) {
+    if (!get_file_attributes(instance.paths.get_log_path())) return {};
+    return check_has_no_segments(instance.manifest.instance, "a second copy of the log");
+  }
   PAGEPOOL_ASSIGN(const Lsn end_lsn, find_log_end(requested, instance.manifest));
   const Result<Lsn> recorded_end_lsn = find_log_end(instance.paths, instance.manifest);
   PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(requested.get_log_path()));
@@ -248,7 +254,9 @@ Status create_instance(DataPaths paths, Manifest manifest,
   PAGEPOOL_TRY(create_directory(paths.get_volume_directory()));
   PAGEPOOL_TRY(remove_all_volume_files(paths));
   PAGEPOOL_TRY(stage_log(paths, manifest.instance, existing_log));
-  PAGEPOOL_TRY(Catalog::create_files(paths, manifest.instance.instance_id, catalog_entries));
+  PAGEPOOL_TRY(manifest.instance.has_feature(TestFeature::kSegments)
+                   ? create_store(paths, manifest, catalog_entries, staged_manifest_path)
+                   : Catalog::create_files(paths, manifest.instance.instance_id, catalog_entries));
   PAGEPOOL_TRY(create_volume_files());
   PAGEPOOL_TRY(sync_directory(paths.get_volume_directory()));
   PAGEPOOL_TRY(write_manifest(staged_manifest_path, manifest));
@@ -290,6 +298,8 @@ Result<StoppedInstance> load_stopped_instance(const DataPaths& paths, bool is_dr
   PAGEPOOL_TRY(check_no_file_is_saved(instance.paths));
   PAGEPOOL_TRY(check_log_file(instance.paths.get_log_path(), record));
   PAGEPOOL_TRY(wait_for_log_writers(instance.paths));
+  if (record.has_feature(TestFeature::kSegments))
+    PAGEPOOL_TRY(wait_for_store_writers(instance.paths));
   return instance;
 }
 

@@ -19,6 +19,8 @@
 #include "recovery/log_replacement.h"
 #include "recovery/member_recovery.h"
 #include "recovery/start_token.h"
+#include "recovery/store_creation.h"
+#include "recovery/store_start.h"
 #include "recovery/version_recovery.h"
 #include "storage/checksum_file.h"
 #include "storage/commit_file.h"
@@ -33,13 +35,6 @@ namespace pagepool {
 namespace {
 
 constexpr std::uint32_t kDefaultPageSizeBytes = 8 * kKiB;
-
-Status reserve_volume_slot(const SharedState& shared, VolumeId volume_id) {
-  if (get_volume_index(volume_id) < shared.volumes.size())
-    return shared.extend_volumes(get_volume_index(volume_id));
-  return make_error(ErrorCode::kResourceExhausted, "volume_id={} exceeds volume_capacity={}",
-                    volume_id, shared.volumes.size());
-}
 
 class SharedVersionTable final : public VersionTable {
  public:
@@ -95,6 +90,29 @@ Status validate_options(const InstanceOptions& options, std::uint32_t page_size_
   return {};
 }
 
+// A store has no files per volume, so its first tables have the initial volumes.
+Status create_store_instance(const InstanceOptions& options, Manifest manifest) {
+  InstanceRecord& record = manifest.instance;
+  const StoreGeometry geometry =
+      options.geometry.value_or(StoreGeometry::make_default(record.page_size_bytes));
+  manifest.store = {.slot_block_count = geometry.slot_block_count,
+                    .file_segment_count = geometry.file_segment_count,
+                    .directory_id = generate_instance_id(),
+                    .spare_bytes = options.spare_bytes.value_or(0)};
+  record.log_block_count = round_log_block_count(geometry, record.log_block_count);
+  VolumeIds ids;
+  std::set<std::string> names;
+  std::vector<CatalogEntry> volumes;
+  for (const auto& [name, size_bytes] : options.volumes) {
+    if (!names.insert(name).second) continue;
+    PAGEPOOL_ASSIGN(const VolumeId id, ids.choose_id());
+    PAGEPOOL_ASSIGN(const auto page_count, count_volume_pages(size_bytes, record.page_size_bytes));
+    ids.record_id(id, /*is_live=*/true);
+    volumes.push_back({id, VolumeState::kLive, page_count, 0, VolumeName(name)});
+  }
+  return create_instance(options.paths, manifest, volumes, [] { return Status(); });
+}
+
 Status create_empty_instance(const InstanceOptions& options) {
   const std::uint32_t page_size_bytes = options.page_size_bytes.value_or(kDefaultPageSizeBytes);
   PAGEPOOL_TRY(validate_options(options, page_size_bytes));
@@ -117,6 +135,8 @@ Status create_empty_instance(const InstanceOptions& options) {
                .configured_pool_bytes = options.pool_bytes}};
   manifest.instance.set_format_version(kNewestFormatVersion);
   log_info("creating an instance in '{}'", options.paths.data_directory);
+  if (options.features.has_feature(TestFeature::kSegments))
+    return create_store_instance(options, manifest);
   return create_instance(options.paths, manifest, {}, [] { return Status(); });
 }
 
@@ -147,6 +167,30 @@ Status prepare_spare_files(StoppedInstance& instance, const InstanceOptions& opt
   }
   PAGEPOOL_ASSIGN(const bool has_space, has_space_for_volumes(instance, options));
   return has_space ? Status() : merge_runs(instance);
+}
+
+Status prepare_volume_files(StoppedInstance& instance, const InstanceOptions& options,
+                            const std::string& log_directory) {
+  const InstanceRecord& record = instance.manifest.instance;
+  // Both copies must be complete before they are pinned.
+  PAGEPOOL_TRY(repair_catalog(instance.paths, record.instance_id));
+
+  const std::uint64_t block_count =
+      options.log_size_bytes ? *options.log_size_bytes / kBlockSizeBytes : record.log_block_count;
+  if (block_count != record.log_block_count || log_directory != instance.paths.log_directory) {
+    PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
+  }
+  PAGEPOOL_TRY(prepare_spare_files(instance, options));
+  return separate_adopted_versions(instance);
+}
+
+Status check_store_options(const StoppedInstance& instance, const InstanceOptions& options,
+                           const std::string& log_directory) {
+  const Manifest& manifest = instance.manifest;
+  if (log_directory != instance.paths.log_directory)
+    return check_has_no_segments(manifest.instance, "a change of --wal-dir");
+  if (is_same_log_size(manifest, options.log_size_bytes)) return {};
+  return check_has_no_segments(manifest.instance, "a change of --wal-size");
 }
 
 Status publish_runs(const StoredRuns& runs, const SpareRecord& record, const SharedState& shared) {
@@ -196,15 +240,22 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
   LogState& state = shared.header->log;
   state.tail_lsn.store(tail_lsn);
   state.published_origin = BatchOrigin{.history_id = shared.get_config().instance_id};
+  if (const StoreRoot root = shared.header->store.recorded_root.load(); root.sequence != 0) {
+    state.published_header_checksum = root.tail_header_checksum;
+    state.published_origin =
+        BatchOrigin{.commit_time_us = root.tail_commit_time_us, .history_id = root.history_id};
+  }
   LogIndex log_index(shared);
   for (const auto& [header, checksum] : log.batches) {
     log_index.add_batch(header.lsn, header.next_lsn);
     if (header.volume_record) log_index.add_volume_record(*header.volume_record, header.lsn);
     for (const LoggedPage& page : list_logged_pages(header, shared.get_config().page_size_bytes)) {
-      if (check_page_key(shared, page.key) == ErrorCode::kOk &&
-          versions.get_version(page.key).lsn == page.version.lsn) {
+      const bool is_newest = check_page_key(shared, page.key) == ErrorCode::kOk &&
+                             versions.get_version(page.key).lsn == page.version.lsn;
+      // The summary of a slot lists every record.
+      if (is_newest || shared.get_config().has_feature(TestFeature::kSegments))
         log_index.add_page(page);
-      }
+      if (!is_newest) log_index.remove_page(page.version.lsn);
     }
     log_index.finish_batch(header.next_lsn, {checksum, header.origin});
     state.published_header_checksum = checksum;
@@ -217,6 +268,46 @@ void publish_log(const LogScan& log, Lsn tail_lsn, const VersionTable& versions,
                          &state.published_lsn, &state.oldest_in_flight_lsn}) {
     position->store(log.end_lsn);
   }
+}
+
+Result<LogScan> recover_volume_files(const OpenInstance& instance, const Manifest& manifest,
+                                     const SharedState& shared, VersionTable& versions,
+                                     Lsn committed_lsn) {
+  const DataPaths& paths = instance.paths;
+  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, instance.record.instance_id));
+  PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));
+  Result<LogScan> recovered =
+      recover_versions(paths, manifest, catalog, runs, versions, shared.get_config().io_backend,
+                       /*unstored_repair_lsns=*/nullptr, committed_lsn);
+  if (!recovered && recovered.error().code == ErrorCode::kNotFound)
+    PAGEPOOL_TRY(check_volume_files_exist(paths, catalog));  // Its message has the remedy.
+  PAGEPOOL_ASSIGN(LogScan log, std::move(recovered));
+  PAGEPOOL_ASSIGN(VolumeStore store,
+                  run_with_reserve(paths, [&] { return VolumeStore::open(paths, catalog); }));
+  const auto create_volume = [&](std::string_view name, std::uint32_t page_count) -> Status {
+    PAGEPOOL_ASSIGN(const VolumeId volume_id, store.choose_volume_id());
+    return store.create_volume(volume_id, name, page_count);
+  };
+  PAGEPOOL_TRY(create_initial_volumes(paths, store.get_catalog(), create_volume,
+                                      instance.record.page_size_bytes, instance.initial_volumes,
+                                      instance.is_restart));
+  PAGEPOOL_TRY(publish_volumes(paths, store.get_catalog(), shared));
+  PAGEPOOL_TRY(publish_runs(runs, manifest.spare, shared));
+  return log;
+}
+
+// Sets manifest.tail_lsn.
+Result<LogScan> recover_store(const OpenInstance& instance, Manifest& manifest,
+                              const SharedState& shared, Lsn committed_lsn) {
+  const InstanceConfig& config = shared.get_config();
+  PAGEPOOL_ASSIGN(StoppedStore store,
+                  StoppedStore::read(instance.paths, manifest, MapScope::kTables, config.io_backend,
+                                     committed_lsn));
+  manifest.tail_lsn = store.map.get_root().tail_lsn;
+  PAGEPOOL_TRY(commit_root_again(instance.paths, store.map));
+  PAGEPOOL_TRY(log_initial_volumes(instance, manifest, config.volume_record_capacity, store));
+  PAGEPOOL_TRY(publish_store(store, shared));
+  return std::move(store.log);
 }
 
 // Returns the log's tag, or a new one if it has none.
@@ -279,20 +370,13 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
   if (instance.manifest.needs_repair) {
     PAGEPOOL_TRY(write_manifest(instance.paths.get_manifest_path(), instance.manifest));
   }
-  // Both copies must be complete before they are pinned.
-  PAGEPOOL_TRY(repair_catalog(instance.paths, record.instance_id));
-
-  const std::uint64_t block_count =
-      options.log_size_bytes ? *options.log_size_bytes / kBlockSizeBytes : record.log_block_count;
-  if (block_count != record.log_block_count || log_directory != instance.paths.log_directory) {
-    PAGEPOOL_TRY(replace_log(instance, log_directory, block_count));
-  }
-  PAGEPOOL_TRY(prepare_spare_files(instance, options));
-  PAGEPOOL_TRY(separate_adopted_versions(instance));
+  PAGEPOOL_TRY(record.has_feature(TestFeature::kSegments)
+                   ? check_store_options(instance, options, log_directory)
+                   : prepare_volume_files(instance, options, log_directory));
   convert_copy_on_write_files(instance.paths, has_new_volume_directory(instance.paths));
   ++record.start_epoch;
   PAGEPOOL_ASSIGN(const HeaderTag header_tag, choose_header_tag(instance.paths));
-  PAGEPOOL_ASSIGN(auto pins, pin_instance_files(std::move(directory.pin), instance.paths));
+  PAGEPOOL_ASSIGN(auto pins, pin_instance_files(std::move(directory.pin), instance.paths, record));
   return OpenInstance{std::move(directory.lock),
                       std::move(directory.writer_lock),
                       instance.paths,
@@ -303,33 +387,26 @@ Result<OpenInstance> open_instance(const InstanceOptions& options) {
                       options.volumes,
                       header_tag,
                       options.is_restart,
-                      options.verifies_log};
+                      options.verifies_log,
+                      instance.manifest.get_geometry()};
 }
 
 Status recover_instance(const OpenInstance& instance, const SharedState& shared) {
   const TimePoint start_time = get_time();
   const DataPaths& paths = instance.paths;
-  PAGEPOOL_ASSIGN(const Manifest manifest, read_manifest(paths));
-  PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, instance.record.instance_id));
+  PAGEPOOL_ASSIGN(Manifest manifest, read_manifest(paths));
+  const bool has_segments = instance.record.has_feature(TestFeature::kSegments);
   SharedVersionTable versions(shared);
-  PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));
   const bool has_majority_commits = shared.get_config().has_majority_commits();
   std::optional<SequencedMemberRecord> member;
   if (has_majority_commits) {
     PAGEPOOL_ASSIGN(member, load_member_record(paths, manifest.instance));
   }
-  Result<LogScan> recovered = recover_versions(
-      paths, manifest, catalog, runs, versions, shared.get_config().io_backend,
-      /*unstored_repair_lsns=*/nullptr, member ? member->record.committed.lsn : UINT64_MAX);
-  if (!recovered && recovered.error().code == ErrorCode::kNotFound)
-    PAGEPOOL_TRY(check_volume_files_exist(paths, catalog));  // Its message has the remedy.
-  PAGEPOOL_ASSIGN(const LogScan log, std::move(recovered));
-  PAGEPOOL_ASSIGN(VolumeStore store,
-                  run_with_reserve(paths, [&] { return VolumeStore::open(paths, catalog); }));
-  PAGEPOOL_TRY(create_initial_volumes(paths, store, instance.record.page_size_bytes,
-                                      instance.initial_volumes, instance.is_restart));
-  PAGEPOOL_TRY(publish_volumes(paths, store.get_catalog(), shared));
-  PAGEPOOL_TRY(publish_runs(runs, manifest.spare, shared));
+  const Lsn committed_lsn = member ? member->record.committed.lsn : UINT64_MAX;
+  PAGEPOOL_ASSIGN(const LogScan log,
+                  has_segments
+                      ? recover_store(instance, manifest, shared, committed_lsn)
+                      : recover_volume_files(instance, manifest, shared, versions, committed_lsn));
   publish_log(log, manifest.tail_lsn, versions, shared);
   if (has_majority_commits) {
     PAGEPOOL_TRY(run_with_reserve(
@@ -347,7 +424,7 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
   PAGEPOOL_TRY(run_with_reserve(
       paths, [&] { return begin_epoch(paths, record, instance.header_tag, log.end_lsn); }));
   if (instance.verifies_log && !has_majority_commits) prepare_commit_file(instance, record);
-  if (record.get_format_version() >= kFileVersionFormatVersion) {
+  if (!has_segments && record.get_format_version() >= kFileVersionFormatVersion) {
     store_first_file_versions(paths, shared);
     upgrade_page_checksums(paths, shared, versions.get_old_checksum_volume_ids());
   }

@@ -26,8 +26,10 @@ Status check_file_is_not_saved(const std::string& path) {
 }
 
 Status check_no_file_is_saved(const DataPaths& paths) {
-  for (const std::string& path : list_required_files(paths))
-    PAGEPOOL_TRY(check_file_is_not_saved(path));
+  for (const bool has_segments : {false, true}) {
+    for (const std::string& path : list_required_files(paths, has_segments))
+      PAGEPOOL_TRY(check_file_is_not_saved(path));
+  }
   const std::string directory = paths.get_volume_directory();
   for (const std::string& name : list_directory(directory).value_or(std::vector<std::string>())) {
     if (!name.ends_with(get_saved_path(".checksums"))) continue;

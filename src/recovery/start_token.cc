@@ -39,12 +39,14 @@ StartToken generate_start_token() {
 }
 
 Result<std::vector<PinnedPath>> pin_instance_files(PinnedPath data_directory,
-                                                   const DataPaths& paths) {
+                                                   const DataPaths& paths,
+                                                   const InstanceRecord& instance) {
   std::vector<PinnedPath> pins = {std::move(data_directory)};
   for (const std::string& path : {paths.log_directory, paths.get_volume_directory()}) {
     PAGEPOOL_ASSIGN(pins.emplace_back(), PinnedPath::pin_directory(path));
   }
-  for (const std::string& path : list_required_files(paths)) {
+  for (const std::string& path :
+       list_required_files(paths, instance.has_feature(TestFeature::kSegments))) {
     PAGEPOOL_ASSIGN(pins.emplace_back(), PinnedPath::pin_file(path));
   }
   return pins;

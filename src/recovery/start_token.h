@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "platform/pinned_path.h"
-#include "storage/data_paths.h"
+#include "storage/manifest.h"
 
 // A path proves nothing: in another mount namespace or on another host it can name an older copy.
 // So a running server locks one byte, at a random offset called its start token, of each of its
@@ -21,7 +21,8 @@ using StartToken = std::uint32_t;
 
 // Returns the data, log and volume directories, followed by list_required_files().
 Result<std::vector<PinnedPath>> pin_instance_files(PinnedPath data_directory,
-                                                   const DataPaths& paths);
+                                                   const DataPaths& paths,
+                                                   const InstanceRecord& instance);
 
 // The locks last as long as the returned files.
 Result<std::vector<File>> lock_start_token(const DataPaths& paths, std::span<const PinnedPath> pins,

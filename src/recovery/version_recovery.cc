@@ -168,6 +168,19 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
   return log;
 }
 
+Result<LogScan> recover_log(const DataPaths& paths, const Manifest& manifest, const LogRing& ring,
+                            IoBackend io_backend, Lsn committed_lsn) {
+  PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create(io_backend));
+  PAGEPOOL_ASSIGN(LogScan log, read_log(paths, manifest, ring, pipeline));
+  PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn,
+                  check_host_witness(paths, manifest.instance, log.end_lsn,
+                                     read_stored_commit(paths, manifest.instance.start_epoch)));
+  PAGEPOOL_ASSIGN(const Lsn end_lsn, find_torn_tail(ring, log, acknowledged_lsn));
+  PAGEPOOL_TRY(discard_torn_tail(ring, end_lsn, log));
+  split_uncommitted_batches(committed_lsn, {}, log);
+  return log;
+}
+
 Result<Catalog> recover_catalog(const DataPaths& paths, const Manifest& manifest) {
   PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, manifest.instance.instance_id));
   PAGEPOOL_ASSIGN(const StoredRuns runs, StoredRuns::load(paths, manifest));

@@ -19,7 +19,12 @@ Result<LogScan> recover_versions(const DataPaths& paths, const Manifest& manifes
                                  std::set<Lsn>* unstored_repair_lsns = nullptr,
                                  Lsn committed_lsn = UINT64_MAX);
 
-// The same for a caller that needs only the catalog.
+// Returns the log from manifest.tail_lsn on, without its torn tail, of an instance without checksum
+// files. It fails and writes as recover_versions() does.
+Result<LogScan> recover_log(const DataPaths& paths, const Manifest& manifest, const LogRing& ring,
+                            IoBackend io_backend, Lsn committed_lsn);
+
+// As recover_versions(), for a caller that needs only the catalog.
 Result<Catalog> recover_catalog(const DataPaths& paths, const Manifest& manifest);
 
 }  // namespace pagepool

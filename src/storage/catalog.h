@@ -60,6 +60,12 @@ class Catalog {
                              std::span<const CatalogEntry> entries);
   // Waits for the exclusive lock and loads the newest intact copy of each entry.
   static Result<Catalog> open(const DataPaths& paths, const InstanceId& instance_id);
+  // For an instance without catalog files. `entries` is indexed by volume index.
+  static Catalog create_in_memory(std::vector<CatalogEntry> entries) {
+    Catalog catalog({});
+    catalog.entries_ = std::move(entries);
+    return catalog;
+  }
   // Takes no lock, so it can run beside a server. The result cannot be updated.
   static Result<Catalog> open_read_only(const DataPaths& paths, const InstanceId& instance_id);
 

@@ -65,9 +65,8 @@ struct DataPaths {
   [[nodiscard]] std::string get_store_path(std::uint32_t file_index) const {
     return get_volume_directory() + "/" + get_store_file_name(file_index);
   }
-  [[nodiscard]] std::string get_log_segments_path() const {
-    return log_directory + "/wal_segments";
-  }
+  // It has the name of the ring, until an upgrade needs both files.
+  [[nodiscard]] std::string get_log_segments_path() const { return get_log_path(); }
 
   std::string data_directory;
   std::string log_directory;

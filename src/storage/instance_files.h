@@ -12,7 +12,10 @@ namespace pagepool {
 // The files, besides those of the volumes, that the next start needs. Each exists when
 // open_instance() returns, and a running instance never replaces or shortens it. They are pinned,
 // and the file_monitor stops writes while one of them is missing, replaced or truncated.
-[[nodiscard]] inline std::vector<std::string> list_required_files(const DataPaths& paths) {
+[[nodiscard]] inline std::vector<std::string> list_required_files(const DataPaths& paths,
+                                                                  bool has_segments) {
+  if (has_segments)
+    return {paths.get_manifest_path(), paths.get_log_path(), paths.get_store_path(0)};
   return {paths.get_manifest_path(), paths.get_catalog_path(0), paths.get_catalog_path(1),
           paths.get_log_path(),      paths.get_spare_path(),    paths.get_spare_index_path()};
 }

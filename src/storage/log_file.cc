@@ -16,7 +16,7 @@ constexpr std::uint64_t kFillBlockCount = 8 * kMiB / kBlockSizeBytes;
 Status fill_ring(const File& file, std::uint64_t size_bytes) {
   PAGEPOOL_TRY(file.allocate_range(0, size_bytes + MirroredRecord::kSizeBytes));
   const std::uint64_t block_count = size_bytes / kBlockSizeBytes;
-  return erase_log_range(file, block_count, 0, block_count);
+  return block_count == 0 ? Status() : erase_log_range(file, block_count, 0, block_count);
 }
 
 // Calls visit_part(offset_bytes, buffer) for each contiguous part. The buffer starts as zeros.
@@ -34,6 +34,11 @@ Status visit_log_range(std::uint64_t log_block_count, Lsn first_lsn, Lsn end_lsn
     lsn += block_count;
   }
   return {};
+}
+
+Result<std::uint64_t> find_identity_offset(const File& file) {
+  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
+  return round_down(size_bytes - std::min(size_bytes, MirroredRecord::kSizeBytes), kBlockSizeBytes);
 }
 
 }  // namespace
@@ -56,13 +61,16 @@ Status check_log_range_is_erased(const File& file, std::uint64_t log_block_count
 }
 
 Status create_log_file(const std::string& path, const InstanceRecord& instance,
-                       const std::string& data_directory) {
+                       const std::string& data_directory, std::uint64_t segment_bytes) {
   PAGEPOOL_ASSIGN(const FileAttributes directory_attributes, get_file_attributes(data_directory));
   PAGEPOOL_TRY(remove_file(path));
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL));
   disable_copy_on_write(file);
   Status status = copy_file_owner(directory_attributes, file);
-  if (status) status = fill_ring(file, instance.log_block_count * kBlockSizeBytes);
+  if (status)
+    status = fill_ring(file, instance.has_feature(TestFeature::kSegments)
+                                 ? segment_bytes
+                                 : instance.log_block_count * kBlockSizeBytes);
   if (status) status = persist_log_identity(path, instance, data_directory);
   if (status) status = sync_directory(get_parent_directory(path));
   if (!status) std::ignore = remove_file(path);
@@ -71,17 +79,19 @@ Status create_log_file(const std::string& path, const InstanceRecord& instance,
 
 Result<LogIdentity> read_log_identity(const std::string& path) {
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDONLY | O_DIRECT));
-  PAGEPOOL_ASSIGN(const std::uint64_t size_bytes, file.get_size());
-  const std::uint64_t ring_size_bytes =
-      round_down(size_bytes - std::min(size_bytes, MirroredRecord::kSizeBytes), kBlockSizeBytes);
-  return MirroredRecord(file, RecordKind::kLogIdentity, ring_size_bytes).read_value<LogIdentity>();
+  PAGEPOOL_ASSIGN(const std::uint64_t offset_bytes, find_identity_offset(file));
+  return MirroredRecord(file, RecordKind::kLogIdentity, offset_bytes).read_value<LogIdentity>();
 }
 
 Status persist_log_identity(const std::string& path, const InstanceRecord& instance,
                             const std::string& data_directory, HeaderTag header_tag) {
   PAGEPOOL_ASSIGN(const DirectoryRecord directory, make_directory_record(data_directory));
   PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT));
-  return MirroredRecord(file, RecordKind::kLogIdentity, instance.log_block_count * kBlockSizeBytes)
+  std::uint64_t offset_bytes = instance.log_block_count * kBlockSizeBytes;
+  if (instance.has_feature(TestFeature::kSegments)) {
+    PAGEPOOL_ASSIGN(offset_bytes, find_identity_offset(file));
+  }
+  return MirroredRecord(file, RecordKind::kLogIdentity, offset_bytes)
       .write_value(LogIdentity{instance.instance_id, instance.log_block_count, instance.start_epoch,
                                directory, header_tag},
                    instance.get_format_version());

@@ -22,8 +22,9 @@ struct LogIdentity {
 
 // Writes a zero-filled log for `instance` that has the owner of `data_directory`, and syncs it and
 // its directory. Leaves no file on error.
+// With segments, `segment_bytes` precede the identity instead of a ring.
 Status create_log_file(const std::string& path, const InstanceRecord& instance,
-                       const std::string& data_directory);
+                       const std::string& data_directory, std::uint64_t segment_bytes = 0);
 
 Result<LogIdentity> read_log_identity(const std::string& path);
 // Each header that is written afterwards must have `header_tag`.

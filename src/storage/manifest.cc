@@ -185,10 +185,21 @@ Status wait_for_manifest_writers(const DataPaths& paths) {
   return {};
 }
 
+Status check_has_no_segments(const InstanceRecord& instance, std::string_view operation) {
+  if (!instance.has_feature(TestFeature::kSegments)) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "{} does not support an instance with the test feature 'segments' yet",
+                    operation);
+}
+
 Status validate_manifest(const std::string& path, const Manifest& manifest) {
   const auto is_lsn = [](Lsn lsn) { return lsn >= kFirstLsn && lsn >> kLsnBitCount == 0; };
   const InstanceRecord& instance = manifest.instance;
-  if (is_valid_page_size(instance.page_size_bytes) && instance.log_block_count != 0 &&
+  const bool has_valid_geometry =
+      !instance.has_feature(TestFeature::kSegments) ||
+      (manifest.store.slot_block_count != 0 && manifest.store.file_segment_count != 0);
+  if (has_valid_geometry && is_valid_page_size(instance.page_size_bytes) &&
+      instance.log_block_count != 0 &&
       instance.log_block_count <= kMaxLogSizeBytes / kBlockSizeBytes &&
       is_lsn(instance.epoch_start_lsn) && is_lsn(manifest.tail_lsn)) {
     return {};

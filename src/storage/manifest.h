@@ -133,6 +133,9 @@ Status wait_for_manifest_writers(const DataPaths& paths);
 // Writes every section of the existing file at `path`.
 Status write_manifest(const std::string& path, const Manifest& manifest);
 
+// For what cannot handle segments yet. `operation` is its name in the error.
+Status check_has_no_segments(const InstanceRecord& instance, std::string_view operation);
+
 // Checks the ranges of the values that were read from `path`.
 Status validate_manifest(const std::string& path, const Manifest& manifest);
 

@@ -9,6 +9,7 @@ namespace pagepool {
 
 const char* describe_image_source(ImageSource source) {
   if (source == ImageSource::kLog) return "log";
+  if (source == ImageSource::kStore) return "store";
   return source == ImageSource::kSpare ? "spare file" : "volume file";
 }
 

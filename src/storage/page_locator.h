@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/logged_page.h"
+#include "base/store_geometry.h"
 #include "base/units.h"
 #include "platform/aligned_buffer.h"
 
@@ -14,13 +15,33 @@
 // image, read it into the start of a page's buffer, and decode it there.
 namespace pagepool {
 
-enum class ImageSource : std::uint8_t { kVolume, kSpare, kLog };
-inline constexpr std::size_t kImageSourceCount = 3;
+enum class ImageSource : std::uint8_t { kVolume, kSpare, kLog, kStore };
+inline constexpr std::size_t kImageSourceCount = 4;
 
 [[nodiscard]] const char* describe_image_source(ImageSource source);
 
 // Where the stored form of one page version is.
 struct ImageLocation {
+  static ImageLocation make_in_store(const StoreGeometry& geometry, StoreAddress address,
+                                     std::uint32_t size_bytes) {
+    return {ImageSource::kStore, geometry.get_file_offset_bytes(address), size_bytes,
+            geometry.get_file_index(address), geometry.get_segment(address)};
+  }
+  // The result has no bytes unless `record` is a possible location in the store.
+  static ImageLocation make_in_store(const StoreGeometry& geometry, RecordLocation record) {
+    if (!record.is_in_store() || record.get_size_bytes() > geometry.page_size_bytes)
+      return {ImageSource::kStore};
+    return make_in_store(geometry, record.get_address(), record.get_size_bytes());
+  }
+  // `extent` is in the slot that has `segment`.
+  static ImageLocation make_in_slot(const StoreGeometry& geometry, SegmentNumber segment,
+                                    bool is_in_log_file, LogExtent extent) {
+    const StoreAddress address = geometry.get_address(
+        segment, extent.position_bytes % (geometry.slot_block_count * kBlockSizeBytes));
+    if (is_in_log_file) return {ImageSource::kLog, address, extent.size_bytes, 0, segment};
+    return make_in_store(geometry, address, extent.size_bytes);
+  }
+
   bool operator==(const ImageLocation&) const = default;
   // Whether the file is that of the page's volume. All volumes share the other sources.
   [[nodiscard]] bool is_in_volume_file() const { return source == ImageSource::kVolume; }
@@ -35,6 +56,10 @@ struct ImageLocation {
   ImageSource source = ImageSource::kVolume;
   std::uint64_t offset_bytes = 0;
   std::uint32_t size_bytes = 0;  // Below the page size if the image is compressed.
+  // The rest is only for an instance with segments.
+  std::uint32_t file_index = 0;  // N of `store.N`.
+  SegmentNumber segment = 0;
+  std::uint32_t generation = 0;  // Of that segment, when the image was located.
 };
 
 // Copies the image from `blocks`, which were read from location.get_blocks(), to `page`.

@@ -88,6 +88,12 @@ Status RootPair::verify_root(const StoreRoot& root, bool is_synced) const {
   return {};
 }
 
+Status create_root_blocks(const std::string& manifest_path, const StoreRoot& root) {
+  PAGEPOOL_ASSIGN(const File file, File::open_path(manifest_path, O_RDWR));
+  PAGEPOOL_TRY(file.allocate_range(0, get_root_pair_offset_bytes(kRootPairCount)));
+  return verify_root(manifest_path, root);
+}
+
 Status verify_root(const std::string& manifest_path, const StoreRoot& root) {
   PAGEPOOL_ASSIGN(const std::optional<RootPair> pair, RootPair::try_lock(manifest_path));
   if (!pair) {

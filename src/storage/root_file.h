@@ -36,7 +36,10 @@ class RootPair {
   std::uint32_t index_;
 };
 
-// For a creation, and step 5 of a start. Blocks.
+// Allocates all pairs in a new manifest, and verifies `root`. Blocks.
+Status create_root_blocks(const std::string& manifest_path, const StoreRoot& root);
+
+// For step 5 of a start. Blocks.
 Status verify_root(const std::string& manifest_path, const StoreRoot& root);
 
 }  // namespace pagepool

@@ -88,12 +88,21 @@ Status VolumeReader::read_volume(VolumeId volume_id, std::span<const PageVersion
 Status VolumeReader::read_chunks(const File* file, VolumeId volume_id,
                                  std::span<const PageVersion> versions,
                                  const ChunkVisitor& visit_chunk, std::uint64_t first_page_number) {
+  return visit_page_chunks(versions, first_page_number,
+                           std::bind_front(&VolumeReader::read_chunk, this, file, volume_id),
+                           visit_chunk);
+}
+
+Status visit_page_chunks(
+    std::span<const PageVersion> versions, std::uint64_t first_page_number,
+    const std::function<Status(std::span<const PageVersion>, PageChunk&)>& read_chunk,
+    const std::function<Status(const PageChunk&)>& visit_chunk) {
   for (std::uint64_t index = 0; index < versions.size(); index += kPagesPerChunk) {
     PageChunk chunk{first_page_number + index,
                     std::min<std::uint32_t>(kPagesPerChunk, versions.size() - index)};
     const auto chunk_versions = versions.subspan(index, chunk.page_count);
     if (std::ranges::count(chunk_versions, kUnwrittenLsn, &PageVersion::lsn) < chunk.page_count) {
-      PAGEPOOL_TRY(read_chunk(file, volume_id, chunk_versions, chunk));
+      PAGEPOOL_TRY(read_chunk(chunk_versions, chunk));
     }
     PAGEPOOL_TRY(visit_chunk(chunk));
   }

@@ -37,6 +37,13 @@ struct PageChunk {
   std::vector<std::uint32_t> damaged_page_numbers;  // Their bytes are zeros.
 };
 
+// Divides `versions`, which start at `first_page_number`, into chunks. Calls `read_chunk` for each
+// one that has a written page, and then `visit_chunk` in any case.
+Status visit_page_chunks(
+    std::span<const PageVersion> versions, std::uint64_t first_page_number,
+    const std::function<Status(std::span<const PageVersion>, PageChunk&)>& read_chunk,
+    const std::function<Status(const PageChunk&)>& visit_chunk);
+
 // Reads and verifies the newest version of every page of a stopped instance or a backup.
 class VolumeReader {
  public:

@@ -49,7 +49,11 @@ Duration StoreJobs::run_step() {
   if (get_time() >= check_time_) run_periodic_checks();
 
   timeout = std::min(timeout, loader_.run_step());
-  if (loader_.is_finished()) timeout = std::min(timeout, live_counter_.run_step());
+  if (loader_.is_finished()) {
+    auto& may_have_unloaded_leaves = context_.shared.header->store.may_have_unloaded_leaves;
+    if (may_have_unloaded_leaves.load()) may_have_unloaded_leaves.store(false);
+    timeout = std::min(timeout, live_counter_.run_step());
+  }
   timeout = std::min(timeout, write_back_.run_step());
   timeout = std::min(timeout, sealer_.run_step());
   timeout = std::min(timeout, replacer_.run_step());

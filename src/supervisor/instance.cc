@@ -60,6 +60,7 @@ void restrict_directory_mode(const DataPaths& paths) {
 
 Result<OpenInstance> open_storage(const ServerOptions& options) {
   InstanceOptions instance_options = options.instance;
+  instance_options.spare_bytes = options.config.spare_bytes;
   instance_options.pool_bytes = get_configured_pool_bytes(options);
   if (instance_options.allow_creation &&
       ::access(instance_options.paths.get_manifest_path().c_str(), F_OK) != 0) {
@@ -106,8 +107,10 @@ Status recover_and_create_pool(const RunningInstance& instance, PoolRecord recor
 
 void reserve_disk_space(const RunningInstance& instance) {
   std::vector<VolumeRecord> volumes;
-  for (const VolumeInfo& volume : VolumeTable(instance.shared).list_volumes())
-    volumes.push_back({volume.id, VolumeState::kLive, volume.page_count});
+  if (!instance.storage.record.has_feature(TestFeature::kSegments)) {
+    for (const VolumeInfo& volume : VolumeTable(instance.shared).list_volumes())
+      volumes.push_back({volume.id, VolumeState::kLive, volume.page_count});
+  }
   instance.shared.header->spare.unreserved_bytes.store(reserve_instance_space(
       instance.storage.paths, volumes, instance.storage.record.page_size_bytes));
 }
@@ -166,6 +169,7 @@ InstanceConfig make_instance_config(const ServerOptions& options, const OpenInst
   config.start_epoch = storage.record.start_epoch;
   config.page_size_bytes = storage.record.page_size_bytes;
   config.features = storage.record.features;
+  config.geometry = storage.geometry;
   config.log_block_count = storage.record.log_block_count;
   const DiskSpace space = storage.pins.front().get_file().get_disk_space().value_or(DiskSpace{});
   config.set_spare_segment_capacity(storage.spare.segment_capacity, space.total_bytes);
@@ -192,8 +196,11 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
   PAGEPOOL_ASSIGN(instance.files.log, File::open_path(paths.get_log_path(), O_RDONLY | O_DIRECT));
   PAGEPOOL_ASSIGN(instance.files.volume_directory,
                   File::open_path(paths.get_volume_directory(), O_RDONLY | O_DIRECTORY));
+  // A store has no spare file, but each process gets a descriptor for it.
+  const bool has_segments = instance.storage.record.has_feature(TestFeature::kSegments);
   PAGEPOOL_ASSIGN(instance.files.spare,
-                  File::open_path(paths.get_spare_path(), O_RDONLY | O_DIRECT));
+                  File::open_path(has_segments ? paths.get_log_path() : paths.get_spare_path(),
+                                  O_RDONLY | O_DIRECT));
   for (FileDescriptor& event : instance.service_events) {
     PAGEPOOL_ASSIGN(event, create_wake_event());
   }

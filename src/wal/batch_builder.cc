@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "pool/loaded_leaves.h"
 #include "pool/recent_writes.h"
 #include "pool/volume_table.h"
 #include "wal/batch_record.h"
@@ -76,8 +77,25 @@ std::uint64_t BatchBuilder::poll_next_write() {
   }
   admission_queue_.add_waiters(channel_indexes);
   pacer_.resume_channels(poll_time_, channel_queue_);
+  for (const ChannelIndex channel_index : std::exchange(leaf_waiters_, {}))
+    channel_queue_.push_back(channel_index);
   const WriteRequest* request = find_next_write();
   return request == nullptr ? 0 : count_blocks(request->page_count);
+}
+
+// Requests the unloaded leaves that the write's conditions need.
+bool BatchBuilder::awaits_versions(Channel& channel, const WriteRequest& request) const {
+  if (!shared_.header->store.may_have_unloaded_leaves.load()) return false;
+  const LoadedLeaves leaves(shared_);
+  bool is_waiting = false;
+  for (const PageCondition& condition :
+       std::span(channel.conditions).first(request.condition_count))
+    is_waiting |= condition.key.volume_id != 0 && leaves.awaits_version(condition.key);
+  for (std::uint32_t index = 0; index < request.page_count; ++index) {
+    const StagedPage& page = channel.get_page(request, index);
+    is_waiting |= page.expected_version != kAnyVersion && leaves.awaits_version(page.key);
+  }
+  return is_waiting;
 }
 
 // The write is that of the first channel in the queue, at its batched_count.
@@ -90,6 +108,10 @@ const WriteRequest* BatchBuilder::find_next_write() {
         channel_queue_.front() == kStreamChannelIndex && shared_.get_config().is_group_member;
     if (!is_streamed && cursor.batched_count < channel.submitted_count.load()) {
       const WriteRequest& request = channel.get_write(cursor.batched_count);
+      if (awaits_versions(channel, request)) {
+        leaf_waiters_.push_back(channel_queue_.front());
+        continue;
+      }
       if (std::exchange(cursor.paced_count, cursor.batched_count + 1) <= cursor.batched_count &&
           pacer_.try_delay_write(channel_queue_.front(), request)) {
         continue;

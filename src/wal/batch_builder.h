@@ -60,6 +60,9 @@ class BatchBuilder {
   // Each poll adds the writes that have started to wait for frames.
   [[nodiscard]] AdmissionQueue& get_admission_queue() { return admission_queue_; }
 
+  // Whether a write waits for a leaf. Nobody reports its arrival.
+  [[nodiscard]] bool has_leaf_waiters() const { return !leaf_waiters_.empty(); }
+
  private:
   struct ChannelCursor {
     std::uint64_t batched_count = 0;
@@ -86,6 +89,7 @@ class BatchBuilder {
   void add_unpublished_versions(const BatchedWrite& write);
   void update_reservation(const BatchedWrite& write);
   void end_reservation();
+  [[nodiscard]] bool awaits_versions(Channel& channel, const WriteRequest& request) const;
 
   const SharedState& shared_;
   const BatchGeometry geometry_ = BatchGeometry::create(shared_.get_config());
@@ -99,6 +103,7 @@ class BatchBuilder {
   TimePoint poll_time_{};
   std::optional<VolumeRecord> unpublished_volume_record_;
   std::optional<ReadReservation> reservation_;
+  std::vector<ChannelIndex> leaf_waiters_;
   std::vector<ChannelIndex> blocked_channels_;  // Taken from the queue until the reservation ends.
 };
 

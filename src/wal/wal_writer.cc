@@ -136,7 +136,8 @@ class WalWriter final : public Service {
     }
     record_volume_operation(now);
     const Duration timeout = std::min(record_streamed_batches(now), record_batches(now));
-    return try_open_list(now) ? std::min(timeout, kListPollInterval) : timeout;
+    return try_open_list(now) || builder_.has_leaf_waiters() ? std::min(timeout, kListPollInterval)
+                                                             : timeout;
   }
 
   void resume_recorded_batches(TimePoint now) {

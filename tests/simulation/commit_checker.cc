@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "platform/aligned_buffer.h"
+#include "pool/slot_table.h"
 #include "simulation/memory_owners.h"
 #include "storage/commit_file.h"
 #include "storage/encoding.h"
@@ -35,15 +36,12 @@ CommitChecker::CommitChecker(const RunningInstance& instance, HistoryChecker& hi
       log_file_(disk_.entries.at(instance.storage.paths.get_log_path())),
       commit_file_(find_inode(disk_.entries, instance.storage.paths.get_commit_path())) {
   const bool verifies_log = instance.storage.verifies_log;
-  log_file_->is_discarded_by_any_sync = verifies_log;
-  if (config_.has_majority_commits()) {  // Its records have another format.
-    log_file_->observe_submitted_write = [this](auto /*offset_bytes*/, auto bytes) {
-      const ScopedAtomicSection section;
-      history_.record_packed_batches(bytes);
-    };
-    return;
+  observe_log_file(*log_file_);
+  for (const auto& [path, inode] : disk_.entries) {
+    if (is_store_path(path)) observe_log_file(*inode);
   }
-  log_file_->observe_submitted_write = std::bind_front(&CommitChecker::observe_log_write, this);
+  disk_.observe_new_store_file = std::bind_front(&CommitChecker::observe_log_file, this);
+  if (config_.has_majority_commits()) return;  // Its records have another format.
   if (!verifies_log || (commit_file_ && commit_file_->get_size() < kCommitFileSizeBytes))
     commit_file_.reset();
   if (commit_file_) {
@@ -65,33 +63,64 @@ CommitChecker::CommitChecker(const RunningInstance& instance, HistoryChecker& hi
   observe_stores(&log_.durable_lsn, [this] { check_publication(); });
 }
 
+void CommitChecker::observe_log_file(Inode& file) {
+  file.is_discarded_by_any_sync = instance_.storage.verifies_log;
+  file.observe_submitted_write = std::bind_front(&CommitChecker::observe_log_write, this, &file);
+}
+
+std::uint64_t CommitChecker::get_slot_generation(Lsn lsn) const {
+  if (!config_.has_feature(TestFeature::kSegments)) return 0;
+  const auto slot = SlotTable(instance_.shared).find_slot(config_.geometry.get_slot_number(lsn));
+  return slot ? slot->generation : 0;
+}
+
 // An unpublished block is less than the log's length beyond the oldest one in flight.
-void CommitChecker::observe_log_write(std::uint64_t offset_bytes,
-                                      std::span<const std::byte> bytes) {
-  const ScopedAtomicSection section;
-  if (log_.write_errno.load() != 0) check_erasure();
+Lsn CommitChecker::find_ring_lsn(std::uint64_t offset_bytes) const {
   const std::uint64_t block_count = config_.log_block_count;
   // A successor can write a durable batch again that waited for the witness or the standbys.
   const Lsn min_lsn = log_.oldest_in_flight_lsn.load();
   Lsn lsn = round_down(min_lsn, block_count) + offset_bytes / kBlockSizeBytes;
   if (lsn < min_lsn) lsn += block_count;
-  lsn = find_excluded_lsn(lsn).value_or(lsn);
+  return find_excluded_lsn(lsn).value_or(lsn);
+}
+
+void CommitChecker::check_ring_block(Lsn lsn, std::span<const std::byte> block) {
+  // A stuck write can still reach this block, so only a repetition of that write is safe here.
+  const std::optional<Lsn> excluded_lsn = find_excluded_lsn(lsn);
+  const std::uint32_t checksum = compute_page_checksum(block);
+  std::optional<std::uint32_t>& last_checksum = submitted_checksums_[lsn % config_.log_block_count];
+  SIMULATION_REQUIRE(
+      !excluded_lsn ||
+          (excluded_lsn == lsn && (lsn >= log_.published_lsn.load() || last_checksum == checksum)),
+      "a write of lsn={} changes the excluded log block of lsn={}", lsn, excluded_lsn.value_or(0));
+  if (excluded_lsn) ++get_scheduler().counters["repeated writes of excluded blocks"];
+  last_checksum = checksum;
+}
+
+void CommitChecker::observe_log_write(const Inode* file, std::uint64_t offset_bytes,
+                                      std::span<const std::byte> bytes) {
+  const ScopedAtomicSection section;
+  if (config_.has_majority_commits()) return history_.record_packed_batches(bytes);
+  Lsn lsn = 0;
+  if (config_.has_feature(TestFeature::kSegments)) {
+    const std::optional<DecodedBatch> batch = decode_batch_header(bytes);
+    SIMULATION_REQUIRE(batch, "the wal_writer writes no batch at offset_bytes={}", offset_bytes);
+    lsn = batch->header.lsn;
+  } else {
+    if (log_.write_errno.load() != 0) check_erasure();
+    lsn = find_ring_lsn(offset_bytes);
+  }
   const bool is_packed = config_.has_feature(TestFeature::kPackedLog);
   if (is_packed) history_.record_packed_batches(bytes);
   for (; !bytes.empty(); bytes = bytes.subspan(kBlockSizeBytes), ++lsn) {
-    const std::span<const std::byte> block = bytes.first(kBlockSizeBytes);
-    // A stuck write can still reach this block, so only a repetition of that write is safe here.
-    const std::optional<Lsn> excluded_lsn = find_excluded_lsn(lsn);
-    const std::uint32_t checksum = compute_page_checksum(block);
-    std::optional<std::uint32_t>& last_checksum = submitted_checksums_[lsn % block_count];
-    SIMULATION_REQUIRE(!excluded_lsn || (excluded_lsn == lsn && (lsn >= log_.published_lsn.load() ||
-                                                                 last_checksum == checksum)),
-                       "a write of lsn={} changes the excluded log block of lsn={}", lsn,
-                       excluded_lsn.value_or(0));
-    if (excluded_lsn) ++get_scheduler().counters["repeated writes of excluded blocks"];
-    last_checksum = checksum;
-    unpublished_blocks_[lsn].assign(block.begin(), block.end());
-    if (!is_packed) history_.record_log_block(lsn, block);
+    if (!config_.has_feature(TestFeature::kSegments))
+      check_ring_block(lsn, bytes.first(kBlockSizeBytes));
+    unpublished_blocks_[lsn] = {file,
+                                offset_bytes,
+                                get_slot_generation(lsn),
+                                {bytes.begin(), bytes.begin() + kBlockSizeBytes}};
+    offset_bytes += kBlockSizeBytes;
+    if (!is_packed) history_.record_log_block(lsn, bytes.first(kBlockSizeBytes));
   }
   check_published_blocks();
 }
@@ -117,8 +146,10 @@ void CommitChecker::check_published_blocks() {
   const auto end = unpublished_blocks_.lower_bound(log_.published_lsn.load());
   for (auto block = unpublished_blocks_.begin(); block != end;
        block = unpublished_blocks_.erase(block)) {
-    const auto& [lsn, bytes] = *block;
-    const std::byte* stored_bytes = &log_file_->get_contents()[config_.get_log_offset_bytes(lsn)];
+    const Lsn lsn = block->first;
+    const auto& [file, offset_bytes, slot_generation, bytes] = block->second;
+    if (slot_generation != get_slot_generation(lsn)) continue;
+    const std::byte* stored_bytes = &file->get_contents()[offset_bytes];
     SIMULATION_REQUIRE(
         lsn < log_.tail_lsn.load() || std::memcmp(stored_bytes, bytes.data(), bytes.size()) == 0,
         "P1: the published log block at lsn={} is not on the disk", lsn);
@@ -129,10 +160,12 @@ void CommitChecker::check_recorded_blocks(const char* record_name, Lsn end_lsn) 
   const ScopedAtomicSection section;
   for (auto block = unpublished_blocks_.lower_bound(log_.published_lsn.load());
        block != unpublished_blocks_.end() && block->first < end_lsn; ++block) {
-    const auto& [lsn, bytes] = *block;
-    SIMULATION_REQUIRE(
-        log_file_->read_durable_bytes(config_.get_log_offset_bytes(lsn), bytes.size()) == bytes,
-        "a {} has lsn={}, but the log block at lsn={} is not durable", record_name, end_lsn, lsn);
+    const Lsn lsn = block->first;
+    const auto& [file, offset_bytes, slot_generation, bytes] = block->second;
+    if (slot_generation != get_slot_generation(lsn)) continue;
+    SIMULATION_REQUIRE(file->read_durable_bytes(offset_bytes, bytes.size()) == bytes,
+                       "a {} has lsn={}, but the log block at lsn={} is not durable", record_name,
+                       end_lsn, lsn);
   }
 }
 

@@ -30,7 +30,19 @@ class CommitChecker {
     Lsn max_lsn = 0;
   };
 
-  void observe_log_write(std::uint64_t offset_bytes, std::span<const std::byte> bytes);
+  struct LogBlock {
+    const Inode* file;
+    std::uint64_t offset_bytes;
+    std::uint64_t slot_generation;  // 0 in a ring.
+    std::vector<std::byte> bytes;
+  };
+
+  void observe_log_file(Inode& file);
+  void observe_log_write(const Inode* file, std::uint64_t offset_bytes,
+                         std::span<const std::byte> bytes);
+  [[nodiscard]] Lsn find_ring_lsn(std::uint64_t offset_bytes) const;
+  [[nodiscard]] std::uint64_t get_slot_generation(Lsn lsn) const;
+  void check_ring_block(Lsn lsn, std::span<const std::byte> block);
   // Returns the LSN of an excluded range that has the same block as `lsn`.
   [[nodiscard]] std::optional<Lsn> find_excluded_lsn(Lsn lsn) const;
   void observe_witness_write(std::span<const std::byte> bytes);
@@ -48,8 +60,8 @@ class CommitChecker {
   HistoryChecker& history_;
   Disk& disk_ = get_disk();
   std::shared_ptr<Inode> log_file_;
-  std::shared_ptr<Inode> commit_file_;                        // Null if no write waits for it.
-  std::map<Lsn, std::vector<std::byte>> unpublished_blocks_;  // Of the log, at the last check.
+  std::shared_ptr<Inode> commit_file_;          // Null if no write waits for it.
+  std::map<Lsn, LogBlock> unpublished_blocks_;  // Of the log, at the last check.
   std::map<std::uint64_t, std::optional<std::uint32_t>> submitted_checksums_;  // By block index.
   std::array<TimePoint, 3> witness_write_times_{};  // The oldest one is first.
   // Records are not read back, so an unreported failure of a sync can lose those up to this LSN.

@@ -132,6 +132,7 @@ void Disk::persist_entries(const std::function<bool(const std::string&)>& should
 std::shared_ptr<Inode> Disk::create_inode(const std::string& path) const {
   auto inode = std::make_shared<Inode>();
   if (!has_state_disk || !path.starts_with(kStateDirectory)) inode->write_cache = write_cache;
+  if (is_store_path(path) && observe_new_store_file) observe_new_store_file(*inode);
   return inode;
 }
 
@@ -170,6 +171,7 @@ Disk Disk::create_empty() {
 
 Disk Disk::copy_after_power_loss() const {
   Disk disk = *this;
+  disk.observe_new_store_file = nullptr;
   if (write_cache) disk.write_cache = std::make_shared<WriteCache>();
   std::map<const Inode*, std::shared_ptr<Inode>> copies;
   for (auto* directory : {&disk.entries, &disk.durable_entries}) {

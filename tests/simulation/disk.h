@@ -106,6 +106,7 @@ struct Disk {
   std::string witness_id;          // HostWitnessKey::instance_id of the host's only witness.
   bool rejects_witness_creation = false;
   WriteObserver observe_witness_write;
+  std::function<void(Inode&)> observe_new_store_file;      // May be empty.
   std::function<HostWitnessRecord()> read_mapped_witness;  // Empty after a power loss.
 
  private:
@@ -114,6 +115,9 @@ struct Disk {
 
 Disk& get_disk(std::size_t host_index = get_scheduler().get_host_index());
 [[nodiscard]] std::string get_parent_path(const std::string& path);
+[[nodiscard]] inline bool is_store_path(const std::string& path) {
+  return path.find("/store.") != std::string::npos;
+}
 [[nodiscard]] Duration draw_io_latency();
 [[nodiscard]] Duration draw_io_latency(const OpenFile& file);
 

@@ -20,7 +20,7 @@ TestFeatures get_simulated_features() {
 }
 
 InstanceConfig draw_config(Scheduler& scheduler) {
-  return {
+  InstanceConfig config{
       .page_size_bytes = kPageSizeBytes,
       .log_block_count = scheduler.draw_element<std::uint64_t>({32, 64, 256}),
       .max_extent_count = 5,
@@ -44,6 +44,13 @@ InstanceConfig draw_config(Scheduler& scheduler) {
       .volume_capacity = 4,
       .page_table_node_capacity = 256,
       .hint_capacity = 16};
+  if (!config.has_feature(TestFeature::kSegments)) return config;
+  // The pages fill a few segments, so that those are sealed, cleaned and reused all the time.
+  config.geometry = {kPageSizeBytes, scheduler.draw_element({12U, 16U, 32U}),
+                     scheduler.draw_element({7U, StoreGeometry().file_segment_count})};
+  config.log_block_count = scheduler.draw_element({4U, 8U}) * config.geometry.slot_block_count;
+  config.volume_record_capacity = scheduler.draw_element({2U, 64U});
+  return config;
 }
 
 // Each run leaves some kinds of fault out, so that the others reach deeper states.
@@ -158,9 +165,14 @@ class Scenario {
   // Usually for long enough to stop the writes, which must then resume.
   void fail_log_temporarily() {
     const auto& entries = get_disk().entries;
-    const char* commit_path = "/host/data/wal_commit";
+    const DataPaths& paths = servers_.back().get_paths();
+    const std::string commit_path = paths.get_commit_path();
+    const bool has_log_file =
+        !config_.has_feature(TestFeature::kSegments) || paths.log_directory != paths.data_directory;
     const bool is_commit_file = entries.contains(commit_path) && scheduler_.draw_boolean(0.25);
-    Inode& file = *entries.at(is_commit_file ? commit_path : "/host/data/wal");
+    Inode& file = *entries.at(is_commit_file ? commit_path
+                              : has_log_file ? paths.get_log_path()
+                                             : paths.get_store_path(0));
     bool& is_failing = scheduler_.draw_boolean(0.5) ? file.rejects_writes : file.rejects_syncs;
     is_failing = true;
     if (state_fault_probability_ != 0 && scheduler_.draw_boolean(0.5)) {
@@ -318,7 +330,8 @@ class Scenario {
     wait_until("the release of connections and slots", is_quiescent);
     wait_until("writes to resume",
                [this] { return workload_.shared.header->log.write_errno.load() == 0; });
-    if (scheduler_.draw_boolean(0.05)) check_quiet_instance(connection);
+    if (!config_.has_feature(TestFeature::kSegments) && scheduler_.draw_boolean(0.05))
+      check_quiet_instance(connection);
     // A round that began before the faults stopped may still fail.
     wait_until("the checkpoint", [&] {
       return connection.execute_command({"POOL.CHECKPOINT"}).get_status().has_value();

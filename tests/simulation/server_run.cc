@@ -63,14 +63,21 @@ HostWitness create_host_witness(const RunningInstance& instance) {
 }
 
 // Adds the work of one start's checkpointers to the counters, which outlive a power loss.
-class SpillCounter {
+class CheckpointCounter {
  public:
-  explicit SpillCounter(const SpareState& spare) : spare_(spare) {}
+  explicit CheckpointCounter(const SharedState& shared) : shared_(shared) {}
 
   void update_counters() {
     const ScopedAtomicSection section;
     add_increase("spilled pages", spare_.spilled_page_count.load());
     add_increase("swept runs", spare_.first_run_number.load());
+    if (!shared_.get_config().has_feature(TestFeature::kSegments)) return;
+    const StoreState& store = shared_.header->store;
+    add_increase("store: cleaned bytes", store.space.cleaned_bytes.load());
+    std::uint64_t freed_count = 0;
+    for (SegmentNumber segment = 0; segment < 64; ++segment)
+      freed_count += store.load_generation(segment);
+    add_increase("store: freed segments", freed_count);
   }
 
  private:
@@ -78,7 +85,8 @@ class SpillCounter {
     get_scheduler().counters[name] += value - std::exchange(values_[name], value);
   }
 
-  const SpareState& spare_;
+  const SharedState& shared_;
+  const SpareState& spare_ = shared_.header->spare;
   std::map<std::string, std::uint64_t> values_;
 };
 
@@ -96,7 +104,8 @@ ServerRun::ServerRun(Workload& workload, const InstanceConfig& config, const Gro
                        .features = config.features,
                        .instance_id =
                            InstanceId{1, static_cast<std::uint8_t>(group.advertised_address.port)},
-                       .min_log_size_bytes = 0},
+                       .min_log_size_bytes = 0,
+                       .geometry = config.geometry},
           .config = config,
           .worker_count = 1 + scheduler_.draw_integer(3),
           .group = group},
@@ -105,6 +114,11 @@ ServerRun::ServerRun(Workload& workload, const InstanceConfig& config, const Gro
   if (scheduler_.draw_boolean(0.1)) options_.config.shared_flush = SharedFlushPolicy::kOff;
   if (config.has_feature(TestFeature::kPackedLog) && scheduler_.draw_boolean(0.1))
     options_.config.compression = Compression::kNone;
+  // The choice holds for all starts of a seed.
+  if (config.has_feature(TestFeature::kSegments) && config.max_eager_extent_count == 1 &&
+      config.drain_mode == DrainMode::kLog) {
+    options_.instance.paths.log_directory = "/host/log";
+  }
   supervisor_.host_index = group.advertised_address.port;
   supervisor_.exit_handlers.emplace_back([this] { held_segments_.reset(); });
 }
@@ -205,12 +219,12 @@ Status ServerRun::run_supervisor(std::optional<Handover> predecessor) {
        .start_preflight = start_passing_preflight,
        .predecessor = std::move(predecessor)});
   if (instance_->storage.spare.run_count != 0) ++scheduler_.counters["starts with runs"];
-  SpillCounter spill_counter(instance_->shared.header->spare);
+  CheckpointCounter checkpoint_counter(instance_->shared);
   StallChecker stall_checker(workload_, *instance_);
   while (const std::optional<Duration> timeout = supervisor.run_step()) {
     stall_checker.check_processes();
     if (!is_group_member()) check_committed_size(workload_);
-    spill_counter.update_counters();
+    checkpoint_counter.update_counters();
     wait_until_readable(std::array{supervisor.get_event_descriptor()}, *timeout);
     was_shrinking_ = {is_shrinking(), was_shrinking_[0]};
   }

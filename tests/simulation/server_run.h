@@ -20,6 +20,7 @@ class ServerRun {
   ServerRun(Workload& workload, const InstanceConfig& config, const GroupOptions& group = {});
 
   [[nodiscard]] bool has_exited() const { return supervisor_.has_exited(); }
+  [[nodiscard]] const DataPaths& get_paths() const { return options_.instance.paths; }
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] const SharedState& get_shared_state() const { return instance_->shared; }
 

@@ -172,6 +172,15 @@ Result<bool> File::is_locked_by_others(std::uint32_t lock_index) const {
       ->has_conflicting_lock(LockMode::kExclusive, lock_index);
 }
 
+Result<std::optional<std::uint32_t>> File::find_lock_of_others(std::uint32_t min_lock_index) const {
+  const OpenFile& file = *get_kernel_object<OpenFile>(get_descriptor());
+  for (const OpenFile* other : file.inode->open_files) {
+    const auto lock = other->locks.lower_bound(min_lock_index);
+    if (other != &file && lock != other->locks.end()) return lock->first;
+  }
+  return std::nullopt;
+}
+
 Result<FileAttributes> get_file_attributes(const std::string& path) {
   const auto entry = get_disk().entries.find(normalize_path(path));
   if (entry == get_disk().entries.end()) return make_system_error(ENOENT, "cannot find '{}'", path);

@@ -200,7 +200,8 @@ class SimulatedIoEngine final : public IoEngine {
         request.operation == IoOperation::kDurableWrite) {
       check_concurrent_writes(in_flight);
       const auto& observe_write = in_flight->file->inode->observe_submitted_write;
-      if (observe_write) observe_write(request.offset_bytes, request.buffer);
+      if (observe_write && in_flight->process->name == "wal_writer")
+        observe_write(request.offset_bytes, request.buffer);
     }
     if (request.operation == IoOperation::kSyncData ||
         request.operation == IoOperation::kDurableWrite) {

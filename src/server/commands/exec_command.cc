@@ -72,6 +72,8 @@ class TransactionRun {
     for (const PageCondition& condition : conditions_.first(transaction_.watched_page_count)) {
       if (environment_.reader.awaits_deferred_write(condition.key, progress_.deferred_end_lsn))
         return CommandStatus::kWaitingForRead;
+      // The WATCH may have preceded a restart.
+      if (environment_.reader.awaits_version(condition.key)) return CommandStatus::kWaitingForRead;
       if (!is_current(condition)) return write_watch_failure();
     }
     if (status == SnapshotStatus::kChanged) return schedule_retry();

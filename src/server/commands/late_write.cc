@@ -197,6 +197,14 @@ Result<bool> check_contended_request(const Request& request, char reply_type, bo
 
 Result<bool> check_late_write(const Request& request, char reply_type) {
   request.context.late_request.is_waiting = request.context.late_request.is_dry_run = false;
+  // A write of the previous start may have followed the connection's last reply.
+  if (request.get_record().idle_lsn.load() < request.environment.shared.header->log.recovered_lsn &&
+      std::ranges::any_of(request.environment.page_writes, [&](const PageWrite& page) {
+        return request.environment.reader.awaits_version(page.key);
+      })) {
+    request.context.late_request.is_waiting = true;
+    return false;
+  }
   const auto is_contended = [&](const PageWrite& page) {
     return is_contended_write(request, page);
   };

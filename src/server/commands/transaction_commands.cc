@@ -115,6 +115,7 @@ CommandResult run_watch(Request& request) {
     if (request.environment.reader.awaits_deferred_write(key,
                                                          request.state.request.deferred_end_lsn))
       return CommandStatus::kWaitingForRead;
+    if (request.environment.reader.awaits_version(key)) return CommandStatus::kWaitingForRead;
     const std::uint64_t truncation_count = load_truncation_count(shared, key);
     const Lsn version = PageTable(shared).load_lsn(key);
     // No page has kAnyVersion, so a removal since resolve_key() fails the transaction.

@@ -12,6 +12,7 @@
 #include "pool/volume_table.h"
 #include "storage/durable_file.h"
 #include "storage/file_copy.h"
+#include "storage/root_file.h"
 #include "supervisor/file_monitor/supervisor_resumer.h"
 
 namespace pagepool {
@@ -31,6 +32,7 @@ struct ManifestState {
   std::uint64_t pool_bytes = 0;
   Lsn acknowledged_lsn = 0;
   std::uint64_t catalog_update_count = 0;
+  StoreRoot root;
 };
 
 class FileMonitor {
@@ -94,7 +96,7 @@ class FileMonitor {
     const FileChange change = find_file_change(expected, actual);
     if (!actual || loses_contents(change)) return change;
     if (truncation_detectors_[index].was_truncated()) return FileChange::kTruncated;
-    if (is_spare_file(pins_[index]) && actual->size_bytes > expected.size_bytes) {
+    if (is_growing_file(pins_[index]) && actual->size_bytes > expected.size_bytes) {
       expected.size_bytes = actual->size_bytes;
       auto detector = TruncationDetector::create(pins_[index], expected.size_bytes);
       if (detector && !truncation_detectors_[index].was_truncated())
@@ -103,9 +105,10 @@ class FileMonitor {
     return change;
   }
 
-  [[nodiscard]] bool is_spare_file(const PinnedPath& pin) const {
+  [[nodiscard]] bool is_growing_file(const PinnedPath& pin) const {
     return pin.get_path() == paths_.get_spare_path() ||
-           pin.get_path() == paths_.get_spare_index_path();
+           pin.get_path() == paths_.get_spare_index_path() ||
+           pin.get_path() == paths_.get_store_path(0);
   }
 
   [[nodiscard]] static bool is_unlinked(const PinnedPath& pin) {
@@ -223,10 +226,13 @@ class FileMonitor {
 
   [[nodiscard]] ManifestState load_manifest_state() const {
     const CommittedSize size = shared_.header->barrier.committed.load();
-    return {RunTable(shared_).load_newest_commit(), size.generation,
-            size.extent_count * kExtentSizeBytes, get_acknowledged_lsn(shared_.header->log),
+    return {RunTable(shared_).load_newest_commit(),
+            size.generation,
+            size.extent_count * kExtentSizeBytes,
+            get_acknowledged_lsn(shared_.header->log),
             std::max({initial_manifest_.progress.catalog_update_count,
-                      saved_state_.catalog_update_count, count_known_catalog_updates()})};
+                      saved_state_.catalog_update_count, count_known_catalog_updates()}),
+            shared_.header->store.recorded_root.load()};
   }
 
   Result<std::string> save_manifest() {
@@ -239,6 +245,7 @@ class FileMonitor {
                       RunTable(shared_).make_spare_record(saved_state_.commit)};
     manifest.instance.set_format_version(kNewestFormatVersion);
     manifest.progress = {saved_state_.acknowledged_lsn, saved_state_.catalog_update_count};
+    manifest.store = initial_manifest_.store;
     FileVersions file_versions;
     for (std::uint32_t index = 0; index < shared_.get_used_volumes().size(); ++index)
       file_versions[index] = shared_.volumes[index].file_version.load();
@@ -246,6 +253,8 @@ class FileMonitor {
     PAGEPOOL_TRY(File::open_path(get_staging_path(path), O_RDWR | O_CREAT));
     PAGEPOOL_TRY(write_manifest(get_staging_path(path), manifest));
     PAGEPOOL_TRY(write_file_versions(get_staging_path(path), file_versions));
+    if (saved_state_.root.sequence != 0)
+      PAGEPOOL_TRY(create_root_blocks(get_staging_path(path), saved_state_.root));
     PAGEPOOL_TRY(commit_staged_file(path));
     return report_saved_file(paths_.get_manifest_path(), FileChange::kTruncated);
   }

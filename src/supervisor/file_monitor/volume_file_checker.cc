@@ -50,6 +50,7 @@ Result<VolumeFileChecker::Records> VolumeFileChecker::record_files(const SharedS
   }
   Records records(static_cast<VolumeFileRecord*>(address),
                   [=](VolumeFileRecord*) { ::munmap(address, size_bytes); });
+  if (shared.get_config().has_feature(TestFeature::kSegments)) return records;
   for (std::uint32_t index = 0; index < shared.header->used_volume_count.load(); ++index) {
     const VolumeStatus volume = shared.volumes[index].status.load();
     if (volume.id == 0) continue;
@@ -76,6 +77,7 @@ VolumeFileChecker::VolumeFileChecker(const SharedState& shared, const DataPaths&
       start_unix_time_(start_unix_time) {}
 
 std::optional<FileFinding> VolumeFileChecker::check_volumes() {
+  if (shared_.get_config().has_feature(TestFeature::kSegments)) return std::nullopt;
   const std::uint32_t volume_count = shared_.header->used_volume_count.load();
   bool should_check_all = !std::exchange(has_checked_all_, true);
   if (notifications_.is_valid()) {

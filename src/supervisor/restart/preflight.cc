@@ -6,6 +6,7 @@
 #include "recovery/log_replacement.h"
 #include "recovery/replaced_files.h"
 #include "recovery/start_token.h"
+#include "recovery/store_creation.h"
 #include "recovery/witness_key.h"
 #include "replication/member_directory.h"
 #include "replication/membership/configuration.h"
@@ -30,9 +31,10 @@ Status require_unchanged(std::string_view option, bool is_unchanged) {
 }
 
 // A start would not find the acknowledged writes in any other files than the server's.
-Status check_instance_files(const DataPaths& paths, StartToken start_token) {
+Status check_instance_files(const DataPaths& paths, const InstanceRecord& record,
+                            StartToken start_token) {
   PAGEPOOL_ASSIGN(PinnedPath directory, PinnedPath::pin_directory(paths.data_directory));
-  PAGEPOOL_ASSIGN(const auto pins, pin_instance_files(std::move(directory), paths));
+  PAGEPOOL_ASSIGN(const auto pins, pin_instance_files(std::move(directory), paths, record));
   for (const PinnedPath& pin : pins) {
     if (check_start_token(paths, {&pin, 1}, start_token)) continue;
     return make_error(ErrorCode::kInvalidArgument,
@@ -44,7 +46,10 @@ Status check_instance_files(const DataPaths& paths, StartToken start_token) {
 
 Status check_volumes(const DataPaths& paths, const InstanceRecord& record,
                      const std::vector<InitialVolume>& volumes) {
-  PAGEPOOL_ASSIGN(const Catalog catalog, Catalog::open_read_only(paths, record.instance_id));
+  // A running store cannot be read. The ids of the initial volumes show which of them exist.
+  PAGEPOOL_ASSIGN(const Catalog catalog, record.has_feature(TestFeature::kSegments)
+                                             ? Catalog::create_in_memory({})
+                                             : Catalog::open_read_only(paths, record.instance_id));
   for (const auto& [name, size_bytes] : volumes) {
     PAGEPOOL_TRY(validate_volume_name(name));
     PAGEPOOL_TRY(count_volume_pages(size_bytes, record.page_size_bytes));
@@ -65,14 +70,11 @@ Result<Manifest> check_storage(const InstanceOptions& options, const Handover& h
   PAGEPOOL_ASSIGN(Manifest manifest, read_manifest(paths));
   const InstanceRecord& record = manifest.instance;
   paths.log_directory = get_log_directory(paths.data_directory, record);
-  PAGEPOOL_TRY(check_instance_files(paths, handover.start_token));
-  const std::uint64_t log_size_bytes = record.log_block_count * kBlockSizeBytes;
+  PAGEPOOL_TRY(check_instance_files(paths, record, handover.start_token));
   PAGEPOOL_TRY(require_unchanged(
       "--page-size",
       options.page_size_bytes.value_or(record.page_size_bytes) == record.page_size_bytes));
-  PAGEPOOL_TRY(require_unchanged(
-      "--wal-size",
-      options.log_size_bytes.value_or(log_size_bytes) / kBlockSizeBytes == record.log_block_count));
+  PAGEPOOL_TRY(require_unchanged("--wal-size", is_same_log_size(manifest, options.log_size_bytes)));
   PAGEPOOL_TRY(require_unchanged(
       "--wal-dir", options.paths.log_directory.empty() ||
                        options.paths.log_directory == paths.log_directory ||

@@ -6,6 +6,7 @@
 #include "recovery/instance_directory.h"
 #include "replication/membership/member_identity.h"
 #include "storage/instance_files.h"
+#include "storage/segment_files.h"
 
 namespace pagepool {
 namespace {
@@ -33,15 +34,32 @@ Status check_writer_lock(const File& writer_lock) {
   return check_file_is_unlocked(writer_lock, kWriterLockIndex);
 }
 
+Status check_segments_are_unlocked(const DataPaths& paths, const SharedState& shared) {
+  const StoreRoot root = shared.header->store.recorded_root.load();
+  SegmentFiles files(paths, shared.get_config().geometry);
+  for (const bool is_in_log_file : {false, true}) {
+    const SegmentNumber count = is_in_log_file ? root.log_segment_count : root.segment_count;
+    for (SegmentNumber number = 0; number < count; ++number) {
+      if (!files.is_locked({number, is_in_log_file}).value_or(false)) continue;
+      return make_error(ErrorCode::kBusy, "a killed process or its I/O has not released '{}'",
+                        files.get_path({number, is_in_log_file}));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_start_locks(const RunningInstance& instance) {
   PAGEPOOL_TRY(check_writer_lock(instance.storage.writer_lock));
   const DataPaths& paths = instance.storage.paths;
-  std::vector<std::string> locked_paths = list_required_files(paths);
+  const bool has_segments = instance.storage.record.has_feature(TestFeature::kSegments);
+  if (has_segments) PAGEPOOL_TRY(check_segments_are_unlocked(paths, instance.shared));
+  std::vector<std::string> locked_paths = list_required_files(paths, has_segments);
   locked_paths.insert(locked_paths.end(), {paths.witness_path, paths.get_terms_path(),
                                            get_identity_path(paths.data_directory)});
   for (const VolumeInfo& volume : VolumeTable(instance.shared).list_volumes()) {
+    if (has_segments) break;
     locked_paths.push_back(paths.get_pages_path(volume.id));
     locked_paths.push_back(paths.get_checksums_path(volume.id));
   }
