@@ -206,7 +206,6 @@ class MapStore {
     InstanceConfig config{.page_size_bytes = options_.geometry.page_size_bytes,
                           .log_block_count = 4 * options_.geometry.slot_block_count,
                           .geometry = options_.geometry,
-                          .stored_leaf_count = count_contents(map).leaf_count,
                           .max_extent_count = 1,
                           .pool_backing = PageBacking::kSmallPages,
                           .metadata_backing = PageBacking::kSmallPages,
