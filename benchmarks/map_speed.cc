@@ -36,6 +36,7 @@ void commit_pages(MapStore& store, std::size_t count, const std::function<MapKey
 void run_benchmark(const std::string& directory, std::uint32_t page_count,
                    std::uint32_t leaf_count) {
   const std::uint32_t stored_page_count = std::min(leaf_count * kLeafPageCount, page_count);
+  const double stored_leaf_count = 1.0 * stored_page_count / kLeafPageCount;
   MapStore store(directory, {.geometry = kGeometry,
                              .segment_count = std::max(page_count / 2048 * 135 / 100, 256U),
                              .page_counts = {page_count},
@@ -49,8 +50,7 @@ void run_benchmark(const std::string& directory, std::uint32_t page_count,
   for (int run = 0; run < kRunCount; ++run) {
     commit_pages(store, 1, [] { return 0; });
     const double seconds = measure_seconds([&] { store.write_back_journal(); });
-    fmt::print("write-back with an empty journal: {:.0f} leaves/s\n",
-               stored_page_count / kLeafPageCount / seconds);
+    fmt::print("write-back with an empty journal: {:.0f} leaves/s\n", stored_leaf_count / seconds);
   }
 
   std::mt19937_64 random(1);
@@ -99,7 +99,7 @@ void run_benchmark(const std::string& directory, std::uint32_t page_count,
         "1,500 requested "
         "leaves {:.0f} ms, loader {:.0f} leaves/s\n",
         start_seconds * 1e3, read_seconds * 1e3, first_seconds * 1e3, table_seconds * 1e3,
-        burst_seconds * 1e3, stored_page_count / kLeafPageCount / scan_seconds);
+        burst_seconds * 1e3, stored_leaf_count / scan_seconds);
   }
 }
 
