@@ -81,7 +81,6 @@ struct alignas(64) MemberState {
   // The last volume record of the tail whose publication has begun, and its operation's number.
   Atomic<Lsn, Owner::kWalWriter> tail_volume_lsn;
   Atomic<std::uint64_t, Owner::kWalWriter> tail_volume_number;
-  Lsn recovered_end_lsn;  // The end of the log at this start.
 };
 
 }  // namespace pagepool

@@ -57,6 +57,7 @@ void publish_uncommitted_tail(std::span<const DecodedBatch> batches, const Share
   LogState& log = shared.header->log;
   const auto& [last_header, last_checksum] = batches.back();
   log.detached_lsn.store(last_header.next_lsn);
+  log.recovered_lsn = last_header.next_lsn;
   log.ordered_lsn.store(last_header.next_lsn);
   log.published_header_checksum = last_checksum;
   log.published_origin = last_header.origin;
@@ -137,7 +138,6 @@ Status recover_member(const DataPaths& paths, HeaderTag header_tag,
   member.requested_voter.store(state.record.voter);
   member.newest_group.store(end.group);
   member.committed_lsn.store(committed.lsn);
-  member.recovered_end_lsn = end.lsn;
   member.commit_range_index.store(kCommitRangeCount);
   member.record_sequence.store(
       1 + std::max({stored ? stored->sequence : 0, witness.copy ? witness.copy->sequence : 0,

@@ -100,8 +100,9 @@ void persist_start(const DataPaths& paths, const SharedState& shared,
   const LogState& log = shared.header->log;
   const auto previous_starts = shared.start_records.first(shared.start_records.size() - 1);
   if (!previous_starts.empty()) {
+    // Without a checksum, no client takes the batches of an uncommitted tail for committed.
     update_log_end(previous_starts.back(), shared.get_config().start_epoch - 1, log.recovered_lsn,
-                   log.published_header_checksum);
+                   log.has_uncommitted_tail() ? 0 : std::uint32_t{log.published_header_checksum});
   }
   for (const StoppedPool& pool : pools) {
     const std::span<const StartRecord> mapped_history = pool.get_start_records();

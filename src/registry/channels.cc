@@ -27,7 +27,10 @@ bool notify_pending_requests(const SharedState& shared, const Waker& waker,
 
 bool may_have_undecided_requests(const SharedState& shared) {
   const StreamState& stream = shared.header->stream;
-  return shared.header->log.write_errno.load() != 0 || shared.header->log.has_uncommitted_tail() ||
+  // A later term decides the tail before it serves.
+  return shared.header->log.write_errno.load() != 0 ||
+         (shared.header->group.serving_term.load() != 0 &&
+          shared.header->log.has_uncommitted_tail()) ||
          stream.has_abandoned_batches(stream.applied_mode.load());
 }
 
@@ -40,7 +43,7 @@ bool has_undecided_request(const SharedState& shared, const Channel& channel) {
 Failure make_undecided_request_error() {
   return make_error(
       ErrorCode::kIo,
-      "the log cannot be written, so a request with an unknown outcome can still take "
+      "the log cannot be written or committed, so a request with an unknown outcome can still take "
       "effect at the next start; repeat the fence once writes resume");
 }
 

@@ -225,7 +225,7 @@ bool MajorityLog::try_lower_log_end() {
 // A start takes only batches of the current epoch from its first LSN on, and only others below it.
 Status MajorityLog::prepare_erasure(Lsn first_lsn) const {
   PAGEPOOL_FAILPOINT("member.after_lowering");
-  if (first_lsn >= member_.recovered_end_lsn) return {};
+  if (first_lsn >= log_.recovered_lsn) return {};
   PAGEPOOL_ASSIGN(Manifest manifest, read_manifest(paths_));
   manifest.instance.epoch_start_lsn = std::min(manifest.instance.epoch_start_lsn, first_lsn);
   PAGEPOOL_TRY(persist_instance_record(paths_, manifest.instance));

@@ -188,6 +188,7 @@ Status ServerRun::start_instance(bool is_restart) {
     if (!is_restart) workload_.refresh_volumes();
   }
   commit_checkers_.emplace_back(*instance_, workload_.history);
+  if (config.has_majority_commits()) member_checkers_.emplace_back(*instance_);
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "simulation/commit_checker.h"
+#include "simulation/member_checker.h"
 #include "simulation/workload.h"
 #include "supervisor/instance.h"
 #include "supervisor/restart/handover.h"
@@ -51,6 +52,7 @@ class ServerRun {
   Process& supervisor_;
   std::list<RunningInstance> instances_;  // One more after each restart.
   std::list<CommitChecker> commit_checkers_;
+  std::list<MemberChecker> member_checkers_;
   RunningInstance* instance_ = nullptr;
   // These stay across a restart.
   int listener_descriptor_ = -1;
