@@ -73,8 +73,11 @@ MemberChecker::MemberChecker(const RunningInstance& instance)
   }
   observe_stores(&member_.stored, [this] { check_stored_state(); });
   observe_stores(&log_.published_lsn, [this] { check_publication(); });
-  if (const ControlHeader* previous = std::exchange(host_.previous_header, instance.shared.header)) {
-    host_.max_committed_lsn = std::max({host_.max_committed_lsn, previous->member.committed_lsn.load(), previous->stream.restart_lsn.load()});
+  if (const ControlHeader* previous =
+          std::exchange(host_.previous_header, instance.shared.header)) {
+    host_.max_committed_lsn =
+        std::max({host_.max_committed_lsn, previous->member.committed_lsn.load(),
+                  previous->stream.restart_lsn.load()});
   }
   check_start();
 }
