@@ -560,6 +560,126 @@ MUTANTS = {
         "return pending_queues_.empty();",
         "return true;",
     ),
+    "member_confirms_after_one_flush": (
+        "wal/log_appender.cc",
+        "std::min(commit_writer_.get_stored_lsn(), witness_.get_synced_lsn())",
+        "UINT64_MAX",
+    ),
+    "member_syncs_its_witness_late": (
+        "wal/log_appender.cc",
+        "std::min(commit_writer_.get_stored_lsn(), witness_.get_synced_lsn())",
+        "commit_writer_.get_stored_lsn()",
+    ),
+    "member_syncs_its_commit_record_late": (
+        "wal/log_appender.cc",
+        "std::min(commit_writer_.get_stored_lsn(), witness_.get_synced_lsn())",
+        "witness_.get_synced_lsn()",
+    ),
+    "member_record_precedes_the_first_flush": (
+        "wal/member_recorder.cc",
+        "advance_end(log_end_, verified_lsn);",
+        "advance_end(log_end_, kAnyVersion);",
+    ),
+    "member_votes_before_the_sync": (
+        "wal/log_appender.cc",
+        "witness_.get_synced_lsn()), get_verified_lsn());",
+        "witness_.get_synced_lsn()) + (images_.empty() ? 1 : 0), get_verified_lsn());",
+    ),
+    "member_overwrites_its_last_record": (
+        "wal/commit_writer.cc",
+        "slot_index_ = (slot_index_ + 1) % kSlotsPerCommitRange;",
+        "member_slots_ = {};",
+    ),
+    "member_successor_overwrites_the_last_record": (
+        "wal/commit_writer.cc",
+        "member_state_->commit_range_index.load() == index",
+        "false",
+    ),
+    "member_erases_before_lowering": (
+        "wal/wal_writer.cc",
+        "!majority_->get_recorder().is_record_stored() ||",
+        "",
+    ),
+    "member_failed_batch_keeps_the_witness": (
+        "wal/majority_log.cc",
+        "recorder_.lower_log_end({end_lsn, newest_group_});",
+        "",
+    ),
+    "member_abandons_confirmed_batches": (
+        "wal/majority_log.cc",
+        " || log_.write_errno.load() != 0 ||",
+        " ||",
+    ),
+    "member_lowers_a_witness_that_is_ahead": (
+        "wal/member_recorder.cc",
+        "keeps_witness ? stored_.record.confirmed : log_end_",
+        "log_end_",
+    ),
+    "member_truncation_keeps_the_epoch": (
+        "wal/majority_log.cc",
+        "if (first_lsn >= log_.recovered_lsn) return {};",
+        "if (first_lsn != 0) return {};",
+    ),
+    "member_stores_an_unconfirmed_commit": (
+        "wal/member_recorder.cc",
+        "member_.committed_lsn.load(), stored_.log_rank.end_lsn",
+        "member_.committed_lsn.load(), log_end_.lsn",
+    ),
+    "member_publishes_durable_records": (
+        "wal/majority_log.cc",
+        "? member_.acknowledged_lsn : member_.committed_lsn).load();",
+        "? member_.acknowledged_lsn.load() : kAnyVersion);",
+    ),
+    "member_publishes_a_list_before_it_is_stored": (
+        "wal/majority_log.cc",
+        "(batch.has_control_record() &&",
+        "(batch.volume_record_number != 0 &&",
+    ),
+    "member_acknowledges_a_detached_write": (
+        "wal/batch_publisher.cc",
+        "result = {ErrorCode::kOutcomeUnknown};",
+        "",
+    ),
+    "member_flush_survives_a_detachment": (
+        "wal/batch_publisher.cc",
+        "if (has_client_requests && batch.next_lsn != batch.lsn) {",
+        "if (false) {",
+    ),
+    "member_term_has_no_gap": (
+        "layout/instance_config.h",
+        "return get_deferred_block_count() + 1;",
+        "return 1;",
+    ),
+    "member_caches_pages_behind_a_volume_record": (
+        "wal/majority_log.cc",
+        "member_.has_unpublished_volume_record(log_)",
+        "false",
+    ),
+    "member_recovery_publishes_the_durable_log": (
+        "recovery/recovery.cc",
+        "member ? member->record.committed.lsn : UINT64_MAX",
+        "UINT64_MAX",
+    ),
+    "member_recovery_leaves_the_witness_behind": (
+        "recovery/member_recovery.cc",
+        "VoterState(), end, committed}",
+        "VoterState(), committed, committed}",
+    ),
+    "member_ignores_its_witness": (
+        "recovery/member_recovery.cc",
+        "keep_confirmation(witness.copy->record.confirmed);",
+        ";",
+    ),
+    "member_witness_lacks_the_term": (
+        "recovery/member_recovery.cc",
+        "voter.term = witnessed.term;",
+        "",
+    ),
+    "member_keeps_its_id_without_a_witness": (
+        "recovery/member_recovery.cc",
+        'return "its host witness is missing";',
+        "return nullptr;",
+    ),
     "group_commits_without_standbys": (
         "replication/primary_stream.cc",
         "committed_lsn = std::min(committed_lsn, get_progress(address).durable_lsn);",
@@ -613,9 +733,12 @@ def run_mutant(directory, name, seed_count):
     path.write_text(source.replace(original, replacement))
     build_simulation(directory)
     path.write_text(source)
-    scenario_flags = ["--group"] if name.startswith("group_") else []
+    has_majority_commits = name.startswith(("member_", "majority_"))
+    scenario_flags = ["--group"] if has_majority_commits or name.startswith("group_") else []
     command = [directory / "build/pagepool_simulation", *scenario_flags, "1", str(seed_count)]
     options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "text": True}
+    if has_majority_commits:
+        options["env"] = os.environ | {"PAGEPOOL_TEST_FEATURES": "majority"}
     with subprocess.Popen(command, **options, process_group=0) as simulation:
         lines = []
         for line in simulation.stderr:
