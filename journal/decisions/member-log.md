@@ -52,10 +52,12 @@ headers, as recovery does, so its pages are not cached. The normal path is uncha
 
 - The first design stored a committed LSN that included unconfirmed batches. An I/O error erases those, and the next start is then refused.
 - Reporting the stored commit as the recovered LSN made attached handles take the member for a restored copy.
+- A standby throttled its stream by the progress of checkpoints in batches that only the rest of that stream could commit.
 - Failing a fence beside any tail failed it on each deposed primary. Only a serving one can be read before its tail is decided.
 
 ## Limits
 
 - The records are not read back. If another program's failed sync discards one, a power loss before the next can lose a vote.
+- The reserve of the log, 1/256 of it, bounds the terms that can fail in a row behind a tail that fills the rest.
 - A member that loses `wal_commit` has term 0, like an empty one. A move of the log is refused while it has a tail.
 - An unreadable header in the tail stops the member's publication until it can be read.

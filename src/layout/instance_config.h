@@ -127,7 +127,9 @@ struct InstanceConfig {
     return has_feature(TestFeature::kSegments) ? geometry.slot_block_count : log_block_count;
   }
   [[nodiscard]] std::uint64_t get_writable_block_count() const {
-    return log_block_count - log_block_count / 256;
+    // Each term that begins behind a full uncommitted tail takes one block of the rest.
+    return log_block_count -
+           std::max<std::uint64_t>(log_block_count / 256, has_majority_commits() ? 4 : 0);
   }
   [[nodiscard]] Lsn get_deferred_block_count() const {
     return std::min(max_deferred_block_count, count_deferred_blocks(log_block_count));

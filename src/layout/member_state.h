@@ -55,6 +55,8 @@ struct alignas(64) MemberState {
   // Set it while a streamed batch cannot be submitted, for lack of frames or of channel capacity.
   // The wal_writer clears it, and completes an earlier batch without waiting for its commit.
   Atomic<bool> needs_stream_capacity;
+  // While it is set, a streamed batch fails instead of waiting for log space.
+  Atomic<bool> is_stream_closed;
   // Store it before StreamState::restart_lsn, which requires that the whole log is published. It
   // becomes the log's newest and committed record, unless its term is 0.
   PublishedValue<LoggedGroupRecord> restart_group;

@@ -20,7 +20,9 @@ BatchApplier::BatchApplier(StreamContext& context)
       channel_(context.shared.channels[kStreamChannelIndex]),
       writer_(context.participant, context.waker),
       consumed_count_(channel_.submitted_count.load()),
-      next_lsn_(context.log.get_confirmed_lsn()) {}
+      next_lsn_(context.log.get_confirmed_lsn()) {
+  context.shared.header->member.is_stream_closed.store(false);
+}
 
 Status BatchApplier::check_results() {
   for (const std::uint64_t count = channel_.completed_count.load(); consumed_count_ < count;) {

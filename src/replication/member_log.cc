@@ -122,6 +122,7 @@ bool MemberLog::is_tail_settled() const {
   const Channel& channel = shared_.channels[kStreamChannelIndex];
   const bool has_batches = channel.completed_count.load() != channel.submitted_count.load() ||
                            log.published_batch_count.load() < stream_.client_batch_count.load();
+  if (has_batches) member_.is_stream_closed.store(true);
   if (!member_.needs_stream_capacity.exchange(has_batches) && has_batches)
     waker_.wake_service(ServiceId::kWalWriter);
   if (has_batches || stream_.applied_mode.load() != stream_.mode.load() ||

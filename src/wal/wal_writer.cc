@@ -306,6 +306,14 @@ class WalWriter final : public Service {
     }
   }
 
+  [[nodiscard]] std::uint64_t count_streamable_blocks() const {
+    if (gate_.is_streamed_control_record()) return count_reusable_blocks();
+    // No checkpoint can progress in uncommitted batches, and their commit may need the next one.
+    const bool awaits_commit = majority_ && !has_slots_;
+    return throttle_->count_admitted_blocks(awaits_commit ? log_.published_lsn.load() : head_lsn_,
+                                            count_free_blocks());
+  }
+
   // Returns how long the wal_writer can sleep.
   Duration record_streamed_batches(TimePoint now) {
     while (!has_open_batch_ && count_unpublished_batches() < kMaxUnpublishedBatchCount) {
@@ -314,12 +322,10 @@ class WalWriter final : public Service {
       WriteResult rejection{.code = ErrorCode::kOk, .log_errno = log_.write_errno.load()};
       if (rejection.log_errno != 0 || log_.files.stops_writes()) {
         rejection.code = ErrorCode::kIo;
-      } else if ((gate_.is_streamed_control_record()
-                      ? count_reusable_blocks()
-                      : throttle_->count_admitted_blocks(head_lsn_, count_free_blocks())) <
-                 *block_count) {
+      } else if (count_streamable_blocks() < *block_count) {
         request_log_space(now);
-        break;
+        if (!shared_.header->member.is_stream_closed.load()) break;
+        rejection.code = ErrorCode::kConflict;
       }
       BatchRecord& batch = begin_batch();
       gate_.fill_streamed_batch(batch, rejection);
