@@ -168,6 +168,22 @@ Result<std::uint32_t> find_group_id(const std::string& name) {
   return make_error(ErrorCode::kNotFound, "invalid --socket-group '{}': no such group", name);
 }
 
+// With small segments, a short test reaches the cleaner. A write must then fit one slot.
+Result<std::optional<StoreGeometry>> read_test_geometry(const ServeArguments& arguments) {
+  const char* text = std::getenv("PAGEPOOL_TEST_SLOT_BLOCKS");
+  if (text == nullptr) return std::nullopt;
+  StoreGeometry geometry =
+      StoreGeometry::make_default(arguments.page_size_bytes.value_or(8 * kKiB));
+  const std::uint64_t block_count = parse_unsigned(text).value_or(0);
+  if (block_count < 32 || block_count > geometry.slot_block_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid PAGEPOOL_TEST_SLOT_BLOCKS '{}': expected 32 to {}", text,
+                      geometry.slot_block_count);
+  }
+  geometry.slot_block_count = block_count;
+  return geometry;
+}
+
 Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& arguments) {
   if (!arguments.config_path.empty())
     PAGEPOOL_TRY(apply_config_file(command, arguments.config_path));
@@ -191,6 +207,8 @@ Result<ServerOptions> resolve_options(CLI::App& command, const ServeArguments& a
                       format_size(*arguments.page_size_bytes));
   }
   options.instance.page_size_bytes = arguments.page_size_bytes;
+  PAGEPOOL_ASSIGN(options.instance.geometry, read_test_geometry(arguments));
+  if (options.instance.geometry) options.instance.min_log_size_bytes = kMiB;
   options.config.checkpoint_start_percent =
       std::min<std::uint64_t>(arguments.checkpoint_start_percent, UINT32_MAX);
   if (!arguments.socket_group.empty()) {

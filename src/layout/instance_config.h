@@ -174,6 +174,7 @@ struct InstanceConfig {
   std::uint32_t inherited_pin_count = 0;
   std::uint32_t start_record_count = 1;
   bool is_group_member = false;
+  bool has_log_directory = false;  // --wal-dir
 
   // Replaces the DelayController's CPU limit. It makes a resize's duration predictable, but ignores
   // the requests, so it is off by default. journal/decisions/delay-budget.md has the latency at

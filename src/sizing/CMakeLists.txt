@@ -1,2 +1,2 @@
-pagepool_add_module(sizing pagepool_pool)
+pagepool_add_module(sizing pagepool_pool pagepool_storage)
 pagepool_grant_views(sizing COORDINATOR)

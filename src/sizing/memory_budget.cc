@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "layout/frame.h"
+#include "storage/store_shares.h"
 
 namespace pagepool {
 namespace {
@@ -63,6 +64,11 @@ std::uint32_t choose_run_size(const InstanceConfig& config, std::uint64_t segmen
 
 std::uint64_t estimate_sort_memory(const InstanceConfig& config, std::uint64_t segment_count,
                                    std::uint64_t pool_bytes) {
+  if (config.has_feature(TestFeature::kSegments)) {
+    const StoreSettings settings{config.geometry, config.log_block_count, config.has_log_directory};
+    return subtract_saturating(compute_store_buffer_bytes(settings, pool_bytes),
+                               kCheckpointTransferBytes);
+  }
   return choose_run_size(config, segment_count, pool_bytes) * config.spare_segment_bytes * 3 / 2;
 }
 

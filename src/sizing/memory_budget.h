@@ -24,7 +24,8 @@ namespace pagepool {
                                             std::uint64_t segment_count, std::uint64_t pool_bytes,
                                             std::uint64_t available_memory_bytes = UINT64_MAX);
 
-// Returns the checkpointer's sort buffers for a spare file of `segment_count` segments.
+// Returns the checkpointer's sort buffers for a spare file of `segment_count` segments, or those of
+// the store's cleaner.
 [[nodiscard]] std::uint64_t estimate_sort_memory(const InstanceConfig& config,
                                                  std::uint64_t segment_count,
                                                  std::uint64_t pool_bytes);

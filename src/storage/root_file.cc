@@ -64,28 +64,9 @@ Result<std::optional<RootPair>> RootPair::try_lock(const std::string& manifest_p
   for (std::uint32_t pair_index = 0; pair_index < kRootPairCount; ++pair_index) {
     PAGEPOOL_ASSIGN(const bool has_lock, file.try_lock(File::LockMode::kExclusive,
                                                        get_root_pair_lock_index(pair_index)));
-    if (has_lock) return RootPair(std::move(file), pair_index);
+    if (has_lock) return RootPair{std::move(file), pair_index};
   }
   return std::nullopt;
-}
-
-Status RootPair::verify_root(const StoreRoot& root, bool is_synced) const {
-  // An unreadable copy ranks between a damaged and a valid one.
-  const auto read_rank = [&](std::uint32_t copy_index) -> std::uint64_t {
-    const Result<StoreRoot> copy = read_root_copy(file_, index_, copy_index, root.instance_id);
-    return copy ? copy->sequence + 2 : is_unreadable_root(copy);
-  };
-  // An interrupted writer can have left one copy unsynced, and then the other is the only durable
-  // one. After a sync, both are as they read.
-  if (!is_synced) PAGEPOOL_TRY(file_.sync_data());
-  const std::uint32_t older_index = is_synced || read_rank(0) <= read_rank(1) ? 0 : 1;
-  const AlignedBuffer block(kBlockSizeBytes);
-  encode_root(root, block.get_bytes());
-  for (const std::uint32_t copy_index : {older_index, 1 - older_index}) {
-    PAGEPOOL_TRY(
-        write_and_verify(file_, get_root_copy_offset_bytes(index_, copy_index), block.get_bytes()));
-  }
-  return {};
 }
 
 Status create_root_blocks(const std::string& manifest_path, const StoreRoot& root) {
@@ -100,7 +81,23 @@ Status verify_root(const std::string& manifest_path, const StoreRoot& root) {
     return make_error(ErrorCode::kBusy, "cannot write the root: all pairs of '{}' are locked",
                       manifest_path);
   }
-  return pair->verify_root(root, /*is_synced=*/false);
+  // An unreadable copy ranks between a damaged and a valid one.
+  const auto read_rank = [&](std::uint32_t copy_index) -> std::uint64_t {
+    const Result<StoreRoot> copy =
+        read_root_copy(pair->file, pair->index, copy_index, root.instance_id);
+    return copy ? copy->sequence + 2 : is_unreadable_root(copy);
+  };
+  // An interrupted writer can have left one copy unsynced, and then the other is the only durable
+  // one. After a sync, both are as they read.
+  PAGEPOOL_TRY(pair->file.sync_data());
+  const std::uint32_t older_index = read_rank(0) <= read_rank(1) ? 0 : 1;
+  const AlignedBuffer block(kBlockSizeBytes);
+  encode_root(root, block.get_bytes());
+  for (const std::uint32_t copy_index : {older_index, 1 - older_index}) {
+    PAGEPOOL_TRY(write_and_verify(pair->file, get_root_copy_offset_bytes(pair->index, copy_index),
+                                  block.get_bytes()));
+  }
+  return {};
 }
 
 }  // namespace pagepool

@@ -29,7 +29,6 @@ void SegmentIo::start_read(SegmentId segment, std::uint64_t offset_bytes, Transf
 
 void SegmentIo::start_write(const SharedFile& file, SegmentId segment, std::uint64_t offset_bytes,
                             TransferBuffer buffer, TransferLimit& limit, Handler handler) {
-  state_.written_bytes.add_as_owner(buffer.bytes.size());
   start_transfer(IoOperation::kWrite, file, files_.get_offset_bytes(segment) + offset_bytes,
                  std::move(buffer), &limit, std::move(handler));
 }
@@ -42,6 +41,7 @@ void SegmentIo::start_transfer(IoOperation operation, const SharedFile& file,
                                std::uint64_t offset_bytes, TransferBuffer buffer,
                                TransferLimit* limit, Handler handler) {
   const std::span<std::byte> bytes = buffer.bytes;
+  if (operation == IoOperation::kWrite) state_.written_bytes.add_as_owner(bytes.size());
   if (limit != nullptr) limit->begin_transfer(bytes.size());
   const Duration timeout = get_timeout();
   queue_.enqueue_transfer(

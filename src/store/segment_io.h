@@ -34,6 +34,9 @@ class SegmentIo {
   void start_write(const SharedFile& file, SegmentId segment, std::uint64_t offset_bytes,
                    TransferBuffer buffer, TransferLimit& limit, Handler handler);
   void start_sync(const SharedFile& file, Handler handler);
+  // For any file. `limit` may be null.
+  void start_transfer(IoOperation operation, const SharedFile& file, std::uint64_t offset_bytes,
+                      TransferBuffer buffer, TransferLimit* limit, Handler handler);
 
   // The time after which a transfer counts as stuck. It grows while transfers are overdue, so that
   // a slow disk makes progress.
@@ -48,9 +51,6 @@ class SegmentIo {
   [[nodiscard]] bool has_open_failures() const { return !open_failures_.empty(); }
 
  private:
-  void start_transfer(IoOperation operation, const SharedFile& file, std::uint64_t offset_bytes,
-                      TransferBuffer buffer, TransferLimit* limit, Handler handler);
-
   SegmentFiles files_;
   StoreSpaceState& state_;
   ChunkPool chunks_;

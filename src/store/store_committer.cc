@@ -7,8 +7,6 @@
 #include "pool/location_table.h"
 #include "pool/slot_table.h"
 #include "storage/map/mirrored_item.h"
-#include "storage/reserve_file.h"
-#include "storage/root_file.h"
 
 namespace pagepool {
 namespace {
@@ -24,7 +22,6 @@ constexpr std::uint32_t kMaxAppendAttemptCount = 3;
 StoreCommitter::StoreCommitter(const StoreContext& context)
     : context_(context), root_(context.map.get_root()) {
   is_inherited_ = root_.sequence != context.shared.header->store.applied_sequence.load();
-  is_root_synced_ = !is_inherited_;
   if (!is_inherited_) return;
   const std::deque<JournalRecord>& records = context.map.get_journal().get_records();
   if (!records.empty() && records.back().sequence == root_.sequence) record_ = records.back();
@@ -181,45 +178,21 @@ void StoreCommitter::record_root() {
   phase_ = Phase::kRoot;
 }
 
-void StoreCommitter::start_root_write() {
-  Result<std::optional<RootPair>> pair = RootPair::try_lock(context_.paths.get_manifest_path());
-  if (!pair) context_.failures.record_outcome(StoreJob::kCommit, Failure(pair.error()));
-  if (!pair || !*pair) return;
-  root_timeout_ = context_.io.get_timeout();
-  root_deadline_ = get_time() + root_timeout_;
-  context_.shared.header->store.space.written_bytes.add_as_owner(2 * kBlockSizeBytes);
-  root_task_.start(
-      [paths = context_.paths, root = root_, is_synced = std::exchange(is_root_synced_, false),
-       shared_pair = std::make_shared<std::optional<RootPair>>(std::move(*pair))]() mutable {
-        // The next commit finds the pair unlocked.
-        const std::optional<RootPair> locked_pair = std::exchange(*shared_pair, std::nullopt);
-        return run_with_reserve(
-            paths, [&] { return locked_pair->verify_root(root, std::exchange(is_synced, false)); });
-      },
-      context_.make_wake_function());
-}
-
 void StoreCommitter::advance_root_write() {
-  const TimePoint now = get_time();
-  const std::optional<Status> outcome = root_task_.take_result();
-  if (outcome) context_.failures.record_outcome(StoreJob::kCommit, *outcome);
-  if (outcome && *outcome) {
-    PAGEPOOL_FAILPOINT("store.after_root_write");
-    is_root_synced_ = true;
-    apply_to_map();
-    return;
+  if (!root_write_ && context_.failures.get_retry_delay(StoreJob::kCommit) == Duration::zero()) {
+    Result<std::optional<RootPair>> pair = RootPair::try_lock(context_.paths.get_manifest_path());
+    if (!pair) context_.failures.record_outcome(StoreJob::kCommit, Failure(pair.error()));
+    if (pair && *pair) root_write_.emplace(context_.io, std::move(**pair), root_);
   }
-  if (root_task_.is_pending() && now >= root_deadline_) {
-    log_warning("the write of the store's root has taken {}; repeating it in other blocks",
-                format_duration(root_timeout_));
-    context_.io.record_overdue_operation(root_timeout_);
-    root_task_ = {};  // Its pair stays locked.
+  const std::optional<Status> outcome = root_write_ ? root_write_->advance() : std::nullopt;
+  if (outcome) {
+    root_write_.reset();
+    context_.failures.record_outcome(StoreJob::kCommit, *outcome);
   }
-  if (!root_task_.is_pending() &&
-      context_.failures.get_retry_delay(StoreJob::kCommit) == Duration::zero()) {
-    start_root_write();
-  }
-  if (!root_task_.is_pending()) pause_ = kCommitPollInterval;
+  if (!root_write_) pause_ = kCommitPollInterval;
+  if (!outcome || !*outcome) return;
+  PAGEPOOL_FAILPOINT("store.after_root_write");
+  apply_to_map();
 }
 
 // From here on, a leaf that is loaded includes the commit.

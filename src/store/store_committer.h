@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "platform/background_task.h"
+#include "store/root_write.h"
 #include "store/store_context.h"
 #include "store/verified_write.h"
 
@@ -75,7 +75,6 @@ class StoreCommitter {
   [[nodiscard]] std::optional<StoreAddress> find_record_address(std::size_t size_bytes);
   void start_journal_write();
   void record_root();
-  void start_root_write();
   void apply_to_map();
   void replace_location(MapKey key, RecordLocation old_location, RecordLocation new_location);
   void finish_commit();
@@ -104,10 +103,7 @@ class StoreCommitter {
   std::optional<SegmentNumber> new_journal_segment_;  // Reserved for `record_`.
   std::uint32_t failed_append_count_ = 0;
 
-  BackgroundTask root_task_;
-  Duration root_timeout_{};
-  TimePoint root_deadline_;
-  bool is_root_synced_ = false;  // See RootPair::verify_root().
+  std::optional<RootWrite> root_write_;
 };
 
 }  // namespace pagepool

@@ -35,7 +35,8 @@ Status check_new_instance(const ServerOptions& options) {
     PAGEPOOL_TRY(count_volume_pages(volume.size_bytes, config.page_size_bytes));
   }
   if (options.instance.log_size_bytes) {
-    PAGEPOOL_TRY(validate_log_size(*options.instance.log_size_bytes, config.page_size_bytes));
+    PAGEPOOL_TRY(validate_log_size(*options.instance.log_size_bytes, config.page_size_bytes,
+                                   options.instance.min_log_size_bytes));
   }
   PAGEPOOL_ASSIGN(const PoolRecord pool, plan_pool(options, PoolRecord{}, config));
   PAGEPOOL_TRY(InstanceMemory::create(config, pool.pool_bytes));
@@ -170,6 +171,7 @@ InstanceConfig make_instance_config(const ServerOptions& options, const OpenInst
   config.page_size_bytes = storage.record.page_size_bytes;
   config.features = storage.record.features;
   config.geometry = storage.geometry;
+  config.has_log_directory = storage.paths.log_directory != storage.paths.data_directory;
   config.log_block_count = storage.record.log_block_count;
   const DiskSpace space = storage.pins.front().get_file().get_disk_space().value_or(DiskSpace{});
   config.set_spare_segment_capacity(storage.spare.segment_capacity, space.total_bytes);

@@ -84,7 +84,13 @@ TEST_F(SegmentSpaceTest, LateRootDoesNotReplaceANewerOne) {
   };
   const auto stuck_pair = RootPair::try_lock(path);
   ASSERT_TRUE(verify_root(path, make_root(3)));
-  ASSERT_TRUE((*stuck_pair)->verify_root(make_root(2), /*is_synced=*/false));
+  const AlignedBuffer block(kBlockSizeBytes);
+  encode_root(make_root(2), block.get_bytes());
+  for (const std::uint64_t offset_bytes : {std::size_t{0}, kBlockSizeBytes}) {
+    ASSERT_TRUE((*stuck_pair)
+                    ->file.write_at(get_root_pair_offset_bytes((*stuck_pair)->index) + offset_bytes,
+                                    block.get_bytes()));
+  }
   EXPECT_EQ(read_root(path, {}).value(), make_root(3));
 }
 
