@@ -45,12 +45,14 @@ EXPORT_NAMES = select_names("export.*")  # tests/e2e/test_adoption_safety.py tes
 RESTART_NAMES = select_names("restart.*")  # test_restart_faults.py tests these.
 TAKEOVER_NAMES = select_names("takeover.*")  # test_takeover_faults.py tests these.
 STORE_NAMES = select_names("store.*")  # test_store_commits.py tests these.
+MEMBER_NAMES = select_names("member.*")  # test_member_log.py tests these.
 SPARE_NAMES = select_names("spare.*")
 BUSY_INSTANCE_NAMES = sorted(
     set(ALL_NAMES).difference(
         CREATION_NAMES + RECOVERY_NAMES + ROLLBACK_NAMES + EVERY_ROLE_NAMES,
         ADOPTION_NAMES + ATTACH_NAMES + PIN_NAMES + VOLUME_STORE_NAMES + SPARE_NAMES,
         RESTART_NAMES + SALVAGE_NAMES + TAKEOVER_NAMES + EXPORT_NAMES + STORE_NAMES,
+        MEMBER_NAMES,
     )
 )
 
